@@ -1,0 +1,82 @@
+//! The names of things. Each is its own type, so that one is never passed for another.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+macro_rules! id {
+    ($(#[$doc:meta])* $name:ident($inner:ty)) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[derive(Serialize, Deserialize)]
+        pub struct $name(pub $inner);
+
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                self.0.fmt(f)
+            }
+        }
+    };
+    ($(#[$doc:meta])* $name:ident($inner:ty), counts) => {
+        id!($(#[$doc])* $name($inner));
+
+        impl $name {
+            #[must_use]
+            pub fn next(self) -> Self {
+                Self(self.0 + 1)
+            }
+        }
+    };
+}
+
+id!(
+    /// The unit of versioning, logging, rollback and placement.
+    ShardId(u16)
+);
+id!(
+    /// A machine: one disk, and processes that lose power together.
+    NodeId(u16)
+);
+id!(
+    /// One run of one process, drawn at random when it starts.
+    Incarnation(u64)
+);
+id!(
+    /// A shard's checkpoint number. Numbers above a recovery cut are used again, so a version
+    /// means something only beside the [`WorldLine`] of the message or session that holds it.
+    Version(u64),
+    counts
+);
+id!(
+    /// The stretch of history between two rollbacks. The first is 1.
+    WorldLine(u32),
+    counts
+);
+id!(
+    /// One owner's turn at a shard. It grows whenever the shard is given to a worker to load.
+    Tenure(u32),
+    counts
+);
+
+impl ShardId {
+    pub fn index(self) -> usize {
+        usize::from(self.0)
+    }
+
+    /// Every shard of a cluster that has `count`.
+    pub fn all(count: usize) -> impl Iterator<Item = ShardId> + Clone {
+        (0..count as u16).map(ShardId)
+    }
+}
+
+/// A point in a shard's log. The checksum is chained over everything before it, so two equal
+/// positions name the same history. The default is the empty log.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Position {
+    /// Bytes logged since the shard was created.
+    pub offset: u64,
+    #[serde(with = "postcard::fixint::le")]
+    pub checksum: u64,
+}
