@@ -1,7 +1,28 @@
-//! Distributed Prefix Recovery as pure state machines.
+//! Distributed Prefix Recovery as pure state machines: no I/O, no clock, no knowledge of keys.
+//!
+//! Each shard groups its operations into numbered [`Versions`], and notes which other shards each
+//! version depends on. Once a version is on disk the shard sends a [`Report`]. The [`CutFinder`]
+//! turns reports into the greatest [`Cut`] that no dependency leaves: the commit point. After a
+//! failure the cluster returns to that cut and starts a new [`WorldLine`]. A [`Session`] learns
+//! what it kept by holding its own few versions against the [`Frontier`], and [`Receipts`] make a
+//! request that was sent twice take effect once.
 
+mod cut;
+mod deps;
+mod finder;
 mod ids;
+mod receipts;
+mod session;
 mod time;
+mod versions;
 
+pub use cut::{Cut, Frontier, Recovery};
+pub use deps::Deps;
+pub use finder::{CutFinder, Report};
 pub use ids::{Incarnation, NodeId, Position, ShardId, Tenure, Version, WorldLine};
+pub use receipts::{
+    Attempt, Caller, Claim, CorruptReceipts, Receipts, ReceiptsCursor, ReceiptsUndo, Stamp, Verdict,
+};
+pub use session::{AckError, Edge, Rollback, Session, SessionId, Standing};
 pub use time::{Now, Time, WallTime};
+pub use versions::{Checkpoint, Versions};

@@ -1,0 +1,204 @@
+//! Finds the greatest consistent cut.
+//!
+//! Start with every shard at the end of its reports. A report that depends on a shard standing
+//! below the report's own version cannot be in the cut, so lower its shard to just before it, and
+//! repeat until nothing moves. Shards only go down, and only when forced to, so the result is the
+//! greatest cut and no search is made for any one version.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Cut, Deps, Position, ShardId, Version};
+
+/// A shard's word that its versions in `after + 1 ..= through` are persisted.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Report {
+    /// Where the previous report ended. The cut advances only along unbroken chains.
+    pub after: Version,
+    pub through: Version,
+    /// The last version here that holds operations; the numbers above it were skipped by a jump.
+    /// Each of `deps` must reach it.
+    pub needs: Version,
+    pub deps: Deps,
+    /// Where the shard's log ends at `through`.
+    pub position: Position,
+}
+
+/// One shard's reports above the cut.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Chain {
+    reports: VecDeque<Report>,
+    /// A shard out of service is frozen at the cut. All that survives of it is committed, so a
+    /// dependency on it is always met.
+    in_service: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct CutFinder {
+    cut: Cut,
+    positions: Vec<Position>,
+    chains: Vec<Chain>,
+}
+
+/// The standing of a shard that holds nothing back.
+const UNBOUNDED: Version = Version(u64::MAX);
+
+impl CutFinder {
+    /// Resumes from a durable cut, with every shard in service.
+    pub fn new(cut: Cut, positions: Vec<Position>) -> CutFinder {
+        assert_eq!(cut.shards(), positions.len());
+        let chains = vec![Chain { reports: VecDeque::new(), in_service: true }; positions.len()];
+        CutFinder { cut, positions, chains }
+    }
+
+    /// The newest cut found. It must be made durable before anyone hears of it.
+    pub fn cut(&self) -> &Cut {
+        &self.cut
+    }
+
+    /// Where each shard's log ends at the cut.
+    pub fn positions(&self) -> &[Position] {
+        &self.positions
+    }
+
+    pub fn persisted(&self, shard: ShardId) -> Version {
+        self.chains[shard.index()].reports.back().map_or(self.cut[shard], |last| last.through)
+    }
+
+    /// How many reports wait above the cut.
+    pub fn backlog(&self) -> usize {
+        self.chains.iter().map(|chain| chain.reports.len()).sum()
+    }
+
+    /// Takes a report, unless it is old news or leaves a gap. Returns whether it was taken.
+    pub fn report(&mut self, shard: ShardId, report: Report) -> bool {
+        let persisted = self.persisted(shard);
+        let chain = &mut self.chains[shard.index()];
+        if !chain.in_service || report.after > persisted || report.through <= persisted {
+            return false;
+        }
+        match chain.reports.back_mut() {
+            // Folding empty versions keeps memory flat however long the cut is stuck.
+            Some(last) if report.deps.is_empty() && report.position == last.position => {
+                last.through = report.through;
+            }
+            _ => chain.reports.push_back(report),
+        }
+        true
+    }
+
+    /// Counts the numbers up to `through` as empty, for a shard that has reported all that it will
+    /// ever run in this world-line.
+    pub fn close(&mut self, shard: ShardId, through: Version) {
+        let last = self.chains[shard.index()].reports.back();
+        let position = last.map_or(self.positions[shard.index()], |last| last.position);
+        let after = self.persisted(shard);
+        self.report(
+            shard,
+            Report { after, through, needs: after, deps: Deps::default(), position },
+        );
+    }
+
+    /// Freezes a shard at the cut, or lets it go on. Freezing is safe only at a rollback, or once
+    /// everything that the shard ran is in the cut.
+    pub fn set_in_service(&mut self, shard: ShardId, in_service: bool) {
+        self.chains[shard.index()] = Chain { reports: VecDeque::new(), in_service };
+    }
+
+    /// Forgets everything above the cut, whose numbers the next world-line will use again.
+    pub fn roll_back(&mut self) {
+        self.chains.iter_mut().for_each(|chain| chain.reports.clear());
+    }
+
+    /// Moves to the greatest consistent cut. Returns whether any shard advanced.
+    pub fn advance(&mut self) -> bool {
+        let kept = self.greatest();
+        let mut advanced = false;
+        for (shard, kept) in ShardId::all(kept.len()).zip(kept) {
+            if let Some(last) = self.chains[shard.index()].reports.drain(..kept).next_back() {
+                self.cut[shard] = last.through;
+                self.positions[shard.index()] = last.position;
+                advanced = true;
+            }
+        }
+        advanced
+    }
+
+    /// How many of each shard's reports lie inside the greatest consistent cut.
+    fn greatest(&self) -> Vec<usize> {
+        let shards = ShardId::all(self.chains.len());
+        let mut kept: Vec<usize> = self.chains.iter().map(|chain| chain.reports.len()).collect();
+        let mut standing = MinTree::new(shards.clone().map(|s| self.standing(s, kept[s.index()])));
+        let mut waiting: Vec<ShardId> = shards.filter(|shard| kept[shard.index()] > 0).collect();
+        loop {
+            let mut lowered = false;
+            waiting.retain(|&shard| {
+                let kept = &mut kept[shard.index()];
+                let mut reports = self.chains[shard.index()].reports.iter().take(*kept);
+                let is_unmet = |r: &Report| r.deps.runs().any(|run| standing.min(run) < r.needs);
+                if let Some(first_unmet) = reports.position(is_unmet) {
+                    *kept = first_unmet;
+                    standing.lower(shard.index(), self.standing(shard, first_unmet));
+                    lowered = true;
+                }
+                *kept > 0
+            });
+            if !lowered {
+                return kept;
+            }
+            // Alternating direction settles a chain of dependencies that runs either way.
+            waiting.reverse();
+        }
+    }
+
+    /// The version at which a shard stands if `kept` of its reports are in the cut.
+    fn standing(&self, shard: ShardId, kept: usize) -> Version {
+        let chain = &self.chains[shard.index()];
+        match kept {
+            _ if !chain.in_service => UNBOUNDED,
+            0 => self.cut[shard],
+            _ => chain.reports[kept - 1].through,
+        }
+    }
+}
+
+/// The lowest version in any run of shards, in logarithmic time. Leaves fill the second half.
+struct MinTree(Vec<Version>);
+
+impl MinTree {
+    fn new(leaves: impl Iterator<Item = Version>) -> MinTree {
+        let mut nodes: Vec<Version> = leaves.collect();
+        let count = nodes.len();
+        nodes.extend_from_within(..);
+        for node in (1..count).rev() {
+            nodes[node] = nodes[2 * node].min(nodes[2 * node + 1]);
+        }
+        MinTree(nodes)
+    }
+
+    fn lower(&mut self, leaf: usize, to: Version) {
+        let mut node = leaf + self.0.len() / 2;
+        while node > 0 && self.0[node] > to {
+            self.0[node] = to;
+            node /= 2;
+        }
+    }
+
+    fn min(&self, run: Range<usize>) -> Version {
+        let count = self.0.len() / 2;
+        let (mut start, mut end) = (run.start + count, run.end.min(count) + count);
+        let mut lowest = UNBOUNDED;
+        while start < end {
+            if start % 2 == 1 {
+                lowest = lowest.min(self.0[start]);
+            }
+            if end % 2 == 1 {
+                lowest = lowest.min(self.0[end - 1]);
+            }
+            (start, end) = (start.div_ceil(2), end / 2);
+        }
+        lowest
+    }
+}

@@ -1,0 +1,230 @@
+//! A session is a small value: who it is, how far it has got, and where its uncommitted
+//! operations ran. Nothing visits it on a commit or a rollback. It catches up when next used.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::{Cut, Frontier, ShardId, Time, Version, WorldLine};
+
+/// Drawn at random, so that sessions are made without asking anyone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SessionId(#[serde(with = "postcard::fixint::le")] pub u128);
+
+/// Where an operation ran.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Edge {
+    pub shard: ShardId,
+    pub version: Version,
+}
+
+/// What a session lost: operations `kept + 1 ..= issued`, and any whose fate was unknown.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, thiserror::Error)]
+#[error("ROLLBACK worldline={worldline} kept={kept} issued={issued}")]
+pub struct Rollback {
+    /// The world-line that the rollback began. Later rollbacks do not change it.
+    pub worldline: WorldLine,
+    pub kept: u64,
+    pub issued: u64,
+}
+
+/// A session as a [`Frontier`] sees it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standing {
+    /// It is in the frontier's world-line and has lost nothing.
+    Current,
+    /// Ask again with a newer frontier. This one is older than the session, or shows a loss that
+    /// may not be told yet, because some worker could still answer the session.
+    Undecided,
+    Lost(Rollback),
+    /// The cut that ended its world-line is no longer kept.
+    Expired,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum AckError {
+    #[error("the rollback is not known here yet")]
+    Undecided,
+    #[error("the session has been idle for too long")]
+    Expired,
+    #[error("this session was not rolled back to world-line {0}")]
+    WrongWorldLine(WorldLine),
+}
+
+/// The first operation of one uncommitted (shard, version). Three million sessions hold a few
+/// each, so it is packed: the wrapping fields are only ever compared with values close by.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Span {
+    version_and_shard: u64,
+    first_wrapping: u32,
+    replied_ms_wrapping: u32,
+}
+
+impl Span {
+    #[inline]
+    fn new(edge: Edge, first: u64, replied_ms_wrapping: u32) -> Span {
+        let version_and_shard = edge.version.0 << 16 | u64::from(edge.shard.0);
+        Span { version_and_shard, first_wrapping: first as u32, replied_ms_wrapping }
+    }
+
+    #[inline]
+    fn edge(self) -> Edge {
+        let packed = self.version_and_shard;
+        Edge { shard: ShardId(packed as u16), version: Version(packed >> 16) }
+    }
+
+    #[inline]
+    fn age(self, now: Time) -> Duration {
+        // Another thread may have stamped the reply a moment after `now` was read.
+        let age_ms = wrapping_ms(now).wrapping_sub(self.replied_ms_wrapping).cast_signed();
+        Duration::from_millis(age_ms.max(0) as u64)
+    }
+}
+
+#[inline]
+fn wrapping_ms(time: Time) -> u32 {
+    (time.0 / 1_000_000) as u32
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Session {
+    id: SessionId,
+    worldline: WorldLine,
+    issued: u64,
+    /// Oldest first. Their versions never go down, and each depends on those before it.
+    spans: SmallVec<[Span; 5]>,
+}
+
+impl Session {
+    /// A session with no operations. It joins the current world-line when first used.
+    pub fn new(id: SessionId) -> Session {
+        Session { id, worldline: WorldLine(1), issued: 0, spans: SmallVec::new() }
+    }
+
+    pub fn id(&self) -> SessionId {
+        self.id
+    }
+
+    pub fn worldline(&self) -> WorldLine {
+        self.worldline
+    }
+
+    /// How many operations have been answered.
+    pub fn issued(&self) -> u64 {
+        self.issued
+    }
+
+    /// How many were known to be committed at the last [`catch_up`](Self::catch_up).
+    pub fn committed(&self) -> u64 {
+        self.spans.first().map_or(self.issued, |&oldest| self.first_of(oldest) - 1)
+    }
+
+    /// The one dependency that the next request carries; the rest follow by transitivity.
+    /// Once it is committed, so is the whole session.
+    #[inline]
+    pub fn after(&self) -> Option<Edge> {
+        self.spans.last().map(|newest| newest.edge())
+    }
+
+    /// Whether another operation may be sent without putting more than `max_loss` at risk.
+    /// Shards' own bounds cannot promise that, since a session can move on to quiet shards.
+    #[inline]
+    pub fn may_send(&self, now: Time, max_loss: Duration) -> bool {
+        self.spans.first().is_none_or(|oldest| oldest.age(now) < max_loss)
+    }
+
+    /// Counts `operations` more as answered, by `at` in the session's world-line.
+    #[inline]
+    pub fn record(&mut self, at: Edge, operations: u64, now: Time) {
+        let newest = self.spans.iter().rev().map(|span| span.edge());
+        if !newest.take_while(|edge| edge.version == at.version).any(|edge| edge == at) {
+            self.spans.push(Span::new(at, self.issued + 1, wrapping_ms(now)));
+        }
+        self.issued += operations;
+    }
+
+    /// Drops what has been committed, and follows rollbacks that cost the session nothing.
+    ///
+    /// A session is judged by the cut that ended *its* world-line. The current cut has since
+    /// covered the same numbers with other operations.
+    #[inline]
+    pub fn catch_up(&mut self, frontier: &Frontier) -> Standing {
+        if self.worldline > frontier.worldline {
+            return Standing::Undecided;
+        }
+        let cut = frontier.cut_of(self.worldline);
+        if let Some(cut) = cut {
+            self.drop_committed(cut);
+        }
+        if self.worldline == frontier.worldline || self.spans.is_empty() {
+            self.worldline = frontier.worldline;
+            return Standing::Current;
+        }
+        let worldline = self.worldline.next();
+        match cut {
+            None => Standing::Expired,
+            Some(_) if frontier.fenced < worldline => Standing::Undecided,
+            Some(_) => {
+                Standing::Lost(Rollback { worldline, kept: self.committed(), issued: self.issued })
+            }
+        }
+    }
+
+    /// Accepts the loss in the rollback that began `worldline`. Numbering goes on from what was
+    /// kept. Repeating it does nothing, and in particular never accepts a later loss.
+    pub fn acknowledge(
+        &mut self,
+        worldline: WorldLine,
+        frontier: &Frontier,
+    ) -> Result<(), AckError> {
+        match self.catch_up(frontier) {
+            _ if worldline <= self.worldline => Ok(()),
+            Standing::Lost(loss) if loss.worldline == worldline => {
+                (self.worldline, self.issued) = (worldline, loss.kept);
+                self.spans.clear();
+                Ok(())
+            }
+            Standing::Undecided => Err(AckError::Undecided),
+            Standing::Expired => Err(AckError::Expired),
+            Standing::Current | Standing::Lost(_) => Err(AckError::WrongWorldLine(worldline)),
+        }
+    }
+
+    /// The uncommitted spans as `(first operation, where, age of its reply)`, for a token.
+    pub fn spans(&self, now: Time) -> impl Iterator<Item = (u64, Edge, Duration)> + '_ {
+        self.spans.iter().map(move |&span| (self.first_of(span), span.edge(), span.age(now)))
+    }
+
+    /// The inverse of [`spans`](Self::spans), possibly in another process.
+    pub fn restore(
+        id: SessionId,
+        worldline: WorldLine,
+        issued: u64,
+        spans: impl IntoIterator<Item = (u64, Edge, Duration)>,
+        now: Time,
+    ) -> Session {
+        let span = |(first, edge, age): (u64, Edge, Duration)| {
+            let age_ms = age.as_millis().min(i32::MAX as u128 / 2) as u32;
+            Span::new(edge, first, wrapping_ms(now).wrapping_sub(age_ms))
+        };
+        Session { id, worldline, issued, spans: spans.into_iter().map(span).collect() }
+    }
+
+    #[inline]
+    fn drop_committed(&mut self, cut: &Cut) {
+        let edges = self.spans.iter().map(|span| span.edge());
+        let committed = edges.take_while(|edge| cut.covers(edge.shard, edge.version)).count();
+        if committed == self.spans.len() && self.spans.spilled() {
+            self.spans = SmallVec::new();
+        } else if committed == self.spans.len() {
+            self.spans.clear();
+        } else if committed > 0 {
+            self.spans.drain(..committed);
+        }
+    }
+
+    fn first_of(&self, span: Span) -> u64 {
+        self.issued - u64::from((self.issued as u32).wrapping_sub(span.first_wrapping))
+    }
+}

@@ -1,0 +1,192 @@
+//! One shard's versions: the open one, and the sealed ones that are not yet committed.
+//!
+//! Only versions that hold operations are kept. The numbers between them are empty, need no disk
+//! write, and ride along in the reports of their neighbours.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use crate::deps::DepBits;
+use crate::{Deps, Edge, Position, Report, ShardId, Time, Version};
+
+/// What the shard's owner made of a version when it was sealed.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Checkpoint<U> {
+    /// Where the log ends with this version in it.
+    pub position: Position,
+    /// The memory that it holds until it is committed.
+    pub bytes: usize,
+    /// What takes the version back.
+    pub undo: U,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Sealed<U> {
+    version: Version,
+    deps: Deps,
+    first_used: Time,
+    sealed_at: Time,
+    checkpoint: Checkpoint<U>,
+}
+
+/// A version, and where the log ends with it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Mark {
+    version: Version,
+    position: Position,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Versions<U> {
+    shard: ShardId,
+    open: Version,
+    deps: DepBits,
+    /// When the open version took its first operation.
+    first_used: Option<Time>,
+    opened_at: Time,
+    sealed: VecDeque<Sealed<U>>,
+    sealed_bytes: usize,
+    reported: Mark,
+    committed: Mark,
+}
+
+impl<U> Versions<U> {
+    /// A shard that stands at its committed version and log position.
+    pub fn new(shard: ShardId, shards: usize, version: Version, position: Position) -> Self {
+        let committed = Mark { version, position };
+        Versions {
+            shard,
+            open: version.next(),
+            deps: DepBits::new(shards),
+            first_used: None,
+            opened_at: Time::default(),
+            sealed: VecDeque::new(),
+            sealed_bytes: 0,
+            reported: committed,
+            committed,
+        }
+    }
+
+    #[inline]
+    pub fn open(&self) -> Version {
+        self.open
+    }
+
+    pub fn persisted(&self) -> Version {
+        self.reported.version
+    }
+
+    pub fn committed_position(&self) -> Position {
+        self.committed.position
+    }
+
+    #[inline]
+    pub fn sealed_bytes(&self) -> usize {
+        self.sealed_bytes
+    }
+
+    /// Whether the open version holds an operation, and so needs a checkpoint when it ends.
+    pub fn is_used(&self) -> bool {
+        self.first_used.is_some()
+    }
+
+    /// When the oldest uncommitted operation ran.
+    #[inline]
+    pub fn oldest_uncommitted(&self) -> Option<Time> {
+        self.sealed.front().map(|oldest| oldest.first_used).or(self.first_used)
+    }
+
+    /// Since when the oldest version that is not yet persisted has waited for the disk.
+    pub fn oldest_unpersisted(&self) -> Option<Time> {
+        self.unreported().next().map(|oldest| oldest.sealed_at)
+    }
+
+    /// When the timer ends the open version. An idle shard has no timer, and only follows others.
+    pub fn seal_due(&self, interval: Duration) -> Option<Time> {
+        self.first_used.map(|_| self.opened_at + interval)
+    }
+
+    /// Puts an operation in the open version. `after` is its session's previous operation.
+    #[inline]
+    pub fn record(&mut self, after: Option<Edge>, now: Time) {
+        self.first_used.get_or_insert(now);
+        if let Some(edge) = after {
+            assert!(edge.version <= self.open, "a version must not depend on a higher one");
+            if edge.shard != self.shard {
+                self.deps.insert(edge.shard);
+            }
+        }
+    }
+
+    /// Seals the open version if `floor` is ahead of it, so that no version depends on a higher
+    /// one. Touches only memory: a stalled disk must not stall replies.
+    ///
+    /// It restarts the timer. Otherwise every shard's timer would drive the one shared clock.
+    pub fn advance_to(&mut self, floor: Version, now: Time, seal: impl FnOnce() -> Checkpoint<U>) {
+        if floor <= self.open {
+            return;
+        }
+        if let Some(first_used) = self.first_used.take() {
+            let (version, deps, checkpoint) = (self.open, self.deps.take(), seal());
+            self.sealed_bytes += checkpoint.bytes;
+            self.sealed.push_back(Sealed { version, deps, first_used, sealed_at: now, checkpoint });
+        }
+        self.open = floor;
+        self.opened_at = now;
+    }
+
+    /// The next report, if more is persisted than has been reported.
+    ///
+    /// A copy that was refilled from a snapshot can recover later positions but not earlier ones.
+    /// Versions that cannot be recovered alone are then reported as one with the first that can.
+    pub fn poll_report(&mut self, is_persisted: impl Fn(Position) -> bool) -> Option<Report> {
+        let Mark { version: after, mut position } = self.reported;
+        let is_safe = |at: Position| at == self.reported.position || is_persisted(at);
+        let first_safe = self.unreported().position(|sealed| is_safe(sealed.checkpoint.position));
+        let (mut needs, mut deps) = (after, Deps::default());
+        let mut unreported = self.unreported();
+        for sealed in unreported.by_ref().take(first_safe.map_or(0, |index| index + 1)) {
+            (needs, position) = (sealed.version, sealed.checkpoint.position);
+            deps.extend(&sealed.deps);
+        }
+        let through = Version(unreported.next().map_or(self.open, |next| next.version).0 - 1);
+        drop(unreported);
+        (through > after).then(|| {
+            self.reported = Mark { version: through, position };
+            Report { after, through, needs, deps, position }
+        })
+    }
+
+    /// Starts the reports again from the cut, for a coordinator that may have missed some.
+    pub fn report_again(&mut self) {
+        self.reported = self.committed;
+    }
+
+    /// Learns the cut, and hands back the undo that is no longer needed.
+    pub fn commit(&mut self, version: Version, mut discard: impl FnMut(U)) {
+        while self.sealed.front().is_some_and(|oldest| oldest.version <= version) {
+            let Checkpoint { position, bytes, undo } = self.sealed.pop_front().unwrap().checkpoint;
+            self.sealed_bytes -= bytes;
+            self.committed.position = position;
+            discard(undo);
+        }
+        self.committed.version = self.committed.version.max(version);
+        if self.reported.version < self.committed.version {
+            self.reported = self.committed;
+        }
+    }
+
+    /// Takes back every uncommitted version, newest first. The open one must have been sealed.
+    pub fn roll_back(&mut self, undo: impl FnMut(U)) {
+        assert!(!self.is_used(), "the open version must be sealed before it can be undone");
+        self.sealed.drain(..).rev().map(|sealed| sealed.checkpoint.undo).for_each(undo);
+        self.sealed_bytes = 0;
+        self.reported = self.committed;
+        self.open = self.committed.version.next();
+    }
+
+    fn unreported(&self) -> impl Iterator<Item = &Sealed<U>> {
+        let first = self.sealed.partition_point(|sealed| sealed.version <= self.reported.version);
+        self.sealed.range(first..)
+    }
+}
