@@ -1,1 +1,27 @@
-//! Tidemark's log crate.
+//! A shard's stable storage: its log, its snapshots and their copies.
+//!
+//! The log is a hash chain of **blocks**. Each names the [`Position`](tidemark_dpr::Position)
+//! before it, and the coordinator's cut names the committed one. Recovery walks *backward* from
+//! there, so undone blocks, torn tails and a deposed owner's writes need no cleaning up: they are
+//! not ancestors. No file is ever truncated or rewritten.
+//!
+//! A **snapshot** is fuzzy: the owner reads its memory a chunk at a time while the log grows from
+//! `begin` to `end`. Its chunks and the blocks from `begin` give the state at `end` or later, on a
+//! chain that passes through both.
+//!
+//! There are two halves. The [`Writer`] lives with the shard's owner and does no I/O. It streams
+//! [`Job`]s to a [`Replica`] on each node that keeps a copy, and learns from their [`Ack`]s which
+//! positions would survive. A replica blocks on an [`Fs`]: [`DiskFs`] in production, [`MemDisk`]
+//! in simulation. Nothing here reads a clock or draws an unseeded random number.
+
+mod format;
+mod fs;
+mod job;
+mod replica;
+mod writer;
+
+pub use format::Footprint;
+pub use fs::{DiskFs, DiskImage, Fs, MemDisk, ReadFile, SECTOR_BYTES, WriteFile};
+pub use job::{Ack, Job};
+pub use replica::{LoadError, Replica};
+pub use writer::{CopyState, CopyStatus, Limits, SnapshotPhase, Writer};

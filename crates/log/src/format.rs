@@ -1,0 +1,266 @@
+//! The bytes on disk. Integers are little-endian.
+//!
+//! ```text
+//! file    = file header, then records; each write is padded with zeros to a whole sector
+//! header  = "TIDEMARK" | format u32 | shard u32 | cluster u128 | file number u64 | check u64
+//! record  = kind u32 | tenure u32 | length u64 | position 2×u64 | payload hash u64 | check u64
+//!           | payload
+//! ```
+//!
+//! A record's check is salted with its cluster, shard, file and offset, so it is valid in one place
+//! only. A reader that meets padding or damage can therefore try again at the next sector.
+
+use std::{fmt, io};
+
+use bytes::{Buf, BufMut};
+use serde::{Deserialize, Serialize};
+use tidemark_dpr::{Position, ShardId, Tenure};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use crate::fs::{ReadFile, SECTOR_BYTES};
+use crate::job::Payload;
+
+pub(crate) const FORMAT_VERSION: u32 = 1;
+/// The size of a file's header, and of a record's.
+pub(crate) const HEADER_BYTES: usize = 48;
+const CHECKED_BYTES: usize = HEADER_BYTES - 8;
+const MAGIC: &[u8; 8] = b"TIDEMARK";
+
+pub(crate) type Header = [u8; HEADER_BYTES];
+
+/// What a copy takes on disk, padding included.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Footprint {
+    pub snapshot_bytes: u64,
+    /// Counted from the newest snapshot's begin.
+    pub log_bytes: u64,
+}
+
+/// The space that a record takes when it is written alone.
+pub(crate) fn padded(payload_bytes: u64) -> u64 {
+    (payload_bytes + HEADER_BYTES as u64).next_multiple_of(SECTOR_BYTES as u64)
+}
+
+/// The position after a payload of this length and hash.
+pub(crate) fn chain(prev: Position, len: u64, hash: u64) -> Position {
+    Position {
+        offset: prev.offset.saturating_add(len),
+        checksum: hash_words([prev.offset, prev.checksum, len, hash]),
+    }
+}
+
+fn hash_words(words: [u64; 4]) -> u64 {
+    xxh3_64(words.map(u64::to_le_bytes).as_flattened())
+}
+
+/// Whose files these are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Identity {
+    pub cluster: u128,
+    pub shard: ShardId,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum FileKind {
+    Segment,
+    Snapshot,
+}
+
+/// Segments and snapshots share one counter, so names sort by age.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct FileName {
+    pub number: u64,
+    pub kind: FileKind,
+}
+
+impl FileName {
+    /// `None` for a file that is not ours, such as `lost+found`.
+    pub fn parse(text: &str) -> Option<Self> {
+        let (digits, kind) = match text.split_once('.')? {
+            (digits, "log") => (digits, FileKind::Segment),
+            (digits, "snap") => (digits, FileKind::Snapshot),
+            _ => return None,
+        };
+        let name = Self { number: digits.parse().ok()?, kind };
+        (digits.len() == 12 && name.to_string() == text).then_some(name)
+    }
+}
+
+impl fmt::Display for FileName {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let extension = match self.kind {
+            FileKind::Segment => "log",
+            FileKind::Snapshot => "snap",
+        };
+        write!(f, "{:012}.{extension}", self.number)
+    }
+}
+
+/// What a file's intact header says.
+pub(crate) struct FileHeader {
+    pub format: u32,
+    pub identity: Identity,
+}
+
+impl FileHeader {
+    pub fn encode(identity: Identity, name: FileName) -> Header {
+        let mut header = [0; HEADER_BYTES];
+        let mut out = &mut header[..];
+        out.put_slice(MAGIC);
+        out.put_u32_le(FORMAT_VERSION);
+        out.put_u32_le(identity.shard.0.into());
+        out.put_u128_le(identity.cluster);
+        out.put_u64_le(name.number);
+        seal(header, 0)
+    }
+
+    /// `None` if the header is torn or damaged, which does not condemn the file's records.
+    pub fn read(file: &mut dyn ReadFile) -> io::Result<Option<Self>> {
+        let mut header = [0; HEADER_BYTES];
+        if file.size() >= HEADER_BYTES as u64 {
+            file.read_at(0, &mut header)?;
+        }
+        let Some(mut fields) = header.strip_prefix(MAGIC).filter(|_| seal(header, 0) == header)
+        else {
+            return Ok(None);
+        };
+        let format = fields.get_u32_le();
+        let shard = ShardId(fields.get_u32_le() as u16);
+        Ok(Some(Self { format, identity: Identity { shard, cluster: fields.get_u128_le() } }))
+    }
+}
+
+fn seal(mut header: Header, salt: u64) -> Header {
+    let check = xxh3_64_with_seed(&header[..CHECKED_BYTES], salt);
+    header[CHECKED_BYTES..].copy_from_slice(&check.to_le_bytes());
+    header
+}
+
+/// Ties records to one file of one shard of one cluster.
+#[derive(Clone, Copy)]
+pub(crate) struct Salt(u64);
+
+impl Salt {
+    pub fn new(Identity { cluster, shard }: Identity, name: FileName) -> Self {
+        Self(hash_words([cluster as u64, (cluster >> 64) as u64, shard.0.into(), name.number]))
+    }
+}
+
+/// A record's kind, which gives its position a meaning.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Kind {
+    /// The position is the block's `prev`.
+    Block = 1,
+    /// The position is the snapshot's begin.
+    Begin = 2,
+    Chunk = 3,
+    /// The position is the snapshot's end, and the payload is the [`digest`] of its chunks.
+    End = 4,
+}
+
+/// Names the chunks of a snapshot, which are chained like blocks from the default position.
+pub(crate) fn digest(chunks: Position) -> Vec<u8> {
+    [chunks.offset, chunks.checksum].map(u64::to_le_bytes).concat()
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Record {
+    pub kind: Kind,
+    pub tenure: Tenure,
+    pub position: Position,
+    pub len: u64,
+    pub hash: u64,
+}
+
+impl Record {
+    pub fn new(kind: Kind, tenure: Tenure, position: Position, payload: &Payload) -> Self {
+        Self { kind, tenure, position, len: payload.len(), hash: payload.hash }
+    }
+
+    /// Where a block ends.
+    pub fn end(&self) -> Position {
+        chain(self.position, self.len, self.hash)
+    }
+
+    pub fn encode(&self, salt: Salt, at: u64) -> Header {
+        let mut header = [0; HEADER_BYTES];
+        let mut out = &mut header[..];
+        out.put_u32_le(self.kind as u32);
+        out.put_u32_le(self.tenure.0);
+        out.put_u64_le(self.len);
+        out.put_u64_le(self.position.offset);
+        out.put_u64_le(self.position.checksum);
+        out.put_u64_le(self.hash);
+        seal(header, salt.0 ^ at)
+    }
+
+    fn decode(header: Header, salt: Salt, at: u64) -> Option<Self> {
+        let mut fields = &header[..];
+        let kind = fields.get_u32_le();
+        let kinds = [Kind::Block, Kind::Begin, Kind::Chunk, Kind::End];
+        let record = Self {
+            kind: kinds.into_iter().find(|&known| known as u32 == kind)?,
+            tenure: Tenure(fields.get_u32_le()),
+            len: fields.get_u64_le(),
+            position: Position { offset: fields.get_u64_le(), checksum: fields.get_u64_le() },
+            hash: fields.get_u64_le(),
+        };
+        (seal(header, salt.0 ^ at) == header).then_some(record)
+    }
+}
+
+/// Reads the intact records of a file, and steps over everything else.
+pub(crate) struct Records {
+    file: Box<dyn ReadFile>,
+    salt: Salt,
+    at: u64,
+    limit: u64,
+    payload: Vec<u8>,
+}
+
+impl Records {
+    /// Nothing from `limit` on is read.
+    pub fn new(file: Box<dyn ReadFile>, salt: Salt, limit: u64) -> Self {
+        let limit = limit.min(file.size());
+        Self { file, salt, at: HEADER_BYTES as u64, limit, payload: Vec::new() }
+    }
+
+    /// The next intact record and its offset.
+    pub fn next(&mut self) -> io::Result<Option<(u64, Record)>> {
+        while self.at < self.limit {
+            let at = self.at;
+            let Some(record) = self.header_at(at)? else {
+                self.at = (at + 1).next_multiple_of(SECTOR_BYTES as u64);
+                continue;
+            };
+            self.at = at + HEADER_BYTES as u64 + record.len;
+            if self.verify(at, &record)? {
+                return Ok(Some((at, record)));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Reads a record that was seen before, and says whether it is still intact.
+    pub fn revisit(&mut self, at: u64, record: &Record) -> io::Result<bool> {
+        Ok(self.header_at(at)? == Some(*record) && self.verify(at, record)?)
+    }
+
+    /// The payload of the record last read.
+    pub fn payload(&self) -> &[u8] {
+        &self.payload
+    }
+
+    fn header_at(&mut self, at: u64) -> io::Result<Option<Record>> {
+        let Some(room) = self.limit.checked_sub(at + HEADER_BYTES as u64) else { return Ok(None) };
+        let mut header = [0; HEADER_BYTES];
+        self.file.read_at(at, &mut header)?;
+        Ok(Record::decode(header, self.salt, at).filter(|record| record.len <= room))
+    }
+
+    fn verify(&mut self, at: u64, record: &Record) -> io::Result<bool> {
+        self.payload.resize(record.len as usize, 0);
+        self.file.read_at(at + HEADER_BYTES as u64, &mut self.payload)?;
+        Ok(xxh3_64(&self.payload) == record.hash)
+    }
+}

@@ -1,0 +1,329 @@
+//! A disk in memory that keeps only the promises a real one makes, and fails on request.
+
+use std::collections::BTreeMap;
+use std::io::{self, ErrorKind};
+use std::mem;
+use std::ops::Range;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use rand::rngs::StdRng;
+use rand::seq::IteratorRandom;
+use rand::{Rng, SeedableRng};
+
+use super::{Fs, ReadFile, SECTOR_BYTES, WriteFile};
+
+/// The unit in which an unsynced write survives a power cut, or does not.
+const TEAR_BYTES: usize = 512;
+
+/// One machine's disk. Clones are handles to the same disk.
+#[derive(Clone, Default)]
+pub struct MemDisk(Arc<Mutex<State>>);
+
+/// A disk's contents at one moment, unsynced writes included.
+#[derive(Clone, Default)]
+pub struct DiskImage {
+    files: BTreeMap<Path, File>,
+    /// Removed, but able to come back until their directory is synced.
+    removed: BTreeMap<Path, File>,
+}
+
+/// A directory and a name.
+type Path = (String, String);
+
+#[derive(Default)]
+struct State {
+    image: DiskImage,
+    /// Counts the events after which no open file can still be open.
+    boots: u64,
+    operations_left: Option<u64>,
+    capacity: Option<u64>,
+    syncs_fail: bool,
+}
+
+#[derive(Clone, Default)]
+struct File {
+    bytes: Vec<u8>,
+    /// Bytes before this are not waiting to be written.
+    clean: usize,
+    /// Clean, but never written, because a sync failed.
+    unwritten: Vec<Range<usize>>,
+    name_is_durable: bool,
+}
+
+impl File {
+    fn drop_cache(&mut self) {
+        for range in mem::take(&mut self.unwritten) {
+            self.bytes[range].fill(0);
+        }
+    }
+
+    fn sync(&mut self, fails: bool) -> io::Result<()> {
+        let dirty = mem::replace(&mut self.clean, self.bytes.len())..self.bytes.len();
+        if fails {
+            self.unwritten.push(dirty);
+            return Err(io::Error::other("simulated fsync failure"));
+        }
+        Ok(())
+    }
+
+    fn lose_power(&mut self, rng: &mut StdRng) {
+        self.drop_cache();
+        match rng.random_range(0..4) {
+            0 => self.bytes.truncate(self.clean),
+            1 => self.bytes.truncate(rng.random_range(self.clean..=self.bytes.len())),
+            2 => {
+                for piece in self.bytes[self.clean..].chunks_mut(TEAR_BYTES) {
+                    match rng.random_range(0..8) {
+                        0 => piece.fill(0),
+                        1 => rng.fill(piece),
+                        _ => {}
+                    }
+                }
+            }
+            _ => {}
+        }
+        self.clean = self.bytes.len();
+        self.name_is_durable = true;
+    }
+}
+
+impl State {
+    fn bytes_used(&self) -> u64 {
+        self.image.files.values().map(|file| file.bytes.len() as u64).sum()
+    }
+
+    fn file(&mut self, path: &Path) -> io::Result<&mut File> {
+        self.image.files.get_mut(path).ok_or_else(|| ErrorKind::NotFound.into())
+    }
+}
+
+impl MemDisk {
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// One directory of this disk.
+    pub fn fs(&self, dir: &str) -> Box<dyn Fs> {
+        Box::new(MemFs { disk: self.clone(), dir: dir.to_owned() })
+    }
+
+    /// Keeps, drops or tears each unsynced write, creation and removal, and ends
+    /// [`fail_after`](Self::fail_after). Make new replicas afterwards, as a reboot would.
+    pub fn power_loss(&self, seed: u64) {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let mut state = self.state();
+        let DiskImage { mut files, removed } = mem::take(&mut state.image);
+        files.retain(|_, file| file.name_is_durable || rng.random());
+        files.extend(removed.into_iter().filter(|_| rng.random()));
+        files.values_mut().for_each(|file| file.lose_power(rng));
+        state.image.files = files;
+        state.boots += 1;
+        state.operations_left = None;
+    }
+
+    /// Lets `operations` more succeed and fails all the rest, to stop a replica inside a batch.
+    pub fn fail_after(&self, operations: u64) {
+        self.state().operations_left = Some(operations);
+    }
+
+    /// A full disk takes no more bytes, even if files are removed.
+    pub fn set_full(&self, full: bool) {
+        self.set_capacity(full.then_some(0));
+    }
+
+    /// A write that would pass `bytes` in all is cut short, and fails.
+    pub fn set_capacity(&self, bytes: Option<u64>) {
+        self.state().capacity = bytes;
+    }
+
+    /// While on, every sync fails. As on Linux, its pages are marked clean and never written, so a
+    /// later sync succeeds without saving them.
+    pub fn fail_syncs(&self, on: bool) {
+        self.state().syncs_fail = on;
+    }
+
+    /// Ends `fail_after`, `set_full`, `set_capacity` and `fail_syncs`.
+    pub fn heal(&self) {
+        let mut state = self.state();
+        (state.operations_left, state.capacity, state.syncs_fail) = (None, None, false);
+    }
+
+    pub fn image(&self) -> DiskImage {
+        self.state().image.clone()
+    }
+
+    pub fn restore(&self, image: DiskImage) {
+        let mut state = self.state();
+        state.image = image;
+        state.boots += 1;
+    }
+
+    pub fn wipe(&self) {
+        self.restore(DiskImage::default());
+    }
+
+    /// Harms one file: flips a bit, zeroes a sector, cuts it short or deletes it.
+    pub fn damage(&self, seed: u64) {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let files = &mut self.state().image.files;
+        let victim = files.iter_mut().filter(|(_, file)| !file.bytes.is_empty()).choose(rng);
+        let Some((path, file)) = victim else { return };
+        file.drop_cache();
+        // Small records leave a sector mostly padding, so aim at its start half the time.
+        let anywhere = rng.random_range(0..file.bytes.len());
+        let sector = anywhere - anywhere % SECTOR_BYTES;
+        let at = if rng.random() { anywhere } else { sector + (anywhere - sector) % 128 };
+        match rng.random_range(0..5) {
+            0 | 1 => file.bytes[at] ^= 1 << rng.random_range(0..8),
+            2 => file.bytes[sector..].iter_mut().take(SECTOR_BYTES).for_each(|byte| *byte = 0),
+            3 => {
+                file.bytes.truncate(at);
+                file.clean = file.clean.min(at);
+            }
+            _ => {
+                let path = path.clone();
+                files.remove(&path);
+            }
+        }
+    }
+
+    pub fn bytes_used(&self) -> u64 {
+        self.state().bytes_used()
+    }
+
+    pub fn file_count(&self) -> usize {
+        self.state().image.files.len()
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.0.lock().expect("no thread panics while it holds the disk")
+    }
+
+    /// Starts one operation, unless the disk has stopped.
+    fn operate(&self) -> io::Result<MutexGuard<'_, State>> {
+        let mut state = self.state();
+        if let Some(left) = &mut state.operations_left {
+            *left = left.checked_sub(1).ok_or_else(|| io::Error::other("simulated I/O error"))?;
+        }
+        Ok(state)
+    }
+}
+
+struct MemFs {
+    disk: MemDisk,
+    dir: String,
+}
+
+impl MemFs {
+    fn path(&self, name: &str) -> Path {
+        (self.dir.clone(), name.to_owned())
+    }
+}
+
+impl Fs for MemFs {
+    fn location(&self) -> String {
+        self.dir.clone()
+    }
+
+    fn list(&mut self) -> io::Result<Vec<(String, u64)>> {
+        let state = self.disk.operate()?;
+        let ours = state.image.files.iter().filter(|((dir, _), _)| *dir == self.dir);
+        Ok(ours.map(|((_, name), file)| (name.clone(), file.bytes.len() as u64)).collect())
+    }
+
+    fn create(&mut self, name: &str) -> io::Result<Box<dyn WriteFile>> {
+        let mut state = self.disk.operate()?;
+        let path = self.path(name);
+        if state.image.files.contains_key(&path) {
+            return Err(ErrorKind::AlreadyExists.into());
+        }
+        state.image.files.insert(path.clone(), File::default());
+        Ok(Box::new(MemWriter { disk: self.disk.clone(), path, boot: state.boots }))
+    }
+
+    fn open(&mut self, name: &str) -> io::Result<Box<dyn ReadFile>> {
+        let mut state = self.disk.operate()?;
+        let fails = state.syncs_fail;
+        let file = state.file(&self.path(name))?;
+        file.sync(fails)?;
+        file.drop_cache();
+        Ok(Box::new(MemReader { disk: self.disk.clone(), bytes: file.bytes.clone() }))
+    }
+
+    fn remove(&mut self, name: &str) -> io::Result<()> {
+        let image = &mut self.disk.operate()?.image;
+        let gone = image.files.remove_entry(&self.path(name));
+        image.removed.extend(gone.filter(|(_, file)| file.name_is_durable));
+        Ok(())
+    }
+
+    fn sync_dir(&mut self) -> io::Result<()> {
+        let mut state = self.disk.operate()?;
+        if state.syncs_fail {
+            return Err(io::Error::other("simulated fsync failure"));
+        }
+        state.image.removed.retain(|(dir, _), _| *dir != self.dir);
+        for ((dir, _), file) in &mut state.image.files {
+            file.name_is_durable |= *dir == self.dir;
+        }
+        Ok(())
+    }
+
+    fn remove_dir(&mut self) -> io::Result<()> {
+        self.disk.operate().map(drop)
+    }
+}
+
+struct MemWriter {
+    disk: MemDisk,
+    path: Path,
+    boot: u64,
+}
+
+impl MemWriter {
+    fn operate(&self) -> io::Result<MutexGuard<'_, State>> {
+        let state = self.disk.operate()?;
+        if state.boots == self.boot { Ok(state) } else { Err(ErrorKind::NotFound.into()) }
+    }
+}
+
+impl WriteFile for MemWriter {
+    fn append(&mut self, parts: &[&[u8]]) -> io::Result<()> {
+        let mut state = self.operate()?;
+        let room = state.capacity.map(|capacity| capacity.saturating_sub(state.bytes_used()));
+        let bytes = &mut state.file(&self.path)?.bytes;
+        let start = bytes.len();
+        parts.iter().for_each(|part| bytes.extend_from_slice(part));
+        match room {
+            Some(room) if room < (bytes.len() - start) as u64 => {
+                bytes.truncate(start + room as usize);
+                Err(ErrorKind::StorageFull.into())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn sync(&mut self) -> io::Result<()> {
+        let mut state = self.operate()?;
+        let fails = state.syncs_fail;
+        state.file(&self.path)?.sync(fails)
+    }
+}
+
+struct MemReader {
+    disk: MemDisk,
+    bytes: Vec<u8>,
+}
+
+impl ReadFile for MemReader {
+    fn size(&self) -> u64 {
+        self.bytes.len() as u64
+    }
+
+    fn read_at(&mut self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        drop(self.disk.operate()?);
+        let bytes = self.bytes.get(offset as usize..).and_then(|rest| rest.get(..buffer.len()));
+        buffer.copy_from_slice(bytes.ok_or(ErrorKind::UnexpectedEof)?);
+        Ok(())
+    }
+}

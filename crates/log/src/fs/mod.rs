@@ -1,0 +1,53 @@
+//! All that a copy needs of a file system: one flat directory of append-only files.
+
+mod disk;
+mod memory;
+
+use std::io;
+
+pub use disk::DiskFs;
+pub use memory::{DiskImage, MemDisk};
+
+/// Every write is a multiple of this. So no sector is written twice, and a torn write cannot
+/// damage what an earlier sync made safe.
+pub const SECTOR_BYTES: usize = 4096;
+
+/// One shard's directory. Creations and removals are durable only after [`Fs::sync_dir`].
+pub trait Fs: Send {
+    /// Where this is, for error messages.
+    fn location(&self) -> String;
+
+    /// Each file's name and size, in any order. A directory that does not exist is empty.
+    fn list(&mut self) -> io::Result<Vec<(String, u64)>>;
+
+    /// Makes a new file, and the directory if need be. Fails if the file exists.
+    fn create(&mut self, name: &str) -> io::Result<Box<dyn WriteFile>>;
+
+    /// Syncs a file and opens it to read *from the medium*. The page cache will not do: after a
+    /// failed fsync Linux keeps pages that it never wrote, and the next fsync succeeds.
+    fn open(&mut self, name: &str) -> io::Result<Box<dyn ReadFile>>;
+
+    /// Succeeds if the file is already gone.
+    fn remove(&mut self, name: &str) -> io::Result<()>;
+
+    fn sync_dir(&mut self) -> io::Result<()>;
+
+    /// Removes the directory if it is empty.
+    fn remove_dir(&mut self) -> io::Result<()>;
+}
+
+/// A file being written. After any error it must be dropped.
+pub trait WriteFile: Send {
+    /// Appends `parts`, which together are a multiple of [`SECTOR_BYTES`].
+    fn append(&mut self, parts: &[&[u8]]) -> io::Result<()>;
+
+    fn sync(&mut self) -> io::Result<()>;
+}
+
+/// A file being read.
+pub trait ReadFile {
+    fn size(&self) -> u64;
+
+    /// Fills `buffer`, or fails.
+    fn read_at(&mut self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+}

@@ -1,0 +1,135 @@
+//! What an owner and a copy say to each other.
+//!
+//! They talk in **streams**. A stream opens by agreeing on a position, and then carries one
+//! unbroken chain of blocks, with snapshots woven in. Anything unusual (a lost link, a failed
+//! write, a rollback, a copy left behind) ends the stream and opens another, so there is one
+//! recovery path and it runs all the time.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidemark_dpr::{Position, Tenure};
+use xxhash_rust::xxh3::xxh3_64;
+
+/// Names a stream. Later streams compare greater.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct StreamId {
+    pub tenure: Tenure,
+    pub number: u64,
+}
+
+/// An owner's request to one copy. Deliver a copy's jobs in order.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Job {
+    pub(crate) stream: StreamId,
+    /// Counts from 1 within the stream. `Open` and `Probe` repeat the last number used.
+    pub(crate) sequence: u64,
+    pub(crate) work: Work,
+}
+
+impl Job {
+    /// The size of the payload that the job carries, if any.
+    pub fn bytes(&self) -> usize {
+        self.work.bytes()
+    }
+
+    pub fn tenure(&self) -> Tenure {
+        self.stream.tenure
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Work {
+    /// Asks for the highest of these positions that the copy can recover.
+    Open {
+        offers: Vec<Position>,
+    },
+    /// Asks a silent copy whether it has had every job.
+    Probe,
+    Block {
+        prev: Position,
+        payload: Payload,
+    },
+    BeginSnapshot {
+        begin: Position,
+    },
+    Chunk(Payload),
+    EndSnapshot {
+        end: Position,
+    },
+    /// Nothing earlier than `committed` will be asked for again.
+    Prune {
+        committed: Position,
+    },
+}
+
+impl Work {
+    pub fn bytes(&self) -> usize {
+        match self {
+            Work::Block { payload, .. } | Work::Chunk(payload) => payload.bytes.len(),
+            _ => 0,
+        }
+    }
+}
+
+/// Bytes with the hash that the owner took of them. It goes with them to the disk and back.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Payload {
+    pub hash: u64,
+    pub bytes: Bytes,
+}
+
+impl Payload {
+    pub fn new(bytes: impl Into<Bytes>) -> Self {
+        let bytes = bytes.into();
+        Self { hash: xxh3_64(&bytes), bytes }
+    }
+
+    pub fn is_intact(&self) -> bool {
+        xxh3_64(&self.bytes) == self.hash
+    }
+
+    pub fn len(&self) -> u64 {
+        self.bytes.len() as u64
+    }
+}
+
+impl std::fmt::Debug for Payload {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{} bytes #{:016x}", self.bytes.len(), self.hash)
+    }
+}
+
+/// A copy's answer to the jobs of one stream.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ack {
+    pub(crate) stream: StreamId,
+    pub(crate) reply: Reply,
+}
+
+impl Ack {
+    /// The tenure of the owner that this is for.
+    pub fn tenure(&self) -> Tenure {
+        self.stream.tenure
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Reply {
+    /// Every job up to `sequence` is done, and its blocks and ended snapshots are synced.
+    /// `found` is the answer to `Open`. Every ack repeats it, so that an owner notices if a
+    /// repeated `Open` was answered again from a different disk.
+    Done {
+        sequence: u64,
+        found: Option<Reach>,
+    },
+    /// The copy does not know this stream, or has missed a job of it.
+    Reopen,
+    Failed(String),
+}
+
+/// A copy can recover every position on the chain from `floor` to `tip`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Reach {
+    pub floor: Position,
+    pub tip: Position,
+}

@@ -1,0 +1,316 @@
+//! A copy's files, and an index that never runs ahead of them: a block or snapshot enters the
+//! index only after its bytes and its file's name are synced.
+
+use std::collections::BTreeMap;
+use std::io;
+
+use tidemark_dpr::{Position, Tenure};
+
+use super::LoadError;
+use super::files::{Appender, SnapshotCheck, survey};
+use super::index::{Contents, Index, Route, Span};
+use crate::format::{
+    FORMAT_VERSION, FileHeader, FileKind, FileName, Footprint, Identity, Kind, Record, Records,
+    Salt,
+};
+use crate::fs::Fs;
+use crate::job::Payload;
+
+type Result<T> = std::result::Result<T, LoadError>;
+type Apply<'a> = &'a mut dyn FnMut(&[u8]) -> std::result::Result<(), String>;
+
+/// A segment this large is followed by a new one.
+const SEGMENT_BYTES: u64 = 64 << 20;
+
+pub(super) struct Directory {
+    fs: Box<dyn Fs>,
+    pub identity: Identity,
+    pub index: Index,
+    /// The highest tenure found in the files.
+    pub tenure_on_disk: Tenure,
+    pub segment_bytes: u64,
+    last_number: u64,
+    segment: Option<Appender>,
+    snapshot: Option<Appender>,
+    /// Files in which a write or sync failed, and how much of each had been synced before.
+    failed: BTreeMap<FileName, u64>,
+}
+
+impl Directory {
+    pub fn new(fs: Box<dyn Fs>, identity: Identity) -> Self {
+        Self {
+            fs,
+            identity,
+            index: Index::default(),
+            tenure_on_disk: Tenure::default(),
+            segment_bytes: SEGMENT_BYTES,
+            last_number: 0,
+            segment: None,
+            snapshot: None,
+            failed: BTreeMap::new(),
+        }
+    }
+
+    /// Makes the index true of the disk. Files are read only if they are not the ones it knows.
+    pub fn refresh(&mut self) -> Result<()> {
+        let listing = self.list()?;
+        if self.matches(&listing) {
+            return Ok(());
+        }
+        self.forget();
+        let mut index = Index::default();
+        for (&name, &size) in &listing {
+            self.last_number = self.last_number.max(name.number);
+            // An I/O error is never taken for damage: it may pass, and the file may be needed.
+            let contents = survey(self.read(name)?, size, &mut self.tenure_on_disk);
+            index.files.insert(name, contents.map_err(|error| self.unreadable(name, error))?);
+        }
+        if !listing.is_empty() {
+            self.sync_dir()?;
+        }
+        self.index = index;
+        Ok(())
+    }
+
+    /// Removes files that hold nothing usable. They are evidence until the shard is known to have
+    /// been recovered from somewhere, so a load that fails must not come here.
+    pub fn sweep(&mut self) -> Result<()> {
+        let in_use = [&self.segment, &self.snapshot].map(|file| file.as_ref().map(|f| f.name));
+        let mut useless = self.index.useless();
+        useless.retain(|&name| !in_use.contains(&Some(name)));
+        useless.into_iter().try_for_each(|name| self.remove(name))
+    }
+
+    /// Appends blocks with one write and one sync.
+    pub fn append_blocks(&mut self, blocks: &[(Record, Payload)]) -> Result<()> {
+        let mut segment = match self.segment.take() {
+            Some(segment) if segment.size < self.segment_bytes => segment,
+            _ => self.create(FileKind::Segment)?,
+        };
+        let is_new = segment.size == 0;
+        let placed = segment.append(blocks).and_then(|placed| {
+            segment.sync()?;
+            if is_new {
+                self.fs.sync_dir()?;
+            }
+            Ok(placed)
+        });
+        let placed = placed.map_err(|error| self.give_up(segment.name, error))?;
+        let contents = self.index.files.entry(segment.name).or_default();
+        contents.blocks.extend(placed);
+        contents.size = segment.size;
+        self.segment = Some(segment);
+        Ok(())
+    }
+
+    /// Starts a snapshot's file. Later blocks go to later files, so that the earlier ones can go.
+    pub fn begin_snapshot(&mut self) -> Result<()> {
+        self.segment = None;
+        self.snapshot = Some(self.create(FileKind::Snapshot)?);
+        Ok(())
+    }
+
+    /// Writes to the snapshot, and syncs it if these records complete it as `whole`.
+    pub fn append_to_snapshot(
+        &mut self,
+        records: &[(Record, Payload)],
+        whole: Option<Span>,
+    ) -> Result<()> {
+        let mut snapshot = self.snapshot.take().expect("a snapshot has begun");
+        let mut written = snapshot.append(records).map(drop);
+        if whole.is_some() {
+            written = written.and_then(|()| snapshot.sync()).and_then(|()| self.fs.sync_dir());
+        }
+        written.map_err(|error| self.give_up(snapshot.name, error))?;
+        if whole.is_some() {
+            let contents = Contents { size: snapshot.size, blocks: Vec::new(), span: whole };
+            self.index.files.insert(snapshot.name, contents);
+        } else {
+            self.snapshot = Some(snapshot);
+        }
+        Ok(())
+    }
+
+    pub fn abandon_snapshot(&mut self) {
+        if let Some(snapshot) = self.snapshot.take() {
+            // If this fails, the next sweep tries again.
+            let _ = self.remove(snapshot.name);
+        }
+    }
+
+    /// Deletes what `committed` has made obsolete. A crash may bring any of it back, harmlessly.
+    pub fn prune(&mut self, committed: Position) -> Result<()> {
+        let obsolete = self.index.obsolete(committed);
+        if obsolete.is_empty() {
+            return Ok(());
+        }
+        let listing = self.list()?;
+        if !self.matches(&listing) {
+            let error = io::Error::other("its files were changed by something else");
+            return Err(self.unreadable("", error));
+        }
+        obsolete.into_iter().try_for_each(|name| self.remove(name))
+    }
+
+    pub fn load(&mut self, target: Position, apply: Apply<'_>) -> Result<Footprint> {
+        self.refresh()?;
+        let route = self.index.route(target).map_err(|stranded| self.no_route(target, stranded))?;
+        if let Err(error) = self.replay(&route, apply) {
+            // The next survey will see any new damage, and may find a way round it.
+            self.forget();
+            return Err(error);
+        }
+        self.segment = None;
+        self.sweep()?;
+        self.append_blocks(&[])?;
+        Ok(self.index.footprint(&route))
+    }
+
+    pub fn discard(&mut self) -> Result<()> {
+        self.forget();
+        let names: Vec<_> = self.list()?.into_keys().collect();
+        for &name in &names {
+            // A file too broken to read may go, but another cluster's is not ours to delete.
+            if let Err(error @ LoadError::Foreign { .. }) = self.read(name) {
+                return Err(error);
+            }
+        }
+        names.iter().try_for_each(|&name| self.remove(name))?;
+        if !names.is_empty() {
+            self.sync_dir()?;
+        }
+        self.fs.remove_dir().map_err(|error| self.unwritable("", error))
+    }
+
+    fn replay(&mut self, route: &Route, apply: Apply<'_>) -> Result<()> {
+        if let Some((name, span)) = route.snapshot {
+            self.replay_snapshot(name, span, apply)?;
+        }
+        for run in route.blocks.chunk_by(|a, b| a.file == b.file) {
+            let name = run[0].file;
+            let mut records = self.read(name)?;
+            for place in run {
+                let intact = records.revisit(place.at, &place.block);
+                if !intact.map_err(|error| self.unreadable(name, error))? {
+                    return Err(self.damaged(name));
+                }
+                apply(records.payload()).map_err(|reason| self.rejected(name, reason))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn replay_snapshot(&mut self, name: FileName, span: Span, apply: Apply<'_>) -> Result<()> {
+        let mut records = self.read(name)?;
+        let mut check = SnapshotCheck::default();
+        while check.span != Some(span) {
+            match records.next().map_err(|error| self.unreadable(name, error))? {
+                Some((_, record)) if check.accept(&record, records.payload()) => {
+                    if record.kind == Kind::Chunk {
+                        apply(records.payload()).map_err(|reason| self.rejected(name, reason))?;
+                    }
+                }
+                _ => return Err(self.damaged(name)),
+            }
+        }
+        Ok(())
+    }
+
+    fn list(&mut self) -> Result<BTreeMap<FileName, u64>> {
+        let files = self.fs.list().map_err(|error| self.unreadable("", error))?;
+        Ok(files.iter().filter_map(|(name, size)| Some((FileName::parse(name)?, *size))).collect())
+    }
+
+    fn matches(&self, listing: &BTreeMap<FileName, u64>) -> bool {
+        let known = &self.index.files;
+        listing.keys().eq(known.keys())
+            && listing.values().zip(known.values()).all(|(&size, file)| size >= file.size)
+    }
+
+    fn forget(&mut self) {
+        (self.index, self.segment, self.snapshot) = (Index::default(), None, None);
+    }
+
+    /// Syncs a file and checks whose it is.
+    fn read(&mut self, name: FileName) -> Result<Records> {
+        let opened = self.fs.open(&name.to_string()).and_then(|mut file| {
+            let header = FileHeader::read(&mut *file)?;
+            Ok((file, header))
+        });
+        let (file, header) = opened.map_err(|error| self.unreadable(name, error))?;
+        let Identity { cluster, shard } = self.identity;
+        match header {
+            Some(FileHeader { identity: its, .. }) if its != self.identity => {
+                let (file, its_cluster, its_shard) = (self.path(name), its.cluster, its.shard);
+                Err(LoadError::Foreign { shard, file, cluster, its_cluster, its_shard })
+            }
+            Some(FileHeader { format, .. }) if format != FORMAT_VERSION => {
+                Err(LoadError::Format { shard, file: self.path(name), format })
+            }
+            _ => {
+                let limit = self.failed.get(&name).copied().unwrap_or(u64::MAX);
+                Ok(Records::new(file, Salt::new(self.identity, name), limit))
+            }
+        }
+    }
+
+    fn create(&mut self, kind: FileKind) -> Result<Appender> {
+        self.last_number += 1;
+        let name = FileName { number: self.last_number, kind };
+        let file = self.fs.create(&name.to_string()).map_err(|e| self.unwritable(name, e))?;
+        self.index.files.insert(name, Contents::default());
+        Ok(Appender::new(file, self.identity, name))
+    }
+
+    /// After a failed write or sync, nothing more of the file is believed. If it holds nothing from
+    /// before, it goes, so that retries on a full disk leave no trail.
+    fn give_up(&mut self, name: FileName, error: io::Error) -> LoadError {
+        let contents = &self.index.files[&name];
+        self.failed.insert(name, contents.size);
+        if contents.extent().is_none() {
+            // If this fails too, the next sweep tries again.
+            let _ = self.remove(name);
+        }
+        self.unwritable(name, error)
+    }
+
+    fn remove(&mut self, name: FileName) -> Result<()> {
+        self.fs.remove(&name.to_string()).map_err(|error| self.unwritable(name, error))?;
+        self.index.files.remove(&name);
+        self.failed.remove(&name);
+        Ok(())
+    }
+
+    fn sync_dir(&mut self) -> Result<()> {
+        self.fs.sync_dir().map_err(|error| self.unwritable("", error))
+    }
+
+    fn path(&self, name: impl ToString) -> String {
+        format!("{}/{}", self.fs.location(), name.to_string())
+    }
+
+    fn no_route(&self, target: Position, stranded: Position) -> LoadError {
+        let (shard, dir, ends_at) = (self.identity.shard, self.fs.location(), self.index.extent());
+        if ends_at < target.offset {
+            LoadError::Behind { shard, dir, ends_at, target }
+        } else {
+            LoadError::Broken { shard, dir, breaks_at: stranded.offset, target }
+        }
+    }
+
+    fn unreadable(&self, name: impl ToString, error: io::Error) -> LoadError {
+        LoadError::Unreadable { shard: self.identity.shard, path: self.path(name), error }
+    }
+
+    fn unwritable(&self, name: impl ToString, error: io::Error) -> LoadError {
+        LoadError::Unwritable { shard: self.identity.shard, path: self.path(name), error }
+    }
+
+    fn damaged(&self, name: FileName) -> LoadError {
+        LoadError::Damaged { shard: self.identity.shard, file: self.path(name) }
+    }
+
+    fn rejected(&self, name: FileName, reason: String) -> LoadError {
+        LoadError::Rejected { shard: self.identity.shard, file: self.path(name), reason }
+    }
+}

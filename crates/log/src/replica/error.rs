@@ -1,0 +1,54 @@
+//! Why a copy could not be loaded or written, and what to do about it.
+
+use std::io;
+
+use tidemark_dpr::{Position, ShardId};
+
+use crate::format::FORMAT_VERSION;
+
+/// Why [`Replica::load`](crate::Replica::load) failed. Whatever it had applied must be thrown away.
+#[derive(Debug, thiserror::Error)]
+pub enum LoadError {
+    #[error(
+        "shard {shard}: the log in {dir} ends at byte {ends_at} but {} is committed; restore this \
+         disk or start a node that holds a copy", target.offset
+    )]
+    Behind { shard: ShardId, dir: String, ends_at: u64, target: Position },
+
+    #[error(
+        "shard {shard}: the log in {dir} is damaged or incomplete: nothing intact leads to byte \
+         {breaks_at}, and {} is committed; restore this disk or start a node that holds a copy",
+        target.offset
+    )]
+    Broken { shard: ShardId, dir: String, breaks_at: u64, target: Position },
+
+    #[error(
+        "shard {shard}: {file} no longer matches its checksums; check the disk, and load again or \
+         start a node that holds a copy"
+    )]
+    Damaged { shard: ShardId, file: String },
+
+    #[error(
+        "shard {shard}: {file} belongs to shard {its_shard} of cluster {its_cluster:032x}, and \
+         this is cluster {cluster:032x}; mount the right disk or move those files away"
+    )]
+    Foreign { shard: ShardId, file: String, cluster: u128, its_cluster: u128, its_shard: ShardId },
+
+    #[error(
+        "shard {shard}: {file} has format {format} and this build reads format {FORMAT_VERSION}; \
+         run the release that wrote it"
+    )]
+    Format { shard: ShardId, file: String, format: u32 },
+
+    #[error("shard {shard}: cannot read {path}: {error}; check the disk and its permissions")]
+    Unreadable { shard: ShardId, path: String, error: io::Error },
+
+    #[error("shard {shard}: cannot write {path}: {error}; free some space or replace the disk")]
+    Unwritable { shard: ShardId, path: String, error: io::Error },
+
+    #[error(
+        "shard {shard}: {file} is intact but its contents were rejected: {reason}; run the \
+         release that wrote it"
+    )]
+    Rejected { shard: ShardId, file: String, reason: String },
+}

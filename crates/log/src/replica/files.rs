@@ -1,0 +1,104 @@
+//! One file at a time: writing records to it, and finding out what it holds.
+
+use std::io;
+
+use tidemark_dpr::{Position, Tenure};
+
+use super::index::{Contents, Span};
+use crate::format::{
+    FileHeader, FileName, HEADER_BYTES, Header, Identity, Kind, Record, Records, Salt, chain,
+    digest,
+};
+use crate::fs::{SECTOR_BYTES, WriteFile};
+use crate::job::Payload;
+
+static PADDING: [u8; SECTOR_BYTES] = [0; SECTOR_BYTES];
+
+/// A file that this process created and may append to. No other file is ever written.
+pub(super) struct Appender {
+    pub name: FileName,
+    pub size: u64,
+    file: Box<dyn WriteFile>,
+    identity: Identity,
+}
+
+impl Appender {
+    pub fn new(file: Box<dyn WriteFile>, identity: Identity, name: FileName) -> Self {
+        Self { name, size: 0, file, identity }
+    }
+
+    /// Appends `records` in one padded write, and returns where each went.
+    pub fn append(&mut self, records: &[(Record, Payload)]) -> io::Result<Vec<(u64, Record)>> {
+        let salt = Salt::new(self.identity, self.name);
+        let file_header = FileHeader::encode(self.identity, self.name);
+        let mut parts: Vec<&[u8]> = Vec::with_capacity(2 * records.len() + 2);
+        let mut at = self.size;
+        if at == 0 {
+            parts.push(&file_header);
+            at = HEADER_BYTES as u64;
+        }
+
+        let mut placed = Vec::with_capacity(records.len());
+        for &(record, _) in records {
+            placed.push((at, record));
+            at += HEADER_BYTES as u64 + record.len;
+        }
+        let headers: Vec<Header> =
+            placed.iter().map(|(at, record)| record.encode(salt, *at)).collect();
+        for (header, (_, payload)) in headers.iter().zip(records) {
+            parts.extend([&header[..], &payload.bytes[..]]);
+        }
+
+        let size = at.next_multiple_of(SECTOR_BYTES as u64);
+        parts.push(&PADDING[..(size - at) as usize]);
+        self.file.append(&parts)?;
+        self.size = size;
+        Ok(placed)
+    }
+
+    pub fn sync(&mut self) -> io::Result<()> {
+        self.file.sync()
+    }
+}
+
+/// Follows a snapshot's records, to tell whether it is whole.
+#[derive(Default)]
+pub(super) struct SnapshotCheck {
+    begin: Option<Position>,
+    chunks: Position,
+    /// Set once the end has vouched for exactly the chunks that came before it.
+    pub span: Option<Span>,
+}
+
+impl SnapshotCheck {
+    /// Says whether `record` is the one that should come next.
+    pub fn accept(&mut self, record: &Record, payload: &[u8]) -> bool {
+        match (self.begin, record.kind) {
+            _ if self.span.is_some() => return false,
+            (None, Kind::Begin) => self.begin = Some(record.position),
+            (Some(_), Kind::Chunk) if record.position == self.chunks => {
+                self.chunks = chain(self.chunks, record.len, record.hash);
+            }
+            (Some(begin), Kind::End) if payload == digest(self.chunks) => {
+                self.span = Some(Span { begin, end: record.position });
+            }
+            _ => return false,
+        }
+        true
+    }
+}
+
+/// Verifies a whole file, and raises `tenure` to the highest that wrote to it.
+pub(super) fn survey(mut records: Records, size: u64, tenure: &mut Tenure) -> io::Result<Contents> {
+    let mut blocks = Vec::new();
+    let mut snapshot = SnapshotCheck::default();
+    while let Some((at, record)) = records.next()? {
+        *tenure = record.tenure.max(*tenure);
+        if record.kind != Kind::Block {
+            snapshot.accept(&record, records.payload());
+        } else if record.position.offset.checked_add(record.len) > Some(record.position.offset) {
+            blocks.push((at, record));
+        }
+    }
+    Ok(Contents { size, blocks, span: snapshot.span })
+}

@@ -1,0 +1,236 @@
+//! The disk side: one copy of one shard, on a thread that may block.
+//!
+//! A replica follows one stream at a time and takes nothing on trust. Each job must be the next in
+//! number, each block must continue the chain, and each payload must match the owner's hash. On any
+//! doubt or error it closes the stream, and the owner opens another from what is really on disk.
+
+mod directory;
+mod error;
+mod files;
+mod index;
+
+use std::{io, mem};
+
+use tidemark_dpr::{Position, ShardId};
+
+use self::directory::Directory;
+pub use self::error::LoadError;
+use self::index::Span;
+use crate::format::{Footprint, Identity, Kind, Record, digest};
+use crate::fs::Fs;
+use crate::job::{Ack, Job, Payload, Reach, Reply, StreamId, Work};
+
+/// One copy of a shard's log and snapshots. Only one may use a directory at a time.
+pub struct Replica {
+    directory: Directory,
+    /// The latest stream heard of. Earlier ones are refused.
+    latest: StreamId,
+    stream: Option<Stream>,
+}
+
+/// The open stream, which is always the latest.
+struct Stream {
+    id: StreamId,
+    found: Option<Reach>,
+    sequence: u64,
+    /// `None` while a copy that found nothing waits for a snapshot.
+    tip: Option<Position>,
+    snapshot: Option<Snapshot>,
+    /// Blocks of this batch that are not yet written.
+    blocks: Vec<(Record, Payload)>,
+    owes_ack: bool,
+}
+
+struct Snapshot {
+    begin: Position,
+    /// The chain of the chunks so far.
+    chunks: Position,
+    /// Records of this batch that are not yet written.
+    records: Vec<(Record, Payload)>,
+}
+
+impl From<LoadError> for Reply {
+    fn from(error: LoadError) -> Self {
+        Reply::Failed(error.to_string())
+    }
+}
+
+impl Replica {
+    /// Does no I/O. The files are verified when they are first needed.
+    pub fn new(fs: Box<dyn Fs>, cluster: u128, shard: ShardId) -> Self {
+        let directory = Directory::new(fs, Identity { cluster, shard });
+        Self { directory, latest: StreamId::default(), stream: None }
+    }
+
+    /// Sets the size at which a segment is followed by another, so that small tests get many.
+    #[must_use]
+    pub fn with_segment_bytes(mut self, bytes: u64) -> Self {
+        self.directory.segment_bytes = bytes;
+        self
+    }
+
+    /// Does a batch of jobs, with one sync for all the blocks unless a snapshot divides them.
+    /// One ack may answer many jobs.
+    pub fn run(&mut self, jobs: Vec<Job>) -> Vec<Ack> {
+        let mut acks = Vec::new();
+        for job in jobs {
+            let stream = job.stream;
+            if stream > self.latest {
+                self.finish_batch(&mut acks);
+                self.close();
+                self.latest = stream;
+            }
+            if let Err(reply) = self.handle(job) {
+                if stream == self.latest {
+                    self.close();
+                }
+                if acks.last().is_none_or(|last| last.stream != stream) {
+                    acks.push(Ack { stream, reply });
+                }
+            }
+        }
+        self.finish_batch(&mut acks);
+        acks
+    }
+
+    /// Recovers `target`: gives `apply` a snapshot's chunks and then the blocks from its begin, each
+    /// verified, in order. It also proves that the disk takes writes, by syncing a new segment.
+    pub fn load(
+        &mut self,
+        target: Position,
+        apply: &mut dyn FnMut(&[u8]) -> Result<(), String>,
+    ) -> Result<Footprint, LoadError> {
+        self.close();
+        self.directory.load(target, apply)
+    }
+
+    /// Deletes the copy, unless its files are another cluster's.
+    pub fn discard(&mut self) -> io::Result<()> {
+        self.close();
+        self.directory.discard().map_err(io::Error::other)
+    }
+
+    fn handle(&mut self, job: Job) -> Result<(), Reply> {
+        self.check_fence(job.stream)?;
+        let Some(stream) = &mut self.stream else {
+            let Work::Open { offers } = job.work else { return Err(Reply::Reopen) };
+            return self.open(job.stream, offers);
+        };
+        stream.owes_ack = true;
+        match job.work {
+            Work::Open { .. } => Ok(()),
+            Work::Probe if job.sequence == stream.sequence => Ok(()),
+            work if job.sequence == stream.sequence + 1 => {
+                stream.sequence += 1;
+                stream.perform(work, &mut self.directory)
+            }
+            _ => Err(Reply::Reopen),
+        }
+    }
+
+    fn check_fence(&self, stream: StreamId) -> Result<(), Reply> {
+        let tenure = self.latest.tenure.max(self.directory.tenure_on_disk);
+        if stream.tenure < tenure {
+            let shard = self.directory.identity.shard;
+            return Err(Reply::Failed(format!(
+                "shard {shard}: the owner of tenure {} has been replaced by that of tenure {tenure}",
+                stream.tenure
+            )));
+        }
+        if stream < self.latest { Err(Reply::Reopen) } else { Ok(()) }
+    }
+
+    fn open(&mut self, id: StreamId, offers: Vec<Position>) -> Result<(), Reply> {
+        self.directory.refresh()?;
+        self.check_fence(id)?;
+        self.directory.sweep()?;
+        let found = self.directory.index.best_of(offers);
+        self.stream = Some(Stream {
+            id,
+            found,
+            sequence: 0,
+            tip: found.map(|reach| reach.tip),
+            snapshot: None,
+            blocks: Vec::new(),
+            owes_ack: true,
+        });
+        Ok(())
+    }
+
+    fn close(&mut self) {
+        self.stream = None;
+        self.directory.abandon_snapshot();
+    }
+
+    fn finish_batch(&mut self, acks: &mut Vec<Ack>) {
+        let Some(stream) = self.stream.as_mut().filter(|stream| stream.owes_ack) else { return };
+        stream.owes_ack = false;
+        let done = Reply::Done { sequence: stream.sequence, found: stream.found };
+        let (id, flushed) = (stream.id, stream.flush(&mut self.directory));
+        if flushed.is_err() {
+            self.close();
+        }
+        acks.push(Ack { stream: id, reply: flushed.map_or_else(Reply::from, |()| done) });
+    }
+}
+
+impl Stream {
+    fn perform(&mut self, work: Work, directory: &mut Directory) -> Result<(), Reply> {
+        let tenure = self.id.tenure;
+        let record =
+            |kind, position, payload| (Record::new(kind, tenure, position, &payload), payload);
+        match (work, &mut self.snapshot) {
+            (Work::Block { payload, .. } | Work::Chunk(payload), _) if !payload.is_intact() => {
+                return Err(refusal(directory, "a payload was damaged on its way to this copy"));
+            }
+            (Work::Block { prev, payload }, _) if self.tip == Some(prev) && payload.len() > 0 => {
+                let block = record(Kind::Block, prev, payload);
+                self.tip = Some(block.0.end());
+                self.blocks.push(block);
+            }
+            (Work::BeginSnapshot { begin }, None) if self.tip.is_none_or(|tip| tip == begin) => {
+                self.flush(directory)?;
+                directory.begin_snapshot()?;
+                let records = vec![record(Kind::Begin, begin, Payload::new(Vec::new()))];
+                self.snapshot = Some(Snapshot { begin, chunks: Position::default(), records });
+                self.tip = Some(begin);
+            }
+            (Work::Chunk(payload), Some(snapshot)) => {
+                let chunk = record(Kind::Chunk, snapshot.chunks, payload);
+                snapshot.chunks = chunk.0.end();
+                snapshot.records.push(chunk);
+            }
+            (Work::EndSnapshot { end }, Some(snapshot)) if self.tip == Some(end) => {
+                let mut records = mem::take(&mut snapshot.records);
+                records.push(record(Kind::End, end, Payload::new(digest(snapshot.chunks))));
+                directory
+                    .append_to_snapshot(&records, Some(Span { begin: snapshot.begin, end }))?;
+                self.snapshot = None;
+            }
+            (Work::Prune { committed }, _) => {
+                self.flush(directory)?;
+                directory.prune(committed)?;
+            }
+            _ => return Err(refusal(directory, "a job does not follow from the one before it")),
+        }
+        Ok(())
+    }
+
+    /// Blocks go first: if the disk has room for only one of the two, it is they that matter.
+    fn flush(&mut self, directory: &mut Directory) -> Result<(), LoadError> {
+        if !self.blocks.is_empty() {
+            directory.append_blocks(&mem::take(&mut self.blocks))?;
+        }
+        match &mut self.snapshot {
+            Some(Snapshot { records, .. }) if !records.is_empty() => {
+                directory.append_to_snapshot(&mem::take(records), None)
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+fn refusal(directory: &Directory, what: &str) -> Reply {
+    let shard = directory.identity.shard;
+    Reply::Failed(format!("shard {shard}: {what}; if this recurs, check the network and memory"))
+}

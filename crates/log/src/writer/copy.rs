@@ -1,0 +1,196 @@
+//! The owner's view of one copy, across the streams that it opens to it.
+//!
+//! ```text
+//!            due               answered
+//! Closed ──────────► Opening ────────────► Open
+//!    ▲                  │                   │
+//!    └──────────────────┴───────────────────┘
+//!      link down, failure, rollback, left behind
+//! ```
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tidemark_dpr::{NodeId, Time};
+
+use super::Limits;
+use super::stream::{Progress, Stream};
+use super::tail::Tail;
+use crate::job::{Ack, Job, Reach, Reply, StreamId, Work};
+
+/// The first wait after a failure. It doubles with each failure that follows.
+const MIN_BACKOFF: Duration = Duration::from_millis(50);
+const MAX_BACKOFF: Duration = Duration::from_secs(2);
+/// A failure this long after the last starts again from `MIN_BACKOFF`.
+const FORGIVE_AFTER: Duration = Duration::from_secs(30);
+/// The wait after a lost link, so that a driver that cannot connect does not spin.
+const RECONNECT_AFTER: Duration = Duration::from_millis(10);
+/// An unanswered `Open` is repeated after as long as it has waited already, within these bounds.
+/// A silent stream is probed at the upper one.
+const MIN_REPEAT: Duration = Duration::from_millis(100);
+const MAX_REPEAT: Duration = Duration::from_secs(1);
+
+/// How one copy is doing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CopyStatus {
+    pub node: NodeId,
+    pub state: CopyState,
+    /// How much of the log it is not known to have synced.
+    pub lag_bytes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CopyState {
+    /// It has not said what it holds, and counts for nothing.
+    Opening,
+    /// It needs a snapshot, or has one whose end is not yet committed.
+    Refilling,
+    /// It follows the log, and no rollback can undo its starting point.
+    Current,
+    /// Why it last failed. It is being retried, and has not worked since.
+    Failed(String),
+}
+
+pub(super) struct Follower {
+    pub node: NodeId,
+    link: Link,
+    /// Where it had got to when its last stream closed. A guess, which never counts.
+    last_seen: Option<Progress>,
+    trouble: Option<String>,
+    backoff: Duration,
+    failed_at: Time,
+}
+
+enum Link {
+    Closed { until: Time },
+    Opening { id: StreamId, since: Time, repeat_at: Time },
+    Open { id: StreamId, stream: Box<Stream>, probed_at: Time },
+}
+
+impl Follower {
+    pub fn new(node: NodeId, tail: &Tail, now: Time) -> Self {
+        Self {
+            node,
+            link: Link::Closed { until: now },
+            last_seen: Some(Progress::at(tail.base())),
+            trouble: None,
+            backoff: Duration::ZERO,
+            failed_at: now,
+        }
+    }
+
+    pub fn stream(&self) -> Option<&Stream> {
+        if let Link::Open { stream, .. } = &self.link { Some(stream) } else { None }
+    }
+
+    pub fn stream_mut(&mut self) -> Option<&mut Stream> {
+        if let Link::Open { stream, .. } = &mut self.link { Some(stream) } else { None }
+    }
+
+    pub fn progress(&self) -> Option<Progress> {
+        self.stream().map_or(self.last_seen, |stream| stream.progress)
+    }
+
+    pub fn status(&self, tail: &Tail) -> CopyStatus {
+        let settled = |stream: &Stream| stream.floor.is_some_and(|floor| floor <= tail.committed());
+        let state = match (self.stream(), &self.trouble) {
+            (_, Some(reason)) => CopyState::Failed(reason.clone()),
+            (None, _) => CopyState::Opening,
+            (Some(stream), _) if settled(stream) => CopyState::Current,
+            (Some(_), _) => CopyState::Refilling,
+        };
+        let synced = self.progress().map_or(0, |progress| progress.synced.offset);
+        CopyStatus { node: self.node, state, lag_bytes: tail.tip().offset.saturating_sub(synced) }
+    }
+
+    /// Ends the stream. Another opens at `until`, or when a backoff that is running ends.
+    pub fn close(&mut self, until: Time) {
+        if !matches!(self.link, Link::Closed { .. }) {
+            self.last_seen = self.progress();
+            self.link = Link::Closed { until };
+        }
+    }
+
+    pub fn handle_link_down(&mut self, now: Time) {
+        self.close(now + RECONNECT_AFTER);
+    }
+
+    pub fn handle_ack(&mut self, ack: Ack, tail: &Tail, now: Time) {
+        let (Link::Opening { id, .. } | Link::Open { id, .. }) = self.link else { return };
+        if ack.stream != id {
+            return;
+        }
+        match ack.reply {
+            Reply::Done { sequence, found } => self.handle_done(id, sequence, found, tail, now),
+            Reply::Reopen => self.close(now),
+            Reply::Failed(reason) => {
+                if now - self.failed_at > FORGIVE_AFTER {
+                    self.backoff = Duration::ZERO;
+                }
+                self.backoff = (self.backoff * 2).clamp(MIN_BACKOFF, MAX_BACKOFF);
+                (self.trouble, self.failed_at) = (Some(reason), now);
+                self.close(now + self.backoff);
+            }
+        }
+    }
+
+    fn handle_done(
+        &mut self,
+        id: StreamId,
+        sequence: u64,
+        found: Option<Reach>,
+        tail: &Tail,
+        now: Time,
+    ) {
+        let wrote = match &mut self.link {
+            Link::Opening { .. } if found.is_none_or(|reach| tail.contains(reach.tip)) => {
+                let stream = Box::new(Stream::new(found, tail.committed(), now));
+                self.link = Link::Open { id, stream, probed_at: now };
+                false
+            }
+            Link::Open { stream, .. } if stream.found == found => {
+                stream.acknowledge(sequence, tail, now)
+            }
+            // The log moved on while it answered, or it has answered twice from different disks.
+            _ => return self.close(now),
+        };
+        let works = |stream: &Stream| (wrote && stream.floor.is_some()) || stream.holds(tail.tip());
+        if self.trouble.is_some() && self.stream().is_some_and(works) {
+            self.trouble = None;
+        }
+    }
+
+    /// The next job for this copy. `last_id` names the last stream opened to any copy.
+    pub fn poll(
+        &mut self,
+        last_id: &mut StreamId,
+        tail: &Tail,
+        limits: &Limits,
+        now: Time,
+    ) -> Option<Job> {
+        if matches!(self.link, Link::Closed { until } if until <= now) {
+            last_id.number += 1;
+            self.link = Link::Opening { id: *last_id, since: now, repeat_at: now };
+        }
+        match &mut self.link {
+            // A repeat keeps its id, so that a slow answer to the first still counts.
+            Link::Opening { id, since, repeat_at } if *repeat_at <= now => {
+                *repeat_at = now + (now - *since).clamp(MIN_REPEAT, MAX_REPEAT);
+                let last = self.last_seen.unwrap_or(Progress::at(tail.base()));
+                let offers = tail.offers([last.synced, last.sent]);
+                Some(Job { stream: *id, sequence: 0, work: Work::Open { offers } })
+            }
+            Link::Open { id, stream, probed_at } => {
+                let work = stream.poll(tail, limits, now).or_else(|| {
+                    let quiet_for = now - stream.heard_at.max(*probed_at);
+                    (stream.is_waiting() && quiet_for > MAX_REPEAT).then(|| {
+                        *probed_at = now;
+                        Work::Probe
+                    })
+                })?;
+                Some(Job { stream: *id, sequence: stream.sequence, work })
+            }
+            _ => None,
+        }
+    }
+}

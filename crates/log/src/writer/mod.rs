@@ -1,0 +1,350 @@
+//! The owner's side: a state machine that streams one shard's log to its copies, and knows which
+//! positions they could recover.
+//!
+//! Each copy goes at its own pace behind its own window, so a stalled one delays nothing. A block
+//! stays in memory until it is committed and every copy has synced it; past a bound, only until it
+//! is committed. A copy that then cannot continue is refilled with a fresh snapshot.
+
+mod copy;
+mod stream;
+mod tail;
+
+use std::time::Duration;
+
+use tidemark_dpr::{NodeId, Position, Tenure, Time};
+
+use self::copy::Follower;
+pub use self::copy::{CopyState, CopyStatus};
+use self::stream::Stream;
+use self::tail::Tail;
+use crate::format::{Footprint, padded};
+use crate::job::{Ack, Job, Payload, StreamId};
+
+/// A copy that holds up a snapshot, and acknowledges nothing for this long, is left out of it.
+const SNAPSHOT_PATIENCE: Duration = Duration::from_secs(1);
+
+/// The bounds on a writer's queues. A window may be overshot by one job, however large.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Limits {
+    /// Committed blocks kept for copies that lag.
+    pub retained_bytes: u64,
+    /// Unacknowledged blocks, for each copy.
+    pub log_window_bytes: u64,
+    /// Unacknowledged chunks, for each copy. A block may have to wait behind this much.
+    pub snapshot_window_bytes: u64,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self { retained_bytes: 32 << 20, log_window_bytes: 8 << 20, snapshot_window_bytes: 2 << 20 }
+    }
+}
+
+/// What the writer wants of whoever produces snapshots.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SnapshotPhase {
+    /// One may begin. If one was being produced, it has been aborted.
+    Idle,
+    /// Give the next chunk, or end the snapshot.
+    WantsChunk,
+    /// A copy's window is full.
+    Blocked,
+    /// The last one has ended, and its end is not yet committed.
+    Finishing,
+}
+
+/// One owner's end of a shard's log, for one tenure.
+pub struct Writer {
+    needed: usize,
+    limits: Limits,
+    tail: Tail,
+    copies: Vec<Follower>,
+    last_stream: StreamId,
+    footprint: Footprint,
+    /// The snapshot being produced. At least one stream is `in_snapshot`.
+    producing: Option<Compaction>,
+    finishing: Option<Finishing>,
+    /// The latest time given.
+    now: Time,
+}
+
+/// What a snapshot will do to the footprint.
+#[derive(Clone, Copy)]
+struct Compaction {
+    /// A refill shrinks nobody else's files.
+    is_refill: bool,
+    snapshot_bytes: u64,
+    log_bytes_since: u64,
+}
+
+struct Finishing {
+    end: Position,
+    compaction: Compaction,
+}
+
+impl Writer {
+    /// Continues the log from `committed`, which was loaded with this `footprint`. A position is
+    /// persisted once `needed` copies hold it.
+    pub fn new(tenure: Tenure, committed: Position, footprint: Footprint, needed: usize) -> Self {
+        assert!(needed > 0, "a position that no copy holds is not persisted");
+        Self {
+            needed,
+            limits: Limits::default(),
+            tail: Tail::new(committed),
+            copies: Vec::new(),
+            last_stream: StreamId { tenure, number: 0 },
+            footprint,
+            producing: None,
+            finishing: None,
+            now: Time::default(),
+        }
+    }
+
+    #[must_use]
+    pub fn with_limits(self, limits: Limits) -> Self {
+        Self { limits, ..self }
+    }
+
+    /// Sets the nodes that keep a copy. Those that already did are not disturbed.
+    pub fn set_copies(&mut self, nodes: &[NodeId], now: Time) {
+        self.now = now;
+        self.copies.retain(|copy| nodes.contains(&copy.node));
+        for &node in nodes {
+            if self.copy(node).is_none() {
+                self.copies.push(Follower::new(node, &self.tail, now));
+            }
+        }
+        self.settle();
+    }
+
+    /// Adds a block and returns its end. An empty payload adds nothing.
+    pub fn append(&mut self, payload: Vec<u8>) -> Position {
+        if !payload.is_empty() {
+            let bytes = padded(payload.len() as u64);
+            self.footprint.log_bytes += bytes;
+            let finishing = self.finishing.as_mut().map(|finishing| &mut finishing.compaction);
+            for compaction in self.producing.iter_mut().chain(finishing) {
+                compaction.log_bytes_since += bytes;
+            }
+            self.tail.push(payload);
+        }
+        self.tip()
+    }
+
+    pub fn tip(&self) -> Position {
+        self.tail.tip()
+    }
+
+    pub fn committed(&self) -> Position {
+        self.tail.committed()
+    }
+
+    /// Whether enough copies can each recover exactly `position`.
+    ///
+    /// A refilled copy holds nothing before its snapshot's end, so this may be true of a position
+    /// and false of an earlier one. It also turns false again while copies reopen, and for
+    /// positions before the committed one.
+    pub fn is_persisted(&self, position: Position) -> bool {
+        self.streams().filter(|stream| stream.holds(position)).count() >= self.needed
+            && self.tail.contains(position)
+    }
+
+    /// Whether `node` is known to be able to recover exactly `position`.
+    pub fn holds(&self, node: NodeId, position: Position) -> bool {
+        self.copy(node).and_then(Follower::stream).is_some_and(|stream| stream.holds(position))
+            && self.tail.contains(position)
+    }
+
+    /// Records that no recovery will ever go back before `position`. Old news is ignored.
+    ///
+    /// # Panics
+    /// If `position` is news but is not in this log.
+    pub fn commit(&mut self, position: Position) {
+        if position.offset >= self.committed().offset && position != self.committed() {
+            self.tail.commit(position);
+            self.settle();
+        }
+    }
+
+    /// Commits `position`, undoes the blocks after it, and aborts a snapshot being produced.
+    ///
+    /// # Panics
+    /// If that would undo a committed block, or `position` is not in this log.
+    pub fn roll_back(&mut self, position: Position) {
+        self.commit(position);
+        assert_eq!(position, self.committed(), "a rollback may not undo committed blocks");
+        self.tail.drop_uncommitted();
+        self.finishing = None;
+        // A stream is one unbroken chain, so one that has heard of an undone position ends here.
+        for copy in &mut self.copies {
+            if copy.stream().is_some_and(|stream| stream.outruns(position)) {
+                copy.close(self.now);
+            }
+        }
+        for stream in self.copies.iter_mut().filter_map(Follower::stream_mut) {
+            stream.prune(position);
+        }
+        self.settle();
+    }
+
+    pub fn handle_ack(&mut self, node: NodeId, ack: Ack, now: Time) {
+        self.now = now;
+        if let Some(copy) = self.copies.iter_mut().find(|copy| copy.node == node) {
+            copy.handle_ack(ack, &self.tail, now);
+            self.settle();
+        }
+    }
+
+    /// Jobs and acks in flight may be lost, and `node` may come back with any disk.
+    pub fn handle_link_down(&mut self, node: NodeId, now: Time) {
+        self.now = now;
+        if let Some(copy) = self.copies.iter_mut().find(|copy| copy.node == node) {
+            copy.handle_link_down(now);
+            self.settle();
+        }
+    }
+
+    /// Call this every few milliseconds, and then [`poll_job`](Self::poll_job).
+    pub fn tick(&mut self, now: Time) {
+        self.now = now;
+        if self.producing.is_none() {
+            return;
+        }
+        let stalled = |stream: &Stream| {
+            stream.blocks_snapshot(&self.limits)
+                && stream.is_waiting()
+                && now - stream.heard_at > SNAPSHOT_PATIENCE
+        };
+        for copy in &mut self.copies {
+            if copy.stream().is_some_and(stalled) {
+                copy.close(now);
+            }
+        }
+        self.settle();
+    }
+
+    /// The next job to send. Any other call may make more.
+    pub fn poll_job(&mut self) -> Option<(NodeId, Job)> {
+        self.copies.iter_mut().find_map(|copy| {
+            let job = copy.poll(&mut self.last_stream, &self.tail, &self.limits, self.now)?;
+            Some((copy.node, job))
+        })
+    }
+
+    pub fn copies(&self) -> impl Iterator<Item = CopyStatus> {
+        self.copies.iter().map(|copy| copy.status(&self.tail))
+    }
+
+    /// What a copy takes on disk, if each block is padded alone. It shrinks when the end of a
+    /// snapshot that was not a refill is committed.
+    pub fn footprint(&self) -> Footprint {
+        self.footprint
+    }
+
+    /// Whether a copy is waiting for a snapshot to begin.
+    pub fn needs_refill(&self) -> bool {
+        self.streams().any(|stream| stream.progress.is_none())
+    }
+
+    pub fn snapshot_phase(&self) -> SnapshotPhase {
+        if self.producing.is_some() {
+            let blocked = self.streams().any(|stream| stream.blocks_snapshot(&self.limits));
+            if blocked { SnapshotPhase::Blocked } else { SnapshotPhase::WantsChunk }
+        } else if self.finishing.is_some() && !self.needs_refill() {
+            // Without the refill, there may be too few copies ever to commit the end.
+            SnapshotPhase::Finishing
+        } else {
+            SnapshotPhase::Idle
+        }
+    }
+
+    /// Begins a snapshot at the tip: for the copies that need a refill if any do, or else for all
+    /// that are open. If none is open, the phase stays `Idle`.
+    ///
+    /// # Panics
+    /// If one is being produced.
+    pub fn begin_snapshot(&mut self, now: Time) {
+        assert!(self.producing.is_none(), "one snapshot is produced at a time");
+        self.now = now;
+        let (begin, refill) = (self.tip(), self.needs_refill());
+        let mut for_all = true;
+        for stream in self.copies.iter_mut().filter_map(Follower::stream_mut) {
+            if refill && stream.progress.is_some() {
+                for_all = false;
+            } else {
+                stream.begin_snapshot(begin);
+            }
+        }
+        self.producing =
+            Some(Compaction { is_refill: !for_all, snapshot_bytes: padded(0), log_bytes_since: 0 });
+        self.settle();
+    }
+
+    /// Adds a chunk, unless the snapshot has been aborted.
+    pub fn snapshot_chunk(&mut self, chunk: Vec<u8>, now: Time) {
+        self.now = now;
+        let Some(compaction) = &mut self.producing else { return };
+        let chunk = Payload::new(chunk);
+        compaction.snapshot_bytes += padded(chunk.len());
+        self.snapshot_streams().for_each(|stream| stream.snapshot_chunk(chunk.clone()));
+    }
+
+    /// Ends the snapshot at the tip, unless it has been aborted. Every write that its chunks
+    /// reflect must have been appended first.
+    pub fn end_snapshot(&mut self, now: Time) {
+        self.now = now;
+        let Some(mut compaction) = self.producing.take() else { return };
+        let end = self.tip();
+        self.snapshot_streams().for_each(|stream| stream.end_snapshot(end));
+        if let Some(overtaken) = self.finishing.take().filter(|_| compaction.is_refill) {
+            compaction = overtaken.compaction;
+        }
+        self.finishing = Some(Finishing { end, compaction });
+        self.settle();
+    }
+
+    /// Draws the consequences of any change in the copies or in what is committed.
+    fn settle(&mut self) {
+        self.trim();
+        if !self.streams().any(|stream| stream.in_snapshot) {
+            self.producing = None;
+        }
+        let committed = self.committed();
+        if let Some(done) = self.finishing.take_if(|finishing| finishing.end <= committed) {
+            let Compaction { is_refill, snapshot_bytes, log_bytes_since } = done.compaction;
+            if !is_refill {
+                self.footprint = Footprint { snapshot_bytes, log_bytes: log_bytes_since };
+            }
+            for stream in self.copies.iter_mut().filter_map(Follower::stream_mut) {
+                stream.prune(committed);
+            }
+        }
+    }
+
+    /// Frees the blocks that no copy can use, and ends the streams that fall off the back.
+    fn trim(&mut self) {
+        let base = self.tail.base().offset;
+        let within_reach = self.copies.iter().filter_map(Follower::progress);
+        let wanted = within_reach.filter(|at| at.sent.offset >= base).map(|at| at.synced.offset);
+        self.tail.trim(wanted.min().unwrap_or(u64::MAX), self.limits.retained_bytes);
+
+        for copy in &mut self.copies {
+            let progress = copy.stream().and_then(|stream| stream.progress);
+            if progress.is_some_and(|at| at.sent < self.tail.base()) {
+                copy.close(self.now);
+            }
+        }
+    }
+
+    fn copy(&self, node: NodeId) -> Option<&Follower> {
+        self.copies.iter().find(|copy| copy.node == node)
+    }
+
+    fn streams(&self) -> impl Iterator<Item = &Stream> {
+        self.copies.iter().filter_map(Follower::stream)
+    }
+
+    fn snapshot_streams(&mut self) -> impl Iterator<Item = &mut Stream> {
+        self.copies.iter_mut().filter_map(Follower::stream_mut).filter(|stream| stream.in_snapshot)
+    }
+}

@@ -1,0 +1,176 @@
+//! The owner's end of one open stream: what has been sent, what is acknowledged, and what is next.
+//!
+//! Blocks are not queued for each copy. A stream is a cursor into the shared [`Tail`], and a short
+//! queue of snapshot jobs, each waiting for the cursor to reach its place in the log.
+
+use std::collections::VecDeque;
+
+use tidemark_dpr::{Position, Time};
+
+use super::Limits;
+use super::tail::Tail;
+use crate::format::padded;
+use crate::job::{Payload, Reach, Work};
+
+pub(super) struct Stream {
+    /// What the copy said when the stream opened.
+    pub found: Option<Reach>,
+    /// `None` while the copy waits for a refill.
+    pub progress: Option<Progress>,
+    /// The copy can recover the positions from here to `synced`. `None` until a refill has ended.
+    pub floor: Option<Position>,
+    /// The number of the last job sent.
+    pub sequence: u64,
+    /// When the copy last acknowledged a job, or last had none to acknowledge.
+    pub heard_at: Time,
+    pub in_snapshot: bool,
+    /// Whether the copy was given a snapshot and has not been told to prune since.
+    owes_prune: bool,
+    /// Snapshot jobs, each with the offset that the blocks must reach first.
+    queued: VecDeque<(u64, Work)>,
+    unacked: VecDeque<Unacked>,
+    unacked_log_bytes: u64,
+    /// Snapshot jobs, queued or unacknowledged.
+    snapshot_bytes: u64,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Progress {
+    pub synced: Position,
+    pub sent: Position,
+}
+
+impl Progress {
+    pub fn at(position: Position) -> Self {
+        Self { synced: position, sent: position }
+    }
+}
+
+enum Unacked {
+    Block { bytes: u64, end: Position },
+    Other { bytes: u64, ends_snapshot: Option<Position> },
+}
+
+impl Stream {
+    pub fn new(found: Option<Reach>, committed: Position, now: Time) -> Self {
+        let mut stream = Self {
+            found,
+            progress: found.map(|reach| Progress::at(reach.tip)),
+            floor: found.map(|reach| reach.floor),
+            sequence: 0,
+            heard_at: now,
+            in_snapshot: false,
+            // The last prune may have been lost with the last stream.
+            owes_prune: found.is_some_and(|reach| reach.tip != Position::default()),
+            queued: VecDeque::new(),
+            unacked: VecDeque::new(),
+            unacked_log_bytes: 0,
+            snapshot_bytes: 0,
+        };
+        stream.prune(committed);
+        stream
+    }
+
+    /// Whether the copy can recover `position`, which must be on the owner's chain.
+    pub fn holds(&self, position: Position) -> bool {
+        self.floor.zip(self.progress).is_some_and(|(floor, progress)| {
+            (floor.offset..=progress.synced.offset).contains(&position.offset)
+        })
+    }
+
+    /// Whether a rollback to `position` would undo something that the copy has had or is due.
+    pub fn outruns(&self, position: Position) -> bool {
+        self.in_snapshot
+            || self.progress.is_some_and(|progress| progress.sent.offset > position.offset)
+            || self.queued.iter().any(|(after, _)| *after > position.offset)
+    }
+
+    pub fn is_waiting(&self) -> bool {
+        !self.unacked.is_empty()
+    }
+
+    pub fn blocks_snapshot(&self, limits: &Limits) -> bool {
+        self.in_snapshot && self.snapshot_bytes >= limits.snapshot_window_bytes
+    }
+
+    pub fn begin_snapshot(&mut self, begin: Position) {
+        self.progress.get_or_insert(Progress::at(begin));
+        self.in_snapshot = true;
+        self.enqueue(begin.offset, Work::BeginSnapshot { begin });
+    }
+
+    pub fn snapshot_chunk(&mut self, chunk: Payload) {
+        self.enqueue(0, Work::Chunk(chunk));
+    }
+
+    pub fn end_snapshot(&mut self, end: Position) {
+        (self.in_snapshot, self.owes_prune) = (false, true);
+        self.enqueue(end.offset, Work::EndSnapshot { end });
+    }
+
+    pub fn prune(&mut self, committed: Position) {
+        if std::mem::take(&mut self.owes_prune) {
+            self.enqueue(committed.offset, Work::Prune { committed });
+        }
+    }
+
+    /// The next job, which takes the next `sequence`.
+    pub fn poll(&mut self, tail: &Tail, limits: &Limits, now: Time) -> Option<Work> {
+        let progress = self.progress.as_mut()?;
+        let due = self.queued.front().is_some_and(|(after, _)| *after <= progress.sent.offset);
+        let (work, unacked) = if due {
+            let (_, work) = self.queued.pop_front()?;
+            let mut ends_snapshot = None;
+            match work {
+                Work::EndSnapshot { end } => ends_snapshot = Some(end),
+                Work::Prune { committed } => self.floor = self.floor.map(|f| f.max(committed)),
+                _ => {}
+            }
+            let bytes = padded(work.bytes() as u64);
+            (work, Unacked::Other { bytes, ends_snapshot })
+        } else if self.unacked_log_bytes < limits.log_window_bytes {
+            let block = tail.after(progress.sent)?;
+            let prev = std::mem::replace(&mut progress.sent, block.end);
+            let bytes = padded(block.payload.len());
+            self.unacked_log_bytes += bytes;
+            let work = Work::Block { prev, payload: block.payload.clone() };
+            (work, Unacked::Block { bytes, end: block.end })
+        } else {
+            return None;
+        };
+        if self.unacked.is_empty() {
+            self.heard_at = now;
+        }
+        self.unacked.push_back(unacked);
+        self.sequence += 1;
+        Some(work)
+    }
+
+    /// Takes in that every job up to `sequence` is done. Says whether that covered a block.
+    pub fn acknowledge(&mut self, sequence: u64, tail: &Tail, now: Time) -> bool {
+        let still_unacked = self.sequence.saturating_sub(sequence) as usize;
+        let done = self.unacked.len().saturating_sub(still_unacked);
+        let Some(progress) = &mut self.progress else { return false };
+        let before = progress.synced;
+        for job in self.unacked.drain(..done) {
+            self.heard_at = now;
+            match job {
+                Unacked::Block { bytes, end } => {
+                    self.unacked_log_bytes -= bytes;
+                    progress.synced = end;
+                }
+                Unacked::Other { bytes, ends_snapshot } => {
+                    self.snapshot_bytes -= bytes;
+                    // A prune may already be on its way, so claim nothing below what is committed.
+                    self.floor = self.floor.or(ends_snapshot.map(|end| end.max(tail.committed())));
+                }
+            }
+        }
+        progress.synced != before
+    }
+
+    fn enqueue(&mut self, after: u64, work: Work) {
+        self.snapshot_bytes += padded(work.bytes() as u64);
+        self.queued.push_back((after, work));
+    }
+}

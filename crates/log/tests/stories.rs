@@ -1,0 +1,335 @@
+//! One rule each, told with an owner and its copies on simulated disks.
+
+mod common;
+
+use common::{DIR, Rig, load, recover, replica};
+use tidemark_dpr::{NodeId, Position, Tenure};
+use tidemark_log::{CopyState, Job, Limits, LoadError, MemDisk, SnapshotPhase};
+
+const SMALL: Limits = Limits {
+    retained_bytes: 64 << 10,
+    log_window_bytes: 16 << 10,
+    snapshot_window_bytes: 16 << 10,
+};
+
+#[test]
+fn a_position_is_persisted_once_enough_copies_have_synced_it() {
+    let (mut rig, disks) = Rig::in_memory::<2>(2);
+    rig.stalled = Some(1);
+    let a = rig.write("a");
+    assert!(rig.writer.holds(NodeId(0), a) && !rig.writer.is_persisted(a));
+    rig.stalled = None;
+    rig.pump();
+    assert!(rig.writer.is_persisted(a));
+    assert!(disks.iter().all(|disk| recover(disk, a).unwrap() == ["a"]));
+}
+
+#[test]
+fn undone_blocks_never_come_back() {
+    let (mut rig, [disk]) = Rig::in_memory(1);
+    let a = rig.commit("a");
+    let undone = rig.write("b");
+    rig.writer.roll_back(a);
+    let c = rig.commit("c");
+    assert_eq!(undone.offset, c.offset);
+    assert!(!rig.writer.is_persisted(undone));
+    assert_eq!(recover(&disk, c).unwrap(), ["a", "c"]);
+}
+
+#[test]
+fn a_late_ack_for_an_undone_block_does_not_persist_its_replacement() {
+    let (mut rig, _) = Rig::in_memory::<1>(1);
+    let a = rig.commit("a");
+    rig.stalled = Some(0);
+    rig.write("b");
+    let late = rig.replicas[0].run(std::mem::take(&mut rig.inboxes[0]));
+    rig.writer.roll_back(a);
+    let c = rig.write("c");
+    late.into_iter().for_each(|ack| rig.writer.handle_ack(NodeId(0), ack, rig.now));
+    assert!(!rig.writer.is_persisted(c));
+}
+
+#[test]
+fn a_load_is_the_chunks_and_then_the_blocks_from_the_snapshots_begin() {
+    let (mut rig, [disk]) = Rig::in_memory(1);
+    rig.commit("a");
+    rig.writer.begin_snapshot(rig.now);
+    rig.writer.snapshot_chunk("one".into(), rig.now);
+    let b = rig.write("b");
+    rig.writer.snapshot_chunk("two".into(), rig.now);
+    let c = rig.write("c");
+    rig.writer.end_snapshot(rig.now);
+    rig.pump();
+    assert_eq!(recover(&disk, b).unwrap(), ["a", "b"]);
+    assert_eq!(recover(&disk, c).unwrap(), ["one", "two", "b", "c"]);
+}
+
+#[test]
+fn older_files_go_only_when_the_snapshots_end_is_committed() {
+    let (mut rig, [disk]) = Rig::in_memory(1);
+    let a = rig.commit("a");
+    let b = rig.write("b");
+    rig.snapshot(&["ab"]);
+    assert_eq!(rig.writer.snapshot_phase(), SnapshotPhase::Finishing);
+    assert_eq!(recover(&disk, a).unwrap(), ["a"]);
+
+    rig.writer.commit(b);
+    rig.pump();
+    assert_eq!(rig.writer.snapshot_phase(), SnapshotPhase::Idle);
+    assert_eq!(disk.file_count(), 1);
+    assert_eq!(recover(&disk, b).unwrap(), ["ab"]);
+}
+
+#[test]
+fn a_snapshot_that_a_rollback_cut_through_is_never_used() {
+    let (mut rig, [disk]) = Rig::in_memory(1);
+    let a = rig.commit("a");
+    rig.writer.begin_snapshot(rig.now);
+    rig.write("b");
+    rig.writer.snapshot_chunk("ab".into(), rig.now);
+    rig.writer.end_snapshot(rig.now);
+    rig.pump();
+    rig.writer.roll_back(a);
+    rig.commit("c");
+    let d = rig.commit("d");
+    assert_eq!(recover(&disk, d).unwrap(), ["a", "c", "d"]);
+}
+
+#[test]
+fn a_rollback_aborts_a_snapshot_and_its_file_is_removed() {
+    let (mut rig, [disk]) = Rig::in_memory(1);
+    let a = rig.commit("a");
+    rig.writer.begin_snapshot(rig.now);
+    rig.writer.snapshot_chunk("dirty".into(), rig.now);
+    rig.pump();
+    assert_eq!(disk.file_count(), 2);
+    rig.writer.roll_back(a);
+    assert_eq!(rig.writer.snapshot_phase(), SnapshotPhase::Idle);
+    rig.writer.end_snapshot(rig.now);
+    rig.pump();
+    assert_eq!(disk.file_count(), 1);
+    assert_eq!(recover(&disk, a).unwrap(), ["a"]);
+}
+
+#[test]
+fn a_refilled_copy_counts_only_from_its_snapshots_end_and_until_that_is_undone() {
+    let (mut rig, [_, empty]) = Rig::in_memory(2);
+    let a = rig.commit("a");
+    empty.wipe();
+    rig.restart(1, empty.fs(DIR));
+    assert!(rig.writer.needs_refill());
+    let b = rig.write("b");
+    rig.snapshot(&["ab"]);
+    assert!(rig.writer.is_persisted(b) && !rig.writer.is_persisted(a));
+
+    rig.restart(1, empty.fs(DIR));
+    assert!(rig.writer.is_persisted(b) && !rig.writer.is_persisted(a));
+    assert_eq!(rig.state(1), CopyState::Refilling);
+
+    rig.writer.roll_back(a);
+    let c = rig.write("c");
+    assert!(!rig.writer.is_persisted(c) && rig.writer.needs_refill());
+    rig.snapshot(&["ac"]);
+    let d = rig.commit("d");
+    assert_eq!(rig.state(1), CopyState::Current);
+    assert_eq!(recover(&empty, d).unwrap(), ["ac", "d"]);
+}
+
+#[test]
+fn a_snapshot_whose_end_cannot_commit_does_not_block_a_refill() {
+    let (mut rig, [_, empty]) = Rig::in_memory(2);
+    rig.commit("a");
+    rig.write("b");
+    rig.snapshot(&["ab"]);
+    assert_eq!(rig.writer.snapshot_phase(), SnapshotPhase::Finishing);
+    empty.wipe();
+    rig.restart(1, empty.fs(DIR));
+    assert_eq!(rig.writer.snapshot_phase(), SnapshotPhase::Idle);
+}
+
+#[test]
+fn a_copy_that_was_briefly_away_is_sent_only_what_it_missed() {
+    let (mut rig, [_, _, disk]) = Rig::in_memory(2);
+    rig.commit("a");
+    rig.stalled = Some(2);
+    let b = rig.commit("b");
+    rig.stalled = None;
+    rig.restart(2, disk.fs(DIR));
+    assert!(rig.writer.holds(NodeId(2), b));
+    assert_eq!(disk.bytes_used(), 2 * 4096);
+}
+
+#[test]
+fn a_stalled_copy_delays_nothing_queues_little_and_is_refilled_later() {
+    let (mut rig, [_, _, disk]) = Rig::in_memory(2);
+    rig.take_over(Tenure(2), Position::default(), SMALL);
+    rig.stalled = Some(2);
+    for _ in 0..100 {
+        rig.commit(&"x".repeat(4000));
+    }
+    assert_eq!(rig.inboxes[2].iter().map(Job::bytes).sum::<usize>(), 4 * 4000);
+    assert!(!rig.writer.needs_refill());
+
+    rig.stalled = None;
+    rig.pump();
+    rig.snapshot(&["all"]);
+    assert_eq!(rig.state(2), CopyState::Current);
+    assert_eq!(recover(&disk, rig.writer.tip()).unwrap(), ["all"]);
+    assert_eq!(disk.file_count(), 1);
+}
+
+#[test]
+fn a_copy_that_blocks_a_snapshot_for_a_second_is_left_out_of_it() {
+    let (mut rig, [_, disk]) = Rig::in_memory(1);
+    rig.take_over(Tenure(2), Position::default(), SMALL);
+    let a = rig.commit("a");
+    rig.stalled = Some(1);
+    rig.writer.begin_snapshot(rig.now);
+    rig.writer.snapshot_chunk(vec![0; 16 << 10], rig.now);
+    rig.wait_ms(900);
+    assert_eq!(rig.writer.snapshot_phase(), SnapshotPhase::Blocked);
+    rig.wait_ms(200);
+    assert_eq!(rig.writer.snapshot_phase(), SnapshotPhase::WantsChunk);
+
+    rig.writer.end_snapshot(rig.now);
+    rig.stalled = None;
+    rig.pump();
+    assert_eq!((rig.state(1), disk.file_count()), (CopyState::Current, 1));
+    assert_eq!(recover(&disk, a).unwrap(), ["a"]);
+}
+
+#[test]
+fn a_block_whose_sync_failed_is_written_again_to_another_file() {
+    let (mut rig, [disk]) = Rig::in_memory(1);
+    rig.commit("a");
+    disk.fail_syncs(true);
+    let b = rig.write("b");
+    assert!(!rig.writer.is_persisted(b));
+    disk.heal();
+    rig.wait_ms(100);
+    assert!(rig.writer.is_persisted(b));
+    assert_eq!(disk.file_count(), 2);
+    assert_eq!(recover(&disk, b).unwrap(), ["a", "b"]);
+}
+
+#[test]
+fn a_restarted_copy_claims_only_what_would_survive_a_power_cut() {
+    for operations in 0..8 {
+        let (mut rig, [disk]) = Rig::in_memory(1);
+        disk.fail_after(operations);
+        let a = rig.write("a");
+        disk.heal();
+        rig.restart(0, disk.fs(DIR));
+        rig.wait_ms(100);
+        assert!(rig.writer.is_persisted(a));
+        let image = disk.image();
+        for seed in 0..20 {
+            disk.restore(image.clone());
+            disk.power_loss(seed);
+            assert_eq!(recover(&disk, a).unwrap(), ["a"]);
+        }
+    }
+}
+
+#[test]
+fn a_full_disk_is_reported_gathers_no_files_and_recovers_by_itself() {
+    let (mut rig, [disk]) = Rig::in_memory(1);
+    let a = rig.commit("a");
+    disk.set_full(true);
+    let b = rig.write("b");
+    rig.wait_ms(20_000);
+    assert!(matches!(rig.state(0), CopyState::Failed(why) if why.contains("free some space")));
+    let loaded = load(&mut replica(disk.fs(DIR)), a);
+    assert!(matches!(loaded, Err(LoadError::Unwritable { .. })));
+    assert_eq!(disk.file_count(), 1);
+
+    disk.heal();
+    rig.wait_ms(2100);
+    assert!(rig.writer.is_persisted(b));
+    assert_eq!(rig.state(0), CopyState::Current);
+}
+
+#[test]
+fn a_deposed_owner_is_refused_even_after_the_copy_restarts() {
+    let (mut rig, [disk]) = Rig::in_memory(1);
+    let a = rig.commit("a");
+    let deposed = rig.take_over(Tenure(2), a, Limits::default());
+    let b = rig.commit("b");
+
+    rig.writer = deposed;
+    let stale = rig.write("stale");
+    assert!(!rig.writer.is_persisted(stale));
+    rig.restart(0, disk.fs(DIR));
+    rig.wait_ms(1000);
+    assert!(matches!(rig.state(0), CopyState::Failed(why) if why.contains("tenure 2")));
+    assert!(recover(&disk, stale).is_err());
+    assert_eq!(recover(&disk, b).unwrap(), ["a", "b"]);
+}
+
+#[test]
+fn a_prune_spares_whatever_could_follow_the_position_that_it_names() {
+    let (mut rig, [disk]) = Rig::in_memory(1);
+    let a = rig.commit("a");
+    let b = rig.commit("b");
+    // An owner that passes the fence and yet believes that only `a` is committed.
+    rig.take_over(Tenure(2), a, Limits::default());
+    rig.snapshot(&["just a"]);
+    assert_eq!(load(&mut replica(disk.fs(DIR)), b).unwrap(), ["just a", "b"]);
+}
+
+#[test]
+fn jobs_lost_without_notice_are_sent_again() {
+    let (mut rig, [disk]) = Rig::in_memory(1);
+    let a = rig.writer.append("a".into());
+    while rig.writer.poll_job().is_some() {}
+    rig.wait_ms(1100);
+    assert!(rig.writer.is_persisted(a));
+
+    rig.replicas[0] = replica(disk.fs(DIR));
+    let b = rig.write("b");
+    assert!(rig.writer.is_persisted(b));
+}
+
+#[test]
+fn a_repeated_open_answered_from_another_disk_is_noticed() {
+    let (mut rig, [disk]) = Rig::in_memory(1);
+    let a = rig.commit("a");
+    rig.stalled = Some(0);
+    rig.restart(0, disk.fs(DIR));
+    rig.wait_ms(100);
+    let [first, repeat] = std::mem::take(&mut rig.inboxes[0]).try_into().unwrap();
+    for mut copy in [(replica(disk.fs(DIR)), first), (replica(MemDisk::new().fs(DIR)), repeat)] {
+        for ack in copy.0.run(vec![copy.1]) {
+            rig.writer.handle_ack(NodeId(0), ack, rig.now);
+        }
+    }
+    assert!(!rig.writer.is_persisted(a));
+}
+
+#[test]
+fn a_payload_damaged_in_transit_is_refused_and_sent_again() {
+    let (mut rig, [disk]) = Rig::in_memory(1);
+    let a = rig.writer.append("abc".into());
+    let mut frame = postcard::to_stdvec(&rig.writer.poll_job().unwrap().1).unwrap();
+    *frame.last_mut().unwrap() ^= 1;
+    rig.inboxes[0].push(postcard::from_bytes(&frame).unwrap());
+    rig.pump();
+    assert!(matches!(rig.state(0), CopyState::Failed(why) if why.contains("damaged")));
+    rig.wait_ms(100);
+    assert_eq!(recover(&disk, a).unwrap(), ["abc"]);
+}
+
+#[test]
+fn the_owners_footprint_is_the_size_of_the_files() {
+    let (mut rig, [disk]) = Rig::in_memory(1);
+    rig.commit(&"a".repeat(10_000));
+    assert_eq!(rig.writer.footprint().log_bytes, disk.bytes_used());
+    rig.snapshot(&["one", &"two".repeat(3000)]);
+    let b = rig.commit("b");
+    let footprint = rig.writer.footprint();
+    assert_eq!(footprint.snapshot_bytes + footprint.log_bytes, disk.bytes_used());
+
+    let loaded = rig.replicas[0].load(b, &mut |_| Ok(())).unwrap();
+    assert_eq!(loaded.snapshot_bytes + loaded.log_bytes, disk.bytes_used());
+    assert_eq!(loaded.snapshot_bytes, footprint.snapshot_bytes);
+}
