@@ -1,1 +1,3 @@
-//! Tidemark's server crate.
+//! Tidemark's processes: worker, coordinator, gateway, and the node that supervises them.
+
+pub mod coordinator;

@@ -1,1 +1,26 @@
-//! Tidemark's wire crate.
+//! What Tidemark's processes say to each other, and how it is framed.
+//!
+//! Requests and replies have a fixed layout that is read in place. Everything else is a
+//! [`Message`], encoded with postcard. State machines write to [`Links`] and are handed [`Event`]s,
+//! so the same code runs over real sockets and in the simulator.
+
+mod frame;
+mod links;
+mod message;
+mod token;
+mod view;
+
+pub use frame::{
+    Frame, FrameError, Frames, MAX_FRAME_BYTES, MAX_REQUEST_BYTES, Outcome, Reply, Request,
+    TokenClaim, whole_frames,
+};
+pub use links::{Action, Event, Link, Links, Trust};
+pub use message::{
+    Beat, ClusterStatus, Join, Message, Pulse, Release, ShardReport, ShardState, ShardStatus,
+    Stage, WorkerStatus,
+};
+pub use token::{BadToken, Token, TokenKey};
+pub use view::{
+    Change, Copies, Feed, Layout, Member, Node, Phase, Placement, Revision, Settings, Step, View,
+    WorkerId, even_share,
+};

@@ -1,0 +1,5 @@
+//! The coordinator.
+
+mod store;
+
+pub use store::{Contents, CoordinatorStore, StoreReply, StoreRequest, Swap};

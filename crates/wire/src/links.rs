@@ -1,0 +1,163 @@
+//! A state machine's view of the network: ordered byte streams that can break at any time.
+//!
+//! The state machine writes frames into [`Links`]. A driver, real or simulated, carries out the
+//! queued [`Action`]s, moves the bytes, and hands back [`Event`]s.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+
+use bytes::Bytes;
+
+use crate::Message;
+
+/// One connection. Its index is reused once it is closed; the link as a whole never is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Link {
+    index: u32,
+    generation: u32,
+}
+
+impl Link {
+    /// Small and dense, for tables of per-link state.
+    #[inline]
+    pub fn index(self) -> usize {
+        self.index as usize
+    }
+}
+
+/// What the other end has proved about itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Trust {
+    /// It may read and write data.
+    Client,
+    /// It is part of the cluster, or an operator.
+    Peer,
+}
+
+#[derive(Clone, Debug)]
+pub enum Event {
+    Accepted(Link, Trust),
+    /// One or more whole frames.
+    Received(Link, Bytes),
+    /// The link broke, or never came up. Anything written to it may or may not have arrived, and
+    /// may arrive still. Not sent for a link that the state machine closed itself.
+    Closed(Link),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Action {
+    Connect(Link, SocketAddr),
+    Close(Link),
+}
+
+#[derive(Default)]
+struct Slot {
+    generation: u32,
+    is_open: bool,
+    is_dirty: bool,
+    out: Vec<u8>,
+}
+
+#[derive(Default)]
+pub struct Links {
+    slots: Vec<Slot>,
+    free: Vec<u32>,
+    actions: VecDeque<Action>,
+    dirty: VecDeque<Link>,
+    /// Takes what is written to a closed link.
+    void: Vec<u8>,
+}
+
+/// For state machines.
+impl Links {
+    /// Starts to connect. The link can be written to at once.
+    pub fn connect(&mut self, to: SocketAddr) -> Link {
+        let link = self.accept();
+        self.actions.push_back(Action::Connect(link, to));
+        link
+    }
+
+    /// Closes a link, and drops whatever has not been sent on it.
+    pub fn close(&mut self, link: Link) {
+        if self.forget(link) {
+            self.actions.push_back(Action::Close(link));
+        }
+    }
+
+    pub fn send(&mut self, link: Link, message: &Message) {
+        message.encode(self.out(link));
+    }
+
+    /// Sends one message on many links, encoding it once.
+    pub fn broadcast(&mut self, links: impl IntoIterator<Item = Link>, message: &Message) {
+        let mut frame = Vec::new();
+        for link in links {
+            if frame.is_empty() {
+                message.encode(&mut frame);
+            }
+            self.out(link).extend_from_slice(&frame);
+        }
+    }
+
+    /// The link's unsent bytes, to append whole frames to.
+    #[inline]
+    pub fn out(&mut self, link: Link) -> &mut Vec<u8> {
+        let slot = &mut self.slots[link.index()];
+        if !slot.is_open || slot.generation != link.generation {
+            self.void.clear();
+            return &mut self.void;
+        }
+        if !std::mem::replace(&mut slot.is_dirty, true) {
+            self.dirty.push_back(link);
+        }
+        &mut slot.out
+    }
+
+    #[inline]
+    pub fn is_open(&self, link: Link) -> bool {
+        let slot = &self.slots[link.index()];
+        slot.is_open && slot.generation == link.generation
+    }
+}
+
+/// For drivers.
+impl Links {
+    /// Names a connection that the other end made.
+    pub fn accept(&mut self) -> Link {
+        let index = self.free.pop().unwrap_or_else(|| {
+            self.slots.push(Slot::default());
+            self.slots.len() as u32 - 1
+        });
+        let slot = &mut self.slots[index as usize];
+        slot.is_open = true;
+        Link { index, generation: slot.generation }
+    }
+
+    /// Frees a link that has broken. Returns whether it was open, and so is owed an event.
+    pub fn forget(&mut self, link: Link) -> bool {
+        let was_open = self.is_open(link);
+        if was_open {
+            let generation = link.generation.wrapping_add(1);
+            self.slots[link.index()] = Slot { generation, ..Slot::default() };
+            self.free.push(link.index);
+        }
+        was_open
+    }
+
+    /// Carry these out, in order, before any [`poll_output`](Self::poll_output) or `accept`.
+    pub fn poll_action(&mut self) -> Option<Action> {
+        self.actions.pop_front()
+    }
+
+    /// The next link with new bytes. The driver must take them all out of the buffer.
+    pub fn poll_output(&mut self) -> Option<(Link, &mut Vec<u8>)> {
+        loop {
+            let link = self.dirty.pop_front()?;
+            if self.is_open(link) {
+                let slot = &mut self.slots[link.index()];
+                slot.is_dirty = false;
+                return Some((link, &mut slot.out));
+            }
+        }
+    }
+}

@@ -1,0 +1,181 @@
+//! Every message but requests and replies. New variants and fields go at the end.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tidemark_dpr::{
+    Incarnation, NodeId, Report, SessionId, ShardId, Tenure, Time, Version, WorldLine,
+};
+use tidemark_log::{Ack, CopyStatus, Job};
+
+use crate::{Feed, Member, Placement, Revision, Settings, WorkerId};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Message {
+    // A client to a worker.
+    /// First on every link. `client` is random, and names the client's slots.
+    Hello {
+        client: u128,
+        cluster: Option<u128>,
+    },
+    /// Asks for the feed, and a `Confirmed` several times a second while the feed is live.
+    Subscribe,
+    /// Asks for word that the feed has everything announced to anyone before this was sent.
+    /// The numbers on one link grow, from 1.
+    Confirm(u64),
+    Release(Vec<Release>),
+
+    // A worker to a client.
+    /// Answers every `Confirm` up to this number.
+    Confirmed(u64),
+
+    // A coordinator to a worker, and a worker to a client.
+    Feed(Feed),
+    /// Why this process will not be served.
+    Refused(String),
+
+    // A worker to a coordinator.
+    /// First on every link. A standby keeps it until it leads.
+    Join(Join),
+    Pulse(Pulse),
+
+    // A coordinator to a worker.
+    /// The sender has led since this revision. A whole view follows.
+    Lead(Revision),
+    /// The coordinator still led after this beat arrived, and has sent everything that it knew.
+    Grant(Beat),
+    /// Some shard has opened this version. Every other should follow.
+    Highest(WorldLine, Version),
+    /// This world-line is about to end. Stop, and persist everything, so that it can be spared.
+    Flush(WorldLine),
+
+    // A shard's owner to the keeper of a copy, and back.
+    Job(ShardId, Job),
+    Ack(ShardId, Ack),
+
+    // An operator to a coordinator, and back. Each gets `Status` or `Refused`.
+    GetStatus,
+    SetDraining(NodeId, bool),
+    Status(Box<ClusterStatus>),
+}
+
+/// A token session's next request has shown that the reply to this write arrived.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Release {
+    pub worldline: WorldLine,
+    pub shard: ShardId,
+    pub session: SessionId,
+    pub number: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Join {
+    pub worker: WorkerId,
+    pub member: Member,
+    /// How many workers its node runs.
+    pub node_workers: u16,
+    /// Earlier processes that its supervisor saw exit, whose leases need not be waited out.
+    pub dead: Vec<Incarnation>,
+    /// Whether its node's disk held no shard when it started.
+    pub is_blank: bool,
+    /// The cluster that it has heard from, and the newest revision that it heard.
+    pub seen: Option<(u128, Revision)>,
+}
+
+/// A request for a lease, which the grant repeats. The lease runs from `sent`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Beat {
+    pub number: u64,
+    pub sent: Time,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pulse {
+    /// The worker has left every earlier world-line. The versions below belong to this one.
+    pub worldline: WorldLine,
+    pub beat: Option<Beat>,
+    /// The highest version that any of its shards has open.
+    pub highest: Version,
+    pub reports: Vec<ShardReport>,
+    /// After a `Flush`: everything that it will ever run in this world-line has been reported.
+    pub is_flushed: bool,
+    /// It is shutting down, and wants no more shards.
+    pub is_stopping: bool,
+    /// Sent now and then, and whenever a shard's stage changes.
+    pub states: Vec<ShardState>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardReport {
+    pub shard: ShardId,
+    pub tenure: Tenure,
+    pub report: Report,
+}
+
+/// A shard as its owner sees it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardState {
+    pub shard: ShardId,
+    pub tenure: Tenure,
+    pub stage: Stage,
+    pub version: Version,
+    pub uncommitted_bytes: u64,
+    /// How long its oldest sealed version has waited for the disks.
+    pub stalled_for: Duration,
+    pub copies: Vec<CopyStatus>,
+    /// The copies that can recover the committed position.
+    pub holders: Vec<NodeId>,
+    /// This retiring copy holds nothing that the others lack.
+    pub retired: Option<NodeId>,
+    pub keys: u64,
+    pub memory_bytes: u64,
+    pub disk_bytes: u64,
+    /// Since this owner loaded it.
+    pub operations: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Stage {
+    Loading,
+    /// Why this node cannot recover the committed position.
+    Unloadable(String),
+    /// Ready to serve, once the coordinator has recorded that it does.
+    Loaded,
+    Serving,
+    /// It has stopped for good, and everything that it ran is committed.
+    Released,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterStatus {
+    /// Every shard serves and has its full number of copies.
+    pub healthy: bool,
+    pub worldline: WorldLine,
+    pub settings: Settings,
+    /// The node of the coordinator that leads.
+    pub leader: NodeId,
+    pub draining: Vec<NodeId>,
+    pub workers: Vec<WorkerStatus>,
+    pub shards: Vec<ShardStatus>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WorkerStatus {
+    pub worker: WorkerId,
+    pub member: Member,
+    pub is_up: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardStatus {
+    pub shard: ShardId,
+    pub worker: WorkerId,
+    pub placement: Placement,
+    pub version: Version,
+    pub persisted: Version,
+    pub committed: Version,
+    /// The owner's last word, if it has spoken in this tenure.
+    pub state: Option<ShardState>,
+    /// What is wrong, in words, if anything is.
+    pub problem: Option<String>,
+}

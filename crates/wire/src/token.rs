@@ -1,0 +1,104 @@
+//! A session written out as printable text, with a MAC so that any gateway can trust it.
+
+use std::fmt;
+use std::time::Duration;
+
+use base64::Engine;
+use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64;
+use serde::{Deserialize, Serialize};
+use tidemark_dpr::{Edge, Now, Session, SessionId, ShardId, Version, WallTime, WorldLine};
+
+const FORMAT: u8 = 1;
+const MAC_BYTES: usize = 16;
+
+/// Drawn when the cluster is founded, so a token is good in no other cluster.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TokenKey(pub [u8; 32]);
+
+impl fmt::Debug for TokenKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("TokenKey(secret)")
+    }
+}
+
+impl TokenKey {
+    fn mac(&self, bytes: &[u8]) -> [u8; MAC_BYTES] {
+        *blake3::keyed_hash(&self.0, bytes).as_bytes().first_chunk().expect("a hash is longer")
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BadToken {
+    #[error("the token is damaged, forged or from another cluster")]
+    Invalid,
+    #[error("the session has been idle for longer than the cluster's session TTL")]
+    Expired,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Token {
+    pub session: Session,
+    /// When the token was made. It stamps every attempt at the session's next request.
+    pub made: WallTime,
+    /// The shard and number of the last request, if that was a write and so left a receipt.
+    pub receipt: Option<(ShardId, u64)>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Body {
+    format: u8,
+    id: SessionId,
+    worldline: WorldLine,
+    issued: u64,
+    made: WallTime,
+    receipt: Option<(ShardId, u64)>,
+    /// Each is (operations from here on, shard, version's step up, age of its reply at `made`).
+    spans: Vec<(u64, ShardId, u64, u64)>,
+}
+
+impl Token {
+    /// Writes out `session` as of `now`.
+    pub fn encode(
+        session: &Session,
+        receipt: Option<(ShardId, u64)>,
+        key: &TokenKey,
+        now: Now,
+    ) -> String {
+        let (issued, mut previous) = (session.issued(), 0);
+        let spans = session.spans(now.time).map(|(first, edge, age)| {
+            let step =
+                edge.version.0.wrapping_sub(std::mem::replace(&mut previous, edge.version.0));
+            (issued - first, edge.shard, step, age.as_millis() as u64)
+        });
+        let (id, worldline, spans) = (session.id(), session.worldline(), spans.collect());
+        let body = Body { format: FORMAT, id, worldline, issued, made: now.wall, receipt, spans };
+        let mut bytes = postcard::to_stdvec(&body).expect("a vector takes any write");
+        let mac = key.mac(&bytes);
+        bytes.extend_from_slice(&mac);
+        BASE64.encode(bytes)
+    }
+
+    pub fn decode(text: &[u8], key: &TokenKey, ttl: Duration, now: Now) -> Result<Token, BadToken> {
+        let bytes = BASE64.decode(text).map_err(|_| BadToken::Invalid)?;
+        let (bytes, mac) = bytes.split_last_chunk::<MAC_BYTES>().ok_or(BadToken::Invalid)?;
+        // One wide comparison, so that timing does not show how much of a guess was right.
+        if u128::from_le_bytes(*mac) != u128::from_le_bytes(key.mac(bytes)) {
+            return Err(BadToken::Invalid);
+        }
+        let body: Body = postcard::from_bytes(bytes).map_err(|_| BadToken::Invalid)?;
+        if body.format != FORMAT {
+            return Err(BadToken::Invalid);
+        }
+        let idle = Duration::from_millis(now.wall.0.saturating_sub(body.made.0));
+        if idle > ttl {
+            return Err(BadToken::Expired);
+        }
+        let mut version = Version(0);
+        let spans = body.spans.iter().map(|&(later, shard, step, age_ms)| {
+            version.0 = version.0.wrapping_add(step);
+            (body.issued - later, Edge { shard, version }, Duration::from_millis(age_ms) + idle)
+        });
+        let session = Session::restore(body.id, body.worldline, body.issued, spans, now.time);
+        Ok(Token { session, made: body.made, receipt: body.receipt })
+    }
+}
