@@ -1,0 +1,80 @@
+//! Bad input is an error, never a panic and never a wrong answer.
+
+mod common;
+
+use common::{DIR, Rig, load, recover, replica};
+use proptest::collection::vec;
+use proptest::prelude::*;
+use proptest::sample::Index;
+use tidemark_dpr::{NodeId, Position};
+use tidemark_log::MemDisk;
+
+/// A copy with a snapshot, the blocks before it and blocks after it.
+fn healthy() -> (Rig, MemDisk, Position) {
+    let (mut rig, [disk]) = Rig::in_memory(1);
+    rig.commit("a");
+    rig.write("b");
+    rig.snapshot(&["one", "two"]);
+    rig.write("c");
+    let end = rig.write("d");
+    (rig, disk, end)
+}
+
+fn put(disk: &MemDisk, name: &str, bytes: &[u8]) {
+    disk.fs(DIR).remove(name).unwrap();
+    disk.fs(DIR).create(name).unwrap().append(&[bytes]).unwrap();
+}
+
+fn get(disk: &MemDisk, name: &str) -> Vec<u8> {
+    let mut file = disk.fs(DIR).open(name).unwrap();
+    let mut bytes = vec![0; file.size() as usize];
+    file.read_at(0, &mut bytes).unwrap();
+    bytes
+}
+
+proptest! {
+    #[test]
+    fn files_of_arbitrary_bytes_neither_load_nor_get_in_the_way(
+        files in vec(("0{11}[4-9]\\.(log|snap)|[0-9+]{1,22}\\.log|.*", vec(any::<u8>(), 0..9000)), 1..4),
+    ) {
+        let (_, disk, end) = healthy();
+        let bare = MemDisk::new();
+        for (name, bytes) in &files {
+            put(&bare, name, bytes);
+            if disk.fs(DIR).open(name).is_err() {
+                put(&disk, name, bytes);
+            }
+        }
+        prop_assert!(load(&mut replica(bare.fs(DIR)), end).is_err());
+        prop_assert_eq!(recover(&disk, end).unwrap(), ["one", "two", "c", "d"]);
+    }
+
+    #[test]
+    fn a_spliced_file_loads_rightly_or_not_at_all(
+        edits in vec((any::<Index>(), 0..4usize, 0..160usize, 0..60usize, vec(any::<u8>(), 0..60)), 1..4),
+    ) {
+        let (_, disk, end) = healthy();
+        for (file, sector, within, cut, insert) in edits {
+            let (name, _) = file.get(&disk.fs(DIR).list().unwrap()).clone();
+            let mut bytes = get(&disk, &name);
+            let at = (sector * 4096 + within) % bytes.len();
+            bytes.splice(at..bytes.len().min(at + cut), insert);
+            put(&disk, &name, &bytes);
+        }
+        if let Ok(loaded) = load(&mut replica(disk.fs(DIR)), end) {
+            prop_assert!(loaded == ["one", "two", "c", "d"] || loaded == ["a", "b", "c", "d"]);
+        }
+    }
+
+    #[test]
+    fn a_garbled_job_cannot_make_a_position_persisted(at in any::<Index>(), byte in any::<u8>()) {
+        let (mut rig, disk, _) = healthy();
+        let end = rig.writer.append("e".into());
+        let mut frame = postcard::to_stdvec(&rig.writer.poll_job().unwrap().1).unwrap();
+        *at.get_mut(&mut frame) = byte;
+        for ack in rig.replicas[0].run(postcard::from_bytes(&frame).into_iter().collect()) {
+            rig.writer.handle_ack(NodeId(0), ack, rig.now);
+        }
+        prop_assert!(!rig.writer.is_persisted(end) || recover(&disk, end).is_ok());
+    }
+}

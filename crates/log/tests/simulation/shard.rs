@@ -1,0 +1,92 @@
+//! A toy shard: a few keys, blocks that overwrite them, and snapshots read a key at a time.
+
+use rand::Rng;
+use rand::rngs::StdRng;
+use tidemark_dpr::{Position, Time};
+use tidemark_log::{Footprint, LoadError, Replica, SnapshotPhase, Writer};
+
+const KEYS: usize = 12;
+const BLOCK: u8 = b'b';
+const CHUNK: u8 = b'c';
+
+/// Every block from the empty log on, with its end.
+#[derive(Clone, Default)]
+pub struct History(pub Vec<(Position, Vec<u8>)>);
+
+impl History {
+    pub fn up_to(&self, position: Position) -> &[(Position, Vec<u8>)] {
+        &self.0[..self.0.partition_point(|(end, _)| end.offset <= position.offset)]
+    }
+
+    /// Loads `target`, and panics unless what comes is exactly this history's state there.
+    pub fn load(&self, replica: &mut Replica, target: Position) -> Result<Footprint, LoadError> {
+        let mut payloads = Vec::new();
+        let footprint = replica.load(target, &mut |payload| {
+            payloads.push(payload.to_vec());
+            Ok(())
+        })?;
+        let expected: Vec<_> = self.up_to(target).iter().map(|(_, block)| block.clone()).collect();
+        let chunks = payloads.iter().take_while(|payload| payload[0] == CHUNK).count();
+        assert!(chunks == 0 || chunks == KEYS, "loaded part of a snapshot");
+        assert!(expected.ends_with(&payloads[chunks..]), "loaded blocks of another history");
+        assert!(chunks > 0 || payloads.len() == expected.len(), "skipped blocks");
+        assert!(state(payloads.iter()) == state(expected.iter()), "loaded the wrong state");
+        Ok(footprint)
+    }
+}
+
+/// A payload is a tag, a key and that key's new value.
+fn state<'a>(payloads: impl Iterator<Item = &'a Vec<u8>>) -> [&'a [u8]; KEYS] {
+    let mut values = [&[][..]; KEYS];
+    payloads.for_each(|payload| values[usize::from(payload[1])] = &payload[2..]);
+    values
+}
+
+pub struct Owner {
+    pub writer: Writer,
+    pub history: History,
+    next_key: usize,
+}
+
+impl Owner {
+    pub fn new(writer: Writer, history: History) -> Self {
+        Self { writer, history, next_key: 0 }
+    }
+
+    pub fn write(&mut self, rng: &mut StdRng) {
+        // Some blocks are all alike, so that a position that was undone can come up again.
+        let mut block = vec![BLOCK, 0, 7];
+        if rng.random_ratio(3, 4) {
+            block[1] = rng.random_range(0..KEYS as u8);
+            let most = if rng.random_ratio(1, 8) { 9000 } else { 40 };
+            block.resize(rng.random_range(3..most), 0);
+            rng.fill(&mut block[2..]);
+        }
+        self.history.0.push((self.writer.append(block.clone()), block));
+    }
+
+    pub fn roll_back(&mut self, committed: Position) {
+        self.writer.roll_back(committed);
+        self.history.0.truncate(self.history.up_to(committed).len());
+    }
+
+    /// Does a worker's next step of snapshot work. Says whether a refill began.
+    pub fn tend_snapshot(&mut self, compact: bool, now: Time) -> bool {
+        let refill = self.writer.needs_refill();
+        match self.writer.snapshot_phase() {
+            SnapshotPhase::Idle if refill || compact => {
+                self.next_key = 0;
+                self.writer.begin_snapshot(now);
+                return refill;
+            }
+            SnapshotPhase::WantsChunk if self.next_key == KEYS => self.writer.end_snapshot(now),
+            SnapshotPhase::WantsChunk => {
+                let value = state(self.history.0.iter().map(|(_, block)| block))[self.next_key];
+                self.writer.snapshot_chunk([&[CHUNK, self.next_key as u8], value].concat(), now);
+                self.next_key += 1;
+            }
+            _ => {}
+        }
+        false
+    }
+}
