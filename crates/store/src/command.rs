@@ -6,7 +6,7 @@
 
 use thiserror::Error;
 
-use crate::commands::{FAMILIES, find};
+use crate::commands::{FAMILIES, Handler, find};
 use crate::{slot_of, varint};
 
 /// Appends the encoding of a command. `args[0]` is its name, in any case.
@@ -35,6 +35,11 @@ pub struct Spec {
     /// The arguments, as a manual shows them.
     pub syntax: &'static str,
     pub summary: &'static str,
+    /// How it differs from Redis 7.0, or empty.
+    pub difference: &'static str,
+    /// The position of the one sorted-set member that it looks up, for prefetching.
+    pub(crate) member_at: Option<u8>,
+    pub(crate) run: Handler,
 }
 
 /// The most that a command may do to the data.
@@ -189,8 +194,7 @@ impl<'a> Command<'a> {
 
     /// The commands inside an `EXEC`. Any other command has none.
     pub fn nested(self) -> impl Iterator<Item = Command<'a>> {
-        let count = if self.spec.keys == Keys::Nested { usize::MAX } else { 0 };
-        self.args().take(count).map(|arg| Self::parse_flat(arg).expect("checked by parse").0)
+        self.args().commands().take(if self.spec.keys == Keys::Nested { usize::MAX } else { 0 })
     }
 
     /// Whether a command of this name can change data. An `EXEC` can if any of its commands can.
@@ -260,6 +264,13 @@ fn unknown(name: &[u8], args: Args) -> CommandError {
 pub struct Args<'a> {
     bytes: &'a [u8],
     left: u32,
+}
+
+impl<'a> Args<'a> {
+    /// The arguments of an `EXEC`.
+    pub(crate) fn commands(self) -> impl Iterator<Item = Command<'a>> {
+        self.map(|arg| Command::parse_flat(arg).expect("checked by parse").0)
+    }
 }
 
 impl<'a> Iterator for Args<'a> {

@@ -1,11 +1,37 @@
-//! One shard's data: types, commands, redo and undo. No I/O and no clock.
+//! One shard's data: types, commands, redo and undo. No I/O, no clock, and no knowledge of other
+//! shards. Given its seed, a [`Store`] is deterministic.
+//!
+//! A command never changes data itself. It reads, decides, and emits *effects*: physical,
+//! idempotent assignments such as "this field is now 7". One function applies them, whether they
+//! come from a command, a log, a snapshot or an undo, so those four cannot disagree.
+//!
+//! In reading order: [`command`] and [`reply`] are the encodings; `commands` has a file for each
+//! family; `db` is what a command sees; `effect` and `keyspace` define and apply effects;
+//! `changes` and `snapshot` record them; and `data` has the structures underneath.
 
+#![deny(unsafe_code)]
+
+mod changes;
 pub mod command;
 mod commands;
+mod data;
+mod db;
+mod effect;
+mod hint;
+mod keyspace;
+mod manual;
 pub mod reply;
 mod slot;
+mod snapshot;
+mod store;
 mod varint;
 
+pub use changes::{Changes, Undo};
 pub use command::{Command, CommandError, CrossSlot, Route, Spec, commands, encode_command};
+pub use effect::Corrupt;
+pub use hint::Hint;
+pub use manual::manual;
 pub use reply::{Reply, format_double};
 pub use slot::{SLOTS, shard_of, slot_of};
+pub use snapshot::SnapshotCursor;
+pub use store::Store;

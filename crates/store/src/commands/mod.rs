@@ -1,44 +1,117 @@
-//! The command table.
+//! The commands, a file for each family. To add one, write its function in its family's file and
+//! add a row to the table at the top of that file.
+//!
+//! A command checks its arguments and its keys' types in the order that Redis does, so that it
+//! gives the same error, and makes its first write only when nothing can fail any more.
 
+mod args;
+mod expiry;
+mod hashes;
+mod keys;
+mod lists;
+mod out;
+mod pick;
+mod scan;
+mod sets;
+mod strings;
 mod table;
+mod zset_algebra;
+mod zset_ranges;
+mod zsets;
+
+use std::borrow::Cow;
 
 pub use table::find;
 
-use crate::command::{Access, Keys, Spec};
+use self::out::{Done, Out};
+use crate::command::{Access, Args, Command, Keys, Spec};
+use crate::data::MAX_STRING_BYTES;
+use crate::db::Db;
+use crate::reply::Item;
 
 pub struct Family {
+    pub title: &'static str,
     pub commands: &'static [Spec],
 }
 
-const fn spec(name: &'static str, arity: i32, access: Access, keys: Keys) -> Spec {
-    Spec { name, arity, access, keys, syntax: "", summary: "" }
+pub const FAMILIES: &[Family] = &[
+    strings::FAMILY,
+    hashes::FAMILY,
+    lists::FAMILY,
+    sets::FAMILY,
+    zsets::FAMILY,
+    zset_ranges::FAMILY,
+    zset_algebra::FAMILY,
+    expiry::FAMILY,
+    keys::FAMILY,
+];
+
+/// The whole text of an error reply.
+pub type Fail = Cow<'static, str>;
+pub type Outcome = Result<Done, Fail>;
+pub type Handler = fn(&mut Db, Args, &mut Out) -> Outcome;
+
+pub const WRONG_TYPE: Fail =
+    fail("WRONGTYPE Operation against a key holding the wrong kind of value");
+const SYNTAX: Fail = fail("ERR syntax error");
+const NO_SUCH_KEY: Fail = fail("ERR no such key");
+const TOO_LONG: Fail = fail("ERR string exceeds maximum allowed size (proto-max-bulk-len)");
+
+const fn fail(text: &'static str) -> Fail {
+    Cow::Borrowed(text)
 }
 
-pub const FAMILIES: &[Family] = &[Family {
-    commands: &[
-        spec("get", 2, Access::Read, Keys::First(1)),
-        spec("set", -3, Access::Grow, Keys::First(1)),
-        spec("incrby", 3, Access::Grow, Keys::First(1)),
-        spec("decrby", 3, Access::Grow, Keys::First(1)),
-        spec("debit", 3, Access::Write, Keys::First(1)),
-        spec("append", 3, Access::Grow, Keys::First(1)),
-        spec("hdebit", 4, Access::Write, Keys::First(1)),
-        spec("hset", -4, Access::Grow, Keys::First(1)),
-        spec("hget", 3, Access::Read, Keys::First(1)),
-        spec("hincrby", 4, Access::Grow, Keys::First(1)),
-        spec("hgetall", 2, Access::Read, Keys::First(1)),
-        spec("zadd", -4, Access::Grow, Keys::First(1)),
-        spec("zincrby", 4, Access::Grow, Keys::First(1)),
-        spec("zscore", 3, Access::Read, Keys::First(1)),
-        spec("zcard", 2, Access::Read, Keys::First(1)),
-        spec("zrevrank", 3, Access::Read, Keys::First(1)),
-        spec("zrevrange", -4, Access::Read, Keys::First(1)),
-        spec("zrange", -4, Access::Read, Keys::First(1)),
-        spec("zpopmin", -2, Access::Write, Keys::First(1)),
-        spec("rpush", -3, Access::Grow, Keys::First(1)),
-        spec("lrange", 4, Access::Read, Keys::First(1)),
-        spec("llen", 2, Access::Read, Keys::First(1)),
-        spec("del", -2, Access::Write, Keys::Every(1)),
-        spec("exec", -1, Access::Grow, Keys::Nested),
-    ],
-}];
+fn wrong_arity(name: &'static str) -> Fail {
+    crate::CommandError::Arity(name).to_string().into()
+}
+
+/// Runs a command, and appends its reply or its error.
+#[inline]
+pub fn run(db: &mut Db, command: Command, reply: &mut Vec<u8>) {
+    let start = reply.len();
+    let outcome = if command.as_bytes().len() < MAX_STRING_BYTES {
+        (command.spec().run)(db, command.args(), &mut Out(reply))
+    } else {
+        Err(TOO_LONG)
+    };
+    if let Err(error) = outcome {
+        reply.truncate(start);
+        Item::Error(&error).encode(reply);
+    }
+}
+
+impl Spec {
+    /// A command whose one key is its first argument.
+    const fn new(access: Access, name: &'static str, arity: i32, run: Handler) -> Spec {
+        let (keys, member_at) = (Keys::First(1), None);
+        Spec { name, arity, access, keys, syntax: "", summary: "", difference: "", member_at, run }
+    }
+
+    const fn keys(self, keys: Keys) -> Spec {
+        Spec { keys, ..self }
+    }
+
+    const fn member_at(self, position: u8) -> Spec {
+        Spec { member_at: Some(position), ..self }
+    }
+
+    const fn doc(self, syntax: &'static str, summary: &'static str) -> Spec {
+        Spec { syntax, summary, ..self }
+    }
+
+    const fn differs(self, difference: &'static str) -> Spec {
+        Spec { difference, ..self }
+    }
+}
+
+const fn read(name: &'static str, arity: i32, run: Handler) -> Spec {
+    Spec::new(Access::Read, name, arity, run)
+}
+
+const fn write(name: &'static str, arity: i32, run: Handler) -> Spec {
+    Spec::new(Access::Write, name, arity, run)
+}
+
+const fn grow(name: &'static str, arity: i32, run: Handler) -> Spec {
+    Spec::new(Access::Grow, name, arity, run)
+}

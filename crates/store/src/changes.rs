@@ -1,0 +1,119 @@
+//! What a run of commands changed, both ways: redo for the log, and undo for a rollback.
+
+use crate::data::Key;
+use crate::effect::{Effect, Reader, Writer};
+use crate::keyspace::{Displaced, Keyspace, Past};
+
+/// Freeing more than this many bytes of moved values is work for another thread.
+const HEAVY_BYTES: usize = 32 << 10;
+/// The most that a fresh buffer reserves because the last one grew that large.
+const MAX_RESERVED_BYTES: usize = 4 << 20;
+/// With this many heavy values waiting for a caller that does not take them, more are freed inline.
+const MAX_GARBAGE: usize = 1024;
+
+/// The changes made since the last [`seal`](Changes::seal).
+#[derive(Default)]
+pub struct Changes {
+    redo: Vec<u8>,
+    writer: Writer,
+    undo: Undo,
+}
+
+impl Changes {
+    #[inline]
+    pub fn redo_len(&self) -> usize {
+        self.redo.len()
+    }
+
+    /// The memory that the redo and the undo hold.
+    #[inline]
+    pub fn bytes(&self) -> usize {
+        self.redo.len() + self.undo.bytes()
+    }
+
+    /// Hands over the redo and the undo, and starts again with room for a little more than they
+    /// held.
+    pub fn seal(&mut self) -> (Vec<u8>, Undo) {
+        let like = |old: &[u8]| Vec::with_capacity((old.len() * 5 / 4).min(MAX_RESERVED_BYTES));
+        let undo = Undo { inverses: like(&self.undo.inverses), ..Undo::default() };
+        let fresh = Changes { redo: like(&self.redo), writer: Writer::default(), undo };
+        let sealed = std::mem::replace(self, fresh);
+        (sealed.redo, sealed.undo)
+    }
+
+    /// Applies an effect, and records it both ways.
+    #[inline(always)]
+    pub(crate) fn make(&mut self, keyspace: &mut Keyspace, key: Key, effect: Effect) {
+        self.writer.write(&mut self.redo, key.name, effect);
+        keyspace.apply(key, effect, &mut self.undo);
+    }
+}
+
+/// Reverses one sealed run of changes.
+#[derive(Default)]
+pub struct Undo {
+    /// Effects with the old values, oldest first.
+    inverses: Vec<u8>,
+    writer: Writer,
+    /// One for each [`Effect::Restore`] among the inverses.
+    moved: Vec<Displaced>,
+    moved_bytes: usize,
+}
+
+impl Undo {
+    #[inline]
+    pub fn bytes(&self) -> usize {
+        self.inverses.len() + self.moved_bytes
+    }
+
+    /// Whether it holds large values, so that a thread that must not pause should not drop it.
+    pub fn is_heavy(&self) -> bool {
+        self.moved_bytes > HEAVY_BYTES
+    }
+
+    pub(crate) fn apply(mut self, keyspace: &mut Keyspace, garbage: &mut Garbage) {
+        let inverses: Result<Vec<_>, _> = Reader::new(&self.inverses).collect();
+        for (name, inverse) in inverses.expect("an undo never leaves memory").into_iter().rev() {
+            match inverse {
+                Effect::Restore => {
+                    keyspace.restore(self.moved.pop().expect("one for each restore"), garbage);
+                }
+                _ => keyspace.apply(keyspace.table().key(name), inverse, garbage),
+            }
+        }
+    }
+}
+
+impl Past for Undo {
+    #[inline(always)]
+    fn record(&mut self, key: &[u8], inverse: Effect) {
+        self.writer.write(&mut self.inverses, key, inverse);
+    }
+
+    fn keep(&mut self, displaced: Displaced) {
+        self.record(&[], Effect::Restore);
+        self.moved_bytes += displaced.memory_bytes();
+        self.moved.push(displaced);
+    }
+}
+
+impl std::fmt::Debug for Undo {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_struct("Undo").field("bytes", &self.bytes()).finish()
+    }
+}
+
+/// The past of changes that will never be undone: only heavy values, waiting to be freed.
+#[derive(Default)]
+pub struct Garbage(pub Vec<Displaced>);
+
+impl Past for Garbage {
+    #[inline(always)]
+    fn record(&mut self, _: &[u8], _: Effect) {}
+
+    fn keep(&mut self, displaced: Displaced) {
+        if displaced.memory_bytes() > HEAVY_BYTES && self.0.len() < MAX_GARBAGE {
+            self.0.push(displaced);
+        }
+    }
+}

@@ -1,0 +1,122 @@
+//! Deadlines. They are logged as absolute times, and an expiry as a delete.
+
+use super::args::{self, Word};
+use super::{Fail, Family, Out, Outcome, fail, read, write};
+use crate::command::Args;
+use crate::data::Deadline;
+use crate::db::Db;
+use crate::effect::Effect;
+
+pub const FAMILY: Family = Family {
+    title: "Expiry",
+    commands: &[
+        write("expire", -3, |db, args, out| expire(db, args, out, "expire", Clock::EX))
+            .doc("key seconds [NX|XX|GT|LT]", "Sets a key's time to live."),
+        write("pexpire", -3, |db, args, out| expire(db, args, out, "pexpire", Clock::PX))
+            .doc("key milliseconds [NX|XX|GT|LT]", "Sets a key's time to live."),
+        write("expireat", -3, |db, args, out| expire(db, args, out, "expireat", Clock::EXAT))
+            .doc("key unix-seconds [NX|XX|GT|LT]", "Sets a key's deadline."),
+        write("pexpireat", -3, |db, args, out| expire(db, args, out, "pexpireat", Clock::PXAT))
+            .doc("key unix-milliseconds [NX|XX|GT|LT]", "Sets a key's deadline."),
+        write("persist", 2, persist).doc("key", "Removes a key's deadline."),
+        read("ttl", 2, |db, args, out| ttl(db, args, out, Clock::EX))
+            .doc("key", "Returns the time to live in seconds."),
+        read("pttl", 2, |db, args, out| ttl(db, args, out, Clock::PX))
+            .doc("key", "Returns the time to live in milliseconds."),
+        read("expiretime", 2, |db, args, out| ttl(db, args, out, Clock::EXAT))
+            .doc("key", "Returns the deadline in seconds."),
+        read("pexpiretime", 2, |db, args, out| ttl(db, args, out, Clock::PXAT))
+            .doc("key", "Returns the deadline in milliseconds."),
+    ],
+};
+
+/// One of the four ways to state a time.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Clock {
+    unit_ms: i64,
+    from_now: bool,
+}
+
+impl Clock {
+    pub const EX: Clock = Clock { unit_ms: 1000, from_now: true };
+    pub const PX: Clock = Clock { unit_ms: 1, from_now: true };
+    const EXAT: Clock = Clock { unit_ms: 1000, from_now: false };
+    const PXAT: Clock = Clock { unit_ms: 1, from_now: false };
+
+    pub fn named(word: &[u8]) -> Option<Clock> {
+        match word {
+            b"ex" => Some(Clock::EX),
+            b"px" => Some(Clock::PX),
+            b"exat" => Some(Clock::EXAT),
+            b"pxat" => Some(Clock::PXAT),
+            _ => None,
+        }
+    }
+
+    fn origin_ms(self, db: &Db) -> i64 {
+        if self.from_now { db.now_ms } else { 0 }
+    }
+
+    fn deadline(self, db: &Db, time: i64) -> Option<Deadline> {
+        time.checked_mul(self.unit_ms)?.checked_add(self.origin_ms(db))
+    }
+}
+
+/// The deadline for a command that, like `SET`, wants a time above zero.
+pub fn positive(db: &Db, clock: Clock, time: &[u8], name: &str) -> Result<Deadline, Fail> {
+    let time = args::int(time)?;
+    clock.deadline(db, time).filter(|_| time > 0).ok_or_else(|| invalid_time(name))
+}
+
+fn invalid_time(name: &str) -> Fail {
+    format!("ERR invalid expire time in '{name}' command").into()
+}
+
+fn expire(db: &mut Db, mut args: Args, out: &mut Out, name: &str, clock: Clock) -> Outcome {
+    let (key, time) = (db.key(args.bytes()), args.bytes());
+    let [mut nx, mut xx, mut gt, mut lt] = [false; 4];
+    for option in args {
+        match Word::new(option).get() {
+            b"nx" => nx = true,
+            b"xx" => xx = true,
+            b"gt" => gt = true,
+            b"lt" => lt = true,
+            _ => return Err(format!("ERR Unsupported option {}", option.escape_ascii()).into()),
+        }
+    }
+    if nx && (xx || gt || lt) {
+        return Err(fail("ERR NX and XX, GT or LT options at the same time are not compatible"));
+    }
+    if gt && lt {
+        return Err(fail("ERR GT and LT options at the same time are not compatible"));
+    }
+    let new = clock.deadline(db, args::int(time)?).ok_or_else(|| invalid_time(name))?;
+    let allowed = db.entry(key).is_some_and(|entry| match entry.deadline() {
+        None => !xx && !gt,
+        Some(old) => !nx && (!gt || new > old) && (!lt || new < old),
+    });
+    if allowed {
+        db.expire_at(key, new);
+    }
+    Ok(out.int(allowed))
+}
+
+fn persist(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
+    let key = db.key(args.bytes());
+    let had_one = db.deadline(key).is_some();
+    if had_one {
+        db.write(key, Effect::Expire(None));
+    }
+    Ok(out.int(had_one))
+}
+
+fn ttl(db: &mut Db, mut args: Args, out: &mut Out, clock: Clock) -> Outcome {
+    let key = db.key(args.bytes());
+    Ok(out.int(match db.entry(key).map(|entry| entry.deadline()) {
+        None => -2,
+        Some(None) => -1,
+        Some(Some(at)) => {
+            (at - clock.origin_ms(db)).saturating_add(clock.unit_ms / 2) / clock.unit_ms
+        }
+    }))
+}

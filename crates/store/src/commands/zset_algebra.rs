@@ -1,0 +1,191 @@
+//! Unions, intersections and differences of sorted sets. A plain set counts as one whose scores
+//! are all 1.
+
+use std::collections::BTreeMap;
+
+use super::args::parse_float;
+use super::sets::Op;
+use super::{Fail, Family, Out, Outcome, SYNTAX, fail, grow, read, zsets};
+use crate::command::{Args, Keys};
+use crate::data::{Fields, Key, Kind, Score, Scored, Text, Zset};
+use crate::db::Db;
+
+pub const FAMILY: Family = Family {
+    title: "Sorted sets: combining",
+    commands: &[
+        read("zunion", -3, |db, args, out| show(db, args, out, Op::Union, "zunion"))
+            .keys(Keys::CountedAt(1))
+            .doc("numkeys key… [WEIGHTS w…] [AGGREGATE SUM|MIN|MAX] [WITHSCORES]", "A union."),
+        read("zinter", -3, |db, args, out| show(db, args, out, Op::Inter, "zinter"))
+            .keys(Keys::CountedAt(1))
+            .doc(
+                "numkeys key… [WEIGHTS w…] [AGGREGATE SUM|MIN|MAX] [WITHSCORES]",
+                "An intersection.",
+            ),
+        read("zdiff", -3, |db, args, out| show(db, args, out, Op::Diff, "zdiff"))
+            .keys(Keys::CountedAt(1))
+            .doc("numkeys key… [WITHSCORES]", "The first sorted set less the others."),
+        grow("zunionstore", -4, |db, args, out| store(db, args, out, Op::Union, "zunionstore"))
+            .keys(Keys::CountedAt(2))
+            .doc("destination numkeys key… [WEIGHTS w…] [AGGREGATE …]", "Stores a union."),
+        grow("zinterstore", -4, |db, args, out| store(db, args, out, Op::Inter, "zinterstore"))
+            .keys(Keys::CountedAt(2))
+            .doc("destination numkeys key… [WEIGHTS w…] [AGGREGATE …]", "Stores an intersection."),
+        grow("zdiffstore", -4, |db, args, out| store(db, args, out, Op::Diff, "zdiffstore"))
+            .keys(Keys::CountedAt(2))
+            .doc("destination numkeys key…", "Stores the first sorted set less the others."),
+        read("zintercard", -3, zintercard)
+            .keys(Keys::CountedAt(1))
+            .doc("numkeys key… [LIMIT limit]", "Counts an intersection."),
+    ],
+};
+
+#[derive(Clone, Copy)]
+enum Source<'d> {
+    Sorted(&'d Zset),
+    Plain(Fields<'d>),
+}
+
+impl<'d> Source<'d> {
+    fn of(db: &'d Db, key: Key) -> Result<Self, Fail> {
+        match db.zset(key) {
+            Ok(Some(zset)) => Ok(Source::Sorted(zset)),
+            _ => db.fields(key, Kind::Set).map(Source::Plain),
+        }
+    }
+
+    fn len(self) -> usize {
+        match self {
+            Source::Sorted(zset) => zset.len(),
+            Source::Plain(set) => set.len(),
+        }
+    }
+
+    fn score(self, member: &[u8]) -> Option<f64> {
+        match self {
+            Source::Sorted(zset) => zset.score(member).map(Score::get),
+            Source::Plain(set) => set.get(member).map(|_| 1.0),
+        }
+    }
+
+    fn for_each(self, mut visit: impl FnMut(&'d [u8], f64)) {
+        match self {
+            Source::Sorted(zset) => zset.visit(0..zset.len(), false, |item| {
+                visit(item.member.as_bytes(), item.score.get());
+            }),
+            Source::Plain(set) => set.for_each(|(member, _)| visit(member, 1.0)),
+        }
+    }
+}
+
+struct Plan<'d> {
+    op: Op,
+    /// Each with its weight.
+    sources: Vec<(Source<'d>, f64)>,
+    aggregate: fn(f64, f64) -> f64,
+    with_scores: bool,
+}
+
+/// Redis makes infinity times zero, and the sum of opposite infinities, zero.
+fn or_zero(x: f64) -> f64 {
+    if x.is_nan() { 0.0 } else { x }
+}
+
+fn sum(a: f64, b: f64) -> f64 {
+    or_zero(a + b)
+}
+
+impl<'d> Plan<'d> {
+    /// Reads `numkeys key…`.
+    fn new(db: &'d mut Db, args: &mut Args, op: Op, name: &str) -> Result<Self, Fail> {
+        let count = args.int()?;
+        if count < 1 {
+            return Err(format!("ERR at least 1 input key is needed for '{name}' command").into());
+        }
+        if count as usize > args.len() {
+            return Err(SYNTAX);
+        }
+        let keys: Vec<_> = args.take(count as usize).map(|name| db.key(name)).collect();
+        let sources = keys.iter().map(|&key| Source::of(db, key).map(|source| (source, 1.0)));
+        Ok(Plan {
+            op,
+            sources: sources.collect::<Result<_, _>>()?,
+            aggregate: sum,
+            with_scores: false,
+        })
+    }
+
+    fn with_options(mut self, mut args: Args, stores: bool) -> Result<Self, Fail> {
+        while let Some(word) = args.word() {
+            match word.get() {
+                b"weights" if self.op != Op::Diff && args.len() >= self.sources.len() => {
+                    for (_, weight) in &mut self.sources {
+                        *weight = parse_float(args.bytes())
+                            .ok_or(fail("ERR weight value is not a float"))?;
+                    }
+                }
+                b"aggregate" if self.op != Op::Diff => {
+                    self.aggregate = match args.word().ok_or(SYNTAX)?.get() {
+                        b"sum" => sum,
+                        b"min" => f64::min,
+                        b"max" => f64::max,
+                        _ => return Err(SYNTAX),
+                    };
+                }
+                b"withscores" if !stores => self.with_scores = true,
+                _ => return Err(SYNTAX),
+            }
+        }
+        Ok(self)
+    }
+
+    /// The result, in order.
+    fn run(mut self) -> Vec<Scored> {
+        if self.op != Op::Diff {
+            // Also the order in which Redis adds, and so rounds.
+            self.sources.sort_by_key(|(source, _)| source.len());
+        }
+        let mut scores = BTreeMap::new();
+        let ((first, weight), others) = (self.sources[0], &self.sources[1..]);
+        first.for_each(|member, score| _ = scores.insert(member, or_zero(score * weight)));
+        for &(source, weight) in others {
+            match self.op {
+                Op::Diff => scores.retain(|member, _| source.score(member).is_none()),
+                Op::Inter => scores.retain(|member, total| {
+                    let score = source.score(member);
+                    score.map(|score| *total = (self.aggregate)(*total, score * weight)).is_some()
+                }),
+                Op::Union => source.for_each(|member, score| {
+                    let score = or_zero(score * weight);
+                    let total = scores.get(member).map(|&total| (self.aggregate)(total, score));
+                    scores.insert(member, total.unwrap_or(score));
+                }),
+            }
+        }
+        let scored =
+            |(member, x)| Some(Scored { score: Score::new(x)?, member: Text::new(member) });
+        let mut items: Vec<_> = scores.into_iter().filter_map(scored).collect();
+        items.sort_by_key(|item| item.score);
+        items
+    }
+}
+
+fn show(db: &mut Db, mut args: Args, out: &mut Out, op: Op, name: &str) -> Outcome {
+    let plan = Plan::new(db, &mut args, op, name)?.with_options(args, false)?;
+    let (with_scores, items) = (plan.with_scores, plan.run());
+    let done = out.members(items.len(), with_scores);
+    items.iter().for_each(|item| out.member(item, with_scores));
+    Ok(done)
+}
+
+fn store(db: &mut Db, mut args: Args, out: &mut Out, op: Op, name: &str) -> Outcome {
+    let key = db.key(args.bytes());
+    let items = Plan::new(db, &mut args, op, name)?.with_options(args, true)?.run();
+    Ok(zsets::store(db, key, &items, out))
+}
+
+fn zintercard(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
+    let plan = Plan::new(db, &mut args, Op::Inter, "zintercard")?;
+    let limit = args.limit()?;
+    Ok(out.count(plan.run().len().min(limit)))
+}

@@ -1,0 +1,292 @@
+//! Sorted sets, member by member.
+
+use std::ops::Range;
+
+use super::args::{NOT_FLOAT, Word, parse_float};
+use super::scan::{self, Scan};
+use super::{Done, Fail, Family, Out, Outcome, SYNTAX, fail, grow, pick, read, write};
+use crate::command::{Args, Keys};
+use crate::data::{Key, Scalar, Score, Scored, Zset};
+use crate::db::Db;
+use crate::effect::Effect;
+use crate::reply::{Item, format_double};
+
+const NAN: Fail = fail("ERR resulting score is not a number (NaN)");
+/// `ZSCAN` returns a set this small whole and in order, as Redis does.
+const SCANNED_WHOLE: usize = 128;
+
+pub const FAMILY: Family = Family {
+    title: "Sorted sets",
+    commands: &[
+        grow("zadd", -4, zadd)
+            .member_at(3)
+            .doc("key [NX|XX] [GT|LT] [CH] [INCR] (score member)…", "Sets scores.")
+            .differs("A score of `-0` is stored as `0`."),
+        grow("zincrby", 4, zincrby).member_at(3).doc("key amount member", "Adds to a score."),
+        write("zrem", -3, zrem).member_at(2).doc("key member…", "Removes members."),
+        read("zcard", 2, |db, mut args, out| {
+            Ok(out.count(zset(db, &mut args)?.map_or(0, Zset::len)))
+        })
+        .doc("key", "Counts members."),
+        read("zscore", 3, zscore).doc("key member", "Returns a score."),
+        read("zmscore", -3, zmscore).doc("key member…", "Returns several scores."),
+        read("zrank", 3, |db, args, out| rank(db, args, out, false))
+            .member_at(2)
+            .doc("key member", "Returns a member's place, from the lowest score."),
+        read("zrevrank", 3, |db, args, out| rank(db, args, out, true))
+            .member_at(2)
+            .doc("key member", "Returns a member's place, from the highest score."),
+        write("zpopmin", -2, |db, args, out| pop(db, args, out, false))
+            .doc("key [count]", "Takes the members with the lowest scores."),
+        write("zpopmax", -2, |db, args, out| pop(db, args, out, true))
+            .doc("key [count]", "Takes the members with the highest scores."),
+        write("zmpop", -4, zmpop)
+            .keys(Keys::CountedAt(1))
+            .doc("numkeys key… MIN|MAX [COUNT n]", "Pops from the first sorted set that exists."),
+        read("zrandmember", -2, zrandmember)
+            .doc("key [count [WITHSCORES]]", "Returns random members.")
+            .differs(pick::BOUNDED),
+        read("zscan", -3, zscan)
+            .doc("key cursor [MATCH pattern] [COUNT n]", "Lists members a few at a time."),
+    ],
+};
+
+/// The sorted set that the next argument names.
+#[inline]
+fn zset<'d>(db: &'d mut Db, args: &mut Args) -> Result<Option<&'d Zset>, Fail> {
+    let key = db.key(args.bytes());
+    db.zset(key)
+}
+
+/// Copies of the members with these ranks.
+pub fn copy(zset: &Zset, ranks: Range<usize>, down: bool) -> Vec<Scored> {
+    let mut items = Vec::with_capacity(ranks.len());
+    zset.visit(ranks, down, |item| items.push(item.clone()));
+    items
+}
+
+pub fn remove(db: &mut Db, key: Key, items: &[Scored]) {
+    items.iter().for_each(|item| db.write(key, Effect::Score(item.member.as_bytes(), None)));
+    db.delete_if_empty(key);
+}
+
+/// Makes `key` a sorted set of exactly these members, and replies with how many.
+pub fn store(db: &mut Db, key: Key, items: &[Scored], out: &mut Out) -> Done {
+    db.delete(key);
+    for item in items {
+        db.write(key, Effect::Score(item.member.as_bytes(), Some(item.score)));
+    }
+    out.count(items.len())
+}
+
+impl Out<'_> {
+    /// The head of a list of [`member`](Self::member)s.
+    #[inline]
+    pub fn members(&mut self, count: usize, with_scores: bool) -> Done {
+        self.item(if with_scores { Item::Pairs(count) } else { Item::Array(count) })
+    }
+
+    #[inline]
+    pub fn member(&mut self, item: &Scored, with_score: bool) {
+        self.bulk(item.member.as_bytes());
+        if with_score {
+            self.score(Some(item.score));
+        }
+    }
+}
+
+#[inline]
+fn parse_score(arg: &[u8]) -> Result<Score, Fail> {
+    parse_float(arg).and_then(Score::new).ok_or(NOT_FLOAT)
+}
+
+#[derive(Default)]
+struct AddOptions {
+    nx: bool,
+    xx: bool,
+    gt: bool,
+    lt: bool,
+    ch: bool,
+    incr: bool,
+}
+
+impl AddOptions {
+    /// Leaves `args` at the first score.
+    #[inline]
+    fn parse(args: &mut Args) -> Result<Self, Fail> {
+        let mut options = AddOptions::default();
+        while let Some(arg @ [b'A'..=b'z', ..]) = args.clone().next() {
+            match Word::new(arg).get() {
+                b"nx" => options.nx = true,
+                b"xx" => options.xx = true,
+                b"gt" => options.gt = true,
+                b"lt" => options.lt = true,
+                b"ch" => options.ch = true,
+                b"incr" => options.incr = true,
+                _ => break,
+            }
+            args.next();
+        }
+        let AddOptions { nx, xx, gt, lt, incr, .. } = options;
+        if args.len() == 0 || args.len() % 2 == 1 {
+            Err(SYNTAX)
+        } else if nx && xx {
+            Err(fail("ERR XX and NX options at the same time are not compatible"))
+        } else if u8::from(nx) + u8::from(gt) + u8::from(lt) > 1 {
+            Err(fail("ERR GT, LT, and/or NX options at the same time are not compatible"))
+        } else if incr && args.len() > 2 {
+            Err(fail("ERR INCR option supports a single increment-element pair"))
+        } else {
+            Ok(options)
+        }
+    }
+
+    /// The score that a member should have, or `None` to leave it be.
+    #[inline]
+    fn decide(&self, old: Option<Score>, given: Score) -> Result<Option<Score>, Fail> {
+        let Some(old) = old else { return Ok((!self.xx).then_some(given)) };
+        if self.nx {
+            return Ok(None);
+        }
+        let new = if self.incr { Score::new(old.get() + given.get()).ok_or(NAN)? } else { given };
+        Ok(((!self.gt || new > old) && (!self.lt || new < old)).then_some(new))
+    }
+}
+
+fn zadd(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
+    let key = db.key(args.bytes());
+    let options = AddOptions::parse(&mut args)?;
+    args.clone().pairs().try_for_each(|(score, _)| parse_score(score).map(drop))?;
+    let (mut counted, mut last) = (0, None);
+    for (score, member) in args.pairs() {
+        let old = db.zset(key)?.and_then(|zset| zset.score(member));
+        last = options.decide(old, parse_score(score)?)?;
+        if last.is_some() && last != old {
+            db.write_inline(key, Effect::Score(member, last));
+            counted += usize::from(old.is_none() || options.ch);
+        }
+    }
+    Ok(if options.incr { out.score(last) } else { out.count(counted) })
+}
+
+fn zincrby(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
+    let (key, amount, member) = (db.key(args.bytes()), parse_score(args.bytes())?, args.bytes());
+    let old = db.zset(key)?.and_then(|zset| zset.score(member));
+    let new = Score::new(old.map_or(0.0, Score::get) + amount.get()).ok_or(NAN)?;
+    db.write_inline(key, Effect::Score(member, Some(new)));
+    Ok(out.score(Some(new)))
+}
+
+fn zrem(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
+    let key = db.key(args.bytes());
+    let mut removed = 0;
+    for member in args {
+        if db.zset(key)?.is_some_and(|zset| zset.get(member).is_some()) {
+            db.write(key, Effect::Score(member, None));
+            removed += 1;
+        }
+    }
+    db.delete_if_empty(key);
+    Ok(out.count(removed))
+}
+
+fn zscore(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
+    Ok(out.score(zset(db, &mut args)?.and_then(|zset| zset.score(args.bytes()))))
+}
+
+fn zmscore(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
+    let zset = zset(db, &mut args)?;
+    let done = out.array(args.len());
+    args.for_each(|member| _ = out.score(zset.and_then(|zset| zset.score(member))));
+    Ok(done)
+}
+
+fn rank(db: &mut Db, mut args: Args, out: &mut Out, down: bool) -> Outcome {
+    let Some(zset) = zset(db, &mut args)? else { return Ok(out.nil()) };
+    let Some(rank) = zset.get(args.bytes()).map(|item| zset.rank(item)) else {
+        return Ok(out.nil());
+    };
+    Ok(out.count(if down { zset.len() - 1 - rank } else { rank }))
+}
+
+fn take(db: &mut Db, key: Key, count: usize, highest: bool) -> Result<Vec<Scored>, Fail> {
+    let Some(zset) = db.zset(key)? else { return Ok(Vec::new()) };
+    let (len, count) = (zset.len(), count.min(zset.len()));
+    let items = copy(zset, if highest { len - count..len } else { 0..count }, highest);
+    remove(db, key, &items);
+    Ok(items)
+}
+
+fn pop(db: &mut Db, mut args: Args, out: &mut Out, highest: bool) -> Outcome {
+    let key = db.key(args.bytes());
+    let count = if args.len() > 1 { Err(SYNTAX) } else { args.optional_count() }?;
+    let items = take(db, key, count.unwrap_or(1), highest)?;
+    let done =
+        if count.is_some() { out.members(items.len(), true) } else { out.array(2 * items.len()) };
+    items.iter().for_each(|item| out.member(item, true));
+    Ok(done)
+}
+
+fn zmpop(db: &mut Db, args: Args, out: &mut Out) -> Outcome {
+    let pop = args.multi_pop([b"min", b"max"])?;
+    for name in pop.keys {
+        let key = db.key(name);
+        let items = take(db, key, pop.count, pop.far_end)?;
+        if !items.is_empty() {
+            let done = out.array(2);
+            out.bulk(name);
+            out.array(items.len());
+            for item in &items {
+                out.array(2);
+                out.member(item, true);
+            }
+            return Ok(done);
+        }
+    }
+    Ok(out.item(Item::NilArray))
+}
+
+fn zrandmember(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
+    let key = db.key(args.bytes());
+    let counted = args.len() > 0;
+    let (count, with_scores) =
+        if counted { pick::count_and_flag(args, Some(b"withscores"))? } else { (1, false) };
+    let mut items = Vec::new();
+    if let Some(zset) = db.zset(key)? {
+        for rank in pick::positions(db.dice, zset.len(), count) {
+            zset.visit(rank..rank + 1, false, |item| items.push(item));
+        }
+    }
+    if !counted {
+        return Ok(out.string(items.first().map(|item| Scalar::Bytes(item.member.as_bytes()))));
+    }
+    let done = out.members(items.len(), with_scores);
+    items.iter().for_each(|item| out.member(item, with_scores));
+    Ok(done)
+}
+
+fn zscan(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
+    let (key, cursor) = (db.key(args.bytes()), scan::cursor(args.bytes())?);
+    let (mut items, mut next) = (Vec::new(), None);
+    if let Some(zset) = db.zset(key)? {
+        let mut scan = Scan::parse(args, false)?;
+        if zset.len() <= SCANNED_WHOLE {
+            zset.visit(0..zset.len(), false, |item| items.push(item));
+        } else {
+            next = zset.scan(cursor, |item| {
+                items.push(item);
+                scan.goes_on()
+            });
+        }
+        items.retain(|item| scan.wants(item.member.as_bytes()));
+    }
+    scan::begin_reply(out, next);
+    let done = out.array(2 * items.len());
+    for item in items {
+        let mut score = Vec::new();
+        format_double(&mut score, item.score.get());
+        out.member(item, false);
+        out.bulk(&score);
+    }
+    Ok(done)
+}

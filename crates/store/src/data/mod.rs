@@ -1,0 +1,95 @@
+//! The structures that hold values. None of them ever moves more than a few thousand elements at
+//! once, however large it grows.
+
+#[allow(unsafe_code)]
+mod entry;
+mod fields;
+mod list;
+mod packed;
+mod scalar;
+mod table;
+mod text;
+mod timers;
+mod tree;
+mod zset;
+
+pub use entry::{Entry, Value, prefetch};
+pub use fields::{FieldTable, Fields};
+pub use list::List;
+pub use packed::Packed;
+pub use scalar::{Scalar, parse_int};
+pub use table::{Key, Place, Table, same};
+pub use text::Text;
+pub use timers::{Deadline, Timers};
+pub use tree::{Score, Scored};
+pub use zset::Zset;
+
+/// The longest string or command, as in Redis.
+pub const MAX_STRING_BYTES: usize = 512 << 20;
+
+/// A value's type, as a user sees it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    String,
+    Hash,
+    Set,
+    List,
+    Zset,
+}
+
+impl Kind {
+    pub fn name(self) -> &'static str {
+        match self {
+            Kind::String => "string",
+            Kind::Hash => "hash",
+            Kind::Set => "set",
+            Kind::List => "list",
+            Kind::Zset => "zset",
+        }
+    }
+}
+
+/// A value that has allocations of its own.
+pub enum Collection {
+    /// A hash or a set that has outgrown [`Packed`].
+    Fields(Kind, FieldTable),
+    List(List),
+    Zset(Zset),
+}
+
+impl Collection {
+    pub fn new(kind: Kind, seed: u64) -> Self {
+        match kind {
+            Kind::List => Collection::List(List::default()),
+            Kind::Zset => Collection::Zset(Zset::new(seed)),
+            _ => Collection::Fields(kind, FieldTable::new(seed)),
+        }
+    }
+
+    #[inline]
+    pub fn kind(&self) -> Kind {
+        match self {
+            Collection::Fields(kind, _) => *kind,
+            Collection::List(_) => Kind::List,
+            Collection::Zset(_) => Kind::Zset,
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        match self {
+            Collection::Fields(_, fields) => fields.len(),
+            Collection::List(list) => list.len(),
+            Collection::Zset(zset) => zset.len(),
+        }
+    }
+
+    #[inline]
+    pub fn memory_bytes(&self) -> usize {
+        size_of::<Self>()
+            + match self {
+                Collection::Fields(_, fields) => fields.memory_bytes(),
+                Collection::List(list) => list.memory_bytes(),
+                Collection::Zset(zset) => zset.memory_bytes(),
+            }
+    }
+}

@@ -1,0 +1,329 @@
+//! A hash table that never resizes as a whole: extendible hashing over small segments.
+//!
+//! A hash's top bits choose a segment through a directory. Its low 16 bits are a *tag*, which is
+//! kept in the slot and chooses a home within the segment. A segment is probed linearly, never
+//! wraps, and stays sorted by tag. So a miss stops early, a segment grows or shrinks in one pass
+//! without following a pointer, and (top bits, tag) is a cursor that survives every resize.
+//! Segments split but never merge; an empty one costs some tens of bytes.
+
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::prefetch;
+
+/// A segment splits rather than grow past this many items, which bounds the longest pause.
+const SEGMENT_ITEMS: usize = if cfg!(test) { 12 } else { 1024 };
+const MAX_DEPTH: u8 = 24;
+/// How many slots ahead a walk prefetches.
+const LOOK_AHEAD: usize = 16;
+
+pub trait Slot {
+    fn tag(&self) -> u16;
+    fn name(&self) -> &[u8];
+    /// Prefetches whatever the slot points to.
+    fn prefetch(&self) {}
+}
+
+/// A name with its hash. All the tables of a store share one seed.
+#[derive(Clone, Copy)]
+pub struct Key<'a> {
+    pub name: &'a [u8],
+    pub hash: u64,
+}
+
+impl Key<'_> {
+    #[inline]
+    pub fn tag(self) -> u16 {
+        self.hash as u16
+    }
+}
+
+/// Where an item is, until the table next gains or loses one.
+#[derive(Clone, Copy)]
+pub struct Place {
+    segment: u32,
+    slot: u32,
+}
+
+pub struct Table<T> {
+    /// Indexed by a hash's top `depth` bits.
+    directory: Vec<u32>,
+    segments: Vec<Segment<T>>,
+    depth: u8,
+    seed: u64,
+    len: usize,
+    slots: usize,
+}
+
+struct Segment<T> {
+    /// `homes` slots, and a few more for items pushed past the last home.
+    slots: Box<[Option<T>]>,
+    homes: u32,
+    len: u32,
+    /// How many top bits all its items share.
+    depth: u8,
+}
+
+impl<T: Slot> Table<T> {
+    pub fn new(seed: u64) -> Self {
+        let segment = Segment { slots: Box::default(), homes: 0, len: 0, depth: 0 };
+        Table { directory: vec![0], segments: vec![segment], depth: 0, seed, len: 0, slots: 0 }
+    }
+
+    pub fn seed(&self) -> u64 {
+        self.seed
+    }
+
+    #[inline]
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    /// Not counting what the slots point to.
+    #[inline]
+    pub fn memory_bytes(&self) -> usize {
+        self.slots * size_of::<Option<T>>() + self.segments.len() * size_of::<Segment<T>>()
+    }
+
+    #[inline]
+    pub fn key<'a>(&self, name: &'a [u8]) -> Key<'a> {
+        Key { name, hash: xxh3_64_with_seed(name, self.seed) }
+    }
+
+    #[inline]
+    fn segment_of(&self, hash: u64) -> usize {
+        self.directory[(hash >> 32 >> (32 - self.depth)) as usize] as usize
+    }
+
+    #[inline]
+    pub fn prefetch_slot(&self, hash: u64) {
+        let segment = &self.segments[self.segment_of(hash)];
+        let home = segment.slots.as_ptr().wrapping_add(segment.home(hash as u16));
+        prefetch(home, 1);
+        prefetch(home.wrapping_add(2), 1);
+    }
+
+    /// The first item that has this hash's tag and that `matches`.
+    #[inline(always)]
+    pub fn find_by(&self, hash: u64, matches: impl Fn(&T) -> bool) -> Option<(Place, &T)> {
+        let (index, tag) = (self.segment_of(hash), hash as u16);
+        let segment = &self.segments[index];
+        let mut slot = segment.home(tag);
+        loop {
+            let item = segment.slots.get(slot)?.as_ref()?;
+            if item.tag() == tag && matches(item) {
+                return Some((Place { segment: index as u32, slot: slot as u32 }, item));
+            }
+            if item.tag() > tag {
+                return None;
+            }
+            slot += 1;
+        }
+    }
+
+    #[inline(always)]
+    pub fn find(&self, key: Key) -> Option<(Place, &T)> {
+        self.find_by(key.hash, |item| same(item.name(), key.name))
+    }
+
+    #[inline(always)]
+    pub fn get(&self, key: Key) -> Option<&T> {
+        self.find(key).map(|(_, item)| item)
+    }
+
+    #[inline(always)]
+    pub fn place(&self, key: Key) -> Option<Place> {
+        self.find(key).map(|(place, _)| place)
+    }
+
+    /// Prefetches the item that most likely has this hash.
+    #[inline]
+    pub fn prefetch_item(&self, hash: u64) {
+        if let Some((_, item)) = self.find_by(hash, |_| true) {
+            item.prefetch();
+        }
+    }
+
+    #[inline]
+    pub fn at(&mut self, place: Place) -> &mut T {
+        let slot = &mut self.segments[place.segment as usize].slots[place.slot as usize];
+        slot.as_mut().expect("a place holds an item")
+    }
+
+    /// Adds an item whose name is not in the table.
+    pub fn insert(&mut self, hash: u64, item: T) -> Place {
+        loop {
+            let index = self.segment_of(hash);
+            let segment = &mut self.segments[index];
+            if let Some(slot) = segment.open_slot(item.tag()) {
+                segment.slots[slot] = Some(item);
+                segment.len += 1;
+                self.len += 1;
+                return Place { segment: index as u32, slot: slot as u32 };
+            }
+            if segment.len as usize >= SEGMENT_ITEMS && segment.depth < MAX_DEPTH {
+                self.split(hash);
+            } else {
+                self.refit(index);
+            }
+        }
+    }
+
+    pub fn remove(&mut self, place: Place) -> T {
+        let segment = &mut self.segments[place.segment as usize];
+        let mut hole = place.slot as usize;
+        let item = segment.slots[hole].take().expect("a place holds an item");
+        while let Some(Some(next)) = segment.slots.get(hole + 1)
+            && segment.home(next.tag()) <= hole
+        {
+            segment.slots.swap(hole, hole + 1);
+            hole += 1;
+        }
+        segment.len -= 1;
+        self.len -= 1;
+        if segment.len * 4 + 8 < segment.homes {
+            self.refit(place.segment as usize);
+        }
+        item
+    }
+
+    #[cold]
+    fn refit(&mut self, index: usize) {
+        let segment = &mut self.segments[index];
+        let old = std::mem::take(&mut segment.slots);
+        self.slots -= old.len();
+        *segment = Segment::of(old.into_iter().flatten(), segment.len as usize, segment.depth);
+        self.slots += segment.slots.len();
+    }
+
+    /// Divides the segment that holds `hash` by the next bit of its items' hashes.
+    #[cold]
+    fn split(&mut self, hash: u64) {
+        let index = self.segment_of(hash);
+        let depth = self.segments[index].depth + 1;
+        if depth > self.depth {
+            self.directory = self.directory.iter().flat_map(|&segment| [segment; 2]).collect();
+            self.depth = depth;
+        }
+        let mut old = std::mem::take(&mut self.segments[index].slots);
+        let mut halves = [(); 2].map(|()| Vec::with_capacity(SEGMENT_ITEMS));
+        for slot in 0..old.len() {
+            if let Some(Some(ahead)) = old.get(slot + LOOK_AHEAD) {
+                ahead.prefetch();
+            }
+            if let Some(item) = old[slot].take() {
+                halves[(self.key(item.name()).hash >> (64 - depth)) as usize & 1].push(item);
+            }
+        }
+        let [low, high] = halves.map(|items| {
+            let len = items.len();
+            Segment::of(items.into_iter(), len, depth)
+        });
+        self.slots = self.slots - old.len() + low.slots.len() + high.slots.len();
+        let high_start = ((hash >> (64 - depth)) as usize | 1) << (self.depth - depth);
+        self.directory[high_start..][..1 << (self.depth - depth)].fill(self.segments.len() as u32);
+        self.segments[index] = low;
+        self.segments.push(high);
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &T> {
+        self.segments.iter().flat_map(|segment| segment.slots.iter().flatten())
+    }
+
+    /// Visits items from `cursor`, first 0, until soon after `visit` returns false. Returns the
+    /// next cursor, which fits 48 bits and is not 0, or `None` at the end. An item that is there
+    /// for a whole walk is visited at least once, whatever changes between the calls.
+    pub fn scan<'a>(&'a self, cursor: u64, mut visit: impl FnMut(&'a T) -> bool) -> Option<u64> {
+        let (mut top, mut from) = (cursor >> 16, cursor as u16);
+        let mut wanted = true;
+        while top < 1 << 32 {
+            let segment = &self.segments[self.segment_of(top << 32)];
+            let slots = &segment.slots[segment.home(from)..];
+            slots.iter().take(LOOK_AHEAD).flatten().for_each(T::prefetch);
+            let mut last_tag = None;
+            for (slot, item) in slots.iter().enumerate() {
+                if let Some(Some(ahead)) = slots.get(slot + LOOK_AHEAD) {
+                    ahead.prefetch();
+                }
+                let Some(item) = item.as_ref().filter(|item| item.tag() >= from) else { continue };
+                if !wanted && last_tag != Some(item.tag()) {
+                    return Some(top << 16 | last_tag.map_or(0, |tag| u64::from(tag) + 1));
+                }
+                wanted &= visit(item);
+                last_tag = Some(item.tag());
+            }
+            (top, from) = ((top | ((1 << (32 - segment.depth)) - 1)) + 1, 0);
+        }
+        None
+    }
+
+    /// An item drawn nearly uniformly.
+    pub fn sample(&self, mut random: impl FnMut() -> u64) -> Option<&T> {
+        const TRIES: usize = 64;
+        let mut draw = || {
+            let hash = random();
+            let slots = &self.segments[self.segment_of(hash)].slots;
+            slots.get(hash as u32 as usize % slots.len().max(1))?.as_ref()
+        };
+        if let Some(item) = (0..TRIES).find_map(|_| draw()) {
+            return Some(item);
+        }
+        // Nearly every segment is empty, so there are few items to count.
+        self.iter().nth(random() as usize % self.len.max(1))
+    }
+}
+
+impl<T: Slot> Segment<T> {
+    /// A segment five-eighths full of `items`, which are in order of tag.
+    fn of(items: impl Iterator<Item = T>, len: usize, depth: u8) -> Self {
+        let homes = len * 8 / 5 + 2;
+        let spare = homes / 128 + 1;
+        let mut slots = Vec::with_capacity(homes + spare);
+        for item in items {
+            slots.resize_with(home(item.tag(), homes).max(slots.len()), || None);
+            slots.push(Some(item));
+        }
+        slots.resize_with((homes + spare).max(slots.len() + 1), || None);
+        Segment { slots: slots.into(), homes: homes as u32, len: len as u32, depth }
+    }
+
+    #[inline]
+    fn home(&self, tag: u16) -> usize {
+        home(tag, self.homes as usize)
+    }
+
+    /// Empties the slot where `tag` belongs, unless the segment is four-fifths full or has no
+    /// room after that slot.
+    #[inline]
+    fn open_slot(&mut self, tag: u16) -> Option<usize> {
+        if self.len * 5 >= self.homes * 4 {
+            return None;
+        }
+        let home = self.home(tag);
+        let after = |slot: &Option<T>| slot.as_ref().is_none_or(|item| item.tag() > tag);
+        let slot = home + self.slots[home..].iter().position(after)?;
+        let hole = slot + self.slots[slot..].iter().position(Option::is_none)?;
+        (slot..hole).rev().for_each(|at| self.slots.swap(at, at + 1));
+        Some(slot)
+    }
+}
+
+#[inline]
+fn home(tag: u16, homes: usize) -> usize {
+    (usize::from(tag) * homes) >> 16
+}
+
+/// `a == b`, without a call to `memcmp` for names of up to 16 bytes.
+#[inline(always)]
+pub fn same(a: &[u8], b: &[u8]) -> bool {
+    fn ends<const N: usize>(a: &[u8], b: &[u8]) -> bool {
+        (a.first_chunk::<N>() == b.first_chunk()) & (a.last_chunk::<N>() == b.last_chunk())
+    }
+    a.len() == b.len()
+        && match a.len() {
+            0..2 => ends::<1>(a, b),
+            2..4 => ends::<2>(a, b),
+            4..8 => ends::<4>(a, b),
+            8..=16 => ends::<8>(a, b),
+            _ => a == b,
+        }
+}

@@ -1,0 +1,286 @@
+//! Effects: the only way that data changes, and the format of redo, undo and snapshots.
+//!
+//! An effect assigns a value, and never computes one. So it needs no clock and no randomness, and
+//! applying it to a state that is already newer does no lasting harm, which is what lets a
+//! snapshot be taken while commands run.
+//!
+//! Encoded, it is an opcode, a key, and operands. The opcode's top bit says that the key is left
+//! out because it is the previous effect's. Every [`Writer`] starts by naming a key, so the
+//! outputs of writers can be joined in any way.
+
+use std::ops::Range;
+
+use thiserror::Error;
+
+use crate::data::{Deadline, Entry, Kind, MAX_STRING_BYTES, Packed, Scalar, Score, Value, same};
+use crate::varint;
+
+#[derive(Clone, Copy, Debug)]
+pub enum Effect<'a> {
+    /// The key holds this string, whatever it held.
+    Put(Scalar<'a>, Option<Deadline>),
+    /// The key holds this small hash or set, whatever it held.
+    PutPacked(Kind, Packed<'a>, Option<Deadline>),
+    /// The key holds a string of `len` bytes, with `bytes` at `offset`.
+    Splice {
+        len: usize,
+        offset: usize,
+        bytes: &'a [u8],
+    },
+    Delete,
+    /// The key holds a collection of this kind, if only an empty one.
+    Open(Kind),
+    Expire(Option<Deadline>),
+    /// A hash's field, or a set's member, has this value or is absent.
+    Field(Kind, &'a [u8], Option<Scalar<'a>>),
+    /// A sorted set's member has this score or is absent.
+    Score(&'a [u8], Option<Score>),
+    /// A list has this element, or none, at an absolute index.
+    Element(i64, Option<&'a [u8]>),
+    /// There are no keys.
+    Clear,
+    /// In an undo only: put back the last thing that was moved there whole.
+    Restore,
+}
+
+/// The value of every member of a set.
+pub const PRESENT: Scalar<'static> = Scalar::Int(0);
+
+/// No list comes near this index, and refusing larger ones keeps index arithmetic from wrapping.
+const MAX_INDEX: u64 = 1 << 62;
+
+/// These numbers are on disk: add to them, and never change one.
+mod op {
+    pub const PUT: u8 = 1;
+    pub const PUT_EXPIRING: u8 = 2;
+    pub const PUT_HASH: u8 = 3;
+    pub const PUT_SET: u8 = 4;
+    pub const SPLICE: u8 = 5;
+    pub const DELETE: u8 = 6;
+    pub const OPEN_HASH: u8 = 7;
+    pub const OPEN_SET: u8 = 8;
+    pub const OPEN_LIST: u8 = 9;
+    pub const OPEN_ZSET: u8 = 10;
+    pub const EXPIRE: u8 = 11;
+    pub const FIELD: u8 = 12;
+    pub const NO_FIELD: u8 = 13;
+    pub const MEMBER: u8 = 14;
+    pub const NO_MEMBER: u8 = 15;
+    pub const WHOLE_SCORE: u8 = 16;
+    pub const SCORE: u8 = 17;
+    pub const NO_SCORE: u8 = 18;
+    pub const ELEMENT: u8 = 19;
+    pub const NO_ELEMENT: u8 = 20;
+    pub const CLEAR: u8 = 21;
+    pub const RESTORE: u8 = 22;
+    pub const SAME_KEY: u8 = 0x80;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Error)]
+#[error("the effect at byte {offset} is damaged or from a newer release; use another copy")]
+pub struct Corrupt {
+    pub offset: usize,
+}
+
+impl<'a> Effect<'a> {
+    /// The one effect that recreates an entry, unless it holds a boxed collection.
+    #[inline(always)]
+    pub fn recreating(entry: &'a Entry) -> Option<Self> {
+        match entry.value() {
+            Value::String(value) => Some(Effect::Put(value, entry.deadline())),
+            Value::Packed(kind, packed) => Some(Effect::PutPacked(kind, packed, entry.deadline())),
+            Value::Boxed(_) => None,
+        }
+    }
+
+    #[inline(always)]
+    fn opcode(self) -> u8 {
+        match self {
+            Effect::Put(_, None) => op::PUT,
+            Effect::Put(_, Some(_)) => op::PUT_EXPIRING,
+            Effect::PutPacked(Kind::Set, ..) => op::PUT_SET,
+            Effect::PutPacked(..) => op::PUT_HASH,
+            Effect::Splice { .. } => op::SPLICE,
+            Effect::Delete => op::DELETE,
+            Effect::Open(Kind::Set) => op::OPEN_SET,
+            Effect::Open(Kind::List) => op::OPEN_LIST,
+            Effect::Open(Kind::Zset) => op::OPEN_ZSET,
+            Effect::Open(_) => op::OPEN_HASH,
+            Effect::Expire(_) => op::EXPIRE,
+            Effect::Field(Kind::Set, _, Some(_)) => op::MEMBER,
+            Effect::Field(Kind::Set, _, None) => op::NO_MEMBER,
+            Effect::Field(_, _, Some(_)) => op::FIELD,
+            Effect::Field(_, _, None) => op::NO_FIELD,
+            Effect::Score(_, Some(score)) if varint::whole(score.get()).is_some() => {
+                op::WHOLE_SCORE
+            }
+            Effect::Score(_, Some(_)) => op::SCORE,
+            Effect::Score(_, None) => op::NO_SCORE,
+            Effect::Element(_, Some(_)) => op::ELEMENT,
+            Effect::Element(_, None) => op::NO_ELEMENT,
+            Effect::Clear => op::CLEAR,
+            Effect::Restore => op::RESTORE,
+        }
+    }
+
+    #[inline(always)]
+    fn put_operands(self, out: &mut Vec<u8>) {
+        // Deadlines are positive, which leaves zero to mean none.
+        let put_deadline =
+            |out: &mut _, at: Option<Deadline>| varint::put(out, at.unwrap_or(0) as u64);
+        match self {
+            Effect::Put(value, deadline) => {
+                value.encode(out);
+                if deadline.is_some() {
+                    put_deadline(out, deadline);
+                }
+            }
+            Effect::PutPacked(_, packed, deadline) => {
+                varint::put_bytes(out, packed.as_bytes());
+                put_deadline(out, deadline);
+            }
+            Effect::Splice { len, offset, bytes } => {
+                varint::put(out, len as u64);
+                varint::put(out, offset as u64);
+                varint::put_bytes(out, bytes);
+            }
+            Effect::Expire(deadline) => put_deadline(out, deadline),
+            Effect::Field(kind, name, value) => {
+                varint::put_bytes(out, name);
+                if let Some(value) = value.filter(|_| kind != Kind::Set) {
+                    value.encode(out);
+                }
+            }
+            Effect::Score(member, score) => {
+                varint::put_bytes(out, member);
+                match score.map(|score| varint::whole(score.get()).ok_or(score.get())) {
+                    Some(Ok(whole)) => varint::put_signed(out, whole),
+                    Some(Err(x)) => out.extend_from_slice(&x.to_le_bytes()),
+                    None => {}
+                }
+            }
+            Effect::Element(index, element) => {
+                varint::put_signed(out, index);
+                if let Some(element) = element {
+                    varint::put_bytes(out, element);
+                }
+            }
+            Effect::Delete | Effect::Open(_) | Effect::Clear | Effect::Restore => {}
+        }
+    }
+
+    #[inline(always)]
+    fn take_operands(opcode: u8, input: &mut &'a [u8]) -> Option<Self> {
+        let score = |member, x| Some(Effect::Score(member, Some(Score::new(x)?)));
+        let packed = |input: &mut &'a [u8]| Packed::checked(take_string(input)?);
+        Some(match opcode {
+            op::PUT => Effect::Put(take_scalar(input)?, None),
+            op::PUT_EXPIRING => Effect::Put(take_scalar(input)?, take_deadline(input)?),
+            op::PUT_HASH => Effect::PutPacked(Kind::Hash, packed(input)?, take_deadline(input)?),
+            op::PUT_SET => Effect::PutPacked(Kind::Set, packed(input)?, take_deadline(input)?),
+            op::SPLICE => {
+                let len = varint::take(input).filter(|&len| len <= MAX_STRING_BYTES as u64)?;
+                let (offset, bytes) = (varint::take(input)?, take_string(input)?);
+                len.checked_sub(offset)?.checked_sub(bytes.len() as u64)?;
+                Effect::Splice { len: len as usize, offset: offset as usize, bytes }
+            }
+            op::DELETE => Effect::Delete,
+            op::OPEN_HASH => Effect::Open(Kind::Hash),
+            op::OPEN_SET => Effect::Open(Kind::Set),
+            op::OPEN_LIST => Effect::Open(Kind::List),
+            op::OPEN_ZSET => Effect::Open(Kind::Zset),
+            op::EXPIRE => Effect::Expire(take_deadline(input)?),
+            op::FIELD => Effect::Field(Kind::Hash, take_string(input)?, Some(take_scalar(input)?)),
+            op::NO_FIELD => Effect::Field(Kind::Hash, take_string(input)?, None),
+            op::MEMBER => Effect::Field(Kind::Set, take_string(input)?, Some(PRESENT)),
+            op::NO_MEMBER => Effect::Field(Kind::Set, take_string(input)?, None),
+            op::WHOLE_SCORE => score(take_string(input)?, varint::take_signed(input)? as f64)?,
+            op::SCORE => score(take_string(input)?, varint::take_f64(input)?)?,
+            op::NO_SCORE => Effect::Score(take_string(input)?, None),
+            op::ELEMENT => Effect::Element(take_index(input)?, Some(take_string(input)?)),
+            op::NO_ELEMENT => Effect::Element(take_index(input)?, None),
+            op::CLEAR => Effect::Clear,
+            op::RESTORE => Effect::Restore,
+            _ => return None,
+        })
+    }
+}
+
+#[inline]
+fn take_string<'a>(input: &mut &'a [u8]) -> Option<&'a [u8]> {
+    varint::take_bytes(input).filter(|bytes| bytes.len() < MAX_STRING_BYTES)
+}
+
+#[inline]
+fn take_scalar<'a>(input: &mut &'a [u8]) -> Option<Scalar<'a>> {
+    Scalar::decode(input).filter(|s| !matches!(s, Scalar::Bytes(b) if b.len() > MAX_STRING_BYTES))
+}
+
+#[inline]
+fn take_deadline(input: &mut &[u8]) -> Option<Option<Deadline>> {
+    Deadline::try_from(varint::take(input)?).ok().map(|at| (at > 0).then_some(at))
+}
+
+fn take_index(input: &mut &[u8]) -> Option<i64> {
+    varint::take_signed(input).filter(|index| index.unsigned_abs() < MAX_INDEX)
+}
+
+/// Appends effects to one buffer.
+#[derive(Debug, Default)]
+pub struct Writer {
+    /// Where in the buffer the last key is.
+    last_key: Option<Range<usize>>,
+}
+
+impl Writer {
+    #[inline(always)]
+    pub fn write(&mut self, out: &mut Vec<u8>, key: &[u8], effect: Effect) {
+        if self.last_key.clone().is_some_and(|last| same(&out[last], key)) {
+            out.push(effect.opcode() | op::SAME_KEY);
+        } else {
+            out.push(effect.opcode());
+            varint::put_bytes(out, key);
+            self.last_key = Some(out.len() - key.len()..out.len());
+        }
+        effect.put_operands(out);
+    }
+}
+
+/// Yields each effect with its key, and ends after the first error.
+pub struct Reader<'a> {
+    rest: &'a [u8],
+    len: usize,
+    last_key: Option<&'a [u8]>,
+}
+
+impl<'a> Reader<'a> {
+    pub fn new(bytes: &'a [u8]) -> Self {
+        Reader { rest: bytes, len: bytes.len(), last_key: None }
+    }
+
+    pub fn offset(&self) -> usize {
+        self.len - self.rest.len()
+    }
+
+    #[inline(always)]
+    fn take(&mut self, opcode: u8) -> Option<(&'a [u8], Effect<'a>)> {
+        if opcode & op::SAME_KEY == 0 {
+            self.last_key = take_string(&mut self.rest);
+        }
+        Some((self.last_key?, Effect::take_operands(opcode & !op::SAME_KEY, &mut self.rest)?))
+    }
+}
+
+impl<'a> Iterator for Reader<'a> {
+    type Item = Result<(&'a [u8], Effect<'a>), Corrupt>;
+
+    #[inline(always)]
+    fn next(&mut self) -> Option<Self::Item> {
+        let offset = self.offset();
+        let opcode = varint::take_byte(&mut self.rest)?;
+        Some(self.take(opcode).ok_or_else(|| {
+            self.rest = &[];
+            Corrupt { offset }
+        }))
+    }
+}

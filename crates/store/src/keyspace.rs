@@ -1,0 +1,258 @@
+//! The keys of a shard, and the one function that applies an effect to them.
+//!
+//! Applying is total: any effect is good on any state. While redo is replayed over a newer
+//! snapshot, a key may be missing or of another kind. Then setting a cell starts the key afresh,
+//! and removing one does nothing. Nor does removing a collection's last cell delete the key, for
+//! the collection may only look empty; a command that really empties one says `Delete` as well.
+
+use crate::data::{
+    Collection, Deadline, Entry, FieldTable, Key, Kind, Packed, Place, Scalar, Table, Timers, Value,
+};
+use crate::effect::Effect;
+
+/// An entry up to this size is copied into the undo and freed at once, so that dropping an undo is
+/// nearly always one `free`. A larger one is moved there.
+const COPIED_ENTRY_BYTES: usize = if cfg!(test) { 96 } else { 4096 };
+
+/// Hears what each effect overwrites.
+pub trait Past {
+    /// Applying `inverse` to `key` would reverse the change.
+    fn record(&mut self, key: &[u8], inverse: Effect);
+    /// Something too large to copy has left the keyspace.
+    fn keep(&mut self, displaced: Displaced);
+}
+
+pub enum Displaced {
+    Entry(Entry),
+    Everything(Box<Keyspace>),
+}
+
+impl Displaced {
+    pub fn memory_bytes(&self) -> usize {
+        match self {
+            Displaced::Entry(entry) => entry.memory_bytes(),
+            Displaced::Everything(keyspace) => keyspace.memory_bytes(),
+        }
+    }
+}
+
+pub struct Keyspace {
+    table: Table<Entry>,
+    timers: Timers,
+    entry_bytes: usize,
+}
+
+impl Keyspace {
+    pub fn new(seed: u64) -> Self {
+        Keyspace { table: Table::new(seed), timers: Timers::default(), entry_bytes: 0 }
+    }
+
+    #[inline]
+    pub fn table(&self) -> &Table<Entry> {
+        &self.table
+    }
+
+    #[inline]
+    pub fn timers(&self) -> &Timers {
+        &self.timers
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.entry_bytes + self.table.memory_bytes() + self.timers.memory_bytes()
+    }
+
+    /// Inlined, so that a command, whose effect is known, goes straight to the right arm.
+    #[inline(always)]
+    pub fn apply(&mut self, key: Key, effect: Effect, past: &mut impl Past) {
+        match effect {
+            Effect::Put(value, deadline) => self.put(key, Value::String(value), deadline, past),
+            Effect::PutPacked(kind, packed, deadline) => {
+                self.put(key, Value::Packed(kind, packed), deadline, past);
+            }
+            Effect::Splice { len, offset, bytes } => self.splice(key, len, offset, bytes, past),
+            Effect::Delete => self.delete(key, past),
+            Effect::Open(kind) => self.edit(key, kind, true, past, |_, _| {}),
+            Effect::Expire(deadline) => self.expire(key, deadline, past),
+            Effect::Field(kind, name, value) => self.field(key, kind, name, value, past),
+            Effect::Score(member, score) => {
+                self.edit(key, Kind::Zset, score.is_some(), past, |entry, past| {
+                    if let Some(Collection::Zset(zset)) = entry.collection_mut() {
+                        past.record(key.name, Effect::Score(member, zset.assign(member, score)));
+                    }
+                });
+            }
+            Effect::Element(index, element) => {
+                self.edit(key, Kind::List, element.is_some(), past, |entry, past| {
+                    if let Some(Collection::List(list)) = entry.collection_mut() {
+                        let old = list.assign(index, element);
+                        let old = old.as_ref().map(|text| text.as_bytes());
+                        past.record(key.name, Effect::Element(index, old));
+                    }
+                });
+            }
+            Effect::Clear => self.restore_all(Keyspace::new(self.table.seed()), past),
+            Effect::Restore => panic!("only an undo restores, and it does so itself"),
+        }
+    }
+
+    /// Puts back what a [`Past`] was given to keep.
+    pub fn restore(&mut self, displaced: Displaced, past: &mut impl Past) {
+        match displaced {
+            Displaced::Everything(keyspace) => self.restore_all(*keyspace, past),
+            Displaced::Entry(mut entry) => {
+                let key = self.table.key(entry.key());
+                self.delete(key, past);
+                let hash = key.hash;
+                entry.set_timer(self.timers.change(hash, None, entry.deadline()));
+                self.insert(hash, entry);
+            }
+        }
+    }
+
+    fn restore_all(&mut self, keyspace: Keyspace, past: &mut impl Past) {
+        past.keep(Displaced::Everything(Box::new(std::mem::replace(self, keyspace))));
+    }
+
+    /// Moves an alarm that rang early to its key's deadline. The data does not change.
+    pub fn reset_alarm(&mut self, hash: u64, place: Place) {
+        let entry = self.table.at(place);
+        entry.set_timer(self.timers.reset(hash, entry.timer(), entry.deadline()));
+    }
+
+    fn insert(&mut self, hash: u64, entry: Entry) -> Place {
+        self.entry_bytes += entry.memory_bytes();
+        self.table.insert(hash, entry)
+    }
+
+    #[inline(always)]
+    fn put(&mut self, key: Key, value: Value, deadline: Option<Deadline>, past: &mut impl Past) {
+        let Some(place) = self.table.place(key) else {
+            past.record(key.name, Effect::Delete);
+            let timer = self.timers.change(key.hash, None, deadline);
+            self.insert(key.hash, Entry::holding(key.tag(), key.name, timer, value));
+            return;
+        };
+        let entry = self.table.at(place);
+        let timer = self.timers.change(key.hash, entry.timer(), deadline);
+        self.entry_bytes -= entry.memory_bytes();
+        if copy_to_past(entry, past) {
+            entry.overwrite(timer, value);
+        } else {
+            let new = Entry::holding(key.tag(), key.name, timer, value);
+            past.keep(Displaced::Entry(std::mem::replace(entry, new)));
+        }
+        self.entry_bytes += entry.memory_bytes();
+    }
+
+    fn delete(&mut self, key: Key, past: &mut impl Past) {
+        let Some(place) = self.table.place(key) else { return };
+        let entry = self.table.remove(place);
+        self.entry_bytes -= entry.memory_bytes();
+        self.timers.change(key.hash, entry.timer(), None);
+        if !copy_to_past(&entry, past) {
+            past.keep(Displaced::Entry(entry));
+        }
+    }
+
+    fn expire(&mut self, key: Key, deadline: Option<Deadline>, past: &mut impl Past) {
+        let Some(place) = self.table.place(key) else { return };
+        let entry = self.table.at(place);
+        past.record(key.name, Effect::Expire(entry.deadline()));
+        self.entry_bytes -= entry.memory_bytes();
+        entry.set_timer(self.timers.change(key.hash, entry.timer(), deadline));
+        self.entry_bytes += entry.memory_bytes();
+    }
+
+    /// Changes the key's entry if it is of this kind, or else if `create`, a new and empty one.
+    #[inline(always)]
+    fn edit<P: Past>(
+        &mut self,
+        key: Key,
+        kind: Kind,
+        create: bool,
+        past: &mut P,
+        change: impl FnOnce(&mut Entry, &mut P),
+    ) {
+        let place = match self.table.find(key) {
+            Some((place, entry)) if entry.kind() == kind => place,
+            _ if create => self.create(key, kind, past),
+            _ => return,
+        };
+        let entry = self.table.at(place);
+        self.entry_bytes -= entry.memory_bytes();
+        change(entry, past);
+        self.entry_bytes += entry.memory_bytes();
+    }
+
+    #[inline(never)]
+    fn create(&mut self, key: Key, kind: Kind, past: &mut impl Past) -> Place {
+        self.delete(key, past);
+        past.record(key.name, Effect::Delete);
+        let entry = match kind {
+            Kind::String => Entry::new(key.tag(), key.name),
+            Kind::Hash | Kind::Set => {
+                Entry::holding(key.tag(), key.name, None, Value::Packed(kind, Packed::EMPTY))
+            }
+            _ => Entry::boxed(key.tag(), key.name, None, Collection::new(kind, self.table.seed())),
+        };
+        self.insert(key.hash, entry)
+    }
+
+    fn splice(&mut self, key: Key, len: usize, offset: usize, bytes: &[u8], past: &mut impl Past) {
+        self.edit(key, Kind::String, true, past, |entry, past| {
+            if let Value::String(Scalar::Int(n)) = entry.value() {
+                Scalar::Int(n).with_bytes(|digits| {
+                    entry.overwrite(entry.timer(), Value::String(Scalar::Bytes(digits)));
+                });
+            }
+            if let Value::String(Scalar::Bytes(old)) = entry.value() {
+                let end = if len < old.len() { old.len() } else { offset + bytes.len() };
+                let lost = offset.min(old.len())..end.min(old.len());
+                let inverse =
+                    Effect::Splice { len: old.len(), offset: lost.start, bytes: &old[lost] };
+                past.record(key.name, inverse);
+            }
+            entry.resize(len);
+            entry.splice(offset..offset + bytes.len(), bytes);
+        });
+    }
+
+    fn field(
+        &mut self,
+        key: Key,
+        kind: Kind,
+        name: &[u8],
+        new: Option<Scalar>,
+        past: &mut impl Past,
+    ) {
+        let seed = self.table.seed();
+        self.edit(key, kind, new.is_some(), past, |entry, past| {
+            let mut replacing =
+                |old: Option<Scalar>| past.record(key.name, Effect::Field(kind, name, old));
+            if Packed::assign(entry, name, new, &mut replacing) {
+                return;
+            }
+            if let Value::Packed(_, packed) = entry.value() {
+                *entry =
+                    Entry::boxed(key.tag(), key.name, entry.timer(), unpack(kind, packed, seed));
+            }
+            if let Some(Collection::Fields(_, fields)) = entry.collection_mut() {
+                fields.assign(name, new, replacing);
+            }
+        });
+    }
+}
+
+/// Records the whole of an entry that is about to go, if it is small enough to copy.
+#[inline(always)]
+fn copy_to_past(entry: &Entry, past: &mut impl Past) -> bool {
+    let copy = Effect::recreating(entry).filter(|_| entry.memory_bytes() <= COPIED_ENTRY_BYTES);
+    copy.inspect(|&inverse| past.record(entry.key(), inverse)).is_some()
+}
+
+#[cold]
+fn unpack(kind: Kind, packed: Packed, seed: u64) -> Collection {
+    let mut fields = FieldTable::new(seed);
+    packed.iter().for_each(|(name, value)| fields.assign(name, Some(value), |_| {}));
+    Collection::Fields(kind, fields)
+}

@@ -1,0 +1,177 @@
+//! The crate's front door.
+
+use tidemark_dpr::WallTime;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::changes::{Changes, Garbage, Undo};
+use crate::command::Command;
+use crate::data::{Collection, Entry, Fields, Value};
+use crate::db::{Db, Dice};
+use crate::effect::{Corrupt, Effect, Reader};
+use crate::hint::Hint;
+use crate::keyspace::Keyspace;
+use crate::snapshot::SnapshotCursor;
+
+/// How many effects or expiring keys are prefetched together.
+const BATCH: usize = 32;
+
+/// One shard's keys and values.
+pub struct Store {
+    keyspace: Keyspace,
+    garbage: Garbage,
+    dice: Dice,
+}
+
+impl Store {
+    /// The seed decides hashing and random commands. Redo and snapshots do not depend on it, so
+    /// draw it afresh in each process, and keep it from clients.
+    pub fn new(seed: u64) -> Self {
+        Store { keyspace: Keyspace::new(seed), garbage: Garbage::default(), dice: Dice::new(seed) }
+    }
+
+    /// Runs a command, and appends exactly one reply. A command that fails changes nothing.
+    ///
+    /// Any command, even a read or one that fails, first deletes a key of its own that has
+    /// expired, and that is in `changes`: a key once seen to be gone must not return with a clock
+    /// that is behind.
+    #[inline]
+    pub fn execute(
+        &mut self,
+        command: Command,
+        now: WallTime,
+        changes: &mut Changes,
+        reply: &mut Vec<u8>,
+    ) {
+        let mut db = Db::new(&mut self.keyspace, changes, &self.dice, now);
+        crate::commands::run(&mut db, command, reply);
+    }
+
+    /// The first stage of prefetching. Call it for a batch of some tens of commands, then
+    /// [`prefetch`](Self::prefetch) for each, then execute them.
+    #[inline]
+    pub fn hint(&self, command: Command) -> Hint {
+        Hint::of_command(self.keyspace.table(), command)
+    }
+
+    /// The second stage of prefetching.
+    #[inline]
+    pub fn prefetch(&self, hint: Hint) {
+        hint.second_stage(self.keyspace.table());
+    }
+
+    /// Reverses the newest changes that have not been reversed yet. A snapshot that is under way
+    /// is worthless afterwards.
+    pub fn undo(&mut self, undo: Undo) {
+        undo.apply(&mut self.keyspace, &mut self.garbage);
+    }
+
+    /// Applies redo, or steps of a snapshot, or any number of either joined together. After an
+    /// error some of the effects may have been applied, so the store should be dropped.
+    pub fn apply(&mut self, bytes: &[u8]) -> Result<(), Corrupt> {
+        let mut reader = Reader::new(bytes);
+        let mut batch = Vec::with_capacity(BATCH);
+        loop {
+            let table = self.keyspace.table();
+            while batch.len() < BATCH {
+                let offset = reader.offset();
+                let Some((name, effect)) = reader.next().transpose()? else { break };
+                let member = match effect {
+                    Effect::Restore => return Err(Corrupt { offset }),
+                    Effect::Score(member, _) => Some(member),
+                    _ => None,
+                };
+                let key = table.key(name);
+                batch.push((key, effect, Hint::first_stage(table, key.hash, member)));
+            }
+            if batch.is_empty() {
+                return Ok(());
+            }
+            batch.iter().for_each(|(_, _, hint)| hint.second_stage(table));
+            for (key, effect, _) in batch.drain(..) {
+                self.keyspace.apply(key, effect, &mut self.garbage);
+            }
+        }
+    }
+
+    /// Appends about `budget_bytes` more of a snapshot, as whole effects, and returns whether it
+    /// is complete. Commands may run between steps. Applying every step in order, and then all
+    /// redo from before the first step to any point after the last, gives the state at that point.
+    pub fn snapshot_step(
+        &self,
+        cursor: &mut SnapshotCursor,
+        out: &mut Vec<u8>,
+        budget_bytes: usize,
+    ) -> bool {
+        cursor.step(&self.keyspace, out, budget_bytes)
+    }
+
+    /// Deletes keys that have expired, looking at no more than `max_keys`. Returns whether more
+    /// are due.
+    pub fn expire(&mut self, now: WallTime, changes: &mut Changes, max_keys: usize) -> bool {
+        let mut db = Db::new(&mut self.keyspace, changes, &self.dice, now);
+        let mut left = max_keys;
+        while left > 0 && db.alarm_is_due() {
+            let batch = left.min(BATCH);
+            db.ring_alarms(batch);
+            left -= batch;
+        }
+        db.alarm_is_due()
+    }
+
+    /// When [`expire`](Self::expire) next has work. No key expires earlier; but if a deadline was
+    /// extended, the work may be only to notice that.
+    #[inline]
+    pub fn next_expiry(&self) -> Option<WallTime> {
+        self.keyspace.timers().first().map(|(alarm, _)| WallTime(alarm.max(0) as u64))
+    }
+
+    /// A large value that `apply` or `undo` displaced, for another thread to drop.
+    pub fn take_garbage(&mut self) -> Option<Box<dyn Send>> {
+        self.garbage.0.pop().map(|displaced| Box::new(displaced) as _)
+    }
+
+    /// A close estimate of the memory that keys and values take. Costs nothing to ask.
+    pub fn memory_bytes(&self) -> usize {
+        self.keyspace.memory_bytes()
+    }
+
+    /// The number of keys, counting any that have expired and are not yet deleted.
+    pub fn len(&self) -> usize {
+        self.keyspace.table().len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    /// A hash of all that commands can observe, except the order within hashes and sets. It is
+    /// the same for equal data whatever the seed or history. Reads everything: for tests.
+    pub fn digest(&self) -> u64 {
+        self.keyspace.table().iter().map(digest).fold(0, u64::wrapping_add)
+    }
+}
+
+fn digest(entry: &Entry) -> u64 {
+    let mut cells = 0u64;
+    let mut add = |name: &[u8], value: &[u8]| {
+        cells = cells.wrapping_add(xxh3_64_with_seed(value, xxh3_64_with_seed(name, 0)));
+    };
+    let mut add_fields = |fields: Fields| {
+        fields.for_each(|(name, value)| value.with_bytes(|value| add(name, value)));
+    };
+    match entry.value() {
+        Value::Packed(_, packed) => add_fields(Fields::Small(packed)),
+        Value::Boxed(Collection::Fields(_, fields)) => add_fields(Fields::Large(fields)),
+        Value::String(value) => value.with_bytes(|value| add(&[], value)),
+        Value::Boxed(Collection::List(list)) => {
+            let span = list.span();
+            list.range(span.clone())
+                .for_each(|(at, text)| add(&(at - span.start).to_le_bytes(), text));
+        }
+        Value::Boxed(Collection::Zset(zset)) => zset.visit(0..zset.len(), false, |item| {
+            add(item.member.as_bytes(), &item.score.get().to_le_bytes());
+        }),
+    }
+    let rest = [cells, entry.kind() as u64, entry.deadline().unwrap_or(0) as u64];
+    xxh3_64_with_seed(rest.map(u64::to_le_bytes).as_flattened(), xxh3_64_with_seed(entry.key(), 0))
+}
