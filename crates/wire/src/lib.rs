@@ -7,6 +7,7 @@
 mod frame;
 mod links;
 mod message;
+pub mod net;
 mod token;
 mod view;
 

@@ -135,13 +135,26 @@ impl Links {
 
     /// Frees a link that has broken. Returns whether it was open, and so is owed an event.
     pub fn forget(&mut self, link: Link) -> bool {
+        let was_open = self.retire(link);
+        if was_open {
+            self.recycle(link);
+        }
+        was_open
+    }
+
+    /// The first half of `forget`, for a driver that delivers events in batches. The index must
+    /// not name a new link until the state machine has heard that the old one closed.
+    pub(crate) fn retire(&mut self, link: Link) -> bool {
         let was_open = self.is_open(link);
         if was_open {
             let generation = link.generation.wrapping_add(1);
             self.slots[link.index()] = Slot { generation, ..Slot::default() };
-            self.free.push(link.index);
         }
         was_open
+    }
+
+    pub(crate) fn recycle(&mut self, link: Link) {
+        self.free.push(link.index);
     }
 
     /// Carry these out, in order, before any [`poll_output`](Self::poll_output) or `accept`.

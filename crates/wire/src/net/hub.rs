@@ -1,0 +1,352 @@
+//! One thread's sockets, behind one state machine's [`Links`].
+//!
+//! The caller's loop is: [`flush`](Hub::flush), [`poll`](Hub::poll), hand over every event, and
+//! round again. A link's index is not reused between its `Closed` event and the next flush or
+//! poll, so a table by index is safe. An event may name a link that an earlier event of the same
+//! batch led the state machine to close.
+
+use std::io;
+use std::io::ErrorKind::{ConnectionAborted, InvalidData, TimedOut, WouldBlock};
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::BytesMut;
+use mio::net::{TcpListener, TcpStream};
+use mio::{Interest, Registry, Token, Waker};
+use slab::Slab;
+
+use super::connection::{Connection, INBOX_BYTES};
+use super::handshake::Keys;
+use super::os::{self, Poller};
+use super::{Readiness, Security, Stream, Tls, TlsFiles};
+use crate::{Action, Event, Link, Links, Trust};
+
+/// For connecting and the handshake together.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(1);
+/// Past this many unfinished handshakes, new connections wait in the kernel's queue.
+const MAX_HANDSHAKES: usize = 1024;
+/// How soon to accept again after running out of descriptors or of room for handshakes.
+const ACCEPT_PAUSE: Duration = Duration::from_millis(20);
+/// A process with the wrong secret tries many times a second. One line says as much.
+const WARNING_INTERVAL: Duration = Duration::from_secs(5);
+
+const WAKER: Token = Token(Hub::FOREIGN - 1);
+const LISTENER: Token = Token(Hub::FOREIGN - 2);
+
+pub struct Hub {
+    poller: Poller,
+    waker: Arc<Waker>,
+    source_ip: Option<IpAddr>,
+    connect_as: Trust,
+    keys: Keys,
+    tls_files: Option<TlsFiles>,
+    client_tls: Option<Tls>,
+    server_tls: Option<Tls>,
+    listeners: Vec<TcpListener>,
+    accept_at: Option<Instant>,
+    /// A connection's key is its mio token.
+    connections: Slab<Connection>,
+    key_by_link: Vec<usize>,
+    /// Connections still shaking hands, with their deadlines, soonest first.
+    handshakes: Vec<(usize, Instant)>,
+    /// Connections with bytes to read. Each is read once in a poll.
+    to_read: Vec<usize>,
+    reading: Vec<usize>,
+    /// Links that have broken, and are owed an event.
+    broken: Vec<Link>,
+    /// Links whose event went out in the last poll, and whose indexes are not yet free.
+    retired: Vec<Link>,
+    inbox: BytesMut,
+    foreign: Vec<Readiness>,
+    last_failure: Option<String>,
+    warned_at: Option<Instant>,
+}
+
+impl Hub {
+    /// Mio tokens from this one up are free for the caller's own sockets.
+    pub const FOREIGN: usize = 1 << 30;
+
+    /// Outgoing links come from `source_ip`, and ask to be trusted as `connect_as`.
+    pub fn new(
+        source_ip: Option<IpAddr>,
+        security: &Security,
+        connect_as: Trust,
+    ) -> io::Result<Hub> {
+        let poller = Poller::new()?;
+        Ok(Hub {
+            waker: Arc::new(Waker::new(poller.registry(), WAKER)?),
+            poller,
+            source_ip,
+            connect_as,
+            keys: Keys::new(security),
+            tls_files: security.tls.clone(),
+            client_tls: security.tls.as_ref().map(Tls::client).transpose()?,
+            server_tls: None,
+            listeners: Vec::new(),
+            accept_at: None,
+            connections: Slab::new(),
+            key_by_link: Vec::new(),
+            handshakes: Vec::new(),
+            to_read: Vec::new(),
+            reading: Vec::new(),
+            broken: Vec::new(),
+            retired: Vec::new(),
+            inbox: BytesMut::new(),
+            foreign: Vec::new(),
+            last_failure: None,
+            warned_at: None,
+        })
+    }
+
+    /// Accepts links at `address`. Returns the address bound, which differs if the port was 0.
+    pub fn listen(&mut self, address: SocketAddr) -> io::Result<SocketAddr> {
+        self.server_tls = self.tls_files.as_ref().map(Tls::server).transpose()?;
+        let mut listener = os::listen(address)?;
+        self.registry().register(&mut listener, LISTENER, Interest::READABLE)?;
+        let bound = listener.local_addr()?;
+        self.listeners.push(listener);
+        Ok(bound)
+    }
+
+    /// Ends a [`poll`](Self::poll) early, from any thread.
+    pub fn waker(&self) -> Arc<Waker> {
+        self.waker.clone()
+    }
+
+    pub fn registry(&self) -> &Registry {
+        self.poller.registry()
+    }
+
+    /// What the last poll heard of the caller's own sockets.
+    pub fn foreign(&self) -> &[Readiness] {
+        &self.foreign
+    }
+
+    /// Why a link last failed to come up, for a caller that is giving up.
+    pub fn last_failure(&self) -> Option<&str> {
+        self.last_failure.as_deref()
+    }
+
+    /// Opens and closes links as the state machine has asked, and writes each link once.
+    pub fn flush(&mut self, links: &mut Links) {
+        self.carry_out_actions(links);
+        while let Some((link, out)) = links.poll_output() {
+            let Some(key) = self.key_of(link) else {
+                out.clear();
+                continue;
+            };
+            if let Err(error) = self.connections[key].send(out) {
+                out.clear();
+                self.fail(key, &error);
+            }
+        }
+    }
+
+    /// Waits for at most `timeout`, and appends what happened. It may return early with nothing.
+    ///
+    /// Received bytes share a large buffer, which is reused once they are all dropped. Copy out
+    /// whatever is to be kept for long.
+    pub fn poll(
+        &mut self,
+        links: &mut Links,
+        timeout: Option<Duration>,
+        events: &mut Vec<Event>,
+    ) -> io::Result<()> {
+        self.carry_out_actions(links);
+        let timeout = [timeout, self.own_timeout()].into_iter().flatten().min();
+        let mut ready = std::mem::take(&mut self.foreign);
+        ready.clear();
+        self.poller.wait(timeout, &mut ready)?;
+        // All readiness is noted before any key can be reused, so none of it is ever stale.
+        ready.retain(|&readiness| !self.take_readiness(readiness));
+        self.foreign = ready;
+
+        let _is_rewound = self.inbox.try_reclaim(INBOX_BYTES);
+        std::mem::swap(&mut self.to_read, &mut self.reading);
+        for at in 0..self.reading.len() {
+            self.read(self.reading[at], links, events);
+        }
+        self.reading.clear();
+        if self.accept_at.is_some() || !self.handshakes.is_empty() {
+            self.run_timers(Instant::now());
+        }
+        for link in self.broken.drain(..).filter(|&link| links.retire(link)) {
+            self.retired.push(link);
+            events.push(Event::Closed(link));
+        }
+        Ok(())
+    }
+
+    fn own_timeout(&self) -> Option<Duration> {
+        if !self.to_read.is_empty() || !self.broken.is_empty() {
+            return Some(Duration::ZERO);
+        }
+        let handshake = self.handshakes.first().map(|&(_, deadline)| deadline);
+        let soonest = [handshake, self.accept_at].into_iter().flatten().min()?;
+        Some(soonest.saturating_duration_since(Instant::now()))
+    }
+
+    fn carry_out_actions(&mut self, links: &mut Links) {
+        self.retired.drain(..).for_each(|link| links.recycle(link));
+        while let Some(action) = links.poll_action() {
+            match action {
+                Action::Connect(link, to) => {
+                    let socket = os::connect(self.source_ip, to);
+                    match socket.and_then(|socket| self.add(socket, to, Some(self.connect_as))) {
+                        Ok(key) => self.name(key, link),
+                        Err(error) => {
+                            self.report(to, &error, false);
+                            self.broken.push(link);
+                        }
+                    }
+                }
+                Action::Close(link) => drop(self.key_of(link).map(|key| self.remove(key))),
+            }
+        }
+    }
+
+    /// Returns whether it was about one of the hub's own sockets.
+    fn take_readiness(&mut self, readiness: Readiness) -> bool {
+        let Token(key) = readiness.token;
+        if readiness.token == LISTENER {
+            self.accept_at.get_or_insert_with(Instant::now);
+        } else if let Some(connection) = self.connections.get_mut(key) {
+            match connection.handle_readiness(readiness) {
+                Ok(()) => self.queue(key),
+                Err(error) => self.fail(key, &error),
+            }
+        }
+        key < Hub::FOREIGN
+    }
+
+    fn queue(&mut self, key: usize) {
+        let connection = &mut self.connections[key];
+        if connection.wants_read() && !std::mem::replace(&mut connection.is_queued, true) {
+            self.to_read.push(key);
+        }
+    }
+
+    fn read(&mut self, key: usize, links: &mut Links, events: &mut Vec<Event>) {
+        let connection = &mut self.connections[key];
+        connection.is_queued = false;
+        let result = match connection.link.filter(|_| connection.is_established()) {
+            _ if !connection.wants_read() => Ok(()),
+            Some(link) => connection.receive(&mut self.inbox).map(|frames| {
+                events.extend((!frames.is_empty()).then_some(Event::Received(link, frames)));
+            }),
+            None => self.shake_hands(key, links, events),
+        };
+        match result {
+            Ok(()) => self.queue(key),
+            Err(error) => self.fail(key, &error),
+        }
+    }
+
+    fn shake_hands(
+        &mut self,
+        key: usize,
+        links: &mut Links,
+        events: &mut Vec<Event>,
+    ) -> io::Result<()> {
+        let Some(trust) = self.connections[key].shake_hands()? else { return Ok(()) };
+        self.handshakes.retain(|&(other, _)| other != key);
+        if self.connections[key].link.is_none() {
+            let link = links.accept();
+            self.name(key, link);
+            events.push(Event::Accepted(link, trust));
+        }
+        Ok(())
+    }
+
+    fn run_timers(&mut self, now: Instant) {
+        while let Some(&(key, _)) = self.handshakes.first().filter(|(_, due)| *due <= now) {
+            self.fail(key, &io::Error::new(TimedOut, "no answer within a second"));
+        }
+        if self.accept_at.take_if(|due| *due <= now).is_some() {
+            for listener in 0..self.listeners.len() {
+                if let Err(error) = self.accept_all(listener) {
+                    self.warn(format_args!("accepting no links for now: {error}"));
+                    self.accept_at = Some(now + ACCEPT_PAUSE);
+                }
+            }
+        }
+    }
+
+    fn accept_all(&mut self, listener: usize) -> io::Result<()> {
+        while self.handshakes.len() < MAX_HANDSHAKES {
+            match self.listeners[listener].accept() {
+                Ok((socket, from)) => drop(self.add(socket, from, None)?),
+                Err(error) if error.kind() == WouldBlock => return Ok(()),
+                Err(error) if error.kind() == ConnectionAborted => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Err(io::Error::other("too many unfinished handshakes"))
+    }
+
+    fn add(
+        &mut self,
+        mut socket: TcpStream,
+        address: SocketAddr,
+        dial_as: Option<Trust>,
+    ) -> io::Result<usize> {
+        os::tune(&socket)?;
+        let key = self.connections.vacant_key();
+        let interest = Interest::READABLE | Interest::WRITABLE;
+        self.registry().register(&mut socket, Token(key), interest)?;
+        let tls = if dial_as.is_some() { &self.client_tls } else { &self.server_tls };
+        let stream = Stream::new(socket, tls.as_ref())?;
+        self.handshakes.push((key, Instant::now() + HANDSHAKE_TIMEOUT));
+        Ok(self.connections.insert(Connection::new(stream, address, self.keys, dial_as)))
+    }
+
+    fn name(&mut self, key: usize, link: Link) {
+        self.connections[key].link = Some(link);
+        self.key_by_link.resize(self.key_by_link.len().max(link.index() + 1), 0);
+        self.key_by_link[link.index()] = key;
+    }
+
+    fn key_of(&self, link: Link) -> Option<usize> {
+        let key = *self.key_by_link.get(link.index())?;
+        (self.connections.get(key)?.link == Some(link)).then_some(key)
+    }
+
+    fn remove(&mut self, key: usize) -> Connection {
+        let mut connection = self.connections.remove(key);
+        if connection.is_queued {
+            self.to_read.retain(|&other| other != key);
+        }
+        if !connection.is_established() {
+            self.handshakes.retain(|&(other, _)| other != key);
+        }
+        // Closing is not enough while a child process, not yet past its exec, shares the socket.
+        let _ = self.registry().deregister(connection.stream().socket());
+        connection
+    }
+
+    fn fail(&mut self, key: usize, error: &io::Error) {
+        let connection = self.remove(key);
+        self.broken.extend(connection.link);
+        self.report(connection.address, error, connection.is_established());
+    }
+
+    /// Links break all the time. Only a refusal or a breach of the protocol is worth a warning.
+    fn report(&mut self, address: SocketAddr, error: &io::Error, was_established: bool) {
+        if error.kind() == InvalidData {
+            self.warn(format_args!("closed the link with {address}: {error}"));
+        } else {
+            tracing::debug!("lost the link with {address}: {error}");
+        }
+        if !was_established {
+            self.last_failure = Some(format!("{address}: {error}"));
+        }
+    }
+
+    fn warn(&mut self, message: std::fmt::Arguments<'_>) {
+        if self.warned_at.is_none_or(|at| at.elapsed() >= WARNING_INTERVAL) {
+            self.warned_at = Some(Instant::now());
+            tracing::warn!("{message}");
+        }
+    }
+}

@@ -1,0 +1,152 @@
+//! What is asked of Linux directly, because mio and the standard library do not offer it.
+
+use std::io;
+use std::net::{IpAddr, SocketAddr};
+use std::os::fd::AsRawFd;
+use std::time::Duration;
+
+use mio::net::{TcpListener, TcpStream};
+use mio::{Poll, Registry, Token};
+use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
+
+/// A link dies once its bytes have gone unacknowledged for this long. Left alone, TCP would back
+/// off for minutes, and stay silent long after the network had healed.
+const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(2);
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
+const LISTEN_BACKLOG: i32 = 4096;
+const MAX_EVENTS_PER_WAIT: usize = 1024;
+
+/// Unlike `Instant`, this clock runs on while the machine sleeps, as a lease must.
+#[inline]
+pub(super) fn since_boot_ns() -> u64 {
+    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: `time` is valid for the call to write.
+    let status = unsafe { libc::clock_gettime(libc::CLOCK_BOOTTIME, &mut time) };
+    assert_eq!(status, 0, "Linux has a boot-time clock");
+    time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64
+}
+
+/// A non-blocking listener that a restarted process can bind again at once.
+pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+    let bind = || {
+        let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
+        socket.set_reuse_address(true)?;
+        socket.bind(&address.into())?;
+        socket.listen(LISTEN_BACKLOG)?;
+        Ok(TcpListener::from_std(socket.into()))
+    };
+    bind().map_err(|e: io::Error| io::Error::new(e.kind(), format!("listening on {address}: {e}")))
+}
+
+/// Starts to connect.
+pub(super) fn connect(source_ip: Option<IpAddr>, to: SocketAddr) -> io::Result<TcpStream> {
+    let socket = Socket::new(Domain::for_address(to), Type::STREAM.nonblocking(), None)?;
+    // Or the port that this socket happens to get could keep a restarted process from listening.
+    socket.set_reuse_address(true)?;
+    if let Some(ip) = source_ip.filter(|ip| ip.is_ipv4() == to.is_ipv4()) {
+        choose_port_at_connect(&socket);
+        socket.bind(&SocketAddr::new(ip, 0).into())?;
+    }
+    match socket.connect(&to.into()) {
+        Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => Err(error),
+        _ => Ok(TcpStream::from_std(socket.into())),
+    }
+}
+
+/// Lets links to different places share a source port. It only saves ports, so it may fail.
+fn choose_port_at_connect(socket: &Socket) {
+    let (on, name): (libc::c_int, _) = (1, libc::IP_BIND_ADDRESS_NO_PORT);
+    let size = size_of_val(&on) as libc::socklen_t;
+    // SAFETY: the pointer and size describe `on`, which outlives the call.
+    unsafe {
+        libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_IP, name, (&raw const on).cast(), size)
+    };
+}
+
+pub(super) fn tune(socket: &TcpStream) -> io::Result<()> {
+    socket.set_nodelay(true)?;
+    let keepalive = TcpKeepalive::new().with_time(KEEPALIVE_INTERVAL);
+    let socket = SockRef::from(socket);
+    socket.set_tcp_keepalive(&keepalive.with_interval(KEEPALIVE_INTERVAL))?;
+    socket.set_tcp_user_timeout(Some(UNACKNOWLEDGED_TIMEOUT))
+}
+
+/// News of one socket. It comes once for each change, so use it up or remember it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Readiness {
+    pub token: Token,
+    /// Also set by an error or a hang-up, which a read will report.
+    pub is_readable: bool,
+    pub is_writable: bool,
+    /// No more news will come: read on to the end, even after a short read.
+    pub is_closing: bool,
+}
+
+/// mio's epoll set, waited on directly, since mio rounds a timeout up to a whole millisecond.
+pub(super) struct Poller {
+    poll: Poll,
+    events: Vec<libc::epoll_event>,
+    has_fine_timeouts: bool,
+}
+
+impl Poller {
+    pub fn new() -> io::Result<Poller> {
+        let events = vec![libc::epoll_event { events: 0, u64: 0 }; MAX_EVENTS_PER_WAIT];
+        Ok(Poller { poll: Poll::new()?, events, has_fine_timeouts: true })
+    }
+
+    pub fn registry(&self) -> &Registry {
+        self.poll.registry()
+    }
+
+    /// Appends what is ready. A signal ends the wait early, and is no error.
+    pub fn wait(&mut self, timeout: Option<Duration>, out: &mut Vec<Readiness>) -> io::Result<()> {
+        let count = match usize::try_from(self.call(timeout)) {
+            Ok(count) => count,
+            Err(_) => {
+                let error = io::Error::last_os_error();
+                match error.raw_os_error() {
+                    Some(libc::EINTR) => {}
+                    // Linux before 5.11, or a container that forbids calls it has not heard of.
+                    Some(libc::ENOSYS | libc::EPERM) if self.has_fine_timeouts => {
+                        self.has_fine_timeouts = false;
+                    }
+                    _ => return Err(error),
+                }
+                0
+            }
+        };
+        out.extend(self.events[..count].iter().map(|event| {
+            let has = |flags: libc::c_int| event.events & flags as u32 != 0;
+            let is_closing = has(libc::EPOLLRDHUP | libc::EPOLLHUP | libc::EPOLLERR);
+            Readiness {
+                token: Token(event.u64 as usize),
+                is_readable: is_closing || has(libc::EPOLLIN),
+                is_writable: has(libc::EPOLLOUT),
+                is_closing,
+            }
+        }));
+        Ok(())
+    }
+
+    fn call(&mut self, timeout: Option<Duration>) -> libc::c_long {
+        let (fd, events) = (self.poll.as_raw_fd(), self.events.as_mut_ptr());
+        let room = self.events.len() as libc::c_int;
+        let timeout = timeout.map(|timeout| timeout.min(Duration::from_secs(86_400)));
+        match timeout.filter(|timeout| self.has_fine_timeouts && !timeout.is_zero()) {
+            Some(timeout) => {
+                let time = [timeout.as_secs() as i64, i64::from(timeout.subsec_nanos())];
+                let (time, no_mask) = (time.as_ptr(), std::ptr::null::<libc::sigset_t>());
+                // SAFETY: `events` has `room` entries, and `time` is a kernel timespec.
+                unsafe {
+                    libc::syscall(libc::SYS_epoll_pwait2, fd, events, room, time, no_mask, 0usize)
+                }
+            }
+            None => {
+                let ms = timeout.map_or(-1, |time| time.as_nanos().div_ceil(1_000_000) as i32);
+                // SAFETY: `events` has `room` entries.
+                unsafe { libc::epoll_wait(fd, events, room, ms).into() }
+            }
+        }
+    }
+}

@@ -1,0 +1,193 @@
+//! A non-blocking socket that reads and writes alike with TLS or without.
+
+use std::io::ErrorKind::{InvalidData, InvalidInput, UnexpectedEof, WouldBlock};
+use std::io::{self, Read, Write};
+use std::path::Path;
+use std::sync::Arc;
+
+use bytes::BytesMut;
+use mio::net::TcpStream;
+use rustls::crypto::CryptoProvider;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::{ClientConfig, ClientConnection, RootCertStore, ServerConfig, ServerConnection};
+use socket2::SockRef;
+
+use super::TlsFiles;
+
+const SERVICE_NAME: &str = "tidemark";
+/// How much room is zeroed at a time for plaintext: one TLS record's worth.
+const RECORD_BYTES: usize = 16 << 10;
+
+/// One side's TLS configuration, loaded once and shared by its streams.
+#[derive(Clone, Debug)]
+pub struct Tls(Side);
+
+#[derive(Clone, Debug)]
+enum Side {
+    Client(Arc<ClientConfig>),
+    Server(Arc<ServerConfig>),
+}
+
+impl Tls {
+    /// For connections that this process makes. Reads `ca`.
+    pub fn client(files: &TlsFiles) -> io::Result<Tls> {
+        let mut roots = RootCertStore::empty();
+        for certificate in certificates(&files.ca)? {
+            roots.add(certificate).map_err(|error| bad_file(&files.ca, error))?;
+        }
+        let config = ClientConfig::builder_with_provider(provider())
+            .with_safe_default_protocol_versions()
+            .map_err(io::Error::other)?
+            .with_root_certificates(roots)
+            .with_no_client_auth();
+        Ok(Tls(Side::Client(config.into())))
+    }
+
+    /// For connections that this process accepts. Reads `cert` and `key`.
+    pub fn server(files: &TlsFiles) -> io::Result<Tls> {
+        let key = PrivateKeyDer::from_pem_file(&files.key).map_err(|e| bad_file(&files.key, e))?;
+        let config = ServerConfig::builder_with_provider(provider())
+            .with_safe_default_protocol_versions()
+            .map_err(io::Error::other)?
+            .with_no_client_auth()
+            .with_single_cert(certificates(&files.cert)?, key)
+            .map_err(|error| bad_file(&files.cert, error))?;
+        Ok(Tls(Side::Server(config.into())))
+    }
+
+    fn start(&self) -> Result<rustls::Connection, rustls::Error> {
+        let name = ServerName::try_from(SERVICE_NAME).expect("it is a DNS name");
+        Ok(match &self.0 {
+            Side::Client(config) => ClientConnection::new(config.clone(), name)?.into(),
+            Side::Server(config) => ServerConnection::new(config.clone())?.into(),
+        })
+    }
+}
+
+#[allow(deprecated, reason = "ring has no post-quantum key exchange, but is the simplest to build")]
+fn provider() -> Arc<CryptoProvider> {
+    rustls::crypto::ring::default_provider().into()
+}
+
+fn certificates(path: &Path) -> io::Result<Vec<CertificateDer<'static>>> {
+    match CertificateDer::pem_file_iter(path).and_then(Iterator::collect::<Result<Vec<_>, _>>) {
+        Ok(all) if all.is_empty() => Err(bad_file(path, "it holds no PEM certificate")),
+        result => result.map_err(|error| bad_file(path, error)),
+    }
+}
+
+fn bad_file(path: &Path, why: impl std::fmt::Display) -> io::Error {
+    io::Error::new(InvalidInput, format!("cannot use '{}' for TLS: {why}", path.display()))
+}
+
+/// A short read means that the socket is drained, and a short write that it is full. TLS may hold
+/// bytes back, so call [`flush`](Write::flush) whenever the socket becomes writable.
+pub struct Stream {
+    socket: TcpStream,
+    tls: Option<Box<rustls::Connection>>,
+}
+
+impl Stream {
+    pub fn new(socket: TcpStream, tls: Option<&Tls>) -> io::Result<Stream> {
+        let tls = tls.map(Tls::start).transpose().map_err(io::Error::other)?;
+        Ok(Stream { socket, tls: tls.map(Box::new) })
+    }
+
+    /// For registering and for options. Never read or write it.
+    pub fn socket(&mut self) -> &mut TcpStream {
+        &mut self.socket
+    }
+
+    /// Whether bytes that `write` took have yet to reach the socket.
+    pub fn has_unsent(&self) -> bool {
+        self.tls.as_ref().is_some_and(|tls| tls.wants_write())
+    }
+
+    /// As `read`, but appends at most `most` bytes to `buffer`, without zeroing room for them all.
+    #[inline]
+    pub fn read_into(&mut self, buffer: &mut BytesMut, most: usize) -> io::Result<usize> {
+        buffer.reserve(most);
+        let start = buffer.len();
+        if self.tls.is_none() {
+            let room = &mut buffer.spare_capacity_mut()[..most];
+            let count = SockRef::from(&self.socket).recv(room)?;
+            // SAFETY: `recv` has initialised `count` bytes of the spare capacity.
+            unsafe { buffer.set_len(start + count) };
+            return Ok(count);
+        }
+        loop {
+            let at = buffer.len();
+            let room = RECORD_BYTES.min(start + most - at);
+            buffer.resize(at + room, 0);
+            let result = self.read(&mut buffer[at..]);
+            buffer.truncate(at + result.as_ref().map_or(0, |&count| count));
+            match result {
+                Ok(count) if count == room && buffer.len() < start + most => {}
+                Err(error) if at == start || error.kind() != WouldBlock => return Err(error),
+                _ => return Ok(buffer.len() - start),
+            }
+        }
+    }
+}
+
+impl Read for Stream {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let Some(tls) = &mut self.tls else { return self.socket.read(buffer) };
+        let mut filled = 0;
+        while filled < buffer.len() {
+            match tls.reader().read(&mut buffer[filled..]) {
+                Ok(0) => break,
+                Ok(count) => filled += count,
+                // Whatever is carried here frames itself, so a bare hang-up hides no truncation.
+                Err(error) if error.kind() == UnexpectedEof => break,
+                Err(error) if error.kind() != WouldBlock => return Err(error),
+                Err(_) => match receive_records(tls, &mut self.socket) {
+                    Err(error) if error.kind() == WouldBlock && filled > 0 => break,
+                    result => result?,
+                },
+            }
+        }
+        Ok(filled)
+    }
+}
+
+impl Write for Stream {
+    #[inline]
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let Some(tls) = &mut self.tls else { return self.socket.write(bytes) };
+        let mut taken = 0;
+        while send_records(tls, &mut self.socket)? && taken < bytes.len() {
+            match tls.writer().write(&bytes[taken..])? {
+                0 => break,
+                count => taken += count,
+            }
+        }
+        if taken == 0 && !bytes.is_empty() { Err(WouldBlock.into()) } else { Ok(taken) }
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        let Some(tls) = &mut self.tls else { return Ok(()) };
+        if send_records(tls, &mut self.socket)? { Ok(()) } else { Err(WouldBlock.into()) }
+    }
+}
+
+fn receive_records(tls: &mut rustls::Connection, socket: &mut TcpStream) -> io::Result<()> {
+    tls.read_tls(socket)?;
+    let processed = tls.process_new_packets().map(drop);
+    // The next step of the handshake, or an alert that says what went wrong.
+    let sent = send_records(tls, socket);
+    processed.map_err(|error| io::Error::new(InvalidData, format!("TLS: {error}")))?;
+    sent.map(drop)
+}
+
+/// Returns whether the socket took them all.
+fn send_records(tls: &mut rustls::Connection, socket: &mut TcpStream) -> io::Result<bool> {
+    while tls.wants_write() {
+        match tls.write_tls(socket) {
+            Err(error) if error.kind() == WouldBlock => return Ok(false),
+            result => result?,
+        };
+    }
+    Ok(true)
+}
