@@ -12,7 +12,7 @@
 //! *released* when its next request shows that the reply arrived, unless the request was ever sent
 //! twice. Then it is *pinned*, because the other attempt may arrive at any time.
 
-use std::hash::{BuildHasherDefault, Hasher};
+use std::hash::{BuildHasherDefault, Hash, Hasher};
 use std::time::Duration;
 
 use indexmap::IndexMap;
@@ -22,7 +22,7 @@ use smallvec::SmallVec;
 
 use crate::{SessionId, Version, WallTime};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Caller(#[serde(with = "postcard::fixint::le")] u128);
 
 impl Caller {
@@ -82,7 +82,7 @@ pub enum Verdict<'a> {
     Stale,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 struct Receipt {
     number: u64,
     fingerprint: u32,
@@ -96,7 +96,7 @@ struct Receipt {
 }
 
 /// Takes back one version's changes.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct ReceiptsUndo(Vec<(Caller, Option<Receipt>)>);
 
 /// How far a snapshot or a sweep has got. It walks from the end of the table to its start, because
@@ -281,6 +281,14 @@ impl Receipts {
     fn remove(&mut self, index: usize) {
         let (caller, mut receipt) = self.by_caller.swap_remove_index(index).expect("in the table");
         save(&mut self.open, caller, &mut receipt);
+    }
+}
+
+/// For the model checker. Like equality, it ignores the table's order.
+impl Hash for Receipts {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        let sorted: std::collections::BTreeMap<_, _> = self.by_caller.iter().collect();
+        (sorted, self.horizon, self.newest, self.sweep.remaining, &self.open).hash(state);
     }
 }
 

@@ -1,0 +1,403 @@
+//! Exactly once: one session writes to one shard, while any attempt may be delayed for ever.
+//!
+//! An *errand* is a command in the hands of a gateway or a native client, which may send it twice.
+//! The application gives up on an errand by starting another with `RETRY`; the first goes on.
+
+use std::time::Duration;
+
+use stateright::{Model, Property};
+use tidemark_dpr::*;
+
+use crate::{prove, refute};
+
+const NOW: Time = Time(0);
+const SHARD: ShardId = ShardId(0);
+const SESSION: SessionId = SessionId(1);
+
+#[derive(Clone, Copy, PartialEq)]
+enum Rule {
+    PinRepeats,
+    AnswerRetryOnceCommitted,
+    RetryNamesThePinsVersion,
+    HintMatchesWorldLine,
+    RefuseOldWorldLines,
+    UndoReceipts,
+    RefuseBelowTheHorizon,
+    KeepTheSerial,
+}
+
+#[derive(Clone, Copy)]
+struct Retries {
+    is_native: bool,
+    writes: u8,
+    retries: u8,
+    resends: u8,
+    rollbacks: u32,
+    may_expire: bool,
+    without: Option<Rule>,
+}
+
+/// The application's writes are numbered from 1, and never renumbered.
+type Write = u8;
+
+#[derive(Clone, Debug, PartialEq, Hash)]
+struct Errand {
+    write: Write,
+    session: Session,
+    attempt: Attempt,
+    /// The world-line in which it was last sent.
+    sent_in: Option<WorldLine>,
+    /// A `RETRY`'s answer, held until its version is committed.
+    held: Option<(Version, u8)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Hash)]
+struct Request {
+    errand: usize,
+    worldline: WorldLine,
+    write: Write,
+    claim: Claim,
+    /// Whether its sender still listens for the reply.
+    is_awaited: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Hash)]
+struct State {
+    frontier: Frontier,
+    versions: Versions<(usize, ReceiptsUndo)>,
+    receipts: Receipts,
+    /// The writes that have taken effect. Each replies with its place here.
+    applied: Vec<Write>,
+    sealed: usize,
+    token: Session,
+    /// The answered writes that are not known to be lost, with their replies.
+    answered: Vec<(Write, u8)>,
+    told_lost: Vec<Write>,
+    writes: Write,
+    /// Only the last can answer the application, and only while it waits.
+    errands: Vec<Errand>,
+    is_waiting: bool,
+    requests: Vec<Request>,
+    hints: Vec<(WorldLine, u64)>,
+    retries: u8,
+    resends: u8,
+    has_expired: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Step {
+    Do,
+    Retry,
+    Send(usize),
+    Deliver(usize),
+    AnswerHeld,
+    Hint(usize),
+    Acknowledge,
+    Seal,
+    Commit,
+    RollBack,
+    Expire,
+}
+
+impl State {
+    fn start(&mut self, attempt: Attempt) {
+        let (write, session) = (self.writes, self.token.clone());
+        self.errands.push(Errand { write, session, attempt, sent_in: None, held: None });
+        self.is_waiting = true;
+    }
+
+    fn answer(&mut self, version: Version, reply: u8, is_native: bool) {
+        // An errand that has answered sends nothing more.
+        let errand = self.errands.pop().expect("one is awaited");
+        self.token = errand.session;
+        self.token.record(Edge { shard: SHARD, version }, 1, NOW);
+        self.answered.push((errand.write, reply));
+        self.hints.extend((!is_native).then_some((self.token.worldline(), self.token.issued())));
+        self.stop_waiting();
+    }
+
+    fn stop_waiting(&mut self) {
+        self.is_waiting = false;
+        self.requests.iter_mut().for_each(|request| request.is_awaited = false);
+    }
+
+    fn seal(&mut self) {
+        self.versions.advance_to(self.versions.open().next(), NOW, || {
+            let length = std::mem::replace(&mut self.sealed, self.applied.len());
+            let undo = (length, self.receipts.seal(&mut Vec::new()));
+            Checkpoint { position: Position::default(), bytes: 0, undo }
+        });
+    }
+
+    /// A change to the receipts is logged like any other.
+    fn note_change(&mut self) {
+        if self.receipts.is_changed() {
+            self.versions.record(None, NOW);
+        }
+    }
+}
+
+impl Retries {
+    fn has(&self, rule: Rule) -> bool {
+        self.without != Some(rule)
+    }
+
+    /// Sending again is free after a rollback; otherwise it takes a broken link.
+    fn send(&self, state: &mut State, index: usize) -> Option<()> {
+        let errand = &mut state.errands[index];
+        (errand.session.catch_up(&state.frontier) == Standing::Current).then_some(())?;
+        let worldline = errand.session.worldline();
+        if errand.sent_in == Some(worldline) {
+            state.resends = Some(state.resends + 1).filter(|&n| n <= self.resends)?;
+        }
+        if errand.sent_in.replace(worldline).is_some() && errand.attempt == Attempt::First {
+            errand.attempt = Attempt::Again;
+        }
+        errand.held = None;
+        let serial = errand.write + if self.has(Rule::KeepTheSerial) { 0 } else { state.resends };
+        let (caller, number) = match self.is_native {
+            true => (Caller::slot(7, 0), u64::from(serial)),
+            false => (Caller::session(SESSION), errand.session.issued() + 1),
+        };
+        let (write, attempt) = (errand.write, errand.attempt);
+        let claim = Claim { caller, number, fingerprint: 0, stamp: Stamp(write.into()), attempt };
+        let own = state.requests.iter_mut().filter(|request| request.errand == index);
+        own.for_each(|request| request.is_awaited = false);
+        state.requests.push(Request { errand: index, worldline, write, claim, is_awaited: true });
+        Some(())
+    }
+
+    fn deliver(&self, state: &mut State, index: usize) {
+        let Request { errand, worldline, write, mut claim, is_awaited } =
+            state.requests.remove(index);
+        if worldline != state.frontier.worldline && self.has(Rule::RefuseOldWorldLines) {
+            return;
+        }
+        let is_retry = claim.attempt == Attempt::Retry;
+        match self.without {
+            Some(Rule::PinRepeats) => claim.attempt = Attempt::First,
+            Some(Rule::RetryNamesThePinsVersion) if is_retry => claim.attempt = Attempt::Again,
+            Some(Rule::RefuseBelowTheHorizon) if state.has_expired => claim.stamp = Stamp(99),
+            _ => {}
+        }
+        let open = state.versions.open();
+        let (version, reply) = match state.receipts.check(&claim, open) {
+            Verdict::Stale => return,
+            Verdict::Repeat { version, replies } => (version, replies[0]),
+            Verdict::New => {
+                let reply = state.applied.len() as u8;
+                state.applied.push(write);
+                state.receipts.record(&claim, open, &[reply]);
+                (open, reply)
+            }
+        };
+        state.versions.record(None, NOW);
+        if !is_awaited || !state.is_waiting || errand + 1 != state.errands.len() {
+            return;
+        }
+        if is_retry && self.has(Rule::AnswerRetryOnceCommitted) {
+            state.errands[errand].held = Some((version, reply));
+        } else if state.resends < self.resends || state.retries < self.retries {
+            // The reply may yet be lost, so taking it is a step of its own.
+            state.errands[errand].held = Some((version, reply));
+        } else {
+            state.answer(version, reply, self.is_native);
+        }
+    }
+
+    fn answer_held(&self, state: &mut State) -> Option<()> {
+        let errand = state.errands.last().filter(|_| state.is_waiting)?;
+        let (version, reply) = errand.held?;
+        if errand.attempt == Attempt::Retry && self.has(Rule::AnswerRetryOnceCommitted) {
+            state.frontier.cut_of(errand.sent_in?)?.covers(SHARD, version).then_some(())?;
+        }
+        state.answer(version, reply, self.is_native);
+        Some(())
+    }
+
+    fn acknowledge(&self, state: &mut State) -> Option<()> {
+        let Standing::Lost(loss) = state.token.catch_up(&state.frontier) else { return None };
+        state.told_lost.extend(state.answered.drain(loss.kept as usize..).map(|(write, _)| write));
+        if state.is_waiting {
+            state.told_lost.push(state.writes);
+            state.errands.pop();
+        }
+        state.stop_waiting();
+        state.token.acknowledge(loss.worldline, &state.frontier).ok()
+    }
+
+    fn roll_back(&self, state: &mut State) {
+        state.seal();
+        state.versions.roll_back(|(length, undo)| {
+            state.applied.truncate(length);
+            if self.has(Rule::UndoReceipts) {
+                state.receipts.undo(undo);
+            }
+        });
+        state.sealed = state.applied.len();
+        let frontier = &mut state.frontier;
+        let recovery = Recovery { cut: frontier.cut.clone(), at: WallTime(0) };
+        frontier.recoveries.insert(frontier.worldline, recovery.into());
+        frontier.worldline = frontier.worldline.next();
+        frontier.fenced = frontier.worldline;
+    }
+
+    /// Some other caller and this shard agree that a long time has passed.
+    fn expire(state: &mut State) {
+        let (caller, attempt) = (Caller::slot(9, 0), Attempt::First);
+        let claim = Claim { caller, number: 1, fingerprint: 0, stamp: Stamp(99), attempt };
+        state.receipts.record(&claim, state.versions.open(), &[0]);
+        state.receipts.sweep(WallTime(99_000), Duration::ZERO, 2);
+        state.has_expired = true;
+    }
+}
+
+impl Model for Retries {
+    type State = State;
+    type Action = Step;
+
+    fn init_states(&self) -> Vec<State> {
+        vec![State {
+            frontier: Frontier::new(1),
+            versions: Versions::new(SHARD, 1, Version(0), Position::default()),
+            receipts: Receipts::default(),
+            applied: vec![],
+            sealed: 0,
+            token: Session::new(SESSION),
+            answered: vec![],
+            told_lost: vec![],
+            writes: 0,
+            errands: vec![],
+            is_waiting: false,
+            requests: vec![],
+            hints: vec![],
+            retries: 0,
+            resends: 0,
+            has_expired: false,
+        }]
+    }
+
+    fn actions(&self, state: &State, steps: &mut Vec<Step>) {
+        let is_sealed = state.frontier.cut[SHARD].next() < state.versions.open();
+        let possible = [
+            (Step::Do, !state.is_waiting && state.writes < self.writes),
+            (Step::Retry, state.is_waiting && state.retries < self.retries),
+            (Step::AnswerHeld, true),
+            (Step::Acknowledge, true),
+            (Step::Seal, state.versions.is_used() && !is_sealed),
+            (Step::Commit, is_sealed),
+            (Step::RollBack, state.frontier.worldline.0 <= self.rollbacks),
+            (Step::Expire, self.may_expire && !state.has_expired),
+        ];
+        steps.extend(possible.into_iter().filter(|(_, is_possible)| *is_possible).map(|s| s.0));
+        steps.extend((0..state.errands.len()).map(Step::Send));
+        steps.extend((0..state.requests.len()).map(Step::Deliver));
+        steps.extend((0..state.hints.len()).map(Step::Hint));
+    }
+
+    fn next_state(&self, before: &State, step: Step) -> Option<State> {
+        let mut state = before.clone();
+        match step {
+            Step::Do => {
+                state.writes += 1;
+                state.start(Attempt::First);
+            }
+            Step::Retry => {
+                state.retries += 1;
+                state.start(Attempt::Retry);
+            }
+            Step::Send(errand) => self.send(&mut state, errand)?,
+            Step::Deliver(request) => self.deliver(&mut state, request),
+            Step::AnswerHeld => self.answer_held(&mut state)?,
+            Step::Hint(index) => {
+                let (worldline, number) = state.hints.remove(index);
+                if worldline == state.frontier.worldline || !self.has(Rule::HintMatchesWorldLine) {
+                    state.receipts.release(Caller::session(SESSION), number);
+                }
+            }
+            Step::Acknowledge => self.acknowledge(&mut state)?,
+            Step::Seal => state.seal(),
+            Step::Commit => {
+                state.frontier.cut[SHARD] = state.frontier.cut[SHARD].next();
+                state.versions.commit(state.frontier.cut[SHARD], drop);
+            }
+            Step::RollBack => self.roll_back(&mut state),
+            Step::Expire => Self::expire(&mut state),
+        }
+        state.note_change();
+        Some(state)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always(ONCE, |_, state: &State| state.applied.is_sorted_by(|a, b| a < b)),
+            Property::always(LOST, |_, state: &State| {
+                !state.told_lost.iter().any(|write| state.applied.contains(write))
+            }),
+            Property::always(REPLY, |_, state: &State| {
+                let mut token = state.token.clone();
+                let kept = match token.catch_up(&state.frontier) {
+                    Standing::Lost(loss) => loss.kept,
+                    _ => token.issued(),
+                };
+                let mut kept = state.answered[..kept as usize].iter();
+                kept.all(|(write, reply)| state.applied.get(usize::from(*reply)) == Some(write))
+            }),
+            Property::sometimes("every write lands after a loss", |model: &Self, state: &State| {
+                !state.told_lost.is_empty() && state.applied.contains(&model.writes)
+            }),
+        ]
+    }
+}
+
+const ONCE: &str = "writes take effect once each, in order";
+const LOST: &str = "a write that was reported lost stays lost";
+const REPLY: &str = "a surviving write got the reply of its one execution";
+
+const TOKEN: Retries = Retries {
+    is_native: false,
+    writes: 2,
+    retries: 1,
+    resends: 1,
+    rollbacks: 1,
+    may_expire: false,
+    without: None,
+};
+const NATIVE: Retries = Retries { is_native: true, retries: 0, writes: 3, resends: 2, ..TOKEN };
+
+#[test]
+fn a_tokens_write_takes_effect_once_however_late_an_attempt_arrives() {
+    prove(Retries { retries: 2, ..TOKEN });
+}
+
+#[test]
+fn a_tokens_write_takes_effect_once_through_two_rollbacks() {
+    prove(Retries { rollbacks: 2, resends: 0, ..TOKEN });
+}
+
+#[test]
+fn a_write_takes_effect_once_even_if_its_receipt_expires_early() {
+    prove(Retries { may_expire: true, ..TOKEN });
+    prove(Retries { may_expire: true, resends: 1, ..NATIVE });
+}
+
+#[test]
+fn a_native_write_takes_effect_once_in_its_slot() {
+    prove(Retries { rollbacks: 2, ..NATIVE });
+}
+
+#[test]
+fn every_rule_of_retries_is_needed() {
+    for (model, rule, property) in [
+        (TOKEN, Rule::PinRepeats, ONCE),
+        (TOKEN, Rule::AnswerRetryOnceCommitted, LOST),
+        (TOKEN, Rule::RetryNamesThePinsVersion, ONCE),
+        (TOKEN, Rule::HintMatchesWorldLine, ONCE),
+        (TOKEN, Rule::RefuseOldWorldLines, LOST),
+        (TOKEN, Rule::UndoReceipts, REPLY),
+        (Retries { may_expire: true, ..TOKEN }, Rule::RefuseBelowTheHorizon, ONCE),
+        (NATIVE, Rule::KeepTheSerial, ONCE),
+    ] {
+        refute(Retries { without: Some(rule), ..model }, property);
+    }
+}

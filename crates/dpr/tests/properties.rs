@@ -1,0 +1,186 @@
+//! The cut finder against brute force, and receipts against their own log, undo and snapshots.
+
+use std::time::Duration;
+
+use proptest::collection::{btree_set, vec};
+use proptest::prelude::*;
+use tidemark_dpr::*;
+
+const SHARDS: usize = 5;
+
+/// A chain of reports, each from (empty versions before it, numbers skipped after it, its deps).
+fn chain() -> impl Strategy<Value = Vec<Report>> {
+    vec((0..2u64, 0..2u64, btree_set(0..SHARDS as u16, 0..3)), 0..4).prop_map(|steps| {
+        let mut after = Version(0);
+        let report = |(gap, skipped, deps): (u64, u64, std::collections::BTreeSet<u16>)| {
+            let needs = Version(after.0 + 1 + gap);
+            let through = Version(needs.0 + skipped);
+            let position = Position { offset: through.0, checksum: 0 };
+            let deps = deps.into_iter().map(ShardId).collect();
+            Report { after: std::mem::replace(&mut after, through), through, needs, deps, position }
+        };
+        steps.into_iter().map(report).collect()
+    })
+}
+
+/// The join of every consistent choice of prefixes.
+fn brute_force(chains: &[Vec<Report>], in_service: &[bool]) -> Cut {
+    let mut greatest = Cut::zero(SHARDS);
+    for mut choice in 0..chains.iter().map(|chain| chain.len() + 1).product() {
+        let prefixes = chains.iter().map(|chain| {
+            let kept = choice % (chain.len() + 1);
+            choice /= chain.len() + 1;
+            &chain[..kept]
+        });
+        let prefixes: Vec<&[Report]> = prefixes.collect();
+        let cut: Cut =
+            prefixes.iter().map(|p| p.last().map_or(Version(0), |r| r.through)).collect();
+        let is_met = |report: &Report| {
+            let mut deps = report.deps.runs().flatten();
+            deps.all(|shard| !in_service[shard] || cut.versions()[shard] >= report.needs)
+        };
+        if prefixes.iter().copied().flatten().all(is_met) {
+            greatest = ShardId::all(SHARDS).map(|shard| greatest[shard].max(cut[shard])).collect();
+        }
+    }
+    greatest
+}
+
+#[derive(Clone, Debug)]
+enum Change {
+    Write(u16, Attempt),
+    Repeat(u16),
+    Release(u16),
+    Sweep,
+}
+
+fn versions() -> impl Strategy<Value = Vec<Vec<Change>>> {
+    let slot = || 0..12u16;
+    let change = prop_oneof![
+        5 => slot().prop_map(|slot| Change::Write(slot, Attempt::First)),
+        1 => slot().prop_map(|slot| Change::Write(slot, Attempt::Retry)),
+        1 => slot().prop_map(Change::Repeat),
+        4 => slot().prop_map(Change::Release),
+        1 => Just(Change::Sweep),
+    ];
+    vec(vec(change, 0..10), 1..12)
+}
+
+#[derive(Default)]
+struct Shard {
+    receipts: Receipts,
+    numbers: [u64; 12],
+    seconds: u32,
+}
+
+impl Shard {
+    fn claim(&self, slot: u16, attempt: Attempt) -> Claim {
+        let (caller, number) = (Caller::slot(1 << 70, slot), self.numbers[usize::from(slot)]);
+        Claim { caller, number, fingerprint: 0, stamp: Stamp(self.seconds), attempt }
+    }
+
+    fn change(&mut self, change: &Change) {
+        self.seconds += 1;
+        let open = Version(self.seconds.into());
+        match *change {
+            Change::Write(slot, attempt) => {
+                self.numbers[usize::from(slot)] += 1;
+                self.receipts.record(&self.claim(slot, attempt), open, &self.seconds.to_le_bytes());
+            }
+            Change::Repeat(slot) => {
+                self.receipts.check(&self.claim(slot, Attempt::Again), open);
+            }
+            Change::Release(slot) => {
+                let claim = self.claim(slot, Attempt::First);
+                self.receipts.release(claim.caller, claim.number);
+            }
+            Change::Sweep => self.receipts.sweep(WallTime(u64::MAX), Duration::from_secs(10), 4),
+        }
+    }
+}
+
+/// Each receipt as a snapshot writes it, in a fixed order, and apart from them the horizon.
+fn contents(receipts: &Receipts) -> (Vec<Vec<u8>>, Stamp) {
+    let mut bytes = Vec::new();
+    let mut cursor = ReceiptsCursor::default();
+    receipts.snapshot_step(&mut cursor, &mut bytes, 0);
+    let horizon = postcard::from_bytes(&bytes).unwrap();
+    let entry = |_| {
+        let mut bytes = Vec::new();
+        receipts.snapshot_step(&mut cursor, &mut bytes, 1);
+        postcard::take_from_bytes::<Stamp>(&bytes).unwrap().1.to_vec()
+    };
+    let mut entries: Vec<_> = (0..receipts.len()).map(entry).collect();
+    entries.sort();
+    (entries, horizon)
+}
+
+proptest! {
+    #[test]
+    fn the_finder_finds_the_greatest_consistent_cut(
+        mut chains in vec(chain(), SHARDS),
+        in_service in vec(prop::bool::weighted(0.85), SHARDS),
+        advance_early in vec(any::<bool>(), 4),
+    ) {
+        let mut finder = CutFinder::new(Cut::zero(SHARDS), vec![Position::default(); SHARDS]);
+        ShardId::all(SHARDS).for_each(|id| finder.set_in_service(id, in_service[id.index()]));
+        for (round, advance_early) in advance_early.into_iter().enumerate() {
+            for (id, chain) in ShardId::all(SHARDS).zip(&chains) {
+                if let Some(report) = chain.get(round) {
+                    prop_assert_eq!(finder.report(id, report.clone()), in_service[id.index()]);
+                }
+            }
+            if advance_early {
+                finder.advance();
+            }
+        }
+        finder.advance();
+        chains.iter_mut().zip(&in_service).filter(|(_, is)| !**is).for_each(|(c, _)| c.clear());
+        prop_assert_eq!(finder.cut(), &brute_force(&chains, &in_service));
+        for id in ShardId::all(SHARDS) {
+            prop_assert_eq!(finder.positions()[id.index()].offset, finder.cut()[id].0);
+        }
+    }
+
+    #[test]
+    fn receipts_are_rebuilt_by_their_log_and_taken_back_by_their_undo(versions in versions()) {
+        let (mut shard, mut replayed) = (Shard::default(), Receipts::default());
+        let mut undos = Vec::new();
+        for changes in &versions {
+            let (before, mut log) = (contents(&shard.receipts), Vec::new());
+            changes.iter().for_each(|change| shard.change(change));
+            undos.push((before, shard.receipts.seal(&mut log)));
+            replayed.apply(&log).unwrap();
+            prop_assert_eq!(contents(&replayed), contents(&shard.receipts));
+        }
+        for ((entries, horizon), undo) in undos.into_iter().rev() {
+            shard.receipts.undo(undo);
+            let undone = contents(&shard.receipts);
+            prop_assert_eq!(undone.0, entries);
+            prop_assert!(undone.1 >= horizon);
+        }
+    }
+
+    #[test]
+    fn a_fuzzy_snapshot_of_receipts_and_the_log_since_its_start_are_exact(
+        before in versions(),
+        during in versions(),
+    ) {
+        let mut shard = Shard::default();
+        before.iter().flatten().for_each(|change| shard.change(change));
+        shard.receipts.seal(&mut Vec::new());
+        let (mut cursor, mut snapshot, mut log) = (ReceiptsCursor::default(), vec![], vec![]);
+        for changes in &during {
+            for (index, change) in changes.iter().enumerate() {
+                shard.change(change);
+                shard.receipts.snapshot_step(&mut cursor, &mut snapshot, usize::from(index == 2));
+            }
+            shard.receipts.seal(&mut log);
+        }
+        while !shard.receipts.snapshot_step(&mut cursor, &mut snapshot, 2) {}
+        let mut loaded = Receipts::default();
+        loaded.apply(&snapshot).unwrap();
+        loaded.apply(&log).unwrap();
+        prop_assert_eq!(contents(&loaded), contents(&shard.receipts));
+    }
+}

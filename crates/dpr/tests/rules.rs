@@ -1,0 +1,242 @@
+//! The rules that each close a hole in the design, as short stories.
+
+use std::time::Duration;
+
+use tidemark_dpr::*;
+
+const A: ShardId = ShardId(0);
+const B: ShardId = ShardId(1);
+const NOW: Time = Time(0);
+const INTERVAL: Duration = Duration::from_millis(50);
+
+fn shard(id: ShardId) -> Versions<()> {
+    Versions::new(id, 2, Version(0), Position::default())
+}
+
+fn finder() -> CutFinder {
+    CutFinder::new(Cut::zero(2), vec![Position::default(); 2])
+}
+
+fn edge(shard: ShardId, version: u64) -> Edge {
+    Edge { shard, version: Version(version) }
+}
+
+fn cut(versions: [u64; 2]) -> Cut {
+    versions.into_iter().map(Version).collect()
+}
+
+fn advance(shard: &mut Versions<()>, floor: u64, now: Time) {
+    let position = Position { offset: shard.open().0, checksum: 0 };
+    shard.advance_to(Version(floor), now, || Checkpoint { position, bytes: 1, undo: () });
+}
+
+fn deliver(id: ShardId, shard: &mut Versions<()>, finder: &mut CutFinder) {
+    while let Some(report) = shard.poll_report(|_| true) {
+        finder.report(id, report);
+    }
+    finder.advance();
+}
+
+fn roll_back(frontier: &mut Frontier) {
+    let recovery = Recovery { cut: frontier.cut.clone(), at: WallTime(0) };
+    frontier.recoveries.insert(frontier.worldline, recovery.into());
+    frontier.worldline = frontier.worldline.next();
+    frontier.fenced = frontier.worldline;
+}
+
+/// A session whose first operation is committed, and whose second is not.
+fn session_at_risk() -> (Session, Frontier) {
+    let mut session = Session::new(SessionId(1));
+    session.record(edge(A, 1), 1, NOW);
+    session.record(edge(B, 2), 1, NOW);
+    (session, Frontier { cut: cut([1, 1]), ..Frontier::new(2) })
+}
+
+fn claim(number: u64, attempt: Attempt) -> Claim {
+    Claim {
+        caller: Caller::session(SessionId(1)),
+        number,
+        fingerprint: 7,
+        stamp: Stamp(5),
+        attempt,
+    }
+}
+
+#[test]
+fn an_idle_shard_that_follows_the_highest_version_lets_its_dependants_commit() {
+    let (mut a, mut b, mut finder) = (shard(A), shard(B), finder());
+    a.record(None, NOW);
+    advance(&mut a, 2, NOW);
+    advance(&mut b, 9, NOW);
+    b.record(Some(edge(A, 1)), NOW);
+    advance(&mut b, 10, NOW);
+    deliver(A, &mut a, &mut finder);
+    deliver(B, &mut b, &mut finder);
+    assert!(finder.cut()[B] < Version(9));
+
+    advance(&mut a, 10, NOW);
+    deliver(A, &mut a, &mut finder);
+    assert_eq!(*finder.cut(), cut([9, 9]));
+}
+
+#[test]
+fn a_jump_restarts_the_timer_and_an_idle_shard_has_none() {
+    let (mut a, later) = (shard(A), NOW + INTERVAL / 2);
+    a.record(None, NOW);
+    advance(&mut a, 5, later);
+    assert_eq!(a.seal_due(INTERVAL), None);
+    a.record(None, later);
+    assert_eq!(a.seal_due(INTERVAL), Some(later + INTERVAL));
+}
+
+#[test]
+fn the_cut_advances_only_along_unbroken_chains() {
+    let (mut a, mut finder) = (shard(A), finder());
+    a.record(None, NOW);
+    advance(&mut a, 2, NOW);
+    let _lost = a.poll_report(|_| true).unwrap();
+    a.record(None, NOW);
+    advance(&mut a, 7, NOW);
+    deliver(A, &mut a, &mut finder);
+    assert_eq!(*finder.cut(), cut([0, 0]));
+
+    a.report_again();
+    deliver(A, &mut a, &mut finder);
+    assert_eq!(*finder.cut(), cut([6, 0]));
+}
+
+#[test]
+fn a_version_is_not_reported_until_it_is_persisted() {
+    let mut a = shard(A);
+    a.record(None, NOW);
+    advance(&mut a, 5, NOW);
+    assert_eq!(a.poll_report(|_| false), None);
+}
+
+#[test]
+fn a_report_from_before_a_rollback_does_not_stand_for_a_reused_number() {
+    let (mut a, mut b, mut finder) = (shard(A), shard(B), finder());
+    a.record(Some(edge(B, 1)), NOW);
+    advance(&mut a, 2, NOW);
+    deliver(A, &mut a, &mut finder);
+    finder.roll_back();
+    a.roll_back(drop);
+    assert_eq!(a.open(), Version(1));
+
+    advance(&mut b, 2, NOW);
+    deliver(B, &mut b, &mut finder);
+    assert_eq!(*finder.cut(), cut([0, 1]));
+}
+
+#[test]
+fn a_shard_out_of_service_is_frozen_and_holds_nobody_back() {
+    let (mut a, mut b, mut finder) = (shard(A), shard(B), finder());
+    finder.set_in_service(A, false);
+    advance(&mut a, 3, NOW);
+    deliver(A, &mut a, &mut finder);
+    b.record(Some(edge(A, 1)), NOW);
+    advance(&mut b, 2, NOW);
+    deliver(B, &mut b, &mut finder);
+    assert_eq!(*finder.cut(), cut([0, 1]));
+}
+
+#[test]
+fn a_session_is_judged_by_the_cut_that_ended_its_world_line() {
+    let (mut session, mut frontier) = session_at_risk();
+    for reused in [5, 9] {
+        roll_back(&mut frontier);
+        frontier.cut = cut([reused, reused]);
+    }
+    let loss = Rollback { worldline: WorldLine(2), kept: 1, issued: 2 };
+    assert_eq!(session.catch_up(&frontier), Standing::Lost(loss));
+}
+
+#[test]
+fn a_session_that_lost_nothing_moves_on_silently() {
+    let (mut session, mut frontier) = session_at_risk();
+    frontier.cut = cut([1, 2]);
+    roll_back(&mut frontier);
+    assert_eq!(session.catch_up(&frontier), Standing::Current);
+    assert_eq!((session.worldline(), session.committed()), (WorldLine(2), 2));
+}
+
+#[test]
+fn a_loss_is_told_only_once_the_old_world_line_is_fenced() {
+    let (mut session, mut frontier) = session_at_risk();
+    roll_back(&mut frontier);
+    frontier.fenced = WorldLine(1);
+    assert_eq!(session.catch_up(&frontier), Standing::Undecided);
+    assert_eq!(session.acknowledge(WorldLine(2), &frontier), Err(AckError::Undecided));
+}
+
+#[test]
+fn a_repeated_acknowledgement_never_accepts_a_later_loss() {
+    let (mut session, mut frontier) = session_at_risk();
+    roll_back(&mut frontier);
+    session.acknowledge(WorldLine(2), &frontier).unwrap();
+    session.record(edge(A, 2), 1, NOW);
+    roll_back(&mut frontier);
+    session.acknowledge(WorldLine(2), &frontier).unwrap();
+    let loss = Rollback { worldline: WorldLine(3), kept: 1, issued: 2 };
+    assert_eq!(session.catch_up(&frontier), Standing::Lost(loss));
+}
+
+#[test]
+fn a_session_is_held_back_by_its_oldest_uncommitted_reply_on_any_shard() {
+    let (max_loss, mut session) = (Duration::from_secs(1), Session::new(SessionId(1)));
+    session.record(edge(A, 1), 1, NOW);
+    session.record(edge(B, 1), 1, NOW + max_loss / 2);
+    assert!(!session.may_send(NOW + max_loss, max_loss));
+    session.catch_up(&Frontier { cut: cut([1, 0]), ..Frontier::new(2) });
+    assert!(session.may_send(NOW + max_loss, max_loss));
+}
+
+#[test]
+fn a_failed_write_is_repeated_as_the_same_failure() {
+    let mut receipts = Receipts::default();
+    receipts.record(&claim(1, Attempt::First), Version(1), b"-INSUFFICIENT");
+    assert_eq!(
+        receipts.check(&claim(1, Attempt::Again), Version(4)),
+        Verdict::Repeat { version: Version(1), replies: b"-INSUFFICIENT" }
+    );
+}
+
+#[test]
+fn a_hint_releases_only_the_receipt_with_its_number() {
+    let (mut receipts, second) = (Receipts::default(), claim(2, Attempt::First));
+    receipts.record(&second, Version(1), b"ok");
+    receipts.release(second.caller, 1);
+    assert_eq!(receipts.len(), 1);
+    receipts.release(second.caller, 2);
+    assert!(receipts.is_empty());
+}
+
+#[test]
+fn a_retry_pins_the_receipt_and_is_answered_in_the_pins_own_version() {
+    let (mut receipts, first) = (Receipts::default(), claim(1, Attempt::First));
+    receipts.record(&first, Version(1), b"ok");
+    receipts.seal(&mut Vec::new());
+    assert_eq!(
+        receipts.check(&claim(1, Attempt::Retry), Version(4)),
+        Verdict::Repeat { version: Version(4), replies: b"ok" }
+    );
+    assert!(receipts.is_changed(), "the pin must be logged");
+
+    receipts.record(&claim(2, Attempt::First), Version(4), b"ok");
+    receipts.release(first.caller, 2);
+    assert_eq!(receipts.check(&first, Version(4)), Verdict::Stale);
+}
+
+#[test]
+fn an_attempt_that_outlives_its_receipt_is_refused() {
+    let (mut receipts, old) = (Receipts::default(), claim(1, Attempt::Again));
+    receipts.record(&old, Version(1), b"ok");
+    receipts.sweep(WallTime(900_000), Duration::from_secs(60), 10);
+    assert_eq!(receipts.len(), 1, "one clock alone expires nothing");
+
+    let newer = Claim { caller: Caller::slot(9, 0), stamp: Stamp(900), ..old };
+    receipts.record(&newer, Version(1), b"ok");
+    receipts.sweep(WallTime(900_000), Duration::from_secs(60), 10);
+    assert_eq!(receipts.len(), 1);
+    assert_eq!(receipts.check(&old, Version(1)), Verdict::Stale);
+}
