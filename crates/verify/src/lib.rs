@@ -1,1 +1,4 @@
-//! Tidemark's verify crate.
+//! Everything that tries to catch Tidemark breaking a promise.
+
+pub mod checker;
+pub mod history;

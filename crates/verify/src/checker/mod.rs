@@ -1,0 +1,263 @@
+//! Checks a [`History`] against the promises of `docs/contract.md`, in three passes.
+//!
+//! 1. [`sessions`] replays each session's dialogue. That checks the numbers that it was given,
+//!    and says which operations were reported committed, and which lost.
+//! 2. [`survival`] finds the least set that must have survived: what was committed or is in the
+//!    final read, and all that those follow in their sessions or observed. None of it may be lost.
+//! 3. [`keys`] searches for a linearization of that set on each key, ending in the final read.
+//!
+//! An operation whose fate nothing shows is left out, so the checker raises no false alarm.
+
+mod keys;
+mod sessions;
+mod survival;
+#[cfg(test)]
+mod tests;
+
+use std::fmt;
+
+use tidemark_dpr::{ShardId, Time};
+
+use crate::history::{Action, Ask, Event, Fault, History, Key, OpId, Value};
+
+/// One broken promise tends to break thousands of operations. The rest are only counted.
+const MAX_SHOWN_PER_RULE: usize = 3;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rule {
+    CommittedIsForEver,
+    ExactPrefix,
+    NoOrphan,
+    ToldExactly,
+    OneSecondAtMost,
+    LinearizableKeys,
+    /// An operation takes effect once in all, and a write's retry gives its original reply.
+    ExactlyOnce,
+    /// What got `TRYAGAIN` never runs.
+    NotExecuted,
+    NoRollbackWithoutFault,
+    /// Away from faults every request is served, and at the end everything commits.
+    Progress,
+    /// A reply that the contract does not allow at that point.
+    Protocol,
+}
+
+#[derive(Clone, Debug)]
+pub struct Violation {
+    pub rule: Rule,
+    pub summary: String,
+    /// The few requests that show it, one a line.
+    pub evidence: Vec<String>,
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:?}: {}", self.rule, self.summary)?;
+        self.evidence.iter().try_for_each(|line| write!(f, "\n    {line}"))
+    }
+}
+
+/// How much a run put the promises to the test.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Tally {
+    pub operations: u64,
+    pub survived: u64,
+    /// Answered, and then lost.
+    pub lost: u64,
+    pub rollbacks_told: u64,
+    /// Requests refused again between a `ROLLBACK` and its `ACK`.
+    pub refusals: u64,
+    pub not_run: u64,
+    pub retries_answered: u64,
+    /// Pairs of replies to one write that had to be equal.
+    pub replies_compared: u64,
+    /// Never answered, yet shown to have survived.
+    pub survived_unanswered: u64,
+    pub keys: u64,
+    /// The most time between the first reply and the last send that one rollback cost a session.
+    pub longest_loss_ms: u64,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Report {
+    pub violations: Vec<Violation>,
+    pub violations_not_shown: u64,
+    pub tally: Tally,
+}
+
+impl Report {
+    pub fn is_clean(&self) -> bool {
+        self.violations.is_empty()
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Tally { operations, keys, survived, survived_unanswered, lost, not_run, .. } =
+            self.tally;
+        let Tally { rollbacks_told, refusals, retries_answered, replies_compared, .. } = self.tally;
+        writeln!(
+            f,
+            "{operations} operations on {keys} keys: {survived} survived ({survived_unanswered} \
+             unanswered), {lost} answered and lost, {not_run} not run\n\
+             {rollbacks_told} rollbacks told (longest loss {} ms), {refusals} refusals before ACK, \
+             {retries_answered} retries answered, {replies_compared} replayed replies compared",
+            self.tally.longest_loss_ms
+        )?;
+        self.violations.iter().try_for_each(|violation| writeln!(f, "{violation}"))?;
+        match self.violations.len() as u64 + self.violations_not_shown {
+            0 => f.write_str("no violation"),
+            count => write!(f, "{count} VIOLATIONS"),
+        }
+    }
+}
+
+/// Takes time near linear in the length of the history.
+pub fn check(history: &History) -> Report {
+    let mut checker = Checker {
+        history,
+        ops: Vec::new(),
+        by_id: vec![Vec::new(); history.workload.shards()],
+        report: Report::default(),
+    };
+    let endings: Vec<_> = (0..history.sessions.len()).map(|n| checker.replay(n as u32)).collect();
+    let keys = checker.group_by_key();
+    checker.find_survivors(&endings, &keys);
+    keys.iter().for_each(|key| checker.check_key(key));
+    checker.check_every_shard_commits();
+    let tally = &mut checker.report.tally;
+    (tally.operations, tally.keys) = (checker.ops.len() as u64, keys.len() as u64);
+    checker.report
+}
+
+/// An index into [`Checker::ops`]. Within a session, a later operation has a higher one.
+type OpIndex = u32;
+
+/// An event of the history.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct At {
+    session: u32,
+    event: u32,
+}
+
+/// An operation, with all its attempts taken as one.
+#[derive(Clone, Copy)]
+struct Op {
+    id: OpId,
+    action: Action,
+    /// The attempt that counts.
+    at: At,
+    sent: Time,
+    answer: Option<(Time, Value)>,
+    /// The operation of its session that it cannot survive without.
+    previous: Option<OpIndex>,
+    fate: Fate,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Fate {
+    Open,
+    Survived(Proof),
+    NotRun,
+    /// By this `ROLLBACK`.
+    ToldLost(At),
+    /// A write that the final read would show, had it survived.
+    Absent,
+}
+
+/// How an operation is known to have survived.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Proof {
+    Committed(At),
+    InFinalRead,
+    Precedes(OpIndex),
+    ObservedBy(OpIndex),
+}
+
+/// The operations on one key, and its final value.
+struct KeyOps<'a> {
+    key: Key,
+    ops: Vec<OpIndex>,
+    last: &'a [Value],
+}
+
+struct Checker<'a> {
+    history: &'a History,
+    ops: Vec<Op>,
+    /// By shard and serial.
+    by_id: Vec<Vec<Option<OpIndex>>>,
+    report: Report,
+}
+
+impl<'a> Checker<'a> {
+    fn op(&self, index: OpIndex) -> Op {
+        self.ops[index as usize]
+    }
+
+    fn find(&self, id: OpId) -> Option<OpIndex> {
+        *self.by_id.get(id.shard.index())?.get(id.serial as usize)?
+    }
+
+    fn event(&self, at: At) -> &'a Event {
+        &self.history.sessions[at.session as usize].events[at.event as usize]
+    }
+
+    /// The faults that could have had an effect between two times.
+    fn faults_between(&self, from: Time, to: Time) -> impl Iterator<Item = &'a Fault> + use<'a> {
+        let History { faults, recovery, .. } = self.history;
+        faults.iter().filter(move |fault| fault.began <= to && from <= fault.ended + *recovery)
+    }
+
+    fn may_roll_back(&self, from: Time, to: Time) -> bool {
+        self.faults_between(from, to).any(|fault| fault.may_roll_back)
+    }
+
+    fn check_every_shard_commits(&mut self) {
+        let calm = self.history.faults.iter().map(|fault| fault.ended).max().unwrap_or_default();
+        let mut has_committed = vec![false; self.by_id.len()];
+        for op in self.ops.iter().filter(|op| op.sent >= calm) {
+            has_committed[op.id.shard.index()] |=
+                matches!(op.fate, Fate::Survived(Proof::Committed(_)));
+        }
+        for shard in ShardId::all(has_committed.len()).filter(|id| !has_committed[id.index()]) {
+            let summary = format!("shard {shard} committed nothing sent after the faults ended");
+            self.flag(Rule::Progress, &summary, |_| Vec::new());
+        }
+    }
+
+    fn flag(&mut self, rule: Rule, summary: &str, evidence: impl FnOnce(&Self) -> Vec<String>) {
+        let shown = self.report.violations.iter().filter(|shown| shown.rule == rule).count();
+        if shown < MAX_SHOWN_PER_RULE {
+            let violation = Violation { rule, summary: summary.into(), evidence: evidence(self) };
+            self.report.violations.push(violation);
+        } else {
+            self.report.violations_not_shown += 1;
+        }
+    }
+
+    fn flag_events(&mut self, rule: Rule, summary: &str, events: &[At]) {
+        self.flag(rule, summary, |checker| events.iter().map(|&at| checker.show(at)).collect());
+    }
+
+    fn show(&self, at: At) -> String {
+        let Event { sent, replied, ask, outcome } = self.event(at);
+        let command = |id| self.history.workload.command(id);
+        let ask = match *ask {
+            Ask::Do(id) => command(id).to_string(),
+            Ask::Retry(id) => format!("RETRY {}", command(id)),
+            Ask::Stray(id) => format!("(stray attempt) {}", command(id)),
+            Ask::Info => "INFO".into(),
+            Ask::Ack(worldline) => format!("ACK {worldline}"),
+        };
+        let kind = self.history.sessions[at.session as usize].kind;
+        let [sent, replied] = [sent, replied].map(|time| time.0 as f64 / 1e9);
+        let At { session, event } = at;
+        format!("{sent:.6}..{replied:.6} s  {kind:?} {session} #{event}: {ask} -> {outcome}")
+    }
+
+    fn show_final_read(&self, key: Key) -> String {
+        let read = self.history.final_reads.iter().find(|read| read.key == key);
+        let values: Vec<_> = read.iter().flat_map(|r| &r.values).map(Value::to_string).collect();
+        format!("final read: {} -> [{}]", self.history.workload.final_read(key), values.join(" "))
+    }
+}

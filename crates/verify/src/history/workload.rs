@@ -1,0 +1,316 @@
+//! The commands that tests send, chosen so that a reply shows which writes came before it.
+//!
+//! An operation is a pure function of the seed and its [`OpId`], so a history stores only ids.
+//! Each key takes [`OPS_PER_KEY`] operations and is then retired, which keeps the search for a
+//! linearization small however long the run. There are three kinds of key:
+//!
+//! - A **list** takes each writer's id, so its final value names every surviving write, in order.
+//! - A **wallet** is credited and debited. Coins are its top bits. Below them each write adds one
+//!   to two bits of its own, so a balance names the writes in it, and shows one applied twice.
+//! - A **register** is overwritten with the writer's id.
+
+use std::fmt;
+use std::sync::atomic::{AtomicU32, Ordering};
+
+use serde::{Deserialize, Serialize};
+use tidemark_dpr::ShardId;
+use tidemark_store::{Reply, encode_command, shard_of, slot_of};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+pub const OPS_PER_KEY: u32 = 32;
+/// The rest of a key's operations are reads.
+const WRITES_PER_KEY: u32 = 24;
+const COIN: i64 = 1 << (2 * WRITES_PER_KEY);
+/// Three operations in four contend for a few keys of each shard.
+const HOT_KEYS: u32 = 4;
+/// The fourth goes to keys that live long enough to be in snapshots and change afterwards.
+const COLD_KEYS: u32 = 256;
+
+/// The `serial`th operation drawn for a shard. No two operations of a run share one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct OpId {
+    pub shard: ShardId,
+    pub serial: u32,
+}
+
+impl OpId {
+    /// What it writes to a list or register. It reads in decimal as serial, then shard.
+    pub fn value(self) -> i64 {
+        (i64::from(self.serial) + 1) * 100_000 + i64::from(self.shard.0)
+    }
+
+    pub fn from_value(value: i64) -> Option<OpId> {
+        let shard = ShardId(u16::try_from(value % 100_000).ok()?);
+        Some(OpId { shard, serial: u32::try_from(value / 100_000 - 1).ok()? })
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Key {
+    pub shard: ShardId,
+    pub index: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    List,
+    /// In a string, or in a field of a hash.
+    Wallet,
+    Register,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Action {
+    Push,
+    Length,
+    Last,
+    Credit(i64),
+    Debit(i64),
+    Balance,
+    Set,
+    Swap,
+    Get,
+}
+
+impl Action {
+    pub fn is_write(self) -> bool {
+        !matches!(self, Action::Length | Action::Last | Action::Balance | Action::Get)
+    }
+
+    /// What a wallet's write adds to its own two bits. It is zero for any other action.
+    pub fn mark(self) -> i64 {
+        match self {
+            Action::Credit(amount) => amount.rem_euclid(COIN),
+            Action::Debit(amount) => (-amount).rem_euclid(COIN),
+            _ => 0,
+        }
+    }
+}
+
+/// The marks of the writes that make up a wallet's balance.
+pub fn marks_in(balance: i64) -> i64 {
+    balance.rem_euclid(COIN)
+}
+
+/// A shard's reply to one of the workload's commands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Value {
+    Nil,
+    Ok,
+    Int(i64),
+    Insufficient,
+    /// Nothing that these commands may answer.
+    Garbled,
+}
+
+impl From<&Reply> for Value {
+    fn from(reply: &Reply) -> Value {
+        match reply {
+            Reply::Nil => Value::Nil,
+            Reply::Status(status) if status == "OK" => Value::Ok,
+            Reply::Error(error) if error.starts_with("INSUFFICIENT") => Value::Insufficient,
+            Reply::Int(n) => Value::Int(*n),
+            Reply::Bulk(digits) => {
+                let number = str::from_utf8(digits).ok().and_then(|text| text.parse().ok());
+                number.map_or(Value::Garbled, Value::Int)
+            }
+            Reply::Array(items) if items.len() < 2 => items.first().map_or(Value::Nil, Value::from),
+            _ => Value::Garbled,
+        }
+    }
+}
+
+impl fmt::Display for Value {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Value::Nil => f.write_str("nil"),
+            Value::Ok => f.write_str("OK"),
+            Value::Int(n) => n.fmt(f),
+            Value::Insufficient => f.write_str("INSUFFICIENT"),
+            Value::Garbled => f.write_str("a reply of the wrong form"),
+        }
+    }
+}
+
+/// A command's name and arguments.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Words(pub Vec<String>);
+
+impl Words {
+    /// Appends the command as the native protocol carries it.
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        encode_command(out, &self.0.iter().map(|word| word.as_bytes()).collect::<Vec<_>>());
+    }
+}
+
+impl fmt::Display for Words {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.0.join(" "))
+    }
+}
+
+/// One run's operations. Threads may share it.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Workload {
+    seed: u64,
+    /// For each shard, a hash tag that it owns.
+    tags: Vec<u32>,
+    drawn: Vec<AtomicU32>,
+}
+
+impl Workload {
+    /// Keys are named after the seed, so runs with different seeds can share a cluster.
+    pub fn new(seed: u64, shards: usize) -> Workload {
+        let (mut tags, mut missing) = (vec![0; shards], shards);
+        let mut tag = 0;
+        while missing > 0 {
+            tag += 1;
+            let shard = shard_of(slot_of(itoa::Buffer::new().format(tag).as_bytes()), shards);
+            if tags[shard.index()] == 0 {
+                (tags[shard.index()], missing) = (tag, missing - 1);
+            }
+        }
+        Workload { seed, tags, drawn: (0..shards).map(|_| AtomicU32::new(0)).collect() }
+    }
+
+    pub fn shards(&self) -> usize {
+        self.tags.len()
+    }
+
+    /// The shard's next operation. Send it as one operation of one session, or not at all.
+    pub fn draw(&self, shard: ShardId) -> OpId {
+        OpId { shard, serial: self.drawn[shard.index()].fetch_add(1, Ordering::Relaxed) }
+    }
+
+    /// The shard's next operation that writes.
+    pub fn draw_write(&self, shard: ShardId) -> OpId {
+        loop {
+            let op = self.draw(shard);
+            if self.action(op).is_write() {
+                return op;
+            }
+        }
+    }
+
+    pub fn key(&self, op: OpId) -> Key {
+        self.place(op).0
+    }
+
+    pub fn kind(&self, key: Key) -> Kind {
+        [Kind::List, Kind::List, Kind::Wallet, Kind::Wallet, Kind::Register][self.form(key)]
+    }
+
+    pub fn action(&self, op: OpId) -> Action {
+        let (key, slot) = self.place(op);
+        let dice = self.hash(0, op.shard, op.serial);
+        let (coins, mark) = (1 + (dice >> 8) as i64 % 4, 1 << (2 * (slot % WRITES_PER_KEY)));
+        match (self.kind(key), slot < WRITES_PER_KEY) {
+            (Kind::List, true) => Action::Push,
+            (Kind::List, false) if dice.is_multiple_of(2) => Action::Length,
+            (Kind::List, false) => Action::Last,
+            (Kind::Wallet, true) if dice.is_multiple_of(2) => Action::Credit(coins * COIN + mark),
+            (Kind::Wallet, true) => Action::Debit((coins + 1) * COIN - mark),
+            (Kind::Wallet, false) => Action::Balance,
+            // Each blind write can double the search, so a key has few.
+            (Kind::Register, _) if slot < 6 => Action::Set,
+            (Kind::Register, _) if slot < 18 => Action::Swap,
+            (Kind::Register, _) => Action::Get,
+        }
+    }
+
+    pub fn command(&self, op: OpId) -> Words {
+        let (key, value) = (self.key(op), op.value().to_string());
+        match self.action(op) {
+            Action::Push => self.words("RPUSH", key, &[&value]),
+            Action::Length => self.words("LLEN", key, &[]),
+            Action::Last => self.words("LRANGE", key, &["-1", "-1"]),
+            Action::Credit(amount) => self.words("INCRBY", key, &[&amount.to_string()]),
+            Action::Debit(amount) => self.words("DEBIT", key, &[&amount.to_string()]),
+            Action::Balance | Action::Get => self.words("GET", key, &[]),
+            Action::Set => self.words("SET", key, &[&value]),
+            Action::Swap => self.words("SET", key, &[&value, "GET"]),
+        }
+    }
+
+    /// Every key that an operation drawn so far names, shard by shard.
+    pub fn keys(&self) -> Vec<Key> {
+        let of_shard = |shard: ShardId| {
+            let serials = 0..self.drawn[shard.index()].load(Ordering::Relaxed);
+            let mut keys: Vec<_> = serials.map(|serial| self.key(OpId { shard, serial })).collect();
+            keys.sort_unstable();
+            keys.dedup();
+            keys
+        };
+        ShardId::all(self.shards()).flat_map(of_shard).collect()
+    }
+
+    /// The command that reads the whole of a key.
+    pub fn final_read(&self, key: Key) -> Words {
+        match self.kind(key) {
+            Kind::List => self.words("LRANGE", key, &["0", "-1"]),
+            Kind::Wallet | Kind::Register => self.words("GET", key, &[]),
+        }
+    }
+
+    fn words(&self, name: &str, key: Key, rest: &[&str]) -> Words {
+        let key_name = format!("{{{}}}{:x}:{}", self.tags[key.shard.index()], self.seed, key.index);
+        let mut words = if self.form(key) == 3 {
+            vec![format!("H{name}"), key_name, "gold".into()]
+        } else {
+            vec![name.into(), key_name]
+        };
+        words.extend(rest.iter().map(|&word| word.into()));
+        Words(words)
+    }
+
+    /// Two forms of key in five are lists, and the second form of wallet is in a hash.
+    fn form(&self, key: Key) -> usize {
+        (self.hash(1, key.shard, key.index) % 5) as usize
+    }
+
+    /// The key, and which of its operations this is. A run of serials is shuffled over a set of
+    /// keys, and the next run has the next set.
+    fn place(&self, OpId { shard, serial }: OpId) -> (Key, u32) {
+        let is_cold = serial % 4 == 3;
+        let (keys, n) =
+            if is_cold { (COLD_KEYS, serial / 4) } else { (HOT_KEYS, serial - serial / 4) };
+        let run = keys * OPS_PER_KEY;
+        let dice = self.hash(2, shard, n / run);
+        // Each step is a bijection on 0..run, which is a power of two.
+        let shuffled = (0..3).fold(n % run, |x, round| {
+            let x = x.wrapping_add((dice >> (16 * round)) as u32).wrapping_mul(0x9e37_79b1) % run;
+            x ^ (x >> (run.ilog2() / 2))
+        });
+        let index = (n / run * keys + shuffled / OPS_PER_KEY) * 2 + u32::from(is_cold);
+        (Key { shard, index }, shuffled % OPS_PER_KEY)
+    }
+
+    fn hash(&self, purpose: u64, shard: ShardId, n: u32) -> u64 {
+        let input = purpose << 48 | u64::from(shard.0) << 32 | u64::from(n);
+        xxh3_64_with_seed(&input.to_le_bytes(), self.seed)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashSet;
+
+    use super::*;
+
+    #[test]
+    fn no_two_operations_share_a_place_in_a_key() {
+        let workload = Workload::new(7, 1);
+        let ops = (0..100_000).map(|_| workload.draw(ShardId(0)));
+        assert_eq!(ops.map(|op| workload.place(op)).collect::<HashSet<_>>().len(), 100_000);
+    }
+
+    #[test]
+    fn an_operation_goes_to_the_shard_that_it_was_drawn_for() {
+        let workload = Workload::new(7, 1024);
+        for shard in ShardId::all(1024) {
+            let op = workload.draw(shard);
+            assert_eq!(shard_of(slot_of(workload.command(op).0[1].as_bytes()), 1024), shard);
+            assert_eq!(OpId::from_value(op.value()), Some(op));
+        }
+    }
+}
