@@ -1,0 +1,343 @@
+//! The client as a state machine: sessions go in with a request, and come out with its result.
+//!
+//! A session that has been handed in is always in one of three places:
+//!
+//! - *in flight* on a link, in one of its shard's slots;
+//! - *in a lane*, waiting for its shard to have room, a route, or an end to being busy;
+//! - *parked* until the view changes, grouped with all others that wait for the same thing.
+//!
+//! `advance` is the one function that chooses among them. Every event that could change its choice
+//! takes the sessions concerned out of their places and calls it again.
+
+mod call;
+mod lane;
+mod lists;
+mod peers;
+mod requests;
+mod subscription;
+mod table;
+
+use std::collections::{BTreeSet, VecDeque};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tidemark_dpr::{Now, Session, SessionId, ShardId, Stamp, Time};
+use tidemark_wire::{Event, Frame, Frames, Link, Links, MAX_REQUEST_BYTES, Message, Release, View};
+
+pub use call::{Answer, Call, Completion, Failure, Mode};
+use lane::{Lane, Route};
+use lists::{Chains, Groups};
+use peers::Peers;
+use subscription::{News, Subscription};
+use table::{Goal, Key, Kind, Pending, Place, Run, Table, Until};
+
+/// Deadlines are rounded up to this, so that a stream of requests shares a few timers.
+const DEADLINE_GRAIN_NS: u64 = 1_000_000;
+
+/// `T` is the caller's tag, handed back with each result. The core holds one entry for each session
+/// handed in and not yet polled out, so the caller's number of sessions bounds every queue here.
+pub struct Core<T> {
+    client_id: u128,
+    sessions_made: u128,
+    links: Links,
+    subscription: Subscription,
+    peers: Peers,
+    table: Table<T>,
+    /// By shard. Empty until there is a view.
+    lanes: Vec<Lane>,
+    lane_chains: Chains,
+    pauses: BTreeSet<(Time, ShardId)>,
+    parked: Groups<Until>,
+    deadlines: Groups<Time>,
+    completions: VecDeque<Completion<T>>,
+    /// How old a session's oldest uncommitted reply may be when it sends again.
+    max_exposure: Duration,
+    latest: Time,
+    refusal: Option<String>,
+}
+
+impl<T> Core<T> {
+    /// `client_id` must be random, and never used again: it names this client's receipts.
+    /// `seeds` are workers to learn the view from, in order of preference.
+    pub fn new(client_id: u128, seeds: Vec<SocketAddr>) -> Core<T> {
+        Core {
+            client_id,
+            sessions_made: 0,
+            links: Links::default(),
+            subscription: Subscription::new(seeds),
+            peers: Peers::new(client_id),
+            table: Table::new(),
+            lanes: Vec::new(),
+            lane_chains: Chains::default(),
+            pauses: BTreeSet::new(),
+            parked: Groups::new(),
+            deadlines: Groups::new(),
+            completions: VecDeque::new(),
+            max_exposure: Duration::ZERO,
+            latest: Time(0),
+            refusal: None,
+        }
+    }
+
+    pub fn links(&mut self) -> &mut Links {
+        &mut self.links
+    }
+
+    /// It may be stale, but never goes back.
+    #[inline]
+    pub fn view(&self) -> Option<&View> {
+        self.subscription.view.as_ref()
+    }
+
+    /// Why a worker last refused this client, or was not believed.
+    pub fn refusal(&self) -> Option<&str> {
+        self.refusal.as_deref()
+    }
+
+    /// How many sessions have been handed in and have no result yet.
+    pub fn pending(&self) -> usize {
+        self.table.len()
+    }
+
+    pub fn new_session(&mut self) -> Session {
+        // Slots and sessions name receipts in one space, and slots take the ids next to the
+        // client's. A large odd stride keeps well clear of them, and never repeats.
+        const STRIDE: u128 = 0x9e37_79b9_7f4a_7c15_f39c_c060_5ced_c835;
+        self.sessions_made += 1;
+        let offset = self.sessions_made.wrapping_mul(STRIDE);
+        Session::new(SessionId(self.client_id.wrapping_add(offset)))
+    }
+
+    /// Runs `call` as the session's next operations, once, however often it has to be sent.
+    #[inline]
+    pub fn submit(&mut self, now: Now, session: Session, call: Call<'_>, tag: T) {
+        let Call { shard, commands, operations, mode, deadline } = call;
+        if commands.len() > MAX_REQUEST_BYTES {
+            let why = format!("ERR a request may take at most {MAX_REQUEST_BYTES} bytes");
+            let result = Err(Failure::Invalid(why));
+            return self.completions.push_back(Completion { session, tag, result });
+        }
+        let (kind, stamp) = match mode {
+            Mode::Native => (Kind::Native, Stamp::from(now.wall)),
+            Mode::Token { stamp } => (Kind::Token, stamp),
+            Mode::Retry { stamp } => (Kind::Retry, stamp),
+        };
+        let run =
+            Run { shard, operations, kind, stamp, ticket: None, unanswered_in: None, held: None };
+        let key = self.admit(now.time, session, Goal::Run(run), commands, deadline, tag);
+        self.advance(now.time, key);
+    }
+
+    /// Completes once every operation of the session is committed, or it has lost some.
+    pub fn wait_committed(&mut self, now: Now, session: Session, deadline: Option<Time>, tag: T) {
+        let key = self.admit(now.time, session, Goal::Commit, &[], deadline, tag);
+        self.advance(now.time, key);
+    }
+
+    /// Completes once the view has all that anyone had been told when this was called, and the
+    /// session has caught up with it. A session that has lost operations fails with `Lost`.
+    pub fn confirm(&mut self, now: Now, session: Session, deadline: Option<Time>, tag: T) {
+        let key = self.admit(now.time, session, Goal::Decide, &[], deadline, tag);
+        let number = self.subscription.ask(&mut self.links);
+        self.park(key, Until::Confirmed(number));
+    }
+
+    /// Tells a shard that it may drop a token session's receipt. It is only a hint, and may be lost.
+    pub fn release(&mut self, release: Release) {
+        let is_current = self.view().is_some_and(|v| v.frontier.worldline <= release.worldline);
+        let route = self.lanes.get(release.shard.index()).and_then(|lane| lane.route);
+        if let Some(route) = route.filter(|_| is_current) {
+            self.peers.release(self.latest, route.peer, release, &mut self.links);
+        }
+    }
+
+    #[inline]
+    pub fn poll_completion(&mut self) -> Option<Completion<T>> {
+        self.completions.pop_front()
+    }
+
+    pub fn has_completions(&self) -> bool {
+        !self.completions.is_empty()
+    }
+
+    /// When [`tick`](Self::tick) next has work. It may have passed already.
+    pub fn next_deadline(&self) -> Option<Time> {
+        let deadline = self.deadlines.first().map(|(deadline, _)| deadline);
+        let pause = self.pauses.first().map(|&(until, _)| until);
+        let links = [self.subscription.next_deadline(), self.peers.next_deadline()];
+        [deadline, pause].into_iter().chain(links).flatten().min()
+    }
+
+    pub fn tick(&mut self, now: Now) {
+        let now = now.time;
+        self.latest = now;
+        // Lanes move only once all that is overdue has gone, so none of that is sent.
+        let mut freed = Vec::new();
+        while let Some((_, key)) = self.deadlines.first().filter(|&(due, _)| due <= now) {
+            freed.extend(self.expire(key));
+        }
+        while let Some(&(_, shard)) = self.pauses.first().filter(|&&(until, _)| until <= now) {
+            self.end_pause(shard);
+            freed.push(shard);
+        }
+        freed.into_iter().for_each(|shard| self.pump(now, shard));
+        if self.subscription.is_due(now) {
+            self.subscription.switch(now, &self.peers.hello(), &mut self.links);
+        }
+        self.peers.tick(now, &mut self.links);
+    }
+
+    pub fn handle_event(&mut self, now: Now, event: Event) {
+        self.latest = now.time;
+        match event {
+            Event::Received(link, bytes) => {
+                let handled = if self.subscription.is_on(link) {
+                    self.handle_feed(now.time, &bytes)
+                } else {
+                    self.handle_replies(now.time, link, &bytes)
+                };
+                if let Err(why) = handled {
+                    if self.refusal.as_ref() != Some(&why) {
+                        tracing::warn!("leaving a worker: {why}");
+                    }
+                    self.refusal = Some(why);
+                    self.lose(now.time, link);
+                }
+            }
+            Event::Closed(link) => self.lose(now.time, link),
+            Event::Accepted(link, _) => self.links.close(link),
+        }
+    }
+
+    #[inline]
+    fn admit(
+        &mut self,
+        now: Time,
+        session: Session,
+        goal: Goal,
+        commands: &[u8],
+        deadline: Option<Time>,
+        tag: T,
+    ) -> Key {
+        let round_up = |due: Time| due.0.checked_next_multiple_of(DEADLINE_GRAIN_NS).map(Time);
+        let deadline = deadline.and_then(|due| if due <= now { Some(due) } else { round_up(due) });
+        let pending = Pending { session, tag, deadline, place: Place::Nowhere, goal };
+        let key = self.table.insert(pending, commands);
+        if let Some(deadline) = deadline {
+            self.deadlines.insert(deadline, key);
+        }
+        key
+    }
+
+    fn handle_replies(&mut self, now: Time, link: Link, bytes: &Bytes) -> Result<(), String> {
+        let Some(peer) = self.peers.at(link) else { return Ok(()) };
+        for frame in Frames(bytes) {
+            match frame.map_err(|error| error.to_string())? {
+                Frame::Reply(reply) => self.handle_reply(now, link, &reply, bytes),
+                Frame::Message(message) => check_not_refused(*message)?,
+                Frame::Request(_) => {}
+            }
+        }
+        self.peers.answered(peer);
+        Ok(())
+    }
+
+    fn handle_feed(&mut self, now: Time, bytes: &[u8]) -> Result<(), String> {
+        for frame in Frames(bytes) {
+            let Frame::Message(message) = frame.map_err(|error| error.to_string())? else {
+                continue;
+            };
+            match *message {
+                Message::Feed(feed) => {
+                    let news = self.subscription.follow(feed)?;
+                    self.handle_news(now, news);
+                }
+                Message::Confirmed(number) => {
+                    if self.subscription.confirm(now, number) {
+                        let answered = self.parked.take_from(Until::Confirmed(0), |until| {
+                            until <= Until::Confirmed(number)
+                        });
+                        answered.into_iter().for_each(|key| self.advance(now, key));
+                    }
+                }
+                other => check_not_refused(other)?,
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_news(&mut self, now: Time, news: News) {
+        if news.has_layout || news.has_worldline {
+            self.reroute(now, news.has_worldline);
+        }
+        let cut = &self.subscription.view.as_ref().expect("news is of a view").frontier.cut;
+        let woken = self.parked.take_from(Until::Decided, |until| match until {
+            Until::Decided => news.has_worldline || news.has_fence,
+            Until::Committed(shard, version) => news.has_worldline || cut.covers(shard, version),
+            Until::Confirmed(_) => false,
+        });
+        woken.into_iter().for_each(|key| self.advance(now, key));
+    }
+
+    /// Points every lane at its shard's worker, and ends every pause.
+    fn reroute(&mut self, now: Time, is_new_worldline: bool) {
+        let view = self.subscription.view.as_ref().expect("routes come from a view");
+        self.peers.join(view.cluster);
+        self.max_exposure = view.settings.max_loss * 9 / 10;
+        let mut route_of = |shard: ShardId| {
+            let peer = self.peers.meet(view.layout.route(shard)?);
+            Some(Route { tenure: view.layout.shards[shard.index()].tenure, peer })
+        };
+        let shards = ShardId::all(view.layout.shards.len());
+        let routes: Vec<_> = shards.map(|shard| (shard, route_of(shard))).collect();
+        let peers = routes.iter().filter_map(|(_, route)| route.map(|route| route.peer));
+        self.peers.keep_only(&peers.collect(), &mut self.links);
+        self.lanes.resize_with(routes.len(), Lane::default);
+        self.pauses.clear();
+        for (shard, route) in routes {
+            let lane = &mut self.lanes[shard.index()];
+            lane.reopen();
+            if std::mem::replace(&mut lane.route, route) != route || is_new_worldline {
+                self.recall(shard);
+            }
+            if is_new_worldline {
+                self.reconsider(now, shard);
+            }
+            self.pump(now, shard);
+        }
+    }
+
+    fn lose(&mut self, now: Time, link: Link) {
+        if self.subscription.is_on(link) {
+            return self.subscription.abandon(now, &mut self.links);
+        }
+        let Some(peer) = self.peers.at(link) else { return };
+        let until = now + self.peers.disconnect(peer, &mut self.links);
+        for shard in ShardId::all(self.lanes.len()) {
+            if self.lanes[shard.index()].route.is_some_and(|route| route.peer == peer) {
+                self.recall(shard);
+                self.pause(shard, until);
+            }
+        }
+    }
+
+    fn pause(&mut self, shard: ShardId, until: Time) {
+        self.end_pause(shard);
+        self.lanes[shard.index()].pause(until);
+        self.pauses.insert((until, shard));
+    }
+
+    fn end_pause(&mut self, shard: ShardId) {
+        if let Some(until) = self.lanes[shard.index()].paused_until.take() {
+            self.pauses.remove(&(until, shard));
+        }
+    }
+}
+
+fn check_not_refused(message: Message) -> Result<(), String> {
+    match message {
+        Message::Refused(why) => Err(format!("it refused this client: {why}")),
+        _ => Ok(()),
+    }
+}

@@ -1,0 +1,160 @@
+//! The links that carry requests: one for each worker, opened when first needed.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use slab::Slab;
+use tidemark_dpr::{Incarnation, Time};
+use tidemark_wire::{Link, Links, Member, Message, Release};
+
+const FIRST_RECONNECT: Duration = Duration::from_millis(1);
+const LONGEST_RECONNECT: Duration = Duration::from_millis(100);
+/// Hints gather for this long, and then ride with the next request to their worker.
+const RELEASE_GATHER: Duration = Duration::from_millis(1);
+/// They wait no longer than this for one.
+const RELEASE_DELAY: Duration = Duration::from_millis(50);
+const MAX_RELEASES: usize = 1024;
+
+/// How long to wait before connecting again, after `failures` in a row.
+pub fn reconnect_delay(failures: u32) -> Duration {
+    (FIRST_RECONNECT * (1 << failures.min(8))).min(LONGEST_RECONNECT)
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct PeerId(usize);
+
+struct Peer {
+    address: SocketAddr,
+    link: Option<Link>,
+    failures: u32,
+    releases: Vec<Release>,
+    releases_ride_at: Time,
+}
+
+pub struct Peers {
+    client: u128,
+    cluster: Option<u128>,
+    peers: Slab<Peer>,
+    by_member: BTreeMap<(SocketAddr, Incarnation), PeerId>,
+    by_link: Vec<Option<PeerId>>,
+    releases_due: Option<Time>,
+}
+
+impl Peers {
+    pub fn new(client: u128) -> Peers {
+        Peers {
+            client,
+            cluster: None,
+            peers: Slab::new(),
+            by_member: BTreeMap::new(),
+            by_link: Vec::new(),
+            releases_due: None,
+        }
+    }
+
+    /// From now on, workers of any other cluster will refuse this client.
+    pub fn join(&mut self, cluster: u128) {
+        self.cluster = Some(cluster);
+    }
+
+    pub fn hello(&self) -> Message {
+        Message::Hello { client: self.client, cluster: self.cluster }
+    }
+
+    /// A new process at an old address is a new peer: a machine that lost power never hung up.
+    pub fn meet(&mut self, Member { address, incarnation }: Member) -> PeerId {
+        *self.by_member.entry((address, incarnation)).or_insert_with(|| {
+            let (releases, releases_ride_at) = (Vec::new(), Time(0));
+            let peer = Peer { address, link: None, failures: 0, releases, releases_ride_at };
+            PeerId(self.peers.insert(peer))
+        })
+    }
+
+    /// Forgets every other peer, and closes its link.
+    pub fn keep_only(&mut self, wanted: &BTreeSet<PeerId>, links: &mut Links) {
+        self.by_member.retain(|_, id| {
+            let is_wanted = wanted.contains(id);
+            if !is_wanted && let Some(link) = self.peers.remove(id.0).link {
+                links.close(link);
+            }
+            is_wanted
+        });
+    }
+
+    #[inline]
+    fn peer(&mut self, id: PeerId) -> &mut Peer {
+        &mut self.peers[id.0]
+    }
+
+    pub fn at(&self, link: Link) -> Option<PeerId> {
+        let id = (*self.by_link.get(link.index())?)?;
+        (self.peers.get(id.0)?.link == Some(link)).then_some(id)
+    }
+
+    /// The link to write a request to.
+    #[inline]
+    pub fn link(&mut self, now: Time, id: PeerId, links: &mut Links) -> Link {
+        let peer = self.peer(id);
+        match peer.link {
+            Some(link) if peer.releases.is_empty() || now < peer.releases_ride_at => link,
+            _ => self.connect_and_release(id, links),
+        }
+    }
+
+    #[cold]
+    fn connect_and_release(&mut self, id: PeerId, links: &mut Links) -> Link {
+        let link = self.peer(id).link.unwrap_or_else(|| {
+            let link = links.connect(self.peer(id).address);
+            links.send(link, &self.hello());
+            self.by_link.resize(self.by_link.len().max(link.index() + 1), None);
+            self.by_link[link.index()] = Some(id);
+            *self.peer(id).link.insert(link)
+        });
+        let releases = std::mem::take(&mut self.peer(id).releases);
+        if !releases.is_empty() {
+            links.send(link, &Message::Release(releases));
+        }
+        link
+    }
+
+    pub fn answered(&mut self, id: PeerId) {
+        self.peer(id).failures = 0;
+    }
+
+    /// Gives up the peer's link. Returns how long to wait before making another.
+    pub fn disconnect(&mut self, id: PeerId, links: &mut Links) -> Duration {
+        let peer = self.peer(id);
+        if let Some(link) = peer.link.take() {
+            links.close(link);
+        }
+        peer.releases.clear();
+        peer.failures = peer.failures.saturating_add(1);
+        reconnect_delay(peer.failures - 1)
+    }
+
+    pub fn release(&mut self, now: Time, id: PeerId, release: Release, links: &mut Links) {
+        self.releases_due.get_or_insert(now + RELEASE_DELAY);
+        let peer = self.peer(id);
+        if peer.releases.is_empty() {
+            peer.releases_ride_at = now + RELEASE_GATHER;
+        }
+        peer.releases.push(release);
+        if peer.releases.len() >= MAX_RELEASES {
+            self.connect_and_release(id, links);
+        }
+    }
+
+    pub fn next_deadline(&self) -> Option<Time> {
+        self.releases_due
+    }
+
+    pub fn tick(&mut self, now: Time, links: &mut Links) {
+        if self.releases_due.take_if(|due| *due <= now).is_some() {
+            let owed = self.peers.iter().filter(|(_, peer)| !peer.releases.is_empty());
+            for id in owed.map(|(id, _)| PeerId(id)).collect::<Vec<_>>() {
+                self.connect_and_release(id, links);
+            }
+        }
+    }
+}

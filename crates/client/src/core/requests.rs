@@ -1,0 +1,253 @@
+//! A request's life: whether it may be sent, what its reply means, and what silence means.
+//!
+//! A request is *doubtful* once any attempt at it has gone unanswered. From then on only a reply
+//! that says it ran, or a rollback that says it is lost, settles it. It is never called "not run".
+
+use bytes::Bytes;
+use tidemark_dpr::{Attempt, Edge, ShardId, Standing, Time};
+use tidemark_wire::{Link, Outcome, Reply, Request, TokenClaim};
+
+use super::table::{Goal, Held, Key, Kind, Pending, Place, Ticket, Until};
+use super::{Answer, Completion, Core, Failure};
+
+impl<T> Core<T> {
+    /// Takes an entry that is in no queue as far as it can go: out, into flight, or to wait.
+    #[inline]
+    pub(super) fn advance(&mut self, now: Time, key: Key) {
+        let Some(view) = &self.subscription.view else { return self.park(key, Until::Decided) };
+        let Pending { session, goal, .. } = &mut self.table[key];
+        if matches!(goal, Goal::Run(run) if run.held.is_some()) {
+            return self.advance_held(now, key);
+        }
+        match session.catch_up(&view.frontier) {
+            Standing::Current => {}
+            Standing::Undecided => return self.park(key, Until::Decided),
+            Standing::Lost(rollback) => return self.complete(key, Err(Failure::Lost(rollback))),
+            Standing::Expired => return self.complete(key, Err(Failure::Expired)),
+        }
+        let run = match (goal, session.after()) {
+            (Goal::Run(run), _) => run,
+            (Goal::Commit, Some(newest)) => return self.park(key, committed(newest)),
+            (Goal::Commit | Goal::Decide, _) => return self.complete(key, Ok(Answer::default())),
+        };
+        let Some(lane) = self.lanes.get_mut(run.shard.index()) else {
+            let why = format!("ERR the cluster has no shard {}", run.shard);
+            return self.complete(key, Err(Failure::Invalid(why)));
+        };
+        // An attempt that may have run in this world-line has already taken the risk.
+        let is_at_risk = run.unanswered_in == Some(session.worldline());
+        if !is_at_risk && !session.may_send(now, self.max_exposure) {
+            let (_, oldest, _) = session.spans(now).next().expect("something holds it back");
+            return self.park(key, committed(oldest));
+        }
+        let has_ticket = run.ticket.is_some();
+        if lane.admits(has_ticket) {
+            return self.send(now, key);
+        }
+        self.lane_chains.push(lane.queue(has_ticket), key);
+        self.table[key].place = Place::InLane;
+    }
+
+    /// A retry's answer counts if its own world-line commits it. Otherwise the retry starts again,
+    /// from a session that never heard of that answer.
+    #[cold]
+    fn advance_held(&mut self, now: Time, key: Key) {
+        let frontier = &self.subscription.view.as_ref().expect("it has been sent").frontier;
+        let pending = &mut self.table[key];
+        let held = pending.run().held.take().expect("the caller checked");
+        let at = held.at;
+        if frontier.cut_of(held.worldline).is_some_and(|cut| cut.covers(at.shard, at.version)) {
+            let operations = pending.run().operations.into();
+            pending.session.record(at, operations, now);
+            pending.session.catch_up(frontier);
+            self.complete(key, Ok(Answer { at: Some(at), replies: held.replies }));
+        } else if held.worldline == frontier.worldline {
+            pending.run().held = Some(held);
+            self.park(key, committed(at));
+        } else {
+            self.advance(now, key);
+        }
+    }
+
+    #[inline]
+    fn send(&mut self, now: Time, key: Key) {
+        let (pending, commands) = self.table.with_commands(key);
+        let Pending { session, goal: Goal::Run(run), place, .. } = pending else {
+            unreachable!("only requests are sent")
+        };
+        let lane = &mut self.lanes[run.shard.index()];
+        let attempt = match run.kind {
+            Kind::Retry => Attempt::Retry,
+            _ if run.is_doubtful() => Attempt::Again,
+            _ => Attempt::First,
+        };
+        let is_native = run.kind == Kind::Native;
+        let Ticket { slot, serial } = *run.ticket.get_or_insert_with(|| {
+            assert!(!is_native || attempt == Attempt::First, "a new serial would run it twice");
+            lane.take_ticket(key)
+        });
+        let claim = TokenClaim { session: session.id(), number: session.issued() + 1 };
+        let request = Request {
+            worldline: session.worldline(),
+            shard: run.shard,
+            slot,
+            serial,
+            after: session.after(),
+            stamp: run.stamp,
+            attempt,
+            token: (!is_native).then_some(claim),
+            commands,
+        };
+        let route = lane.route.expect("the lane admitted it");
+        let link = self.peers.link(now, route.peer, &mut self.links);
+        request.encode(self.links.out(link));
+        lane.in_flight += 1;
+        *place = Place::InFlight(link, request.worldline);
+    }
+
+    #[inline]
+    pub(super) fn handle_reply(&mut self, now: Time, link: Link, reply: &Reply, bytes: &Bytes) {
+        let Reply { worldline, shard, slot, serial, outcome, body } = *reply;
+        let Some(lane) = self.lanes.get_mut(shard.index()) else { return };
+        let Some(key) = lane.holder(slot) else { return };
+        let Pending { session, goal: Goal::Run(run), place, .. } = &mut self.table[key] else {
+            unreachable!("only requests hold slots")
+        };
+        if *place != Place::InFlight(link, worldline) || run.ticket != Some(Ticket { slot, serial })
+        {
+            return;
+        }
+        lane.in_flight -= 1;
+        // A full shard says nothing of an earlier attempt, which may have run or may yet.
+        if outcome == Outcome::Busy || (outcome == Outcome::OutOfMemory && run.is_doubtful()) {
+            *place = Place::InLane;
+            self.lane_chains.push(lane.queue(true), key);
+            if let Some(pause) = lane.refused() {
+                self.pause(shard, now + pause);
+            }
+            return;
+        }
+        lane.served();
+        match outcome {
+            Outcome::Ran(version) if run.kind == Kind::Retry => {
+                let (at, replies) = (Edge { shard, version }, Bytes::copy_from_slice(body));
+                run.held = Some(Box::new(Held { worldline, at, replies }));
+                self.advance_held(now, key);
+            }
+            Outcome::Ran(version) => {
+                let at = Edge { shard, version };
+                session.record(at, run.operations.into(), now);
+                self.complete(key, Ok(Answer { at: Some(at), replies: bytes.slice_ref(body) }));
+            }
+            Outcome::Stale if run.kind == Kind::Native && run.is_doubtful() => {
+                self.complete(key, Err(Failure::InDoubt));
+            }
+            Outcome::Stale => self.complete(key, Err(Failure::Stale)),
+            Outcome::OutOfMemory => self.complete(key, Err(Failure::OutOfMemory)),
+            // Every attempt carries the same commands, so none of them can have run.
+            Outcome::Invalid => {
+                self.complete(key, Err(Failure::Invalid(String::from_utf8_lossy(body).into())));
+            }
+            Outcome::Busy => unreachable!("it went back to its lane"),
+        }
+        self.pump(now, shard);
+    }
+
+    /// Sends what the lane now has room for.
+    #[inline]
+    pub(super) fn pump(&mut self, now: Time, shard: ShardId) {
+        while let Some(key) = self.lanes[shard.index()].pop_ready(&mut self.lane_chains) {
+            self.advance(now, key);
+        }
+    }
+
+    /// Gives up on the replies to all that is in flight to a shard.
+    pub(super) fn recall(&mut self, shard: ShardId) {
+        let lane = &mut self.lanes[shard.index()];
+        for slot in lane.slots() {
+            let Some(key) = lane.holder(slot) else { continue };
+            let pending = &mut self.table[key];
+            if let Place::InFlight(_, worldline) = pending.place {
+                pending.run().unanswered_in = Some(worldline);
+                pending.place = Place::InLane;
+                self.lane_chains.push(lane.queue(true), key);
+            }
+        }
+        lane.in_flight = 0;
+    }
+
+    /// Looks again at all that waits in a lane, so that a session hears of its loss even while
+    /// the shard that it wants is down.
+    pub(super) fn reconsider(&mut self, now: Time, shard: ShardId) {
+        for has_ticket in [true, false] {
+            let mut queue = std::mem::take(self.lanes[shard.index()].queue(has_ticket));
+            while let Some(key) = self.lane_chains.pop(&mut queue) {
+                self.advance(now, key);
+            }
+        }
+    }
+
+    /// A parked request gives up its slot, so that it holds nobody else back. It has no more use
+    /// for it: either no attempt has run, or its receipt is in its session's name, or its session
+    /// has lost operations and only waits to be told.
+    #[inline(never)]
+    pub(super) fn park(&mut self, key: Key, until: Until) {
+        let pending = &mut self.table[key];
+        if let Goal::Run(run) = &mut pending.goal
+            && let Some(ticket) = run.ticket.take()
+        {
+            self.lanes[run.shard.index()].give_back(ticket);
+        }
+        pending.place = Place::Parked(until);
+        self.parked.insert(until, key);
+    }
+
+    /// Fails an entry whose deadline has passed. Returns the lane that may now have room.
+    pub(super) fn expire(&mut self, key: Key) -> Option<ShardId> {
+        let pending = &mut self.table[key];
+        let place = pending.place;
+        let mut shard = None;
+        match place {
+            Place::Parked(until) => self.parked.remove(until, key),
+            Place::InLane => {
+                let run = pending.run();
+                let lane = &mut self.lanes[shard.insert(run.shard).index()];
+                self.lane_chains.remove(lane.queue(run.ticket.is_some()), key);
+            }
+            Place::InFlight(..) => {
+                self.lanes[shard.insert(pending.run().shard).index()].in_flight -= 1;
+            }
+            Place::Nowhere => unreachable!("every entry is placed before control returns"),
+        }
+        let failure = match (&pending.goal, &self.subscription.view) {
+            (Goal::Run(run), _) if run.is_doubtful() || matches!(place, Place::InFlight(..)) => {
+                Failure::InDoubt
+            }
+            (Goal::Commit, Some(view)) => {
+                pending.session.catch_up(&view.frontier);
+                Failure::NotRun
+            }
+            _ => Failure::NotRun,
+        };
+        self.complete(key, Err(failure));
+        shard
+    }
+
+    #[inline]
+    fn complete(&mut self, key: Key, result: Result<Answer, Failure>) {
+        let Pending { session, tag, deadline, goal, .. } = self.table.remove(key);
+        if let Some(deadline) = deadline {
+            self.deadlines.remove(deadline, key);
+        }
+        if let Goal::Run(run) = goal
+            && let Some(ticket) = run.ticket
+        {
+            self.lanes[run.shard.index()].give_back(ticket);
+        }
+        self.completions.push_back(Completion { session, tag, result });
+    }
+}
+
+fn committed(edge: Edge) -> Until {
+    Until::Committed(edge.shard, edge.version)
+}

@@ -1,0 +1,177 @@
+//! Everything that the core has been asked and has not completed: one entry for each busy session.
+//!
+//! Entries are reused newest first, and keep their command buffers, so a request allocates nothing.
+
+use std::num::NonZeroU32;
+use std::ops::{Index, IndexMut};
+
+use bytes::Bytes;
+use tidemark_dpr::{Edge, Session, ShardId, Stamp, Time, Version, WorldLine};
+use tidemark_wire::Link;
+
+/// A free entry keeps a command buffer of up to this size.
+const MAX_KEPT_COMMAND_BYTES: usize = 4096;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Key(NonZeroU32);
+
+impl Key {
+    #[inline]
+    pub fn index(self) -> usize {
+        self.0.get() as usize - 1
+    }
+}
+
+pub struct Pending<T> {
+    pub session: Session,
+    pub tag: T,
+    pub deadline: Option<Time>,
+    pub place: Place,
+    pub goal: Goal,
+}
+
+pub enum Goal {
+    Run(Run),
+    /// The session is wholly committed.
+    Commit,
+    /// The session's standing is known.
+    Decide,
+}
+
+pub struct Run {
+    pub shard: ShardId,
+    pub operations: u32,
+    pub kind: Kind,
+    pub stamp: Stamp,
+    pub ticket: Option<Ticket>,
+    /// The latest world-line in which an attempt of ours went unanswered.
+    pub unanswered_in: Option<WorldLine>,
+    /// A retry's answer, which counts only once it is committed.
+    pub held: Option<Box<Held>>,
+}
+
+impl Run {
+    /// Whether some attempt may have run, or may yet.
+    #[inline]
+    pub fn is_doubtful(&self) -> bool {
+        self.unanswered_in.is_some() || self.kind == Kind::Retry
+    }
+}
+
+/// A [`Mode`](super::Mode) without its stamp.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    Native,
+    Token,
+    Retry,
+}
+
+/// What names a request to its shard, in every attempt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Ticket {
+    pub slot: u16,
+    pub serial: u64,
+}
+
+pub struct Held {
+    pub worldline: WorldLine,
+    pub at: Edge,
+    pub replies: Bytes,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Place {
+    /// Only while it is being moved.
+    Nowhere,
+    InLane,
+    InFlight(Link, WorldLine),
+    Parked(Until),
+}
+
+/// What a parked entry waits for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Until {
+    /// A first view, a new world-line, or a fence.
+    Decided,
+    Committed(ShardId, Version),
+    Confirmed(u64),
+}
+
+impl<T> Pending<T> {
+    #[inline]
+    pub fn run(&mut self) -> &mut Run {
+        match &mut self.goal {
+            Goal::Run(run) => run,
+            Goal::Commit | Goal::Decide => unreachable!("only requests enter lanes"),
+        }
+    }
+}
+
+struct Entry<T> {
+    pending: Option<Pending<T>>,
+    commands: Vec<u8>,
+}
+
+pub struct Table<T> {
+    entries: Vec<Entry<T>>,
+    free: Vec<Key>,
+}
+
+impl<T> Table<T> {
+    pub fn new() -> Self {
+        Table { entries: Vec::new(), free: Vec::new() }
+    }
+
+    pub fn len(&self) -> usize {
+        self.entries.len() - self.free.len()
+    }
+
+    #[inline]
+    pub fn insert(&mut self, pending: Pending<T>, commands: &[u8]) -> Key {
+        let key = self.free.pop().unwrap_or_else(|| self.grow());
+        let entry = &mut self.entries[key.index()];
+        entry.pending = Some(pending);
+        entry.commands.extend_from_slice(commands);
+        key
+    }
+
+    #[cold]
+    fn grow(&mut self) -> Key {
+        self.entries.push(Entry { pending: None, commands: Vec::new() });
+        let count = u32::try_from(self.entries.len()).ok().and_then(NonZeroU32::new);
+        Key(count.expect("fewer than four billion sessions are busy"))
+    }
+
+    #[inline]
+    pub fn remove(&mut self, key: Key) -> Pending<T> {
+        let entry = &mut self.entries[key.index()];
+        if entry.commands.capacity() > MAX_KEPT_COMMAND_BYTES {
+            entry.commands = Vec::new();
+        }
+        entry.commands.clear();
+        self.free.push(key);
+        entry.pending.take().expect("a key is removed once")
+    }
+
+    #[inline]
+    pub fn with_commands(&mut self, key: Key) -> (&mut Pending<T>, &[u8]) {
+        let entry = &mut self.entries[key.index()];
+        (entry.pending.as_mut().expect("the key is live"), &entry.commands)
+    }
+}
+
+impl<T> Index<Key> for Table<T> {
+    type Output = Pending<T>;
+
+    #[inline]
+    fn index(&self, key: Key) -> &Pending<T> {
+        self.entries[key.index()].pending.as_ref().expect("the key is live")
+    }
+}
+
+impl<T> IndexMut<Key> for Table<T> {
+    #[inline]
+    fn index_mut(&mut self, key: Key) -> &mut Pending<T> {
+        self.with_commands(key).0
+    }
+}

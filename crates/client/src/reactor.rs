@@ -1,0 +1,103 @@
+//! A [`Core`] on real sockets, turned by its caller's thread.
+
+use std::io;
+use std::net::{IpAddr, SocketAddr};
+use std::time::Duration;
+
+use tidemark_dpr::Now;
+use tidemark_wire::net::{Clock, Hub, Security};
+use tidemark_wire::{Event, Trust};
+
+use crate::{ConnectError, Core};
+
+#[derive(Clone, Debug, Default)]
+pub struct Options {
+    /// Workers to learn the cluster from, in order of preference. One that is alive is enough.
+    pub seeds: Vec<SocketAddr>,
+    /// The address to connect from, if it matters.
+    pub source_ip: Option<IpAddr>,
+    pub security: Security,
+}
+
+/// The loop is: submit to the core, [`turn`](Self::turn), take the core's completions. Whatever was
+/// submitted between two turns goes out in one write for each worker.
+pub struct Reactor<T> {
+    core: Core<T>,
+    hub: Hub,
+    clock: Clock,
+    events: Vec<Event>,
+}
+
+impl<T> Reactor<T> {
+    /// Connects to nothing until it is first turned.
+    pub fn new(options: &Options) -> Result<Reactor<T>, ConnectError> {
+        if options.seeds.is_empty() {
+            return Err(ConnectError::NoSeeds);
+        }
+        Ok(Reactor {
+            core: Core::new(rand::random(), options.seeds.clone()),
+            hub: Hub::new(options.source_ip, &options.security, Trust::Client)?,
+            clock: Clock::new(),
+            events: Vec::new(),
+        })
+    }
+
+    #[inline]
+    pub fn core(&mut self) -> &mut Core<T> {
+        &mut self.core
+    }
+
+    /// For its waker, and for waiting on the caller's own sockets in the same turn.
+    pub fn hub(&mut self) -> &mut Hub {
+        &mut self.hub
+    }
+
+    /// Reads the clock.
+    #[inline]
+    pub fn now(&self) -> Now {
+        self.clock.now()
+    }
+
+    /// Writes what has been submitted, without waiting for the next turn.
+    pub fn flush(&mut self) {
+        self.hub.flush(self.core.links());
+    }
+
+    /// Writes, waits for at most `timeout`, and hands the core what arrived. It does not wait while
+    /// the core has completions to be taken. Drop their replies before the next turn, so that the
+    /// buffer which they share can be used again.
+    pub fn turn(&mut self, timeout: Option<Duration>) -> io::Result<()> {
+        let is_urgent = timeout == Some(Duration::ZERO) || self.core.has_completions();
+        self.turn_within(if is_urgent { Some(Duration::ZERO) } else { timeout })
+    }
+
+    fn turn_within(&mut self, mut timeout: Option<Duration>) -> io::Result<()> {
+        self.flush();
+        if timeout != Some(Duration::ZERO) {
+            let own = self.core.next_deadline().map(|deadline| deadline - self.now().time);
+            timeout = [timeout, own].into_iter().flatten().min();
+        }
+        self.hub.poll(self.core.links(), timeout, &mut self.events)?;
+        let now = self.now();
+        for event in self.events.drain(..) {
+            self.core.handle_event(now, event);
+        }
+        self.core.tick(now);
+        Ok(())
+    }
+
+    /// Turns until the core has a view.
+    pub fn wait_for_view(&mut self, patience: Duration) -> Result<(), ConnectError> {
+        let give_up = self.now().time + patience;
+        while self.core.view().is_none() {
+            let left = give_up - self.now().time;
+            if left.is_zero() {
+                let why = self.core.refusal().or(self.hub.last_failure());
+                let why = why.unwrap_or("the workers have not heard from a coordinator").into();
+                return Err(ConnectError::NoView { waited: patience, why });
+            }
+            self.turn_within(Some(left))?;
+        }
+        Ok(())
+    }
+}
