@@ -24,6 +24,8 @@ pub mod reply;
 mod slot;
 mod snapshot;
 mod store;
+#[cfg(test)]
+mod tests;
 mod varint;
 
 pub use changes::{Changes, Undo};

@@ -132,24 +132,41 @@ pub fn positions(start: i64, stop: i64, len: usize) -> Range<usize> {
     from_start(start).clamp(0, end) as usize..end as usize
 }
 
-/// The text of `a + b` for `INCRBYFLOAT`. Redis adds in x87 long doubles and prints 17 decimals,
-/// so that 0.1 + 0.2 is 0.3. Adding in decimal gives the same for everyday numbers, on any CPU.
-pub fn add_decimals(a: f64, b: f64) -> Result<String, Fail> {
-    const DECIMALS: usize = 17;
-    const ONE: u128 = 10u128.pow(DECIMALS as u32);
-    if !(a + b).is_finite() {
-        return Err(fail("ERR increment would produce NaN or Infinity"));
+/// An operand of `INCRBYFLOAT`. Redis adds in x87 long doubles and prints 17 decimals, so that
+/// 0.1 + 0.2 is 0.3. Adding in decimal gives the same for everyday numbers, on any CPU.
+#[derive(Clone, Copy)]
+pub struct Decimal {
+    pub rounded: f64,
+    /// In units of the last decimal, if that fits.
+    exact: Option<i128>,
+}
+
+const DECIMALS: usize = 17;
+
+impl Decimal {
+    pub const ZERO: Decimal = Decimal { rounded: 0.0, exact: Some(0) };
+
+    pub fn parse(arg: &[u8]) -> Option<Decimal> {
+        let (rounded, text) = (parse_float(arg)?, str::from_utf8(arg).ok()?);
+        let plain = if text.contains(['e', 'E']) { &rounded.to_string() } else { text };
+        let (whole, fraction) = plain.split_once('.').unwrap_or((plain, ""));
+        let exact = format!("{whole}{fraction:0<DECIMALS$.DECIMALS$}").parse().ok();
+        Some(Decimal { rounded, exact })
     }
-    let fixed = |x: f64| {
-        let text = x.to_string();
-        let (whole, fraction) = text.split_once('.').unwrap_or((&text, ""));
-        format!("{whole}{fraction:0<DECIMALS$.DECIMALS$}").parse::<i128>().ok()
-    };
-    let Some(sum) = fixed(a).zip(fixed(b)).and_then(|(a, b)| a.checked_add(b)) else {
-        return Ok((a + b).to_string());
-    };
-    let (sign, size) = (if sum < 0 { "-" } else { "" }, sum.unsigned_abs());
-    Ok(trim_fraction(&format!("{sign}{}.{:0DECIMALS$}", size / ONE, size % ONE)).into())
+
+    /// The text of the sum.
+    pub fn plus(self, other: Decimal) -> Result<String, Fail> {
+        const ONE: u128 = 10u128.pow(DECIMALS as u32);
+        let rounded = self.rounded + other.rounded;
+        if !rounded.is_finite() {
+            return Err(fail("ERR increment would produce NaN or Infinity"));
+        }
+        let Some(sum) = self.exact.zip(other.exact).and_then(|(a, b)| a.checked_add(b)) else {
+            return Ok(rounded.to_string());
+        };
+        let (sign, size) = (if sum < 0 { "-" } else { "" }, sum.unsigned_abs());
+        Ok(trim_fraction(&format!("{sign}{}.{:0DECIMALS$}", size / ONE, size % ONE)).into())
+    }
 }
 
 /// What `DEBIT` and `HDEBIT` take away.

@@ -1,6 +1,6 @@
 //! Hashes.
 
-use super::args::{self, NOT_FLOAT, OVERFLOW, parse_float};
+use super::args::{self, Decimal, NOT_FLOAT, OVERFLOW};
 use super::strings::DECIMAL;
 use super::{Fail, Family, Out, Outcome, fail, grow, pick, read, scan, write, wrong_arity};
 use crate::command::Args;
@@ -150,13 +150,13 @@ fn hdebit(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
 
 fn hincrbyfloat(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     let (key, name) = (db.key(args.bytes()), args.bytes());
-    let amount = parse_float(args.bytes()).ok_or(NOT_FLOAT)?;
-    if amount.is_infinite() {
+    let amount = Decimal::parse(args.bytes()).ok_or(NOT_FLOAT)?;
+    if amount.rounded.is_infinite() {
         return Err(fail("ERR value is NaN or Infinity"));
     }
     let old = db.fields(key, Kind::Hash)?.get(name);
-    let old = old.map_or(Some(0.0), |old| old.with_bytes(parse_float));
-    let new = args::add_decimals(old.ok_or(fail("ERR hash value is not a float"))?, amount)?;
+    let old = old.map_or(Some(Decimal::ZERO), |old| old.with_bytes(Decimal::parse));
+    let new = old.ok_or(fail("ERR hash value is not a float"))?.plus(amount)?;
     db.write(key, set(name, Scalar::new(new.as_bytes())));
     Ok(out.bulk(new.as_bytes()))
 }

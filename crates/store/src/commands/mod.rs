@@ -34,7 +34,7 @@ pub struct Family {
     pub commands: &'static [Spec],
 }
 
-pub const FAMILIES: &[Family] = &[
+pub static FAMILIES: &[Family] = &[
     strings::FAMILY,
     hashes::FAMILY,
     lists::FAMILY,

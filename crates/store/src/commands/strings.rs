@@ -1,6 +1,6 @@
 //! Strings and counters.
 
-use super::args::{self, NOT_FLOAT, NOT_INTEGER, OVERFLOW, Word, parse_float};
+use super::args::{self, Decimal, NOT_FLOAT, NOT_INTEGER, OVERFLOW, Word};
 use super::expiry::{self, Clock};
 use super::{Fail, Family, Out, Outcome, SYNTAX, TOO_LONG, fail, grow, read, write, wrong_arity};
 use crate::command::{Args, Keys};
@@ -8,8 +8,8 @@ use crate::data::{Deadline, Key, MAX_STRING_BYTES, Scalar};
 use crate::db::Db;
 use crate::effect::Effect;
 
-pub const DECIMAL: &str = "Adds in decimal, from operands rounded to doubles, so the last digits \
-    can differ from those of Redis's long doubles.";
+pub const DECIMAL: &str = "Adds exactly, to 17 decimals, where Redis's long doubles can leave \
+    noise in the last digits.";
 
 pub const FAMILY: Family = Family {
     title: "Strings and counters",
@@ -296,9 +296,9 @@ fn debit(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
 fn incrbyfloat(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     let key = db.key(args.bytes());
     let (old, deadline) = db.string_and_deadline(key)?;
-    let old = old.map_or(Some(0.0), |old| old.with_bytes(parse_float));
-    let (old, amount) = old.zip(parse_float(args.bytes())).ok_or(NOT_FLOAT)?;
-    let new = args::add_decimals(old, amount)?;
+    let old = old.map_or(Some(Decimal::ZERO), |old| old.with_bytes(Decimal::parse));
+    let (old, amount) = old.zip(Decimal::parse(args.bytes())).ok_or(NOT_FLOAT)?;
+    let new = old.plus(amount)?;
     put(db, key, new.as_bytes(), deadline);
     Ok(out.bulk(new.as_bytes()))
 }

@@ -1,0 +1,109 @@
+//! Commands, replies and effects as bytes.
+
+use proptest::prelude::{any, proptest};
+
+use super::{Shard, bulk, encode, words};
+use crate::reply::Reader;
+use crate::{
+    Command, CommandError, CrossSlot, Reply, Route, Store, commands, format_double, slot_of,
+};
+
+fn route(encoded: &[u8]) -> Result<Route, CrossSlot> {
+    Command::parse(encoded).unwrap().0.route()
+}
+
+fn exec(lines: &[&str]) -> Vec<u8> {
+    encode(&[vec![b"EXEC".to_vec()], lines.iter().map(|line| words(line)).collect()].concat())
+}
+
+#[test]
+fn every_name_is_found_in_any_case_and_a_near_miss_is_not() {
+    for spec in commands() {
+        let mut args = vec![String::new(); spec.arity.unsigned_abs() as usize];
+        args[0] = spec.name.to_uppercase();
+        assert_eq!(Command::parse(&encode(&args)).unwrap().0.spec().name, spec.name);
+        args[0].insert(1, '_');
+        assert!(matches!(Command::parse(&encode(&args)), Err(CommandError::Unknown { .. })));
+    }
+}
+
+#[test]
+fn a_command_goes_to_the_one_slot_of_all_its_keys() {
+    let here = Ok(Route::Slot(slot_of(b"a")));
+    assert_eq!(route(&words("mset {a}1 b {a}2 c")), here);
+    assert_eq!(route(&words("smove a {a}2 b")), here);
+    assert_eq!(route(&words("zunionstore a 2 {a}1 {a}2 weights 1 2")), here);
+    assert_eq!(route(&exec(&["ping", "get a", "del {a}1"])), here);
+    assert_eq!(route(&words("dbsize")), Ok(Route::EveryShard));
+    assert_eq!(route(&exec(&[])), Ok(Route::Anywhere));
+    for line in ["del a b", "rename a b", "zunionstore b 1 a", "zunion +2 a b"] {
+        assert_eq!(route(&words(line)), Err(CrossSlot), "{line}");
+    }
+    assert_eq!(route(&exec(&["get a", "get b"])), Err(CrossSlot));
+    assert_eq!(route(&exec(&["get a", "flushall"])), Err(CrossSlot));
+}
+
+#[test]
+fn a_transaction_is_checked_whole_and_writes_only_if_a_part_does() {
+    let parse = |lines| Command::parse(&exec(lines)).map(|(c, _)| (c.is_write(), c.may_grow()));
+    assert_eq!(parse(&["get a"]), Ok((false, false)));
+    assert_eq!(parse(&["get a", "del a"]), Ok((true, false)));
+    assert_eq!(parse(&["incr a", "get a"]), Ok((true, true)));
+    assert_eq!(parse(&["incr a", "get"]), Err(CommandError::Arity("get")));
+    assert_eq!(parse(&["exec"]), Err(CommandError::Nested));
+}
+
+#[test]
+fn a_reply_comes_back_as_it_went_and_no_part_of_it_passes_for_the_whole() {
+    let reply = Reply::Array(vec![
+        Reply::Map(vec![(bulk("a"), Reply::Nil), (Reply::Status("OK".into()), Reply::NilArray)]),
+        Reply::Pairs(vec![(Reply::Double(-3.0), Reply::Double(0.1))]),
+        Reply::Set(vec![Reply::Int(i64::MIN), Reply::Error("ERR no".into())]),
+    ]);
+    let mut bytes = Vec::new();
+    reply.encode(&mut bytes);
+    assert_eq!(Reply::decode(&bytes), Ok((reply, &[][..])));
+    assert_eq!(Reader::new(&bytes).skip_value(), Ok(&bytes[..]));
+    assert!((0..bytes.len()).all(|len| Reader::new(&bytes[..len]).skip_value().is_err()));
+}
+
+#[test]
+fn doubles_print_as_in_redis() {
+    let cases =
+        [(3.0, "3"), (0.1, "0.10000000000000001"), (1e17, "1e+17"), (-f64::INFINITY, "-inf")];
+    for (x, text) in
+        cases.into_iter().chain([(1e16, "10000000000000000"), (0.5e-4, "5.0000000000000002e-05")])
+    {
+        let mut out = Vec::new();
+        format_double(&mut out, x);
+        assert_eq!(out, text.as_bytes());
+    }
+}
+
+#[test]
+fn the_format_of_redo_does_not_change() {
+    let mut shard = Shard::new(0);
+    for line in
+        ["set k 300 pxat 9", "append k x", "hset h f v", "zadd z 2 m", "rpush l e", "lpop l"]
+    {
+        shard.say(line);
+    }
+    let redo = b"\x02\x01k\xf9\x2c\x01\x09\x85\x04\x03\x01x\x0c\x01h\x01f\x81v\
+        \x10\x01z\x01m\x04\x13\x01l\x00\x01e\x94\x00\x86";
+    assert_eq!(shard.changes.seal().0, redo);
+    assert!(Store::new(0).apply(&redo[..4]).is_err());
+}
+
+proptest! {
+    #[test]
+    fn no_bytes_make_a_decoder_panic(noise in any::<Vec<u8>>(), at in 0..40usize, byte in any::<u8>()) {
+        let small: Vec<_> = noise.iter().map(|byte| byte % 24).collect();
+        let mut spoilt = exec(&["zunion 2 a a", "set a 1", "getrange a 0 -1"]);
+        spoilt[at] = byte;
+        for bytes in [noise, small, spoilt] {
+            _ = Command::parse(&bytes).map(|(command, _)| command.route());
+            _ = (Reply::decode(&bytes), Reader::new(&bytes).skip_value());
+            _ = (Shard::new(0).execute(&bytes), Store::new(0).apply(&bytes));
+        }
+    }
+}

@@ -1,0 +1,61 @@
+//! Tests of the whole store. In this build segments, tree nodes and packed values are tiny, so a
+//! few dozen keys or members already split, merge and convert them. `tests/redis.rs` runs the
+//! real sizes.
+
+mod encodings;
+mod generate;
+mod model;
+mod recovery;
+mod stories;
+
+use tidemark_dpr::WallTime;
+
+use crate::{Changes, Command, Reply, Store, encode_command};
+
+/// A store, its clock and its unsealed changes.
+struct Shard {
+    store: Store,
+    changes: Changes,
+    now_ms: u64,
+}
+
+fn encode(args: &[impl AsRef<[u8]>]) -> Vec<u8> {
+    let mut encoded = Vec::new();
+    encode_command(&mut encoded, &args.iter().map(AsRef::as_ref).collect::<Vec<_>>());
+    encoded
+}
+
+fn words(line: &str) -> Vec<u8> {
+    encode(&line.split(' ').collect::<Vec<_>>())
+}
+
+fn bulk(text: impl AsRef<[u8]>) -> Reply {
+    Reply::Bulk(text.as_ref().into())
+}
+
+impl Shard {
+    fn new(seed: u64) -> Shard {
+        Shard { store: Store::new(seed), changes: Changes::default(), now_ms: 1 }
+    }
+
+    fn execute(&mut self, encoded: &[u8]) -> Reply {
+        let command = match Command::parse(encoded) {
+            Ok((command, _)) => command,
+            Err(error) => return Reply::Error(error.to_string()),
+        };
+        let mut bytes = Vec::new();
+        self.store.prefetch(self.store.hint(command));
+        self.store.execute(command, WallTime(self.now_ms), &mut self.changes, &mut bytes);
+        let (reply, rest) = Reply::decode(&bytes).unwrap();
+        assert!(rest.is_empty(), "more than one reply");
+        reply
+    }
+
+    fn say(&mut self, line: &str) -> Reply {
+        self.execute(&words(line))
+    }
+
+    fn expire(&mut self, max_keys: usize) -> bool {
+        self.store.expire(WallTime(self.now_ms), &mut self.changes, max_keys)
+    }
+}

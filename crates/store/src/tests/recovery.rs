@@ -1,0 +1,151 @@
+//! Undo, replay and fuzzy snapshots, on random sequences of every command while time passes.
+
+use proptest::prelude::{ProptestConfig, any, proptest};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use super::generate::{FLUSHES, Generator, TEMPLATES, templates};
+use super::{Shard, encode};
+use crate::{Command, Reply, SnapshotCursor, Store, commands};
+
+const ADDITIONS: &str = "debit K I; hdebit K M I; set K V ifeq V";
+
+struct Game {
+    shard: Shard,
+    rng: StdRng,
+    generator: Generator,
+}
+
+impl Game {
+    /// Each game has its own number of keys and members, and favours its own few commands.
+    fn new(seed: u64) -> Game {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let mut all = [templates(TEMPLATES), templates(ADDITIONS)].concat();
+        for _ in 0..8 {
+            all.extend([all[rng.random_range(0..all.len())]; 20]);
+        }
+        let generator = Generator {
+            keys: [1, 3, 30][rng.random_range(0..3)],
+            members: [3, 14, 200][rng.random_range(0..3)],
+            time: |rng| rng.random_range(-1..300),
+            templates: all,
+        };
+        Game { shard: Shard::new(seed), rng, generator }
+    }
+
+    fn command(&mut self) -> Vec<u8> {
+        let in_exec = self.rng.random_ratio(1, 30);
+        let mut one = || encode(&self.generator.command(&mut self.rng));
+        if in_exec { encode(&[b"exec".into(), one(), one(), one()]) } else { one() }
+    }
+
+    fn play(&mut self, most: usize) {
+        for _ in 0..self.rng.random_range(0..=most) {
+            self.shard.now_ms += self.rng.random_range(0..3);
+            if self.rng.random_ratio(1, 20) {
+                self.shard.expire(2);
+            }
+            let command = self.command();
+            self.shard.execute(&command);
+        }
+    }
+}
+
+/// Lets every deadline pass, and so checks that each key that has one also has an alarm.
+fn digest_at_the_end_of_time(store: Store) -> u64 {
+    let mut shard = Shard { store, now_ms: u64::MAX, ..Shard::new(0) };
+    while shard.expire(100) {}
+    let digest = shard.store.digest();
+    shard.say("keys *");
+    assert_eq!(shard.store.digest(), digest, "an expired key had no alarm");
+    digest
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(400))]
+
+    #[test]
+    fn undo_returns_to_each_earlier_state_and_the_store_goes_on(seed in any::<u64>()) {
+        let mut game = Game::new(seed);
+        let mut sealed = Vec::new();
+        for _ in 0..80 {
+            let before = game.shard.store.digest();
+            game.play(20);
+            sealed.push((before, game.shard.changes.seal()));
+            while game.rng.random_ratio(1, 3) && let Some((before, (_, undo))) = sealed.pop() {
+                game.shard.store.undo(undo);
+                assert_eq!(game.shard.store.digest(), before);
+            }
+        }
+        let mut replayed = Store::new(!seed);
+        sealed.iter().for_each(|(_, (redo, _))| replayed.apply(redo).unwrap());
+        assert_eq!(replayed.digest(), game.shard.store.digest());
+        assert_eq!(digest_at_the_end_of_time(replayed), digest_at_the_end_of_time(game.shard.store));
+    }
+
+    #[test]
+    fn a_fuzzy_snapshot_and_its_redo_give_the_live_state(seed in any::<u64>()) {
+        let mut game = Game::new(seed);
+        for _ in 0..4 {
+            game.play(600);
+            game.shard.changes.seal();
+            let (overlap, budget) = (game.rng.random_range(0..8), game.rng.random_range(0..80));
+            game.play(overlap);
+            let (mut cursor, mut snapshot) = (SnapshotCursor::default(), Vec::new());
+            while !game.shard.store.snapshot_step(&mut cursor, &mut snapshot, budget) {
+                game.play(overlap);
+            }
+            game.play(overlap);
+            let mut loaded = Store::new(!seed);
+            loaded.apply(&snapshot).unwrap();
+            loaded.apply(&game.shard.changes.seal().0).unwrap();
+            assert_eq!(loaded.digest(), game.shard.store.digest());
+            game.shard.store = loaded;
+        }
+        digest_at_the_end_of_time(game.shard.store);
+    }
+
+    #[test]
+    fn a_read_or_a_failed_command_changes_nothing(seed in any::<u64>()) {
+        let mut game = Game::new(seed);
+        for _ in 0..500 {
+            let (command, before) = (game.command(), game.shard.changes.bytes());
+            let failed = matches!(game.shard.execute(&command), Reply::Error(_));
+            if failed || !Command::parse(&command).unwrap().0.is_write() {
+                assert_eq!(game.shard.changes.bytes(), before, "{}", command.escape_ascii());
+            }
+        }
+    }
+
+    #[test]
+    fn one_seed_gives_one_history(seed in any::<u64>()) {
+        let [a, b] = [(); 2].map(|()| {
+            let mut game = Game::new(seed);
+            game.play(300);
+            game.shard.changes.seal().0
+        });
+        assert_eq!(a, b);
+    }
+
+    #[test]
+    fn damaged_redo_causes_no_panic_then_or_later(seed in any::<u64>()) {
+        let mut game = Game::new(seed);
+        game.play(300);
+        let mut redo = game.shard.changes.seal().0;
+        for _ in 0..redo.len().min(5) {
+            let at = game.rng.random_range(0..redo.len());
+            redo[at] ^= 1 << game.rng.random_range(0..8);
+            _ = game.shard.store.apply(&redo);
+        }
+        game.play(300);
+    }
+}
+
+#[test]
+fn every_command_has_a_template() {
+    let all = [TEMPLATES, FLUSHES, ADDITIONS, "exec"].map(templates).concat();
+    let names: Vec<_> = all.iter().map(|t| t.trim_start_matches('!').split(' ').next()).collect();
+    for spec in commands() {
+        assert!(names.contains(&Some(spec.name)), "add {} to generate.rs", spec.name);
+    }
+}

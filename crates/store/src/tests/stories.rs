@@ -1,0 +1,164 @@
+//! Single rules, each shown by a short story.
+
+use std::collections::BTreeSet;
+
+use tidemark_dpr::WallTime;
+
+use super::{Shard, bulk, encode, words};
+use crate::{Reply, SnapshotCursor, Store};
+
+fn is_error(reply: &Reply, code: &str) -> bool {
+    matches!(reply, Reply::Error(text) if text.starts_with(code))
+}
+
+#[test]
+fn a_debit_never_overdraws() {
+    let mut shard = Shard::new(0);
+    shard.say("set gold 10");
+    shard.say("hset bag gems 10");
+    for debit in ["debit gold", "hdebit bag gems"] {
+        assert!(is_error(&shard.say(&format!("{debit} 11")), "INSUFFICIENT"));
+        assert!(is_error(&shard.say(&format!("{debit} -1")), "ERR"));
+        assert_eq!(shard.say(&format!("{debit} 10")), Reply::Int(0));
+    }
+    assert!(is_error(&shard.say("debit nobody 1"), "INSUFFICIENT"));
+    assert_eq!(shard.store.len(), 2);
+}
+
+#[test]
+fn ifeq_sets_only_over_the_expected_value() {
+    let mut shard = Shard::new(0);
+    assert_eq!(shard.say("set k 2 ifeq 1"), Reply::Nil);
+    shard.say("set k 1");
+    assert_eq!(shard.say("set k 2 ifeq 01"), Reply::Nil);
+    assert_eq!(shard.say("set k 2 ifeq 1"), Reply::Status("OK".into()));
+    assert_eq!(shard.say("set k 3 ifeq 1 get"), bulk("2"));
+    assert_eq!(shard.say("get k"), bulk("2"));
+}
+
+#[test]
+fn decimal_fractions_add_exactly() {
+    let mut shard = Shard::new(0);
+    shard.say("set k 9007199254740993.1");
+    assert_eq!(shard.say("incrbyfloat k 0.2"), bulk("9007199254740993.3"));
+}
+
+#[test]
+fn an_error_inside_a_transaction_stops_nothing() {
+    let parts = [b"exec".to_vec(), words("incr k"), words("lpop k"), words("incr k")];
+    let Reply::Array(replies) = Shard::new(0).execute(&encode(&parts)) else { panic!() };
+    assert!(is_error(&replies[1], "WRONGTYPE"));
+    assert_eq!(replies[2], Reply::Int(2));
+}
+
+#[test]
+fn a_key_seen_to_expire_stays_gone_when_the_clock_goes_back() {
+    let mut shard = Shard::new(0);
+    shard.say("set k v pxat 100");
+    shard.now_ms = 100;
+    assert_eq!(shard.say("get k"), Reply::Nil);
+    let mut restarted = Shard::new(1);
+    restarted.store.apply(&shard.changes.seal().0).unwrap();
+    assert_eq!(restarted.say("get k"), Reply::Nil);
+}
+
+#[test]
+fn refreshing_a_deadline_takes_no_memory_and_expiry_gives_it_all_back() {
+    let mut shard = Shard::new(0);
+    let mut sizes = BTreeSet::new();
+    for round in 0..10 {
+        (0..1000).for_each(|key| _ = shard.say(&format!("set {key} v pxat {}", 100 + round)));
+        sizes.insert(shard.store.memory_bytes());
+    }
+    assert_eq!(sizes.len(), 1);
+    shard.now_ms = 108;
+    while shard.expire(7) {}
+    assert_eq!((shard.store.len(), shard.store.next_expiry()), (1000, Some(WallTime(109))));
+    shard.now_ms = 109;
+    assert!(shard.expire(999));
+    assert!(!shard.expire(999));
+    assert_eq!((shard.store.len(), shard.store.next_expiry()), (0, None));
+    assert!(shard.store.memory_bytes() < sizes.first().unwrap() / 4);
+}
+
+#[test]
+fn a_large_value_is_neither_copied_nor_freed_by_the_thread_that_deletes_it() {
+    let mut shard = Shard::new(0);
+    (0..5000).for_each(|member| _ = shard.say(&format!("zadd board 0 {member}")));
+    let (filling, _) = shard.changes.seal();
+    shard.say("del board");
+    let (deleting, undo) = shard.changes.seal();
+    assert!(undo.is_heavy() && deleting.len() < 10);
+    let mut copy = Store::new(1);
+    copy.apply(&[filling, deleting].concat()).unwrap();
+    assert!(copy.take_garbage().is_some() && copy.take_garbage().is_none());
+}
+
+#[test]
+fn a_snapshot_step_keeps_to_its_budget_inside_large_collections() {
+    let mut shard = Shard::new(0);
+    for line in ["zadd z 0", "hset h f", "sadd s", "rpush l"] {
+        (0..3000)
+            .for_each(|n| _ = shard.say(&format!("{line} {n}").replace("f ", &format!("{n} "))));
+    }
+    let (mut cursor, mut done) = (SnapshotCursor::default(), false);
+    while !done {
+        let mut step = Vec::new();
+        done = shard.store.snapshot_step(&mut cursor, &mut step, 200);
+        assert!(step.len() < 260, "{}", step.len());
+    }
+}
+
+#[test]
+fn a_collection_that_looks_empty_during_replay_keeps_its_deadline() {
+    let mut shard = Shard::new(0);
+    shard.say("zadd z 1 a");
+    shard.say("pexpireat z 500");
+    shard.changes.seal();
+    for line in ["zadd z 1 b", "zrem z b", "zadd z 1 c", "zrem z a", "zadd z 1 b", "zrem z c"] {
+        shard.say(line);
+    }
+    // The snapshot holds only b, which the redo removes before it adds anything else.
+    let mut snapshot = Vec::new();
+    assert!(shard.store.snapshot_step(&mut SnapshotCursor::default(), &mut snapshot, 1000));
+    let mut loaded = Shard::new(1);
+    loaded.store.apply(&[snapshot, shard.changes.seal().0].concat()).unwrap();
+    assert_eq!(loaded.say("pexpiretime z"), Reply::Int(500));
+}
+
+#[test]
+fn a_scan_sees_every_lasting_key_while_the_table_grows_and_shrinks() {
+    let mut shard = Shard::new(0);
+    (0..300).for_each(|key| _ = shard.say(&format!("set lasting{key} v")));
+    let (mut cursor, mut seen) = (0, BTreeSet::new());
+    for page in 0.. {
+        let Reply::Array(reply) = shard.say(&format!("scan {cursor} match l*")) else { panic!() };
+        let [Reply::Bulk(next), Reply::Array(keys)] = &reply[..] else { panic!() };
+        seen.extend(keys.iter().map(|key| format!("{key:?}")));
+        cursor = str::from_utf8(next).unwrap().parse::<u64>().unwrap();
+        assert!(cursor < 1 << 48);
+        if cursor == 0 {
+            break;
+        }
+        let verb = if page % 7 < 3 { "incr" } else { "del" };
+        (0..900).for_each(|key| _ = shard.say(&format!("{verb} {key}")));
+    }
+    assert_eq!(seen.len(), 300);
+}
+
+#[test]
+fn chance_can_pick_every_member_and_never_picks_one_twice() {
+    let mut shard = Shard::new(0);
+    (0..100)
+        .for_each(|n| _ = (shard.say(&format!("sadd s {n}")), shard.say(&format!("zadd z 0 {n}"))));
+    for line in ["srandmember s 5", "zrandmember z 5"] {
+        let mut seen = BTreeSet::new();
+        for _ in 0..1000 {
+            let Reply::Array(picks) = shard.say(line) else { panic!() };
+            let picks: BTreeSet<_> = picks.iter().map(|pick| format!("{pick:?}")).collect();
+            assert_eq!(picks.len(), 5);
+            seen.extend(picks);
+        }
+        assert_eq!(seen.len(), 100);
+    }
+}

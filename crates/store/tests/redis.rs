@@ -1,0 +1,239 @@
+//! Sends the same random commands to a store and to a real `redis-server`, and compares replies.
+//! Skipped, with a message, where there is no Redis 7.0.
+
+#[path = "../src/tests/generate.rs"]
+mod generate;
+
+use std::io::{BufRead, BufReader, Read, Write};
+use std::os::unix::net::UnixStream;
+use std::process::{self, Child, Stdio};
+use std::time::{Duration, SystemTime};
+
+use generate::{Generator, TEMPLATES, templates};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use tidemark_dpr::WallTime;
+use tidemark_store::{Changes, Command, Reply, Store, encode_command, format_double};
+
+/// Nothing is allowed to expire this soon, since the two clocks are not read together.
+const SOON_MS: u64 = 3_600_000;
+
+/// A RESP value: its type byte, with its text or its elements.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Resp {
+    Text(char, String),
+    Many(char, Vec<Resp>),
+}
+
+struct Redis {
+    server: Child,
+    link: BufReader<UnixStream>,
+    _dir: tempfile::TempDir,
+}
+
+impl Redis {
+    fn start() -> Option<Redis> {
+        let version = process::Command::new("redis-server").arg("--version").output();
+        if !version.is_ok_and(|output| String::from_utf8_lossy(&output.stdout).contains("v=7.0.")) {
+            eprintln!("skipped: this test needs redis-server 7.0 on the PATH");
+            return None;
+        }
+        let dir = tempfile::tempdir().unwrap();
+        let socket = dir.path().join("socket");
+        let mut server = process::Command::new("redis-server");
+        server.args(["--port", "0", "--save", "", "--unixsocket"]).arg(&socket);
+        let server = server.current_dir(&dir).stdout(Stdio::null()).spawn().unwrap();
+        let link = (0..3000).find_map(|_| {
+            std::thread::sleep(Duration::from_millis(10));
+            UnixStream::connect(&socket).ok()
+        });
+        Some(Redis { server, link: BufReader::new(link.expect("Redis did not start")), _dir: dir })
+    }
+
+    fn ask(&mut self, args: &[impl AsRef<str>]) -> Resp {
+        let mut request = format!("*{}\r\n", args.len());
+        request.extend(args.iter().map(AsRef::as_ref).map(|a| format!("${}\r\n{a}\r\n", a.len())));
+        self.link.get_mut().write_all(request.as_bytes()).unwrap();
+        self.read()
+    }
+
+    fn read(&mut self) -> Resp {
+        let mut line = String::new();
+        self.link.read_line(&mut line).unwrap();
+        let (kind, text) = (line.as_bytes()[0] as char, &line[1..line.len() - 2]);
+        match (kind, text.parse::<usize>()) {
+            ('$', Ok(len)) => {
+                let mut bytes = vec![0; len + 2];
+                self.link.read_exact(&mut bytes).unwrap();
+                Resp::Text('=', String::from_utf8_lossy(&bytes[..len]).into())
+            }
+            ('*' | '~', Ok(len)) => Resp::Many(kind, (0..len).map(|_| self.read()).collect()),
+            ('%', Ok(len)) => Resp::Many(kind, (0..2 * len).map(|_| self.read()).collect()),
+            _ => Resp::Text(kind, text.into()),
+        }
+    }
+}
+
+impl Drop for Redis {
+    fn drop(&mut self) {
+        _ = self.server.kill();
+        _ = self.server.wait();
+    }
+}
+
+fn render(reply: &Reply, resp3: bool) -> Resp {
+    let one = |reply| render(reply, resp3);
+    let flat = |pairs: &[(Reply, Reply)]| {
+        pairs.iter().flat_map(|(a, b)| [render(a, resp3), render(b, resp3)]).collect()
+    };
+    let kind = |resp3_kind, resp2_kind| if resp3 { resp3_kind } else { resp2_kind };
+    match reply {
+        Reply::Nil | Reply::NilArray if resp3 => Resp::Text('_', String::new()),
+        Reply::Nil => Resp::Text('$', "-1".into()),
+        Reply::NilArray => Resp::Text('*', "-1".into()),
+        Reply::Status(text) => Resp::Text('+', text.clone()),
+        Reply::Error(text) => Resp::Text('-', text.clone()),
+        Reply::Int(n) => Resp::Text(':', n.to_string()),
+        Reply::Bulk(bytes) => Resp::Text('=', String::from_utf8_lossy(bytes).into()),
+        Reply::Double(x) => {
+            let mut text = Vec::new();
+            format_double(&mut text, *x);
+            Resp::Text(kind(',', '='), String::from_utf8(text).unwrap())
+        }
+        Reply::Array(all) => Resp::Many('*', all.iter().map(one).collect()),
+        Reply::Set(all) => Resp::Many(kind('~', '*'), all.iter().map(one).collect()),
+        Reply::Map(pairs) => Resp::Many(kind('%', '*'), flat(pairs)),
+        Reply::Pairs(pairs) if resp3 => {
+            Resp::Many('*', pairs.chunks(1).map(|pair| Resp::Many('*', flat(pair))).collect())
+        }
+        Reply::Pairs(pairs) => Resp::Many('*', flat(pairs)),
+    }
+}
+
+/// Takes out what Redis leaves open: order where there is none, and which elements chance picks.
+fn canonical(name: &str, reply: Resp) -> Resp {
+    let sorted = |all: &[Resp], width: usize| {
+        let mut groups: Vec<_> = all.chunks(width).collect();
+        groups.sort();
+        groups.concat()
+    };
+    match (name, reply) {
+        (
+            "spop" | "srandmember" | "hrandfield" | "zrandmember" | "randomkey",
+            Resp::Text(kind @ ('=' | ','), _),
+        ) => Resp::Text(kind, String::new()),
+        (_, Resp::Text(kind, zero)) if zero == "-0" && name.starts_with('z') => {
+            Resp::Text(kind, "0".into())
+        }
+        (_, text @ Resp::Text(..)) => text,
+        (_, Resp::Many(kind, all)) => {
+            let all: Vec<_> = all.into_iter().map(|one| canonical(name, one)).collect();
+            let is_page = name.ends_with("scan") && !matches!(all[..], [_, Resp::Many(..)]);
+            Resp::Many(
+                kind,
+                match name {
+                    "hgetall" => sorted(&all, 2),
+                    "hscan" | "zscan" if is_page => sorted(&all, 2),
+                    "scan" | "sscan" if is_page => sorted(&all, 1),
+                    "hkeys" | "hvals" | "smembers" | "sinter" | "sunion" | "sdiff" | "keys" => {
+                        sorted(&all, 1)
+                    }
+                    _ => all,
+                },
+            )
+        }
+    }
+}
+
+/// The store's reply, or `None`, with the command undone, if it made something expire soon.
+fn run(store: &mut Store, args: &[String]) -> Option<Reply> {
+    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    let (mut encoded, mut reply, mut changes) = (Vec::new(), Vec::new(), Changes::default());
+    encode_command(&mut encoded, &args.iter().map(String::as_bytes).collect::<Vec<_>>());
+    match Command::parse(&encoded) {
+        Ok((command, _)) => store.execute(command, WallTime(now), &mut changes, &mut reply),
+        Err(error) => return Some(Reply::Error(error.to_string())),
+    }
+    if store.next_expiry().is_some_and(|at| at.0 < now + SOON_MS) {
+        store.undo(changes.seal().1);
+        return None;
+    }
+    Some(Reply::decode(&reply).unwrap().0)
+}
+
+/// Runs the command in Redis too; but if chance chose what `SPOP` took, takes the same there.
+fn follow(redis: &mut Redis, args: &[String], ours: &Reply) -> Resp {
+    let taken = match ours {
+        Reply::Set(members) if args[0] == "spop" && !members.is_empty() => &members[..],
+        Reply::Bulk(_) if args[0] == "spop" => std::slice::from_ref(ours),
+        _ => return redis.ask(args),
+    };
+    redis.ask(&["copy", &args[1], "spare"]);
+    let reply = redis.ask(&[&["spop".into(), "spare".into()], &args[2..]].concat());
+    redis.ask(&["del", "spare"]);
+    for member in taken {
+        let Resp::Text(_, member) = render(member, false) else { panic!("{ours:?}") };
+        assert_eq!(redis.ask(&["srem", &args[1], &member]), Resp::Text(':', "1".into()));
+    }
+    reply
+}
+
+fn same_time(name: &str, ours: &Resp, theirs: &Resp) -> bool {
+    let (Resp::Text(':', a), Resp::Text(':', b)) = (ours, theirs) else { return false };
+    let (a, b) = (a.parse::<u64>().unwrap_or(0), b.parse::<u64>().unwrap_or(0));
+    let slack = if name.starts_with('p') { 60_000 } else { 60 };
+    (name.ends_with("ttl") || name.ends_with("expiretime")) && a.min(b) > 0 && a.abs_diff(b) < slack
+}
+
+fn compare(resp3: bool, seed: u64, members: usize, extra: &'static str) {
+    let Some(mut redis) = Redis::start() else { return };
+    redis.ask(&["hello", if resp3 { "3" } else { "2" }]);
+    let generator = Generator {
+        keys: 3,
+        members,
+        time: |rng| match rng.random_range(0..10) {
+            0 => [0, -1, i64::MAX, i64::MIN][rng.random_range(0..4)],
+            _ => rng.random_range(1 << 24..1 << 44),
+        },
+        templates: [templates(TEMPLATES), templates(extra)].concat(),
+    };
+    let (mut store, mut rng) = (Store::new(seed), StdRng::seed_from_u64(seed));
+    let mut differences = Vec::new();
+    for _ in 0..60_000 {
+        let args = generator.command(&mut rng);
+        // A cursor other than 0, or a page of less than everything, is each server's own affair.
+        let paged = |arg: &String| ["-1", "2", ""].contains(&arg.as_str());
+        if args[0].ends_with("scan") && (args.iter().any(paged) || !args.contains(&"1000".into())) {
+            continue;
+        }
+        let Some(reply) = run(&mut store, &args) else { continue };
+        let theirs = canonical(&args[0], follow(&mut redis, &args, &reply));
+        if args[0] == "set" && args.len() > 3 {
+            // Redis counts a key that was set with a deadline in the past until it is touched.
+            redis.ask(&["exists", &args[1]]);
+        }
+        let ours = canonical(&args[0], render(&reply, resp3));
+        if ours != theirs && !same_time(&args[0], &ours, &theirs) {
+            differences.push(format!("{args:?}\n   ours: {ours:?}\n  Redis: {theirs:?}"));
+            store = Store::new(seed);
+            redis.ask(&["flushall"]);
+        }
+    }
+    assert!(differences.is_empty(), "{}", differences[..differences.len().min(12)].join("\n"));
+}
+
+#[test]
+fn replies_are_those_of_redis_in_resp2() {
+    compare(false, 1, 14, "type K");
+}
+
+#[test]
+fn replies_are_those_of_redis_in_resp3() {
+    compare(true, 2, 14, "type K");
+}
+
+#[test]
+fn replies_are_those_of_redis_for_large_collections() {
+    let grow = "hset K *M,V *M,V *M,V M V; sadd K *M *M *M M; zadd K *N,M *N,M *N,M N M";
+    compare(true, 3, 400, [grow; 40].join(";").leak());
+}
