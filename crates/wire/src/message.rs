@@ -50,7 +50,8 @@ pub enum Message {
     Flush(WorldLine),
 
     // A shard's owner to the keeper of a copy, and back.
-    Job(ShardId, Job),
+    /// The revision is that of the view in which the owner saw that the keeper has a copy.
+    Job(ShardId, Revision, Job),
     Ack(ShardId, Ack),
 
     // An operator to a coordinator, and back. Each gets `Status` or `Refused`.
@@ -87,12 +88,16 @@ pub struct Join {
 pub struct Beat {
     pub number: u64,
     pub sent: Time,
+    /// A client is waiting for the grant, to have its view confirmed.
+    pub is_urgent: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pulse {
     /// The worker has left every earlier world-line. The versions below belong to this one.
     pub worldline: WorldLine,
+    /// The revision of its view.
+    pub revision: Revision,
     pub beat: Option<Beat>,
     /// The highest version that any of its shards has open.
     pub highest: Version,
@@ -113,7 +118,7 @@ pub struct ShardReport {
 }
 
 /// A shard as its owner sees it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShardState {
     pub shard: ShardId,
     pub tenure: Tenure,
@@ -134,8 +139,9 @@ pub struct ShardState {
     pub operations: u64,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Stage {
+    #[default]
     Loading,
     /// Why this node cannot recover the committed position.
     Unloadable(String),

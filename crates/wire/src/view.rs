@@ -48,6 +48,11 @@ pub struct Settings {
 }
 
 impl Settings {
+    /// How many nodes keep each log. The spare third means that one slow disk delays nothing.
+    pub fn full_copies(&self) -> usize {
+        if self.copies == 1 { 1 } else { self.copies + 1 }
+    }
+
     /// How long receipts and recovery cuts are kept: a session's life, and room for clocks.
     pub fn retention(&self) -> Duration {
         self.session_ttl + Duration::from_secs(600)

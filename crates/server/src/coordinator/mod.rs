@@ -1,5 +1,232 @@
-//! The coordinator.
+//! The coordinator finds the cut, notices failures, orders rollbacks and places shards.
+//!
+//! [`Coordinator`] is a state machine, and is either a standby or the leader. It becomes the leader
+//! by a swap in the store, and stays so until a swap fails. Nothing is announced before the store
+//! has it, so a leader can be dropped at any moment: workers resend whatever the next one lacks.
+//! [`run`] drives it with real sockets and a real store.
 
+mod leader;
+mod placement;
+mod record;
+mod rollback;
+mod roster;
+mod run;
+mod standby;
+mod status;
 mod store;
 
-pub use store::{Contents, CoordinatorStore, StoreReply, StoreRequest, Swap};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidemark_dpr::{NodeId, Now, Time};
+use tidemark_wire::{Event, Frame, Frames, Join, Link, Links, Message, Settings, Trust};
+
+use self::leader::Leader;
+pub use self::run::{CoordinatorError, CoordinatorOptions, run};
+use self::standby::{Progress, Standby};
+pub use self::store::{Contents, CoordinatorStore, StoreReply, StoreRequest, Swap};
+
+/// A leader that hears from few nodes gives way to a standby, but no more often than this. If the
+/// next one hears no better, the nodes really are down.
+const ABDICATE_AT_MOST_EVERY: Duration = Duration::from_secs(30);
+
+#[derive(Clone, Debug)]
+pub struct CoordinatorConfig {
+    pub node: NodeId,
+    /// Its place among the coordinators. Standbys take over in this order.
+    pub rank: usize,
+    pub settings: Settings,
+    /// How many workers each founding node runs, from node 0.
+    pub founders: Vec<u16>,
+    /// Whether other coordinators can reach the store.
+    pub is_store_shared: bool,
+    /// How long a shard's disks may stall before it is taken out of service, at the price of a
+    /// rollback. Until then, and for ever if `None`, requests wait at the bounds.
+    pub evict_stalled_after: Option<Duration>,
+    /// Secret and random. It names this process, and any cluster that it founds.
+    pub entropy: [u8; 32],
+}
+
+enum Role {
+    Standby(Box<Standby>),
+    Leader(Box<Leader>),
+}
+
+pub struct Coordinator {
+    config: CoordinatorConfig,
+    links: Links,
+    /// Every accepted link, with its `Join` if it is a worker's.
+    visitors: BTreeMap<Link, Option<Join>>,
+    role: Role,
+    request: Option<StoreRequest>,
+    /// Whether the store has a request of ours. It is given one at a time.
+    is_store_busy: bool,
+    may_abdicate_at: Time,
+    refusal: Option<String>,
+}
+
+impl Coordinator {
+    pub fn new(config: CoordinatorConfig, now: Now) -> Coordinator {
+        Coordinator {
+            config,
+            links: Links::default(),
+            visitors: BTreeMap::new(),
+            role: Role::Standby(Box::new(Standby::new(now.time))),
+            request: None,
+            is_store_busy: false,
+            may_abdicate_at: now.time,
+            refusal: None,
+        }
+    }
+
+    pub fn links(&mut self) -> &mut Links {
+        &mut self.links
+    }
+
+    pub fn is_leading(&self) -> bool {
+        matches!(self.role, Role::Leader(_))
+    }
+
+    /// Why it will never lead, if it has found that it must not.
+    pub fn refusal(&self) -> Option<&str> {
+        self.refusal.as_deref()
+    }
+
+    pub fn handle_event(&mut self, now: Now, event: Event) {
+        match event {
+            Event::Accepted(link, Trust::Peer) => drop(self.visitors.insert(link, None)),
+            Event::Accepted(link, Trust::Client) | Event::Closed(link) => self.close(link),
+            Event::Received(link, bytes) => {
+                for frame in Frames(&bytes) {
+                    match frame {
+                        _ if !self.visitors.contains_key(&link) => return,
+                        Ok(Frame::Message(message)) => {
+                            self.handle_message(now.time, link, *message)
+                        }
+                        _ => self.close(link),
+                    }
+                }
+            }
+        }
+    }
+
+    pub fn handle_store(&mut self, now: Now, reply: StoreReply) {
+        self.is_store_busy = false;
+        match (&mut self.role, reply) {
+            (Role::Leader(leader), StoreReply::Swapped) => {
+                leader.handle_swapped(now.time, &mut self.links);
+            }
+            (Role::Leader(_), StoreReply::Failed(reason)) => self.step_down(now.time, &reason),
+            (Role::Leader(_), _) => self.step_down(now.time, "another coordinator has taken over"),
+            (Role::Standby(standby), reply) => match standby.handle_store(now, &self.config, reply)
+            {
+                Progress::None => {}
+                Progress::Refuse(reason) => self.refusal = Some(reason),
+                Progress::Lead(record) => {
+                    tracing::info!(revision = record.view.revision.0, "leading");
+                    let leader = Leader::new(self.config.clone(), *record, now.time);
+                    self.role = Role::Leader(Box::new(leader));
+                    for (link, join) in self.visitors.clone() {
+                        join.into_iter().for_each(|join| self.welcome(now.time, link, join));
+                    }
+                }
+            },
+        }
+    }
+
+    /// Does whatever is due. Call it after each batch of events.
+    pub fn tick(&mut self, now: Now) {
+        let may_ask = !self.is_store_busy && self.refusal.is_none();
+        let request = match &mut self.role {
+            Role::Standby(standby) if may_ask => {
+                standby.poll_store(now.time, self.visitors.values().flatten())
+            }
+            Role::Standby(_) => None,
+            Role::Leader(leader)
+                if leader.is_isolated(now.time) && now.time >= self.may_abdicate_at =>
+            {
+                self.may_abdicate_at = now.time + ABDICATE_AT_MOST_EVERY;
+                self.step_down(now.time, "it hears from under half the nodes");
+                self.role = Role::Standby(Box::new(Standby::after_abdicating(now.time)));
+                None
+            }
+            Role::Leader(leader) => {
+                leader.tick(now, &mut self.links);
+                may_ask.then(|| leader.poll_swap(now.time).map(StoreRequest::Swap)).flatten()
+            }
+        };
+        if request.is_some() {
+            (self.request, self.is_store_busy) = (request, true);
+        }
+    }
+
+    pub fn next_deadline(&self) -> Option<Time> {
+        match &self.role {
+            Role::Standby(_) if self.is_store_busy || self.refusal.is_some() => None,
+            Role::Standby(standby) => Some(standby.next_deadline()),
+            Role::Leader(leader) => Some(leader.next_deadline(self.is_store_busy)),
+        }
+    }
+
+    /// The next request for the store. There is no other until its reply has been handled.
+    pub fn poll_store(&mut self) -> Option<StoreRequest> {
+        self.request.take()
+    }
+
+    fn handle_message(&mut self, now: Time, link: Link, message: Message) {
+        match (message, &mut self.role) {
+            (Message::Join(join), _) => {
+                self.visitors.insert(link, Some(join.clone()));
+                self.welcome(now, link, join);
+            }
+            (Message::Pulse(pulse), Role::Leader(leader)) => {
+                if let Some(Some(join)) = self.visitors.get(&link) {
+                    leader.handle_pulse(now, link, join.worker, pulse, &mut self.links);
+                }
+            }
+            (Message::GetStatus, Role::Leader(leader)) => {
+                self.links.send(link, &Message::Status(Box::new(leader.status(now))));
+            }
+            (Message::SetDraining(node, is_draining), Role::Leader(leader)) => {
+                let answer = match leader.set_draining(node, is_draining) {
+                    Ok(()) => Message::Status(Box::new(leader.status(now))),
+                    Err(reason) => Message::Refused(reason),
+                };
+                self.links.send(link, &answer);
+            }
+            (Message::GetStatus | Message::SetDraining(..), Role::Standby(standby)) => {
+                self.links.send(link, &Message::Refused(standby.excuse().to_owned()));
+            }
+            _ => self.close(link),
+        }
+    }
+
+    fn welcome(&mut self, now: Time, link: Link, join: Join) {
+        let Role::Leader(leader) = &mut self.role else { return };
+        if leader.is_behind(&join) {
+            self.step_down(now, "a worker has heard from a newer coordinator");
+            // Kept as evidence, in case it is the store that has gone back.
+            if let Role::Standby(standby) = &mut self.role {
+                standby.note(&join);
+            }
+        } else if let Some(replaced) = leader.handle_join(now, link, join, &mut self.links) {
+            self.close(replaced);
+        }
+    }
+
+    fn step_down(&mut self, now: Time, reason: &str) {
+        tracing::warn!("no longer leading: {reason}");
+        self.role = Role::Standby(Box::new(Standby::new(now)));
+        // Workers join again, and so start afresh with whoever leads next.
+        std::mem::take(&mut self.visitors).into_keys().for_each(|link| self.links.close(link));
+    }
+
+    fn close(&mut self, link: Link) {
+        self.links.close(link);
+        if let (Some(Some(join)), Role::Leader(leader)) =
+            (self.visitors.remove(&link), &mut self.role)
+        {
+            leader.handle_closed(link, join.worker);
+        }
+    }
+}

@@ -1,0 +1,347 @@
+//! The leader's loop: take reports, decide, write the store, and only then announce.
+//!
+//! It keeps two views. `view` has every decision so far, and `announced` has those that the store
+//! holds. One swap at a time carries the difference, along with the lease requests that came before
+//! it began: its success is the proof that this coordinator still led after they were made.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidemark_dpr::{CutFinder, Deps, Incarnation, NodeId, Now, ShardId, Time, Version};
+use tidemark_wire::{
+    Beat, Change, Feed, Join, Link, Links, Message, Node, Phase, Pulse, Revision, ShardReport,
+    ShardState, Step, View, WorkerId,
+};
+
+use super::placement::Plans;
+use super::record::{self, Record};
+use super::rollback::Failure;
+use super::roster::Roster;
+use super::{CoordinatorConfig, Swap};
+
+const REVIEW_EVERY: Duration = Duration::from_millis(25);
+/// However much is happening, decisions are batched this long.
+const MIN_REVIEW_GAP: Duration = Duration::from_millis(1);
+const MIN_SEARCH_GAP: Duration = Duration::from_millis(1);
+/// A lease request that nobody is waiting for can wait this long to share a write with others.
+const BEAT_PATIENCE: Duration = Duration::from_millis(20);
+/// How often a leader writes to a shared store just to show the standbys that it lives.
+const WRITE_EVERY: Duration = Duration::from_millis(100);
+const ABDICATE_AFTER: Duration = Duration::from_secs(1);
+/// Recovery cuts age by the wall clock, so a new leader with a wild clock waits before judging.
+const FORGET_AFTER_LEADING: Duration = Duration::from_secs(600);
+
+struct LeaseRequest {
+    link: Link,
+    holder: Incarnation,
+    beat: Beat,
+    arrived: Time,
+}
+
+/// What one swap will allow to be announced.
+#[derive(Default)]
+struct Batch {
+    changes: Vec<Change>,
+    leases: BTreeMap<WorkerId, LeaseRequest>,
+}
+
+/// What a shard's owner has said lately.
+#[derive(Clone, Default)]
+pub(super) struct Heard {
+    pub state: Option<ShardState>,
+    /// The revision of the owner's view when it gave that state.
+    pub revision: Revision,
+    /// The dependencies of its newest version that held operations.
+    pub deps: Deps,
+}
+
+pub(super) struct Leader {
+    pub config: CoordinatorConfig,
+    pub view: View,
+    pub announced: View,
+    pub finder: CutFinder,
+    pub roster: Roster,
+    pub heard: Vec<Heard>,
+    pub failure: Option<Failure>,
+    pub plans: Plans,
+    /// The highest version open in `view`'s world-line.
+    pub highest: Version,
+    pub since: Time,
+    term: Revision,
+    next: Batch,
+    writing: Option<(Revision, Batch)>,
+    has_new_reports: bool,
+    reviewed_at: Time,
+    review_at: Time,
+    search_at: Time,
+    write_by: Option<Time>,
+}
+
+impl Leader {
+    pub fn new(
+        config: CoordinatorConfig,
+        Record { view, positions, .. }: Record,
+        now: Time,
+    ) -> Leader {
+        let mut finder = CutFinder::new(view.frontier.cut.clone(), positions);
+        for (shard, placement) in ShardId::all(view.settings.shards).zip(&view.layout.shards) {
+            finder.set_in_service(shard, !matches!(placement.phase, Phase::Loading(_)));
+        }
+        Leader {
+            finder,
+            roster: Roster::new(&view, now),
+            heard: vec![Heard::default(); view.settings.shards],
+            failure: None,
+            plans: Plans::default(),
+            highest: view.frontier.cut.highest().next(),
+            since: now,
+            term: view.revision,
+            next: Batch::default(),
+            writing: None,
+            has_new_reports: false,
+            reviewed_at: Time::default(),
+            review_at: now,
+            search_at: now,
+            write_by: config.is_store_shared.then_some(now + WRITE_EVERY),
+            announced: view.clone(),
+            view,
+            config,
+        }
+    }
+
+    /// Whether a worker has heard of a revision that this leader never wrote.
+    pub fn is_behind(&self, join: &Join) -> bool {
+        join.seen.is_some_and(|(cluster, revision)| {
+            cluster == self.view.cluster && revision > self.announced.revision
+        })
+    }
+
+    /// Whether a standby might do better.
+    pub fn is_isolated(&self, now: Time) -> bool {
+        self.config.is_store_shared && self.roster.isolated_for(now) > ABDICATE_AFTER
+    }
+
+    /// Returns a link that this one replaces.
+    pub fn handle_join(
+        &mut self,
+        now: Time,
+        link: Link,
+        join: Join,
+        links: &mut Links,
+    ) -> Option<Link> {
+        let refusal = match join.seen {
+            Some((cluster, _)) if cluster != self.view.cluster => {
+                Some("it belongs to another cluster")
+            }
+            _ => (join.worker.index >= join.node_workers).then_some("its index is out of range"),
+        };
+        if let Some(reason) = refusal {
+            links.send(link, &Message::Refused(reason.to_owned()));
+            return None;
+        }
+        links.send(link, &Message::Lead(self.term));
+        links.send(link, &Message::Feed(Feed::Whole(Box::new(self.announced.clone()))));
+        links.send(link, &Message::Highest(self.view.frontier.worldline, self.highest));
+        if self.failure.as_ref().is_some_and(Failure::is_flushing) {
+            links.send(link, &Message::Flush(self.view.frontier.worldline));
+        }
+        self.review_soon();
+        self.roster.join(now, link, join)
+    }
+
+    pub fn handle_closed(&mut self, link: Link, worker: WorkerId) {
+        if let Some(presence) = self.roster.workers.get_mut(&worker) {
+            presence.link.take_if(|open| *open == link);
+        }
+    }
+
+    pub fn handle_pulse(
+        &mut self,
+        now: Time,
+        link: Link,
+        worker: WorkerId,
+        pulse: Pulse,
+        links: &mut Links,
+    ) {
+        let presence = self.roster.workers.get_mut(&worker).filter(|p| p.link == Some(link));
+        let Some(presence) = presence else { return };
+        (presence.heard, presence.is_stopping) = (now, pulse.is_stopping);
+        let member = presence.join.as_ref().expect("a link comes with a join").member;
+        self.roster.note_worldline(member.incarnation, pulse.worldline);
+        if self.view.layout.member(worker) != Some(member) {
+            return;
+        }
+        if let Some(beat) = pulse.beat {
+            let request = LeaseRequest { link, holder: member.incarnation, beat, arrived: now };
+            self.next.leases.insert(worker, request);
+            let is_free =
+                beat.is_urgent || !self.config.is_store_shared || pulse.revision <= self.term;
+            self.write_within(now, if is_free { Duration::ZERO } else { BEAT_PATIENCE });
+        }
+        pulse.states.into_iter().for_each(|state| self.handle_state(pulse.revision, state));
+        // Version numbers from before a rollback have been given out again.
+        if pulse.worldline != self.view.frontier.worldline {
+            return;
+        }
+        pulse.reports.into_iter().for_each(|report| self.handle_report(report));
+        if pulse.highest > self.highest {
+            self.highest = pulse.highest;
+            links.broadcast(self.roster.links(), &Message::Highest(pulse.worldline, self.highest));
+        }
+        if let Some(failure) = self.failure.as_mut().filter(|_| pulse.is_flushed) {
+            failure.note_flushed(worker);
+            self.review_soon();
+        }
+    }
+
+    /// A tenure is given to one process, so a report or a state with the current one is the owner's.
+    fn handle_report(&mut self, ShardReport { shard, tenure, report }: ShardReport) {
+        if self.view.layout.shards.get(shard.index()).is_some_and(|at| at.tenure == tenure) {
+            if report.needs > report.after {
+                self.heard[shard.index()].deps.clone_from(&report.deps);
+            }
+            self.has_new_reports |= self.finder.report(shard, report);
+        }
+    }
+
+    fn handle_state(&mut self, revision: Revision, state: ShardState) {
+        let index = state.shard.index();
+        if self.view.layout.shards.get(index).is_some_and(|at| at.tenure == state.tenure) {
+            let heard = &mut self.heard[index];
+            let is_news = heard.state.as_ref().is_none_or(|old| old.stage != state.stage);
+            (heard.state, heard.revision) = (Some(state), revision);
+            if is_news {
+                self.review_soon();
+            }
+        }
+    }
+
+    pub fn set_draining(&mut self, id: NodeId, is_draining: bool) -> Result<(), String> {
+        let nodes = &self.view.layout.nodes;
+        let node = nodes.get(&id).ok_or_else(|| format!("there is no node {id}"))?;
+        if is_draining && nodes.iter().all(|(&other, node)| other == id || node.is_draining) {
+            return Err(format!("node {id} is the last that could take shards; add another first"));
+        }
+        if node.is_draining != is_draining {
+            self.decide(Change::Node(id, Node { is_draining, ..node.clone() }));
+        }
+        Ok(())
+    }
+
+    /// Makes a change, to be announced once it is durable.
+    pub fn decide(&mut self, change: Change) {
+        self.view.apply(&change);
+        self.next.changes.push(change);
+        self.write_by = Some(Time::default());
+    }
+
+    /// Moves the cut as far as the reports allow.
+    pub fn find_cut(&mut self) {
+        self.has_new_reports = false;
+        if self.finder.advance() {
+            self.next.changes.retain(|change| !matches!(change, Change::Cut(_)));
+            self.decide(Change::Cut(self.finder.cut().clone()));
+        }
+    }
+
+    /// The revision that decisions made now will have, at the latest.
+    pub fn next_revision(&self) -> Revision {
+        Revision(self.writing.as_ref().map_or(self.announced.revision, |(next, _)| *next).0 + 1)
+    }
+
+    pub fn tick(&mut self, now: Now, links: &mut Links) {
+        if now.time >= self.review_at {
+            (self.reviewed_at, self.review_at) = (now.time, now.time + REVIEW_EVERY);
+            self.roster.look(now.time, &self.view.layout);
+            self.review_failures(now, links);
+            if self.failure.is_none() {
+                self.review_placement(now.time);
+            }
+            self.forget_old_recoveries(now);
+            self.announce_fence(now.time, links);
+        } else if self.announced.frontier.fenced < self.announced.frontier.worldline {
+            self.announce_fence(now.time, links);
+        }
+    }
+
+    pub fn next_deadline(&self, is_store_busy: bool) -> Time {
+        let search_at = self.has_new_reports.then_some(self.search_at);
+        let store_work = self.write_by.into_iter().chain(search_at).filter(|_| !is_store_busy);
+        store_work.fold(self.review_at, Time::min)
+    }
+
+    /// The next swap, if one is due. The previous one must have succeeded.
+    pub fn poll_swap(&mut self, now: Time) -> Option<Swap> {
+        if self.has_new_reports && now >= self.search_at {
+            self.search_at = now + MIN_SEARCH_GAP;
+            self.find_cut();
+        }
+        self.write_by.take_if(|by| *by <= now)?;
+        let batch = std::mem::take(&mut self.next);
+        let expected = self.announced.revision;
+        let mut swap = Swap { expected, next: expected, puts: Vec::new(), deletes: Vec::new() };
+        if !batch.changes.is_empty() {
+            let (positions, leader) = (self.finder.positions(), self.config.process_id());
+            record::write(&mut swap, &self.view, positions, leader, &batch.changes);
+        }
+        if self.config.is_store_shared {
+            self.write_within(now, WRITE_EVERY);
+        }
+        if self.config.is_store_shared || !batch.changes.is_empty() {
+            swap.next = Revision(expected.0 + 1);
+        }
+        self.writing = Some((swap.next, batch));
+        Some(swap)
+    }
+
+    pub fn handle_swapped(&mut self, now: Time, links: &mut Links) {
+        let (revision, Batch { changes, leases }) = self.writing.take().expect("a swap was out");
+        if !changes.is_empty() {
+            self.announce(
+                Step { revision, changes, fenced: self.announced.frontier.fenced },
+                links,
+            );
+        }
+        (self.announced.revision, self.view.revision) = (revision, revision);
+        for LeaseRequest { link, holder, beat, arrived } in leases.into_values() {
+            self.roster.grant(holder, arrived, self.announced.frontier.worldline);
+            links.send(link, &Message::Grant(beat));
+        }
+        self.announce_fence(now, links);
+    }
+
+    fn announce(&mut self, step: Step, links: &mut Links) {
+        let feed = Feed::Step(step);
+        self.announced.follow(&feed);
+        links.broadcast(self.roster.links(), &Message::Feed(feed));
+    }
+
+    fn announce_fence(&mut self, now: Time, links: &mut Links) {
+        let (revision, frontier) = (self.announced.revision, &self.announced.frontier);
+        if frontier.fenced < frontier.worldline {
+            let fenced = self.roster.fenced(now, frontier.worldline);
+            if fenced > frontier.fenced {
+                self.view.frontier.fenced = fenced;
+                self.announce(Step { revision, changes: Vec::new(), fenced }, links);
+            }
+        }
+    }
+
+    fn forget_old_recoveries(&mut self, now: Now) {
+        let Some((&ended, oldest)) = self.view.frontier.recoveries.first_key_value() else {
+            return;
+        };
+        let age = Duration::from_millis(now.wall.0.saturating_sub(oldest.at.0));
+        if age > self.view.settings.retention() && now.time - self.since > FORGET_AFTER_LEADING {
+            self.decide(Change::Forget(ended));
+        }
+    }
+
+    fn review_soon(&mut self) {
+        self.review_at = self.review_at.min(self.reviewed_at + MIN_REVIEW_GAP);
+    }
+
+    fn write_within(&mut self, now: Time, patience: Duration) {
+        self.write_by = Some(self.write_by.map_or(now + patience, |by| by.min(now + patience)));
+    }
+}

@@ -1,0 +1,154 @@
+//! What the coordinator keeps in its store, split by how often each part changes.
+
+use std::sync::Arc;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tidemark_dpr::{Cut, Frontier, NodeId, Position, ShardId, Tenure, WorldLine};
+use tidemark_wire::{
+    Change, Copies, Layout, Node, Phase, Placement, Revision, Settings, TokenKey, View,
+};
+
+use super::{Contents, CoordinatorConfig, Swap};
+
+const FORMAT: u32 = 1;
+const HEAD: &str = "head";
+const CUT: &str = "cut";
+const LAYOUT: &str = "layout";
+const RECOVERY_PREFIX: &str = "recovery/";
+
+#[derive(Serialize, Deserialize)]
+struct Head {
+    format: u32,
+    cluster: u128,
+    token_key: TokenKey,
+    settings: Settings,
+    worldline: WorldLine,
+    fenced: WorldLine,
+    leader: u128,
+}
+
+pub(super) struct Record {
+    pub view: View,
+    /// Where each shard's log ends at the cut. It is how an old or damaged disk is recognised.
+    pub positions: Vec<Position>,
+    /// The process that wrote last.
+    pub leader: u128,
+}
+
+impl CoordinatorConfig {
+    fn derive(&self, purpose: &str) -> [u8; 32] {
+        blake3::derive_key(purpose, &self.entropy)
+    }
+
+    fn derive_id(&self, purpose: &str) -> u128 {
+        u128::from_le_bytes(*self.derive(purpose).first_chunk().expect("a key is longer"))
+    }
+
+    pub(super) fn process_id(&self) -> u128 {
+        self.derive_id("tidemark coordinator id")
+    }
+}
+
+impl Record {
+    /// A new cluster. Each founder gets a run of shards, whose copies are spread over the others.
+    pub fn found(config: &CoordinatorConfig) -> Record {
+        let (shards, founders) = (config.settings.shards, config.founders.len());
+        let place = |shard: ShardId| {
+            let owner = shard.index() * founders.min(shards) / shards;
+            let others =
+                (0..founders - 1).map(|step| owner + 1 + (shard.index() + step) % (founders - 1));
+            let nodes = std::iter::once(owner).chain(others).take(config.settings.full_copies());
+            let copies: Copies = nodes.map(|node| NodeId((node % founders) as u16)).collect();
+            let phase = Phase::Loading(Position::default());
+            Placement { owner: copies[0], tenure: Tenure(1), phase, copies, retiring: None }
+        };
+        let node =
+            |&workers: &u16| Node { workers: vec![None; workers.into()], is_draining: false };
+        let nodes = (0..).map(NodeId).zip(config.founders.iter().map(node)).collect();
+        let view = View {
+            revision: Revision::default(),
+            cluster: config.derive_id("tidemark cluster id"),
+            token_key: TokenKey(config.derive("tidemark token key")),
+            settings: config.settings.clone(),
+            layout: Layout { founders, nodes, shards: ShardId::all(shards).map(place).collect() },
+            frontier: Frontier::new(shards),
+        };
+        Record { view, positions: vec![Position::default(); shards], leader: config.process_id() }
+    }
+
+    pub fn decode(contents: &Contents) -> Result<Record, String> {
+        let format: u32 = read(contents, HEAD)?;
+        if format != FORMAT {
+            return Err(format!("its format is {format}, and this version reads {FORMAT}"));
+        }
+        let Head { cluster, token_key, settings, worldline, fenced, leader, .. } =
+            read(contents, HEAD)?;
+        let (cut, positions): (Cut, Vec<Position>) = read(contents, CUT)?;
+        let layout: Layout = read(contents, LAYOUT)?;
+        if [cut.shards(), positions.len(), layout.shards.len()] != [settings.shards; 3] {
+            return Err("its parts disagree about the number of shards".to_owned());
+        }
+        let mut frontier = Frontier { worldline, cut, recoveries: Default::default(), fenced };
+        for name in contents.entries.keys() {
+            if let Some(Ok(ended)) = name.strip_prefix(RECOVERY_PREFIX).map(str::parse) {
+                frontier.recoveries.insert(WorldLine(ended), Arc::new(read(contents, name)?));
+            }
+        }
+        let view =
+            View { revision: contents.revision, cluster, token_key, settings, layout, frontier };
+        Ok(Record { view, positions, leader })
+    }
+
+    /// The swap that makes this record's `leader` the leader.
+    pub fn claim(&self) -> Swap {
+        let expected = self.view.revision;
+        let puts = vec![
+            head(&self.view, self.leader),
+            entry(CUT, &(&self.view.frontier.cut, &self.positions)),
+            entry(LAYOUT, &self.view.layout),
+        ];
+        Swap { expected, next: Revision(expected.0 + 1), puts, deletes: Vec::new() }
+    }
+}
+
+/// Fills `swap` with the parts of the record that `changes` touched. `view` has had them applied.
+pub(super) fn write(
+    swap: &mut Swap,
+    view: &View,
+    positions: &[Position],
+    leader: u128,
+    changes: &[Change],
+) {
+    swap.puts.push(head(view, leader));
+    if changes.iter().any(|change| matches!(change, Change::Cut(_))) {
+        swap.puts.push(entry(CUT, &(&view.frontier.cut, positions)));
+    }
+    if changes.iter().any(|change| matches!(change, Change::Node(..) | Change::Shard(..))) {
+        swap.puts.push(entry(LAYOUT, &view.layout));
+    }
+    let name = |ended: &WorldLine| format!("{RECOVERY_PREFIX}{ended}");
+    for change in changes {
+        match change {
+            Change::RolledBack(ended, recovery) => swap.puts.push(entry(&name(ended), recovery)),
+            Change::Forget(ended) => swap.deletes.push(name(ended)),
+            Change::Cut(_) | Change::Node(..) | Change::Shard(..) => {}
+        }
+    }
+}
+
+fn head(view: &View, leader: u128) -> (String, Vec<u8>) {
+    let Frontier { worldline, fenced, .. } = view.frontier;
+    let (cluster, token_key, settings) =
+        (view.cluster, view.token_key.clone(), view.settings.clone());
+    entry(HEAD, &Head { format: FORMAT, cluster, token_key, settings, worldline, fenced, leader })
+}
+
+fn entry(name: &str, value: &impl Serialize) -> (String, Vec<u8>) {
+    (name.to_owned(), postcard::to_stdvec(value).expect("a vector takes any write"))
+}
+
+fn read<T: DeserializeOwned>(contents: &Contents, name: &str) -> Result<T, String> {
+    let bytes = contents.entries.get(name).ok_or_else(|| format!("`{name}` is missing"))?;
+    postcard::from_bytes(bytes).map_err(|error| format!("`{name}` is unreadable: {error}"))
+}

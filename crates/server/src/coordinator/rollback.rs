@@ -1,0 +1,179 @@
+//! From a failure to a new world-line.
+//!
+//! Any consistent cut is a safe place to return to, so the only question is how much to spare.
+//! Workers are asked to flush: to stop, and persist what they have. Every version that does not
+//! depend on a lost one then falls inside the greatest cut, and its sessions notice nothing. Under
+//! dense traffic everything depends on the failed shards, so nobody is waited for.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidemark_dpr::{Now, Recovery, ShardId, Time};
+use tidemark_wire::{Change, Links, Message, Phase, Stage, WorkerId};
+
+use super::leader::Leader;
+
+/// The longest that a rollback waits for disks, to spare more.
+const FLUSH_PATIENCE: Duration = Duration::from_millis(250);
+
+/// A rollback that has been decided on, and waits for a flush.
+pub(super) struct Failure {
+    shards: BTreeSet<ShardId>,
+    /// What went wrong with each failed worker.
+    causes: BTreeMap<WorkerId, &'static str>,
+    awaited: BTreeSet<WorkerId>,
+    flushed: BTreeSet<WorkerId>,
+    deadline: Time,
+}
+
+impl Failure {
+    pub fn is_flushing(&self) -> bool {
+        !self.awaited.is_empty()
+    }
+
+    pub fn note_flushed(&mut self, worker: WorkerId) {
+        self.flushed.insert(worker);
+    }
+}
+
+impl Leader {
+    pub(super) fn review_failures(&mut self, now: Now, links: &mut Links) {
+        if self.failure.is_none() {
+            self.hand_over_released(now.time);
+        }
+        let failed = self.failed_shards(now.time);
+        let mut failure = match self.failure.take() {
+            Some(failure) => failure,
+            None if failed.is_empty() || self.is_gathering(now.time) => return,
+            None => self.begin_failure(now.time, &failed, links),
+        };
+        for (shard, cause) in failed {
+            failure.shards.insert(shard);
+            failure.causes.insert(self.view.layout.owner(shard), cause);
+        }
+        let is_done =
+            |worker| failure.flushed.contains(worker) || failure.causes.contains_key(worker);
+        if now.time >= failure.deadline || failure.awaited.iter().all(is_done) {
+            self.roll_back(now, failure);
+        } else {
+            self.failure = Some(failure);
+        }
+    }
+
+    /// The shards in service whose memory is gone, or out of reach, or cannot be made durable.
+    fn failed_shards(&self, now: Time) -> Vec<(ShardId, &'static str)> {
+        let layout = &self.view.layout;
+        let mut causes = BTreeMap::new();
+        for (worker, _) in layout.members().filter(|&(worker, _)| self.roster.is_lost(now, worker))
+        {
+            causes.insert(worker, "went silent");
+        }
+        for join in self.unadmitted() {
+            causes.insert(join.worker, "restarted");
+            let workers = layout.nodes.get(&join.worker.node).map_or(0, |node| node.workers.len());
+            if workers != usize::from(join.node_workers) {
+                let siblings = (0..workers as u16).map(|index| WorkerId { index, ..join.worker });
+                causes.extend(siblings.map(|worker| (worker, "restarted")));
+            }
+        }
+        let cause_of = |shard: ShardId| {
+            let state = self.heard[shard.index()].state.as_ref();
+            let limit = self.config.evict_stalled_after;
+            let is_stalled =
+                state.zip(limit).is_some_and(|(state, limit)| state.stalled_for > limit);
+            let of_worker =
+                (!causes.is_empty()).then(|| causes.get(&layout.owner(shard))).flatten();
+            of_worker.copied().or(is_stalled.then_some("could not persist its log"))
+        };
+        self.in_service().filter_map(|shard| Some((shard, cause_of(shard)?))).collect()
+    }
+
+    fn in_service(&self) -> impl Iterator<Item = ShardId> + '_ {
+        let placements = ShardId::all(self.view.settings.shards).zip(&self.view.layout.shards);
+        placements.filter(|(_, at)| !matches!(at.phase, Phase::Loading(_))).map(|(shard, _)| shard)
+    }
+
+    /// A new leader waits a moment for everyone, so that a restart of the whole cluster is one
+    /// rollback and not one for each worker.
+    fn is_gathering(&self, now: Time) -> bool {
+        let has_joined =
+            |worker| self.roster.workers.get(&worker).is_some_and(|p| p.join.is_some());
+        now - self.since < self.view.settings.lease
+            && !self.view.layout.members().all(|(worker, _)| has_joined(worker))
+    }
+
+    fn begin_failure(&self, now: Time, failed: &[(ShardId, &str)], links: &mut Links) -> Failure {
+        let layout = &self.view.layout;
+        let shards: BTreeSet<ShardId> = failed.iter().map(|&(shard, _)| shard).collect();
+        let may_be_spared = |shard: &ShardId| {
+            let mut runs = self.heard[shard.index()].deps.runs();
+            let is_failed = |run: std::ops::Range<usize>| {
+                shards
+                    .range(ShardId(run.start as u16)..)
+                    .next()
+                    .is_some_and(|s| s.index() < run.end)
+            };
+            !shards.contains(shard) && !runs.any(is_failed)
+        };
+        let owners = self.in_service().filter(may_be_spared).map(|shard| layout.owner(shard));
+        let is_connected = |worker: &WorkerId| {
+            self.roster.admitted(layout, *worker).is_some_and(|presence| presence.link.is_some())
+        };
+        let awaited: BTreeSet<WorkerId> = owners.filter(is_connected).collect();
+        // A worker that has not yet heard of this world-line would ignore the request.
+        let is_announced = self.announced.frontier.worldline == self.view.frontier.worldline;
+        let awaited = if is_announced { awaited } else { BTreeSet::new() };
+        if !awaited.is_empty() {
+            links.broadcast(self.roster.links(), &Message::Flush(self.view.frontier.worldline));
+        }
+        let (causes, flushed) = (BTreeMap::new(), BTreeSet::new());
+        Failure { shards, causes, awaited, flushed, deadline: now + FLUSH_PATIENCE }
+    }
+
+    /// The recovery cut, the new world-line and the failed shards' fate all go in one swap.
+    fn roll_back(&mut self, now: Now, failure: Failure) {
+        // A flushed shard runs nothing more, so it holds back nobody who rounded up to it.
+        let is_flushed = |shard: &ShardId| {
+            !failure.shards.contains(shard)
+                && failure.flushed.contains(&self.view.layout.owner(*shard))
+        };
+        for shard in self.in_service().filter(is_flushed).collect::<Vec<_>>() {
+            self.finder.close(shard, self.highest);
+        }
+        self.find_cut();
+        self.finder.roll_back();
+        let (ended, cut) = (self.view.frontier.worldline, self.finder.cut().clone());
+        self.highest = cut.highest().next();
+        self.decide(Change::RolledBack(ended, Arc::new(Recovery { cut, at: now.wall })));
+        for &shard in &failure.shards {
+            self.assign(now.time, shard, self.view.layout.shards[shard.index()].owner);
+        }
+        for &worker in failure.causes.keys() {
+            self.roster.strike(now.time, worker);
+        }
+        let causes =
+            failure.causes.iter().take(8).map(|(worker, cause)| format!("{worker} {cause}"));
+        tracing::warn!(
+            worldline = ended.next().0,
+            failed_workers = failure.causes.len(),
+            failed_shards = failure.shards.len(),
+            flushed_workers = failure.flushed.len(),
+            "rolling back, because {}",
+            causes.collect::<Vec<_>>().join(", ")
+        );
+    }
+
+    /// A released shard has had everything committed, so it leaves service with no rollback.
+    fn hand_over_released(&mut self, now: Time) {
+        let is_released = |shard: &ShardId| {
+            self.heard[shard.index()].state.as_ref().is_some_and(|s| s.stage == Stage::Released)
+        };
+        for shard in self.in_service().filter(is_released).collect::<Vec<_>>() {
+            let placement = &self.view.layout.shards[shard.index()];
+            let next =
+                if let Phase::Leaving { to } = placement.phase { to } else { placement.owner };
+            self.assign(now, shard, next);
+        }
+    }
+}

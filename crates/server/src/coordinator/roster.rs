@@ -1,0 +1,163 @@
+//! Who is alive, who may still be answering, and who has been failing too often.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tidemark_dpr::{Incarnation, NodeId, Time, WorldLine};
+use tidemark_wire::{Join, Layout, Link, Revision, View, WorkerId};
+
+/// A leader that goes this long between two looks at its workers was itself held up.
+const OWN_PAUSE: Duration = Duration::from_millis(150);
+/// How long a leader that hears from under half the nodes assumes that the fault is its own.
+const ISOLATION_PATIENCE: Duration = Duration::from_secs(10);
+/// How long workers get to reconnect once that ends.
+const RECONNECT_GRACE: Duration = Duration::from_secs(1);
+/// A worker that has not failed for this long starts with a clean sheet.
+const STRIKES_LAST: Duration = Duration::from_secs(30);
+/// Failures that cost a worker nothing. Each after them doubles its wait, up to the most.
+const FREE_STRIKES: u32 = 2;
+const FIRST_PENALTY: Duration = Duration::from_millis(250);
+const MAX_PENALTY: Duration = Duration::from_secs(4);
+
+#[derive(Default)]
+pub(super) struct Presence {
+    pub link: Option<Link>,
+    /// From the newest process to join as this worker.
+    pub join: Option<Join>,
+    pub heard: Time,
+    pub is_stopping: bool,
+    /// The first revision that records that process.
+    pub admitted: Revision,
+    strikes: u32,
+    struck_at: Time,
+}
+
+/// Until `until`, some process may be answering in `worldline` or a later one.
+#[derive(Clone, Copy)]
+struct Lease {
+    until: Time,
+    worldline: WorldLine,
+}
+
+pub(super) struct Roster {
+    pub workers: BTreeMap<WorkerId, Presence>,
+    /// `None` stands for processes that an earlier leader replaced before their leases ran out.
+    leases: BTreeMap<Option<Incarnation>, Lease>,
+    /// A lease as the coordinator counts it, with room for clocks that run at different rates.
+    lease: Duration,
+    /// Silence before this is not held against anyone.
+    amnesty: Time,
+    looked_at: Time,
+    isolated_since: Option<Time>,
+}
+
+impl Roster {
+    /// Any lease of an earlier leader's was asked for before this leader's first swap.
+    pub fn new(view: &View, now: Time) -> Roster {
+        let lease = view.settings.lease + view.settings.lease / 8;
+        let inherited = Lease { until: now + lease, worldline: view.frontier.fenced };
+        let members = view.layout.members().map(|(_, member)| Some(member.incarnation));
+        let unknown = (view.frontier.fenced < view.frontier.worldline).then_some(None);
+        let leases = members.chain(unknown).map(|holder| (holder, inherited)).collect();
+        Roster {
+            workers: BTreeMap::new(),
+            leases,
+            lease,
+            amnesty: now,
+            looked_at: now,
+            isolated_since: None,
+        }
+    }
+
+    pub fn links(&self) -> impl Iterator<Item = Link> + '_ {
+        self.workers.values().filter_map(|presence| presence.link)
+    }
+
+    /// Returns the link that this one replaces.
+    pub fn join(&mut self, now: Time, link: Link, join: Join) -> Option<Link> {
+        for &dead in &join.dead {
+            self.leases.remove(&Some(dead));
+        }
+        let presence = self.workers.entry(join.worker).or_default();
+        (presence.join, presence.heard, presence.is_stopping) = (Some(join), now, false);
+        presence.link.replace(link).filter(|&replaced| replaced != link)
+    }
+
+    /// The grant follows the view on the worker's link, so it is good only from `worldline` on.
+    pub fn grant(&mut self, holder: Incarnation, asked_at: Time, worldline: WorldLine) {
+        let until = asked_at + self.lease;
+        let lease = self.leases.entry(Some(holder)).or_insert(Lease { until, worldline });
+        lease.until = lease.until.max(until);
+    }
+
+    pub fn note_worldline(&mut self, holder: Incarnation, worldline: WorldLine) {
+        if let Some(lease) = self.leases.get_mut(&Some(holder)) {
+            lease.worldline = lease.worldline.max(worldline);
+        }
+    }
+
+    /// The oldest world-line in which any process could still answer.
+    pub fn fenced(&mut self, now: Time, announced: WorldLine) -> WorldLine {
+        self.leases.retain(|_, lease| now < lease.until);
+        self.leases.values().map(|lease| lease.worldline).fold(announced, WorldLine::min)
+    }
+
+    /// Works out whether silence is the workers' fault or the leader's. Call it often.
+    pub fn look(&mut self, now: Time, layout: &Layout) {
+        if now - std::mem::replace(&mut self.looked_at, now) > OWN_PAUSE.min(self.lease / 2) {
+            self.amnesty = self.amnesty.max(now);
+        }
+        let recent =
+            self.workers.iter().filter(|(_, p)| p.join.is_some() && now - p.heard < self.lease / 2);
+        let heard: BTreeSet<NodeId> = recent.map(|(worker, _)| worker.node).collect();
+        if heard.len() * 2 >= layout.nodes.values().filter(|node| !node.is_draining).count() {
+            self.isolated_since = None;
+        } else if now - *self.isolated_since.get_or_insert(now) < ISOLATION_PATIENCE {
+            self.amnesty = now + RECONNECT_GRACE;
+        }
+    }
+
+    pub fn isolated_for(&self, now: Time) -> Duration {
+        now - self.isolated_since.unwrap_or(now)
+    }
+
+    pub fn silent_for(&self, now: Time, worker: WorkerId) -> Duration {
+        let heard = self.workers.get(&worker).map_or(Time::default(), |presence| presence.heard);
+        now - heard.max(self.amnesty)
+    }
+
+    /// Whether it has been silent for so long that it has certainly stopped answering.
+    pub fn is_lost(&self, now: Time, worker: WorkerId) -> bool {
+        self.silent_for(now, worker) > self.lease
+    }
+
+    /// The presence of the process that `layout` records as this worker, if that one has joined.
+    pub fn admitted(&self, layout: &Layout, worker: WorkerId) -> Option<&Presence> {
+        let presence = self.workers.get(&worker)?;
+        (layout.member(worker) == Some(presence.join.as_ref()?.member)).then_some(presence)
+    }
+
+    /// Whether it is connected, talking, and willing to take shards.
+    pub fn is_up(&self, now: Time, layout: &Layout, worker: WorkerId) -> bool {
+        self.admitted(layout, worker).is_some_and(|presence| {
+            presence.link.is_some() && !presence.is_stopping && now - presence.heard < self.lease
+        })
+    }
+
+    /// Notes that a worker has cost the cluster a rollback.
+    pub fn strike(&mut self, now: Time, worker: WorkerId) {
+        let presence = self.workers.entry(worker).or_default();
+        let earlier = if now - presence.struck_at < STRIKES_LAST { presence.strikes } else { 0 };
+        (presence.strikes, presence.struck_at) = (earlier + 1, now);
+    }
+
+    /// Whether a worker that keeps failing has sat out `times` its penalty.
+    pub fn has_sat_out(&self, now: Time, worker: WorkerId, times: u32) -> bool {
+        self.workers.get(&worker).is_none_or(|presence| {
+            presence.strikes.checked_sub(FREE_STRIKES + 1).is_none_or(|doublings| {
+                let penalty = (FIRST_PENALTY * (1 << doublings.min(16))).min(MAX_PENALTY);
+                now - presence.struck_at >= penalty * times
+            })
+        })
+    }
+}

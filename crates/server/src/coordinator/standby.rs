@@ -1,0 +1,224 @@
+//! Waiting to lead: watching the store for a leader that has gone quiet, and claiming it.
+//!
+//! Timing here is only a courtesy. Two coordinators that both think it is their turn meet at the
+//! swap, and one loses.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use tidemark_dpr::{NodeId, Now, Time};
+use tidemark_wire::{Join, Revision, WorkerId};
+
+use super::record::Record;
+use super::{Contents, CoordinatorConfig, StoreReply, StoreRequest};
+
+const WATCH_EVERY: Duration = Duration::from_millis(50);
+const FOUND_EVERY: Duration = Duration::from_millis(10);
+/// How long a leader may go without writing. Each rank waits a little longer than the one before.
+const PATIENCE: Duration = Duration::from_millis(450);
+const PATIENCE_PER_RANK: Duration = Duration::from_millis(60);
+/// How long a leader that gave way stays out of the running.
+const ABDICATION: Duration = Duration::from_secs(2);
+
+pub(super) enum Progress {
+    None,
+    Lead(Box<Record>),
+    Refuse(String),
+}
+
+/// What workers had said before the store was last asked. Anything said later could be the work
+/// of a leader that the answer does not show yet.
+#[derive(Default)]
+struct Evidence {
+    joined: BTreeSet<NodeId>,
+    has_data: Option<WorkerId>,
+    newest: Option<(u128, Revision)>,
+}
+
+enum Step {
+    Read,
+    /// The store has been at this revision since then.
+    Watch(Revision, Time),
+    /// Read it again, and claim it if it is still at this revision.
+    Check(Revision),
+    Claim(Box<Record>),
+}
+
+pub(super) struct Standby {
+    step: Step,
+    ask_at: Time,
+    /// A reply that comes while this is false is to a request made as leader.
+    has_asked: bool,
+    evidence: Evidence,
+    excuse: String,
+}
+
+impl Standby {
+    pub fn new(now: Time) -> Standby {
+        let excuse = "this coordinator is reading its store".to_owned();
+        Standby {
+            step: Step::Read,
+            ask_at: now,
+            has_asked: false,
+            evidence: Evidence::default(),
+            excuse,
+        }
+    }
+
+    pub fn after_abdicating(now: Time) -> Standby {
+        Standby::new(now + ABDICATION)
+    }
+
+    /// Why it is not leading, for an operator.
+    pub fn excuse(&self) -> &str {
+        &self.excuse
+    }
+
+    pub fn next_deadline(&self) -> Time {
+        self.ask_at
+    }
+
+    /// Must not be called while a request is out.
+    pub fn note(&mut self, join: &Join) {
+        let evidence = &mut self.evidence;
+        evidence.joined.insert(join.worker.node);
+        if !join.is_blank || join.seen.is_some() {
+            evidence.has_data = Some(join.worker);
+        }
+        let both = evidence.newest.into_iter().chain(join.seen);
+        evidence.newest = both.max_by_key(|&(_, revision)| revision);
+    }
+
+    pub fn poll_store<'a>(
+        &mut self,
+        now: Time,
+        joins: impl Iterator<Item = &'a Join>,
+    ) -> Option<StoreRequest> {
+        if now < self.ask_at {
+            return None;
+        }
+        joins.for_each(|join| self.note(join));
+        self.has_asked = true;
+        Some(match &self.step {
+            Step::Read | Step::Check(_) => StoreRequest::Read,
+            Step::Watch(..) => StoreRequest::ReadRevision,
+            Step::Claim(record) => StoreRequest::Swap(record.claim()),
+        })
+    }
+
+    pub fn handle_store(
+        &mut self,
+        now: Now,
+        config: &CoordinatorConfig,
+        reply: StoreReply,
+    ) -> Progress {
+        if !std::mem::take(&mut self.has_asked) {
+            return Progress::None;
+        }
+        let now = now.time;
+        self.ask_at = now + WATCH_EVERY;
+        match (std::mem::replace(&mut self.step, Step::Read), reply) {
+            (Step::Claim(mut record), StoreReply::Swapped) => {
+                record.view.revision.0 += 1;
+                return Progress::Lead(record);
+            }
+            (step, StoreReply::Contents(contents)) => {
+                let is_quiet = matches!(step, Step::Check(at) if at == contents.revision);
+                if let Err(reason) = self.consider(now, config, &contents, is_quiet) {
+                    return Progress::Refuse(reason);
+                }
+            }
+            (Step::Watch(seen, since), StoreReply::Revision(revision)) if revision == seen => {
+                if now - since < PATIENCE + PATIENCE_PER_RANK * config.rank as u32 {
+                    self.step = Step::Watch(seen, since);
+                } else {
+                    (self.step, self.ask_at) = (Step::Check(seen), now);
+                }
+            }
+            (_, StoreReply::Revision(revision)) => self.step = Step::Watch(revision, now),
+            (step, StoreReply::Failed(reason)) => {
+                let excuse = format!("the coordinator's store is not working: {reason}");
+                if self.excuse != excuse {
+                    tracing::warn!("{excuse}");
+                }
+                self.excuse = excuse;
+                if let Step::Watch(..) | Step::Check(_) = step {
+                    self.step = step;
+                }
+            }
+            (_, StoreReply::Swapped | StoreReply::Conflict) => {}
+        }
+        Progress::None
+    }
+
+    /// Decides what to do about the store's contents. An error is a reason never to lead.
+    fn consider(
+        &mut self,
+        now: Time,
+        config: &CoordinatorConfig,
+        contents: &Contents,
+        is_quiet: bool,
+    ) -> Result<(), String> {
+        if contents.revision == Revision::default() {
+            return self.consider_founding(now, config);
+        }
+        let mut record = Record::decode(contents).map_err(|reason| {
+            format!("the coordinator's store is damaged: {reason}; restore it")
+        })?;
+        self.check(config, &record)?;
+        if config.is_store_shared && !is_quiet && record.leader != config.process_id() {
+            self.excuse = "this coordinator is a standby".to_owned();
+            self.step = Step::Watch(contents.revision, now);
+            return Ok(());
+        }
+        // A shorter lease would not cover those that are out, so it can only grow.
+        let lease = record.view.settings.lease.max(config.settings.lease);
+        record.view.settings = config.settings.clone();
+        record.view.settings.lease = lease;
+        record.leader = config.process_id();
+        (self.step, self.ask_at) = (Step::Claim(Box::new(record)), now);
+        Ok(())
+    }
+
+    fn consider_founding(&mut self, now: Time, config: &CoordinatorConfig) -> Result<(), String> {
+        if let Some(worker) = self.evidence.has_data {
+            return Err(format!(
+                "the coordinator's store is empty, but node {} holds shards' data; restore the \
+                 store, or delete every node's data to start a new cluster",
+                worker.node
+            ));
+        }
+        let mut founders = (0..config.founders.len() as u16).map(NodeId);
+        if let Some(node) = founders.find(|node| !self.evidence.joined.contains(node)) {
+            self.excuse = format!("the cluster is new, and waits for node {node} to join");
+            self.ask_at = now + if config.is_store_shared { WATCH_EVERY } else { FOUND_EVERY };
+        } else {
+            (self.step, self.ask_at) = (Step::Claim(Box::new(Record::found(config))), now);
+        }
+        Ok(())
+    }
+
+    fn check(
+        &self,
+        config: &CoordinatorConfig,
+        Record { view, .. }: &Record,
+    ) -> Result<(), String> {
+        let (stored, asked) = (&view.settings, &config.settings);
+        if (stored.shards, stored.copies) != (asked.shards, asked.copies) {
+            return Err(format!(
+                "this cluster was made with {} shards and {} copies, not {} and {}; start it with those",
+                stored.shards, stored.copies, asked.shards, asked.copies
+            ));
+        }
+        match self.evidence.newest {
+            Some((cluster, heard)) if cluster == view.cluster && heard > view.revision => {
+                Err(format!(
+                    "the coordinator's store is at revision {} but workers have heard {}; it is an old \
+                 copy, so restore the newest",
+                    view.revision.0, heard.0
+                ))
+            }
+            _ => Ok(()),
+        }
+    }
+}

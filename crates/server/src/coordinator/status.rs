@@ -1,0 +1,108 @@
+//! The cluster's state for an operator, with whatever is wrong put into words.
+
+use std::time::Duration;
+
+use tidemark_dpr::{NodeId, ShardId, Time};
+use tidemark_log::{CopyState, CopyStatus};
+use tidemark_wire::{ClusterStatus, Phase, ShardStatus, Stage, WorkerStatus};
+
+use super::leader::Leader;
+
+/// A disk slower than this is worth an operator's attention.
+const NOTABLE_STALL: Duration = Duration::from_secs(1);
+/// A copy further behind than this is not counted as a full one.
+const NOTABLE_LAG_BYTES: u64 = 16 << 20;
+
+impl Leader {
+    /// Gives only what has been announced, so nothing in it can later be taken back.
+    pub(super) fn status(&self, now: Time) -> ClusterStatus {
+        let layout = &self.announced.layout;
+        let shards: Vec<_> =
+            ShardId::all(layout.shards.len()).map(|shard| self.shard_status(now, shard)).collect();
+        let workers = layout.members().map(|(worker, member)| WorkerStatus {
+            worker,
+            member,
+            is_up: self.roster.is_up(now, layout, worker),
+        });
+        let draining = self.view.layout.nodes.iter().filter(|(_, node)| node.is_draining);
+        ClusterStatus {
+            healthy: self.failure.is_none() && shards.iter().all(|shard| shard.problem.is_none()),
+            worldline: self.announced.frontier.worldline,
+            settings: self.announced.settings.clone(),
+            leader: self.config.node,
+            draining: draining.map(|(&id, _)| id).collect(),
+            workers: workers.collect(),
+            shards,
+        }
+    }
+
+    fn shard_status(&self, now: Time, shard: ShardId) -> ShardStatus {
+        let state = self.heard[shard.index()].state.clone();
+        let committed = self.announced.frontier.cut[shard];
+        let persisted = self.finder.persisted(shard);
+        ShardStatus {
+            shard,
+            worker: self.announced.layout.owner(shard),
+            placement: self.announced.layout.shards[shard.index()].clone(),
+            version: state.as_ref().map_or(persisted, |state| state.version).max(persisted.next()),
+            persisted,
+            committed,
+            state,
+            problem: self.problem(now, shard),
+        }
+    }
+
+    fn problem(&self, now: Time, shard: ShardId) -> Option<String> {
+        let layout = &self.view.layout;
+        let (placement, worker) = (&layout.shards[shard.index()], layout.owner(shard));
+        if !self.roster.is_up(now, layout, worker) {
+            return Some(format!("waiting for {worker}, which is down"));
+        }
+        let state = self.heard[shard.index()].state.as_ref();
+        let state = match (state.map(|state| (state, &state.stage)), placement.phase) {
+            (Some((_, Stage::Unloadable(reason))), _) => return Some(reason.clone()),
+            (Some((state, Stage::Loading)), _) if !state.copies.is_empty() => {
+                let reasons = state.copies.iter().filter_map(copy_problem).collect::<Vec<_>>();
+                return Some(format!("loaded, and waiting for its copies: {}", reasons.join("; ")));
+            }
+            (_, Phase::Leaving { to }) => return Some(format!("moving to node {to}")),
+            (Some((state, Stage::Serving)), Phase::Serving) => state,
+            (None, Phase::Serving) => return Some(format!("{worker} has not reported yet")),
+            _ => return Some(format!("loading on node {}", placement.owner)),
+        };
+        if let Some(to) = self.plans.move_of(shard) {
+            return Some(format!("about to move to node {to}"));
+        }
+        let trouble = || state.copies.iter().find_map(copy_problem);
+        if state.stalled_for > NOTABLE_STALL {
+            let why = trouble()
+                .unwrap_or_else(|| format!("the disk of node {} is slow", placement.owner));
+            return Some(format!(
+                "nothing persisted for {} ms: {why}",
+                state.stalled_for.as_millis()
+            ));
+        }
+        let is_up = |node: NodeId| self.roster.is_up(now, layout, layout.worker_on(node, shard));
+        let is_good = |copy: &&CopyStatus| {
+            copy_problem(copy).is_none()
+                && is_up(copy.node)
+                && self.vouched_state(shard, copy.node).is_some()
+        };
+        let (good, full) =
+            (state.copies.iter().filter(is_good).count(), self.view.settings.full_copies());
+        (good < full).then(|| {
+            let why = trouble().unwrap_or_else(|| "a node is down".to_owned());
+            format!("{good} of {full} copies: {why}")
+        })
+    }
+}
+
+fn copy_problem(CopyStatus { node, state, lag_bytes }: &CopyStatus) -> Option<String> {
+    Some(match state {
+        CopyState::Current if *lag_bytes < NOTABLE_LAG_BYTES => return None,
+        CopyState::Current => format!("node {node} is {lag_bytes} bytes behind"),
+        CopyState::Opening => format!("node {node} has not answered"),
+        CopyState::Refilling => format!("node {node} is being refilled"),
+        CopyState::Failed(reason) => format!("node {node} failed: {reason}"),
+    })
+}

@@ -1,0 +1,187 @@
+//! Snapshots, taken from memory a few microseconds at a time, one shard after another.
+//!
+//! The trigger is the size of all this worker's files together, and the shard chosen is the one
+//! with the most to gain. That spreads the shards evenly through the cycle, so each log can grow
+//! to twice the average before it is cut, and snapshots cost half of what they otherwise would.
+
+use std::time::Duration;
+
+use tidemark_dpr::{ReceiptsCursor, ShardId, Tenure, Time};
+use tidemark_log::SnapshotPhase;
+use tidemark_store::SnapshotCursor;
+
+use super::disk::pack;
+use super::shard::Shard;
+use super::{Tuning, Worker};
+
+/// Compaction starts when the files are this many times the size of the live data.
+const MAX_AMPLIFICATION: f64 = 2.5;
+/// A snapshot is read at this pace, plus as fast as the worker's logs grow.
+const BYTES_PER_S: u64 = 32 << 20;
+/// The pace while a copy is missing.
+const REFILL_BYTES_PER_S: u64 = 512 << 20;
+/// The most steps taken between two batches of requests, however far behind the snapshot is.
+const MAX_STEPS: u64 = 8;
+const BLOCKED_RETRY: Duration = Duration::from_millis(1);
+const RECEIPT_BYTES: usize = 48;
+
+#[derive(Default)]
+pub(super) struct Compactor {
+    current: Option<Snapshot>,
+}
+
+struct Snapshot {
+    shard: ShardId,
+    tenure: Tenure,
+    keys: SnapshotCursor,
+    /// Set once the keys are done.
+    receipts: Option<ReceiptsCursor>,
+    chunk: Vec<u8>,
+    bytes_per_s: u64,
+    stepped_at: Time,
+    step_at: Time,
+    /// The sum of the worker's log offsets at the last step.
+    logged: u64,
+}
+
+impl Compactor {
+    pub fn next_deadline(&self) -> Option<Time> {
+        self.current.as_ref().map(|snapshot| snapshot.step_at)
+    }
+
+    /// What it has read may have been undone.
+    pub fn abandon(&mut self) {
+        self.current = None;
+    }
+}
+
+impl Snapshot {
+    /// Reads a little more. Returns whether that was the end.
+    fn step(&mut self, shard: &mut Shard, tuning: &Tuning, now: Time) -> bool {
+        let budget = tuning.snapshot_step_bytes;
+        let (chunk, is_done) = if let Some(cursor) = &mut self.receipts {
+            let count = budget.div_ceil(RECEIPT_BYTES);
+            pack(Vec::new(), |out| shard.receipts.snapshot_step(cursor, out, count))
+        } else {
+            if self.chunk.is_empty() {
+                self.chunk.reserve(tuning.snapshot_chunk_bytes + 2 * budget);
+            }
+            if shard.store.snapshot_step(&mut self.keys, &mut self.chunk, budget) {
+                self.receipts = Some(ReceiptsCursor::default());
+            } else if self.chunk.len() < tuning.snapshot_chunk_bytes {
+                return false;
+            }
+            pack(std::mem::take(&mut self.chunk), |_| false)
+        };
+        if !chunk.is_empty() {
+            shard.writer.snapshot_chunk(chunk, now);
+        }
+        is_done
+    }
+}
+
+impl Worker {
+    /// Begins a snapshot if a copy needs one, or if the logs have grown long.
+    pub(super) fn plan_compaction(&mut self, now: Time) {
+        let is_refill_wanted = self.shards.iter().any(|shard| shard.writer.needs_refill());
+        let bytes_per_s = if is_refill_wanted { REFILL_BYTES_PER_S } else { BYTES_PER_S };
+        if let Some(snapshot) = &mut self.compactor.current {
+            snapshot.bytes_per_s = snapshot.bytes_per_s.max(bytes_per_s);
+            return;
+        }
+        let idle = self.shards.iter().filter(|s| s.writer.snapshot_phase() == SnapshotPhase::Idle);
+        let refill = idle.clone().filter(|shard| shard.writer.needs_refill());
+        // A shard that is not serving for want of a copy comes first.
+        let chosen = refill.min_by_key(|shard| shard.is_in_service()).or_else(|| {
+            let sizes = self.shards.iter().map(files_and_live_bytes);
+            let (files, live) =
+                sizes.fold((0.0, 0.0), |sum, size| (sum.0 + size.0, sum.1 + size.1));
+            let worthwhile = idle.filter(|shard| {
+                let (files, live) = files_and_live_bytes(shard);
+                shard.is_serving()
+                    && shard.writer.footprint().log_bytes > 0
+                    && files - live > self.config.tuning.min_log_bytes as f64
+            });
+            let gain = |shard: &Shard| {
+                let (files, live) = files_and_live_bytes(shard);
+                files / (live + 1.0)
+            };
+            let best = worthwhile.max_by(|a, b| gain(a).total_cmp(&gain(b)));
+            best.filter(|_| files > live * MAX_AMPLIFICATION)
+        });
+        let logged = self.logged_bytes();
+        let Some(shard) = chosen.map(|shard| shard.id).and_then(|id| self.shards.get_mut(id))
+        else {
+            return;
+        };
+        shard.writer.begin_snapshot(now);
+        self.compactor.current = Some(Snapshot {
+            shard: shard.id,
+            tenure: shard.tenure,
+            keys: SnapshotCursor::default(),
+            receipts: None,
+            chunk: Vec::new(),
+            bytes_per_s,
+            stepped_at: now,
+            step_at: now + BLOCKED_RETRY,
+            logged,
+        });
+    }
+
+    /// Takes the steps that are due.
+    pub(super) fn compact(&mut self, now: Time) {
+        let Some(mut snapshot) = self.compactor.current.take_if(|s| s.step_at <= now) else {
+            return;
+        };
+        let (logged, tuning) = (self.logged_bytes(), &self.config.tuning);
+        let Some(shard) =
+            self.shards.get_mut(snapshot.shard).filter(|s| s.tenure == snapshot.tenure)
+        else {
+            return;
+        };
+        let step_bytes = tuning.snapshot_step_bytes as u64;
+        let earned = (now - snapshot.stepped_at).as_secs_f64() * snapshot.bytes_per_s as f64;
+        let steps = (earned as u64 / step_bytes).clamp(1, MAX_STEPS);
+        // Growth of the logs is worked off a step at a time, not in one burst after each seal.
+        let is_behind = snapshot.logged + step_bytes <= logged;
+        let steps = if is_behind { (2 * steps).max(2) } else { steps };
+        snapshot.logged =
+            (snapshot.logged + u64::from(is_behind) * steps / 2 * step_bytes).min(logged);
+        let pause = Duration::from_secs_f64(step_bytes as f64 / snapshot.bytes_per_s as f64);
+        (snapshot.stepped_at, snapshot.step_at) =
+            (now, now + if is_behind { pause / 2 } else { pause });
+        for _ in 0..steps {
+            match shard.writer.snapshot_phase() {
+                SnapshotPhase::Idle | SnapshotPhase::Finishing => return,
+                SnapshotPhase::Blocked => {
+                    snapshot.step_at = now + BLOCKED_RETRY;
+                    break;
+                }
+                SnapshotPhase::WantsChunk if snapshot.step(shard, tuning, now) => {
+                    // The snapshot may show writes of the open version, so it must end after them.
+                    shard.seal(now);
+                    shard.writer.end_snapshot(now);
+                    if shard.is_in_service() {
+                        self.highest = self.highest.max(shard.versions.open());
+                    }
+                    (self.tend_at, self.chores_at) = (now, now);
+                    return;
+                }
+                SnapshotPhase::WantsChunk if snapshot.chunk.is_empty() => self.tend_at = now,
+                SnapshotPhase::WantsChunk => {}
+            }
+        }
+        self.compactor.current = Some(snapshot);
+    }
+
+    fn logged_bytes(&self) -> u64 {
+        self.shards.iter().map(|shard| shard.writer.tip().offset).sum()
+    }
+}
+
+/// The last snapshot tells the size of the live data, unless much has been deleted since.
+fn files_and_live_bytes(shard: &Shard) -> (f64, f64) {
+    let footprint = shard.writer.footprint();
+    let live = footprint.snapshot_bytes.min(shard.memory_bytes() as u64);
+    ((footprint.snapshot_bytes + footprint.log_bytes) as f64, live as f64)
+}

@@ -1,0 +1,168 @@
+//! Log traffic: an owner's jobs go out to the keepers of its copies, and their acks come back.
+//! The owner's own disk is one of the copies, and differs only in needing no link.
+
+use std::collections::BTreeMap;
+
+use tidemark_dpr::{NodeId, ShardId, Time};
+use tidemark_log::{Ack, Job};
+use tidemark_wire::{Link, Member, Message, Phase, Revision, WorkerId};
+
+use super::Worker;
+use super::disk::{DiskTask, Work};
+
+pub(super) struct Copies {
+    /// The links that this worker has opened to keepers.
+    keepers: BTreeMap<WorkerId, (Link, Member)>,
+    /// The shards that may have files here, each with the newest revision known to want them.
+    on_disk: BTreeMap<ShardId, Revision>,
+}
+
+impl Copies {
+    pub fn new(on_disk: &[ShardId]) -> Copies {
+        let on_disk = on_disk.iter().map(|&shard| (shard, Revision::default())).collect();
+        Copies { keepers: BTreeMap::new(), on_disk }
+    }
+
+    pub fn note_files(&mut self, shard: ShardId, wanted_at: Revision) {
+        let newest = self.on_disk.entry(shard).or_default();
+        *newest = wanted_at.max(*newest);
+    }
+
+    fn keeper_on(&self, link: Link) -> Option<WorkerId> {
+        self.keepers.iter().find(|(_, (open, _))| *open == link).map(|(&worker, _)| worker)
+    }
+}
+
+/// As an owner.
+impl Worker {
+    pub(super) fn send_jobs(&mut self, now: Time) {
+        let mut jobs = Vec::new();
+        for shard in self.shards.iter_mut() {
+            let id = shard.id;
+            jobs.extend(std::iter::from_fn(|| shard.writer.poll_job()).map(|job| (id, job)));
+        }
+        for (shard, (node, job)) in jobs {
+            self.send_job(now, shard, node, job);
+        }
+    }
+
+    fn send_job(&mut self, now: Time, shard: ShardId, node: NodeId, job: Job) {
+        let view = self.view.as_ref().expect("a shard is loaded only under a view");
+        if node == self.config.worker.node {
+            let work = Work::Job { origin: None, job };
+            return self.disk.push_back((shard, DiskTask { cluster: view.cluster, shard, work }));
+        }
+        let (keeper, revision) = (view.layout.worker_on(node, shard), view.revision);
+        let link = match (self.copies.keepers.get(&keeper), view.layout.member(keeper)) {
+            (Some(&(link, _)), _) => link,
+            (None, Some(member)) => {
+                let link = self.connect(member.address);
+                self.copies.keepers.insert(keeper, (link, member));
+                link
+            }
+            (None, None) => {
+                let shard = self.shards.get_mut(shard).expect("it has just made a job");
+                return shard.writer.handle_link_down(node, now);
+            }
+        };
+        self.links.send(link, &Message::Job(shard, revision, job));
+    }
+
+    pub(super) fn handle_ack(&mut self, now: Time, link: Link, shard: ShardId, ack: Ack) {
+        if let Some((keeper, shard)) = self.copies.keeper_on(link).zip(self.shards.get_mut(shard)) {
+            shard.writer.handle_ack(keeper.node, ack, now);
+            self.tend_at = now;
+        }
+    }
+
+    /// The keeper may come back with any disk, so its copies count for nothing until reopened.
+    pub(super) fn handle_keeper_closed(&mut self, now: Time, link: Link) {
+        let Some((keeper, view)) = self.copies.keeper_on(link).zip(self.view.as_ref()) else {
+            return;
+        };
+        self.copies.keepers.remove(&keeper);
+        // A node that restarted with more or fewer workers has dealt its shards out afresh.
+        let is_replaced = !self.copies.keepers.keys().any(|other| other.node == keeper.node)
+            || view.layout.member(keeper).is_none();
+        for shard in self.shards.iter_mut() {
+            if is_replaced || view.layout.worker_on(keeper.node, shard.id) == keeper {
+                shard.writer.handle_link_down(keeper.node, now);
+            }
+        }
+        self.uplink.send_states_soon();
+    }
+
+    /// After a change of layout: drops links to replaced keepers, and copies that have moved away.
+    pub(super) fn follow_keepers(&mut self, now: Time) {
+        let Some(view) = &self.view else { return };
+        let keepers = self.copies.keepers.iter();
+        let replaced =
+            keepers.filter(|(id, (_, member))| view.layout.member(**id) != Some(*member));
+        for link in replaced.map(|(_, (link, _))| *link).collect::<Vec<_>>() {
+            self.close(now, link);
+        }
+        self.discard_unwanted_copies();
+    }
+}
+
+/// As a keeper.
+impl Worker {
+    pub(super) fn handle_job(
+        &mut self,
+        now: Time,
+        link: Link,
+        shard: ShardId,
+        revision: Revision,
+        job: Job,
+    ) {
+        let me = self.config.worker;
+        let Some(view) = self.admitted_view().filter(|view| {
+            shard.index() < view.settings.shards && view.layout.worker_on(me.node, shard) == me
+        }) else {
+            return self.close(now, link);
+        };
+        // The owner's view may be ahead of ours. If it is behind, the copy may be gone for good.
+        if revision > view.revision || view.layout.shards[shard.index()].copies.contains(&me.node) {
+            let work = Work::Job { origin: Some(link), job };
+            self.disk.push_back((shard, DiskTask { cluster: view.cluster, shard, work }));
+            self.copies.note_files(shard, revision);
+        }
+    }
+
+    pub(super) fn forward_acks(
+        &mut self,
+        now: Time,
+        shard: ShardId,
+        origin: Option<Link>,
+        acks: Vec<Ack>,
+    ) {
+        for ack in acks {
+            match (origin, self.shards.get_mut(shard)) {
+                (Some(link), _) => self.links.send(link, &Message::Ack(shard, ack)),
+                (None, Some(owned)) => owned.writer.handle_ack(self.config.worker.node, ack, now),
+                (None, None) => {}
+            }
+        }
+    }
+
+    /// Files go only while their shard is being served without them, and only on the word of a
+    /// view newer than any that wanted them.
+    fn discard_unwanted_copies(&mut self) {
+        let (Some(view), me) = (self.admitted_view(), self.config.worker) else { return };
+        let is_unwanted = |&(&shard, &wanted_at): &(&ShardId, &Revision)| {
+            view.layout.shards.get(shard.index()).is_some_and(|placement| {
+                view.revision > wanted_at
+                    && placement.phase == Phase::Serving
+                    && !placement.copies.contains(&me.node)
+                    && view.layout.worker_on(me.node, shard) == me
+            })
+        };
+        let unwanted: Vec<_> =
+            self.copies.on_disk.iter().filter(is_unwanted).map(|(&s, _)| s).collect();
+        let cluster = view.cluster;
+        for shard in unwanted {
+            self.copies.on_disk.remove(&shard);
+            self.disk.push_back((shard, DiskTask { cluster, shard, work: Work::Discard }));
+        }
+    }
+}

@@ -1,0 +1,326 @@
+//! A worker serves shards on one thread, and keeps copies of other workers' logs.
+//!
+//! [`Worker`] is a state machine. It is handed network events, finished disk work and the time,
+//! and it gives back bytes to send and [`DiskTask`]s. It never waits for anything: a request that
+//! cannot run now is answered `Busy`. [`run`] drives it with real sockets and threads.
+
+mod compaction;
+mod copies;
+mod disk;
+mod ownership;
+mod requests;
+mod run;
+mod shard;
+mod subscribers;
+mod uplink;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use tidemark_dpr::{Incarnation, Now, ShardId, Time, Version};
+use tidemark_log::Limits;
+use tidemark_wire::{Event, Link, Links, Member, Message, Trust, View, WorkerId};
+
+use self::compaction::Compactor;
+use self::copies::Copies;
+pub use self::disk::{DiskDone, DiskTask, ShardDisk};
+use self::ownership::Load;
+pub use self::run::{WorkerError, WorkerOptions, run};
+use self::shard::{Shard, Shards};
+use self::subscribers::Subscribers;
+use self::uplink::Uplink;
+
+/// How often to look at timeouts, expiry and compaction while any shard has work outstanding.
+const CHORES_EVERY: Duration = Duration::from_millis(5);
+const IDLE_CHORES_EVERY: Duration = Duration::from_millis(100);
+/// How long a stopping worker waits for its shards to be committed and released.
+const STOP_PATIENCE: Duration = Duration::from_secs(4);
+/// How long it then stays, as the keeper of copies for workers that are stopping with it.
+const STOP_LINGER: Duration = Duration::from_millis(150);
+
+#[derive(Clone, Debug)]
+pub struct Tuning {
+    /// The longest that an operation waits for its version to be sealed.
+    pub checkpoint: Duration,
+    /// A shard is `Busy` while its uncommitted log and undo take more than this.
+    pub max_uncommitted_bytes: usize,
+    /// Commands that may grow the data are refused while this worker's shards take more.
+    pub max_memory_bytes: Option<usize>,
+    /// A shard's log is not compacted while it is shorter than this.
+    pub min_log_bytes: u64,
+    /// How much of a snapshot is read from memory between two batches of requests.
+    pub snapshot_step_bytes: usize,
+    pub snapshot_chunk_bytes: usize,
+    pub log: Limits,
+}
+
+impl Default for Tuning {
+    fn default() -> Tuning {
+        Tuning {
+            checkpoint: Duration::from_millis(50),
+            max_uncommitted_bytes: 32 << 20,
+            max_memory_bytes: None,
+            min_log_bytes: 1 << 20,
+            snapshot_step_bytes: 16 << 10,
+            snapshot_chunk_bytes: 512 << 10,
+            log: Limits::default(),
+        }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct WorkerConfig {
+    pub worker: WorkerId,
+    pub member: Member,
+    pub node_workers: u16,
+    /// Earlier processes that are known to have exited.
+    pub dead: Vec<Incarnation>,
+    pub coordinators: Vec<SocketAddr>,
+    /// The shards that had a directory on this node's disk at start-up.
+    pub on_disk: Vec<ShardId>,
+    pub tuning: Tuning,
+}
+
+/// Why a worker has finished.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Exit {
+    /// It was asked to stop.
+    Stopped,
+    /// A coordinator will not have it, for this reason.
+    Refused(String),
+}
+
+/// Who is at the other end of an accepted link.
+#[derive(Clone, Copy)]
+struct Visitor {
+    trust: Trust,
+    /// The id from its `Hello`, if it is a client.
+    client: Option<u128>,
+}
+
+pub struct Worker {
+    config: WorkerConfig,
+    links: Links,
+    /// By link index.
+    visitors: Vec<Option<Visitor>>,
+    view: Option<View>,
+    uplink: Uplink,
+    subscribers: Subscribers,
+    shards: Shards,
+    loads: BTreeMap<ShardId, Load>,
+    copies: Copies,
+    compactor: Compactor,
+    disk: VecDeque<(ShardId, DiskTask)>,
+    /// Things too large to free between two requests.
+    garbage: Vec<Box<dyn Send>>,
+    /// The highest open version that this worker has heard of in this world-line.
+    highest: Version,
+    is_out_of_memory: bool,
+    /// When a shard next needs attention: a checkpoint, a job to send, a report.
+    tend_at: Time,
+    chores_at: Time,
+    stop_at: Option<Time>,
+    exit: Option<Exit>,
+}
+
+impl Worker {
+    pub fn new(config: WorkerConfig, now: Now) -> Worker {
+        Worker {
+            links: Links::default(),
+            visitors: Vec::new(),
+            view: None,
+            uplink: Uplink::new(&config.coordinators),
+            subscribers: Subscribers::default(),
+            shards: Shards::default(),
+            loads: BTreeMap::new(),
+            copies: Copies::new(&config.on_disk),
+            compactor: Compactor::default(),
+            disk: VecDeque::new(),
+            garbage: Vec::new(),
+            highest: Version::default(),
+            is_out_of_memory: false,
+            tend_at: now.time,
+            chores_at: now.time,
+            stop_at: None,
+            exit: None,
+            config,
+        }
+    }
+
+    pub fn links(&mut self) -> &mut Links {
+        &mut self.links
+    }
+
+    /// `now` must have been read after the event's bytes were, or a pause could outlive the lease.
+    pub fn handle_event(&mut self, now: Now, event: Event) {
+        self.handle_events(now, &[event]);
+    }
+
+    pub fn handle_disk(&mut self, now: Now, shard: ShardId, done: DiskDone) {
+        match done.0 {
+            disk::Done::Acks { origin, acks } => self.forward_acks(now.time, shard, origin, acks),
+            disk::Done::Load { tenure, result } => self.finish_load(now, shard, tenure, result),
+        }
+        self.tend_at = now.time;
+    }
+
+    /// Does whatever is due. Call it after each batch of events; it is cheap when nothing is.
+    pub fn tick(&mut self, now: Now) {
+        if now.time >= self.chores_at {
+            self.do_chores(now);
+        }
+        self.compact(now.time);
+        if now.time >= self.tend_at {
+            self.tend(now.time);
+        }
+    }
+
+    pub fn next_deadline(&self) -> Option<Time> {
+        let soonest = self.tend_at.min(self.chores_at);
+        Some(self.compactor.next_deadline().map_or(soonest, |step_at| step_at.min(soonest)))
+    }
+
+    /// The next task for a shard's disk. Each shard's tasks must be run in order.
+    pub fn poll_disk(&mut self) -> Option<(ShardId, DiskTask)> {
+        self.disk.pop_front()
+    }
+
+    /// Something to drop on another thread.
+    pub fn take_garbage(&mut self) -> Option<Box<dyn Send>> {
+        self.garbage.pop()
+    }
+
+    /// Stops taking requests, and releases the shards once all that they ran is committed.
+    pub fn stop(&mut self, now: Now) {
+        self.stop_at.get_or_insert(now.time + STOP_PATIENCE);
+        self.loads.clear();
+        self.uplink.send_states_soon();
+        (self.tend_at, self.chores_at) = (now.time, now.time);
+    }
+
+    pub fn exit(&self) -> Option<Exit> {
+        self.exit.clone()
+    }
+
+    fn handle_accepted(&mut self, link: Link, trust: Trust) {
+        if self.visitors.len() <= link.index() {
+            self.visitors.resize(link.index() + 1, None);
+        }
+        self.visitors[link.index()] = Some(Visitor { trust, client: None });
+    }
+
+    /// Forgets a link, whether it broke or must be broken. An index is reused only by a new link,
+    /// so its visitor is cleared whenever this worker connects, and set whenever it accepts.
+    fn close(&mut self, now: Time, link: Link) {
+        self.links.close(link);
+        self.subscribers.remove(link);
+        self.uplink.handle_closed(now, link);
+        self.handle_keeper_closed(now, link);
+        self.chores_at = self.chores_at.min(now + CHORES_EVERY);
+    }
+
+    fn connect(&mut self, to: SocketAddr) -> Link {
+        let link = self.links.connect(to);
+        if let Some(visitor) = self.visitors.get_mut(link.index()) {
+            *visitor = None;
+        }
+        link
+    }
+
+    fn visitor(&self, link: Link) -> Option<Visitor> {
+        *self.visitors.get(link.index())?
+    }
+
+    fn handle_message(&mut self, now: Now, link: Link, message: Message) {
+        let Some(visitor) = self.visitor(link) else {
+            return match message {
+                Message::Ack(shard, ack) => self.handle_ack(now.time, link, shard, ack),
+                message => self.handle_coordinator(now, link, message),
+            };
+        };
+        match message {
+            Message::Hello { client, cluster } => self.handle_hello(link, client, cluster),
+            Message::Subscribe => self.subscribers.add(link, self.view.as_ref(), &mut self.links),
+            Message::Confirm(number) => {
+                self.subscribers.await_grant(link, number, self.uplink.request_beat());
+                self.tend_at = now.time;
+            }
+            Message::Release(releases) => self.release_receipts(now.time, &releases),
+            Message::Job(shard, revision, job) if visitor.trust == Trust::Peer => {
+                self.handle_job(now.time, link, shard, revision, job);
+            }
+            _ => self.close(now.time, link),
+        }
+    }
+
+    fn handle_hello(&mut self, link: Link, client: u128, cluster: Option<u128>) {
+        let ours = self.view.as_ref().map(|view| view.cluster);
+        if cluster.zip(ours).is_some_and(|(theirs, ours)| theirs != ours) {
+            let reason = format!("{} belongs to another cluster", self.config.member.address);
+            self.links.send(link, &Message::Refused(reason));
+        } else if let Some(visitor) = &mut self.visitors[link.index()] {
+            visitor.client = Some(client);
+        }
+    }
+
+    /// Whether shards may take new operations, or are being wound up.
+    fn is_open_for_work(&self) -> bool {
+        self.stop_at.is_none() && !self.uplink.is_flushing()
+    }
+
+    /// Seals what is due, sends log blocks to their copies, and reports what they have persisted.
+    fn tend(&mut self, now: Time) {
+        let is_due = |shard: &Shard| {
+            // A shard that is being wound up has nothing to wait for.
+            let is_working = self.is_open_for_work() && shard.is_serving();
+            let interval = if is_working { self.config.tuning.checkpoint } else { Duration::ZERO };
+            shard.versions.open() == self.highest
+                && shard.versions.seal_due(interval).is_some_and(|due| due <= now)
+        };
+        if self.shards.iter().any(is_due) {
+            self.highest = self.highest.next();
+        }
+        self.tend_at = now + IDLE_CHORES_EVERY;
+        for shard in self.shards.iter_mut().filter(|shard| shard.is_in_service()) {
+            shard.advance_to(self.highest, now);
+            if let Some(due) = shard.versions.seal_due(self.config.tuning.checkpoint) {
+                self.tend_at = self.tend_at.min(due);
+            }
+        }
+        self.send_jobs(now);
+        self.update_stages();
+        self.send_pulse(now);
+    }
+
+    fn do_chores(&mut self, now: Now) {
+        self.connect_to_coordinators(now.time);
+        self.retry_loads(now.time);
+        let has_more_to_expire = self.expire(now);
+        let mut memory_bytes = 0;
+        for shard in self.shards.iter_mut() {
+            shard.writer.tick(now.time);
+            self.garbage.extend(shard.store.take_garbage());
+            memory_bytes += shard.memory_bytes();
+        }
+        self.is_out_of_memory =
+            self.config.tuning.max_memory_bytes.is_some_and(|limit| memory_bytes > limit);
+        self.plan_compaction(now.time);
+        if let Some(stop_at) = &mut self.stop_at {
+            if self.shards.iter().all(|shard| shard.is_loaded_only()) {
+                *stop_at = (now.time + STOP_LINGER).min(*stop_at);
+            }
+            self.exit = self.exit.take().or((now.time >= *stop_at).then_some(Exit::Stopped));
+        }
+        let is_quiet = self.stop_at.is_none()
+            && self.uplink.has_leader()
+            && self.shards.iter().all(|shard| shard.is_quiet(now.wall, IDLE_CHORES_EVERY));
+        self.tend_at = now.time;
+        self.chores_at = now.time
+            + match is_quiet {
+                _ if has_more_to_expire => Duration::from_micros(100),
+                true => IDLE_CHORES_EVERY,
+                false => CHORES_EVERY,
+            };
+    }
+}

@@ -1,0 +1,197 @@
+//! The hot path: from the bytes that arrived to the replies that leave.
+//!
+//! Nearly every request misses the cache twice, on a table slot and on the entry behind it. So
+//! requests from all links are gathered into small batches, and each batch is walked three times:
+//! to prefetch the slots, to prefetch the entries, and to execute.
+
+use std::time::Duration;
+
+use smallvec::SmallVec;
+use tidemark_dpr::{Caller, Now, Time};
+use tidemark_store::{Command, CommandError, Hint};
+use tidemark_wire::{Event, Frame, Frames, Link, Outcome, Release, Request};
+
+use super::Worker;
+
+/// About as many cache misses as a core can have outstanding.
+const BATCH: usize = 24;
+/// A link's requests are `Busy` while this much of its replies waits to be sent.
+const MAX_UNSENT_BYTES: usize = 64 << 20;
+/// No honest session is this far ahead: at the default interval it is half a day of versions.
+const MAX_JUMP: u64 = 1 << 20;
+/// How many keys a shard may expire between two batches of requests.
+const EXPIRY_STEP: usize = 128;
+
+/// A request's commands, all checked, so that it can be run whole or not at all.
+pub(super) struct Run<'a> {
+    pub first: Command<'a>,
+    pub rest: &'a [u8],
+    pub is_write: bool,
+    pub may_grow: bool,
+}
+
+impl<'a> Run<'a> {
+    #[inline]
+    fn parse(commands: &'a [u8]) -> Result<Run<'a>, CommandError> {
+        let (first, rest) = Command::parse(commands)?;
+        let mut run = Run { first, rest, is_write: first.is_write(), may_grow: first.may_grow() };
+        let mut unread = rest;
+        while !unread.is_empty() {
+            let (command, after) = Command::parse(unread)?;
+            run.is_write |= command.is_write();
+            run.may_grow |= command.may_grow();
+            unread = after;
+        }
+        Ok(run)
+    }
+}
+
+struct Pending<'a> {
+    link: Link,
+    client: u128,
+    request: Request<'a>,
+    run: Run<'a>,
+    hint: Hint,
+}
+
+type Batch<'a> = SmallVec<[Pending<'a>; BATCH]>;
+
+impl Worker {
+    /// Like [`handle_event`](Self::handle_event) for each, but faster.
+    pub fn handle_events(&mut self, now: Now, events: &[Event]) {
+        let mut batch = Batch::new();
+        for event in events {
+            match event {
+                Event::Received(link, bytes) => self.handle_frames(now, *link, bytes, &mut batch),
+                Event::Accepted(link, trust) if self.links.is_open(*link) => {
+                    self.handle_accepted(*link, *trust);
+                }
+                Event::Accepted(..) => {}
+                Event::Closed(link) => self.close(now.time, *link),
+            }
+        }
+        self.execute(now, &mut batch);
+    }
+
+    #[inline]
+    fn handle_frames<'a>(&mut self, now: Now, link: Link, bytes: &'a [u8], batch: &mut Batch<'a>) {
+        for frame in Frames(bytes) {
+            if !self.links.is_open(link) {
+                return;
+            }
+            match frame {
+                Ok(Frame::Request(request)) => {
+                    self.gather(link, request, batch);
+                    if batch.len() == BATCH {
+                        self.execute(now, batch);
+                    }
+                }
+                Ok(Frame::Message(message)) => {
+                    self.execute(now, batch);
+                    self.handle_message(now, link, *message);
+                }
+                Ok(Frame::Reply(_)) | Err(_) => {
+                    tracing::warn!("closing a connection that sent a malformed frame");
+                    self.close(now.time, link);
+                }
+            }
+        }
+    }
+
+    #[inline]
+    fn gather<'a>(&mut self, link: Link, request: Request<'a>, batch: &mut Batch<'a>) {
+        let Some(client) = self.visitor(link).and_then(|visitor| visitor.client) else {
+            return self.reject(link, &request, "this connection has not been welcomed");
+        };
+        let Some(shard) = self.shards.get(request.shard) else {
+            return request.reply(self.links.out(link), |_| Outcome::Busy);
+        };
+        match Run::parse(request.commands) {
+            Ok(run) => {
+                let hint = shard.store.hint(run.first);
+                batch.push(Pending { link, client, request, run, hint });
+            }
+            Err(error) => self.reject(link, &request, &error.to_string()),
+        }
+    }
+
+    #[cold]
+    fn reject(&mut self, link: Link, request: &Request, reason: &str) {
+        request.reply(self.links.out(link), |out| {
+            out.extend_from_slice(reason.as_bytes());
+            Outcome::Invalid
+        });
+    }
+
+    fn execute(&mut self, now: Now, batch: &mut Batch) {
+        // Only loaded shards' requests are gathered, and a shard is loaded only under a view.
+        let Some(view) = self.view.as_ref().filter(|_| !batch.is_empty()) else { return };
+        for pending in batch.iter() {
+            if let Some(shard) = self.shards.get(pending.request.shard) {
+                shard.store.prefetch(pending.hint);
+            }
+        }
+        let may_answer = self.is_open_for_work() && self.uplink.has_lease(now.time);
+        let tuning = &self.config.tuning;
+        for Pending { link, client, request, run, .. } in batch.iter() {
+            let out = self.links.out(*link);
+            let is_welcome = may_answer
+                && request.worldline == view.frontier.worldline
+                && out.len() < MAX_UNSENT_BYTES;
+            let shard = self.shards.get_mut(request.shard).filter(|shard| {
+                is_welcome
+                    && shard.is_serving()
+                    && shard.has_room(
+                        now.time,
+                        view.settings.max_loss,
+                        tuning.max_uncommitted_bytes,
+                    )
+            });
+            request.reply(out, |out| {
+                let Some(shard) = shard else { return Outcome::Busy };
+                if request.after.is_some_and(|after| {
+                    after.shard.index() >= view.settings.shards
+                        || after.version.0 > self.highest.0 + MAX_JUMP
+                }) {
+                    out.extend_from_slice(b"the request depends on a version that cannot exist");
+                    return Outcome::Invalid;
+                }
+                let outcome = shard.execute(now, *client, request, run, self.is_out_of_memory, out);
+                if shard.versions.open() > self.highest {
+                    (self.highest, self.tend_at) = (shard.versions.open(), now.time);
+                } else if let Some(due) = shard.versions.seal_due(tuning.checkpoint) {
+                    self.tend_at = self.tend_at.min(due);
+                }
+                outcome
+            });
+        }
+        batch.clear();
+    }
+
+    /// A hint from before a rollback could name a request number that has since been reused.
+    pub(super) fn release_receipts(&mut self, now: Time, releases: &[Release]) {
+        let Some(view) = self.view.as_ref().filter(|_| self.is_open_for_work()) else { return };
+        for release in releases.iter().filter(|hint| hint.worldline == view.frontier.worldline) {
+            if let Some(shard) = self.shards.get_mut(release.shard).filter(|s| s.is_serving()) {
+                shard.receipts.release(Caller::session(release.session), release.number);
+                shard.note_changes(now);
+            }
+        }
+        self.tend_at = self.tend_at.min(now + Duration::from_millis(5));
+    }
+
+    /// Returns whether more keys are due.
+    pub(super) fn expire(&mut self, now: Now) -> bool {
+        let Some(view) = self.view.as_ref().filter(|_| self.is_open_for_work()) else {
+            return false;
+        };
+        let max_bytes = self.config.tuning.max_uncommitted_bytes;
+        let mut has_more = false;
+        for shard in self.shards.iter_mut() {
+            if shard.is_serving() && shard.has_room(now.time, view.settings.max_loss, max_bytes) {
+                has_more |= shard.expire(now, view.settings.retention(), EXPIRY_STEP);
+            }
+        }
+        has_more
+    }
+}

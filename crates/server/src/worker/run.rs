@@ -1,0 +1,149 @@
+//! The worker as a process: one thread for the event loop, one for each shard's directory, and
+//! one that frees large things.
+
+use std::collections::BTreeMap;
+use std::net::{IpAddr, SocketAddr};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, Sender, channel};
+use std::{fs, io, thread};
+
+use mio::Waker;
+use tidemark_dpr::{Incarnation, ShardId};
+use tidemark_log::DiskFs;
+use tidemark_wire::net::{Clock, Hub, Security};
+use tidemark_wire::{Member, Trust, WorkerId};
+
+use super::{DiskDone, DiskTask, Exit, ShardDisk, Tuning, Worker, WorkerConfig};
+use crate::signals::StopSignal;
+
+const SHARD_DIR_PREFIX: &str = "shard-";
+
+#[derive(Clone, Debug)]
+pub struct WorkerOptions {
+    pub worker: WorkerId,
+    pub node_workers: u16,
+    pub incarnation: Incarnation,
+    pub dead: Vec<Incarnation>,
+    pub listen: SocketAddr,
+    pub advertise: SocketAddr,
+    pub source_ip: Option<IpAddr>,
+    pub coordinators: Vec<SocketAddr>,
+    /// The node's directory.
+    pub dir: PathBuf,
+    pub security: Security,
+    pub tuning: Tuning,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum WorkerError {
+    #[error("cannot listen on {0}: {1}")]
+    Listen(SocketAddr, io::Error),
+    #[error("cannot read {0}: {1}")]
+    Directory(PathBuf, io::Error),
+    #[error("the coordinator refused this worker: {0}")]
+    Refused(String),
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+/// Serves until SIGTERM or SIGINT, and then releases its shards.
+pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
+    let WorkerOptions { worker, node_workers, dead, coordinators, dir, tuning, .. } = options;
+    let mut hub = Hub::new(options.source_ip, &options.security, Trust::Peer)?;
+    hub.listen(options.listen).map_err(|error| WorkerError::Listen(options.listen, error))?;
+    let stop = StopSignal::watch(hub.waker())?;
+    let on_disk = shards_in(&dir).map_err(|error| WorkerError::Directory(dir.clone(), error))?;
+    let member = Member { address: options.advertise, incarnation: options.incarnation };
+    let config = WorkerConfig { worker, member, node_workers, dead, coordinators, on_disk, tuning };
+
+    let clock = Clock::new();
+    let mut worker = Worker::new(config, clock.now());
+    let mut disks = Disks::new(dir, hub.waker());
+    let (dustbin, garbage) = channel::<Box<dyn Send>>();
+    thread::Builder::new().name("free".to_owned()).spawn(|| garbage.into_iter().for_each(drop))?;
+    let mut events = Vec::new();
+    loop {
+        let now = clock.now();
+        for (shard, done) in disks.done.try_iter() {
+            worker.handle_disk(now, shard, done);
+        }
+        if stop.take() {
+            worker.stop(now);
+        }
+        worker.tick(now);
+        while let Some((shard, task)) = worker.poll_disk() {
+            disks.submit(shard, task)?;
+        }
+        while let Some(thing) = worker.take_garbage() {
+            dustbin.send(thing).expect("the freeing thread lives as long as the process");
+        }
+        match worker.exit() {
+            None => {}
+            Some(Exit::Refused(reason)) => return Err(WorkerError::Refused(reason)),
+            Some(Exit::Stopped) => {
+                // The process is about to end, which frees gigabytes faster than we could.
+                std::mem::forget(worker);
+                return Ok(());
+            }
+        }
+        hub.flush(worker.links());
+        let timeout = worker.next_deadline().map(|deadline| deadline - now.time);
+        hub.poll(worker.links(), timeout, &mut events)?;
+        worker.handle_events(clock.now(), &events);
+        // Replies leave before any checkpoint or snapshot step is made.
+        hub.flush(worker.links());
+        events.clear();
+    }
+}
+
+fn shards_in(dir: &Path) -> io::Result<Vec<ShardId>> {
+    let entries = match fs::read_dir(dir) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
+        entries => entries?.collect::<io::Result<Vec<_>>>()?,
+    };
+    let shard_of = |entry: fs::DirEntry| {
+        entry.file_name().to_str()?.strip_prefix(SHARD_DIR_PREFIX)?.parse().ok().map(ShardId)
+    };
+    Ok(entries.into_iter().filter_map(shard_of).collect())
+}
+
+/// The threads that do disk work. Their queues are bounded by the log's windows.
+struct Disks {
+    dir: PathBuf,
+    waker: Arc<Waker>,
+    threads: BTreeMap<ShardId, Sender<DiskTask>>,
+    report: Sender<(ShardId, DiskDone)>,
+    done: Receiver<(ShardId, DiskDone)>,
+}
+
+impl Disks {
+    fn new(dir: PathBuf, waker: Arc<Waker>) -> Disks {
+        let (report, done) = channel();
+        Disks { dir, waker, threads: BTreeMap::new(), report, done }
+    }
+
+    fn submit(&mut self, shard: ShardId, task: DiskTask) -> io::Result<()> {
+        if !self.threads.contains_key(&shard) {
+            let thread = self.spawn(shard)?;
+            self.threads.insert(shard, thread);
+        }
+        self.threads[&shard].send(task).map_err(|_| io::Error::other("a disk thread has died"))
+    }
+
+    fn spawn(&self, shard: ShardId) -> io::Result<Sender<DiskTask>> {
+        let (submit, tasks) = channel();
+        let (report, waker) = (self.report.clone(), self.waker.clone());
+        let dir = self.dir.join(format!("{SHARD_DIR_PREFIX}{shard}"));
+        thread::Builder::new().name(format!("disk-{shard}")).spawn(move || {
+            let mut disk = ShardDisk::new(Box::new(DiskFs::new(dir)));
+            while let Ok(first) = tasks.recv() {
+                let batch = std::iter::once(first).chain(tasks.try_iter()).collect();
+                // Neither fails unless the event loop has ended.
+                let _ = disk.run(batch).into_iter().try_for_each(|done| report.send((shard, done)));
+                let _ = waker.wake();
+            }
+        })?;
+        Ok(submit)
+    }
+}

@@ -1,0 +1,309 @@
+//! A loaded shard: its data, and the versions, receipts and log that make the data recoverable.
+
+use std::time::Duration;
+
+use tidemark_dpr::{
+    Caller, Checkpoint, Claim, NodeId, Now, Position, Receipts, ReceiptsUndo, ShardId, Tenure,
+    Time, Verdict, Version, Versions, WallTime,
+};
+use tidemark_log::{CopyState, Writer};
+use tidemark_store::{Changes, Command, Store, Undo};
+use tidemark_wire::{Outcome, Request, ShardState, Stage};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::disk::{Recovered, pack};
+use super::requests::Run;
+
+/// A rough size for one receipt and its place in the table.
+const RECEIPT_BYTES: usize = 112;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Duty {
+    /// In memory, but too few copies are ready for anything new to be persisted.
+    AwaitingCopies,
+    /// Waiting for the coordinator to record that it is in service.
+    Loaded,
+    Serving,
+    /// Taking no requests, until the next owner holds everything and it is all committed.
+    Leaving {
+        to: NodeId,
+    },
+    /// It will never run another operation in this tenure.
+    Released,
+}
+
+/// A copy that has stopped counting, and the last position that it may have vouched for.
+#[derive(Clone, Copy)]
+pub(super) struct Retiring {
+    pub node: NodeId,
+    pub vouched: Position,
+}
+
+pub(super) struct Shard {
+    pub id: ShardId,
+    pub tenure: Tenure,
+    pub duty: Duty,
+    pub store: Store,
+    pub receipts: Receipts,
+    pub versions: Versions<(Undo, ReceiptsUndo)>,
+    pub writer: Writer,
+    pub retiring: Option<Retiring>,
+    /// What the open version has done to the store.
+    changes: Changes,
+    operations: u64,
+}
+
+impl Shard {
+    pub fn new(
+        id: ShardId,
+        tenure: Tenure,
+        Recovered { store, receipts, .. }: Recovered,
+        versions: Versions<(Undo, ReceiptsUndo)>,
+        writer: Writer,
+    ) -> Shard {
+        let (duty, changes) = (Duty::AwaitingCopies, Changes::default());
+        Shard {
+            id,
+            tenure,
+            duty,
+            store,
+            receipts,
+            versions,
+            writer,
+            retiring: None,
+            changes,
+            operations: 0,
+        }
+    }
+
+    pub fn is_serving(&self) -> bool {
+        self.duty == Duty::Serving
+    }
+
+    /// Whether the cut waits for this shard's reports.
+    pub fn is_in_service(&self) -> bool {
+        matches!(self.duty, Duty::Serving | Duty::Leaving { .. })
+    }
+
+    pub fn is_loaded_only(&self) -> bool {
+        matches!(self.duty, Duty::AwaitingCopies | Duty::Loaded)
+    }
+
+    /// Whether it can be left alone for a while.
+    pub fn is_quiet(&self, now: WallTime, span: Duration) -> bool {
+        self.is_serving()
+            && self.versions.oldest_uncommitted().is_none()
+            && self.store.next_expiry().is_none_or(|at| at.0 > now.0 + span.as_millis() as u64)
+            && self.writer.copies().all(|copy| copy.state == CopyState::Current)
+    }
+
+    /// Whether more may be put at risk. At a bound, requests wait for the cut to advance.
+    #[inline]
+    pub fn has_room(&self, now: Time, max_age: Duration, max_bytes: usize) -> bool {
+        self.versions.oldest_uncommitted().is_none_or(|oldest| now < oldest + max_age)
+            && self.uncommitted_bytes() < max_bytes
+    }
+
+    #[inline]
+    fn uncommitted_bytes(&self) -> usize {
+        self.versions.sealed_bytes() + self.changes.bytes()
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.store.memory_bytes() + self.receipts.len() * RECEIPT_BYTES
+    }
+
+    /// Runs a request in the open version, unless it has run before, and appends the replies.
+    #[inline]
+    pub fn execute(
+        &mut self,
+        now: Now,
+        client: u128,
+        request: &Request,
+        run: &Run,
+        is_out_of_memory: bool,
+        out: &mut Vec<u8>,
+    ) -> Outcome {
+        if let Some(after) = request.after {
+            self.advance_to(after.version, now.time);
+        }
+        let open = self.versions.open();
+        let claim = run.is_write.then(|| claim_of(client, request));
+        match claim.map_or(Verdict::New, |claim| self.receipts.check(&claim, open)) {
+            Verdict::New if is_out_of_memory && run.may_grow => return Outcome::OutOfMemory,
+            Verdict::New => {}
+            Verdict::Stale => return Outcome::Stale,
+            Verdict::Repeat { version, replies } => {
+                out.extend_from_slice(replies);
+                // The receipt has been pinned, and that must be logged.
+                self.versions.record(request.after, now.time);
+                return Outcome::Ran(version);
+            }
+        }
+        self.versions.record(request.after, now.time);
+        let start = out.len();
+        self.store.execute(run.first, now.wall, &mut self.changes, out);
+        self.operations += 1;
+        let mut rest = run.rest;
+        while !rest.is_empty() {
+            let (command, after) = Command::parse(rest).expect("the whole run has been checked");
+            self.store.execute(command, now.wall, &mut self.changes, out);
+            self.operations += 1;
+            rest = after;
+        }
+        if let Some(claim) = claim {
+            self.receipts.record(&claim, open, &out[start..]);
+        }
+        Outcome::Ran(open)
+    }
+
+    /// Deletes up to `count` expired keys and receipts, as logged writes. Says if more keys are due.
+    pub fn expire(&mut self, now: Now, retention: Duration, count: usize) -> bool {
+        let has_more = self.store.expire(now.wall, &mut self.changes, count);
+        self.receipts.sweep(now.wall, retention, count / 16);
+        self.note_changes(now.time);
+        has_more
+    }
+
+    /// Makes sure that changes made outside any request are sealed on time.
+    pub fn note_changes(&mut self, now: Time) {
+        if self.changes.redo_len() > 0 || self.receipts.is_changed() {
+            self.versions.record(None, now);
+        }
+    }
+
+    /// Seals the open version if `floor` is ahead of it. The block is only queued for the disks.
+    #[inline]
+    pub fn advance_to(&mut self, floor: Version, now: Time) {
+        let Shard { versions, changes, receipts, writer, .. } = self;
+        versions.advance_to(floor, now, || {
+            let (effects, undo) = changes.seal();
+            let (block, receipts_undo) = pack(effects, |out| receipts.seal(out));
+            let bytes = block.len() + undo.bytes();
+            Checkpoint { position: writer.append(block), bytes, undo: (undo, receipts_undo) }
+        });
+    }
+
+    /// Seals the open version now if it holds anything.
+    pub fn seal(&mut self, now: Time) {
+        if self.versions.is_used() {
+            self.advance_to(self.versions.open().next(), now);
+        }
+    }
+
+    pub fn commit(&mut self, version: Version, garbage: &mut Vec<Box<dyn Send>>) {
+        self.versions.commit(version, |(undo, _)| {
+            if undo.is_heavy() {
+                garbage.push(Box::new(undo));
+            }
+        });
+        self.writer.commit(self.versions.committed_position());
+    }
+
+    /// Returns to `version`, in time proportional to what is undone.
+    pub fn roll_back(&mut self, version: Version, now: Time, garbage: &mut Vec<Box<dyn Send>>) {
+        self.seal(now);
+        self.commit(version, garbage);
+        self.versions.roll_back(|(undo, receipts_undo)| {
+            self.store.undo(undo);
+            self.receipts.undo(receipts_undo);
+        });
+        let committed = self.versions.committed_position();
+        self.writer.roll_back(committed);
+        if let Some(retiring) = &mut self.retiring {
+            retiring.vouched = committed;
+        }
+    }
+
+    pub fn state(&self, now: Time, full_copies: usize) -> ShardState {
+        let committed = self.versions.committed_position();
+        let copies: Vec<_> = self.writer.copies().collect();
+        let nodes = copies.iter().map(|copy| copy.node);
+        let holders: Vec<_> = nodes.filter(|&node| self.writer.holds(node, committed)).collect();
+        let is_covered = |copy: &Retiring| {
+            copy.vouched.offset <= committed.offset && holders.len() >= full_copies
+        };
+        let footprint = self.writer.footprint();
+        ShardState {
+            shard: self.id,
+            tenure: self.tenure,
+            stage: match self.duty {
+                Duty::AwaitingCopies => Stage::Loading,
+                Duty::Loaded => Stage::Loaded,
+                Duty::Serving | Duty::Leaving { .. } => Stage::Serving,
+                Duty::Released => Stage::Released,
+            },
+            version: self.versions.open(),
+            uncommitted_bytes: self.uncommitted_bytes() as u64,
+            stalled_for: now - self.versions.oldest_unpersisted().unwrap_or(now),
+            retired: self.retiring.filter(is_covered).map(|copy| copy.node),
+            copies,
+            holders,
+            keys: self.store.len() as u64,
+            memory_bytes: self.memory_bytes() as u64,
+            disk_bytes: footprint.snapshot_bytes + footprint.log_bytes,
+            operations: self.operations,
+        }
+    }
+}
+
+#[inline]
+fn claim_of(client: u128, request: &Request) -> Claim {
+    let Request { stamp, attempt, .. } = *request;
+    let (caller, number, fingerprint) = match request.token {
+        None => (Caller::slot(client, request.slot), request.serial, 0),
+        Some(token) => {
+            (Caller::session(token.session), token.number, xxh3_64(request.commands) as u32)
+        }
+    };
+    Claim { caller, number, fingerprint, stamp, attempt }
+}
+
+/// This worker's loaded shards: quick to look up by id, and to walk however large the cluster is.
+#[derive(Default)]
+pub(super) struct Shards {
+    loaded: Vec<Shard>,
+    /// By shard id, its place in `loaded`.
+    places: Vec<Option<u16>>,
+}
+
+impl Shards {
+    #[inline]
+    pub fn get(&self, id: ShardId) -> Option<&Shard> {
+        Some(&self.loaded[self.place(id)?])
+    }
+
+    #[inline]
+    pub fn get_mut(&mut self, id: ShardId) -> Option<&mut Shard> {
+        self.place(id).map(|place| &mut self.loaded[place])
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Shard> + Clone {
+        self.loaded.iter()
+    }
+
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Shard> {
+        self.loaded.iter_mut()
+    }
+
+    pub fn insert(&mut self, shard: Shard) {
+        assert!(self.place(shard.id).is_none(), "a shard is loaded once");
+        self.places.resize(self.places.len().max(shard.id.index() + 1), None);
+        self.places[shard.id.index()] = Some(self.loaded.len() as u16);
+        self.loaded.push(shard);
+    }
+
+    pub fn remove(&mut self, id: ShardId) -> Option<Shard> {
+        let place = self.places.get_mut(id.index())?.take()?;
+        let shard = self.loaded.swap_remove(place.into());
+        if let Some(moved) = self.loaded.get(usize::from(place)) {
+            self.places[moved.id.index()] = Some(place);
+        }
+        Some(shard)
+    }
+
+    #[inline]
+    fn place(&self, id: ShardId) -> Option<usize> {
+        Some(usize::from((*self.places.get(id.index())?)?))
+    }
+}

@@ -1,0 +1,238 @@
+//! The worker's side of its talk with the coordinators: joining, reporting, and holding a lease.
+//!
+//! A link is kept to every coordinator, so that a standby that takes over is heard at once.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use tidemark_dpr::{Now, Time, Version};
+use tidemark_wire::{Beat, Feed, Join, Link, Message, Pulse, Revision, ShardReport};
+
+use super::{Exit, Worker};
+
+const RECONNECT_AFTER: Duration = Duration::from_millis(20);
+/// Several beats in a row can be late before a lease lapses.
+const BEATS_PER_LEASE: u32 = 6;
+const STATES_EVERY: Duration = Duration::from_millis(200);
+const KEEPALIVE_EVERY: Duration = Duration::from_millis(50);
+/// How long a report may wait for the worker's other shards, so that one message carries them all.
+const REPORT_PATIENCE: Duration = Duration::from_millis(3);
+
+struct Coordinator {
+    address: SocketAddr,
+    link: Option<Link>,
+    connect_at: Time,
+}
+
+#[derive(Default)]
+pub(super) struct Uplink {
+    coordinators: Vec<Coordinator>,
+    /// The newest lead heard of.
+    term: Revision,
+    leader: Option<Link>,
+    /// Whether the leader's whole view has come. Nothing is said to it before.
+    is_in_step: bool,
+    lease_until: Time,
+    /// The term of a leader that has asked for a flush of this world-line.
+    flush_for: Option<Revision>,
+    has_said_flushed: bool,
+    next_beat: u64,
+    beat_at: Time,
+    is_beat_wanted: bool,
+    is_urgent_beat_out: bool,
+    keepalive_at: Time,
+    states_at: Time,
+    said_highest: Version,
+    reports: Vec<ShardReport>,
+    reports_by: Option<Time>,
+}
+
+impl Uplink {
+    pub fn new(addresses: &[SocketAddr]) -> Uplink {
+        let unlinked = |&address| Coordinator { address, link: None, connect_at: Time::default() };
+        Uplink { coordinators: addresses.iter().map(unlinked).collect(), ..Uplink::default() }
+    }
+
+    pub fn has_leader(&self) -> bool {
+        self.leader.is_some()
+    }
+
+    #[inline]
+    pub fn has_lease(&self, now: Time) -> bool {
+        now < self.lease_until
+    }
+
+    #[inline]
+    pub fn is_flushing(&self) -> bool {
+        self.flush_for.is_some()
+    }
+
+    pub fn send_states_soon(&mut self) {
+        self.states_at = Time::default();
+    }
+
+    /// Asks for a beat to be sent soon, and returns its number.
+    pub fn request_beat(&mut self) -> u64 {
+        self.is_beat_wanted = true;
+        self.next_beat
+    }
+
+    /// Reports from before a rollback name numbers that will be used again.
+    pub fn handle_new_worldline(&mut self) {
+        self.flush_for = None;
+        self.start_afresh();
+    }
+
+    pub fn handle_closed(&mut self, now: Time, link: Link) {
+        if let Some(coordinator) = self.coordinators.iter_mut().find(|c| c.link == Some(link)) {
+            (coordinator.link, coordinator.connect_at) = (None, now + RECONNECT_AFTER);
+        }
+        self.leader.take_if(|leader| *leader == link);
+    }
+
+    fn start_afresh(&mut self) {
+        self.reports.clear();
+        (self.reports_by, self.said_highest) = (None, Version::default());
+        (self.has_said_flushed, self.is_urgent_beat_out) = (false, false);
+        (self.beat_at, self.states_at) = (Time::default(), Time::default());
+    }
+
+    fn poll_beat(&mut self, now: Time, lease: Duration) -> Option<Beat> {
+        let is_urgent = self.is_beat_wanted;
+        if now < self.beat_at && (!is_urgent || self.is_urgent_beat_out) {
+            return None;
+        }
+        let beat = Beat { number: self.next_beat, sent: now, is_urgent };
+        self.next_beat += 1;
+        self.beat_at = now + lease / BEATS_PER_LEASE;
+        (self.is_beat_wanted, self.is_urgent_beat_out) = (false, is_urgent);
+        Some(beat)
+    }
+}
+
+impl Worker {
+    pub(super) fn connect_to_coordinators(&mut self, now: Time) {
+        for index in 0..self.uplink.coordinators.len() {
+            let Coordinator { address, link, connect_at } = self.uplink.coordinators[index];
+            if link.is_none() && now >= connect_at {
+                let link = self.connect(address);
+                self.uplink.coordinators[index].link = Some(link);
+                let join = Join {
+                    worker: self.config.worker,
+                    member: self.config.member,
+                    node_workers: self.config.node_workers,
+                    dead: self.config.dead.clone(),
+                    is_blank: self.config.on_disk.is_empty(),
+                    seen: self.view.as_ref().map(|view| (view.cluster, view.revision)),
+                };
+                self.links.send(link, &Message::Join(join));
+            }
+        }
+    }
+
+    pub(super) fn handle_coordinator(&mut self, now: Now, link: Link, message: Message) {
+        let worldline = self.view.as_ref().map(|view| view.frontier.worldline);
+        let uplink = &mut self.uplink;
+        match message {
+            Message::Refused(reason) => self.exit = Some(Exit::Refused(reason)),
+            Message::Lead(term) if term >= uplink.term => {
+                (uplink.term, uplink.leader, uplink.is_in_step) = (term, Some(link), false);
+            }
+            _ if uplink.leader != Some(link) => {}
+            Message::Feed(feed) => self.handle_feed(now.time, feed),
+            Message::Grant(beat) => self.handle_grant(now.time, beat),
+            Message::Highest(of, version) if Some(of) == worldline => {
+                self.highest = self.highest.max(version);
+                uplink.said_highest = uplink.said_highest.max(version);
+            }
+            Message::Flush(of) if Some(of) == worldline => uplink.flush_for = Some(uplink.term),
+            _ => {}
+        }
+        self.tend_at = now.time;
+    }
+
+    fn handle_feed(&mut self, now: Time, feed: Feed) {
+        if let (Feed::Whole(theirs), Some(ours)) = (&feed, &self.view)
+            && theirs.cluster != ours.cluster
+        {
+            self.exit = Some(Exit::Refused("the coordinator is another cluster's".to_owned()));
+            self.uplink.leader = None;
+            return;
+        }
+        self.follow(now, &feed);
+        if let Feed::Whole(_) = feed {
+            // A deposed leader can no longer end the world-line, and this view shows if it did.
+            let term = self.uplink.term;
+            self.uplink.flush_for.take_if(|asker| *asker != term);
+            self.uplink.is_in_step = true;
+            self.uplink.start_afresh();
+            self.shards.iter_mut().for_each(|shard| shard.versions.report_again());
+        }
+        self.subscribers.relay(feed, &mut self.links);
+    }
+
+    fn handle_grant(&mut self, now: Time, beat: Beat) {
+        let (Some(view), uplink) = (&self.view, &mut self.uplink) else { return };
+        uplink.lease_until = uplink.lease_until.max(beat.sent + view.settings.lease);
+        uplink.is_urgent_beat_out &= beat.number + 1 < uplink.next_beat;
+        let is_keepalive_due = now >= uplink.keepalive_at;
+        if is_keepalive_due {
+            uplink.keepalive_at = now + KEEPALIVE_EVERY;
+        }
+        self.subscribers.handle_grant(beat, is_keepalive_due, &mut self.links);
+    }
+
+    /// Tells the leader whatever is new or due, in one message.
+    pub(super) fn send_pulse(&mut self, now: Time) {
+        let Some(leader) = self.uplink.leader.filter(|_| self.uplink.is_in_step) else { return };
+        let is_all_reported = self.collect_reports(now);
+        let (Some(view), uplink) = (&self.view, &mut self.uplink) else { return };
+        let mut pulse = Pulse {
+            worldline: view.frontier.worldline,
+            revision: view.revision,
+            beat: uplink.poll_beat(now, view.settings.lease),
+            highest: self.highest,
+            is_flushed: uplink.is_flushing() && is_all_reported,
+            is_stopping: self.stop_at.is_some(),
+            ..Pulse::default()
+        };
+        let are_states_due = now >= uplink.states_at;
+        if are_states_due {
+            let full_copies = view.settings.full_copies();
+            pulse.states.extend(self.shards.iter().map(|shard| shard.state(now, full_copies)));
+            pulse.states.extend(self.loads.iter().map(|(&shard, load)| load.state(shard)));
+            uplink.states_at = now + STATES_EVERY;
+        }
+        if are_states_due
+            || pulse.beat.is_some()
+            || pulse.highest > uplink.said_highest
+            || (pulse.is_flushed && !uplink.has_said_flushed)
+            || uplink.reports_by.is_some_and(|by| is_all_reported || now >= by)
+        {
+            (pulse.reports, uplink.reports_by) = (std::mem::take(&mut uplink.reports), None);
+            (uplink.said_highest, uplink.has_said_flushed) = (pulse.highest, pulse.is_flushed);
+            self.links.send(leader, &Message::Pulse(pulse));
+        }
+        self.tend_at =
+            self.tend_at.min(uplink.beat_at).min(uplink.reports_by.unwrap_or(uplink.beat_at));
+    }
+
+    /// Returns whether every sealed version has now been reported. During a flush, all are sealed.
+    fn collect_reports(&mut self, now: Time) -> bool {
+        let mut is_all_reported = true;
+        for shard in self.shards.iter_mut().filter(|shard| shard.is_in_service()) {
+            while let Some(report) = shard.versions.poll_report(|at| shard.writer.is_persisted(at))
+            {
+                self.uplink.reports.push(ShardReport {
+                    shard: shard.id,
+                    tenure: shard.tenure,
+                    report,
+                });
+                self.uplink.reports_by.get_or_insert(now + REPORT_PATIENCE);
+            }
+            is_all_reported &= shard.versions.oldest_unpersisted().is_none()
+                && !(self.uplink.is_flushing() && shard.versions.is_used());
+        }
+        is_all_reported
+    }
+}
