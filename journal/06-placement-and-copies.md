@@ -1,0 +1,25 @@
+# One fixed worker for each shard on each node, and copies that retire in two steps
+
+**Who touches the files.** When a machine dies, a node that kept a copy becomes the owner and loads the same files. If a
+separate process kept copies, two processes would share a directory, one deleting while the other reads. The options were
+a lock for each directory, which a paused process holds for ever, or a fixed rule. We chose the rule: on any node, the
+worker for a shard is a function of the shard's id. Placement then names only nodes.
+
+It costs something. A hot shard cannot be moved to a quieter worker of the same node.
+
+**Runs, not stripes.** Founders get runs of consecutive shards, and split them into runs among their workers. With
+`shard % nodes`, any realm of neighbouring shards would be spread over every disk, and dependency tracking could spare
+nobody.
+
+**Removing a copy.** The first idea was to drop a surplus copy as soon as the others held the committed position. That
+loses data. With one copy, during a move, the old node may be the first to sync a version, which is then reported and
+committed on its word alone; if it now deletes its files and the new owner crashes, the version is gone. So a copy first
+*retires*: the owner stops counting it, notes the end of the log, and says when that is committed and held by the others.
+Only then does it leave the list.
+
+Deleting has a race of its own. A keeper may hear "you are no longer a copy" late, after it has been made one again and has
+acknowledged new blocks. So each job carries the revision of the owner's view, and files are deleted only on the word of a
+newer one.
+
+**Serving.** A loaded shard does not serve until enough copies hold its committed position. Otherwise a node that is cut
+off from its peers could take a shard, and stall everyone who came to depend on it.
