@@ -1,0 +1,186 @@
+//! One connection's bytes, and the order of its commands.
+//!
+//! A command starts only when the one before it has been answered. That is what makes a pipeline a
+//! prefix: nothing can overtake a command that then fails to run.
+
+use std::net::SocketAddr;
+
+use tidemark_client::{Answer, Failure};
+use tidemark_dpr::{Frontier, Session, Time};
+
+use super::buffer::Buffer;
+use super::conversation::{Conversation, Step, Turn};
+use super::data::Run;
+use super::resp::{Limits, Parser};
+
+/// How many commands a connection may run before the others have had a turn.
+const COMMANDS_PER_TURN: usize = 64;
+/// How far reading may get ahead of running.
+const MAX_READ_AHEAD_BYTES: usize = 64 << 10;
+/// Commands stop running while this much waits to be sent. Stock clients write a whole pipeline
+/// before they read any of it, so as much again may then be read ahead.
+const MAX_BACKLOG_BYTES: usize = 16 << 20;
+
+pub struct Connection {
+    input: Buffer,
+    parser: Parser,
+    /// The input holds no whole command.
+    is_starved: bool,
+    has_input_ended: bool,
+    /// The peer is gone, or has been dropped.
+    is_abandoned: bool,
+    /// When the next command gives up waiting for the gateway's first view.
+    parked_until: Option<Time>,
+    conversation: Conversation,
+}
+
+impl Connection {
+    pub fn new(conversation: Conversation) -> Connection {
+        Connection {
+            input: Buffer::default(),
+            parser: Parser::default(),
+            is_starved: true,
+            has_input_ended: false,
+            is_abandoned: false,
+            parked_until: None,
+            conversation,
+        }
+    }
+
+    #[inline]
+    pub fn receive(&mut self, bytes: &[u8]) {
+        if !self.conversation.is_over {
+            self.input.tail().extend_from_slice(bytes);
+            self.is_starved = false;
+        }
+    }
+
+    pub fn end_input(&mut self) {
+        self.has_input_ended = true;
+    }
+
+    pub fn abandon(&mut self) {
+        (self.input, self.parser) = Default::default();
+        (self.is_abandoned, self.parked_until) = (true, None);
+        self.conversation.abandon();
+    }
+
+    /// Returns whether that lets commands run again.
+    #[inline]
+    pub fn sent(&mut self, count: usize) -> bool {
+        let was_backlogged = self.is_backlogged();
+        self.conversation.output.take(count);
+        was_backlogged && !self.is_backlogged()
+    }
+
+    #[inline]
+    pub fn complete(&mut self, turn: &mut Turn, session: Session, result: Result<Answer, Failure>) {
+        if self.is_abandoned {
+            return self.conversation.pending = None;
+        }
+        self.conversation.complete(turn, session, result);
+    }
+
+    pub fn catch_up(&mut self, frontier: &Frontier) {
+        if let Some(session) = &mut self.conversation.session {
+            session.catch_up(frontier);
+        }
+    }
+
+    /// Runs commands until one has to wait. Returns whether it stopped only to be fair.
+    pub fn run(&mut self, turn: &mut Turn) -> bool {
+        if self.conversation.stranger_until.is_some_and(|until| until <= turn.now.time) {
+            self.abandon();
+        }
+        for _ in 0..COMMANDS_PER_TURN {
+            let is_held = self.conversation.pending.is_some() || self.is_backlogged();
+            if is_held || self.conversation.is_over || !self.run_next(turn) {
+                return false;
+            }
+        }
+        true
+    }
+
+    /// Returns whether there was a command, and it was taken from the input.
+    #[inline]
+    fn run_next(&mut self, turn: &mut Turn) -> bool {
+        let conversation = &mut self.conversation;
+        let limits = if conversation.is_stranger() { Limits::STRANGER } else { Limits::TRUSTED };
+        if let Some(until) = self.parked_until.take() {
+            turn.deadline = until;
+        }
+        let step = match self.parser.parse(self.input.bytes(), limits) {
+            Ok(Some(args)) => conversation.execute(turn, &args),
+            Ok(None) => {
+                self.is_starved = true;
+                conversation.is_over = self.has_input_ended;
+                return false;
+            }
+            Err(error) => {
+                conversation.end_with(error);
+                return false;
+            }
+        };
+        if let Step::NeedsView = step {
+            self.parked_until = Some(turn.deadline);
+            return false;
+        }
+        self.input.take(self.parser.finish());
+        if let Step::Run(mut run) = step {
+            while self.extend(turn, &mut run) {
+                self.input.take(self.parser.finish());
+            }
+            self.conversation.submit_run(turn, run);
+        }
+        turn.restart_clock();
+        true
+    }
+
+    /// Adds the next command to `run`, if it has arrived and belongs there.
+    #[inline]
+    fn extend(&mut self, turn: &mut Turn, run: &mut Run) -> bool {
+        let next = self.parser.parse(self.input.bytes(), Limits::TRUSTED);
+        matches!(next, Ok(Some(args)) if run.extend(turn, &args))
+    }
+
+    #[inline]
+    pub fn unsent(&self) -> &[u8] {
+        self.conversation.output.bytes()
+    }
+
+    /// A conversation that is over discards its input, so that a peer which is still writing can
+    /// get as far as reading the last reply.
+    #[inline]
+    pub fn wants_input(&self) -> bool {
+        let is_patient = self.is_backlogged() && !self.conversation.is_stranger();
+        let most = if is_patient { MAX_BACKLOG_BYTES } else { MAX_READ_AHEAD_BYTES };
+        let has_room = self.is_starved || self.input.bytes().len() < most;
+        !self.has_input_ended && !self.is_abandoned && (has_room || self.conversation.is_over)
+    }
+
+    #[inline]
+    pub fn is_finished(&self) -> bool {
+        self.conversation.is_over && self.conversation.pending.is_none() && self.unsent().is_empty()
+    }
+
+    /// When it next needs a turn, even if nothing happens.
+    #[inline]
+    pub fn alarm(&self) -> Option<Time> {
+        self.parked_until.or(self.conversation.stranger_until)
+    }
+
+    #[inline]
+    pub fn held_bytes(&self) -> usize {
+        self.input.held_bytes() + self.parser.held_bytes() + self.conversation.held_bytes()
+    }
+
+    pub fn peer(&self) -> SocketAddr {
+        self.conversation.peer
+    }
+
+    #[inline]
+    fn is_backlogged(&self) -> bool {
+        let is_stranger = self.conversation.is_stranger();
+        self.unsent().len() >= if is_stranger { Limits::STRANGER.bytes } else { MAX_BACKLOG_BYTES }
+    }
+}

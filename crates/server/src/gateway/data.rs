@@ -1,0 +1,211 @@
+//! Data commands on a connection's own session, alone, pipelined, or in a transaction.
+
+use tidemark_client::{Answer, Call, Failure, Mode};
+use tidemark_dpr::{Session, ShardId};
+use tidemark_store::{Command, Route, encode_command, shard_of};
+use tidemark_wire::{MAX_REQUEST_BYTES, View};
+
+use super::catalog::Verb;
+use super::conversation::{Conversation, Pending, Step, Turn};
+use super::refusal::Refusal;
+
+const MAX_RUN_OPERATIONS: u32 = 64;
+/// Bounds a run's commands. Nothing can bound its replies beforehand, so runs start short, and
+/// lengthen only while their replies stay under this too.
+const MAX_RUN_BYTES: usize = 64 << 10;
+const MAX_TRANSACTION_COMMANDS: usize = 1 << 20;
+/// Leaves room for each command's length.
+const MAX_TRANSACTION_BYTES: usize = MAX_REQUEST_BYTES - 8 * MAX_TRANSACTION_COMMANDS;
+
+/// Appends a command to `out`, and checks its name and its number of arguments.
+#[inline]
+pub fn encode<'a>(out: &'a mut Vec<u8>, args: &[&[u8]]) -> Result<Command<'a>, Refusal> {
+    let start = out.len();
+    encode_command(out, args);
+    Ok(Command::parse(&out[start..])?.0)
+}
+
+/// The one shard that must run a command, or `None` if they all must.
+#[inline]
+pub fn shard_for(route: Route, view: &View) -> Option<ShardId> {
+    match route {
+        Route::Slot(slot) => Some(shard_of(slot, view.settings.shards)),
+        Route::Anywhere => Some(ShardId(0)),
+        Route::EveryShard => None,
+    }
+}
+
+/// Consecutive commands for one shard, in the turn's scratch. They run together or not at all.
+pub struct Run {
+    shard: ShardId,
+    operations: u32,
+    limit: u32,
+    /// Whether its first command is refused at the memory limit. If not, no such command may
+    /// join, so that `OOM` is always the right answer to the first.
+    may_grow: bool,
+}
+
+impl Run {
+    /// Adds the command if it belongs. If not, it is judged in its own turn.
+    pub fn extend(&mut self, turn: &mut Turn, args: &[&[u8]]) -> bool {
+        let length = turn.scratch.len();
+        let bytes = length + args.iter().map(|arg| arg.len() + 1).sum::<usize>();
+        let is_data = args.first().is_some_and(|name| Verb::named(name).is_none());
+        if self.operations == self.limit || bytes > MAX_RUN_BYTES || !is_data {
+            return false;
+        }
+        let found = encode(turn.scratch, args).ok().filter(|c| self.may_grow || !c.may_grow());
+        let route = found.and_then(|command| command.route().ok());
+        let belongs = route.and_then(|route| shard_for(route, turn.view())) == Some(self.shard);
+        if belongs {
+            self.operations += 1;
+        } else {
+            turn.scratch.truncate(length);
+        }
+        belongs
+    }
+}
+
+/// The commands since `MULTI`.
+#[derive(Default)]
+pub struct Transaction {
+    encoded: Vec<u8>,
+    ends: Vec<usize>,
+    is_spoiled: bool,
+}
+
+impl Transaction {
+    /// A command was refused, so `EXEC` will be too.
+    pub fn spoil(&mut self) {
+        *self = Transaction { is_spoiled: true, ..Transaction::default() };
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        self.encoded.capacity() + self.ends.capacity() * size_of::<usize>()
+    }
+
+    fn queue(&mut self, args: &[&[u8]]) -> Result<(), Refusal> {
+        if encode(&mut self.encoded, args)?.route()? == Route::EveryShard {
+            return Err(Refusal::other("a cluster-wide command is not allowed in a transaction"));
+        }
+        self.ends.push(self.encoded.len());
+        if self.encoded.len() > MAX_TRANSACTION_BYTES || self.ends.len() > MAX_TRANSACTION_COMMANDS
+        {
+            return Err(Refusal::other("the transaction is too large; split it"));
+        }
+        Ok(())
+    }
+
+    /// Appends the whole as the one command `EXEC`.
+    pub fn encode<'a>(&self, out: &'a mut Vec<u8>) -> Result<Command<'a>, Refusal> {
+        if self.is_spoiled {
+            return Err(Refusal::ExecAbort);
+        }
+        let starts = [&0].into_iter().chain(&self.ends);
+        let commands = starts.zip(&self.ends).map(|(&start, &end)| &self.encoded[start..end]);
+        encode(out, &[&b"exec"[..]].into_iter().chain(commands).collect::<Vec<_>>())
+    }
+}
+
+impl Conversation {
+    #[inline]
+    pub fn start_data(&mut self, turn: &mut Turn, args: &[&[u8]]) -> Result<Step, Refusal> {
+        turn.scratch.clear();
+        let command = encode(turn.scratch, args)?;
+        let (route, may_grow) = (command.route()?, command.may_grow());
+        if let Some(outcome) = self.data_without_view(turn) {
+            return outcome;
+        }
+        match shard_for(route, turn.view()) {
+            Some(shard) => {
+                Ok(Step::Run(Run { shard, operations: 1, limit: self.run_limit, may_grow }))
+            }
+            None => self.start_sweep(turn, args),
+        }
+    }
+
+    #[inline]
+    fn data_without_view(&mut self, turn: &Turn) -> Option<Result<Step, Refusal>> {
+        let outcome = turn.without_view(Refusal::NotRun)?;
+        self.is_over = outcome.is_err();
+        Some(outcome)
+    }
+
+    #[inline]
+    pub fn submit_run(&mut self, turn: &mut Turn, Run { shard, operations, .. }: Run) {
+        let (commands, deadline) = (&turn.scratch[..], Some(turn.deadline));
+        let call = Call { shard, commands, operations, mode: Mode::Native, deadline };
+        turn.core.submit(turn.now, self.take_session(), call, turn.id);
+        self.pending = Some(Pending::Run { operations });
+    }
+
+    #[inline]
+    pub fn finish_run(&mut self, session: Session, count: u32, result: Result<Answer, Failure>) {
+        self.session = Some(session);
+        match result {
+            Ok(Answer { replies, .. }) => {
+                let is_small = replies.len() <= MAX_RUN_BYTES;
+                self.run_limit = if is_small { MAX_RUN_OPERATIONS.min(4 * count) } else { 1 };
+                self.relay(&replies, count);
+            }
+            Err(failure) => self.fail_data(failure, count),
+        }
+    }
+
+    /// A lost session refuses whatever follows by itself. After any other failure only closing
+    /// keeps a credit from running behind its unexecuted debit.
+    #[cold]
+    pub fn fail_data(&mut self, failure: Failure, commands: u32) {
+        let Failure::Lost(rollback) = failure else {
+            return self.end_with(Refusal::of_connection(failure));
+        };
+        for _ in 0..commands {
+            self.reply().error(rollback);
+        }
+    }
+
+    /// Any command between `MULTI` and its end.
+    pub fn in_transaction(
+        &mut self,
+        turn: &mut Turn,
+        verb: Option<Verb>,
+        args: &[&[u8]],
+    ) -> Result<Step, Refusal> {
+        match (verb, args) {
+            (Some(Verb::Exec), [_]) => return self.exec(turn),
+            (Some(Verb::Exec), _) => return Err(Refusal::arity("exec")),
+            (Some(Verb::Session), [_, rest @ ..]) => {
+                return self.session_in_transaction(turn, rest);
+            }
+            (Some(Verb::Discard), [_]) => {
+                self.transaction = None;
+                self.reply().ok();
+            }
+            (Some(Verb::Multi), [_]) => {
+                // Redis refuses this without spoiling the transaction.
+                self.reply().error("ERR MULTI calls can not be nested");
+            }
+            (Some(verb @ (Verb::Quit | Verb::Reset | Verb::Unsupported(_))), _) => {
+                return self.local_command(turn, verb, args);
+            }
+            (None | Some(Verb::Ping | Verb::Echo), _) => {
+                self.transaction.as_mut().expect("the caller checked").queue(args)?;
+                self.reply().status("QUEUED");
+            }
+            _ => return Err(Refusal::other("Command not allowed inside a transaction")),
+        }
+        Ok(Step::Taken)
+    }
+
+    fn exec(&mut self, turn: &mut Turn) -> Result<Step, Refusal> {
+        if let Some(outcome) = self.data_without_view(turn) {
+            return outcome;
+        }
+        turn.scratch.clear();
+        let transaction = self.transaction.take().expect("the caller checked");
+        let command = transaction.encode(turn.scratch)?;
+        let (route, may_grow) = (command.route()?, command.may_grow());
+        let shard = shard_for(route, turn.view()).expect("checked as each was queued");
+        Ok(Step::Run(Run { shard, operations: 1, limit: 1, may_grow }))
+    }
+}

@@ -1,0 +1,144 @@
+//! The gateway as a process: a thread for each listening socket, which deals new connections to
+//! the least busy of the threads that serve them.
+
+use std::io::{self, ErrorKind, Write};
+use std::net::{IpAddr, SocketAddr, TcpListener, TcpStream};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, mpsc};
+use std::thread;
+use std::time::Duration;
+
+use mio::Waker;
+use rustix::process::{Resource, getrlimit};
+use socket2::{SockRef, TcpKeepalive};
+use tidemark_client::{Options, Reactor};
+use tidemark_wire::net::{self, Security, Tls};
+
+use super::driver::{Arrival, Driver};
+use super::{Gateway, GatewayConfig};
+
+const MAX_CLIENTS: usize = 65_536;
+/// Clients may not use the last quarter of the process's descriptors, which links to workers need.
+const CLIENT_SHARE_OF_FILES: (u64, u64) = (3, 4);
+/// Connections accepted and not yet taken up by their thread. The rest wait in the kernel.
+const MAX_ARRIVALS: usize = 1024;
+const ACCEPT_PAUSE: Duration = Duration::from_millis(20);
+/// How long a connection is silent before TCP asks whether its peer is still there.
+const KEEPALIVE: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Debug)]
+pub struct GatewayOptions {
+    pub listen: Vec<SocketAddr>,
+    /// Some workers' addresses.
+    pub seeds: Vec<SocketAddr>,
+    pub source_ip: Option<IpAddr>,
+    pub threads: usize,
+    pub op_timeout: Duration,
+    /// With TLS files, clients must use TLS too.
+    pub security: Security,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum GatewayError {
+    #[error("the gateway cannot start: {0}")]
+    Start(#[from] io::Error),
+    #[error("the gateway cannot wait for its sockets: {0}")]
+    Poll(io::Error),
+}
+
+/// The way to one serving thread.
+struct Door {
+    arrivals: mpsc::SyncSender<Arrival>,
+    waker: Arc<Waker>,
+    clients: Arc<AtomicUsize>,
+}
+
+/// Serves until something fails. A gateway has nothing to save, so any signal may simply end it.
+pub fn run(options: GatewayOptions) -> Result<(), GatewayError> {
+    let listeners = options.listen.iter().map(|&address| blocking_listener(address));
+    let listeners = listeners.collect::<io::Result<Vec<_>>>()?;
+    let tls = options.security.tls.as_ref().map(Tls::server).transpose()?;
+    let (failed, failures) = mpsc::channel();
+    let doors = (0..options.threads.max(1)).map(|index| serve(index, &options, &tls, &failed));
+    let doors = doors.collect::<io::Result<Arc<[Door]>>>()?;
+    let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    let (share, of) = CLIENT_SHARE_OF_FILES;
+    let max_clients = (files / of * share).min(MAX_CLIENTS as u64) as usize;
+    for listener in listeners {
+        let doors = doors.clone();
+        let accepting = move || accept(&listener, &doors, max_clients);
+        thread::Builder::new().name("accept".into()).spawn(accepting)?;
+    }
+    tracing::info!(listen = ?options.listen, threads = doors.len(), max_clients, "gateway started");
+    drop(failed);
+    Err(GatewayError::Poll(failures.recv().expect("a serving thread ends only with an error")))
+}
+
+fn blocking_listener(address: SocketAddr) -> io::Result<TcpListener> {
+    let listener = TcpListener::from(net::listen(address)?);
+    listener.set_nonblocking(false)?;
+    Ok(listener)
+}
+
+fn serve(
+    index: usize,
+    options: &GatewayOptions,
+    tls: &Option<Tls>,
+    failed: &mpsc::Sender<io::Error>,
+) -> io::Result<Door> {
+    let GatewayOptions { seeds, source_ip, op_timeout, security, .. } = options.clone();
+    let password = security.password.clone();
+    let first_client_id = (index as u64) << 40 | 1;
+    let gateway = Gateway::new(GatewayConfig { op_timeout, password, first_client_id });
+    let mut reactor =
+        Reactor::new(&Options { seeds, source_ip, security }).map_err(io::Error::other)?;
+    let (arrivals, inbox) = mpsc::sync_channel(MAX_ARRIVALS);
+    let door = Door { arrivals, waker: reactor.hub().waker(), clients: Arc::default() };
+    let driver = Driver::new(reactor, gateway, inbox, door.clients.clone(), tls.clone());
+    let failed = failed.clone();
+    thread::Builder::new()
+        .name(format!("gateway-{index}"))
+        .spawn(move || failed.send(driver.run()))?;
+    Ok(door)
+}
+
+fn accept(listener: &TcpListener, doors: &[Door], max_clients: usize) {
+    let mut is_failing = false;
+    loop {
+        match listener.accept() {
+            Ok((socket, peer)) => {
+                is_failing = false;
+                if let Err(error) = admit(socket, peer, doors, max_clients) {
+                    tracing::debug!(%peer, %error, "lost a client as it connected");
+                }
+            }
+            Err(error) if error.kind() == ErrorKind::ConnectionAborted => {}
+            Err(error) => {
+                if !std::mem::replace(&mut is_failing, true) {
+                    tracing::warn!(%error, "accepting no clients for now");
+                }
+                thread::sleep(ACCEPT_PAUSE);
+            }
+        }
+    }
+}
+
+fn admit(
+    mut socket: TcpStream,
+    peer: SocketAddr,
+    doors: &[Door],
+    max_clients: usize,
+) -> io::Result<()> {
+    socket.set_nonblocking(true)?;
+    let clients = |door: &Door| door.clients.load(Relaxed);
+    if doors.iter().map(clients).sum::<usize>() >= max_clients {
+        return socket.write_all(b"-ERR max number of clients reached\r\n");
+    }
+    socket.set_nodelay(true)?;
+    SockRef::from(&socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE))?;
+    let door = doors.iter().min_by_key(|door| clients(door)).expect("there is a thread");
+    door.clients.fetch_add(1, Relaxed);
+    door.arrivals.send(Arrival { socket, peer }).map_err(io::Error::other)?;
+    door.waker.wake()
+}

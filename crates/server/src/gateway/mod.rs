@@ -1,0 +1,25 @@
+//! The gateway speaks the Redis protocol on one side, and is a native client on the other.
+//!
+//! It keeps nothing that matters. A connection's own session ends with the connection, and a token
+//! carries all that is known of its session, so a gateway may die at any moment.
+//!
+//! [`resp`] reads commands and writes replies. [`Gateway`] is a state machine that runs each
+//! connection's commands strictly in order, one request at a time. [`run`] gives each of a few
+//! threads its own `Gateway`, its own client and a share of the sockets. They share nothing.
+
+mod buffer;
+mod catalog;
+mod connection;
+mod conversation;
+mod data;
+mod driver;
+mod listen;
+mod local;
+mod machine;
+mod refusal;
+pub mod resp;
+mod session;
+mod sweep;
+
+pub use listen::{GatewayError, GatewayOptions, run};
+pub use machine::{ConnectionId, Gateway, GatewayConfig};

@@ -1,0 +1,92 @@
+//! The top-level errors of the contract, and which one a failure is to each kind of request.
+
+use tidemark_client::Failure;
+use tidemark_dpr::Rollback;
+use tidemark_store::{CommandError, CrossSlot};
+use tidemark_wire::BadToken;
+
+/// Why a command has no result. It is displayed as the error that the client gets.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    #[error(transparent)]
+    Rollback(#[from] Rollback),
+    #[error("TRYAGAIN the shard could not be reached in time; the command was not executed")]
+    NotRun,
+    #[error("TRYAGAIN this gateway cannot learn the cluster's state just now")]
+    CannotKnow,
+    #[error("INDOUBT the command may or may not have been executed")]
+    InDoubt,
+    #[error("OOM command not allowed when used memory > 'maxmemory'.")]
+    OutOfMemory,
+    #[error("BADTOKEN {0}")]
+    BadToken(#[from] BadToken),
+    #[error("BADTOKEN the session has moved past this token; always use the newest")]
+    Superseded,
+    #[error("NOAUTH Authentication required.")]
+    NoAuth,
+    #[error("WRONGPASS invalid username-password pair or user is disabled.")]
+    WrongPassword,
+    #[error("NOPROTO unsupported protocol version")]
+    NoProtocol,
+    #[error("EXECABORT Transaction discarded because of previous errors.")]
+    ExecAbort,
+    #[error(transparent)]
+    Command(#[from] CommandError),
+    #[error(transparent)]
+    CrossSlot(#[from] CrossSlot),
+    #[error("ERR {0}")]
+    Other(String),
+}
+
+impl Refusal {
+    pub fn other(reason: impl Into<String>) -> Refusal {
+        Refusal::Other(reason.into())
+    }
+
+    pub fn arity(name: &'static str) -> Refusal {
+        CommandError::Arity(name).into()
+    }
+
+    pub fn syntax() -> Refusal {
+        Refusal::other("syntax error")
+    }
+
+    pub fn subcommand(command: &str, subcommand: &[u8]) -> Refusal {
+        let shown = subcommand[..subcommand.len().min(128)].escape_ascii();
+        Refusal::Other(format!(
+            "unknown subcommand or wrong number of arguments for '{shown}' of {command}"
+        ))
+    }
+
+    /// For `SESSION DO`.
+    pub fn of_token(failure: Failure) -> Refusal {
+        match failure {
+            Failure::Lost(rollback) => rollback.into(),
+            Failure::Expired => BadToken::Expired.into(),
+            Failure::Stale => Refusal::Superseded,
+            Failure::NotRun => Refusal::NotRun,
+            Failure::InDoubt => Refusal::InDoubt,
+            Failure::OutOfMemory => Refusal::OutOfMemory,
+            Failure::Invalid(reason) => {
+                Refusal::other(reason.strip_prefix("ERR ").unwrap_or(&reason))
+            }
+        }
+    }
+
+    /// For `SESSION RETRY`. That this attempt did not run says nothing about the others.
+    pub fn of_retry(failure: Failure) -> Refusal {
+        match failure {
+            Failure::NotRun | Failure::OutOfMemory => Refusal::InDoubt,
+            failure => Refusal::of_token(failure),
+        }
+    }
+
+    /// For a connection's own session, which has no token to blame.
+    pub fn of_connection(failure: Failure) -> Refusal {
+        match failure {
+            Failure::Expired => Refusal::other("this connection's session has expired; reconnect"),
+            Failure::Stale => Refusal::InDoubt,
+            failure => Refusal::of_token(failure),
+        }
+    }
+}

@@ -1,0 +1,295 @@
+//! The `SESSION` commands.
+//!
+//! `DO` and `RETRY` are *errands*: a token's session is unpacked, lent to the client for one
+//! request, and packed again. `INFO`, `WAIT` and `ACK` are *inquiries*, answered from the view.
+//!
+//! A view may lag another gateway's, and a token may have been there. So "all of it is committed"
+//! can be said from any view, but "only this much" needs one that was confirmed after the question
+//! came. A connection's own session has met no other gateway, and this one's view never goes back.
+
+use std::time::Duration;
+
+use tidemark_client::{Answer, Call, Failure, Mode};
+use tidemark_dpr::{AckError, Session, ShardId, Standing, Time, WorldLine};
+use tidemark_wire::{Release, Token};
+
+use super::catalog::Verb;
+use super::conversation::{Conversation, Keyword, Pending, Step, Turn, integer};
+use super::data::{encode, shard_for};
+use super::refusal::Refusal;
+
+/// How long past its limit a `WAIT` may spend on confirming its figure.
+const WAIT_GRACE: Duration = Duration::from_secs(1);
+
+pub struct Errand {
+    is_retry: bool,
+    /// Where it leaves a receipt, if it is a write.
+    writes: Option<ShardId>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Inquiry {
+    question: Question,
+    holder: Holder,
+    stage: Stage,
+}
+
+#[derive(Clone, Copy)]
+enum Question {
+    Info,
+    Wait { until: Time },
+    Ack(WorldLine),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Holder {
+    Connection,
+    Token { receipt: Option<(ShardId, u64)> },
+}
+
+/// What has been tried so far. It only moves forward, so an inquiry always ends.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Stage {
+    Asked,
+    Waited,
+    Confirmed,
+    Unconfirmable,
+}
+
+enum Verdict {
+    Answer,
+    Wait { until: Time },
+    Confirm,
+    Refuse(Failure),
+    NotRolledBack(WorldLine),
+}
+
+impl Inquiry {
+    fn judge(self, session: &mut Session, turn: &Turn) -> Verdict {
+        let frontier = &turn.view().frontier;
+        let is_confirmed = self.stage == Stage::Confirmed;
+        if let Question::Ack(worldline) = self.question {
+            return match session.acknowledge(worldline, frontier) {
+                Ok(()) => Verdict::Answer,
+                Err(AckError::Expired) => Verdict::Refuse(Failure::Expired),
+                Err(AckError::Undecided) => Verdict::Confirm,
+                Err(_) if worldline > frontier.worldline && !is_confirmed => Verdict::Confirm,
+                Err(AckError::WrongWorldLine(_)) => Verdict::NotRolledBack(worldline),
+            };
+        }
+        let is_sure = is_confirmed || self.holder == Holder::Connection;
+        match (session.catch_up(frontier), self.question) {
+            (Standing::Lost(rollback), _) => Verdict::Refuse(Failure::Lost(rollback)),
+            (Standing::Expired, _) => Verdict::Refuse(Failure::Expired),
+            (Standing::Current, _) if session.committed() == session.issued() => Verdict::Answer,
+            (_, Question::Wait { until })
+                if self.stage == Stage::Asked && turn.now.time < until =>
+            {
+                Verdict::Wait { until }
+            }
+            (Standing::Current, _) if is_sure => Verdict::Answer,
+            (Standing::Current | Standing::Undecided, _) => Verdict::Confirm,
+        }
+    }
+}
+
+impl Conversation {
+    pub fn session_command(&mut self, turn: &mut Turn, args: &[&[u8]]) -> Result<Step, Refusal> {
+        let [subcommand, args @ ..] = args else { return Err(Refusal::arity("session")) };
+        let (question, token) = match (Keyword::of(subcommand).bytes(), args) {
+            (b"DO", [token, _, ..]) => return self.start_errand(turn, false, token, &args[1..]),
+            (b"RETRY", [token, _, ..]) => return self.start_errand(turn, true, token, &args[1..]),
+            (b"NEW", []) => return self.new_token(turn),
+            (b"INFO", [] | [_]) => (Question::Info, args.first()),
+            (b"WAIT", [limit] | [limit, _]) => {
+                let until = turn.now.time + Duration::from_millis(integer(limit)?);
+                (Question::Wait { until }, args.get(1))
+            }
+            (b"ACK", [worldline] | [worldline, _]) => {
+                (Question::Ack(WorldLine(integer(worldline)?)), args.get(1))
+            }
+            (b"DO", _) => return Err(Refusal::arity("session|do")),
+            (b"RETRY", _) => return Err(Refusal::arity("session|retry")),
+            (b"NEW", _) => return Err(Refusal::arity("session|new")),
+            (b"INFO", _) => return Err(Refusal::arity("session|info")),
+            (b"WAIT", _) => return Err(Refusal::arity("session|wait")),
+            (b"ACK", _) => return Err(Refusal::arity("session|ack")),
+            _ => return Err(Refusal::subcommand("SESSION", subcommand)),
+        };
+        if let Some(outcome) = turn.without_view(Refusal::CannotKnow) {
+            return outcome;
+        }
+        let (session, holder) = match token.map(|text| decode(turn, text)).transpose()? {
+            Some(Token { session, receipt, .. }) => (session, Holder::Token { receipt }),
+            None => (self.take_session(), Holder::Connection),
+        };
+        self.pursue(turn, session, Inquiry { question, holder, stage: Stage::Asked });
+        Ok(Step::Taken)
+    }
+
+    /// `SESSION DO token EXEC` ends a transaction, and runs it in the token's session.
+    pub fn session_in_transaction(
+        &mut self,
+        turn: &mut Turn,
+        args: &[&[u8]],
+    ) -> Result<Step, Refusal> {
+        match args {
+            [subcommand, _, exec]
+                if matches!(Keyword::of(subcommand).bytes(), b"DO" | b"RETRY")
+                    && Verb::named(exec) == Some(Verb::Exec) =>
+            {
+                self.session_command(turn, args)
+            }
+            _ => Err(Refusal::other("Command not allowed inside a transaction")),
+        }
+    }
+
+    fn new_token(&mut self, turn: &mut Turn) -> Result<Step, Refusal> {
+        if let Some(outcome) = turn.without_view(Refusal::CannotKnow) {
+            return outcome;
+        }
+        let session = turn.core.new_session();
+        self.reply().bulk(next_token(turn, session, None));
+        Ok(Step::Taken)
+    }
+
+    fn start_errand(
+        &mut self,
+        turn: &mut Turn,
+        is_retry: bool,
+        token: &[u8],
+        args: &[&[u8]],
+    ) -> Result<Step, Refusal> {
+        let too_late = if is_retry { Refusal::InDoubt } else { Refusal::NotRun };
+        if let Some(outcome) = turn.without_view(too_late) {
+            return outcome;
+        }
+        let transaction = self.transaction.take();
+        let Token { mut session, made, receipt } = decode(turn, token)?;
+        turn.scratch.clear();
+        let command = match (transaction, Verb::named(args[0])) {
+            (Some(transaction), _) => transaction.encode(turn.scratch)?,
+            (None, None | Some(Verb::Ping | Verb::Echo)) => encode(turn.scratch, args)?,
+            (None, Some(Verb::Unsupported(feature))) => return Err(feature.refusal(args[0])),
+            (None, Some(_)) => return Err(Refusal::other("a session runs only data commands")),
+        };
+        let (route, is_write) = (command.route()?, command.is_write());
+        let cluster_wide = || Refusal::other("a cluster-wide command cannot be run with a token");
+        let shard = shard_for(route, turn.view()).ok_or_else(cluster_wide)?;
+        let writes = is_write.then_some(shard);
+
+        // A write to the same shard replaces the old receipt anyway.
+        if let Some((shard, number)) = receipt.filter(|&(shard, _)| Some(shard) != writes)
+            && session.catch_up(&turn.view().frontier) == Standing::Current
+        {
+            let (worldline, session) = (session.worldline(), session.id());
+            turn.core.release(Release { worldline, shard, session, number });
+        }
+        let stamp = made.into();
+        let mode = if is_retry { Mode::Retry { stamp } } else { Mode::Token { stamp } };
+        let (commands, deadline) = (&turn.scratch[..], Some(turn.deadline));
+        let call = Call { shard, commands, operations: 1, mode, deadline };
+        turn.core.submit(turn.now, session, call, turn.id);
+        self.pending = Some(Pending::Errand(Errand { is_retry, writes }));
+        Ok(Step::Taken)
+    }
+
+    pub fn finish_errand(
+        &mut self,
+        turn: &Turn,
+        session: Session,
+        errand: Errand,
+        result: Result<Answer, Failure>,
+    ) {
+        match result {
+            Ok(answer) => {
+                let receipt = errand.writes.map(|shard| (shard, session.issued()));
+                self.reply().array(2).bulk(next_token(turn, session, receipt));
+                self.relay(&answer.replies, 1);
+            }
+            Err(failure) => {
+                let refusal = if errand.is_retry { Refusal::of_retry } else { Refusal::of_token };
+                self.reply().error(refusal(failure));
+            }
+        }
+    }
+
+    /// However the wait or the confirmation ended, the view now shows why.
+    pub fn resume_inquiry(
+        &mut self,
+        turn: &mut Turn,
+        session: Session,
+        mut inquiry: Inquiry,
+        result: Result<Answer, Failure>,
+    ) {
+        if inquiry.stage == Stage::Confirmed && result == Err(Failure::NotRun) {
+            inquiry.stage = Stage::Unconfirmable;
+        }
+        self.pursue(turn, session, inquiry);
+    }
+
+    fn pursue(&mut self, turn: &mut Turn, mut session: Session, inquiry: Inquiry) {
+        let is_own = inquiry.holder == Holder::Connection;
+        let outcome = match inquiry.judge(&mut session, turn) {
+            Verdict::Wait { until } => {
+                turn.core.wait_committed(turn.now, session, Some(until), turn.id);
+                self.pending = Some(Pending::Inquiry(Inquiry { stage: Stage::Waited, ..inquiry }));
+                return;
+            }
+            Verdict::Confirm if inquiry.stage < Stage::Confirmed => {
+                let deadline = match inquiry.question {
+                    Question::Wait { .. } => turn.deadline.min(turn.now.time + WAIT_GRACE),
+                    _ => turn.deadline,
+                };
+                turn.core.confirm(turn.now, session, Some(deadline), turn.id);
+                let stage = Stage::Confirmed;
+                self.pending = Some(Pending::Inquiry(Inquiry { stage, ..inquiry }));
+                return;
+            }
+            Verdict::Answer => Ok(()),
+            Verdict::Confirm => Err(Refusal::CannotKnow),
+            Verdict::Refuse(failure) if is_own => Err(Refusal::of_connection(failure)),
+            Verdict::Refuse(failure) => Err(Refusal::of_token(failure)),
+            Verdict::NotRolledBack(worldline) => {
+                Err(Refusal::other(AckError::WrongWorldLine(worldline).to_string()))
+            }
+        };
+        match outcome {
+            Ok(()) => self.answer(turn, &session, inquiry),
+            Err(refusal) => _ = self.reply().error(refusal),
+        }
+        if is_own {
+            self.session = Some(session);
+        }
+    }
+
+    fn answer(&mut self, turn: &Turn, session: &Session, inquiry: Inquiry) {
+        let mut reply = self.reply();
+        match (inquiry.question, inquiry.holder) {
+            (Question::Info, _) => {
+                reply.map(3).bulk("worldline").int(session.worldline().0);
+                reply.bulk("issued").int(session.issued());
+                reply.bulk("committed").int(session.committed())
+            }
+            (Question::Wait { .. }, _) => reply.int(session.committed()),
+            (Question::Ack(_), Holder::Connection) => reply.ok(),
+            (Question::Ack(_), Holder::Token { receipt }) => {
+                // A lost write's receipt was undone with it, and its number will be used again.
+                let receipt = receipt.filter(|&(_, number)| number <= session.issued());
+                reply.bulk(next_token(turn, session.clone(), receipt))
+            }
+        };
+    }
+}
+
+fn decode(turn: &Turn, text: &[u8]) -> Result<Token, Refusal> {
+    let view = turn.view();
+    Ok(Token::decode(text, &view.token_key, view.settings.session_ttl, turn.now)?)
+}
+
+/// Catching up first keeps the token short, and carries what this gateway knows to the next.
+fn next_token(turn: &Turn, mut session: Session, receipt: Option<(ShardId, u64)>) -> String {
+    let view = turn.view();
+    session.catch_up(&view.frontier);
+    Token::encode(&session, receipt, &view.token_key, turn.now)
+}
