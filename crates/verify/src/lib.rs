@@ -1,4 +1,5 @@
 //! Everything that tries to catch Tidemark breaking a promise.
 
+pub mod chaos;
 pub mod checker;
 pub mod history;

@@ -1,0 +1,174 @@
+//! Clients of every kind, recording what they send and get back. They know nothing of the faults,
+//! so the same load runs against a cluster that someone else is breaking.
+
+mod connection;
+mod final_read;
+mod native;
+mod resp;
+mod token;
+
+use std::net::SocketAddr;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicI64};
+use std::sync::{Arc, OnceLock};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use tidemark_client::{Options, Reactor};
+use tidemark_dpr::{ShardId, Time};
+use tidemark_wire::net::Security;
+
+use crate::history::{History, SessionLog, Workload};
+
+/// How long the cluster has, once the load stops, to settle every session. Then again to be read.
+const SETTLE_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Where the cluster is.
+#[derive(Clone, Debug)]
+pub struct Target {
+    pub gateways: Vec<SocketAddr>,
+    pub seeds: Vec<SocketAddr>,
+    pub security: Security,
+}
+
+impl Target {
+    fn connect<T>(&self) -> Result<Reactor<T>> {
+        let (seeds, security) = (self.seeds.clone(), self.security.clone());
+        let mut reactor = Reactor::new(&Options { seeds, source_ip: None, security })?;
+        reactor.wait_for_view(SETTLE_TIMEOUT).context("no worker answered")?;
+        Ok(reactor)
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Mix {
+    pub native_clients: usize,
+    /// In all.
+    pub native_sessions: usize,
+    /// Half hold tokens, and half are connections. Each has a thread.
+    pub gateway_sessions: usize,
+    /// Operations a second in all, while nothing is wrong.
+    pub rate: u32,
+    /// Native sessions only write, never pause, and go on sending after they are told of a loss.
+    pub is_flood: bool,
+}
+
+/// What the load's threads share.
+struct Shared {
+    target: Target,
+    mix: Mix,
+    workload: Workload,
+    began: Instant,
+    is_stopping: AtomicBool,
+    give_up_at: OnceLock<Instant>,
+    in_flight: AtomicI64,
+}
+
+impl Shared {
+    fn now(&self) -> Time {
+        Time(0) + self.began.elapsed()
+    }
+
+    fn is_stopping(&self) -> bool {
+        self.is_stopping.load(Relaxed)
+    }
+
+    fn has_given_up(&self) -> bool {
+        self.give_up_at.get().is_some_and(|&deadline| Instant::now() > deadline)
+    }
+
+    /// A pause after which `sessions` that each do `operations` make up a `share` of the rate.
+    fn think(
+        &self,
+        rng: &mut SmallRng,
+        sessions: usize,
+        operations: usize,
+        share: f64,
+    ) -> Duration {
+        let mean = (sessions * operations) as f64 / (f64::from(self.mix.rate) * share);
+        Duration::from_secs_f64(mean.min(1.0) * rng.random_range(0.0..2.0))
+    }
+}
+
+/// Which shards a session uses. Some stay at home, so that a rollback spares them.
+#[derive(Clone, Copy)]
+struct Habit {
+    home: ShardId,
+    roams: f64,
+}
+
+impl Habit {
+    fn new(rng: &mut SmallRng, shards: usize) -> Habit {
+        let home = ShardId(rng.random_range(0..shards) as u16);
+        Habit { home, roams: [0.0, 0.02, 0.2, 1.0][rng.random_range(0..4)] }
+    }
+
+    fn shard(self, rng: &mut SmallRng, shards: usize) -> ShardId {
+        let is_away = rng.random_bool(self.roams);
+        if is_away { ShardId(rng.random_range(0..shards) as u16) } else { self.home }
+    }
+}
+
+pub struct Load {
+    shared: Arc<Shared>,
+    max_loss: Duration,
+    threads: Vec<JoinHandle<Result<Vec<SessionLog>>>>,
+}
+
+impl Load {
+    pub fn start(target: Target, mix: Mix, seed: u64) -> Result<Load> {
+        let mut reactor = target.connect::<()>()?;
+        let settings = reactor.core().view().context("the view was lost")?.settings.clone();
+        let shared = Arc::new(Shared {
+            target,
+            mix,
+            workload: Workload::new(seed, settings.shards),
+            began: Instant::now(),
+            is_stopping: AtomicBool::new(false),
+            give_up_at: OnceLock::new(),
+            in_flight: AtomicI64::new(0),
+        });
+        let mut seeds = SmallRng::seed_from_u64(seed);
+        let spawn = |n: usize| {
+            let (shared, rng) = (shared.clone(), SmallRng::from_rng(&mut seeds));
+            thread::spawn(move || match n.checked_sub(mix.native_clients) {
+                None => native::run(&shared, rng),
+                Some(n) if n.is_multiple_of(2) => Ok(token::run(&shared, rng)),
+                Some(_) => Ok(connection::run(&shared, rng)),
+            })
+        };
+        let threads = (0..mix.native_clients + mix.gateway_sessions).map(spawn).collect();
+        Ok(Load { shared, max_loss: settings.max_loss, threads })
+    }
+
+    /// The history's clock.
+    pub fn now(&self) -> Time {
+        self.shared.now()
+    }
+
+    /// Requests that native sessions have submitted, and that are not yet answered.
+    pub fn in_flight(&self) -> i64 {
+        self.shared.in_flight.load(Relaxed)
+    }
+
+    /// Settles every session and takes the final read. Whatever cannot be done in time is left
+    /// undone, for the checker to object to. The history has no faults yet.
+    pub fn finish(self) -> Result<History> {
+        self.shared.give_up_at.get_or_init(|| Instant::now() + SETTLE_TIMEOUT);
+        self.shared.is_stopping.store(true, Relaxed);
+        let mut sessions = Vec::new();
+        for thread in self.threads {
+            sessions.extend(thread.join().expect("a client panicked")?);
+        }
+        let shared = Arc::into_inner(self.shared).expect("every thread has ended");
+        let (probes, final_reads) = final_read::run(&shared).unwrap_or_else(|error| {
+            eprintln!("the final read failed: {error:#}");
+            Default::default()
+        });
+        sessions.extend(probes);
+        Ok(History { sessions, final_reads, ..History::new(shared.workload, self.max_loss) })
+    }
+}

@@ -1,0 +1,116 @@
+//! A blocking Redis connection, written apart from the gateway so that they share no mistake.
+
+use std::io::{self, BufRead, BufReader, Read, Write};
+use std::net::{SocketAddr, TcpStream};
+use std::time::Duration;
+
+use tidemark_dpr::{Rollback, WorldLine};
+use tidemark_store::Reply;
+
+use crate::history::{Ask, Outcome};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_millis(300);
+/// Longer than any pause that the runner injects and the gateway's own timeout together.
+pub const PATIENCE: Duration = Duration::from_secs(15);
+
+pub struct Redis(BufReader<TcpStream>);
+
+impl Redis {
+    pub fn connect(gateway: SocketAddr, password: Option<&str>) -> io::Result<Redis> {
+        let stream = TcpStream::connect_timeout(&gateway, CONNECT_TIMEOUT)?;
+        stream.set_nodelay(true)?;
+        let mut redis = Redis(BufReader::new(stream));
+        if let Some(password) = password {
+            redis.send(&[vec!["AUTH".into(), password.into()]])?;
+            redis.receive(CONNECT_TIMEOUT)?;
+        }
+        Ok(redis)
+    }
+
+    /// Whether the gateway has closed a connection on which nothing is awaited.
+    pub fn is_closed(&self) -> bool {
+        let stream = self.0.get_ref();
+        let peeked = stream.set_nonblocking(true).and_then(|()| stream.peek(&mut [0]));
+        let is_quiet = peeked.is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock);
+        !is_quiet || stream.set_nonblocking(false).is_err()
+    }
+
+    pub fn send(&mut self, commands: &[Vec<String>]) -> io::Result<()> {
+        let mut bytes = Vec::new();
+        for words in commands {
+            write!(bytes, "*{}\r\n", words.len())?;
+            words.iter().try_for_each(|word| write!(bytes, "${}\r\n{word}\r\n", word.len()))?;
+        }
+        self.0.get_mut().write_all(&bytes)
+    }
+
+    pub fn receive(&mut self, timeout: Duration) -> io::Result<Reply> {
+        if self.0.buffer().is_empty() {
+            self.0.get_ref().set_read_timeout(Some(timeout))?;
+        }
+        let mut line = String::new();
+        self.0.read_line(&mut line)?;
+        let line = line.strip_suffix("\r\n").ok_or(io::ErrorKind::UnexpectedEof)?;
+        let (kind, rest) = line.split_at_checked(1).unwrap_or_default();
+        Ok(match (kind, rest.parse::<i64>()) {
+            ("+", _) => Reply::Status(rest.into()),
+            ("-", _) => Reply::Error(rest.into()),
+            (":", Ok(n)) => Reply::Int(n),
+            ("$", Ok(-1)) => Reply::Nil,
+            ("$", Ok(length @ 0..)) => {
+                let mut bytes = vec![0; length as usize + 2];
+                self.0.read_exact(&mut bytes)?;
+                bytes.truncate(length as usize);
+                Reply::Bulk(bytes)
+            }
+            ("*", Ok(count @ 0..)) => {
+                Reply::Array((0..count).map(|_| self.receive(timeout)).collect::<Result<_, _>>()?)
+            }
+            _ => Reply::Error(format!("not RESP2: {line:?}")),
+        })
+    }
+}
+
+/// `SESSION`, then the rest.
+pub fn session_command<'a>(rest: impl IntoIterator<Item = &'a str>) -> Vec<String> {
+    std::iter::once("SESSION").chain(rest).map(String::from).collect()
+}
+
+/// What a reply means, once any token has been taken out of it.
+pub fn outcome(ask: Ask, reply: &Reply) -> Outcome {
+    let understood = match (ask, reply) {
+        (_, Reply::Error(error)) => match error.split(' ').next() {
+            Some("ROLLBACK") => rollback(error).map(Outcome::Rollback),
+            Some("TRYAGAIN" | "OOM") => Some(Outcome::NotRun),
+            Some("INDOUBT") => Some(Outcome::Unknown),
+            Some("BADTOKEN") => Some(Outcome::Expired),
+            Some("INSUFFICIENT") => Some(Outcome::Value(reply.into())),
+            _ => None,
+        },
+        (Ask::Info, &Reply::Int(committed)) => {
+            Some(Outcome::Progress { committed: committed as u64, issued: None })
+        }
+        (Ask::Info, Reply::Array(map)) => field(map, "committed")
+            .zip(field(map, "issued"))
+            .map(|(committed, issued)| Outcome::Progress { committed, issued: Some(issued) }),
+        (Ask::Ack(_), Reply::Status(_) | Reply::Bulk(_)) => Some(Outcome::Acked),
+        (Ask::Info | Ask::Ack(_), _) => None,
+        (Ask::Do(_) | Ask::Retry(_) | Ask::Stray(_), _) => Some(Outcome::Value(reply.into())),
+    };
+    understood.unwrap_or_else(|| Outcome::Error(format!("{reply:?}").into()))
+}
+
+fn field(map: &[Reply], name: &str) -> Option<u64> {
+    map.chunks(2).find_map(|pair| match pair {
+        [Reply::Bulk(key), Reply::Int(n)] if key == name.as_bytes() => Some(*n as u64),
+        [Reply::Status(key), Reply::Int(n)] if key == name => Some(*n as u64),
+        _ => None,
+    })
+}
+
+fn rollback(error: &str) -> Option<Rollback> {
+    let (worldline, rest) = error.strip_prefix("ROLLBACK worldline=")?.split_once(" kept=")?;
+    let (kept, issued) = rest.split_once(" issued=")?;
+    let worldline = WorldLine(worldline.parse().ok()?);
+    Some(Rollback { worldline, kept: kept.parse().ok()?, issued: issued.parse().ok()? })
+}

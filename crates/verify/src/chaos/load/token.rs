@@ -1,0 +1,243 @@
+//! Sessions that are tokens, sending each request to a different gateway. Besides the doubt that
+//! faults bring they make their own: they ignore replies, and let attempts arrive long overdue.
+
+use std::collections::VecDeque;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use rand::Rng;
+use rand::rngs::SmallRng;
+use tidemark_dpr::{Time, WorldLine};
+use tidemark_store::Reply;
+
+use super::resp::{PATIENCE, Redis, outcome, session_command};
+use super::{Habit, Shared};
+use crate::history::{Ask, Event, OpId, Outcome, SessionKind, SessionLog};
+
+/// Attempts kept to be sent again later, and connections left to a request that was given up.
+const MAX_OVERDUE: usize = 8;
+/// An impatient request is retried elsewhere while it still waits in a paused gateway.
+const IMPATIENCE: Duration = Duration::from_millis(300);
+/// How long to avoid a gateway that could not be reached or did not answer.
+const SHUN: Duration = Duration::from_secs(1);
+
+pub fn run(shared: &Shared, rng: SmallRng) -> Vec<SessionLog> {
+    let gateways = shared.target.gateways.iter().map(|_| (None, Instant::now())).collect();
+    let mut pool = Pool { shared, rng, gateways, abandoned: VecDeque::new() };
+    let mut logs = Vec::new();
+    while !shared.is_stopping() {
+        let (_, Ok(Reply::Bulk(token))) = pool.call(session_command(["NEW"]), IMPATIENCE) else {
+            sleep(Duration::from_millis(20));
+            continue;
+        };
+        let mut player = Player {
+            habit: Habit::new(&mut pool.rng, shared.workload.shards()),
+            pool: &mut pool,
+            token: String::from_utf8_lossy(&token).into(),
+            log: SessionLog::new(SessionKind::Token),
+            told: None,
+            overdue: VecDeque::new(),
+            issued: 0,
+            committed: 0,
+        };
+        player.play();
+        logs.push(player.log);
+    }
+    logs
+}
+
+struct Pool<'a> {
+    shared: &'a Shared,
+    rng: SmallRng,
+    /// An idle connection to each, and when it may next be used.
+    gateways: Vec<(Option<Redis>, Instant)>,
+    abandoned: VecDeque<Redis>,
+}
+
+impl Pool<'_> {
+    /// Returns when the command was sent, and its reply or the reason that there is none.
+    fn call(&mut self, command: Vec<String>, timeout: Duration) -> (Time, Result<Reply, Outcome>) {
+        let Some((index, mut redis)) = self.take() else {
+            return (self.shared.now(), Err(Outcome::Unknown));
+        };
+        let sent = self.shared.now();
+        let reply = redis.send(&[command]).and_then(|()| redis.receive(timeout));
+        if reply.is_ok() {
+            self.gateways[index].0 = Some(redis);
+        } else {
+            if timeout >= IMPATIENCE {
+                self.gateways[index].1 = Instant::now() + SHUN;
+            }
+            self.abandoned.push_front(redis);
+            self.abandoned.truncate(MAX_OVERDUE);
+        }
+        let silence = if timeout < PATIENCE { Outcome::Dropped } else { Outcome::Unknown };
+        (sent, reply.map_err(|_| silence))
+    }
+
+    fn take(&mut self) -> Option<(usize, Redis)> {
+        let target = &self.shared.target;
+        while !self.shared.has_given_up() {
+            let index = self.rng.random_range(0..self.gateways.len());
+            let (idle, usable_at) = &mut self.gateways[index];
+            if Instant::now() < *usable_at {
+                sleep(Duration::from_millis(1));
+                continue;
+            }
+            let connect =
+                || Redis::connect(target.gateways[index], target.security.password.as_deref());
+            match idle.take().filter(|redis| !redis.is_closed()).map_or_else(connect, Ok) {
+                Ok(redis) => return Some((index, redis)),
+                Err(_) => *usable_at = Instant::now() + SHUN,
+            }
+        }
+        None
+    }
+}
+
+struct Player<'a, 'b> {
+    pool: &'a mut Pool<'b>,
+    habit: Habit,
+    token: String,
+    log: SessionLog,
+    told: Option<WorldLine>,
+    /// First attempts at operations that have since been retried.
+    overdue: VecDeque<(OpId, Vec<String>)>,
+    issued: u64,
+    committed: u64,
+}
+
+impl Player<'_, '_> {
+    fn play(&mut self) {
+        let shared = self.pool.shared;
+        while !self.log.is_over && !shared.is_stopping() && !self.pool.rng.random_bool(0.0005) {
+            match (self.told, self.pool.rng.random_range(0..200)) {
+                (Some(worldline), ..100) => self.acknowledge(worldline),
+                (_, 100..115) => drop(self.ask(Ask::Info, &["INFO"], &[])),
+                (_, 115) => self.wait(),
+                (_, 116..120) => self.send_overdue(),
+                (_, dice) => self.operate(dice),
+            }
+            sleep(shared.think(&mut self.pool.rng, shared.mix.gateway_sessions / 2, 1, 0.1));
+        }
+        while !self.log.is_over && self.committed < self.issued && !shared.has_given_up() {
+            self.wait();
+        }
+        while !self.overdue.is_empty() && !shared.has_given_up() {
+            self.send_overdue();
+        }
+    }
+
+    fn operate(&mut self, dice: u32) {
+        let shared = self.pool.shared;
+        let op =
+            shared.workload.draw(self.habit.shard(&mut self.pool.rng, shared.workload.shards()));
+        let words = shared.workload.command(op).0;
+        let first = self.command(&["DO"], &words);
+        let (began, outcome) = match dice {
+            // The reply comes, but the application acts as if it had not.
+            120 | 121 => {
+                let (event, _) = self.attempt(Ask::Stray(op), first.clone(), PATIENCE);
+                self.log.record(event.sent, event.replied, Ask::Do(op), Outcome::Dropped);
+                self.log.events.push(event);
+                (None, Outcome::Dropped)
+            }
+            // The retry races the first attempt.
+            122 => {
+                let hurry = Duration::from_micros(1);
+                (Some(self.attempt(Ask::Stray(op), first.clone(), hurry).0.sent), Outcome::Dropped)
+            }
+            // The first attempt is held up until after the retry.
+            123 => (Some(shared.now()), Outcome::Dropped),
+            _ => (None, self.ask(Ask::Do(op), &["DO"], &words)),
+        };
+        if let Some(sent) = began {
+            self.log.record(sent, shared.now(), Ask::Do(op), Outcome::Dropped);
+        }
+        let is_in_doubt = |outcome| matches!(outcome, Outcome::Unknown | Outcome::Dropped);
+        if is_in_doubt(outcome) {
+            while is_in_doubt(self.ask(Ask::Retry(op), &["RETRY"], &words))
+                && !shared.has_given_up()
+            {}
+            self.overdue.push_front((op, first));
+            self.overdue.truncate(MAX_OVERDUE);
+        }
+    }
+
+    fn send_overdue(&mut self) {
+        let index = self.pool.rng.random_range(0..self.overdue.len().max(1));
+        if let Some((op, command)) = self.overdue.remove(index) {
+            let (event, _) = self.attempt(Ask::Stray(op), command, PATIENCE);
+            self.log.events.push(event);
+        }
+    }
+
+    fn wait(&mut self) {
+        self.ask(Ask::Info, &["WAIT", "2000"], &[]);
+    }
+
+    /// Repeats it until it is answered, and now and then once more.
+    fn acknowledge(&mut self, worldline: WorldLine) {
+        let shared = self.pool.shared;
+        while (self.told.is_some() || self.pool.rng.random_bool(0.2))
+            && !(self.log.is_over || shared.has_given_up())
+        {
+            self.ask(Ask::Ack(worldline), &["ACK", &worldline.to_string()], &[]);
+        }
+    }
+
+    /// Makes a request whose answer counts.
+    fn ask(&mut self, ask: Ask, before_token: &[&str], after_token: &[String]) -> Outcome {
+        let timeout = if self.pool.rng.random_bool(0.3) { IMPATIENCE } else { PATIENCE };
+        let (event, token) = self.attempt(ask, self.command(before_token, after_token), timeout);
+        if let Some(token) = token {
+            self.token = token;
+        }
+        let outcome = event.outcome.clone();
+        self.log.events.push(event);
+        match outcome {
+            Outcome::Value(_) => self.issued += 1,
+            Outcome::Progress { committed, .. } => self.committed = committed,
+            Outcome::Rollback(loss) => {
+                (self.told, self.issued, self.committed) =
+                    (Some(loss.worldline), loss.kept, loss.kept);
+            }
+            Outcome::Acked => self.told = None,
+            Outcome::Expired | Outcome::Error(_) => self.log.is_over = true,
+            Outcome::NotRun | Outcome::Unknown | Outcome::Dropped => {}
+        }
+        outcome
+    }
+
+    fn command(&self, before_token: &[&str], after_token: &[String]) -> Vec<String> {
+        let after_token = after_token.iter().map(String::as_str);
+        session_command(before_token.iter().copied().chain([&*self.token]).chain(after_token))
+    }
+
+    /// Returns what happened, and the next token if the reply had one.
+    fn attempt(
+        &mut self,
+        ask: Ask,
+        command: Vec<String>,
+        timeout: Duration,
+    ) -> (Event, Option<String>) {
+        let (sent, reply) = self.pool.call(command, timeout);
+        let replied = self.pool.shared.now();
+        let (token, outcome) = match (ask, &reply) {
+            (_, Err(silence)) => (None, silence.clone()),
+            (Ask::Ack(_), Ok(reply @ Reply::Bulk(token))) => (Some(token), outcome(ask, reply)),
+            (Ask::Info, Ok(reply)) | (_, Ok(reply @ Reply::Error(_))) => {
+                (None, outcome(ask, reply))
+            }
+            (_, Ok(reply)) => match reply {
+                Reply::Array(pair) if pair.len() == 2 => match &pair[0] {
+                    Reply::Bulk(token) => (Some(token), Outcome::Value((&pair[1]).into())),
+                    other => (None, Outcome::Error(format!("not a token: {other:?}").into())),
+                },
+                _ => (None, Outcome::Error(format!("no token: {reply:?}").into())),
+            },
+        };
+        let token = token.map(|token| String::from_utf8_lossy(token).into());
+        (Event { sent, replied, ask, outcome }, token)
+    }
+}

@@ -1,0 +1,228 @@
+//! `tidemark chaos`: the history checker, on real processes under load and real faults.
+//!
+//! The [`load`] records and knows nothing of the faults. The [`faults`] are injected into a
+//! [`cluster`] that the runner starts, or, with `--cluster`, by someone else into theirs.
+
+mod cluster;
+mod faults;
+mod host;
+mod load;
+mod timeline;
+
+use std::fs::{self, File};
+use std::io::{BufWriter, Write};
+use std::net::ToSocketAddrs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use clap::ValueEnum;
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use rustix::process::Signal;
+use signal_hook::consts::{SIGINT, SIGTERM};
+use tidemark_dpr::Time;
+use tidemark_wire::net::Security;
+
+use self::cluster::Cluster;
+use self::faults::{FaultKind, Injector};
+use self::load::{Load, Mix, Target};
+use crate::checker::{Report, check};
+use crate::history::{Fault, History};
+
+/// A native client has at most this many requests on the wire for each shard.
+const SLOTS_PER_SHARD: usize = 1024;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// A new directory for the cluster, its logs, the history and the timeline
+    #[arg(long, value_name = "D", default_value = "tidemark-chaos")]
+    dir: PathBuf,
+    /// How long to go on starting faults
+    #[arg(long, value_name = "S", default_value_t = 60)]
+    seconds: u64,
+    /// Picks the faults and the commands, though not how they interleave [default: random]
+    #[arg(long, value_name = "N")]
+    seed: Option<u64>,
+    /// Only these faults [default: all that the cluster's shape allows]
+    #[arg(long, value_name = "KINDS", value_delimiter = ',')]
+    faults: Vec<FaultKind>,
+    /// Instead, crash one worker with this many requests in flight, while stale sessions send on
+    #[arg(long, value_name = "REQUESTS", conflicts_with_all = ["faults", "cluster"])]
+    flood: Option<usize>,
+    /// Instead, only record and check, through these gateways. Someone else injects the faults,
+    /// and must end them by `--seconds`. Nodes may stay dead if the rest can serve every shard
+    #[arg(long, value_name = "ADDRESSES", value_delimiter = ',', conflicts_with = "faults")]
+    cluster: Vec<String>,
+    /// The password of that cluster
+    #[arg(long, value_name = "FILE", requires = "cluster")]
+    password_file: Option<PathBuf>,
+    /// Instead, check again the history that a run left in `--dir`
+    #[arg(long, conflicts_with_all = ["faults", "flood", "cluster"])]
+    recheck: bool,
+    /// Operations a second. The history takes about 150 bytes of memory for each operation
+    #[arg(long, value_name = "OPS", default_value_t = 30_000, value_parser = clap::value_parser!(u32).range(1..))]
+    rate: u32,
+    /// Sessions on the native client
+    #[arg(long, value_name = "N", default_value_t = 1000)]
+    sessions: usize,
+    /// Sessions through the gateways, each on a thread
+    #[arg(long, value_name = "N", default_value_t = 48)]
+    gateway_sessions: usize,
+    #[command(flatten)]
+    shape: Shape,
+}
+
+#[derive(clap::Args, Clone, Debug)]
+#[command(next_help_heading = "The cluster to start, as for `up`")]
+struct Shape {
+    #[arg(long, value_name = "N", default_value_t = 16)]
+    shards: usize,
+    #[arg(long, value_name = "M", default_value_t = 3)]
+    nodes: usize,
+    #[arg(long, value_name = "W", default_value_t = 6)]
+    workers: usize,
+    #[arg(long, value_name = "K", default_value_t = 1)]
+    copies: usize,
+    #[arg(long, value_name = "MS")]
+    checkpoint_ms: Option<u64>,
+    /// Start three etcd members for the coordinators' store
+    #[arg(long)]
+    etcd: bool,
+    #[arg(long, value_name = "P", default_value_t = 7379)]
+    port: u16,
+}
+
+/// Fails if any promise was broken. Call it on the main thread, whose end also ends the cluster.
+pub fn run(args: Args) -> Result<()> {
+    let history_path = args.dir.join("history.bin");
+    if args.recheck {
+        let bytes = fs::read(&history_path).with_context(|| history_path.display().to_string())?;
+        return judge(&postcard::from_bytes(&bytes)?, &args.dir, Vec::new()).map(drop);
+    }
+    fs::create_dir_all(&args.dir)?;
+    ensure!(
+        fs::read_dir(&args.dir)?.next().is_none(),
+        "{} is not empty; choose another --dir",
+        args.dir.display()
+    );
+    // The first signal ends the run early, and a second ends it at once.
+    let is_interrupted = Arc::new(AtomicBool::new(false));
+    for signal in [SIGINT, SIGTERM] {
+        signal_hook::flag::register_conditional_default(signal, is_interrupted.clone())?;
+        signal_hook::flag::register(signal, is_interrupted.clone())?;
+    }
+    let seed = args.seed.unwrap_or_else(|| rand::random::<u32>().into());
+    println!("seed {seed}");
+    let (history, objections) = if args.cluster.is_empty() {
+        break_own_cluster(&args, seed, &is_interrupted)?
+    } else {
+        (watch_cluster(&args, seed, &is_interrupted)?, Vec::new())
+    };
+    postcard::to_io(&history, BufWriter::new(File::create(&history_path)?))?.flush()?;
+    let tally = judge(&history, &args.dir, objections)?.tally;
+    ensure!(args.flood.is_none() || tally.refusals > 0, "no stale session sent anything");
+    Ok(())
+}
+
+fn judge(history: &History, dir: &Path, objections: Vec<String>) -> Result<Report> {
+    fs::write(dir.join("timeline.svg"), timeline::draw(history))?;
+    let report = check(history);
+    let last = history.faults.iter().map(|fault| fault.ended).max().unwrap_or_default();
+    println!("{} faults in {} s\n{report}", history.faults.len(), (last - Time(0)).as_secs());
+    objections.iter().for_each(|objection| println!("VIOLATION: {objection}"));
+    ensure!(
+        report.is_clean() && objections.is_empty(),
+        "a promise was broken; see {}",
+        dir.display()
+    );
+    Ok(report)
+}
+
+fn mix(args: &Args) -> Mix {
+    let (native_sessions, gateway_sessions, rate) =
+        (args.sessions, args.gateway_sessions, args.rate);
+    let mix = Mix { native_clients: 2, native_sessions, gateway_sessions, rate, is_flood: false };
+    args.flood.map_or(mix, |requests| Mix {
+        // A margin, for the sessions that are between requests at any instant.
+        native_sessions: requests + requests / 4,
+        native_clients: (2 * requests).div_ceil(SLOTS_PER_SHARD * args.shape.shards).max(2),
+        is_flood: true,
+        ..mix
+    })
+}
+
+fn break_own_cluster(
+    args: &Args,
+    seed: u64,
+    is_interrupted: &AtomicBool,
+) -> Result<(History, Vec<String>)> {
+    let mut cluster = Cluster::start(&std::path::absolute(&args.dir)?, args.shape.clone())?;
+    let mut kinds =
+        if args.faults.is_empty() { FaultKind::value_variants() } else { &args.faults }.to_vec();
+    kinds.retain(|kind| kind.is_possible(&cluster));
+    let load = Load::start(cluster.target()?, mix(args), seed)?;
+    let rng = SmallRng::seed_from_u64(!seed);
+    let mut injector =
+        Injector { cluster: &mut cluster, load: &load, rng, is_interrupted, faults: Vec::new() };
+    let result = match args.flood {
+        Some(requests) => crash_in_flood(&mut injector, requests),
+        None => injector.run(&kinds, Duration::from_secs(args.seconds)),
+    };
+    let faults = injector.faults;
+    cluster.objections.extend(result.err().map(|error| format!("{error:#}")));
+    let history = History { faults, ..load.finish()? };
+    Ok((history, cluster.stop()))
+}
+
+/// The worker is paused first, so that requests pile up and the other shards run on from versions
+/// that it will never persist.
+fn crash_in_flood(injector: &mut Injector, requests: usize) -> Result<()> {
+    sleep(Duration::from_secs(2));
+    let workers = injector.cluster.processes().into_iter();
+    let victim = [workers
+        .rev()
+        .find(|process| process.role.starts_with("worker"))
+        .context("no worker runs")?
+        .pid()];
+    injector.fault("kill a worker in a flood".into(), true, |injector| {
+        host::halt(&victim, Signal::STOP)?;
+        let in_flight = host::persist(Duration::from_secs(5), || {
+            let in_flight = injector.load.in_flight();
+            ensure!(in_flight >= requests as i64, "only {in_flight} requests were in flight");
+            Ok(in_flight)
+        });
+        host::signal(&victim, Signal::KILL);
+        println!("{} requests were in flight", in_flight?);
+        Ok(())
+    })?;
+    injector.cluster.wait_until_healthy(Duration::from_secs(3)).map(drop)
+}
+
+fn watch_cluster(args: &Args, seed: u64, is_interrupted: &AtomicBool) -> Result<History> {
+    let password = args.password_file.as_ref().map(fs::read_to_string).transpose()?;
+    let security =
+        Security { password: password.map(|text| text.trim().into()), ..Security::default() };
+    let resolve = |name: &String| {
+        name.to_socket_addrs()
+            .ok()
+            .and_then(|mut found| found.next())
+            .with_context(|| format!("{name} is not a host and port"))
+    };
+    let gateways = args.cluster.iter().map(resolve).collect::<Result<_>>()?;
+    let discover = |name: &String| tidemark_client::discover(name, &security).ok();
+    let seeds = args.cluster.iter().find_map(discover).context("none of the gateways answers")?;
+    let load = Load::start(Target { gateways, seeds, security }, mix(args), seed)?;
+    println!("recording for {} s", args.seconds);
+    let deadline = Instant::now() + Duration::from_secs(args.seconds);
+    while Instant::now() < deadline && !is_interrupted.load(Ordering::Relaxed) {
+        sleep(Duration::from_millis(100));
+    }
+    let what = "whatever was done to the cluster".into();
+    let faults = vec![Fault { what, began: Time(0), ended: load.now(), may_roll_back: true }];
+    // The faults may end at the last moment, so any delay while sessions settle is excused.
+    Ok(History { faults, recovery: Duration::from_secs(3600), ..load.finish()? })
+}
