@@ -1,0 +1,81 @@
+//! Slow, flooding and hostile clients.
+
+use crate::assert_starts;
+use crate::rig::Rig;
+
+/// Sends `bytes` again and again, reading nothing, until the gateway stops listening.
+fn flood(rig: &mut Rig, id: tidemark_server::gateway::ConnectionId, bytes: &[u8]) -> usize {
+    let mut sent = 0;
+    while rig.gateway.wants_input(id) {
+        rig.gateway.handle_input(id, bytes);
+        rig.settle();
+        sent += bytes.len();
+        assert!(sent < 100 << 20, "the gateway takes input without bound");
+    }
+    sent
+}
+
+#[test]
+fn a_client_that_reads_nothing_is_held_back_until_it_does() {
+    let mut rig = Rig::new();
+    let id = rig.connect();
+    let echo = format!("ECHO {}\n", "x".repeat(30_000));
+    let commands = flood(&mut rig, id, echo.as_bytes()) / echo.len();
+    assert!(rig.gateway.unsent(id).len() < 17 << 20);
+    let heard = std::iter::repeat_with(|| rig.hear(id)).take_while(|heard| !heard.is_empty());
+    assert_eq!(heard.map(|heard| heard.matches('$').count()).sum::<usize>(), commands);
+    assert!(rig.gateway.wants_input(id));
+}
+
+#[test]
+fn reading_stays_only_a_little_ahead_of_a_slow_shard() {
+    let mut rig = Rig::new();
+    let id = rig.connect();
+    assert!(flood(&mut rig, id, &b"INCR {a}\n".repeat(100)) < 100 << 10);
+}
+
+#[test]
+fn a_flood_of_cheap_commands_takes_turns_with_others() {
+    let mut rig = Rig::new();
+    let (greedy, modest) = (rig.connect(), rig.connect());
+    rig.gateway.handle_input(greedy, &b"PING\n".repeat(10_000));
+    rig.gateway.handle_input(modest, b"PING\n");
+    rig.turn();
+    assert_eq!(rig.gateway.unsent(modest), b"+PONG\r\n");
+    assert!(rig.gateway.unsent(greedy).len() < 100 * b"+PONG\r\n".len());
+}
+
+#[test]
+fn when_all_clients_together_hold_too_much_the_greediest_go() {
+    let mut rig = Rig::new();
+    let modest = rig.connect();
+    rig.gateway.handle_input(modest, b"PI");
+    let unfinished = [&b"*2\r\n$4\r\nECHO\r\n$60000000\r\n"[..], &vec![0; 30 << 20]].concat();
+    let greedy: Vec<_> = (0..12).map(|_| rig.connect()).collect();
+    for &id in &greedy {
+        rig.gateway.handle_input(id, &unfinished);
+        rig.settle();
+    }
+    assert_eq!(greedy.iter().filter(|&&id| !rig.gateway.is_finished(id)).count(), 8);
+    assert_eq!(rig.say(modest, "NG"), "+PONG");
+}
+
+#[test]
+fn a_stranger_gets_little_room_and_little_time() {
+    let mut rig = Rig::without_view(Some("sesame"));
+    let [long, flooding, idle, known] = [(); 4].map(|()| rig.connect());
+    assert_starts(rig.say(long, "*2\r;$4\r;AUTH\r;$100000\r"), "-ERR Protocol error");
+    assert!(rig.gateway.is_finished(long));
+    assert!(flood(&mut rig, flooding, &b"PING\n".repeat(100)) < 100 << 10);
+    assert_eq!(rig.say(known, "AUTH sesame"), "+OK");
+    rig.pass_ms(30_000);
+    assert_eq!([flooding, idle, known].map(|id| rig.gateway.is_finished(id)), [true, true, false]);
+}
+
+#[test]
+fn a_request_from_a_web_page_runs_nothing() {
+    let mut rig = Rig::new();
+    let id = rig.connect();
+    assert_eq!(rig.say(id, "POST / HTTP/1.1; Host: localhost;; FLUSHALL"), "");
+    assert!(rig.gateway.is_finished(id) && rig.requests().is_empty());
+}

@@ -1,0 +1,12 @@
+//! The gateway's rules that turn on an exact order of events, against a scripted worker.
+//! `crates/cli/tests/gateway.rs` tries the contract on real processes.
+
+mod bounds;
+mod order;
+mod rig;
+mod tokens;
+
+#[track_caller]
+fn assert_starts(heard: String, start: &str) {
+    assert!(heard.starts_with(start), "heard {heard:?}, not {start:?}…");
+}
