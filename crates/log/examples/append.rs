@@ -8,9 +8,11 @@ use std::time::{Duration, Instant};
 use std::{env, thread};
 
 use tidemark_dpr::{NodeId, Position, ShardId, Tenure, Time};
-use tidemark_log::{DiskFs, Footprint, Replica, Writer};
+use tidemark_log::{DiskFs, Replica, Writer};
 
 const PERIOD: Duration = Duration::from_millis(50);
+/// Time for every replica to make its directory and first segment.
+const WARM_UP: Duration = Duration::from_secs(1);
 const NODE: NodeId = NodeId(0);
 
 fn main() -> Result<(), Box<dyn Error>> {
@@ -20,7 +22,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let (replicas, block_kib, seconds) = (number(1, 128)?, number(2, 400)?, number(3, 5)?);
     let (block_bytes, blocks) = (block_kib as usize * 1024, seconds * 20);
 
-    let start = Instant::now();
+    let start = Instant::now() + WARM_UP;
     let (tips, latencies): (Vec<_>, Vec<_>) = in_parallel(replicas, |shard| {
         let first = start + PERIOD * shard / replicas;
         write(open(&dir, shard), first, blocks, block_bytes)
@@ -33,12 +35,21 @@ fn main() -> Result<(), Box<dyn Error>> {
     let at = |percent: usize| latencies[latencies.len() * percent / 100];
     let rate = megabytes / start.elapsed().as_secs_f64();
     println!("write {rate:.0} MB/s, to persisted p50 {:.1?} p99 {:.1?}", at(50), at(99));
+    if let Some(cpu) = cpu_seconds() {
+        println!("{:.2} CPU seconds a GB", cpu / megabytes * 1e3);
+    }
 
     let start = Instant::now();
     let load = |shard| open(&dir, shard).load(tips[shard as usize], &mut |_| Ok(())).map(drop);
     in_parallel(replicas, load).into_iter().collect::<Result<(), _>>()?;
     println!("cold load {:.0} MB/s", megabytes / start.elapsed().as_secs_f64());
     Ok((0..replicas).try_for_each(|shard| open(&dir, shard).discard())?)
+}
+
+/// User and system time so far, where Linux's `/proc` gives them in hundredths.
+fn cpu_seconds() -> Option<f64> {
+    let stat = std::fs::read_to_string("/proc/self/stat").ok()?;
+    stat.split(' ').skip(13).take(2).map(|ticks| Some(ticks.parse::<f64>().ok()? / 100.0)).sum()
 }
 
 fn open(dir: &Path, shard: u32) -> Replica {
@@ -61,7 +72,8 @@ fn write(
     blocks: u32,
     size: usize,
 ) -> (Position, Vec<Duration>) {
-    let mut writer = Writer::new(Tenure(1), Position::default(), Footprint::default(), 1);
+    let footprint = replica.load(Position::default(), &mut |_| Ok(())).expect("a writable disk");
+    let mut writer = Writer::new(Tenure(1), Position::default(), footprint, 1);
     writer.set_copies(&[NODE], Time(0));
     let mut latencies = Vec::new();
     for block in 0..blocks {
