@@ -5,10 +5,12 @@
 //! write, a rollback, a copy left behind) ends the stream and opens another, so there is one
 //! recovery path and it runs all the time.
 
+use std::slice;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_dpr::{Position, Tenure};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// Names a stream. Later streams compare greater.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -24,9 +26,37 @@ pub struct Job {
     /// Counts from 1 within the stream. `Open` and `Probe` repeat the last number used.
     pub(crate) sequence: u64,
     pub(crate) work: Work,
+    /// Covers all but the payload's bytes. An ack only gives a number, so a job garbled into a
+    /// different valid one would be acknowledged as the original.
+    check: u64,
 }
 
 impl Job {
+    pub(crate) fn new(stream: StreamId, sequence: u64, work: Work) -> Self {
+        let job = Self { stream, sequence, work, check: 0 };
+        Self { check: job.expected_check(), ..job }
+    }
+
+    pub(crate) fn is_garbled(&self) -> bool {
+        self.check != self.expected_check()
+    }
+
+    fn expected_check(&self) -> u64 {
+        let (kind, positions, hash) = match &self.work {
+            Work::Open { offers } => (0, &offers[..], 0),
+            Work::Probe => (1, &[][..], 0),
+            Work::Block { prev, payload } => (2, slice::from_ref(prev), payload.hash),
+            Work::BeginSnapshot { begin } => (3, slice::from_ref(begin), 0),
+            Work::Chunk(payload) => (4, &[][..], payload.hash),
+            Work::EndSnapshot { end } => (5, slice::from_ref(end), 0),
+            Work::Prune { committed } => (6, slice::from_ref(committed), 0),
+        };
+        let words = [self.stream.tenure.0.into(), self.stream.number, self.sequence, kind, hash];
+        let positions = positions.iter().flat_map(|position| [position.offset, position.checksum]);
+        let words = words.into_iter().chain(positions);
+        words.fold(0, |check, word| xxh3_64_with_seed(&word.to_le_bytes(), check))
+    }
+
     /// The size of the payload that the job carries, if any.
     pub fn bytes(&self) -> usize {
         self.work.bytes()

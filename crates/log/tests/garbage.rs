@@ -33,6 +33,8 @@ fn get(disk: &MemDisk, name: &str) -> Vec<u8> {
 }
 
 proptest! {
+    #![proptest_config(ProptestConfig { failure_persistence: None, ..ProptestConfig::default() })]
+
     #[test]
     fn files_of_arbitrary_bytes_neither_load_nor_get_in_the_way(
         files in vec(("0{11}[4-9]\\.(log|snap)|[0-9+]{1,22}\\.log|.*", vec(any::<u8>(), 0..9000)), 1..4),
@@ -65,16 +67,24 @@ proptest! {
             prop_assert!(loaded == ["one", "two", "c", "d"] || loaded == ["a", "b", "c", "d"]);
         }
     }
+}
 
-    #[test]
-    fn a_garbled_job_cannot_make_a_position_persisted(at in any::<Index>(), byte in any::<u8>()) {
+#[test]
+fn no_garbled_byte_in_a_job_makes_a_position_persisted() {
+    let sent = || {
         let (mut rig, disk, _) = healthy();
         let end = rig.writer.append("e".into());
-        let mut frame = postcard::to_stdvec(&rig.writer.poll_job().unwrap().1).unwrap();
-        *at.get_mut(&mut frame) = byte;
-        for ack in rig.replicas[0].run(postcard::from_bytes(&frame).into_iter().collect()) {
-            rig.writer.handle_ack(NodeId(0), ack, rig.now);
+        let frame = postcard::to_stdvec(&rig.writer.poll_job().unwrap().1).unwrap();
+        (rig, disk, end, frame)
+    };
+    for at in 0..sent().3.len() {
+        for byte in 0..=u8::MAX {
+            let (mut rig, disk, end, mut frame) = sent();
+            frame[at] = byte;
+            for ack in rig.replicas[0].run(postcard::from_bytes(&frame).into_iter().collect()) {
+                rig.writer.handle_ack(NodeId(0), ack, rig.now);
+            }
+            assert!(!rig.writer.is_persisted(end) || recover(&disk, end).is_ok(), "{at}: {byte}");
         }
-        prop_assert!(!rig.writer.is_persisted(end) || recover(&disk, end).is_ok());
     }
 }

@@ -278,6 +278,35 @@ fn a_prune_spares_whatever_could_follow_the_position_that_it_names() {
 }
 
 #[test]
+fn a_prune_spares_an_older_segment_that_alone_holds_a_block_after_the_snapshot() {
+    let (mut rig, [disk]) = Rig::in_memory(1);
+    let a = rig.commit("a");
+    rig.write("b");
+    rig.writer.roll_back(a);
+    rig.pump();
+    rig.snapshot(&["just a"]);
+    // The same block again gives the same position, which the copy finds in its first segment.
+    let b = rig.writer.append("b".into());
+    rig.restart(0, disk.fs(DIR));
+    assert!(rig.writer.is_persisted(b));
+    rig.writer.commit(b);
+    rig.restart(0, disk.fs(DIR));
+    assert_eq!(recover(&disk, b).unwrap(), ["just a", "b"]);
+}
+
+#[test]
+fn a_rollback_withdraws_a_snapshot_that_a_slow_copy_has_yet_to_be_sent() {
+    let (mut rig, _) = Rig::in_memory::<1>(1);
+    let a = rig.commit("a");
+    rig.writer.append("b".into());
+    rig.writer.begin_snapshot(rig.now);
+    rig.writer.end_snapshot(rig.now);
+    rig.writer.roll_back(a);
+    rig.commit("c");
+    assert_eq!(rig.state(0), CopyState::Current);
+}
+
+#[test]
 fn jobs_lost_without_notice_are_sent_again() {
     let (mut rig, [disk]) = Rig::in_memory(1);
     let a = rig.writer.append("a".into());
@@ -311,7 +340,8 @@ fn a_payload_damaged_in_transit_is_refused_and_sent_again() {
     let (mut rig, [disk]) = Rig::in_memory(1);
     let a = rig.writer.append("abc".into());
     let mut frame = postcard::to_stdvec(&rig.writer.poll_job().unwrap().1).unwrap();
-    *frame.last_mut().unwrap() ^= 1;
+    let payload = frame.windows(3).position(|bytes| bytes == b"abc").unwrap();
+    frame[payload] ^= 1;
     rig.inboxes[0].push(postcard::from_bytes(&frame).unwrap());
     rig.pump();
     assert!(matches!(rig.state(0), CopyState::Failed(why) if why.contains("damaged")));

@@ -73,7 +73,8 @@ impl Replica {
     /// One ack may answer many jobs.
     pub fn run(&mut self, jobs: Vec<Job>) -> Vec<Ack> {
         let mut acks = Vec::new();
-        for job in jobs {
+        // A garbled job cannot even be trusted for its tenure, so it is treated as lost.
+        for job in jobs.into_iter().filter(|job| !job.is_garbled()) {
             let stream = job.stream;
             if stream > self.latest {
                 self.finish_batch(&mut acks);

@@ -178,7 +178,7 @@ impl Follower {
                 *repeat_at = now + (now - *since).clamp(MIN_REPEAT, MAX_REPEAT);
                 let last = self.last_seen.unwrap_or(Progress::at(tail.base()));
                 let offers = tail.offers([last.synced, last.sent]);
-                Some(Job { stream: *id, sequence: 0, work: Work::Open { offers } })
+                Some(Job::new(*id, 0, Work::Open { offers }))
             }
             Link::Open { id, stream, probed_at } => {
                 let work = stream.poll(tail, limits, now).or_else(|| {
@@ -188,7 +188,7 @@ impl Follower {
                         Work::Probe
                     })
                 })?;
-                Some(Job { stream: *id, sequence: stream.sequence, work })
+                Some(Job::new(*id, stream.sequence, work))
             }
             _ => None,
         }
