@@ -1,0 +1,152 @@
+//! `tidemark bench` and `tidemark bench-merge`.
+
+use std::io::Write;
+use std::num::NonZero;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use tidemark_client::{Options, discover, seeds_in};
+use tidemark_wire::net::Security;
+
+use crate::random::Stripe;
+use crate::report::{Outcome, Report};
+use crate::run::Settings;
+use crate::target::native::Tidemark;
+use crate::target::redis::Redis;
+use crate::workload::Workload;
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// The workload's file; see workloads/README.md
+    workload: PathBuf,
+    #[command(flatten)]
+    target: TargetArgs,
+    /// Operations offered a second; 0 is as fast as it goes [default: the workload's]
+    #[arg(long, value_name = "OPS")]
+    rate: Option<f64>,
+    /// How long to measure
+    #[arg(long, value_name = "S", default_value = "30", value_parser = seconds)]
+    seconds: Duration,
+    /// How long to run before measuring [default: a fifth of --seconds, at most 5]
+    #[arg(long, value_name = "S", value_parser = seconds)]
+    warmup: Option<Duration>,
+    /// Scale the workload's sessions, and its players with them
+    #[arg(long, value_name = "N")]
+    sessions: Option<NonZero<u32>>,
+    /// Threads that generate load [default: three for every eight cores]
+    #[arg(long, value_name = "T")]
+    threads: Option<NonZero<u16>>,
+    /// Decides the data and the draws [default: random]
+    #[arg(long, value_name = "N")]
+    seed: Option<u64>,
+    /// With --rate 0, the operations that each thread keeps in flight
+    #[arg(long, value_name = "N", default_value = "2048")]
+    in_flight: NonZero<usize>,
+    /// Play part I (from 0) of N. Start all N alike, and give their JSON to bench-merge
+    #[arg(long, value_name = "I/N", value_parser = part, requires = "seed")]
+    part: Option<Stripe>,
+    /// Print the report as JSON
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(Debug, clap::Args)]
+#[group(required = true, multiple = false)]
+struct TargetArgs {
+    /// The directory of a running `tidemark up`
+    #[arg(long, value_name = "D")]
+    dir: Option<PathBuf>,
+    /// Any gateway of a Tidemark cluster. It is only asked where the workers are
+    #[arg(long, value_name = "ADDRESS")]
+    cluster: Option<String>,
+    /// Any node of a Redis Cluster
+    #[arg(long, value_name = "ADDRESS")]
+    redis: Option<String>,
+}
+
+#[derive(Debug, clap::Args)]
+pub struct MergeArgs {
+    /// What `tidemark bench --part I/N --json` printed, for every I
+    #[arg(required = true)]
+    reports: Vec<PathBuf>,
+    /// Print the report as JSON
+    #[arg(long)]
+    json: bool,
+}
+
+/// In whole milliseconds.
+fn seconds(text: &str) -> Result<Duration> {
+    let span = Duration::try_from_secs_f64(text.parse()?)?;
+    Ok(Duration::from_millis((span.as_secs_f64() * 1e3).round() as u64))
+}
+
+fn part(text: &str) -> Result<Stripe> {
+    let (index, count) = text.split_once('/').context("write it as I/N, such as 0/4")?;
+    let (index, count) = (index.parse::<u16>()?, count.parse::<u16>()?);
+    ensure!(index < count, "parts are numbered from 0 to N - 1");
+    Ok(Stripe { first: index.into(), step: count.into() })
+}
+
+impl Args {
+    fn settings(&self) -> Result<Settings> {
+        let path = self.workload.display();
+        let mut workload = Workload::parse(&read(&self.workload)?)
+            .with_context(|| format!("{path} is not a workload"))?;
+        workload.rate = self.rate.unwrap_or(workload.rate);
+        workload.scale_to(self.sessions.map_or(workload.sessions, NonZero::get));
+        workload.validate().context("--rate or --sessions does not suit the workload")?;
+        ensure!(!self.seconds.is_zero(), "--seconds must be more than 0");
+        let cores = std::thread::available_parallelism().map_or(1, NonZero::get) as u32;
+        Ok(Settings {
+            workload,
+            seed: self.seed.unwrap_or_else(|| rand::random::<u32>().into()),
+            warmup: self.warmup.unwrap_or((self.seconds / 5).min(Duration::from_secs(5))),
+            window: self.seconds,
+            part: self.part.unwrap_or(Stripe::ALL),
+            threads: self.threads.map_or((cores * 3 / 8).max(1), |threads| threads.get().into()),
+            in_flight: self.in_flight.get(),
+        })
+    }
+}
+
+/// Runs a workload and prints its report. Fails on any wrong answer.
+pub fn run(args: &Args, security: Security) -> Result<()> {
+    let settings = args.settings()?;
+    let seeds = match &args.target {
+        TargetArgs { redis: Some(address), .. } => {
+            let redis = Redis::new(address, security.password)?;
+            return print(crate::run::run(&redis, &settings)?, args.json);
+        }
+        TargetArgs { cluster: Some(gateway), .. } => discover(gateway, &security)?,
+        TargetArgs { dir, .. } => seeds_in(dir.as_deref().expect("one target is required"))?,
+    };
+    let tidemark = Tidemark::new(Options { seeds, source_ip: None, security })?;
+    print(crate::run::run(&tidemark, &settings)?, args.json)
+}
+
+/// Prints the report of a whole run from those of its parts. Fails on any wrong answer.
+pub fn merge(args: &MergeArgs) -> Result<()> {
+    #[derive(serde::Deserialize)]
+    struct Printed {
+        part: Outcome,
+    }
+    let part = |path: &PathBuf| {
+        let printed = serde_json::from_str::<Printed>(&read(path)?);
+        let advice = || format!("{} is not the output of `bench --part --json`", path.display());
+        Ok(printed.with_context(advice)?.part)
+    };
+    print(Outcome::merge(args.reports.iter().map(part).collect::<Result<_>>()?)?, args.json)
+}
+
+fn read(path: &Path) -> Result<String> {
+    std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
+}
+
+fn print(outcome: Outcome, is_json: bool) -> Result<()> {
+    let report = Report::new(outcome);
+    let text = if is_json { serde_json::to_string(&report)? + "\n" } else { report.to_string() };
+    std::io::stdout().write_all(text.as_bytes())?;
+    ensure!(report.wrong_answers == 0, "{} wrong answers", report.wrong_answers);
+    Ok(())
+}

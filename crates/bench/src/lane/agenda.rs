@@ -1,0 +1,76 @@
+//! The next few actions, drawn ahead so that what they will touch can be fetched meanwhile.
+
+use std::collections::VecDeque;
+
+use tidemark_dpr::Time;
+
+use super::seats::Seats;
+use crate::model::Model;
+use crate::operation::Operation;
+use crate::random::{Rng, Weighted};
+use crate::schedule::{NEVER, Schedule};
+use crate::workload::Action;
+
+/// A seat is fetched this many actions ahead, and its player's records half as many.
+const LOOKAHEAD: usize = 16;
+
+#[derive(Clone, Copy)]
+pub struct Plan {
+    pub due: Time,
+    pub action: Action,
+    pub seat: u32,
+    /// The seat's player and first operation, if it was free when last looked at.
+    pub prepared: Option<(u32, Operation)>,
+}
+
+pub struct Agenda {
+    pub schedule: Schedule,
+    mix: Weighted<Action>,
+    plans: VecDeque<Plan>,
+}
+
+impl Agenda {
+    pub fn new(schedule: Schedule, model: &Model, seats: &Seats, rng: &mut Rng) -> Agenda {
+        let mix = model.world.workload.mix.iter().map(|(&action, &weight)| (action, weight));
+        let mix = Weighted::new(&mix.collect::<Vec<_>>());
+        let mut agenda = Agenda { schedule, mix, plans: VecDeque::with_capacity(LOOKAHEAD) };
+        (0..LOOKAHEAD).for_each(|_| agenda.draw(seats, rng));
+        agenda
+    }
+
+    #[inline]
+    fn draw(&mut self, seats: &Seats, rng: &mut Rng) {
+        let (due, action) = (self.schedule.next(), self.mix.pick(rng.bits()));
+        self.plans.push_back(Plan { due, action, seat: seats.draw(rng), prepared: None });
+    }
+
+    #[inline]
+    pub fn next_due(&self) -> Time {
+        self.plans.front().map_or(NEVER, |plan| plan.due)
+    }
+
+    #[inline]
+    pub fn pop(&mut self, model: &Model, seats: &Seats, rng: &mut Rng) -> Plan {
+        let soon = &mut self.plans[LOOKAHEAD / 2];
+        if let Some(player) = seats.player_if_free(soon.seat) {
+            let operation = Operation::first(soon.action, player, soon.due, model.world, rng);
+            model.prefetch(player, operation);
+            soon.prepared = Some((player, operation));
+        }
+        let plan = self.plans.pop_front().expect("one is drawn for each that is taken");
+        self.draw(seats, rng);
+        plan
+    }
+
+    /// Gives up on what is left, as `(due, actions)`. A vast backlog is told in a few large steps.
+    pub fn abandon(&mut self, mut each: impl FnMut(Time, f64)) {
+        self.plans.drain(..).filter(|plan| plan.due != NEVER).for_each(|plan| each(plan.due, 1.0));
+        for step in 0u64.. {
+            let actions = (1 + step / 16) as f64;
+            match self.schedule.skip(actions) {
+                NEVER => return,
+                due => each(due, actions),
+            }
+        }
+    }
+}

@@ -1,0 +1,132 @@
+//! What a lane does when a session comes back: check, time, and go on with the action.
+
+use anyhow::{Result, bail};
+use tidemark_client::{Answer, Completion, Failure};
+use tidemark_dpr::{Rollback, Session, Time};
+
+use super::fate::Answered;
+use super::{Job, Lane, Step};
+use crate::model::{self, show};
+use crate::operation::Operation;
+use crate::target::{Link, acknowledge};
+
+/// The clock is read again after this many, so time spent on a long queue is charged to it.
+const ANSWERS_PER_CLOCK_READ: u32 = 32;
+
+impl<L: Link<Job>> Lane<'_, '_, L> {
+    /// Handles every completion, and says if there was any.
+    pub(super) fn collect(&mut self, mut now: Time) -> Result<bool> {
+        let mut count = 0u32;
+        while let Some(Completion { mut session, tag: job, result }) = self.link.poll_completion() {
+            count += 1;
+            if count.is_multiple_of(ANSWERS_PER_CLOCK_READ) {
+                now = self.meter.now();
+            }
+            match job.step {
+                Step::Send(..) => self.in_flight -= 1,
+                Step::AwaitCommit => self.awaiting_commit -= 1,
+            }
+            let next = match (result, job.step) {
+                (Ok(answer), Step::Send(operation, _)) => {
+                    self.answered(&session, &job, operation, &answer, now)
+                }
+                (Ok(_), Step::AwaitCommit) => {
+                    if job.seat.is_some() && self.link.frontier().is_some() {
+                        self.meter.purchase(job.due, now);
+                    }
+                    None
+                }
+                (Err(Failure::Lost(rollback)), _) => {
+                    self.roll_back(&mut session, &job, rollback)?
+                }
+                (Err(failure), _) => self.refuse(&job, failure).map(|()| None)?,
+            };
+            match (next, job.seat) {
+                (Some(step), _) => self.send(session, Job { due: now, step, ..job }),
+                (None, Some(seat)) => self.seats.put(seat, job.player, session),
+                (None, None) if session.after().is_some() => {
+                    self.send(session, Job { due: now, step: Step::AwaitCommit, ..job });
+                }
+                (None, None) => {
+                    self.seats.log_out(job.player);
+                    self.log_in(now);
+                }
+            }
+        }
+        Ok(count > 0)
+    }
+
+    #[inline]
+    fn answered(
+        &mut self,
+        session: &Session,
+        &Job { due, player, .. }: &Job,
+        operation: Operation,
+        Answer { at, replies }: &Answer,
+        now: Time,
+    ) -> Option<Step> {
+        self.meter.reply(due, now);
+        let worldline = session.worldline();
+        let answer = model::Answer { bytes: replies, due, now, worldline };
+        let verdict = self.model.check(player, operation, &answer);
+        let tally = &mut self.meter.tally;
+        tally.answers_checked += 1;
+        if let Some(rule) = verdict.broken {
+            tally.wrong(|| format!("player {player}: {operation:?} got {}; {rule}", show(replies)));
+        }
+        if let Operation::Debit { .. } = operation {
+            tally.debits += 1;
+            tally.debits_worked += u64::from(verdict.next.is_some());
+        }
+        if let (Some(at), Some((_, frontier))) = (*at, self.link.frontier()) {
+            let (realm, number) = (self.model.world.players.realm_of(player), session.issued());
+            let answered =
+                Answered { worldline, at, player, realm, number, effect: verdict.effect };
+            self.fates.record(answered, frontier, now, &mut self.meter);
+        }
+        match operation {
+            Operation::Loot { is_purchase: true, .. } => Some(Step::AwaitCommit),
+            _ => verdict.next.map(|operation| Step::Send(operation, None)),
+        }
+    }
+
+    /// Undoes what the session lost. If that begins in the middle of a trade, gives the rest of it.
+    #[cold]
+    fn roll_back(
+        &mut self,
+        session: &mut Session,
+        job: &Job,
+        told: Rollback,
+    ) -> Result<Option<Step>> {
+        let (player, tally) = (job.player, &mut self.meter.tally);
+        let lost = self.fates.take_doomed(player);
+        let is_told = |number| told.kept < number && number <= told.issued;
+        if !is_told(session.issued()) || !lost.iter().all(|entry| is_told(entry.number)) {
+            tally.wrong(|| format!("player {player}: {told} does not agree with the cut"));
+        }
+        lost.iter().rev().for_each(|entry| self.model.undo(player, entry.effect));
+        acknowledge(&mut self.link, session, told)?;
+        let realm = self.model.world.players.realm_of(player);
+        tally.realms[realm as usize].lost_ops += told.issued.saturating_sub(told.kept);
+        tally.sessions_rolled_back += 1;
+        if let Step::Send(_, Some(action)) = job.step {
+            self.refused.push_back((job.due, action));
+        }
+        let repair = lost.first().and_then(|entry| entry.effect.repair());
+        tally.trades_finished += u64::from(repair.is_some());
+        Ok(repair.map(|operation| Step::Send(operation, None)))
+    }
+
+    /// An operation that did not run ends its action. One whose fate is unknown ends the run.
+    #[cold]
+    fn refuse(&mut self, job: &Job, failure: Failure) -> Result<()> {
+        let describe = || format!("player {}: {:?} failed: {failure:?}", job.player, job.step);
+        match (&failure, job.step) {
+            (Failure::OutOfMemory | Failure::NotRun | Failure::Invalid(_), Step::Send(..)) => {
+                self.meter.tally.error(describe);
+                Ok(())
+            }
+            _ => bail!("{}; the answers that follow could not be checked", describe()),
+        }
+    }
+}

@@ -1,0 +1,158 @@
+//! Follows each answered operation until it is committed or lost.
+//!
+//! Sessions learn their fate only when next used, which is too late to time a commit. So the thread
+//! holds its own record against the cut as that arrives: counts of replies for the times, and a
+//! journal of effects for undoing. What a session is later told must agree with it.
+//!
+//! Both hold only what is uncommitted, which the cluster bounds.
+
+use std::collections::{HashMap, VecDeque};
+
+use tidemark_dpr::{Cut, Edge, Frontier, Time, Version, WorldLine};
+use tidemark_wire::Revision;
+
+use super::meter::Meter;
+use crate::model::Effect;
+
+/// Replies this close share an entry, and the earliest one's time: commit times only round up.
+const GRAIN_NS: u64 = 1_000_000;
+
+/// An answered operation.
+pub struct Answered {
+    pub worldline: WorldLine,
+    pub at: Edge,
+    pub player: u32,
+    pub realm: u32,
+    pub number: u64,
+    pub effect: Option<Effect>,
+}
+
+struct Replies {
+    version: Version,
+    replied: Time,
+    realm: u32,
+    count: u32,
+}
+
+pub struct Entry {
+    at: Edge,
+    player: u32,
+    /// The operation's number in its session.
+    pub number: u64,
+    pub effect: Effect,
+}
+
+pub struct Fates {
+    revision: Revision,
+    /// The world-line of everything in `replies` and `journal`.
+    worldline: WorldLine,
+    replies: Vec<VecDeque<Replies>>,
+    journal: VecDeque<Entry>,
+    /// Effects that are lost, oldest first, by the player whose session has not been told yet.
+    doomed: HashMap<u32, Vec<Entry>>,
+    /// Operations of any kind that fell outside the cut that ended their world-line.
+    pub lost: u64,
+    pub rollbacks: u32,
+}
+
+impl Fates {
+    pub fn new(frontier: Option<(Revision, &Frontier)>) -> Fates {
+        let shards = frontier.map_or(0, |(_, frontier)| frontier.cut.shards());
+        Fates {
+            revision: Revision(0),
+            worldline: frontier.map_or(WorldLine(1), |(_, frontier)| frontier.worldline),
+            replies: (0..shards).map(|_| VecDeque::new()).collect(),
+            journal: VecDeque::new(),
+            doomed: HashMap::new(),
+            lost: 0,
+            rollbacks: 0,
+        }
+    }
+
+    /// `frontier` must be the one last given to [`follow`](Self::follow).
+    #[inline]
+    pub fn record(
+        &mut self,
+        answered: Answered,
+        frontier: &Frontier,
+        now: Time,
+        meter: &mut Meter,
+    ) {
+        let Answered { worldline, at, player, realm, number, effect } = answered;
+        let entry = effect.map(|effect| Entry { at, player, number, effect });
+        if frontier.cut_of(worldline).is_some_and(|cut| covers(cut, at)) {
+            return meter.commit(now, now, realm, 1);
+        }
+        if worldline < self.worldline {
+            self.lost += 1;
+            return entry.into_iter().for_each(|entry| self.doom(entry));
+        }
+        let queue = &mut self.replies[at.shard.index()];
+        match queue.back_mut() {
+            Some(last)
+                if (last.version, last.realm) == (at.version, realm)
+                    && now.0 - last.replied.0 < GRAIN_NS =>
+            {
+                last.count += 1;
+            }
+            _ => queue.push_back(Replies { version: at.version, replied: now, realm, count: 1 }),
+        }
+        if let Some(entry) = entry {
+            // Two out for one in keeps the journal short, with no pause when the cut moves.
+            for _ in 0..2 {
+                if self.journal.front().is_some_and(|oldest| covers(&frontier.cut, oldest.at)) {
+                    self.journal.pop_front();
+                }
+            }
+            self.journal.push_back(entry);
+        }
+    }
+
+    /// Takes in whatever the client has just learnt.
+    pub fn follow(
+        &mut self,
+        revision: Revision,
+        frontier: &Frontier,
+        now: Time,
+        meter: &mut Meter,
+    ) {
+        if std::mem::replace(&mut self.revision, revision) == revision {
+            return;
+        }
+        let has_ended = frontier.worldline > self.worldline;
+        let cut = frontier.cut_of(self.worldline).expect("a recovery is kept for minutes");
+        for (queue, &committed) in self.replies.iter_mut().zip(cut.versions()) {
+            while queue.front().is_some_and(|oldest| has_ended || oldest.version <= committed) {
+                let Replies { version, replied, realm, count } = queue.pop_front().expect("seen");
+                if version <= committed {
+                    meter.commit(replied, now, realm, count);
+                } else {
+                    self.lost += u64::from(count);
+                }
+            }
+        }
+        if has_ended {
+            while let Some(entry) = self.journal.pop_front() {
+                if !covers(cut, entry.at) {
+                    self.doom(entry);
+                }
+            }
+            self.rollbacks += frontier.worldline.0 - self.worldline.0;
+            self.worldline = frontier.worldline;
+        }
+    }
+
+    fn doom(&mut self, entry: Entry) {
+        self.doomed.entry(entry.player).or_default().push(entry);
+    }
+
+    /// The effects that `player`'s session has lost, oldest first.
+    pub fn take_doomed(&mut self, player: u32) -> Vec<Entry> {
+        self.doomed.remove(&player).unwrap_or_default()
+    }
+}
+
+#[inline]
+fn covers(cut: &Cut, at: Edge) -> bool {
+    cut.covers(at.shard, at.version)
+}

@@ -1,0 +1,342 @@
+//! One thread of the generator: its share of the sessions, on its own connections.
+//!
+//! Independent Poisson streams add up to one, so each lane keeps its own schedule, at its seats'
+//! share of the rate. The loop sends what is due, waits for the next due time or the next answer,
+//! and checks what came back. This file sends; `answers` receives.
+
+mod agenda;
+mod answers;
+mod fate;
+mod meter;
+mod seats;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use tidemark_dpr::{Session, Time};
+
+use self::agenda::{Agenda, Plan};
+use self::fate::Fates;
+use self::meter::Meter;
+pub use self::meter::Window;
+use self::seats::Seats;
+use crate::model::Model;
+use crate::operation::{Encoder, Operation};
+use crate::progress::Counter;
+use crate::random::{Rng, Zipf};
+use crate::report::Tally;
+use crate::schedule::{NEVER, Schedule};
+use crate::target::{Link, PATIENCE};
+use crate::workload::{Action, Burst};
+use crate::world::Stream;
+
+/// The most actions, logins or final waits begun between two looks at the network.
+const MAX_BURST: usize = 512;
+/// How long after the window a lane that is behind may go on sending what was due inside it.
+const GRACE: Duration = Duration::from_secs(1);
+/// A shorter wait is not worth a sleep.
+const SPIN: Duration = Duration::from_micros(10);
+const LONGEST_SLEEP: Duration = Duration::from_millis(5);
+const REVIEW_EVERY: Duration = Duration::from_millis(100);
+
+/// Travels with a session while it is away from its seat.
+#[derive(Clone, Copy, Debug)]
+pub struct Job {
+    due: Time,
+    player: u32,
+    /// `None` once the session is ending: it finishes any trade, learns its fate, and is dropped.
+    seat: Option<u32>,
+    step: Step,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Step {
+    /// With the action, if this is its first operation.
+    Send(Operation, Option<Action>),
+    AwaitCommit,
+}
+
+pub struct Lane<'a, 'm, L> {
+    link: L,
+    model: &'m mut Model<'a>,
+    encoder: Encoder<'a>,
+    rng: Rng,
+    seats: Seats,
+    agenda: Agenda,
+    fates: Fates,
+    meter: Meter,
+    /// Actions that a rollback refused, to go again with their due times. At most one a seat.
+    refused: VecDeque<(Time, Action)>,
+    churn: Schedule,
+    next_logout: Time,
+    /// Seats that wait for a player, when none was offline. At most an eighth of all.
+    vacant: Vec<u32>,
+    /// This lane's share of the rate. With a rate of 0, `max_in_flight` sets the pace instead.
+    ops_per_s: f64,
+    ops_per_action: f64,
+    max_in_flight: Option<usize>,
+    in_flight: usize,
+    awaiting_commit: usize,
+    last_completion: Time,
+}
+
+/// What a lane sets up before the clock starts.
+pub struct Ready<L> {
+    link: L,
+    rng: Rng,
+    seats: Seats,
+}
+
+impl<L: Link<Job>> Ready<L> {
+    pub fn new(mut link: L, model: &Model) -> Ready<L> {
+        let (workload, stripe) = (&model.world.workload, model.stripe);
+        let mut rng = Rng(model.world.draw(Stream::Lane, stripe.first.into()));
+        let law = Zipf::over(stripe, workload.sessions, workload.skew.actor);
+        let (count, players) = (stripe.len(workload.sessions), (stripe, workload.players));
+        let seats = Seats::new(law, count, players, &mut rng, || link.new_session());
+        Ready { link, rng, seats }
+    }
+}
+
+impl<'a, 'm, L: Link<Job>> Lane<'a, 'm, L> {
+    pub fn new(
+        ready: Ready<L>,
+        model: &'m mut Model<'a>,
+        window: Window,
+        in_flight: usize,
+    ) -> Self {
+        let Ready { mut link, mut rng, seats } = ready;
+        let (workload, stripe) = (&model.world.workload, model.stripe);
+        let ops_per_s = workload.rate * Zipf::share(stripe, workload.sessions, workload.skew.actor);
+        let ops_per_action = workload.operations_per_action(1.0);
+        let logouts_per_s =
+            workload.churn_per_s * f64::from(seats.len()) / f64::from(workload.sessions);
+        let mut schedule =
+            |per_s, burst| Schedule::new(Rng(rng.bits()), per_s, burst, window.start, window.end);
+        let actions = schedule(ops_per_s / ops_per_action, workload.burst);
+        let mut churn = schedule(logouts_per_s, Burst::default());
+        Lane {
+            encoder: Encoder::new(model.world, model.has_debit),
+            agenda: Agenda::new(actions, model, &seats, &mut rng),
+            fates: Fates::new(link.frontier()),
+            meter: Meter::new(window, workload.world.realms as usize),
+            refused: VecDeque::new(),
+            next_logout: churn.next(),
+            churn,
+            vacant: Vec::new(),
+            ops_per_s,
+            ops_per_action,
+            max_in_flight: (workload.rate == 0.0).then_some(in_flight),
+            in_flight: 0,
+            awaiting_commit: 0,
+            last_completion: Time(0),
+            link,
+            model,
+            rng,
+            seats,
+        }
+    }
+
+    pub fn run(mut self, progress: &Counter) -> Result<Tally> {
+        sharpen_timers();
+        self.offer_load(progress)?;
+        self.end_sessions()?;
+        let told: u64 = self.meter.tally.realms.iter().map(|realm| realm.lost_ops).sum();
+        if told != self.fates.lost {
+            let lost = self.fates.lost;
+            self.meter
+                .tally
+                .wrong(|| format!("{lost} operations were lost, but sessions were told of {told}"));
+        }
+        self.meter.tally.rollbacks = self.fates.rollbacks;
+        Ok(self.meter.finish())
+    }
+
+    fn offer_load(&mut self, progress: &Counter) -> Result<()> {
+        let (end, mut review, mut reported) = (self.meter.window.end, Time(0), 0);
+        let now = loop {
+            let now = self.meter.now();
+            let is_behind = self.agenda.next_due() != NEVER || !self.refused.is_empty();
+            if now >= end && (!is_behind || now >= end + GRACE) {
+                break now;
+            }
+            if now >= review {
+                review = now + REVIEW_EVERY;
+                self.review_pace();
+                let checked = self.meter.tally.answers_checked;
+                progress.add(checked - std::mem::replace(&mut reported, checked));
+            }
+            self.start_actions(now);
+            self.log_out(now);
+            self.turn(self.next_start(now))?;
+        };
+        let (meter, ops_per_action) = (&mut self.meter, self.ops_per_action);
+        self.agenda.abandon(|due, actions| {
+            meter.offer(due, actions * ops_per_action);
+            meter.unsent(due, now, (actions * ops_per_action).round() as u64);
+        });
+        Ok(())
+    }
+
+    /// A failed debit cuts a trade short, so the pace follows the share that fail. It never
+    /// follows how fast the cluster answers.
+    fn review_pace(&mut self) {
+        let Tally { debits, debits_worked, .. } = self.meter.tally;
+        let working = (debits_worked + 99) as f64 / (debits + 100) as f64;
+        self.ops_per_action = self.model.world.workload.operations_per_action(working);
+        self.agenda.schedule.set_rate(self.ops_per_s / self.ops_per_action);
+    }
+
+    /// When the next action is due, if there is a session for it.
+    #[inline]
+    fn next_start(&self, now: Time) -> Time {
+        match (self.refused.front(), self.max_in_flight) {
+            _ if !self.seats.any_free() => NEVER,
+            (Some(&(due, _)), _) => due,
+            (None, None) => self.agenda.next_due(),
+            (None, Some(most)) if self.in_flight < most && now < self.meter.window.end => now,
+            (None, Some(_)) => NEVER,
+        }
+    }
+
+    fn start_actions(&mut self, now: Time) {
+        for _ in 0..MAX_BURST {
+            let due = self.next_start(now);
+            if due > now {
+                return;
+            }
+            let plan = match self.refused.pop_front() {
+                Some((_, action)) => Plan { due, action, seat: 0, prepared: None },
+                None => {
+                    self.meter.offer(due, self.ops_per_action);
+                    Plan { due, ..self.agenda.pop(self.model, &self.seats, &mut self.rng) }
+                }
+            };
+            self.start(plan, now);
+        }
+    }
+
+    #[inline]
+    fn start(&mut self, Plan { due, action, seat, prepared }: Plan, now: Time) {
+        let (seat, player, operation) = match prepared {
+            Some((player, operation)) if self.seats.player_if_free(seat) == Some(player) => {
+                (seat, player, operation)
+            }
+            _ => {
+                let seat = self.seats.draw_free(&mut self.rng);
+                let player = self.seats.player_if_free(seat).expect("drawn for being free");
+                (
+                    seat,
+                    player,
+                    Operation::first(action, player, due, self.model.world, &mut self.rng),
+                )
+            }
+        };
+        if self.in_flight == 0 {
+            self.meter.start_waiting(now);
+        }
+        let session = self.seats.take(seat);
+        self.send(
+            session,
+            Job { due, player, seat: Some(seat), step: Step::Send(operation, Some(action)) },
+        );
+    }
+
+    #[inline]
+    fn send(&mut self, session: Session, mut job: Job) {
+        let Step::Send(operation, _) = &mut job.step else {
+            self.awaiting_commit += 1;
+            return self.link.wait_committed(session, job);
+        };
+        self.model.announce(job.player, operation);
+        let board = self.model.board_of(job.player);
+        let (shard, command) = self.encoder.encode(*operation, job.player, board);
+        self.in_flight += 1;
+        self.link.submit(session, shard, command, 1, job);
+    }
+
+    /// Churn. The seat goes to a new session at once, while the old one waits to learn its fate.
+    fn log_out(&mut self, now: Time) {
+        for _ in 0..MAX_BURST {
+            let is_crowded = self.vacant.len() > self.seats.len() as usize / 8;
+            if self.next_logout > now || is_crowded || !self.seats.any_free() {
+                return;
+            }
+            let seat = self.rng.below(self.seats.len());
+            if self.end_session(seat, now) {
+                self.next_logout = self.churn.next();
+                self.vacant.push(seat);
+                self.log_in(now);
+            }
+        }
+    }
+
+    fn log_in(&mut self, now: Time) {
+        if let Some(&seat) = self.vacant.last()
+            && let Some(player) = self.seats.log_in(&mut self.rng)
+        {
+            self.vacant.pop();
+            self.seats.put(seat, player, self.link.new_session());
+            self.meter.tally.logins += u64::from(self.meter.window.holds(now));
+        }
+    }
+
+    /// Ends the seat's session, unless it is busy.
+    fn end_session(&mut self, seat: u32, now: Time) -> bool {
+        let Some(player) = self.seats.player_if_free(seat) else { return false };
+        let session = self.seats.take(seat);
+        self.send(session, Job { due: now, player, seat: None, step: Step::AwaitCommit });
+        true
+    }
+
+    /// Lets every action finish, and then every session learn its fate.
+    fn end_sessions(&mut self) -> Result<()> {
+        self.drain()?;
+        let now = self.meter.now();
+        self.refused.drain(..).for_each(|(due, _)| self.meter.unsent(due, now, 1));
+        for seat in 0..self.seats.len() {
+            self.end_session(seat, now);
+            if (seat as usize).is_multiple_of(MAX_BURST) {
+                self.turn(now)?;
+            }
+        }
+        self.drain()
+    }
+
+    fn drain(&mut self) -> Result<()> {
+        while self.in_flight + self.awaiting_commit > 0 {
+            self.turn(NEVER)?;
+        }
+        Ok(())
+    }
+
+    /// Sends, waits until `wake` at most, and takes in what has come.
+    fn turn(&mut self, wake: Time) -> Result<()> {
+        let before = self.meter.now();
+        let has_completed = self.collect(before)?;
+        let timeout = (wake - before).min(LONGEST_SLEEP);
+        self.link.turn(if has_completed || timeout < SPIN { Duration::ZERO } else { timeout })?;
+        let now = self.meter.now();
+        if let Some((revision, frontier)) = self.link.frontier() {
+            self.fates.follow(revision, frontier, now, &mut self.meter);
+        }
+        if self.collect(now)? || has_completed || self.in_flight + self.awaiting_commit == 0 {
+            self.last_completion = now;
+        }
+        ensure!(
+            now - self.last_completion < PATIENCE,
+            "the cluster has owed answers for {PATIENCE:?}; see `tidemark status`"
+        );
+        Ok(())
+    }
+}
+
+/// Linux may wake a sleeper 50 µs late by default, which would count as reply time.
+fn sharpen_timers() {
+    #[cfg(target_os = "linux")]
+    // SAFETY: this option takes one integer, and affects only the calling thread's timers.
+    unsafe {
+        libc::prctl(libc::PR_SET_TIMERSLACK, 1 as libc::c_ulong);
+    }
+}

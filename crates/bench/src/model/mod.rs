@@ -1,0 +1,254 @@
+//! What the generator knows that the cluster must hold.
+//!
+//! Each [`Player`] is played by one thread, which keeps that player's exact state. Before an
+//! operation is sent, its thread publishes the most that it could change, so that other threads can
+//! bound what they see. What no bound can pin down is entered in a [`Ledger`], which the audit must
+//! balance. Every change is an [`Effect`] that can be undone, so the model stays exact through a
+//! rollback.
+
+mod check;
+mod ledger;
+mod replies;
+
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicI64, AtomicU32, AtomicU64};
+
+use tidemark_dpr::{Time, WorldLine};
+
+pub use self::check::Answer;
+pub use self::ledger::Ledger;
+pub use self::replies::{Replies, show};
+use crate::memory::{on_huge_pages, prefetch};
+use crate::operation::Operation;
+use crate::random::Stripe;
+use crate::world::World;
+
+/// One cache line. Only its own thread writes to it, except for `promised`.
+#[derive(Default)]
+#[repr(align(64))]
+struct Player {
+    /// The balance that the last surviving debit left. Others can only add to it.
+    gold_floor: AtomicI64,
+    /// The sum of all debits ever sent, whatever became of them.
+    spent: AtomicI64,
+    /// The sum of all trades ever begun with this player as the payee.
+    promised: AtomicI64,
+    score: AtomicI64,
+    /// The serial and world-line of the last surviving write to the player's own state.
+    state: AtomicU64,
+    state_due_ms: AtomicU32,
+    state_answered_ms: AtomicU32,
+    /// How many writes and pokes the player has ever sent.
+    serial: AtomicU32,
+    board: u32,
+    /// Bit `q % 64` is set once the player has asked to join queue `q`.
+    queues: AtomicU64,
+}
+
+/// The last answered write that a player made to their own state.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Latest {
+    serial: u32,
+    /// The write holds at least until this world-line ends.
+    worldline: WorldLine,
+    due_ms: u32,
+}
+
+impl Player {
+    /// Another thread may get a due time that is older than the write's, but never a newer one.
+    #[inline]
+    fn latest(&self) -> Latest {
+        let due_ms = self.state_due_ms.load(Acquire);
+        let state = self.state.load(Acquire);
+        Latest { serial: state as u32, worldline: WorldLine((state >> 32) as u32), due_ms }
+    }
+
+    #[inline]
+    fn set_latest(&self, latest: Latest, answered_ms: u32) {
+        self.state.store(u64::from(latest.worldline.0) << 32 | u64::from(latest.serial), Release);
+        self.state_due_ms.store(latest.due_ms, Release);
+        self.state_answered_ms.store(answered_ms, Relaxed);
+    }
+}
+
+/// The players that this process plays, shared by its threads.
+pub struct Roster {
+    part: Stripe,
+    players: Vec<Player>,
+}
+
+impl Roster {
+    pub fn new(world: &World, part: Stripe) -> Roster {
+        let player = |number| Player {
+            gold_floor: world.starting_gold(number).into(),
+            score: world.starting_score(number).into(),
+            board: world.board_of(number),
+            ..Player::default()
+        };
+        let total = world.players.total;
+        Roster {
+            part,
+            players: on_huge_pages(part.len(total) as usize, part.iter(total).map(player)),
+        }
+    }
+
+    /// `None` for a player of another machine, or for a number that is no player's.
+    #[inline]
+    fn get(&self, player: u32) -> Option<&Player> {
+        self.players.get(self.part.place_of(player)?)
+    }
+}
+
+/// What an answered operation did to the model, with what it takes to undo that.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Effect {
+    Debited { amount: u8, floor_before: i64 },
+    Credited { amount: u8, other: u32 },
+    Scored { amount: u8 },
+    Wrote { before: Latest, answered_before_ms: u32 },
+    Looted { item: u32 },
+    Queued { mark: u64 },
+}
+
+impl Effect {
+    /// The operation to send again, if this is the first that a session lost: the rest of a trade.
+    pub fn repair(self) -> Option<Operation> {
+        match self {
+            Effect::Credited { amount, other } => Some(Operation::Credit { amount, other }),
+            Effect::Scored { amount } => Some(Operation::Score { amount }),
+            _ => None,
+        }
+    }
+}
+
+/// One thread's view of the model.
+pub struct Model<'a> {
+    pub world: &'a World,
+    pub stripe: Stripe,
+    pub ledger: Ledger,
+    roster: &'a Roster,
+    /// Without `DEBIT`, balances go below zero.
+    pub has_debit: bool,
+    has_pokes: bool,
+    /// The counters of this thread's players, one inventory after another.
+    inventories: Vec<u32>,
+}
+
+impl<'a> Model<'a> {
+    pub fn new(world: &'a World, roster: &'a Roster, stripe: Stripe, has_debit: bool) -> Model<'a> {
+        let (players, items) = (world.players.total, world.workload.world.items);
+        let counts = stripe
+            .iter(players)
+            .flat_map(|player| (0..items).map(move |item| world.starting_count(player, item)));
+        Model {
+            world,
+            stripe,
+            ledger: Ledger::default(),
+            roster,
+            has_debit,
+            has_pokes: world.workload.share(crate::workload::Action::Poke) > 0.0,
+            inventories: on_huge_pages(stripe.len(players) as usize * items as usize, counts),
+        }
+    }
+
+    #[inline]
+    fn own(&self, me: u32) -> &'a Player {
+        self.roster.get(me).expect("a thread plays only players of its own process")
+    }
+
+    #[inline]
+    pub fn board_of(&self, me: u32) -> u32 {
+        self.own(me).board
+    }
+
+    #[inline]
+    fn inventory_at(&self, me: u32) -> usize {
+        (me / self.stripe.step) as usize * self.world.workload.world.items as usize
+    }
+
+    #[inline]
+    pub fn inventory(&self, me: u32) -> &[u32] {
+        &self.inventories[self.inventory_at(me)..][..self.world.workload.world.items as usize]
+    }
+
+    #[inline]
+    fn count_mut(&mut self, me: u32, item: u32) -> &mut u32 {
+        let at = self.inventory_at(me) + item as usize;
+        &mut self.inventories[at]
+    }
+
+    /// Starts to fetch what sending and checking `operation` will touch.
+    #[inline]
+    pub fn prefetch(&self, me: u32, operation: Operation) {
+        prefetch(self.own(me));
+        match operation {
+            Operation::Debit { other, .. } | Operation::Peek { other, .. } => {
+                self.roster.get(other).map(prefetch);
+            }
+            Operation::Loot { item, .. } => prefetch(&self.inventory(me)[item as usize]),
+            Operation::Inventory => self.inventory(me).iter().step_by(16).for_each(prefetch),
+            _ => {}
+        }
+    }
+
+    /// Publishes what `operation` may do. Call it just before sending.
+    #[inline]
+    pub fn announce(&self, me: u32, operation: &mut Operation) {
+        let player = self.own(me);
+        match operation {
+            Operation::Debit { amount, other } => {
+                add(&player.spent, i64::from(*amount));
+                if let Some(payee) = self.roster.get(*other) {
+                    payee.promised.fetch_add(i64::from(*amount), Release);
+                }
+            }
+            Operation::WriteState { serial } | Operation::Poke { serial, .. } => {
+                *serial = player.serial.load(Relaxed) + 1;
+                player.serial.store(*serial, Release);
+            }
+            Operation::Peek { other, since } => {
+                *since = self.roster.get(*other).map(Player::latest).unwrap_or_default();
+            }
+            Operation::Enqueue { queue, .. } => {
+                player.queues.store(player.queues.load(Relaxed) | queue_bit(*queue), Release);
+            }
+            _ => {}
+        }
+    }
+
+    /// Takes back an effect. A session's effects must be undone newest first.
+    pub fn undo(&mut self, me: u32, effect: Effect) {
+        let player = self.own(me);
+        match effect {
+            Effect::Debited { amount, floor_before } => {
+                player.gold_floor.store(floor_before, Relaxed);
+                self.ledger.debit(self.world, me, -i64::from(amount));
+            }
+            Effect::Credited { amount, other } => {
+                self.ledger.credit(self.world, other, -i64::from(amount));
+            }
+            Effect::Scored { amount } => add(&player.score, -i64::from(amount)),
+            Effect::Wrote { before, answered_before_ms } => {
+                player.set_latest(before, answered_before_ms);
+            }
+            Effect::Looted { item } => *self.count_mut(me, item) -= 1,
+            Effect::Queued { mark } => self.ledger.move_queues(mark.wrapping_neg()),
+        }
+    }
+}
+
+/// For a counter with one writer, which needs no locked instruction.
+#[inline]
+fn add(counter: &AtomicI64, amount: i64) {
+    counter.store(counter.load(Relaxed) + amount, Release);
+}
+
+#[inline]
+fn queue_bit(queue: u32) -> u64 {
+    1 << (queue % 64)
+}
+
+#[inline]
+fn milliseconds(time: Time) -> u32 {
+    (time.0 / 1_000_000) as u32
+}

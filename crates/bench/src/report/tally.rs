@@ -1,0 +1,105 @@
+//! Raw counts. Those of threads add up to a process's, and those of processes to a run's.
+
+use serde::{Deserialize, Serialize};
+
+use super::Histogram;
+use crate::model::Ledger;
+
+/// How many wrong answers and errors are described. All are counted.
+const MAX_COMPLAINTS: usize = 20;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Tally {
+    /// The measured window, tick by tick.
+    pub ticks: Vec<Tick>,
+    /// Operations of the window that were answered or committed after it. They count towards
+    /// times but not towards the rate.
+    pub overtime: Tick,
+    pub realms: Vec<RealmTally>,
+    pub purchase_wait_us: Histogram,
+    pub offered_ops: f64,
+    pub unsent_ops: u64,
+    pub logins: u64,
+    pub debits: u64,
+    pub debits_worked: u64,
+    pub answers_checked: u64,
+    pub audit_checks: u64,
+    pub wrong_answers: u64,
+    pub errors: u64,
+    pub rollbacks: u32,
+    pub sessions_rolled_back: u64,
+    pub trades_finished: u64,
+    pub ledger: Ledger,
+    pub complaints: Vec<String>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Tick {
+    pub reply_us: Histogram,
+    pub commit_us: Histogram,
+    /// The longest that a thread went without any answer while it was owed one.
+    pub longest_gap_us: u64,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct RealmTally {
+    pub commit_us: Histogram,
+    pub lost_ops: u64,
+}
+
+impl Tick {
+    pub fn merge(&mut self, other: &Tick) {
+        self.reply_us.merge(&other.reply_us);
+        self.commit_us.merge(&other.commit_us);
+        self.longest_gap_us = self.longest_gap_us.max(other.longest_gap_us);
+    }
+}
+
+impl Tally {
+    #[cold]
+    pub fn wrong(&mut self, describe: impl FnOnce() -> String) {
+        self.wrong_answers += 1;
+        if self.complaints.len() < MAX_COMPLAINTS {
+            self.complaints.push(describe());
+        }
+    }
+
+    /// Errors take at most half of the descriptions, so that they cannot hide a wrong answer.
+    #[cold]
+    pub fn error(&mut self, describe: impl FnOnce() -> String) {
+        self.errors += 1;
+        if self.complaints.len() < MAX_COMPLAINTS / 2 {
+            self.complaints.push(describe());
+        }
+    }
+
+    pub fn merge(&mut self, other: &Tally) {
+        merge_each(&mut self.ticks, &other.ticks, Tick::merge);
+        merge_each(&mut self.realms, &other.realms, |realm, other| {
+            realm.commit_us.merge(&other.commit_us);
+            realm.lost_ops += other.lost_ops;
+        });
+        self.overtime.merge(&other.overtime);
+        self.purchase_wait_us.merge(&other.purchase_wait_us);
+        self.offered_ops += other.offered_ops;
+        self.unsent_ops += other.unsent_ops;
+        self.logins += other.logins;
+        self.debits += other.debits;
+        self.debits_worked += other.debits_worked;
+        self.answers_checked += other.answers_checked;
+        self.audit_checks += other.audit_checks;
+        self.wrong_answers += other.wrong_answers;
+        self.errors += other.errors;
+        self.rollbacks = self.rollbacks.max(other.rollbacks);
+        self.sessions_rolled_back += other.sessions_rolled_back;
+        self.trades_finished += other.trades_finished;
+        self.ledger.merge(&other.ledger);
+        self.complaints.extend_from_slice(&other.complaints);
+        self.complaints.truncate(MAX_COMPLAINTS);
+    }
+}
+
+fn merge_each<T: Default>(sums: &mut Vec<T>, parts: &[T], merge: impl Fn(&mut T, &T)) {
+    sums.resize_with(sums.len().max(parts.len()), T::default);
+    sums.iter_mut().zip(parts).for_each(|(sum, part)| merge(sum, part));
+}

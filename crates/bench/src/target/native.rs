@@ -1,0 +1,81 @@
+//! Tidemark, through the native client. No call has a deadline, so none is ever in doubt.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use tidemark_client::{Call, Completion, Mode, Options, Reactor};
+use tidemark_dpr::{Frontier, Now, Session, ShardId};
+use tidemark_wire::Revision;
+
+use super::{Link, Target};
+use crate::keys::Topology;
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(30);
+
+pub struct Tidemark {
+    options: Options,
+    shards: usize,
+}
+
+impl Tidemark {
+    pub fn new(options: Options) -> Result<Tidemark> {
+        let mut tidemark = Tidemark { options, shards: 0 };
+        let mut link = tidemark.connect::<()>()?;
+        tidemark.shards = link.frontier().expect("connecting waits for it").1.cut.shards();
+        Ok(tidemark)
+    }
+}
+
+impl Target for Tidemark {
+    const HAS_DEBIT: bool = true;
+    type Link<T: Send> = NativeLink<T>;
+
+    fn topology(&self) -> Topology {
+        Topology::even(self.shards)
+    }
+
+    fn connect<T: Send>(&self) -> Result<NativeLink<T>> {
+        let mut reactor = Reactor::new(&self.options)?;
+        reactor.wait_for_view(CONNECT_TIMEOUT).context("no worker answers; is the cluster up?")?;
+        Ok(NativeLink { now: reactor.now(), reactor })
+    }
+}
+
+pub struct NativeLink<T> {
+    reactor: Reactor<T>,
+    /// As of the last turn. The client needs it only for its timers.
+    now: Now,
+}
+
+impl<T> Link<T> for NativeLink<T> {
+    #[inline]
+    fn new_session(&mut self) -> Session {
+        self.reactor.core().new_session()
+    }
+
+    #[inline]
+    fn submit(&mut self, session: Session, shard: ShardId, commands: &[u8], count: u32, tag: T) {
+        let call = Call { shard, commands, operations: count, mode: Mode::Native, deadline: None };
+        self.reactor.core().submit(self.now, session, call, tag);
+    }
+
+    fn wait_committed(&mut self, session: Session, tag: T) {
+        self.reactor.core().wait_committed(self.now, session, None, tag);
+    }
+
+    fn turn(&mut self, timeout: Duration) -> Result<()> {
+        self.reactor.turn(Some(timeout))?;
+        self.now = self.reactor.now();
+        Ok(())
+    }
+
+    #[inline]
+    fn poll_completion(&mut self) -> Option<Completion<T>> {
+        self.reactor.core().poll_completion()
+    }
+
+    #[inline]
+    fn frontier(&mut self) -> Option<(Revision, &Frontier)> {
+        self.reactor.core().view().map(|view| (view.revision, &view.frontier))
+    }
+}

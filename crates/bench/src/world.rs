@@ -1,0 +1,260 @@
+//! The game as it is loaded: who is in which realm, on which leaderboard, and with what.
+//!
+//! All of it is a function of the workload and the seed, and none of it changes during a run.
+
+use std::ops::Range;
+
+use tidemark_dpr::Time;
+
+use crate::keys::{Key, Keys, Kind, Topology};
+use crate::random::{Zipf, below, nth};
+use crate::state::States;
+use crate::workload::Workload;
+
+pub const STARTING_GOLD: i64 = 1_000_000;
+pub const MAX_STARTING_COUNT: u32 = 9;
+const SCORE_BANDS: usize = 16;
+const SCORE_BAND: u32 = 64;
+const RATINGS: u32 = 3_000;
+
+/// The independent random streams that one seed names.
+#[derive(Clone, Copy)]
+pub enum Stream {
+    Gold,
+    Items,
+    Board,
+    Score,
+    Rating,
+    State,
+    Drift,
+    GoldMark,
+    QueueMark,
+    Lane,
+}
+
+pub struct World {
+    pub workload: Workload,
+    pub states: States,
+    pub players: Population,
+    pub boards: Population,
+    pub queues: Population,
+    keys: Keys,
+    streams: [u64; Stream::Lane as usize + 1],
+    /// For each board and band, the members whose starting score is in that band or above.
+    census: Vec<[u32; SCORE_BANDS]>,
+}
+
+impl World {
+    pub fn new(workload: Workload, seed: u64, topology: Topology) -> World {
+        let (shape, skew) = (&workload.world, &workload.skew);
+        let streams = std::array::from_fn(|stream| nth(seed, stream as u64));
+        let mut world = World {
+            states: States::new(streams[Stream::State as usize], shape.state_bytes),
+            players: Population::new(workload.players, shape.realms, skew.other),
+            boards: Population::new(shape.boards, shape.realms, skew.board),
+            queues: Population::new(shape.queues, shape.realms, skew.queue),
+            keys: Keys::new(topology, shape.realms),
+            streams,
+            census: Vec::new(),
+            workload,
+        };
+        let mut census = vec![[0; SCORE_BANDS]; world.boards.total as usize];
+        for player in 0..world.players.total {
+            let band = world.starting_score(player) as usize / SCORE_BAND as usize;
+            census[world.board_of(player) as usize][band] += 1;
+        }
+        for bands in &mut census {
+            (1..SCORE_BANDS).rev().for_each(|band| bands[band - 1] += bands[band]);
+        }
+        world.census = census;
+        world
+    }
+
+    #[inline]
+    pub fn draw(&self, stream: Stream, index: u64) -> u64 {
+        nth(self.streams[stream as usize], index)
+    }
+
+    /// One player in each hundred, drawn from the seed, has none.
+    #[inline]
+    pub fn starting_gold(&self, player: u32) -> i64 {
+        let pauper = below(self.draw(Stream::Gold, u64::from(player / 100)), 100);
+        if player % 100 == pauper { 0 } else { STARTING_GOLD }
+    }
+
+    pub fn starting_count(&self, player: u32, item: u32) -> u32 {
+        below(
+            self.draw(Stream::Items, u64::from(player) << 32 | u64::from(item)),
+            MAX_STARTING_COUNT + 1,
+        )
+    }
+
+    #[inline]
+    pub fn starting_score(&self, player: u32) -> i64 {
+        below(self.draw(Stream::Score, player.into()), SCORE_BANDS as u32 * SCORE_BAND).into()
+    }
+
+    #[inline]
+    pub fn rating(&self, player: u32) -> i64 {
+        below(self.draw(Stream::Rating, player.into()), RATINGS).into()
+    }
+
+    #[inline]
+    pub fn board_of(&self, player: u32) -> u32 {
+        self.boards.pick(self.players.realm_of(player), self.draw(Stream::Board, player.into()), 0)
+    }
+
+    pub fn board_size(&self, board: u32) -> u32 {
+        self.census[board as usize][0]
+    }
+
+    /// The ranks that a member with `score` can have. No score ever falls below where it started.
+    #[inline]
+    pub fn possible_ranks(&self, board: u32, score: i64) -> Range<i64> {
+        let bands = &self.census[board as usize];
+        let surely_ahead = bands.get(score as usize / SCORE_BAND as usize + 1);
+        surely_ahead.map_or(0, |&members| members.into())..bands[0].into()
+    }
+
+    /// Decides which players and queues are the busy ones at `time`.
+    #[inline]
+    pub fn fashion_at(&self, time: Time) -> u32 {
+        let drift_s = self.workload.skew.drift_s;
+        let era = if drift_s > 0.0 { (time.0 as f64 / 1e9 / drift_s) as u64 } else { 0 };
+        self.draw(Stream::Drift, era) as u32
+    }
+
+    #[inline]
+    pub fn key(&self, kind: Kind, number: u32) -> Key {
+        let population = match kind {
+            Kind::Gold | Kind::Inventory | Kind::State => &self.players,
+            Kind::Board => &self.boards,
+            Kind::Queue => &self.queues,
+        };
+        self.keys.key(kind, number, population.realm_of(number))
+    }
+
+    pub fn shards(&self) -> usize {
+        self.keys.topology().shards()
+    }
+}
+
+/// Players, boards or queues: numbered from 0, and split among the realms in equal runs.
+pub struct Population {
+    pub total: u32,
+    realms: u32,
+    /// Realms differ in size by one at most, so they come in two kinds, told apart by parity.
+    laws: [Law; 2],
+}
+
+struct Law {
+    zipf: Zipf,
+    /// Prime to the realm's size, so that it spreads the busy ranks without merging any.
+    spread: u64,
+}
+
+impl Population {
+    /// Every realm gets at least one, even if that takes more than `total`.
+    fn new(total: u32, realms: u32, exponent: f64) -> Population {
+        let total = total.max(realms);
+        let law = |parity: u32| {
+            let size = total / realms + (total / realms + parity) % 2;
+            let near_golden = (f64::from(size) * 0.618) as u64;
+            let spread = (near_golden..).find(|&spread| gcd(spread, size.into()) == 1);
+            Law { zipf: Zipf::new(size, exponent), spread: spread.expect("size + 1 would do") }
+        };
+        Population { total, realms, laws: [law(0), law(1)] }
+    }
+
+    #[inline]
+    pub fn realm_of(&self, number: u32) -> u32 {
+        if self.realms == 1 {
+            return 0;
+        }
+        (((u64::from(number) + 1) * u64::from(self.realms) - 1) / u64::from(self.total)) as u32
+    }
+
+    #[inline]
+    pub fn of_realm(&self, realm: u32) -> Range<u32> {
+        if self.realms == 1 {
+            return 0..self.total;
+        }
+        let start = |realm| u64::from(realm) * u64::from(self.total) / u64::from(self.realms);
+        start(realm) as u32..start(realm + 1) as u32
+    }
+
+    /// One of the realm's, by Zipf's law. Another `fashion` makes others the busy ones.
+    #[inline]
+    pub fn pick(&self, realm: u32, bits: u64, fashion: u32) -> u32 {
+        let Range { start, end } = self.of_realm(realm);
+        let law = &self.laws[(end - start) as usize % 2];
+        let place = u64::from(law.zipf.pick(bits)) * law.spread + u64::from(fashion);
+        start + (place % u64::from(end - start)) as u32
+    }
+}
+
+fn gcd(a: u64, b: u64) -> u64 {
+    if b == 0 { a } else { gcd(b, a % b) }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+    use crate::random::Rng;
+
+    fn world(text: &str) -> World {
+        let workload = Workload::parse(&format!("sessions = 100\nplayers = 10_000\n{text}"));
+        World::new(workload.unwrap(), 5, Topology::even(32))
+    }
+
+    #[test]
+    fn one_player_in_a_hundred_starts_with_no_gold() {
+        let world = world("");
+        assert_eq!((0..10_000).filter(|&player| world.starting_gold(player) == 0).count(), 100);
+    }
+
+    #[test]
+    fn a_realm_draws_all_of_its_own_and_no_others() {
+        let (population, mut rng) = (Population::new(103, 7, 0.5), Rng(3));
+        for realm in 0..7 {
+            let drawn: BTreeSet<_> =
+                (0..2_000).map(|_| population.pick(realm, rng.bits(), 77)).collect();
+            assert!(drawn.iter().all(|&number| population.realm_of(number) == realm));
+            assert!(drawn.into_iter().eq(population.of_realm(realm)));
+        }
+    }
+
+    #[test]
+    fn a_realm_keeps_to_its_own_shards_and_uses_them_all() {
+        let world = world("[world]\nrealms = 5");
+        for realm in 0..5 {
+            let keys = world.players.of_realm(realm).flat_map(|player| {
+                [world.key(Kind::Gold, player), world.key(Kind::Board, world.board_of(player))]
+            });
+            let queues = world.queues.of_realm(realm).map(|queue| world.key(Kind::Queue, queue));
+            let shard = |key: Key| {
+                assert_eq!(key.shard, Topology::even(32).shard_of(key.bytes()));
+                u32::from(key.shard.0)
+            };
+            let shards: BTreeSet<_> = keys.chain(queues).map(shard).collect();
+            assert!(shards.into_iter().eq(realm * 32 / 5..(realm + 1) * 32 / 5));
+        }
+    }
+
+    #[test]
+    fn with_one_realm_keys_are_as_the_readme_names_them() {
+        let key = world("").key(Kind::Inventory, 4_207);
+        assert_eq!(key.bytes(), b"inv:{4207}");
+        assert_eq!(key.shard, Topology::even(32).shard_of(b"4207"));
+    }
+
+    #[test]
+    fn the_busy_players_change_only_when_a_drift_period_ends() {
+        let world = world("[skew]\nother = 50\ndrift_s = 2");
+        let busiest = |ms: u64| world.players.pick(0, 99, world.fashion_at(Time(ms * 1_000_000)));
+        assert_eq!(busiest(0), busiest(1_999));
+        assert_ne!(busiest(1_999), busiest(2_001));
+    }
+}
