@@ -1,0 +1,129 @@
+//! What can go wrong with a session's command, and what each error says of its fate.
+
+use std::fmt;
+use std::ops::RangeInclusive;
+
+use bytes::Bytes;
+use tidemark_dpr::WorldLine;
+use tidemark_store::{Command, Reply};
+use tidemark_wire::BadToken;
+
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+#[non_exhaustive]
+pub enum Error {
+    // The command ran, and took an operation number.
+    /// A debit would have gone below zero, and changed nothing.
+    #[error("the balance is less than the amount")]
+    Insufficient,
+    /// The key holds another type of value. Nothing was changed.
+    #[error("the key holds the wrong type of value for this command")]
+    WrongType,
+    /// Any other error of the command's own, as Redis words it.
+    #[error("{0}")]
+    Command(String),
+    /// The command ran, but its reply is not of the shape that the method returns.
+    #[error("unexpected reply {0:?}; is the cluster a different version of Tidemark?")]
+    Unexpected(Reply),
+
+    // The command has no effect, and the session can go on.
+    /// Every call fails with this until it is [acknowledged](super::Session::acknowledge).
+    #[error(transparent)]
+    Rollback(Rollback),
+    /// The future of an earlier command was dropped. [`settle`](super::Session::settle) it first.
+    #[error("an earlier command was abandoned and may have run; call settle() for its outcome")]
+    Unsettled,
+    #[error("the shard is at its memory limit; the command did not run")]
+    OutOfMemory,
+    /// An unknown command, a wrong number of arguments, keys in different slots, and the like.
+    #[error("{0}")]
+    Invalid(String),
+    #[error(transparent)]
+    BadToken(#[from] BadToken),
+
+    // The session is over. What survives of it is still a prefix.
+    #[error("the session has been idle for too long to know what it kept; start a new one")]
+    Expired,
+    #[error("the session has been exported; import its newest token to go on")]
+    Exported,
+    /// The shard was out of reach for so long that it had dropped the command's receipt.
+    #[error("whether the session's last command ran can no longer be known; start a new session")]
+    InDoubt,
+    #[error("the client's thread has stopped; the session's last command may or may not have run")]
+    Stopped,
+}
+
+impl Error {
+    pub(super) fn from_reply(text: String) -> Error {
+        match text.split(' ').next() {
+            Some("INSUFFICIENT") => Error::Insufficient,
+            Some("WRONGTYPE") => Error::WrongType,
+            _ => Error::Command(text),
+        }
+    }
+}
+
+/// A failure undid the session's newest operations. All those before them are committed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Rollback {
+    /// The world-line that the rollback began.
+    pub worldline: WorldLine,
+    /// Operations `1..=kept` survived.
+    pub kept: u64,
+    /// Operations `kept + 1..=issued` were answered, and are lost.
+    pub issued: u64,
+    /// The lost operations, oldest first, but for any from before the session was imported.
+    pub lost: Vec<Operation>,
+}
+
+impl Rollback {
+    pub fn lost_numbers(&self) -> RangeInclusive<u64> {
+        self.kept + 1..=self.issued
+    }
+}
+
+impl fmt::Display for Rollback {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        const MAX_SHOWN: usize = 8;
+        write!(f, "a failure undid operations {:?} of the session", self.lost_numbers())?;
+        for (at, operation) in self.lost.iter().take(MAX_SHOWN).enumerate() {
+            write!(f, "{}{operation}", if at == 0 { ": " } else { ", " })?;
+        }
+        let more = if self.lost.len() > MAX_SHOWN { ", …" } else { "" };
+        write!(f, "{more}; acknowledge the rollback to go on")
+    }
+}
+
+impl std::error::Error for Rollback {}
+
+/// A command that a session issued, and its number. It prints as its name and first argument, so
+/// that stored values stay out of logs.
+#[derive(Clone, PartialEq, Eq)]
+pub struct Operation {
+    pub number: u64,
+    pub(super) encoded: Bytes,
+}
+
+impl Operation {
+    /// The command's name in lower case, then its arguments, as [`command`] takes them.
+    ///
+    /// [`command`]: super::Session::command
+    pub fn args(&self) -> Vec<&[u8]> {
+        let (command, _) = Command::parse(&self.encoded).expect("it was parsed before it was sent");
+        [command.spec().name.as_bytes()].into_iter().chain(command.args()).collect()
+    }
+}
+
+impl fmt::Display for Operation {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let args = self.args();
+        write!(f, "#{} {}", self.number, args[0].to_ascii_uppercase().escape_ascii())?;
+        let key = args.get(1).filter(|_| args[0] != b"exec");
+        key.map_or(Ok(()), |key| write!(f, " {}", key.escape_ascii()))
+    }
+}
+
+impl fmt::Debug for Operation {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, f)
+    }
+}
