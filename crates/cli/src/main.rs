@@ -1,6 +1,12 @@
 //! The `tidemark` command. It parses arguments and calls the other crates.
 
+mod drain;
+mod node;
 mod process;
+mod status;
+mod target;
+mod top;
+mod up;
 
 use std::process::ExitCode;
 
@@ -14,21 +20,50 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[command(name = "tidemark", version)]
 struct Cli {
     #[command(subcommand)]
-    command: Option<Command>,
+    command: Command,
 }
 
 #[derive(Subcommand)]
-enum Command {}
+enum Command {
+    /// Run a whole cluster on this machine
+    Up(Box<up::Args>),
+    /// Run this machine's part of a cluster
+    Node(node::Args),
+    /// Show the processes and shards, and what is wrong
+    Status(status::Args),
+    /// Watch the shards, and see which is holding commits back
+    Top(top::Args),
+    /// Move every shard off a node, with no rollback
+    Drain(drain::Args),
+    /// Print the bearer token that Prometheus needs to read /metrics
+    MetricsToken(target::Target),
+    /// One of a node's processes. Only its supervisor runs this
+    #[command(hide = true)]
+    Serve {
+        /// For whoever reads a list of processes
+        name: String,
+    },
+}
 
 fn run(command: Command) -> anyhow::Result<()> {
-    match command {}
+    match command {
+        Command::Up(args) => up::run(*args),
+        Command::Node(args) => node::run(args),
+        Command::Status(args) => status::run(args),
+        Command::Top(args) => top::run(args),
+        Command::Drain(args) => drain::run(args),
+        Command::MetricsToken(target) => {
+            target.cluster().map(|c| println!("{}", c.metrics_token()))
+        }
+        Command::Serve { .. } => tidemark_server::node::serve().map_err(anyhow::Error::from_boxed),
+    }
 }
 
 fn main() -> ExitCode {
     let cli = Cli::parse();
     process::raise_file_limit();
     let logs = process::start_logging();
-    let result = cli.command.map_or(Ok(()), run);
+    let result = run(cli.command);
     drop(logs);
     match result {
         Ok(()) => ExitCode::SUCCESS,

@@ -1,6 +1,9 @@
 //! Tidemark's processes: worker, coordinator, gateway, and the node that supervises them.
 
+pub mod admin;
 pub mod coordinator;
 pub mod gateway;
+mod http;
+pub mod node;
 mod signals;
 pub mod worker;

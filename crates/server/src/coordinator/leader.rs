@@ -4,7 +4,7 @@
 //! holds. One swap at a time carries the difference, along with the lease requests that came before
 //! it began: its success is the proof that this coordinator still led after they were made.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidemark_dpr::{CutFinder, Deps, Incarnation, NodeId, Now, ShardId, Time, Version};
@@ -43,6 +43,8 @@ struct LeaseRequest {
 struct Batch {
     changes: Vec<Change>,
     leases: BTreeMap<WorkerId, LeaseRequest>,
+    /// Operators who have asked for the status.
+    askers: BTreeSet<Link>,
 }
 
 /// What a shard's owner has said lately.
@@ -216,6 +218,16 @@ impl Leader {
         }
     }
 
+    /// A deposed leader would show an old cut, so one that could be deposed answers after a swap.
+    pub fn handle_get_status(&mut self, now: Time, link: Link, links: &mut Links) {
+        if self.config.is_store_shared {
+            self.next.askers.insert(link);
+            self.write_within(now, BEAT_PATIENCE);
+        } else {
+            links.send(link, &Message::Status(Box::new(self.status(now))));
+        }
+    }
+
     pub fn set_draining(&mut self, id: NodeId, is_draining: bool) -> Result<(), String> {
         let nodes = &self.view.layout.nodes;
         let node = nodes.get(&id).ok_or_else(|| format!("there is no node {id}"))?;
@@ -295,7 +307,8 @@ impl Leader {
     }
 
     pub fn handle_swapped(&mut self, now: Time, links: &mut Links) {
-        let (revision, Batch { changes, leases }) = self.writing.take().expect("a swap was out");
+        let (revision, Batch { changes, leases, askers }) =
+            self.writing.take().expect("a swap was out");
         if !changes.is_empty() {
             self.announce(
                 Step { revision, changes, fenced: self.announced.frontier.fenced },
@@ -306,6 +319,9 @@ impl Leader {
         for LeaseRequest { link, holder, beat, arrived } in leases.into_values() {
             self.roster.grant(holder, arrived, self.announced.frontier.worldline);
             links.send(link, &Message::Grant(beat));
+        }
+        if !askers.is_empty() {
+            links.broadcast(askers, &Message::Status(Box::new(self.status(now))));
         }
         self.announce_fence(now, links);
     }

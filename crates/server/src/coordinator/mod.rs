@@ -5,6 +5,8 @@
 //! has it, so a leader can be dropped at any moment: workers resend whatever the next one lacks.
 //! [`run`] drives it with real sockets and a real store.
 
+pub mod embedded;
+pub mod etcd;
 mod leader;
 mod placement;
 mod record;
@@ -185,7 +187,7 @@ impl Coordinator {
                 }
             }
             (Message::GetStatus, Role::Leader(leader)) => {
-                self.links.send(link, &Message::Status(Box::new(leader.status(now))));
+                leader.handle_get_status(now, link, &mut self.links);
             }
             (Message::SetDraining(node, is_draining), Role::Leader(leader)) => {
                 let answer = match leader.set_draining(node, is_draining) {

@@ -1,0 +1,39 @@
+//! `tidemark drain`: moves everything off a node, under load and with no rollback.
+
+use indicatif::{ProgressBar, ProgressStyle};
+use tidemark_dpr::NodeId;
+use tidemark_server::admin::Admin;
+
+use crate::target::Target;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The node's id
+    node: u16,
+    /// Let the node have shards again
+    #[arg(long)]
+    undo: bool,
+    #[command(flatten)]
+    target: Target,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let (admin, node) = (Admin::new(&args.target.cluster()?), NodeId(args.node));
+    if args.undo {
+        admin.set_draining(node, false)?;
+        println!("node {node} takes shards again");
+        return Ok(());
+    }
+    let style = ProgressStyle::with_template("draining {bar:40} {pos}/{len} shards {wide_msg}")?;
+    let bar = ProgressBar::new(0).with_style(style);
+    admin.drain(node, |left, status| {
+        let total = bar.length().unwrap_or(0).max(left as u64);
+        bar.set_length(total);
+        bar.set_position(total - left as u64);
+        let mut held = status.shards.iter().filter(|shard| shard.placement.copies.contains(&node));
+        bar.set_message(held.find_map(|shard| shard.problem.clone()).unwrap_or_default());
+    })?;
+    bar.finish_and_clear();
+    println!("node {node} holds nothing and can be stopped; `--undo` gives it shards again");
+    Ok(())
+}

@@ -1,0 +1,20 @@
+//! `tidemark node`: one machine of a real cluster.
+
+use std::path::PathBuf;
+
+use tidemark_dpr::NodeId;
+use tidemark_server::node::{self, Cluster};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The cluster's config, the same on every machine. See docs/operations.md
+    #[arg(long, value_name = "FILE", env = "TIDEMARK_CONFIG")]
+    config: PathBuf,
+    /// Which of the config's nodes this machine is
+    #[arg(long, value_name = "N", env = "TIDEMARK_NODE")]
+    id: u16,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    Ok(node::run(Cluster::load(&args.config)?, NodeId(args.id))?)
+}

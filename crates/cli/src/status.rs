@@ -1,0 +1,74 @@
+//! `tidemark status`: what runs, and what is wrong.
+
+use std::io::{self, Write};
+
+use bytesize::ByteSize;
+use tidemark_server::admin::{Report, runs, serves};
+use tidemark_server::node::Role;
+use tidemark_wire::ShardState;
+
+use crate::target::Target;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    target: Target,
+    /// Print one JSON object, with every shard
+    #[arg(long)]
+    json: bool,
+}
+
+/// An unhealthy cluster is an answer. Only one of which nothing runs is an error.
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let report = args.target.report()?;
+    let out = &mut io::stdout().lock();
+    let printed =
+        if args.json { writeln!(out, "{}", report.to_json()) } else { print(&report, out) };
+    if printed.as_ref().is_err_and(|error| error.kind() != io::ErrorKind::BrokenPipe) {
+        printed?;
+    }
+    anyhow::ensure!(!report.processes.is_empty() || report.status.is_some(), "nothing is running");
+    Ok(())
+}
+
+fn print(report: &Report, out: &mut impl Write) -> io::Result<()> {
+    writeln!(out, "{}", headline(report))?;
+    for problem in &report.problems {
+        writeln!(out, "  ! {problem}")?;
+    }
+    if report.processes.is_empty() {
+        return Ok(());
+    }
+    writeln!(out, "\n{:<22}{:>8}  {:<22}{:>8}  SHARDS", "PROCESS", "PID", "ADDRESS", "RESTARTS")?;
+    let leader = report.status.as_ref().map(|status| status.leader);
+    for process in &report.processes {
+        let duty = match process.role {
+            Role::Coordinator if process.node == leader => "(leads)".into(),
+            _ => runs(&report.shards_of(process)),
+        };
+        let (name, address) = (process.name(), process.address.to_string());
+        let line =
+            format!("{name:<22}{:>8}  {address:<22}{:>8}  {duty}", process.pid, process.restarts);
+        writeln!(out, "{}", line.trim_end())?;
+    }
+    Ok(())
+}
+
+pub fn headline(report: &Report) -> String {
+    let health = if report.is_healthy() { "healthy" } else { "NOT HEALTHY" };
+    let Some(status) = &report.status else { return health.into() };
+    let states = || status.shards.iter().filter_map(|shard| shard.state.as_ref());
+    let total = |of: fn(&ShardState) -> u64| states().map(of).sum::<u64>();
+    let draining: String = status.draining.iter().map(|n| format!(", node {n} drains")).collect();
+    format!(
+        "{health}: {} of {} shards serve, world-line {}{draining}\n\
+         {} keys, {} in memory, {} on disk, {} uncommitted",
+        status.shards.iter().filter(|shard| serves(shard)).count(),
+        status.shards.len(),
+        status.worldline,
+        total(|state| state.keys),
+        ByteSize(total(|state| state.memory_bytes)),
+        ByteSize(total(|state| state.disk_bytes)),
+        ByteSize(total(|state| state.uncommitted_bytes)),
+    )
+}

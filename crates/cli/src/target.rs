@@ -1,0 +1,29 @@
+//! Which cluster an operator's command is about.
+
+use std::path::PathBuf;
+
+use tidemark_server::admin::Report;
+use tidemark_server::node::{Cluster, local};
+
+#[derive(clap::Args)]
+pub struct Target {
+    /// The directory of a cluster started with `tidemark up`
+    #[arg(long, value_name = "D", default_value = local::DEFAULT_DIR)]
+    dir: PathBuf,
+    /// The config of a cluster started with `tidemark node`
+    #[arg(long, value_name = "FILE", conflicts_with = "dir")]
+    config: Option<PathBuf>,
+}
+
+impl Target {
+    pub fn cluster(&self) -> anyhow::Result<Cluster> {
+        Ok(self.config.as_deref().map_or_else(|| local::open(&self.dir), Cluster::load)?)
+    }
+
+    pub fn report(&self) -> anyhow::Result<Report> {
+        Ok(match &self.config {
+            Some(file) => Report::of_cluster(&Cluster::load(file)?)?,
+            None => Report::of_dir(&self.dir)?,
+        })
+    }
+}

@@ -1,0 +1,61 @@
+//! `tidemark up`: a whole cluster on this machine.
+
+use std::path::PathBuf;
+
+use tidemark_server::node::local::{self, UpOptions};
+use tidemark_server::node::{DEFAULT_PORT, Knobs, TlsPaths};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Where the cluster keeps its files. Run again on the same one, it recovers
+    #[arg(long, value_name = "D", default_value = local::DEFAULT_DIR)]
+    dir: PathBuf,
+    /// The gateways' port. All other ports lie in the 999 above it
+    #[arg(long, value_name = "P", default_value_t = DEFAULT_PORT)]
+    port: u16,
+    /// Fixed when the cluster is made [default: 128]
+    #[arg(long, value_name = "N")]
+    shards: Option<usize>,
+    /// Stand-ins for machines, from 127.0.0.10 up [default: 1, or 3 with --copies 2]
+    #[arg(long, value_name = "M")]
+    nodes: Option<usize>,
+    /// Shard-serving processes in all [default: one for every two cores]
+    #[arg(long, value_name = "W")]
+    workers: Option<usize>,
+    /// How many nodes' disks hold a version before it counts as persisted: 1 or 2 [default: 1]
+    #[arg(long, value_name = "K")]
+    copies: Option<usize>,
+    /// Keep the coordinator's store in this etcd, and run standby coordinators
+    #[arg(long, value_name = "URLS", value_delimiter = ',')]
+    etcd: Option<Vec<String>>,
+    #[command(flatten)]
+    tuning: Knobs,
+    #[command(flatten)]
+    security: SecurityArgs,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Security")]
+struct SecurityArgs {
+    /// Clients must give the password in this file
+    #[arg(long, value_name = "FILE")]
+    password_file: Option<PathBuf>,
+    /// Use TLS everywhere, trusting this authority (PEM)
+    #[arg(long, value_name = "FILE", requires_all = ["tls_cert", "tls_key"])]
+    tls_ca: Option<PathBuf>,
+    /// A certificate that has the DNS name `tidemark`
+    #[arg(long, value_name = "FILE", requires = "tls_ca")]
+    tls_cert: Option<PathBuf>,
+    /// The certificate's private key
+    #[arg(long, value_name = "FILE", requires = "tls_ca")]
+    tls_key: Option<PathBuf>,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let Args { dir, port, shards, nodes, workers, copies, etcd, tuning, security } = args;
+    let SecurityArgs { password_file, tls_ca, tls_cert, tls_key } = security;
+    let tls = tls_ca.zip(tls_cert.zip(tls_key)).map(|(ca, (cert, key))| TlsPaths { ca, cert, key });
+    let options =
+        UpOptions { dir, port, shards, nodes, workers, copies, etcd, password_file, tls, tuning };
+    Ok(local::up(&options)?)
+}

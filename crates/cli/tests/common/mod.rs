@@ -1,0 +1,234 @@
+//! Real clusters for tests. Each has its own directory and ports, and dies with its test.
+//!
+//! ```text
+//! let cluster = Cluster::up("--shards 4 --workers 2");
+//! let gold: i64 = cluster.connect().call("INCRBY gold 5").unwrap();
+//! cluster.kill("worker");
+//! cluster.wait_until_healthy();
+//! ```
+
+#![allow(dead_code, unused_imports, reason = "each test program uses its own part of this")]
+
+mod load;
+mod running;
+
+use std::ffi::OsStr;
+use std::net::TcpListener;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Output};
+use std::time::{Duration, Instant};
+
+pub use load::{Client, Load, key_on};
+pub use running::Running;
+pub use rustix::process::Signal;
+use serde_json::Value;
+use tempfile::TempDir;
+
+/// How long anything may take before a test calls it stuck. It is no speed target.
+pub const PATIENCE: Duration = Duration::from_secs(60);
+
+pub fn tidemark(args: impl IntoIterator<Item = impl AsRef<OsStr>>) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_tidemark"));
+    command.args(args);
+    command
+}
+
+/// Polls until `probe` gives something.
+#[track_caller]
+pub fn wait_for<T>(what: &str, mut probe: impl FnMut() -> Option<T>) -> T {
+    let start = Instant::now();
+    loop {
+        if let Some(found) = probe() {
+            return found;
+        }
+        assert!(start.elapsed() < PATIENCE, "gave up waiting for {what}");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+#[track_caller]
+pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
+    wait_for(what, || holds().then_some(()));
+}
+
+pub fn signal(pid: u32, signal: Signal) {
+    let pid = rustix::process::Pid::from_raw(pid as i32).expect("a pid");
+    // It may be gone already.
+    let _ = rustix::process::kill_process(pid, signal);
+}
+
+/// A zombie does not count.
+pub fn is_alive(pid: u32) -> bool {
+    std::fs::read_to_string(format!("/proc/{pid}/stat")).is_ok_and(|stat| !stat.contains(") Z "))
+}
+
+/// `first..first + Ports::COUNT` on every loopback address, shared with no other test in any
+/// process. They lie below the range that outgoing connections are given.
+pub struct Ports {
+    pub first: u16,
+    _claim: TcpListener,
+}
+
+impl Ports {
+    pub const COUNT: u16 = 150;
+
+    pub fn reserve() -> Ports {
+        wait_for("free ports", || {
+            let first = 12_000 + rand::random_range(0..130) * Ports::COUNT;
+            // No cluster uses this one.
+            let _claim = TcpListener::bind(("127.0.0.1", first + 9)).ok()?;
+            let is_free = |port| port == first + 9 || TcpListener::bind(("0.0.0.0", port)).is_ok();
+            (first..first + Ports::COUNT).all(is_free).then_some(Ports { first, _claim })
+        })
+    }
+}
+
+/// A directory for `tidemark up`, running or not.
+pub struct Cluster {
+    /// First, so that it stops before its files and ports go.
+    running: Option<Running>,
+    pub ports: Ports,
+    scratch: TempDir,
+}
+
+impl Cluster {
+    pub fn stopped() -> Cluster {
+        Cluster { running: None, ports: Ports::reserve(), scratch: tempfile::tempdir().unwrap() }
+    }
+
+    /// `flags` are split at spaces. Returns once it is ready.
+    pub fn up(flags: &str) -> Cluster {
+        let mut cluster = Cluster::stopped();
+        cluster.start(flags);
+        cluster
+    }
+
+    pub fn dir(&self) -> PathBuf {
+        self.scratch().join("data")
+    }
+
+    /// For a test's other files.
+    pub fn scratch(&self) -> &Path {
+        self.scratch.path()
+    }
+
+    /// The gateway of a node, as `ip:port`.
+    pub fn gateway(&self, node: u16) -> String {
+        format!("127.0.0.{}:{}", 10 + node, self.ports.first)
+    }
+
+    pub fn connect(&self) -> Client {
+        Client::connect(&self.gateway(0))
+    }
+
+    /// A subcommand with this cluster's `--dir`.
+    pub fn command(&self, words: &str) -> Command {
+        let mut command = tidemark(words.split_whitespace());
+        command.arg("--dir").arg(self.dir());
+        command
+    }
+
+    /// Runs `up`, and waits for nothing.
+    pub fn spawn(&self, flags: &str) -> Running {
+        Running::spawn(self.command(&format!("up --port {} {flags}", self.ports.first)))
+    }
+
+    pub fn start(&mut self, flags: &str) {
+        self.running = Some(self.spawn(flags));
+        self.running().wait_until_ready();
+    }
+
+    /// What `up` says as it refuses to run.
+    pub fn refusal(&self, flags: &str) -> String {
+        self.spawn(flags).refusal()
+    }
+
+    pub fn running(&mut self) -> &mut Running {
+        self.running.as_mut().expect("the cluster runs")
+    }
+
+    /// SIGTERM, and a clean exit.
+    pub fn stop(&mut self) {
+        self.running().stop();
+        self.running = None;
+    }
+
+    /// SIGKILL to every process, the supervisor first.
+    pub fn crash(&mut self) {
+        let status = self.status();
+        status.pids("").into_iter().for_each(|pid| signal(pid, Signal::KILL));
+        self.running = None;
+    }
+
+    pub fn status(&self) -> Status {
+        Status::from(self.command("status --json").output().unwrap())
+    }
+
+    pub fn wait_until_healthy(&self) -> Status {
+        Status::wait_until_healthy(|| self.status())
+    }
+
+    /// SIGKILL to the first process of a role. Returns once it is dead.
+    pub fn kill(&self, role: &str) -> u32 {
+        let pid = self.status().pids(role)[0];
+        signal(pid, Signal::KILL);
+        eventually("a killed process to die", || !is_alive(pid));
+        pid
+    }
+}
+
+/// The output of `tidemark status --json`.
+#[derive(Debug)]
+pub struct Status(pub Value);
+
+impl From<Output> for Status {
+    fn from(output: Output) -> Status {
+        let json = serde_json::from_slice(&output.stdout);
+        Status(json.unwrap_or_else(|_| panic!("{}", String::from_utf8_lossy(&output.stderr))))
+    }
+}
+
+impl Status {
+    pub fn wait_until_healthy(ask: impl Fn() -> Status) -> Status {
+        let mut problems = Value::Null;
+        wait_for("a healthy cluster", || {
+            let status = ask();
+            if problems != status.0["problems"] {
+                problems = status.0["problems"].clone();
+                println!("problems: {problems}");
+            }
+            status.is_healthy().then_some(status)
+        })
+    }
+
+    pub fn is_healthy(&self) -> bool {
+        self.0["healthy"] == true
+    }
+
+    pub fn worldline(&self) -> u64 {
+        self.0["worldline"].as_u64().unwrap()
+    }
+
+    pub fn processes(&self) -> &[Value] {
+        self.0["processes"].as_array().unwrap()
+    }
+
+    pub fn shards(&self) -> &[Value] {
+        self.0["shards"].as_array().unwrap()
+    }
+
+    /// Of one role, or of all for `""`.
+    pub fn pids(&self, role: &str) -> Vec<u32> {
+        self.pids_where(|process| role.is_empty() || process["role"] == role)
+    }
+
+    pub fn pids_where(&self, is_wanted: impl Fn(&Value) -> bool) -> Vec<u32> {
+        let wanted = self.processes().iter().filter(|process| is_wanted(process));
+        wanted.map(|process| process["pid"].as_u64().unwrap() as u32).collect()
+    }
+
+    /// One number for each shard.
+    pub fn column(&self, field: &str) -> Vec<u64> {
+        self.shards().iter().map(|shard| shard[field].as_u64().unwrap()).collect()
+    }
+}

@@ -1,0 +1,166 @@
+//! `tidemark up` and `tidemark status`, as the contract describes them.
+
+mod common;
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+
+use common::*;
+
+const SMALL: &str = "--shards 4 --workers 2";
+
+#[test]
+fn status_lists_every_process_at_its_nodes_address() {
+    let mut cluster = Cluster::up("--shards 8 --nodes 2 --workers 4");
+    let (status, supervisor) = (cluster.wait_until_healthy(), cluster.running().pid());
+    let counts = ["supervisor", "coordinator", "gateway", "worker"].map(|r| status.pids(r).len());
+    assert_eq!(counts, [1, 1, 2, 4]);
+    assert_eq!(status.pids("supervisor"), [supervisor]);
+    let mut served = Vec::new();
+    for process in status.processes().iter().filter(|process| process["role"] != "supervisor") {
+        let address = process["address"].as_str().unwrap();
+        let ip = format!("127.0.0.{}:", 10 + process["node"].as_u64().unwrap());
+        assert!(address.starts_with(&ip), "{process}");
+        TcpStream::connect(address).unwrap();
+        served.extend(process["shards"].as_array().unwrap().iter().map(|id| id.as_u64().unwrap()));
+    }
+    assert_eq!(served, status.column("id"));
+    assert_eq!(status.column("node"), [0, 0, 0, 0, 1, 1, 1, 1]);
+    for field in ["version", "persisted", "committed", "uncommitted_bytes"] {
+        assert_eq!(status.column(field).len(), 8);
+    }
+    Client::connect(&format!("127.0.0.1:{}", cluster.ports.first)).count(8);
+    assert_eq!(Client::connect(&cluster.gateway(1)).counters(8), [1; 8]);
+}
+
+#[test]
+fn sigterm_commits_everything_that_was_answered() {
+    // No checkpoint falls due by itself during this test.
+    let mut cluster =
+        Cluster::up("--shards 4 --workers 2 --checkpoint-ms 20000 --max-loss-ms 90000");
+    let pids = cluster.status().pids("");
+    cluster.connect().count(4);
+    cluster.stop();
+    assert!(!pids.into_iter().any(is_alive));
+    cluster.start("--workers 3");
+    assert_eq!(cluster.connect().counters(4), [1; 4]);
+}
+
+#[test]
+fn a_signal_to_the_whole_group_stops_even_paused_processes_in_order() {
+    let mut cluster = Cluster::up(SMALL);
+    let status = cluster.status();
+    cluster.connect().count(4);
+    status.pids_where(|p| p["role"] != "supervisor").iter().for_each(|&p| signal(p, Signal::STOP));
+    let group = rustix::process::Pid::from_raw(cluster.running().pid() as i32).unwrap();
+    rustix::process::kill_process_group(group, Signal::INT).unwrap();
+    assert!(cluster.running().wait_for_exit().success());
+    assert!(!cluster.running().output().contains("is killed"));
+    assert!(!status.pids("").into_iter().any(is_alive));
+    cluster.start("");
+    assert_eq!(cluster.connect().counters(4), [1; 4]);
+}
+
+#[test]
+fn what_was_committed_survives_a_kill_of_everything() {
+    let mut cluster = Cluster::up(SMALL);
+    let committed = Load::start(&cluster.gateway(0), 4).finish();
+    let mut client = cluster.connect();
+    (0..50).for_each(|_| drop(client.count(4)));
+    let before = cluster.status().column("committed");
+    cluster.crash();
+    cluster.start("");
+    let counters = cluster.connect().counters(4);
+    let is_prefix = counters.is_sorted_by(|a, b| a >= b) && counters[0] - counters[3] <= 1;
+    assert!(is_prefix && counters[3] >= committed, "{counters:?} after {committed}");
+    let after = cluster.status().column("committed");
+    assert!(before.iter().zip(&after).all(|(then, now)| then <= now), "{before:?}, {after:?}");
+}
+
+#[test]
+fn any_process_that_dies_is_started_again() {
+    let cluster = Cluster::up(SMALL);
+    for (role, round) in ["worker", "coordinator", "gateway"].into_iter().zip(1..) {
+        let killed = cluster.kill(role);
+        let status = cluster.wait_until_healthy();
+        assert_eq!(status.pids("").len(), 5);
+        assert!(!status.pids("").contains(&killed));
+        let mut client = cluster.connect();
+        assert_eq!(client.count(4), [round; 4]);
+        client.commit();
+    }
+}
+
+#[test]
+fn no_child_outlives_a_killed_supervisor() {
+    let cluster = Cluster::up(SMALL);
+    let status = cluster.status();
+    signal(status.pids("worker")[0], Signal::STOP);
+    cluster.kill("supervisor");
+    eventually("the children to die", || !status.pids("").into_iter().any(is_alive));
+    assert!(!cluster.status().is_healthy());
+    assert_eq!(cluster.status().pids(""), [0; 0]);
+}
+
+#[test]
+fn without_a_coordinator_status_lists_the_processes_and_no_stale_shards() {
+    let cluster = Cluster::up(SMALL);
+    let before = cluster.status();
+    signal(before.pids("coordinator")[0], Signal::STOP);
+    signal(before.pids("supervisor")[0], Signal::STOP);
+    let status = wait_for("silence", || Some(cluster.status()).filter(|s| s.shards().is_empty()));
+    assert!(!status.is_healthy());
+    assert_eq!(status.pids(""), before.pids(""));
+    let text = String::from_utf8(cluster.command("status").output().unwrap().stdout).unwrap();
+    assert!(text.contains("node-0/coordinator") && text.contains("is paused"), "{text}");
+}
+
+#[test]
+fn a_password_is_required_and_no_secret_is_in_arguments_or_logs() {
+    let mut cluster = Cluster::stopped();
+    let file = cluster.scratch().join("password");
+    std::fs::write(&file, "swordfish\n").unwrap();
+    cluster.start(&format!("{SMALL} --password-file {}", file.display()));
+    let mut client = cluster.connect();
+    assert_eq!(client.call::<u64>("INCR gold").unwrap_err().code(), Some("NOAUTH"));
+    client.call::<()>("AUTH swordfish").unwrap();
+    client.count(4);
+    let read = |path: String| std::fs::read_to_string(cluster.dir().join(path)).unwrap();
+    let mut public: String =
+        cluster.status().pids("").iter().map(|pid| read(format!("/proc/{pid}/cmdline"))).collect();
+    public +=
+        &["logs/tidemark.log", "cluster.toml", "run/up.json"].map(|p| read(p.into())).concat();
+    assert!(!public.contains("swordfish"));
+    assert!(!public.contains(read("coordinator/peer-secret".into()).trim()));
+}
+
+fn get(cluster: &Cluster, path: &str) -> String {
+    let mut socket = TcpStream::connect(("127.0.0.10", cluster.ports.first + 2)).unwrap();
+    write!(socket, "GET {path} HTTP/1.1\r\nHost: tidemark\r\n\r\n").unwrap();
+    let mut answer = String::new();
+    socket.read_to_string(&mut answer).unwrap();
+    answer
+}
+
+#[test]
+fn health_and_metrics_follow_the_cluster() {
+    let cluster = Cluster::up(SMALL);
+    let is = |path, code| get(&cluster, path).starts_with(&format!("HTTP/1.1 {code}"));
+    eventually("health", || is("/health", 200) && is("/live", 200));
+    eventually("the probe to see a commit", || {
+        let metrics = get(&cluster, "/metrics");
+        metrics.contains("tidemark_shard_serving{shard=\"3\"} 1")
+            && !metrics.contains("tidemark_probe_commit_seconds_count 0")
+    });
+    let worker = cluster.status().pids("worker")[0];
+    signal(worker, Signal::STOP);
+    eventually("ill health", || is("/health", 503) && is("/live", 503));
+    signal(worker, Signal::KILL);
+    cluster.wait_until_healthy();
+    eventually("the restart and the rollback to be counted", || {
+        let metrics = get(&cluster, "/metrics");
+        metrics.contains("tidemark_process_restarts_total{process=\"worker-0\"} 1")
+            && metrics.contains("tidemark_healthy 1")
+            && !metrics.contains("tidemark_rollbacks_total 0")
+    });
+}

@@ -1,0 +1,139 @@
+//! How a supervisor starts a process, and what that process then does.
+//!
+//! A child is the supervisor's own binary. It reads all that it needs from a file in memory on its
+//! standard input, so no secret is in its arguments, and starting it waits for no disk.
+
+use std::error::Error;
+use std::fs::File;
+use std::io::{self, PipeWriter, Seek, Write};
+use std::os::unix::process::{CommandExt, parent_id};
+use std::process::{Child, Command, Stdio};
+use std::time::Duration;
+
+use rustix::fs::{MemfdFlags, memfd_create};
+use rustix::process::{Signal, set_parent_process_death_signal};
+use serde::{Deserialize, Serialize};
+use tidemark_dpr::{Incarnation, NodeId};
+use tidemark_wire::WorkerId;
+
+use super::{Cluster, Role};
+use crate::coordinator::embedded::EmbeddedStore;
+use crate::coordinator::etcd::{EtcdOptions, EtcdStore};
+use crate::coordinator::{self, CoordinatorConfig, CoordinatorOptions, CoordinatorStore};
+use crate::gateway::{self, GatewayOptions};
+use crate::worker::{self, Tuning, WorkerOptions};
+
+const MAX_DEFAULT_GATEWAY_THREADS: usize = 16;
+
+type Failure = Box<dyn Error + Send + Sync>;
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Orders {
+    pub supervisor: u32,
+    pub node: NodeId,
+    pub role: Role,
+    pub incarnation: Incarnation,
+    pub dead: Vec<Incarnation>,
+}
+
+pub(super) fn spawn(cluster: &Cluster, orders: &Orders, stderr: PipeWriter) -> io::Result<Child> {
+    let mut stdin = File::from(memfd_create("tidemark-orders", MemfdFlags::CLOEXEC)?);
+    stdin.write_all(&serde_json::to_vec(&(cluster, orders))?)?;
+    stdin.rewind()?;
+    // This names the running binary even after an upgrade has replaced its file.
+    Command::new("/proc/self/exe")
+        .arg0(std::env::args_os().next().unwrap_or("tidemark".into()))
+        .args(["serve", &format!("node-{}/{}", orders.node, orders.role)])
+        .stdin(stdin)
+        .stdout(Stdio::null())
+        .stderr(stderr)
+        // Ctrl-C must reach only the supervisor, which stops the others in order.
+        .process_group(0)
+        .spawn()
+}
+
+/// The whole life of a process that a supervisor started. Call it on the main thread.
+pub fn serve() -> Result<(), Failure> {
+    set_parent_process_death_signal(Some(Signal::KILL))?;
+    rustix::thread::set_name(c"tidemark")?;
+    let (cluster, orders): (Cluster, Orders) = serde_json::from_reader(io::stdin().lock())
+        .map_err(|_| "only `tidemark up` and `tidemark node` may run this command")?;
+    if parent_id() != orders.supervisor {
+        return Err("its supervisor has died".into());
+    }
+    match orders.role {
+        Role::Worker(index) => serve_shards(&cluster, orders, index),
+        Role::Coordinator => coordinate(&cluster, orders.node),
+        Role::Gateway => serve_redis(&cluster, orders.node),
+        Role::Supervisor => unreachable!("a supervisor starts no other"),
+    }
+}
+
+fn serve_shards(cluster: &Cluster, orders: Orders, index: u16) -> Result<(), Failure> {
+    let (machine, knobs) = (cluster.machine(orders.node)?, &cluster.config.tuning);
+    let mut tuning = Tuning {
+        checkpoint: Duration::from_millis(knobs.checkpoint_ms),
+        max_memory_bytes: knobs.max_memory.map(|all| (all.0 / u64::from(machine.workers)) as usize),
+        ..Tuning::default()
+    };
+    if let Some(bytes) = knobs.max_uncommitted_bytes {
+        tuning.max_uncommitted_bytes = bytes.0 as usize;
+    }
+    Ok(worker::run(WorkerOptions {
+        worker: WorkerId { node: orders.node, index },
+        node_workers: machine.workers,
+        incarnation: orders.incarnation,
+        dead: orders.dead,
+        listen: machine.listen(orders.role),
+        advertise: machine.address(orders.role),
+        source_ip: machine.source_ip(),
+        coordinators: cluster.coordinators(),
+        dir: machine.data_dir.clone(),
+        security: cluster.security(),
+        tuning,
+    })?)
+}
+
+fn coordinate(cluster: &Cluster, node: NodeId) -> Result<(), Failure> {
+    let (machine, config) = (cluster.machine(node)?, &cluster.config);
+    let store: Box<dyn CoordinatorStore> = if config.etcd.is_empty() {
+        Box::new(EmbeddedStore::open(&machine.store_dir())?)
+    } else {
+        Box::new(EtcdStore::new(&EtcdOptions {
+            urls: config.etcd.clone(),
+            cluster_name: config.name.clone(),
+            source_ip: machine.source_ip(),
+            tls: config.etcd_tls.as_ref().or(config.tls.as_ref()).map(Into::into),
+        })?)
+    };
+    let workers_on = |id: usize| {
+        let node = config.nodes.iter().find(|node| usize::from(node.id.0) == id);
+        node.and_then(|node| node.workers).unwrap_or(config.workers)
+    };
+    let evict_stalled_after = Duration::from_millis(config.tuning.evict_stalled_ms);
+    let config = CoordinatorConfig {
+        node,
+        rank: cluster.machines.range(..node).filter(|(_, other)| other.runs_coordinator).count(),
+        settings: config.settings(),
+        founders: (0..config.founders()).map(workers_on).collect(),
+        is_store_shared: !config.etcd.is_empty(),
+        evict_stalled_after: Some(evict_stalled_after).filter(|after| !after.is_zero()),
+        entropy: rand::random(),
+    };
+    let (listen, security) = (machine.listen(Role::Coordinator), cluster.security());
+    Ok(coordinator::run(CoordinatorOptions { config, listen, security }, store)?)
+}
+
+fn serve_redis(cluster: &Cluster, node: NodeId) -> Result<(), Failure> {
+    let knobs = &cluster.config.tuning;
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let share = cores / if cluster.is_local { cluster.machines.len() } else { 1 };
+    Ok(gateway::run(GatewayOptions {
+        listen: cluster.listeners(node, Role::Gateway),
+        seeds: cluster.seeds(node),
+        source_ip: cluster.machine(node)?.source_ip(),
+        threads: knobs.gateway_threads.unwrap_or((share / 2).clamp(1, MAX_DEFAULT_GATEWAY_THREADS)),
+        op_timeout: Duration::from_millis(knobs.op_timeout_ms),
+        security: cluster.security(),
+    })?)
+}

@@ -1,0 +1,135 @@
+//! A node: one machine's processes, and the supervisor that keeps them running.
+//!
+//! [`run`] supervises one node of a cluster that a [`Config`] describes. [`local::up`] writes such
+//! a config for several nodes on loopback addresses, and gives them all to the same supervisor.
+//!
+//! A node's data directory may be frozen, full or wiped at any moment. Only workers touch it.
+
+mod announce;
+mod child;
+mod cluster;
+mod config;
+pub mod local;
+mod monitor;
+mod relay;
+mod roster;
+mod supervisor;
+
+use std::net::{SocketAddr, TcpListener};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+use std::{fmt, io};
+
+pub use child::serve;
+pub use cluster::{Cluster, Machine};
+pub use config::{Config, DEFAULT_PORT, Knobs, NodeConfig, TlsPaths};
+pub use roster::{Process, Roster, State};
+use serde::{Deserialize, Serialize};
+use tidemark_dpr::NodeId;
+use tidemark_wire::net::Tls;
+
+use self::relay::Relay;
+use crate::coordinator::etcd::EtcdError;
+
+/// A process that was just killed lets go of its lock a moment before its sockets.
+const PORT_PATIENCE: Duration = Duration::from_millis(300);
+
+#[derive(Debug, thiserror::Error)]
+pub enum NodeError {
+    #[error("{0}")]
+    Invalid(String),
+    #[error("cannot {action} {path}: {error}")]
+    File { action: &'static str, path: PathBuf, error: io::Error },
+    #[error("cannot resolve `{host}`: {error}")]
+    Resolve { host: String, error: io::Error },
+    #[error("{address} is already in use; stop what listens there, or choose another port")]
+    PortInUse { address: SocketAddr },
+    #[error("cannot listen on {address}: {error}")]
+    Listen { address: SocketAddr, error: io::Error },
+    #[error("{dir} is already in use by {by}; stop that first, or choose another directory")]
+    DirInUse { dir: PathBuf, by: String },
+    #[error(
+        "the coordinator's store in {store} is missing, but {data} holds data. Only the store \
+         knows what is committed: put it back, or delete the data too to start a new cluster"
+    )]
+    MissingStore { store: PathBuf, data: PathBuf },
+    #[error("the coordinator would not start: {0}")]
+    Refused(String),
+    #[error(transparent)]
+    Etcd(#[from] EtcdError),
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+impl NodeError {
+    fn file(action: &'static str, path: &Path) -> impl FnOnce(io::Error) -> NodeError {
+        move |error| NodeError::File { action, path: path.into(), error }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Role {
+    Supervisor,
+    Coordinator,
+    Worker(u16),
+    Gateway,
+}
+
+impl Role {
+    pub fn name(self) -> &'static str {
+        match self {
+            Role::Supervisor => "supervisor",
+            Role::Coordinator => "coordinator",
+            Role::Worker(_) => "worker",
+            Role::Gateway => "gateway",
+        }
+    }
+}
+
+impl fmt::Display for Role {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Role::Worker(index) => write!(f, "worker-{index}"),
+            _ => f.write_str(self.name()),
+        }
+    }
+}
+
+/// Runs one node's processes until SIGINT or SIGTERM. They all log to standard error.
+pub fn run(cluster: Cluster, node: NodeId) -> Result<(), NodeError> {
+    let roster = Roster::claim(&cluster.machine(node)?.dir, &format!("node-{node}"))?;
+    preflight(&cluster, &[node])?;
+    supervisor::supervise(cluster, &[node], roster, Relay::to_stderr())
+}
+
+/// Finds what would stop a process from starting, while there is still one place to say it.
+fn preflight(cluster: &Cluster, nodes: &[NodeId]) -> Result<(), NodeError> {
+    let tls = cluster.config.tls.iter().chain(&cluster.config.etcd_tls);
+    for path in tls.flat_map(|tls| [&tls.ca, &tls.cert, &tls.key]) {
+        std::fs::File::open(path).map_err(NodeError::file("read", path))?;
+    }
+    if let Some(files) = &cluster.security().tls {
+        Tls::server(files).and(Tls::client(files))?;
+    }
+    for &node in nodes {
+        let roles = cluster.machine(node)?.roles().chain([Role::Supervisor]);
+        roles.flat_map(|role| cluster.listeners(node, role)).try_for_each(check_port)?;
+    }
+    Ok(())
+}
+
+fn check_port(address: SocketAddr) -> Result<(), NodeError> {
+    let start = Instant::now();
+    loop {
+        match TcpListener::bind(address) {
+            Ok(_) => return Ok(()),
+            Err(error) if error.kind() != io::ErrorKind::AddrInUse => {
+                return Err(NodeError::Listen { address, error });
+            }
+            Err(_) if start.elapsed() > PORT_PATIENCE => {
+                return Err(NodeError::PortInUse { address });
+            }
+            Err(_) => std::thread::sleep(Duration::from_millis(10)),
+        }
+    }
+}

@@ -1,0 +1,147 @@
+//! The supervisor's HTTP port. Workers and gateways do no work for it.
+//!
+//! | Path | Answer |
+//! | --- | --- |
+//! | `/live` | 200 if this node's processes run. For a load balancer |
+//! | `/health` | 200 if the whole cluster is healthy too |
+//! | `/metrics` | OpenMetrics |
+//! | `/processes` | this node's processes, for `tidemark status` |
+//!
+//! The first two say only yes or no. Off loopback, the others need the metrics token.
+
+mod metrics;
+mod probe;
+
+use std::convert::Infallible;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use http_body_util::Full;
+use hyper::server::conn::http1;
+use hyper::{Request, Response, StatusCode, header};
+use hyper_util::rt::TokioIo;
+use tidemark_dpr::NodeId;
+use tidemark_wire::ClusterStatus;
+use tokio::net::TcpListener;
+use tokio::sync::Semaphore;
+
+use self::probe::Probe;
+use super::{Cluster, NodeError, Process, Role, Roster, State};
+use crate::admin::{Admin, Report};
+
+const MAX_CONNECTIONS: usize = 64;
+const MAX_REQUEST_BYTES: usize = 8192;
+/// Each connection carries one request, and is cut after this long.
+const CONNECTION_TIMEOUT: Duration = Duration::from_secs(5);
+/// However often anyone asks here, the coordinator is asked at most once in this long.
+const STATUS_GOOD_FOR: Duration = Duration::from_millis(250);
+
+const PLAIN: &str = "text/plain; charset=utf-8";
+const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+struct Monitor {
+    cluster: Arc<Cluster>,
+    node: NodeId,
+    roster: Roster,
+    probe: Probe,
+    last_status: Mutex<Option<(Instant, Result<ClusterStatus, String>)>>,
+}
+
+/// Serves each node's port, from one thread, for as long as the process lives.
+pub fn start(cluster: &Arc<Cluster>, nodes: &[NodeId], roster: &Roster) -> Result<(), NodeError> {
+    let runtime = crate::http::runtime()?;
+    for &node in nodes {
+        let address = cluster.machines[&node].listen(Role::Supervisor);
+        let listener = runtime.block_on(TcpListener::bind(address));
+        let listener = listener.map_err(|error| NodeError::Listen { address, error })?;
+        let (cluster, roster) = (cluster.clone(), roster.clone());
+        let probe = Probe::new(&cluster, node);
+        let monitor = Monitor { cluster, node, roster, probe, last_status: Mutex::default() };
+        runtime.spawn(accept(listener, Arc::new(monitor)));
+    }
+    let serve = move || runtime.block_on(std::future::pending::<()>());
+    std::thread::Builder::new().name("monitor".into()).spawn(serve)?;
+    Ok(())
+}
+
+async fn accept(listener: TcpListener, monitor: Arc<Monitor>) {
+    let room = Arc::new(Semaphore::new(MAX_CONNECTIONS));
+    while let Ok(place) = room.clone().acquire_owned().await {
+        let Ok((socket, _)) = listener.accept().await else {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+            continue;
+        };
+        let (monitor, place) = (monitor.clone(), Arc::new(place));
+        let service = hyper::service::service_fn(move |request: Request<_>| {
+            // The place is held until the answer is made, even if the asker has left.
+            let (monitor, place, request) = (monitor.clone(), place.clone(), request.map(drop));
+            let answering = tokio::task::spawn_blocking(move || (monitor.answer(&request), place));
+            async { Ok::<_, Infallible>(answering.await.expect("answering does not panic").0) }
+        });
+        let connection = http1::Builder::new()
+            .keep_alive(false)
+            .max_buf_size(MAX_REQUEST_BYTES)
+            .serve_connection(TokioIo::new(socket), service);
+        tokio::spawn(tokio::time::timeout(CONNECTION_TIMEOUT, connection));
+    }
+}
+
+impl Monitor {
+    fn answer(&self, request: &Request<()>) -> Response<Full<Bytes>> {
+        let verdict = |is_well| match is_well {
+            true => (StatusCode::OK, PLAIN, "ok\n".into()),
+            false => (StatusCode::SERVICE_UNAVAILABLE, PLAIN, "see `tidemark status`\n".into()),
+        };
+        let (code, kind, body): (_, _, String) = match request.uri().path() {
+            "/live" => verdict(self.processes().iter().all(|p| p.state == State::Running)),
+            "/health" => verdict(Report::new(self.processes(), self.status()).is_healthy()),
+            "/metrics" | "/processes" if !self.admits(request) => {
+                let how = "send the output of `tidemark metrics-token` as a bearer token\n";
+                (StatusCode::UNAUTHORIZED, PLAIN, how.into())
+            }
+            "/metrics" => (StatusCode::OK, OPEN_METRICS, self.metrics()),
+            "/processes" => {
+                let list = serde_json::to_string(&self.processes()).expect("plain data");
+                (StatusCode::OK, "application/json", list)
+            }
+            _ => (StatusCode::NOT_FOUND, PLAIN, "try /metrics, /health or /live\n".into()),
+        };
+        let response = Response::builder().status(code).header(header::CONTENT_TYPE, kind);
+        response.body(body.into()).expect("the headers are constants")
+    }
+
+    fn admits(&self, request: &Request<()>) -> bool {
+        let expected = format!("Bearer {}", self.cluster.metrics_token());
+        // Hashes compare in constant time.
+        let is_right = |given: &[u8]| blake3::hash(given) == blake3::hash(expected.as_bytes());
+        self.cluster.machines[&self.node].listen_ip.is_loopback()
+            || request.headers().get(header::AUTHORIZATION).is_some_and(|h| is_right(h.as_bytes()))
+    }
+
+    fn processes(&self) -> Vec<Process> {
+        let mut processes = self.roster.processes();
+        processes.retain(|process| process.node == Some(self.node));
+        processes
+    }
+
+    fn status(&self) -> Result<ClusterStatus, String> {
+        let mut last = self.last_status.lock().unwrap();
+        last.take_if(|(at, _)| at.elapsed() > STATUS_GOOD_FOR);
+        let ask = || {
+            let status = Admin::new(&self.cluster).status().map_err(|error| error.to_string());
+            (Instant::now(), status)
+        };
+        last.get_or_insert_with(ask).1.clone()
+    }
+
+    /// Only the leader's node speaks for the shards, so each has one series however many nodes
+    /// there are.
+    fn metrics(&self) -> String {
+        self.probe.keep_going();
+        let may_lead = self.cluster.machines[&self.node].runs_coordinator;
+        let status = may_lead.then(|| self.status().ok()).flatten();
+        let status = status.filter(|status| status.leader == self.node);
+        metrics::render(&self.processes(), &self.probe.readings, status.as_ref())
+    }
+}

@@ -1,0 +1,258 @@
+//! Starts processes, starts them again when they die, and stops them in order.
+//!
+//! It sleeps until a signal comes, so it hears of a death as soon as the kernel does. It tells each
+//! new worker which earlier ones it saw exit, and the coordinator need not wait out their leases.
+//! Its thread touches no disk and writes to no pipe.
+
+use std::collections::VecDeque;
+use std::os::unix::process::ExitStatusExt;
+use std::process::{Child, ExitStatus};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc::{Receiver, sync_channel};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use rustix::process::{Pid, Signal, kill_process};
+use signal_hook::consts::{SIGCHLD, SIGINT, SIGKILL, SIGTERM};
+use signal_hook::iterator::Signals;
+use tidemark_dpr::{Incarnation, NodeId};
+
+use super::{Cluster, NodeError, Process, Relay, Role, Roster, State, announce, child, monitor};
+
+const MAX_QUEUED_SIGNALS: usize = 16;
+/// A worker may die again before the coordinator has heard of its predecessor.
+const MAX_REMEMBERED_DEAD: usize = 16;
+
+/// A process that fails by itself twice running waits this long, and twice as long each time after.
+const FIRST_BACKOFF: Duration = Duration::from_millis(100);
+const MAX_BACKOFF: Duration = Duration::from_secs(3);
+/// One that ran for this long starts with a clean record.
+const STEADY_AFTER: Duration = Duration::from_secs(10);
+
+/// Gateways go first, so that no new work comes; coordinators last, since the workers' last
+/// versions need one to commit. Each kind has this long before it is killed.
+const STOP_ORDER: [(&str, Duration); 3] = [
+    ("gateway", Duration::from_secs(2)),
+    ("worker", Duration::from_secs(6)),
+    ("coordinator", Duration::from_secs(1)),
+];
+/// A process that is inside a frozen filesystem outlives even SIGKILL.
+const KILL_PATIENCE: Duration = Duration::from_secs(2);
+
+struct Running {
+    child: Child,
+    since: Instant,
+    last_words: JoinHandle<String>,
+}
+
+/// One role on one node, and whichever process fills it.
+struct Post {
+    node: NodeId,
+    process: Process,
+    running: Option<Running>,
+    /// `None` once it is being stopped for good.
+    start_at: Option<Instant>,
+    /// How many times running it has ended by itself.
+    failures: u32,
+    dead: VecDeque<Incarnation>,
+}
+
+struct Supervisor {
+    cluster: Arc<Cluster>,
+    me: Process,
+    posts: Vec<Post>,
+    roster: Roster,
+    relay: Relay,
+    signals: Receiver<i32>,
+    is_told_to_stop: bool,
+}
+
+/// Call it on the main thread: a child is killed when the *thread* that started it ends.
+pub fn supervise(
+    cluster: Cluster,
+    nodes: &[NodeId],
+    roster: Roster,
+    relay: Relay,
+) -> Result<(), NodeError> {
+    let (cluster, signals) = (Arc::new(cluster), listen_for_signals()?);
+    let address = cluster.machines[&nodes[0]].address(Role::Supervisor);
+    let mut me = Process::new(Role::Supervisor, (!cluster.is_local).then_some(nodes[0]), address);
+    me.runs_as(std::process::id());
+    let mut posts = Vec::new();
+    for (&node, machine) in nodes.iter().map(|node| (node, &cluster.machines[node])) {
+        posts.extend(machine.roles().map(|role| Post::new(node, role, machine.address(role))));
+    }
+    monitor::start(&cluster, nodes, &roster)?;
+    let is_ready = announce::when_ready(cluster.clone(), nodes.into(), roster.clone())?;
+    let mut supervisor =
+        Supervisor { cluster, me, posts, roster, relay, signals, is_told_to_stop: false };
+    let outcome = supervisor.run(&is_ready);
+    supervisor.stop(outcome.is_ok());
+    outcome
+}
+
+fn listen_for_signals() -> std::io::Result<Receiver<i32>> {
+    let mut signals = Signals::new([SIGCHLD, SIGINT, SIGTERM])?;
+    let (sender, receiver) = sync_channel(MAX_QUEUED_SIGNALS);
+    let forward = move || signals.forever().try_for_each(|signal| sender.send(signal));
+    thread::Builder::new().name("signals".into()).spawn(forward)?;
+    Ok(receiver)
+}
+
+impl Supervisor {
+    fn run(&mut self, is_ready: &AtomicBool) -> Result<(), NodeError> {
+        while !self.is_told_to_stop {
+            self.tend();
+            // A real node keeps its workers going for other coordinators. Here there are none.
+            if self.cluster.is_local
+                && !is_ready.load(Ordering::Relaxed)
+                && let Some(post) = self.posts.iter().find(|post| post.is_failed_coordinator())
+            {
+                return Err(NodeError::Refused(post.process.last_exit.clone().unwrap_or_default()));
+            }
+            self.sleep(Instant::now() + Duration::from_secs(3600));
+        }
+        Ok(())
+    }
+
+    /// Buries the dead, and starts whatever is due.
+    fn tend(&mut self) {
+        for post in &mut self.posts {
+            post.reap();
+            if post.due().is_some_and(|due| due <= Instant::now()) {
+                post.start(&self.cluster, &self.relay);
+            }
+        }
+        let children = self.posts.iter().map(|post| post.process.clone());
+        self.roster.publish([self.me.clone()].into_iter().chain(children).collect());
+    }
+
+    fn sleep(&mut self, until: Instant) {
+        let until = self.posts.iter().filter_map(Post::due).fold(until, Instant::min);
+        let signal = self.signals.recv_timeout(until.saturating_duration_since(Instant::now()));
+        self.is_told_to_stop |= matches!(signal, Ok(SIGINT | SIGTERM));
+    }
+
+    fn stop(&mut self, is_orderly: bool) {
+        if is_orderly {
+            tracing::info!("stopping: committing what has been answered");
+            self.posts.iter().for_each(|post| post.signal(Signal::CONT));
+            for (kind, patience) in STOP_ORDER {
+                let is_of_kind = |post: &Post| post.process.role.name() == kind;
+                if !self.end(is_of_kind, Signal::TERM, patience) {
+                    tracing::warn!("a {kind} did not stop within {patience:?}, and is killed");
+                    self.end(is_of_kind, Signal::KILL, Duration::ZERO);
+                }
+            }
+        }
+        if !self.end(|_| true, Signal::KILL, KILL_PATIENCE) {
+            tracing::warn!("a process is stuck in a disk; it will die when that disk responds");
+        }
+    }
+
+    /// Returns whether they all ended in time. The others are looked after meanwhile.
+    fn end(&mut self, which: impl Fn(&Post) -> bool, signal: Signal, patience: Duration) -> bool {
+        for post in self.posts.iter_mut().filter(|post| which(post)) {
+            post.start_at = None;
+            post.signal(signal);
+        }
+        let deadline = Instant::now() + patience;
+        loop {
+            self.tend();
+            let have_ended = !self.posts.iter().any(|post| which(post) && post.running.is_some());
+            if have_ended || Instant::now() >= deadline {
+                return have_ended;
+            }
+            self.sleep(deadline);
+        }
+    }
+}
+
+impl Post {
+    fn new(node: NodeId, role: Role, address: std::net::SocketAddr) -> Post {
+        let process = Process::new(role, Some(node), address);
+        let start_at = Some(Instant::now());
+        Post { node, process, running: None, start_at, failures: 0, dead: VecDeque::new() }
+    }
+
+    fn due(&self) -> Option<Instant> {
+        self.start_at.filter(|_| self.running.is_none())
+    }
+
+    fn is_failed_coordinator(&self) -> bool {
+        self.process.role == Role::Coordinator && self.failures > 0
+    }
+
+    fn signal(&self, signal: Signal) {
+        if let Some(running) = &self.running {
+            // The pid is ours until it is reaped, so this cannot miss or hit another.
+            let _ = kill_process(Pid::from_child(&running.child), signal);
+        }
+    }
+
+    fn start(&mut self, cluster: &Cluster, relay: &Relay) {
+        self.process.incarnation = Incarnation(rand::random());
+        let orders = child::Orders {
+            supervisor: std::process::id(),
+            node: self.node,
+            role: self.process.role,
+            incarnation: self.process.incarnation,
+            dead: self.dead.iter().copied().collect(),
+        };
+        let started = std::io::pipe().and_then(|(output, stderr)| {
+            let last_words = relay.follow(self.process.name(), output)?;
+            let child = child::spawn(cluster, &orders, stderr)?;
+            Ok(Running { child, since: Instant::now(), last_words })
+        });
+        match started {
+            Ok(running) => {
+                self.process.runs_as(running.child.id());
+                self.running = Some(running);
+            }
+            Err(error) => self.start_again(format!("it could not be started: {error}"), true),
+        }
+    }
+
+    fn reap(&mut self) {
+        let Some(status) = self.running.as_mut().and_then(|r| r.child.try_wait().ok()?) else {
+            return;
+        };
+        let Running { since, last_words, .. } = self.running.take().expect("it was running");
+        self.process.state = State::Gone;
+        self.dead.push_front(self.process.incarnation);
+        self.dead.truncate(MAX_REMEMBERED_DEAD);
+        if since.elapsed() > STEADY_AFTER {
+            self.failures = 0;
+        }
+        if self.start_at.is_none() {
+            return;
+        }
+        if was_ended_from_outside(status) {
+            return self.start_again(format!("it was ended ({status})"), false);
+        }
+        let last_words = last_words.join().unwrap_or_default();
+        let why = last_words.strip_prefix("error: ").map(str::to_owned);
+        self.start_again(why.unwrap_or(format!("it failed ({status}) {last_words}")), true);
+    }
+
+    fn start_again(&mut self, why: String, is_own_fault: bool) {
+        self.failures = if is_own_fault { self.failures + 1 } else { 0 };
+        let backoff = backoff(self.failures);
+        let when = if backoff.is_zero() { "at once".into() } else { format!("in {backoff:?}") };
+        tracing::warn!("{} is gone, and starts again {when}: {why}", self.process.name());
+        self.start_at = Some(Instant::now() + backoff);
+        self.process.restarts += 1;
+        self.process.last_exit = Some(why.chars().take(500).collect());
+    }
+}
+
+/// A child exits with success only when it is told to stop.
+fn was_ended_from_outside(status: ExitStatus) -> bool {
+    status.success() || matches!(status.signal(), Some(SIGKILL | SIGTERM | SIGINT))
+}
+
+fn backoff(failures: u32) -> Duration {
+    let doubled = |times| FIRST_BACKOFF.saturating_mul(2u32.saturating_pow(times));
+    failures.checked_sub(2).map_or(Duration::ZERO, doubled).min(MAX_BACKOFF)
+}
