@@ -1,0 +1,153 @@
+//! Sending, slots, and being held back.
+
+use tidemark_client::{Failure, Mode};
+use tidemark_dpr::{Attempt, Edge, Position, SessionId, ShardId, Stamp, Version, WorldLine};
+use tidemark_wire::{Message, Outcome, Phase, Release, TokenClaim};
+
+use crate::script::{Script, ran, worker};
+
+#[test]
+fn a_request_goes_to_its_shards_worker_after_a_hello_and_carries_one_edge() {
+    let mut script = Script::new();
+    let session = script.session_after(&[(0, 4), (1, 5)]);
+    script.submit(session, 2);
+    let sent = script.one_sent();
+    assert_eq!((sent.to, sent.request.attempt), (worker(2), Attempt::First));
+    assert_eq!(sent.request.after, Some(Edge { shard: ShardId(1), version: Version(5) }));
+    let hello = script.messages.iter().find(|(link, _)| *link == sent.link);
+    assert!(matches!(hello, Some((_, Message::Hello { cluster: Some(7), .. }))));
+
+    script.answer(sent, ran(6));
+    let done = script.done();
+    assert_eq!((done.session.issued(), &done.result.unwrap().replies[..]), (3, &b"reply"[..]));
+}
+
+#[test]
+fn requests_beyond_the_slots_wait_in_order_and_a_reused_slot_has_a_higher_serial() {
+    let mut script = Script::new();
+    let ids: Vec<_> = (0..1030).map(SessionId).collect();
+    for &id in &ids {
+        script.submit_as(tidemark_dpr::Session::new(id), 0, Mode::Token { stamp: Stamp(9) }, None);
+    }
+    let first = script.sent();
+    assert_eq!(first.len(), 1024);
+    for (earlier, &session) in first[100..].iter().zip(&ids[1024..]) {
+        script.answer(*earlier, ran(1));
+        let next = script.one_sent().request;
+        assert_eq!(next.token, Some(TokenClaim { session, number: 1 }));
+        assert_eq!((next.slot, next.stamp), (earlier.request.slot, Stamp(9)));
+        assert!(next.serial > earlier.request.serial);
+    }
+}
+
+#[test]
+fn a_busy_shard_is_probed_by_one_request_at_growing_intervals_and_holds_up_no_other() {
+    let mut script = Script::new();
+    (0..5).for_each(|_| script.start(0, Mode::Native, None));
+    script.sent().into_iter().for_each(|sent| script.answer(sent, Outcome::Busy));
+    script.session_after(&[(1, 1)]);
+    for pause_ms in [2, 4, 8, 16, 20, 20] {
+        script.pass(pause_ms - 1);
+        script.assert_quiet();
+        script.pass(1);
+        let probe = script.one_sent();
+        assert_eq!(probe.request.attempt, Attempt::First);
+        script.answer(probe, Outcome::Busy);
+    }
+    script.pass(20);
+    let probe = script.one_sent();
+    script.answer(probe, ran(1));
+    assert_eq!(script.sent().len(), 4);
+}
+
+#[test]
+fn a_new_layout_ends_a_pause() {
+    let mut script = Script::new();
+    script.start(0, Mode::Native, None);
+    let sent = script.one_sent();
+    script.answer(sent, Outcome::Busy);
+    script.place(0, |placement| placement.owner.0 = 2);
+    let again = script.one_sent();
+    assert_eq!((again.to, again.request.attempt), (worker(2), Attempt::First));
+}
+
+#[test]
+fn a_request_that_times_out_in_its_lane_did_not_run_and_is_never_sent() {
+    let mut script = Script::new();
+    script.place(0, |placement| placement.phase = Phase::Loading(Position::default()));
+    for deadline_ms in [90, 10, 90] {
+        script.start(0, Mode::Native, script.in_ms(deadline_ms));
+    }
+    script.pass(9);
+    script.assert_quiet();
+    script.pass(1);
+    assert_eq!(script.failure(), Failure::NotRun);
+    script.place(0, |placement| placement.phase = Phase::Serving);
+    assert_eq!(script.sent().len(), 2);
+}
+
+#[test]
+fn a_session_is_held_back_at_nine_tenths_of_the_loss_bound_and_blocks_no_other() {
+    let mut script = Script::new();
+    let session = script.session_after(&[(0, 3), (1, 4)]);
+    script.pass(899);
+    script.submit(session.clone(), 2);
+    script.one_sent();
+    script.pass(1);
+    (0..2000).for_each(|_| script.submit(session.clone(), 2));
+    script.assert_quiet();
+    script.session_after(&[(2, 4)]);
+
+    script.commit([3, 3, 3]);
+    script.assert_quiet();
+    script.commit([4, 4, 4]);
+    assert_eq!(script.sent().len(), 1023);
+}
+
+#[test]
+fn a_session_that_ages_while_its_shard_is_busy_is_held_back_too() {
+    let mut script = Script::new();
+    let session = script.session_after(&[(0, 3)]);
+    script.pass(899);
+    script.submit(session, 1);
+    let sent = script.one_sent();
+    script.answer(sent, Outcome::Busy);
+    script.pass(50);
+    script.assert_quiet();
+    script.commit([3, 0, 0]);
+    assert_eq!(script.one_sent().request.after, None);
+}
+
+#[test]
+fn a_shard_that_does_not_exist_is_an_error() {
+    let mut script = Script::new();
+    script.start(3, Mode::Native, None);
+    assert!(matches!(script.failure(), Failure::Invalid(_)));
+}
+
+#[test]
+fn release_hints_go_together_with_a_later_request_or_soon_by_themselves() {
+    let mut script = Script::new();
+    let hint = |number| Release {
+        worldline: WorldLine(1),
+        shard: ShardId(1),
+        session: SessionId(5),
+        number,
+    };
+    let batches = |script: &mut Script| -> Vec<usize> {
+        script.drain();
+        let sizes = script.messages.iter().filter_map(|(_, message)| match message {
+            Message::Release(hints) => Some(hints.len()),
+            _ => None,
+        });
+        sizes.collect()
+    };
+    (1..=3).for_each(|number| script.core.release(hint(number)));
+    script.pass(50);
+    assert_eq!(batches(&mut script), [3]);
+    (4..=5).for_each(|number| script.core.release(hint(number)));
+    script.pass(1);
+    assert_eq!(batches(&mut script), [3]);
+    script.start(1, Mode::Native, None);
+    assert_eq!(batches(&mut script), [3, 2]);
+}

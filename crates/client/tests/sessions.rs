@@ -1,0 +1,287 @@
+//! The async API over real sockets, against a stand-in worker that has a real store.
+
+mod common;
+
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpListener};
+use std::pin::pin;
+use std::sync::{Arc, Mutex};
+use std::task::{Context, Waker};
+use std::time::Duration;
+
+use pollster::block_on;
+use tidemark_client::{Client, Config, Error, Reply, Security, Session, discover, seeds_in};
+use tidemark_dpr::{Recovery, Version, WallTime};
+use tidemark_store::{Changes, Command, Store};
+use tidemark_wire::net::Hub;
+use tidemark_wire::{
+    BadToken, Change, Event, Feed, Frame, Frames, Link, Links, Message, Outcome, Trust, View,
+};
+
+/// Runs every shard in one version, which commits or rolls back when the test says so.
+struct Worker {
+    view: View,
+    store: Store,
+    open: Version,
+    is_busy: bool,
+    subscribers: Vec<Link>,
+}
+
+impl Worker {
+    fn handle(&mut self, link: Link, frame: Frame, links: &mut Links) {
+        match frame {
+            Frame::Request(request) => request.reply(links.out(link), |out| {
+                if self.is_busy || request.worldline != self.view.frontier.worldline {
+                    return Outcome::Busy;
+                }
+                let (command, _) = Command::parse(request.commands).unwrap();
+                self.store.execute(command, WallTime(1), &mut Changes::default(), out);
+                Outcome::Ran(self.open)
+            }),
+            Frame::Message(message) if matches!(*message, Message::Subscribe) => {
+                self.subscribers.push(link);
+            }
+            _ => {}
+        }
+    }
+}
+
+struct Cluster {
+    address: SocketAddr,
+    worker: Arc<Mutex<Worker>>,
+}
+
+impl Cluster {
+    fn start(security: &Security) -> Cluster {
+        let mut hub = Hub::new(None, security, Trust::Peer).unwrap();
+        let address = hub.listen(([127, 0, 0, 1], 0).into()).unwrap();
+        let (mut view, store) = (common::view_of(&[address], 4), Store::new(1));
+        // Nothing commits by itself here, so a slow test must not be held back for it.
+        view.settings.max_loss = Duration::from_secs(3600);
+        let worker = Worker { view, store, open: Version(1), is_busy: false, subscribers: vec![] };
+        let worker = Arc::new(Mutex::new(worker));
+        let shared = Arc::downgrade(&worker);
+        std::thread::spawn(move || {
+            let (mut links, mut events) = (Links::default(), Vec::new());
+            while let Some(worker) = shared.upgrade() {
+                hub.flush(&mut links);
+                hub.poll(&mut links, Some(Duration::from_millis(2)), &mut events).unwrap();
+                let worker = &mut *worker.lock().unwrap();
+                for event in events.drain(..) {
+                    let Event::Received(link, bytes) = event else { continue };
+                    Frames(&bytes)
+                        .for_each(|frame| worker.handle(link, frame.unwrap(), &mut links));
+                }
+                worker.view.revision.0 += 1;
+                for news in
+                    [Message::Feed(Feed::Whole(worker.view.clone().into())), Message::Confirmed(0)]
+                {
+                    links.broadcast(worker.subscribers.iter().copied(), &news);
+                }
+            }
+        });
+        Cluster { address, worker }
+    }
+
+    fn with_client() -> (Cluster, Client) {
+        let cluster = Cluster::start(&Security::default());
+        let config = Config { threads: 2.try_into().unwrap(), ..Config::default() };
+        let client = block_on(Client::connect_to_workers(vec![cluster.address], config)).unwrap();
+        (cluster, client)
+    }
+
+    fn commit(&self) {
+        let worker = &mut *self.worker.lock().unwrap();
+        worker.view.frontier.cut = [worker.open; 4].into_iter().collect();
+        worker.open = worker.open.next();
+    }
+
+    /// Tells of a rollback. The store keeps its data, which these tests do not look at again.
+    fn roll_back(&self) {
+        let view = &mut self.worker.lock().unwrap().view;
+        let recovery = Recovery { cut: view.frontier.cut.clone(), at: WallTime(1) };
+        view.apply(&Change::RolledBack(view.frontier.worldline, recovery.into()));
+        view.frontier.fenced = view.frontier.worldline;
+    }
+
+    fn set_busy(&self, is_busy: bool) {
+        self.worker.lock().unwrap().is_busy = is_busy;
+    }
+}
+
+/// Polls a future once, as a timeout would have, and drops it.
+fn abandon(future: impl Future + Send) {
+    assert!(pin!(future).poll(&mut Context::from_waker(Waker::noop())).is_pending());
+}
+
+async fn use_every_typed_command(session: &mut Session) -> Result<(), Error> {
+    let (ann, bob, hour) = (b"ann".to_vec(), b"bob".to_vec(), Duration::from_secs(3600));
+    assert_eq!(session.get("s").await?, None);
+    session.set("s", "1").await?;
+    session.set_for("t", "ann", hour).await?;
+    assert_eq!(session.get("t").await?, Some(ann.clone()));
+    assert_eq!((session.incr_by("s", 9).await?, session.debit("s", 4).await?), (10, 6));
+    assert!(
+        session.expire("s", hour).await? && session.del("s").await? && !session.del("s").await?
+    );
+    assert!(session.hgetall("h").await?.is_empty() && session.hset("h", "ann", "1").await?);
+    assert_eq!(
+        (session.hincr_by("h", "ann", 4).await?, session.hdebit("h", "ann", 2).await?),
+        (5, 3)
+    );
+    assert_eq!(session.hget("h", "ann").await?, Some(b"3".to_vec()));
+    assert_eq!(session.hgetall("h").await?, [(ann.clone(), b"3".to_vec())]);
+    assert!(session.zpopmin("z", 1).await?.is_empty() && session.zadd("z", 1.5, "ann").await?);
+    assert_eq!(session.zincr_by("z", 2.0, "bob").await?, 2.0);
+    assert_eq!(
+        (session.zscore("z", "ann").await?, session.zscore("z", "x").await?),
+        (Some(1.5), None)
+    );
+    assert_eq!(
+        (session.zrevrank("z", "ann").await?, session.zrevrank("z", "x").await?),
+        (Some(1), None)
+    );
+    assert_eq!(session.zrevrange("z", 0, 0).await?, [(bob, 2.0)]);
+    assert_eq!(session.zpopmin("z", 1).await?, [(ann.clone(), 1.5)]);
+    assert_eq!((session.rpush("l", "ann").await?, session.llen("l").await?), (1, 1));
+    assert_eq!(session.lrange("l", 0, -1).await?, [ann]);
+    let both = session.transaction(&[&[b"INCRBY", b"a{k}", b"1"], &[b"GET", b"b{k}"]]).await?;
+    assert_eq!(both, [Reply::Int(1), Reply::Nil]);
+    Ok(())
+}
+
+#[test]
+fn every_typed_command_reads_its_reply() {
+    let (_cluster, client) = Cluster::with_client();
+    let mut session = client.session();
+    drop(client);
+    block_on(use_every_typed_command(&mut session)).unwrap();
+}
+
+#[test]
+fn a_commands_own_error_takes_a_number_and_a_bad_command_does_not() {
+    let (_cluster, client) = Cluster::with_client();
+    let mut session = client.session();
+    block_on(async {
+        assert_eq!(session.debit("gold", 1).await, Err(Error::Insufficient));
+        session.set("gold", "many").await.unwrap();
+        assert_eq!(session.llen("gold").await, Err(Error::WrongType));
+        assert!(matches!(session.incr_by("gold", 1).await, Err(Error::Command(_))));
+        for bad in [&[&b"NOPE"[..]][..], &[b"GET"], &[b"DEL", b"a", b"b"], &[]] {
+            assert!(matches!(session.command(bad).await, Err(Error::Invalid(_))));
+        }
+    });
+    assert_eq!(session.issued(), 4);
+}
+
+#[test]
+fn a_rollback_names_the_lost_commands_until_it_is_acknowledged() {
+    let (cluster, client) = Cluster::with_client();
+    let mut session = client.session();
+    block_on(async {
+        session.incr_by("gold:{ann}", 5).await.unwrap();
+        cluster.commit();
+        session.incr_by("gold:{bob}", 5).await.unwrap();
+        session.zincr_by("board", 5.0, "ann").await.unwrap();
+        cluster.roll_back();
+        let Err(Error::Rollback(rollback)) = session.committed().await else { panic!() };
+        assert_eq!(rollback.lost_numbers(), 2..=3);
+        assert_eq!(rollback.lost[0].args(), [&b"incrby"[..], b"gold:{bob}", b"5"]);
+        assert!(rollback.to_string().contains("#2 INCRBY gold:{bob}, #3 ZINCRBY board"));
+        assert_eq!(session.get("x").await, Err(Error::Rollback(rollback.clone())));
+
+        session.acknowledge(&rollback).await.unwrap();
+        session.command(&rollback.lost[0].args()).await.unwrap();
+        cluster.commit();
+        session.committed().await.unwrap();
+        assert_eq!((session.issued(), session.known_committed()), (2, 2));
+    });
+}
+
+#[test]
+fn a_dropped_command_goes_on_and_nothing_follows_it_until_it_is_settled() {
+    let (cluster, client) = Cluster::with_client();
+    let mut session = client.session();
+    cluster.set_busy(true);
+    abandon(session.debit("gold:{ann}", 5));
+    abandon(session.settle());
+    cluster.set_busy(false);
+    block_on(async {
+        assert_eq!(session.incr_by("gold:{bob}", 5).await, Err(Error::Unsettled));
+        assert_eq!(session.committed().await, Err(Error::Unsettled));
+        assert_eq!(session.export().await, Err(Error::Unsettled));
+        assert_eq!(session.settle().await, Some(Err(Error::Insufficient)));
+        assert_eq!((session.settle().await, session.issued()), (None, 1));
+        assert_eq!(session.get("gold:{bob}").await, Ok(None));
+    });
+}
+
+#[test]
+fn a_dropped_wait_leaves_the_session_free() {
+    let (cluster, client) = Cluster::with_client();
+    let mut session = client.session();
+    block_on(session.incr_by("gold", 1)).unwrap();
+    abandon(session.committed());
+    cluster.commit();
+    assert_eq!((block_on(session.incr_by("gold", 1)), session.issued()), (Ok(2), 2));
+}
+
+#[test]
+fn an_exported_session_lives_on_only_in_its_token() {
+    let (cluster, client) = Cluster::with_client();
+    let mut session = client.session();
+    block_on(async {
+        session.incr_by("gold", 1).await.unwrap();
+        let token = session.export().await.unwrap();
+        assert_eq!(session.get("gold").await, Err(Error::Exported));
+        assert_eq!(client.import(&token[1..]).await.unwrap_err(), BadToken::Invalid.into());
+
+        cluster.roll_back();
+        let mut heir = client.import(&token).await.unwrap();
+        let Err(Error::Rollback(rollback)) = heir.committed().await else { panic!() };
+        assert_eq!(rollback.lost_numbers(), 1..=1);
+    });
+}
+
+/// A gateway that expects one exchange after another.
+fn gateway(exchanges: Vec<(&'static str, String)>) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    std::thread::spawn(move || {
+        let (mut socket, _) = listener.accept().unwrap();
+        for (expected, answer) in exchanges {
+            let mut asked = vec![0; expected.len()];
+            socket.read_exact(&mut asked).unwrap();
+            assert_eq!(asked, expected.as_bytes());
+            socket.write_all(answer.as_bytes()).unwrap();
+        }
+    });
+    address
+}
+
+const SEEDS: &str = "*2\r\n$8\r\nTIDEMARK\r\n$5\r\nSEEDS\r\n";
+
+#[test]
+fn a_client_finds_the_workers_through_a_gateway_with_one_password_for_both() {
+    let security = Security { password: Some("pw".into()), ..Security::default() };
+    let cluster = Cluster::start(&security);
+    let seed = cluster.address.to_string();
+    let address = gateway(vec![
+        ("*2\r\n$4\r\nAUTH\r\n$2\r\npw\r\n", "+OK\r\n".into()),
+        (SEEDS, format!("*1\r\n${}\r\n{seed}\r\n", seed.len())),
+    ]);
+    let client = block_on(Client::connect_with(&address, Config { security, ..Config::default() }));
+    assert_eq!(block_on(client.unwrap().session().get("k")), Ok(None));
+}
+
+#[test]
+fn a_failure_to_connect_says_why() {
+    let address = gateway(vec![(SEEDS, "-NOAUTH Authentication required.\r\n".into())]);
+    assert!(discover(&address, &Security::default()).unwrap_err().to_string().contains("NOAUTH"));
+    assert!(seeds_in("/no/such".as_ref()).unwrap_err().to_string().contains("/no/such/seeds"));
+
+    let cluster = Cluster::start(&Security { password: Some("pw".into()), ..Security::default() });
+    let config = Config { connect_timeout: Duration::from_secs(2), ..Config::default() };
+    let refused = block_on(Client::connect_to_workers(vec![cluster.address], config));
+    assert!(refused.err().unwrap().to_string().contains("refused our password"));
+}
