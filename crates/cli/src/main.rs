@@ -35,6 +35,8 @@ enum Command {
     Top(top::Args),
     /// Move every shard off a node, with no rollback
     Drain(drain::Args),
+    /// Check the promises on real processes, under load and real faults
+    Chaos(Box<tidemark_verify::chaos::Args>),
     /// Print the bearer token that Prometheus needs to read /metrics
     MetricsToken(target::Target),
     /// One of a node's processes. Only its supervisor runs this
@@ -52,6 +54,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Status(args) => status::run(args),
         Command::Top(args) => top::run(args),
         Command::Drain(args) => drain::run(args),
+        Command::Chaos(args) => tidemark_verify::chaos::run(*args),
         Command::MetricsToken(target) => {
             target.cluster().map(|c| println!("{}", c.metrics_token()))
         }
