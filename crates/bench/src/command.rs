@@ -17,6 +17,7 @@ use crate::target::redis::Redis;
 use crate::workload::Workload;
 
 #[derive(Debug, clap::Args)]
+#[group(skip)]
 pub struct Args {
     /// The workload's file; see workloads/README.md
     workload: PathBuf,
@@ -89,6 +90,10 @@ fn part(text: &str) -> Result<Stripe> {
 }
 
 impl Args {
+    pub fn dir(&self) -> Option<&Path> {
+        self.target.dir.as_deref()
+    }
+
     fn settings(&self) -> Result<Settings> {
         let path = self.workload.display();
         let mut workload = Workload::parse(&read(&self.workload)?)

@@ -1,5 +1,6 @@
 //! The `tidemark` command. It parses arguments and calls the other crates.
 
+mod bench;
 mod drain;
 mod node;
 mod process;
@@ -37,6 +38,10 @@ enum Command {
     Drain(drain::Args),
     /// Check the promises on real processes, under load and real faults
     Chaos(Box<tidemark_verify::chaos::Args>),
+    /// Run a workload against Tidemark or Redis, and check every answer
+    Bench(bench::Args),
+    /// Join the reports of a run that `bench --part` shared among machines
+    BenchMerge(tidemark_bench::MergeArgs),
     /// Print the bearer token that Prometheus needs to read /metrics
     MetricsToken(target::Target),
     /// One of a node's processes. Only its supervisor runs this
@@ -55,6 +60,8 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Top(args) => top::run(args),
         Command::Drain(args) => drain::run(args),
         Command::Chaos(args) => tidemark_verify::chaos::run(*args),
+        Command::Bench(args) => bench::run(args),
+        Command::BenchMerge(args) => tidemark_bench::merge(&args),
         Command::MetricsToken(target) => {
             target.cluster().map(|c| println!("{}", c.metrics_token()))
         }

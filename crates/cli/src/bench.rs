@@ -1,0 +1,36 @@
+//! `tidemark bench`, and the credentials that it presents.
+
+use std::path::PathBuf;
+
+use anyhow::Context;
+use tidemark_server::node::local;
+use tidemark_wire::net::{Security, TlsFiles};
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    bench: tidemark_bench::Args,
+    /// The file that holds the clients' password. With --dir, the cluster's own is used
+    #[arg(long, value_name = "FILE", conflicts_with = "dir")]
+    password_file: Option<PathBuf>,
+    /// Use TLS, trusting this authority (PEM). With --dir, the cluster's own is used
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["dir", "redis"])]
+    tls_ca: Option<PathBuf>,
+}
+
+pub fn run(Args { bench, password_file, tls_ca }: Args) -> anyhow::Result<()> {
+    let read = |path: PathBuf| {
+        let text = std::fs::read_to_string(&path);
+        let text = text.with_context(|| format!("cannot read the password in {}", path.display()));
+        text.map(|text| text.trim_end_matches(['\r', '\n']).to_owned())
+    };
+    let Security { password, tls, .. } = match bench.dir() {
+        Some(dir) => local::open(dir)?.security(),
+        None => Security {
+            password: password_file.map(read).transpose()?,
+            tls: tls_ca.map(TlsFiles::trusting),
+            peer_secret: None,
+        },
+    };
+    tidemark_bench::run(&bench, Security { password, tls, peer_secret: None })
+}
