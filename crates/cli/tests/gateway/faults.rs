@@ -1,0 +1,165 @@
+//! Sessions while processes are killed and paused.
+
+use std::io::Write;
+
+use crate::TWO_NODES;
+use crate::common::{Cluster, Signal, eventually, signal, wait_for};
+use crate::raw::{Raw, assert_starts};
+
+/// A wait for commit ends at a checkpoint, so what follows it stays uncommitted for this long.
+const RARE_CHECKPOINTS: &str = "--checkpoint-ms 2000 --max-loss-ms 30000 --op-timeout-ms 30000";
+/// A paused worker is waited for, and not evicted.
+const LONG_LEASE: &str = "--lease-ms 60000 --max-loss-ms 60000 --op-timeout-ms 1000";
+
+fn pid(cluster: &Cluster, role: &str, node: u16) -> u32 {
+    cluster.status().pids_where(|process| process["role"] == role && process["node"] == node)[0]
+}
+
+/// Unlike the signal alone, it returns only once no thread of the process can run.
+fn pause(pid: u32) {
+    signal(pid, Signal::STOP);
+    let is_stopped = |task: std::io::Result<std::fs::DirEntry>| {
+        std::fs::read_to_string(task.unwrap().path().join("stat")).unwrap().contains(") T ")
+    };
+    eventually("a pause", || {
+        std::fs::read_dir(format!("/proc/{pid}/task")).unwrap().all(is_stopped)
+    });
+}
+
+#[test]
+fn a_killed_workers_losses_are_told_exactly_by_every_gateway_until_acknowledged() {
+    let cluster = Cluster::up(&format!("{TWO_NODES} {RARE_CHECKPOINTS}"));
+    let worker = pid(&cluster, "worker", 1);
+    let [mut own, mut bystander] = [0, 0].map(|node| Raw::to(&cluster, node));
+    let mut gateways = [0, 1].map(|node| Raw::to(&cluster, node));
+    let mut token = gateways[0].call("SESSION NEW");
+    bystander.call("SET {a}bystander 1");
+    gateways[0].with_token("DO", &mut token, "SET {a}token 1");
+    assert_eq!(own.call("SET {a}own 1; SESSION WAIT 60000"), "+OK; :1");
+    own.call("INCR {a}own; INCR {b}own");
+    gateways[0].with_token("DO", &mut token, "INCR {a}token");
+    gateways[1].with_token("DO", &mut token, "INCR {b}token");
+    signal(worker, Signal::KILL);
+
+    let told = "-ROLLBACK worldline=2 kept=1 issued=3";
+    for command in ["SESSION WAIT 60000", "SESSION INFO", "GET {b}", "INCR {b}own", "DBSIZE"] {
+        assert_eq!(own.call(command), told);
+    }
+    for gateway in &mut gateways {
+        for command in ["INFO #", "WAIT 0 #", "DO # INCR {b}token", "RETRY # INCR {b}token"] {
+            assert_eq!(gateway.call(&format!("SESSION {}", command.replace('#', &token))), told);
+        }
+    }
+    assert_eq!(bystander.call("SESSION INFO"), "[worldline :2 issued :1 committed :1]");
+
+    assert_eq!(
+        own.call("SESSION ACK 2; SESSION ACK 2; GET {a}own; GET {b}own"),
+        "+OK; +OK; 1; $-1"
+    );
+    assert_starts(own.call("SESSION INFO"), "[worldline :2 issued :3 ");
+    gateways[0].call(&format!("SESSION ACK 2 {token}"));
+    token = gateways[1].call(&format!("SESSION ACK 2 {token}"));
+    assert_eq!(gateways[0].with_token("DO", &mut token, "INCR {a}token"), ":2");
+    assert_eq!(gateways[1].with_token("DO", &mut token, "INCR {b}token"), ":1");
+    assert_eq!(gateways[0].call(&format!("SESSION WAIT 60000 {token}")), ":3");
+}
+
+#[test]
+fn an_attempt_held_in_a_paused_gateway_does_nothing_after_its_retry_and_a_rollback() {
+    let cluster = Cluster::up(&format!("{TWO_NODES} --op-timeout-ms 30000"));
+    let (mut paused, mut other) = (Raw::to(&cluster, 0), Raw::to(&cluster, 1));
+    let (gateway, worker) = (pid(&cluster, "gateway", 0), pid(&cluster, "worker", 1));
+    let mut token = paused.call("SESSION NEW");
+    pause(gateway);
+    paused.send(&format!("SESSION DO {token} INCR {{a}}"));
+    assert_eq!(other.with_token("RETRY", &mut token, "INCR {a}"), ":1");
+    assert_eq!(other.with_token("DO", &mut token, "INCR {b}"), ":1");
+    assert_eq!(other.call(&format!("SESSION WAIT 60000 {token}")), ":2");
+    signal(worker, Signal::KILL);
+    eventually("a rollback", || cluster.status().worldline() > 1);
+    signal(gateway, Signal::CONT);
+    assert!(paused.read().ends_with(" :1]"));
+    assert_eq!(other.call("GET {a}"), "1");
+}
+
+#[test]
+fn a_token_outlives_the_gateway_that_ran_its_command() {
+    let cluster = Cluster::up(TWO_NODES);
+    let (mut doomed, mut other) = (Raw::to(&cluster, 0), Raw::to(&cluster, 1));
+    let mut token = doomed.call("SESSION NEW");
+    doomed.send(&format!("SESSION DO {token} INCRBY {{a}} 7"));
+    eventually("the command to run", || other.call("GET {a}") == "7");
+    signal(pid(&cluster, "gateway", 0), Signal::KILL);
+    assert_eq!(other.with_token("RETRY", &mut token, "INCRBY {a} 7"), ":7");
+    assert_eq!(other.with_token("DO", &mut token, "GET {a}"), "7");
+    assert_eq!(cluster.wait_until_healthy().worldline(), 1);
+}
+
+#[test]
+fn a_command_in_doubt_closes_its_connection_and_a_tokens_can_be_retried() {
+    let cluster = Cluster::up(&format!("{TWO_NODES} {LONG_LEASE}"));
+    let (mut own, mut pooled) = (Raw::to(&cluster, 0), Raw::to(&cluster, 0));
+    let (mut token, worker) = (pooled.call("SESSION NEW"), pid(&cluster, "worker", 1));
+    own.call("SET {a} 100");
+    pooled.with_token("DO", &mut token, "SET {a}token 100");
+    pause(worker);
+
+    // So much is pipelined that the gateway has unread input when it closes.
+    own.send("DEBIT {a} 5");
+    own.0.get_mut().write_all(&b"INCRBY {b} 5\r\n".repeat(500_000)).unwrap();
+    assert_starts(own.read(), "-INDOUBT");
+    assert!(own.is_closed());
+    for verb in ["DO", "RETRY"] {
+        let reply = pooled.with_token(verb, &mut token, "DEBIT {a}token 5");
+        assert_starts(reply, "top-level -INDOUBT");
+    }
+    signal(worker, Signal::CONT);
+    let reply = wait_for("an answer to the retry", || {
+        let reply = pooled.with_token("RETRY", &mut token, "DEBIT {a}token 5");
+        (!reply.starts_with("top-level -INDOUBT")).then_some(reply)
+    });
+    assert_eq!(reply, ":95");
+    assert_eq!(pooled.call("GET {a}token; GET {b}"), "95; $-1");
+}
+
+#[test]
+fn without_a_coordinator_nothing_runs_and_nothing_is_guessed() {
+    let flags = "--checkpoint-ms 60000 --max-loss-ms 600000 --op-timeout-ms 1000";
+    let cluster = Cluster::up(&format!("{TWO_NODES} {flags}"));
+    let (mut pooled, coordinator) = (Raw::to(&cluster, 0), pid(&cluster, "coordinator", 0));
+    let mut token = pooled.call("SESSION NEW");
+    // An idle shard seals at once, and then not for a minute.
+    pooled.with_token("DO", &mut token, "SET {a} 100");
+    pooled.call(&format!("SESSION WAIT 200 {token}"));
+    pooled.with_token("DO", &mut token, "GET {a}");
+    pause(coordinator);
+    let lapse = || pooled.with_token("DO", &mut token, "GET {a}").starts_with("top-level");
+    eventually("the lease to lapse", lapse);
+
+    for question in ["INFO", "WAIT 10", "ACK 2"] {
+        assert_starts(pooled.call(&format!("SESSION {question} {token}")), "-TRYAGAIN");
+    }
+    let mut own = Raw::to(&cluster, 0);
+    own.send("DEBIT {a} 5; INCRBY {b} 5");
+    assert_starts(own.read(), "-TRYAGAIN");
+    assert!(own.is_closed());
+    signal(coordinator, Signal::CONT);
+    cluster.wait_until_healthy();
+    assert_eq!(Raw::to(&cluster, 1).call("GET {a}; GET {b}"), "100; $-1");
+}
+
+#[test]
+fn at_the_memory_limit_a_write_gets_oom_and_closes_only_its_own_session() {
+    let cluster = Cluster::up("--shards 1 --max-memory 8MiB");
+    let (mut own, mut pooled) = (Raw::to(&cluster, 0), Raw::to(&cluster, 0));
+    let (value, mut keys) = ("x".repeat(500_000), 0..);
+    let refusal = wait_for("the limit", || {
+        Some(own.call(&format!("SET {} {value}", keys.next()?))).filter(|reply| reply != "+OK")
+    });
+    assert_starts(refusal, "-OOM");
+    assert!(own.is_closed());
+    let mut token = pooled.call("SESSION NEW");
+    assert_starts(pooled.with_token("DO", &mut token, "SET more 1"), "top-level -OOM");
+    assert_starts(pooled.with_token("RETRY", &mut token, "SET more 1"), "top-level -INDOUBT");
+    assert_eq!(pooled.call("STRLEN 0; DEL 0"), ":500000; :1");
+}

@@ -1,0 +1,12 @@
+//! The contract's "Sessions over the Redis protocol", on real processes.
+//!
+//! With two shards on two nodes, keys tagged `{b}` are on node 0 and those tagged `{a}` on node 1.
+
+#[path = "../common/mod.rs"]
+mod common;
+mod faults;
+mod raw;
+mod sessions;
+mod stock;
+
+const TWO_NODES: &str = "--shards 2 --nodes 2 --workers 2 --gateway-threads 2";
