@@ -42,6 +42,8 @@ enum Command {
     Bench(bench::Args),
     /// Join the reports of a run that `bench --part` shared among machines
     BenchMerge(tidemark_bench::MergeArgs),
+    /// Run whole clusters through faults in a deterministic simulator
+    Sim(tidemark_verify::sim::Args),
     /// Print the bearer token that Prometheus needs to read /metrics
     MetricsToken(target::Target),
     /// One of a node's processes. Only its supervisor runs this
@@ -62,6 +64,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Chaos(args) => tidemark_verify::chaos::run(*args),
         Command::Bench(args) => bench::run(args),
         Command::BenchMerge(args) => tidemark_bench::merge(&args),
+        Command::Sim(args) => tidemark_verify::sim::run(args),
         Command::MetricsToken(target) => {
             target.cluster().map(|c| println!("{}", c.metrics_token()))
         }

@@ -11,6 +11,7 @@ mod cut;
 mod deps;
 mod finder;
 mod ids;
+pub mod probe;
 mod receipts;
 mod session;
 mod time;

@@ -1,0 +1,34 @@
+//! Two hooks for the simulator: it counts the rare paths that a run reaches, and it plants bugs to
+//! show that it would notice them. Both act on one thread only, so that runs can go side by side.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
+
+thread_local! {
+    static REACHED: RefCell<Option<BTreeSet<&'static str>>> = const { RefCell::new(None) };
+    static PLANTED: Cell<&'static str> = const { Cell::new("") };
+}
+
+/// Marks a rare path. Outside the simulator it does nothing.
+#[cold]
+pub fn reached(path: &'static str) {
+    REACHED.with_borrow_mut(|paths| paths.as_mut().map(|paths| paths.insert(path)));
+}
+
+/// Whether the named bug has been planted. In a release build this is the constant `false`.
+#[inline(always)]
+pub fn planted(bug: &'static str) -> bool {
+    cfg!(debug_assertions) && PLANTED.get() == bug
+}
+
+/// Calls `run` with `bug` planted, and returns with its result the paths that it reached.
+pub fn observe<T>(
+    bug: Option<&'static str>,
+    run: impl FnOnce() -> T,
+) -> (T, BTreeSet<&'static str>) {
+    PLANTED.set(bug.unwrap_or_default());
+    REACHED.set(Some(BTreeSet::new()));
+    let result = run();
+    PLANTED.set("");
+    (result, REACHED.take().unwrap_or_default())
+}

@@ -1,0 +1,156 @@
+//! All that lies outside the processes: the true time, machines, the network and the store.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tidemark_dpr::{Incarnation, NodeId, Now, Time, WallTime};
+use tidemark_log::MemDisk;
+use tidemark_server::coordinator::{Contents, CoordinatorStore, StoreReply, StoreRequest};
+use tidemark_wire::{ClusterStatus, WorkerId};
+
+use super::dice::Dice;
+use super::network::{Host, Me, Network, Socket, address};
+use super::shape::Shape;
+use crate::history::{History, Workload};
+
+pub const MAX_NODES: usize = 6;
+pub const PLAYER_HOSTS: [Host; 2] = [6, 7];
+/// Where a shared store runs.
+pub const STORE_HOST: Host = 8;
+/// It is never cut off, and its clock is right.
+pub const OPERATOR_HOST: Host = 9;
+
+pub const GATEWAY_PORT: u16 = 6379;
+pub const COORDINATOR_PORT: u16 = 6380;
+const FIRST_WORKER_PORT: u16 = 6389;
+const EPOCH_MS: u64 = 1_800_000_000_000;
+
+pub fn worker_address(worker: WorkerId) -> SocketAddr {
+    address(worker.node.0.into(), FIRST_WORKER_PORT + worker.index)
+}
+
+#[derive(Default)]
+pub struct Machine {
+    pub workers: u16,
+    pub disk: MemDisk,
+    pub disk_stalled_until: Time,
+    pub wall_offset_ms: i64,
+    /// The workers that its supervisor has seen exit.
+    pub dead: Vec<(WorkerId, Incarnation)>,
+}
+
+#[derive(Default)]
+pub struct Store {
+    contents: Contents,
+    /// Requests whose callers have given up, and when each takes effect all the same.
+    pub late: Vec<(Time, StoreRequest)>,
+    pub stalled_until: Time,
+    pub failing_until: Time,
+}
+
+impl Store {
+    pub fn call(&mut self, now: Time, request: StoreRequest) -> StoreReply {
+        self.late.sort_by_key(|(at, _)| *at);
+        for (_, late) in self.late.extract_if(.., |(at, _)| *at <= now) {
+            self.contents.call(late);
+        }
+        self.contents.call(request)
+    }
+}
+
+pub struct Env {
+    pub now: Time,
+    pub dice: Dice,
+    pub shape: Shape,
+    pub network: Network,
+    /// By host.
+    pub machines: Vec<Machine>,
+    /// How many hosts are nodes.
+    pub nodes: usize,
+    pub store: Store,
+    pub history: History,
+    /// The faults are over, and players do only what it takes to learn their operations' fate.
+    pub is_settling: bool,
+    /// The operator's latest answer, and when it was asked for.
+    pub status: Option<(Time, ClusterStatus)>,
+    /// The node that the operator wants drained.
+    pub draining: Option<NodeId>,
+}
+
+impl Env {
+    pub fn new(seed: u64) -> Env {
+        let mut dice = Dice::new(seed);
+        let shape = Shape::draw(&mut dice);
+        let settings = &shape.settings;
+        let mut history = History::new(Workload::new(seed, settings.shards), settings.max_loss);
+        history.may_expire =
+            shape.has_wild_clocks || settings.session_ttl < Duration::from_secs(60);
+        if shape.has_wild_clocks {
+            history.max_loss = Duration::MAX;
+        }
+        // The promise allows clocks to differ by a tenth of the most that may be lost.
+        let skew_ms = settings.max_loss.as_millis() as usize / 12;
+        let machine = |host: Host| Machine {
+            workers: shape.founders.get(host).copied().unwrap_or(1),
+            wall_offset_ms: dice.within(0..skew_ms) as i64,
+            ..Machine::default()
+        };
+        Env {
+            now: Time(0),
+            network: Network::new(shape.max_latency_us),
+            machines: (0..=OPERATOR_HOST).map(machine).collect(),
+            nodes: shape.founders.len(),
+            store: Store::default(),
+            history,
+            is_settling: false,
+            status: None,
+            draining: None,
+            dice,
+            shape,
+        }
+    }
+
+    /// What a process reads from its clocks.
+    pub fn clock(&self, me: Me) -> Now {
+        let wall_ms = EPOCH_MS + self.now.0 / 1_000_000;
+        let wall = wall_ms.wrapping_add_signed(self.machines[me.host].wall_offset_ms);
+        Now { time: Time(self.now.0.wrapping_add_signed(me.clock_offset_ns)), wall: WallTime(wall) }
+    }
+
+    /// When a process's clock will show `deadline`.
+    pub fn true_time(&self, me: Me, deadline: Option<Time>) -> Option<Time> {
+        Some(self.now + (deadline? - self.clock(me).time))
+    }
+
+    /// The founding workers, from a random one on.
+    pub fn seeds(&mut self) -> Vec<SocketAddr> {
+        let nodes = (0..).map(NodeId).zip(&self.shape.founders);
+        let workers =
+            nodes.flat_map(|(node, &n)| (0..n).map(move |index| WorkerId { node, index }));
+        let mut seeds: Vec<_> = workers.map(worker_address).collect();
+        let first = self.dice.within(0..seeds.len());
+        seeds.rotate_left(first);
+        seeds
+    }
+
+    pub fn coordinators(&self) -> Vec<SocketAddr> {
+        (0..self.shape.coordinators).map(|host| address(host, COORDINATOR_PORT)).collect()
+    }
+
+    pub fn any_gateway(&mut self) -> SocketAddr {
+        address(self.dice.within(0..self.nodes.min(3)), GATEWAY_PORT)
+    }
+
+    pub fn connect(&mut self, me: Me, to: SocketAddr) -> Socket {
+        self.network.connect(me, to, self.now, &mut self.dice)
+    }
+
+    pub fn send(&mut self, socket: Socket, bytes: Bytes) {
+        self.network.send(socket, bytes, self.now, &mut self.dice);
+    }
+
+    pub fn close(&mut self, socket: Socket) {
+        self.network.close(socket, self.now, &mut self.dice);
+    }
+}

@@ -1,0 +1,185 @@
+//! A deterministic simulator. It runs the production workers, coordinators, gateways, clients, store
+//! and log on a fake clock, network and disk, and hands what the sessions saw to the checker.
+//!
+//! A seed decides everything, so it replays its run exactly. In reading order: `run` is the story of
+//! one seed, `shape` and `nemesis` are what the seed picks, `world` is the event loop, `servers` and
+//! `players` are the processes, and `network` and `env` are what lies between them.
+
+mod dice;
+mod env;
+mod nemesis;
+mod network;
+mod players;
+mod process;
+mod run;
+mod servers;
+mod shape;
+mod trace;
+mod world;
+
+use std::cell::Cell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::num::NonZeroUsize;
+use std::ops::Range;
+use std::panic::{catch_unwind, set_hook, take_hook};
+use std::sync::Mutex;
+use std::time::{Duration, Instant};
+
+use anyhow::ensure;
+use tidemark_dpr::probe;
+
+pub use self::run::Summary;
+
+thread_local! {
+    /// A release build aborts on a panic, so the seed has to be printed before that.
+    static SEED: Cell<Option<u64>> = const { Cell::new(None) };
+}
+
+/// Runs whole clusters through faults in a deterministic simulator, and checks every promise.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Args {
+    /// How many seeds to run [default: 1000, or 1 with --seed]
+    #[arg(long)]
+    seeds: Option<u64>,
+    /// The first seed
+    #[arg(long)]
+    seed: Option<u64>,
+    /// [default: one for each core]
+    #[arg(long)]
+    threads: Option<NonZeroUsize>,
+    /// Print faults and logs. Twice, also what sessions ask and hear; three times, every frame
+    #[arg(long, short = 'v', action = clap::ArgAction::Count, requires = "seed", conflicts_with = "seeds")]
+    trace: u8,
+    /// Stop after this many seeds have failed
+    #[arg(long, default_value_t = 10)]
+    max_failures: usize,
+    /// Switch on one planted bug, by its name in the source. Not in release builds
+    #[arg(long, value_name = "BUG")]
+    plant: Option<String>,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    ensure!(args.plant.is_none() || cfg!(debug_assertions), "a release build has no planted bugs");
+    let usual_hook = take_hook();
+    set_hook(Box::new(move |panic| {
+        SEED.get().inspect(|seed| eprintln!("seed {seed} panicked"));
+        usual_hook(panic);
+    }));
+    let first = args.seed.unwrap_or(0);
+    let count = args.seeds.unwrap_or(if args.seed.is_some() { 1 } else { 1000 });
+    let campaign = Campaign {
+        threads: args.threads.map_or_else(cores, usize::from),
+        max_failures: args.max_failures,
+        bug: args.plant.map(|bug| &*bug.leak()),
+        detail: args.trace,
+    };
+    let started = Instant::now();
+    let results = campaign.run(first..first.saturating_add(count));
+    println!("{results}\ntook {:.1?} on {} threads", started.elapsed(), campaign.threads);
+    ensure!(results.failures.is_empty(), "replay a failure with `tidemark sim --seed N --trace`");
+    Ok(())
+}
+
+fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+/// How to run many seeds.
+#[derive(Clone, Copy, Debug)]
+pub struct Campaign {
+    pub threads: usize,
+    pub max_failures: usize,
+    pub bug: Option<&'static str>,
+    pub detail: u8,
+}
+
+impl Default for Campaign {
+    fn default() -> Campaign {
+        Campaign { threads: cores(), max_failures: 1, bug: None, detail: 0 }
+    }
+}
+
+impl Campaign {
+    pub fn run(self, seeds: Range<u64>) -> Results {
+        let shared = Mutex::new((seeds, Results::default()));
+        let lock = || shared.lock().expect("no thread panics while it holds this");
+        let next = || {
+            let (seeds, results) = &mut *lock();
+            seeds.next().filter(|_| results.failures.len() < self.max_failures)
+        };
+        std::thread::scope(|scope| {
+            for _ in 0..self.threads {
+                scope.spawn(|| {
+                    while let Some(seed) = next() {
+                        let (outcome, reached) = self.run_one(seed);
+                        lock().1.add(seed, outcome, reached);
+                    }
+                });
+            }
+        });
+        std::mem::take(&mut lock().1)
+    }
+
+    /// Also returns the rare paths that the run reached.
+    pub fn run_one(self, seed: u64) -> (Result<Summary, String>, BTreeSet<&'static str>) {
+        SEED.set(Some(seed));
+        probe::observe(self.bug, || {
+            catch_unwind(|| trace::traced(self.detail, || run::run(seed))).unwrap_or_else(|panic| {
+                let text = panic.downcast_ref::<String>().map(String::as_str);
+                Err(format!("Panic: {}", text.or(panic.downcast_ref().copied()).unwrap_or("?")))
+            })
+        })
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct Results {
+    pub failures: BTreeMap<u64, String>,
+    pub clean: BTreeMap<u64, Summary>,
+    /// How many seeds reached each rare path.
+    pub reached: BTreeMap<&'static str, u64>,
+}
+
+impl Results {
+    fn add(&mut self, seed: u64, outcome: Result<Summary, String>, paths: BTreeSet<&'static str>) {
+        match outcome {
+            Ok(summary) => drop(self.clean.insert(seed, summary)),
+            Err(failure) => drop(self.failures.insert(seed, failure)),
+        }
+        paths.into_iter().for_each(|path| *self.reached.entry(path).or_default() += 1);
+    }
+}
+
+impl fmt::Display for Results {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "   seeds  that reached")?;
+        self.reached.iter().try_for_each(|(path, seeds)| writeln!(f, "{seeds:8}  {path}"))?;
+        let sum = |part: fn(&Summary) -> u64| self.clean.values().map(part).sum::<u64>();
+        writeln!(
+            f,
+            "\n{:.1} simulated hours, {} faults, {} rollbacks\n\
+             {} operations: {} answered and lost, {} survived unanswered, {} retries answered",
+            sum(|run| run.simulated.as_millis() as u64) as f64 / 3.6e6,
+            sum(|run| run.faults),
+            sum(|run| run.rollbacks),
+            sum(|run| run.tally.operations),
+            sum(|run| run.tally.lost),
+            sum(|run| run.tally.survived_unanswered),
+            sum(|run| run.tally.retries_answered),
+        )?;
+        let mut healing: Vec<(Duration, u64)> =
+            self.clean.iter().map(|(&seed, run)| (run.healed_in, seed)).collect();
+        healing.sort_unstable();
+        if let Some((longest, seed)) = healing.last() {
+            let [median, p99] = [50, 99].map(|percent| healing[healing.len() * percent / 100].0);
+            writeln!(
+                f,
+                "healthy after the last fault: median {median:?}, p99 {p99:?}, at worst {longest:?} \
+                 (seed {seed})"
+            )?;
+        }
+        self.failures.iter().try_for_each(|(seed, why)| writeln!(f, "\nseed {seed}: {why}"))?;
+        write!(f, "\n{} seeds clean, {} failed", self.clean.len(), self.failures.len())
+    }
+}

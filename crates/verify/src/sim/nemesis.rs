@@ -1,0 +1,300 @@
+//! The faults. Each run draws its own few kinds, since a rare bug is often hidden by a common fault.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidemark_dpr::probe::reached;
+use tidemark_dpr::{NodeId, Time};
+use tidemark_log::DiskImage;
+
+use super::env::{MAX_NODES, OPERATOR_HOST, PLAYER_HOSTS, STORE_HOST};
+use super::network::{Host, Pid};
+use super::shape::Weather;
+use super::world::{Role, World};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Fault {
+    CrashWorker,
+    CrashCoordinator,
+    CrashGateway,
+    StopWorker,
+    Pause,
+    PauseNode,
+    PowerLoss,
+    Blackout,
+    BadDisk,
+    Isolate,
+    Cut,
+    Delay,
+    Sever,
+    DiskStall,
+    DiskFull,
+    FailSyncs,
+    StoreStall,
+    StoreFailure,
+    ClockJump,
+    Drain,
+    AddNode,
+}
+
+const GENTLE: [Fault; 6] = {
+    use Fault::*;
+    [CrashCoordinator, CrashGateway, StopWorker, Sever, Drain, AddNode]
+};
+const HARSH: [Fault; 17] = {
+    use Fault::*;
+    [
+        CrashWorker,
+        CrashWorker,
+        Pause,
+        PauseNode,
+        PowerLoss,
+        Blackout,
+        BadDisk,
+        BadDisk,
+        Isolate,
+        Cut,
+        Delay,
+        DiskStall,
+        DiskFull,
+        FailSyncs,
+        StoreStall,
+        StoreFailure,
+        ClockJump,
+    ]
+};
+
+/// What ends a fault.
+#[derive(Debug)]
+enum Cure {
+    Nothing,
+    Boot(Vec<Host>),
+    Mend(Vec<(Host, Host)>),
+    Hasten(Host),
+    HealDisk(Host),
+    SetClock(Host, i64),
+    Undrain,
+}
+
+#[derive(Default)]
+pub struct Nemesis {
+    faults: Vec<Fault>,
+    /// In the order that they are due.
+    cures: Vec<(Time, Cure)>,
+    /// The node whose disk was last harmed, until the cluster has been seen healthy with it since.
+    harmed: Option<Host>,
+    /// Disks as they once were.
+    backups: BTreeMap<Host, DiskImage>,
+}
+
+impl Nemesis {
+    pub fn new(world: &mut World) -> Nemesis {
+        let env = &mut world.env;
+        let mut faults = match env.shape.weather {
+            Weather::Calm => Vec::new(),
+            Weather::Gentle => GENTLE.to_vec(),
+            Weather::Storm => [&GENTLE[..], &HARSH].concat(),
+        };
+        let (always, share) = (env.dice.any(faults.clone()), env.dice.pick(&[0.15, 0.4, 1.0]));
+        faults.retain(|&fault| Some(fault) == always || env.dice.chance(share));
+        faults.extend(env.shape.has_wild_clocks.then_some(Fault::ClockJump));
+        Nemesis { faults, ..Nemesis::default() }
+    }
+
+    pub fn is_over(&self) -> bool {
+        self.cures.is_empty()
+    }
+
+    /// Runs the world, and ends each fault on time.
+    pub fn run_for(&mut self, world: &mut World, span: Duration) {
+        let end = world.env.now + span;
+        while self.cures.first().is_some_and(|(at, _)| *at <= end) {
+            let (at, cure) = self.cures.remove(0);
+            world.run_for(at - world.env.now);
+            apply(world, cure);
+        }
+        world.run_for(end - world.env.now);
+    }
+
+    /// Begins one fault, if the one that it draws is possible now.
+    pub fn strike(&mut self, world: &mut World) {
+        self.note_recovery(world);
+        let env = &mut world.env;
+        let Some(fault) = env.dice.any(self.faults.iter().copied()) else { return };
+        let (host, until) = (env.dice.within(0..env.nodes), env.now + env.dice.millis(8..4000));
+        if env.dice.chance(0.3) {
+            self.backups.insert(host, env.machines[host].disk.image());
+        }
+        let Some(cure) = self.begin(world, fault, host, until) else { return };
+        let env = &mut world.env;
+        tracing::info!("FAULT {fault:?} (node {host}) for {:?}, then {cure:?}", until - env.now);
+        env.history.faults.push(crate::history::Fault {
+            what: format!("{fault:?}"),
+            began: env.now,
+            ended: until,
+            may_roll_back: env.shape.weather == Weather::Storm,
+        });
+        self.cures.insert(self.cures.partition_point(|(at, _)| *at <= until), (until, cure));
+    }
+
+    fn begin(&mut self, world: &mut World, fault: Fault, host: Host, until: Time) -> Option<Cure> {
+        let env = &mut world.env;
+        let (span, machine) = (until - env.now, &mut env.machines[host]);
+        match fault {
+            Fault::CrashWorker => crash(world, |role| matches!(role, Role::Worker(_)), span)?,
+            Fault::CrashCoordinator => crash(world, |role| role == Role::Coordinator, span)?,
+            Fault::CrashGateway => crash(world, |role| role == Role::Gateway, span)?,
+            Fault::StopWorker => {
+                let pid = victim(world, |role| matches!(role, Role::Worker(_)))?;
+                world.stop(pid);
+            }
+            Fault::Pause => {
+                let pid = victim(world, |_| true)?;
+                world.pause(pid, until);
+            }
+            Fault::PauseNode => {
+                let on_host = world.processes().filter(|process| process.me.host == host);
+                let pids: Vec<_> = on_host.map(|process| process.me.pid).collect();
+                pids.into_iter().for_each(|pid| world.pause(pid, until));
+            }
+            Fault::PowerLoss => return Some(power_off(world, host..host + 1)),
+            Fault::Blackout => return Some(power_off(world, 0..world.env.nodes)),
+            Fault::BadDisk => return self.harm_disk(world, host),
+            Fault::Isolate | Fault::Cut => return Some(cut(world, host, fault == Fault::Isolate)),
+            Fault::Delay => {
+                env.network.delays.insert(host, env.dice.millis(4..500));
+                return Some(Cure::Hasten(host));
+            }
+            Fault::Sever => (0..4).for_each(|_| env.network.sever(env.now, &mut env.dice)),
+            Fault::DiskStall => machine.disk_stalled_until = until.max(machine.disk_stalled_until),
+            Fault::DiskFull => {
+                let room = env.dice.within(0..20_000) as u64;
+                machine.disk.set_capacity(Some(machine.disk.bytes_used() + room));
+                return Some(Cure::HealDisk(host));
+            }
+            Fault::FailSyncs => {
+                machine.disk.fail_syncs(true);
+                return Some(Cure::HealDisk(host));
+            }
+            Fault::StoreStall => env.store.stalled_until = until.max(env.store.stalled_until),
+            Fault::StoreFailure => env.store.failing_until = until.max(env.store.failing_until),
+            Fault::ClockJump => return jump_clock(world, host),
+            Fault::Drain => {
+                let is_possible = env.nodes > env.shape.settings.full_copies();
+                env.draining = Some(NodeId(host as u16)).filter(|_| is_possible);
+                return Some(Cure::Undrain);
+            }
+            Fault::AddNode => {
+                let added = Some(env.nodes).filter(|&added| added < MAX_NODES)?;
+                env.nodes += 1;
+                world.boot(added);
+            }
+        }
+        Some(Cure::Nothing)
+    }
+
+    /// The node loses power, and comes back with an empty, old or damaged disk.
+    fn harm_disk(&mut self, world: &mut World, host: Host) -> Option<Cure> {
+        let env = &world.env;
+        let is_off = env.network.powered_off.contains(&host);
+        if env.shape.settings.copies < 2 || self.harmed.is_some() || is_off {
+            return None;
+        }
+        self.harmed = Some(host);
+        let cure = power_off(world, host..host + 1);
+        let (disk, dice) = (&world.env.machines[host].disk, &mut world.env.dice);
+        match (dice.within(0..3), self.backups.get(&host)) {
+            (0, Some(backup)) => {
+                reached("disk: comes back old");
+                disk.restore(backup.clone());
+                disk.power_loss(dice.bits());
+            }
+            (1, _) => {
+                reached("disk: comes back damaged");
+                (0..dice.within(1..6)).for_each(|_| disk.damage(dice.bits()));
+            }
+            _ => {
+                reached("disk: comes back empty");
+                disk.wipe();
+            }
+        }
+        Some(cure)
+    }
+
+    /// An operator would go by `healthy`, once the status shows that the node has come back.
+    fn note_recovery(&mut self, world: &World) {
+        let Some((host, (_, status))) = self.harmed.zip(world.env.status.as_ref()) else { return };
+        let on_host = world.processes().filter(|process| process.me.host == host);
+        let known = on_host.filter(|process| {
+            status.workers.iter().any(|worker| worker.member.incarnation == process.incarnation)
+        });
+        if status.healthy && known.count() == usize::from(world.env.machines[host].workers) {
+            reached("disk: healthy again after a bad one, while faults go on");
+            self.harmed = None;
+        }
+    }
+}
+
+fn victim(world: &mut World, suits: impl Fn(Role) -> bool) -> Option<Pid> {
+    let suitable = world.processes().filter(|it| suits(it.role) && it.me.host != OPERATOR_HOST);
+    let pids: Vec<_> = suitable.map(|process| process.me.pid).collect();
+    let pid = world.env.dice.any(pids)?;
+    tracing::info!("the victim is {}", world.process(pid));
+    Some(pid)
+}
+
+fn crash(world: &mut World, suits: impl Fn(Role) -> bool, at_most: Duration) -> Option<()> {
+    let (pid, dice) = (victim(world, suits)?, &mut world.env.dice);
+    let (is_seen, down_for) = (dice.chance(0.6), dice.pick(&[at_most, at_most / 50]));
+    world.kill(pid, is_seen, down_for);
+    Some(())
+}
+
+fn power_off(world: &mut World, hosts: std::ops::Range<Host>) -> Cure {
+    let on: Vec<_> = hosts.filter(|host| !world.env.network.powered_off.contains(host)).collect();
+    on.iter().for_each(|&host| world.power_off(host));
+    Cure::Boot(on)
+}
+
+/// Cuts a host off, one way or both, from some others. Players can often still reach it.
+fn cut(world: &mut World, host: Host, from_all_nodes: bool) -> Cure {
+    let env = &mut world.env;
+    let (outward, inward) = env.dice.pick(&[(true, true), (true, false), (false, true)]);
+    let mut cuts = Vec::new();
+    for other in (0..env.nodes).chain(PLAYER_HOSTS).chain([STORE_HOST]) {
+        if other != host && ((from_all_nodes && other < env.nodes) || env.dice.chance(0.35)) {
+            cuts.extend(outward.then_some((host, other)));
+            cuts.extend(inward.then_some((other, host)));
+        }
+    }
+    env.network.cuts.extend(&cuts);
+    Cure::Mend(cuts)
+}
+
+fn jump_clock(world: &mut World, node: Host) -> Option<Cure> {
+    let env = &mut world.env;
+    let host = env.dice.pick(&[node, node, PLAYER_HOSTS[0]]);
+    let far_ms = 2 * env.shape.settings.retention().as_millis() as i64;
+    let offset_ms = &mut env.machines[host].wall_offset_ms;
+    (env.shape.has_wild_clocks && offset_ms.abs() < 100).then_some(())?;
+    let wrong_ms = env.dice.pick(&[-far_ms, -5000, -300, 300, 5000, far_ms, far_ms]);
+    Some(Cure::SetClock(host, std::mem::replace(offset_ms, wrong_ms)))
+}
+
+fn apply(world: &mut World, cure: Cure) {
+    let env = &mut world.env;
+    match cure {
+        Cure::Nothing => {}
+        Cure::Boot(hosts) => hosts.into_iter().for_each(|host| world.boot(host)),
+        Cure::Mend(cuts) => {
+            for cut in cuts {
+                let index = env.network.cuts.iter().position(|&made| made == cut);
+                env.network.cuts.swap_remove(index.expect("each cut is mended once"));
+            }
+        }
+        Cure::Hasten(host) => drop(env.network.delays.remove(&host)),
+        Cure::HealDisk(host) => env.machines[host].disk.heal(),
+        Cure::SetClock(host, offset_ms) => env.machines[host].wall_offset_ms = offset_ms,
+        Cure::Undrain => env.draining = None,
+    }
+}

@@ -1,0 +1,257 @@
+//! TCP as a process sees it: ordered streams that stall, time out and break.
+//!
+//! A cut loses nothing at once. Packets wait, as they would for a retransmission, until the cut
+//! heals or their sender gives up. Even then they may arrive, long after it has moved on.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
+use std::net::{IpAddr, SocketAddr};
+use std::time::Duration;
+
+use bytes::Bytes;
+use tidemark_dpr::Time;
+use tidemark_wire::Trust;
+
+use super::dice::Dice;
+
+/// What the real sockets are set to.
+const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(2);
+pub const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// A machine. Nodes come first, then the clients' machines.
+pub type Host = usize;
+
+/// One run of one process. It is never used again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Pid(pub usize);
+
+/// A process, as the network knows it.
+#[derive(Clone, Copy, Debug)]
+pub struct Me {
+    pub pid: Pid,
+    pub host: Host,
+    pub trust: Trust,
+    /// Its monotonic clock, less the true time.
+    pub clock_offset_ns: i64,
+}
+
+pub fn address(host: Host, port: u16) -> SocketAddr {
+    SocketAddr::from(([10, 0, 0, host as u8], port))
+}
+
+/// One end of a connection: the even number dialled, and the odd one after it answered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Socket(usize);
+
+impl Socket {
+    fn peer(self) -> Socket {
+        Socket(self.0 ^ 1)
+    }
+}
+
+#[derive(Debug)]
+pub enum Arrival {
+    Accepted(Trust),
+    Data(Bytes),
+    Closed,
+}
+
+enum Packet {
+    Open(SocketAddr, Trust),
+    Data(Bytes),
+    Keepalive,
+    Close,
+}
+
+struct End {
+    host: Host,
+    /// `None` before it is accepted and after it is closed.
+    owner: Option<Pid>,
+    /// What it has sent that has not arrived, each with when it was sent.
+    outbound: VecDeque<(Time, Packet)>,
+    held_until: Time,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Alarm {
+    /// The oldest outbound packet may arrive.
+    Carry,
+    Break,
+}
+
+#[derive(Default)]
+pub struct Network {
+    ends: Vec<End>,
+    open: BTreeSet<Socket>,
+    listeners: BTreeMap<SocketAddr, Pid>,
+    alarms: BinaryHeap<Reverse<(Time, Socket, Alarm)>>,
+    /// Nothing passes from the first to the second.
+    pub cuts: Vec<(Host, Host)>,
+    pub powered_off: BTreeSet<Host>,
+    /// The most that is added to each packet to or from a host.
+    pub delays: BTreeMap<Host, Duration>,
+    max_latency_us: u64,
+}
+
+impl Network {
+    pub fn new(max_latency_us: u64) -> Network {
+        Network { max_latency_us, ..Network::default() }
+    }
+
+    pub fn listen(&mut self, address: SocketAddr, pid: Pid) {
+        self.listeners.insert(address, pid);
+    }
+
+    pub fn connect(&mut self, me: Me, to: SocketAddr, now: Time, dice: &mut Dice) -> Socket {
+        let IpAddr::V4(ip) = to.ip() else { unreachable!("no such address is given out") };
+        let socket = Socket(self.ends.len());
+        for (host, owner) in [(me.host, Some(me.pid)), (ip.octets()[3].into(), None)] {
+            self.ends.push(End { host, owner, outbound: VecDeque::new(), held_until: now });
+        }
+        self.open.insert(socket);
+        self.push(socket, Packet::Open(to, me.trust), now, dice);
+        socket
+    }
+
+    /// Nothing that the socket sends arrives before `until`.
+    pub fn hold(&mut self, socket: Socket, until: Time) {
+        self.ends[socket.0].held_until = until;
+    }
+
+    pub fn is_cut(&self, from: Host, to: Host) -> bool {
+        self.cuts.contains(&(from, to)) || self.powered_off.contains(&to)
+    }
+
+    pub fn send(&mut self, socket: Socket, bytes: Bytes, now: Time, dice: &mut Dice) {
+        if self.ends[socket.0].owner.is_some() {
+            self.push(socket, Packet::Data(bytes), now, dice);
+        }
+    }
+
+    /// Returns whose it was, if it was open.
+    pub fn close(&mut self, socket: Socket, now: Time, dice: &mut Dice) -> Option<Pid> {
+        let owner = self.disown(socket)?;
+        self.push(socket, Packet::Close, now, dice);
+        Some(owner)
+    }
+
+    /// A process has ended. Its kernel closes its sockets, unless that has lost power too.
+    pub fn end_process(&mut self, pid: Pid, now: Time, dice: &mut Dice) {
+        self.listeners.retain(|_, listener| *listener != pid);
+        let own = self.open.iter().filter(|socket| self.ends[socket.0].owner == Some(pid));
+        for socket in own.copied().collect::<Vec<_>>() {
+            let end = &mut self.ends[socket.0];
+            if self.powered_off.contains(&end.host) {
+                end.outbound.truncate(dice.within(0..end.outbound.len() + 1));
+                self.disown(socket);
+            } else {
+                self.close(socket, now, dice);
+            }
+        }
+    }
+
+    /// Holds up what some socket sends, and then breaks it. Its bytes arrive late, or never.
+    pub fn sever(&mut self, now: Time, dice: &mut Dice) {
+        if let Some(socket) = dice.any(self.open.iter().copied()) {
+            let breaks_at = now + dice.micros(100..100_000);
+            self.hold(socket, breaks_at + dice.millis(1..1500));
+            self.alarms.push(Reverse((breaks_at, socket, Alarm::Break)));
+        }
+    }
+
+    pub fn send_keepalives(&mut self, now: Time, dice: &mut Dice) {
+        let idle = self.open.iter().filter(|socket| self.ends[socket.0].outbound.is_empty());
+        for socket in idle.copied().collect::<Vec<_>>() {
+            self.push(socket, Packet::Keepalive, now, dice);
+        }
+    }
+
+    pub fn next_alarm(&self) -> Option<Time> {
+        self.alarms.peek().map(|Reverse((at, ..))| *at)
+    }
+
+    /// Handles the next alarm, and says who is to hear of it.
+    pub fn step(&mut self, dice: &mut Dice) -> Option<(Pid, Socket, Arrival)> {
+        let Reverse((now, socket, alarm)) = self.alarms.pop()?;
+        let end = &self.ends[socket.0];
+        if alarm == Alarm::Break {
+            return self.give_up(socket, now, dice);
+        }
+        let sent_at = end.outbound.front()?.0;
+        let to = self.ends[socket.peer().0].host;
+        let is_cut = self.is_cut(end.host, to);
+        if is_cut || now < end.held_until {
+            let retry_at = if is_cut { now + dice.millis(20..200) } else { end.held_until };
+            self.alarms.push(Reverse((retry_at, socket, Alarm::Carry)));
+            let is_hopeless = now - sent_at > UNACKNOWLEDGED_TIMEOUT;
+            return is_hopeless.then(|| self.give_up(socket, now, dice))?;
+        }
+        let (_, packet) = self.ends[socket.0].outbound.pop_front()?;
+        self.schedule(socket, now, dice);
+        self.arrive(socket.peer(), packet, now, dice)
+    }
+
+    fn arrive(
+        &mut self,
+        at: Socket,
+        packet: Packet,
+        now: Time,
+        dice: &mut Dice,
+    ) -> Option<(Pid, Socket, Arrival)> {
+        match (packet, self.ends[at.0].owner) {
+            (Packet::Open(address, trust), _) if self.listeners.contains_key(&address) => {
+                let pid = self.listeners[&address];
+                self.ends[at.0].owner = Some(pid);
+                self.open.insert(at);
+                Some((pid, at, Arrival::Accepted(trust)))
+            }
+            (Packet::Data(bytes), Some(pid)) => Some((pid, at, Arrival::Data(bytes))),
+            (Packet::Keepalive, Some(_)) => None,
+            (Packet::Close, _) => Some((self.disown(at)?, at, Arrival::Closed)),
+            _ => {
+                self.push(at, Packet::Close, now, dice);
+                None
+            }
+        }
+    }
+
+    fn give_up(
+        &mut self,
+        socket: Socket,
+        now: Time,
+        dice: &mut Dice,
+    ) -> Option<(Pid, Socket, Arrival)> {
+        let pid = self.disown(socket)?;
+        let outbound = &mut self.ends[socket.0].outbound;
+        if dice.chance(0.3) {
+            outbound.truncate(dice.within(0..outbound.len() + 1));
+        }
+        if dice.chance(0.5) {
+            self.push(socket, Packet::Close, now, dice);
+        }
+        Some((pid, socket, Arrival::Closed))
+    }
+
+    fn disown(&mut self, socket: Socket) -> Option<Pid> {
+        self.open.remove(&socket);
+        self.ends[socket.0].owner.take()
+    }
+
+    fn push(&mut self, socket: Socket, packet: Packet, now: Time, dice: &mut Dice) {
+        self.ends[socket.0].outbound.push_back((now, packet));
+        if self.ends[socket.0].outbound.len() == 1 {
+            self.schedule(socket, now, dice);
+        }
+    }
+
+    fn schedule(&mut self, socket: Socket, now: Time, dice: &mut Dice) {
+        let Some(&(sent_at, _)) = self.ends[socket.0].outbound.front() else { return };
+        let mut due = sent_at + dice.micros(20..self.max_latency_us);
+        for end in [socket, socket.peer()] {
+            if let Some(&most) = self.delays.get(&self.ends[end.0].host) {
+                due = due + most * dice.within(1..17) as u32 / 16;
+            }
+        }
+        self.alarms.push(Reverse((due.max(now), socket, Alarm::Carry)));
+    }
+}

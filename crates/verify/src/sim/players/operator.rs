@@ -1,0 +1,67 @@
+//! Watches the cluster's status, and drains whichever node the faults call for.
+
+use std::time::Duration;
+
+use tidemark_dpr::Time;
+use tidemark_wire::{Event, Frame, Frames, Link, Links, Message};
+
+use crate::sim::env::Env;
+use crate::sim::network::Me;
+use crate::sim::process::{Inbox, Program, Wires};
+
+const ASK_EVERY: Duration = Duration::from_millis(100);
+
+#[derive(Default)]
+pub struct Operator {
+    links: Links,
+    wires: Wires,
+    /// For each coordinator, its link and when the question that is out on it was asked.
+    lines: Vec<Option<(Link, Option<Time>)>>,
+    due: Time,
+}
+
+impl Operator {
+    fn hear(&mut self, env: &mut Env, link: Link, bytes: &[u8]) {
+        let line = self.lines.iter_mut().flatten().find(|(open, _)| *open == link);
+        let Some(asked) = line.and_then(|(_, asked)| asked.take()) else { return };
+        if let Some(Ok(Frame::Message(message))) = Frames(bytes).next()
+            && let Message::Status(status) = *message
+        {
+            env.status = Some((asked, *status));
+        }
+    }
+
+    /// A drain may be refused, so every other question is for the status alone.
+    fn question(env: &mut Env) -> Message {
+        let draining = env.status.as_ref().and_then(|(_, status)| status.draining.first().copied());
+        match (draining, env.draining) {
+            (Some(node), wanted) if wanted != draining => Message::SetDraining(node, false),
+            (None, Some(node)) if env.dice.chance(0.5) => Message::SetDraining(node, true),
+            _ => Message::GetStatus,
+        }
+    }
+}
+
+impl Program for Operator {
+    fn run(&mut self, env: &mut Env, me: Me, inbox: Inbox) -> Option<Time> {
+        for event in self.wires.events(&mut self.links, inbox) {
+            if let Event::Received(link, bytes) = event {
+                self.hear(env, link, &bytes);
+            }
+        }
+        if self.due <= env.now {
+            self.due = env.now + ASK_EVERY;
+            self.lines.resize(env.shape.coordinators, None);
+            for (line, address) in self.lines.iter_mut().zip(env.coordinators()) {
+                line.take_if(|(link, _)| !self.links.is_open(*link));
+                let (link, asked) = line.get_or_insert_with(|| (self.links.connect(address), None));
+                if asked.is_none() {
+                    *asked = Some(env.now);
+                    self.links.send(*link, &Operator::question(env));
+                }
+            }
+        }
+        self.wires.flush(&mut self.links, env, me);
+        Some(self.due)
+    }
+}

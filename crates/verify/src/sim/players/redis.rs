@@ -1,0 +1,233 @@
+//! A Redis client with one session: its connection's own, or a token.
+//!
+//! A token player sometimes has an attempt held up in the network, gives up on it, and retries
+//! elsewhere. It keeps listening to the first connection, so that the late reply is checked too.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use tidemark_dpr::{Rollback, Time, WorldLine};
+use tidemark_store::Reply;
+
+use super::{Move, Player};
+use crate::history::{Ask, OpId, Outcome, SessionKind};
+use crate::sim::env::Env;
+use crate::sim::network::{Arrival, Me, Socket};
+use crate::sim::process::{Inbox, Program};
+
+/// How long past the gateway's own timeout a player waits for a reply.
+const GRACE: Duration = Duration::from_millis(1500);
+
+pub struct RedisClient {
+    player: Player,
+    token: Option<String>,
+    socket: Option<Socket>,
+    /// What has been asked on `socket`, oldest first. `None` is `SESSION NEW`.
+    asked: VecDeque<(Time, Option<Ask>)>,
+    /// When it stops waiting, and what it then records.
+    patience: Option<(Time, Outcome)>,
+    strays: BTreeMap<Socket, (Time, OpId)>,
+}
+
+impl RedisClient {
+    pub fn new(env: &mut Env, kind: SessionKind) -> RedisClient {
+        let (player, asked, strays) = (Player::new(kind, env), VecDeque::new(), BTreeMap::new());
+        RedisClient { player, token: None, socket: None, asked, patience: None, strays }
+    }
+
+    fn has_token(&self) -> bool {
+        self.player.kind == SessionKind::Token
+    }
+
+    fn play(&mut self, env: &mut Env, me: Me) {
+        if self.has_token() && self.token.is_none() {
+            if self.player.due.take_if(|due| *due <= env.now).is_some() && !env.is_settling {
+                self.send(env, me, vec![(None, "SESSION NEW".into())]);
+            }
+            return;
+        }
+        let Some(what) = self.player.next(env) else { return };
+        let token = self.token.as_deref().unwrap_or_default();
+        let line = |ask| match (ask, &what) {
+            (Ask::Do(op), _) if token.is_empty() => env.history.workload.command(op).to_string(),
+            (Ask::Do(op), _) => format!("SESSION DO {token} {}", env.history.workload.command(op)),
+            (Ask::Retry(op), _) => {
+                format!("SESSION RETRY {token} {}", env.history.workload.command(op))
+            }
+            (Ask::Ack(worldline), _) => format!("SESSION ACK {worldline} {token}"),
+            (_, Move::Wait(limit)) => format!("SESSION WAIT {} {token}", limit.as_millis()),
+            _ => format!("SESSION INFO {token}"),
+        };
+        let lines = what.asks().into_iter().map(|ask| (Some(ask), line(ask))).collect();
+        let socket = self.send(env, me, lines);
+
+        let is_errand = self.has_token() && matches!(what, Move::Do(_) | Move::Retry(_));
+        if is_errand && !env.is_settling && env.dice.chance(env.shape.impatience) {
+            self.patience = Some((env.now + env.dice.micros(50..50_000), Outcome::Dropped));
+            if env.dice.chance(0.6) {
+                env.network.hold(socket, env.now + env.dice.millis(4..1500));
+            }
+        }
+    }
+
+    fn send(&mut self, env: &mut Env, me: Me, lines: Vec<(Option<Ask>, String)>) -> Socket {
+        if self.has_token() && env.dice.chance(0.3) {
+            self.socket.take().inspect(|&socket| env.close(socket));
+        }
+        let socket = *self.socket.get_or_insert_with(|| {
+            let gateway = env.any_gateway();
+            env.connect(me, gateway)
+        });
+        let (mut bytes, timeouts) = (String::new(), lines.len() as u32);
+        for (ask, line) in lines {
+            bytes += &format!("*{}\r\n", line.split_whitespace().count());
+            bytes.extend(line.split_whitespace().map(|w| format!("${}\r\n{w}\r\n", w.len())));
+            self.asked.push_back((env.now, ask));
+        }
+        env.send(socket, bytes.into());
+        self.patience = Some((env.now + env.shape.op_timeout * timeouts + GRACE, Outcome::Unknown));
+        socket
+    }
+
+    fn receive(&mut self, env: &mut Env, socket: Socket, reply: Reply) {
+        if let Some((sent, op)) = self.strays.remove(&socket) {
+            let outcome = self.interpret(Ask::Stray(op), reply).0;
+            self.player.record(env, sent, Ask::Stray(op), outcome);
+            return env.close(socket);
+        }
+        if self.socket != Some(socket) {
+            return;
+        }
+        let (sent, ask) = self.asked.pop_front().expect("a gateway answers only what it is asked");
+        let (outcome, token) = self.interpret(ask.unwrap_or(Ask::Ack(WorldLine(0))), reply);
+        self.token = token.or(self.token.take());
+        let closes = !self.has_token() && matches!(ask, Some(Ask::Do(_)));
+        let is_over = match outcome {
+            Outcome::Expired | Outcome::Error(_) => true,
+            Outcome::NotRun | Outcome::Unknown => closes,
+            _ => false,
+        };
+        if let Some(ask) = ask {
+            self.player.record(env, sent, ask, outcome);
+        }
+        if is_over {
+            self.hang_up(env, Outcome::Dropped);
+            self.start_over(env);
+        } else if self.asked.is_empty() {
+            self.patience = None;
+            self.player.rest(env);
+        }
+    }
+
+    /// Leaves the connection, with `outcome` for all that it has not answered.
+    fn hang_up(&mut self, env: &mut Env, outcome: Outcome) {
+        let Some(socket) = self.socket.take() else { return };
+        match self.asked.front() {
+            Some(&(sent, Some(Ask::Do(op) | Ask::Retry(op)))) if self.has_token() => {
+                self.strays.insert(socket, (sent, op));
+            }
+            _ => env.close(socket),
+        }
+        if self.patience.take().is_some() || !self.asked.is_empty() {
+            self.player.rest(env);
+        }
+        for (sent, ask) in self.asked.drain(..) {
+            ask.into_iter().for_each(|ask| self.player.record(env, sent, ask, outcome.clone()));
+        }
+        if !self.has_token() {
+            self.start_over(env);
+        }
+    }
+
+    fn start_over(&mut self, env: &mut Env) {
+        self.token = None;
+        std::mem::take(&mut self.strays).into_keys().for_each(|socket| env.close(socket));
+        self.player.start_over(env);
+    }
+
+    /// What a reply means, and the next token if it has one.
+    fn interpret(&self, ask: Ask, reply: Reply) -> (Outcome, Option<String>) {
+        let text = |bytes: &[u8]| Some(String::from_utf8_lossy(bytes).into_owned());
+        let items = if let Reply::Array(items) = &reply { &items[..] } else { &[] };
+        match (ask, &reply, items) {
+            (_, Reply::Error(error), _) if !error.starts_with("INSUFFICIENT") => {
+                (refusal(error), None)
+            }
+            (Ask::Ack(_), Reply::Bulk(token), _) => (Outcome::Acked, text(token)),
+            (Ask::Ack(_), Reply::Status(_), _) => (Outcome::Acked, None),
+            (Ask::Info, &Reply::Int(committed), _) => {
+                (Outcome::Progress { committed: committed as u64, issued: None }, None)
+            }
+            (Ask::Info, _, &[_, _, _, Reply::Int(issued), _, Reply::Int(committed), ..]) => {
+                let (committed, issued) = (committed as u64, Some(issued as u64));
+                (Outcome::Progress { committed, issued }, None)
+            }
+            (_, _, [Reply::Bulk(token), value]) if self.has_token() => {
+                (Outcome::Value(value.into()), text(token))
+            }
+            _ => (Outcome::Value((&reply).into()), None),
+        }
+    }
+}
+
+impl Program for RedisClient {
+    fn is_done(&self) -> bool {
+        self.player.due.is_none() && self.asked.is_empty()
+    }
+
+    fn run(&mut self, env: &mut Env, me: Me, inbox: Inbox) -> Option<Time> {
+        for (socket, arrival) in inbox {
+            match arrival {
+                Arrival::Data(bytes) => {
+                    // A simulated gateway writes only whole replies.
+                    let mut bytes = &bytes[..];
+                    while !bytes.is_empty() {
+                        self.receive(env, socket, parse(&mut bytes));
+                    }
+                }
+                _ if self.socket == Some(socket) => self.hang_up(env, Outcome::Unknown),
+                _ => {}
+            }
+        }
+        if let Some((_, outcome)) = self.patience.take_if(|(until, _)| *until <= env.now) {
+            self.hang_up(env, outcome);
+        }
+        self.play(env, me);
+        self.player.due.or(self.patience.as_ref().map(|(until, _)| *until))
+    }
+}
+
+fn refusal(error: &str) -> Outcome {
+    let words: Vec<&str> = error.split([' ', '=']).collect();
+    let number = |word: &str| word.parse::<u64>().expect("a rollback gives numbers");
+    match words[..] {
+        ["ROLLBACK", "worldline", worldline, "kept", kept, "issued", issued] => {
+            let worldline = WorldLine(number(worldline) as u32);
+            Outcome::Rollback(Rollback { worldline, kept: number(kept), issued: number(issued) })
+        }
+        ["TRYAGAIN" | "OOM", ..] => Outcome::NotRun,
+        ["INDOUBT", ..] => Outcome::Unknown,
+        ["BADTOKEN", ..] | ["ERR", "this", "connection's", "session", ..] => Outcome::Expired,
+        _ => Outcome::Error(error.into()),
+    }
+}
+
+/// Takes one RESP2 value from the front of `bytes`.
+fn parse(bytes: &mut &[u8]) -> Reply {
+    let end = bytes.iter().position(|&byte| byte == b'\r').expect("a whole reply");
+    let (kind, line) = (bytes[0], str::from_utf8(&bytes[1..end]).expect("a line of text"));
+    *bytes = &bytes[end + 2..];
+    match (kind, line.parse::<i64>()) {
+        (b'+', _) => Reply::Status(line.into()),
+        (b'-', _) => Reply::Error(line.into()),
+        (b':', Ok(number)) => Reply::Int(number),
+        (b'$' | b'*', Ok(-1)) => Reply::Nil,
+        (b'*', Ok(count)) => Reply::Array((0..count).map(|_| parse(bytes)).collect()),
+        (b'$', Ok(length)) => {
+            let (bulk, rest) = bytes.split_at(length as usize);
+            *bytes = &rest[2..];
+            Reply::Bulk(bulk.into())
+        }
+        _ => panic!("a gateway sent something that is not RESP2: {line}"),
+    }
+}

@@ -1,0 +1,150 @@
+//! One seed's story: found a cluster, play through faults, heal, lose all power, and read it back.
+
+use std::time::Duration;
+
+use tidemark_dpr::WorldLine;
+use tidemark_wire::Trust;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::env::{OPERATOR_HOST, PLAYER_HOSTS};
+use super::nemesis::Nemesis;
+use super::players::auditor::Auditor;
+use super::players::native::GameServer;
+use super::players::operator::Operator;
+use super::players::redis::RedisClient;
+use super::shape::Weather;
+use super::world::{Role, World};
+use crate::checker::{Tally, check};
+use crate::history::{Fault, SessionKind};
+
+/// How long the cluster may take over each step, once no fault is left.
+const PATIENCE: Duration = Duration::from_secs(10);
+const LOOK_EVERY: Duration = Duration::from_millis(20);
+
+/// What a clean run came to.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Summary {
+    pub tally: Tally,
+    pub faults: u64,
+    pub rollbacks: u64,
+    pub simulated: Duration,
+    /// From the end of the last fault until the status was healthy.
+    pub healed_in: Duration,
+    /// Differs between two runs if anything that happened in them did.
+    pub fingerprint: u64,
+}
+
+pub fn run(seed: u64) -> Result<Summary, String> {
+    let world = &mut World::new(seed);
+    tracing::info!("{:?}", world.env.shape);
+    (0..world.env.nodes).for_each(|host| world.boot(host));
+    world.spawn((OPERATOR_HOST, Role::Client, Trust::Peer), |_, _, _| Operator::default());
+    if world.env.shape.weather != Weather::Storm || world.env.dice.chance(0.9) {
+        await_health(world)?;
+    } else {
+        note_fault(world, "the cluster is not founded yet");
+    }
+    add_players(world);
+    play_through_faults(world)?;
+
+    let healed_in = await_health(world)?;
+    let worldline = world.env.status.as_ref().expect("it is healthy").1.worldline;
+    if world.env.shape.weather != Weather::Storm && worldline != WorldLine(1) {
+        return Err("the cluster rolled back, with no fault to excuse it".into());
+    }
+    world.env.is_settling = true;
+    wait(world, "every session has settled", World::are_clients_done)?;
+    audit(world, false)?;
+
+    note_fault(world, "the final loss of power");
+    (0..world.env.nodes).for_each(|host| world.power_off(host));
+    (0..world.env.nodes).for_each(|host| world.boot(host));
+    await_health(world)?;
+    audit(world, true)?;
+
+    let report = check(&world.env.history);
+    if !report.is_clean() {
+        return Err(report.to_string());
+    }
+    let ending = [world.turns, world.env.now.0, world.env.dice.bits()].map(u64::to_le_bytes);
+    Ok(Summary {
+        tally: report.tally,
+        faults: world.env.history.faults.len() as u64,
+        rollbacks: u64::from(worldline.0) - 1,
+        simulated: Duration::from_nanos(world.env.now.0),
+        healed_in,
+        fingerprint: xxh3_64(ending.as_flattened()),
+    })
+}
+
+fn add_players(world: &mut World) {
+    for host in PLAYER_HOSTS {
+        let client = (host, Role::Client, Trust::Client);
+        let sessions = world.env.dice.within(1..4);
+        world.spawn(client, |env, _, _| GameServer::new(env, sessions));
+        for kind in [SessionKind::Token, SessionKind::Token, SessionKind::Connection] {
+            world.spawn(client, |env, _, _| RedisClient::new(env, kind));
+        }
+    }
+}
+
+fn play_through_faults(world: &mut World) -> Result<(), String> {
+    let mut nemesis = Nemesis::new(world);
+    let end = world.env.now + world.env.shape.length;
+    while world.env.now < end {
+        let longest = world.env.shape.max_fault_gap_ms;
+        let gap = world.env.dice.millis(longest / 16..longest);
+        nemesis.run_for(world, gap);
+        nemesis.strike(world);
+        if world.env.shape.weather == Weather::Gentle {
+            finish_faults(world, &mut nemesis);
+            await_health(world)?;
+        }
+    }
+    finish_faults(world, &mut nemesis);
+    Ok(())
+}
+
+fn finish_faults(world: &mut World, nemesis: &mut Nemesis) {
+    while !nemesis.is_over() {
+        nemesis.run_for(world, LOOK_EVERY);
+    }
+}
+
+fn note_fault(world: &mut World, what: &str) {
+    tracing::info!("FAULT {what}");
+    let (began, ended) = (world.env.now, world.env.now);
+    world.env.history.faults.push(Fault { what: what.into(), began, ended, may_roll_back: true });
+}
+
+fn audit(world: &mut World, reads: bool) -> Result<(), String> {
+    let client = (OPERATOR_HOST, Role::Client, Trust::Client);
+    world.spawn(client, |env, me, _| Auditor::new(env, me, reads));
+    wait(world, "every shard has committed a new write", World::are_clients_done).map(drop)
+}
+
+fn await_health(world: &mut World) -> Result<Duration, String> {
+    let since = world.env.now;
+    wait(world, "the cluster is healthy", |world| {
+        let is_well = |(asked, status): &(_, tidemark_wire::ClusterStatus)| {
+            *asked >= since && status.healthy && status.draining.is_empty()
+        };
+        world.is_all_started() && world.env.status.as_ref().is_some_and(is_well)
+    })
+}
+
+fn wait(world: &mut World, what: &str, is_so: impl Fn(&World) -> bool) -> Result<Duration, String> {
+    let since = world.env.now;
+    while !is_so(world) {
+        if world.env.now - since > PATIENCE {
+            let shards = world.env.status.iter().flat_map(|(_, status)| &status.shards);
+            let problems = shards.filter_map(|it| Some((it.shard, it.problem.as_ref()?)));
+            let problems: String =
+                problems.map(|(id, it)| format!("\n    shard {id}: {it}")).collect();
+            return Err(format!("Progress: after {PATIENCE:?} it is not so that {what}{problems}"));
+        }
+        world.run_for(LOOK_EVERY);
+    }
+    tracing::info!("{what}");
+    Ok(world.env.now - since)
+}

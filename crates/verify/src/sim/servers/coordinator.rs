@@ -1,0 +1,102 @@
+//! A [`Coordinator`], and its thread that waits on the store.
+
+use tidemark_dpr::probe::reached;
+use tidemark_dpr::{NodeId, Time};
+use tidemark_server::coordinator::{Coordinator, CoordinatorConfig, StoreReply, StoreRequest};
+
+use crate::sim::env::{COORDINATOR_PORT, Env, STORE_HOST};
+use crate::sim::network::{Me, address};
+use crate::sim::process::{Inbox, Program, Wires};
+
+pub struct CoordinatorProcess {
+    coordinator: Coordinator,
+    wires: Wires,
+    /// The call to the store, and when it moves on.
+    call: Option<(Time, Call)>,
+}
+
+enum Call {
+    Asking(StoreRequest),
+    Answering(StoreReply),
+}
+
+impl CoordinatorProcess {
+    pub fn new(env: &mut Env, me: Me) -> CoordinatorProcess {
+        let config = CoordinatorConfig {
+            node: NodeId(me.host as u16),
+            rank: me.host,
+            settings: env.shape.settings.clone(),
+            founders: env.shape.founders.clone(),
+            is_store_shared: env.shape.coordinators > 1,
+            evict_stalled_after: env.shape.evict_stalled_after,
+            entropy: std::array::from_fn(|_| env.dice.bits() as u8),
+        };
+        env.network.listen(address(me.host, COORDINATOR_PORT), me.pid);
+        let coordinator = Coordinator::new(config, env.clock(me));
+        CoordinatorProcess { coordinator, wires: Wires::default(), call: None }
+    }
+}
+
+/// Takes a request to the store, or as far toward it as faults allow.
+fn ask(env: &mut Env, me: Me, request: StoreRequest) -> (Time, Call) {
+    let is_shared = env.shape.coordinators > 1;
+    let writes = matches!(&request, StoreRequest::Swap(swap) if swap.next != swap.expected);
+    let stalled_until = match (is_shared, writes) {
+        (true, _) => env.store.stalled_until,
+        (false, true) => env.store.stalled_until.max(env.machines[me.host].disk_stalled_until),
+        (false, false) => Time(0),
+    };
+    if env.now < stalled_until {
+        return (stalled_until, Call::Asking(request));
+    }
+    let is_cut = env.network.is_cut(me.host, STORE_HOST) || env.network.is_cut(STORE_HOST, me.host);
+    if (is_shared && is_cut) || (env.now < env.store.failing_until && env.dice.chance(0.5)) {
+        abandon(env, request);
+        let failed = StoreReply::Failed("a simulated failure".into());
+        return (env.now + env.dice.millis(1..1000), Call::Answering(failed));
+    }
+    let reply = env.store.call(env.now, request);
+    (env.now + env.dice.micros(50..env.shape.max_store_us), Call::Answering(reply))
+}
+
+/// Nobody will hear how a request ended. A shared store may act on it at any later time.
+fn abandon(env: &mut Env, request: StoreRequest) {
+    if matches!(request, StoreRequest::Swap(_)) && env.dice.chance(0.5) {
+        reached("store: a swap outlives its caller");
+        let is_late = env.shape.coordinators > 1;
+        let at = if is_late { env.now + env.dice.millis(1..2000) } else { env.now };
+        env.store.late.push((at, request));
+    }
+}
+
+impl Program for CoordinatorProcess {
+    fn run(&mut self, env: &mut Env, me: Me, inbox: Inbox) -> Option<Time> {
+        let now = env.clock(me);
+        for event in self.wires.events(self.coordinator.links(), inbox) {
+            self.coordinator.handle_event(now, event);
+        }
+        match self.call.take_if(|(due, _)| *due <= env.now) {
+            Some((_, Call::Asking(request))) => self.call = Some(ask(env, me, request)),
+            Some((_, Call::Answering(reply))) => self.coordinator.handle_store(now, reply),
+            None => {}
+        }
+        self.coordinator.tick(now);
+        if let Some(reason) = self.coordinator.refusal() {
+            panic!("a coordinator refused to lead: {reason}");
+        }
+        if let Some(request) = self.coordinator.poll_store() {
+            assert!(self.call.is_none(), "the store takes one request at a time");
+            let due = env.now + env.dice.micros(50..env.shape.max_store_us);
+            self.call = Some((due, Call::Asking(request)));
+        }
+        self.wires.flush(self.coordinator.links(), env, me);
+        let call = self.call.iter().map(|(due, _)| *due);
+        call.chain(env.true_time(me, self.coordinator.next_deadline())).min()
+    }
+
+    fn die(&mut self, env: &mut Env, _: Me) {
+        if let Some((_, Call::Asking(request))) = self.call.take() {
+            abandon(env, request);
+        }
+    }
+}

@@ -1,0 +1,89 @@
+//! A [`Gateway`] and its native client.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use tidemark_client::Core;
+use tidemark_dpr::Time;
+use tidemark_server::gateway::{ConnectionId, Gateway, GatewayConfig};
+
+use crate::sim::env::{Env, GATEWAY_PORT};
+use crate::sim::network::{Arrival, Me, Socket, address};
+use crate::sim::process::{Inbox, Program, Wires};
+
+pub struct GatewayProcess {
+    gateway: Gateway,
+    core: Core<ConnectionId>,
+    wires: Wires,
+    ids: BTreeMap<Socket, ConnectionId>,
+    /// By id.
+    sockets: Vec<Option<Socket>>,
+}
+
+impl GatewayProcess {
+    pub fn new(env: &mut Env, me: Me) -> GatewayProcess {
+        let op_timeout = env.shape.op_timeout;
+        env.network.listen(address(me.host, GATEWAY_PORT), me.pid);
+        GatewayProcess {
+            gateway: Gateway::new(GatewayConfig { op_timeout, password: None, first_client_id: 1 }),
+            core: Core::new(env.dice.wide_bits(), env.seeds()),
+            wires: Wires::default(),
+            ids: BTreeMap::new(),
+            sockets: Vec::new(),
+        }
+    }
+
+    fn admit(&mut self, socket: Socket) -> ConnectionId {
+        let free = self.sockets.iter().position(Option::is_none).unwrap_or_else(|| {
+            self.sockets.push(None);
+            self.sockets.len() - 1
+        });
+        self.sockets[free] = Some(socket);
+        self.ids.insert(socket, ConnectionId(free));
+        ConnectionId(free)
+    }
+
+    fn answer(&mut self, env: &mut Env) {
+        while let Some(id) = self.gateway.poll_changed() {
+            let socket = self.sockets[id.0].expect("it has not been removed");
+            let unsent = Bytes::copy_from_slice(self.gateway.unsent(id));
+            if !unsent.is_empty() {
+                self.gateway.handle_sent(id, unsent.len());
+                env.send(socket, unsent);
+            }
+            if self.gateway.is_finished(id) {
+                self.gateway.remove(id);
+                self.ids.remove(&socket);
+                self.sockets[id.0] = None;
+                env.close(socket);
+            }
+        }
+    }
+}
+
+impl Program for GatewayProcess {
+    fn run(&mut self, env: &mut Env, me: Me, inbox: Inbox) -> Option<Time> {
+        let (now, mut from_workers) = (env.clock(me), Vec::new());
+        for (socket, arrival) in inbox {
+            match (arrival, self.ids.get(&socket).copied()) {
+                (Arrival::Accepted(_), _) => {
+                    let id = self.admit(socket);
+                    self.gateway.handle_accept(now, &mut self.core, id, address(0, 0));
+                }
+                (Arrival::Data(bytes), Some(id)) => self.gateway.handle_input(id, &bytes),
+                (Arrival::Closed, Some(id)) if env.dice.chance(0.5) => self.gateway.handle_end(id),
+                (Arrival::Closed, Some(id)) => self.gateway.handle_reset(id),
+                (arrival, None) => from_workers.push((socket, arrival)),
+            }
+        }
+        for event in self.wires.events(self.core.links(), from_workers.into_iter()) {
+            self.core.handle_event(now, event);
+        }
+        self.core.tick(now);
+        self.gateway.advance(now, &mut self.core);
+        self.answer(env);
+        self.wires.flush(self.core.links(), env, me);
+        let deadlines = [self.core.next_deadline(), self.gateway.next_deadline()];
+        env.true_time(me, deadlines.into_iter().flatten().min())
+    }
+}

@@ -1,0 +1,105 @@
+//! What a seed decides before its run begins. Bounds are often tiny, so that rare paths are common.
+
+use std::time::Duration;
+
+use tidemark_log::Limits;
+use tidemark_server::worker::Tuning;
+use tidemark_wire::Settings;
+
+use super::dice::Dice;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Weather {
+    /// No faults. Every request must be served, and nothing rolled back.
+    Calm,
+    /// One thing at a time, of those that may cost time but never a rollback.
+    Gentle,
+    /// Anything, all at once.
+    Storm,
+}
+
+#[derive(Clone, Debug)]
+pub struct Shape {
+    pub weather: Weather,
+    /// How many workers each founding node runs.
+    pub founders: Vec<u16>,
+    pub settings: Settings,
+    /// With more than one, their store is shared.
+    pub coordinators: usize,
+    pub evict_stalled_after: Option<Duration>,
+    /// How long faults go on, and the longest gap between two.
+    pub length: Duration,
+    pub max_fault_gap_ms: u64,
+    /// Whether wall clocks may be further apart than the one-second promise allows.
+    pub has_wild_clocks: bool,
+    pub max_latency_us: u64,
+    pub max_disk_us: u64,
+    pub max_store_us: u64,
+    pub op_timeout: Duration,
+    /// How many shards a player that roams may use.
+    pub roaming: usize,
+    pub max_think_us: u64,
+    /// How often a token player gives up on an attempt for no reason.
+    pub impatience: f64,
+}
+
+impl Shape {
+    pub fn draw(dice: &mut Dice) -> Shape {
+        let weather = match dice.within(0..20) {
+            0 => Weather::Calm,
+            1..4 => Weather::Gentle,
+            _ => Weather::Storm,
+        };
+        let is_storm = weather == Weather::Storm;
+        let copies = dice.pick(&[1, 2]);
+        let nodes =
+            if copies == 2 { dice.pick(&[3, 3, 4, 5]) } else { dice.pick(&[1, 2, 2, 3, 4]) };
+        let shards = dice.pick(&[1, 2, 2, 3, 3, 4, 4, 5, 6, 8]);
+        let mut millis = |in_storm: &[u64], otherwise| {
+            Duration::from_millis(if is_storm { dice.pick(in_storm) } else { otherwise })
+        };
+        let settings = Settings {
+            shards,
+            copies,
+            max_loss: millis(&[100, 300, 1000], 1000),
+            session_ttl: millis(&[2000, 86_400_000, 86_400_000, 86_400_000], 86_400_000),
+            lease: millis(&[200, 300, 600], 600),
+        };
+        let (op_timeout, evict) = (millis(&[150, 500, 2000], 5000), millis(&[0, 500, 4000], 4000));
+        Shape {
+            weather,
+            founders: (0..nodes).map(|_| dice.pick(&[1, 1, 2])).collect(),
+            settings,
+            coordinators: dice.pick(&[1, nodes.min(3)]),
+            evict_stalled_after: Some(evict).filter(|after| !after.is_zero()),
+            length: dice.millis(1000..8000),
+            max_fault_gap_ms: dice.pick(&[100, 400, 1600, 1600]),
+            has_wild_clocks: is_storm && dice.chance(0.12),
+            max_latency_us: dice.pick(&[100, 1000, 6000]),
+            max_disk_us: dice.pick(&[400, 4000, 30_000]),
+            max_store_us: dice.pick(&[400, 4000, 20_000]),
+            op_timeout,
+            roaming: dice.pick(&[1, shards, shards, shards]),
+            max_think_us: dice.pick(&[50_000, 200_000, 400_000]),
+            impatience: dice.pick(&[0.0, 0.05, 0.3]),
+        }
+    }
+}
+
+/// Each worker process gets its own.
+pub fn draw_tuning(dice: &mut Dice) -> Tuning {
+    let usual = Tuning::default();
+    Tuning {
+        checkpoint: dice.millis(10..160),
+        max_uncommitted_bytes: dice.pick(&[1000, 1 << 20, 1 << 20]),
+        min_log_bytes: dice.pick(&[10_000, 50_000, 200_000]),
+        snapshot_step_bytes: dice.pick(&[64, 256, 4096]),
+        snapshot_chunk_bytes: dice.pick(&[64, 512, 8192]),
+        log: Limits {
+            retained_bytes: dice.pick(&[0, 20_000, usual.log.retained_bytes]),
+            log_window_bytes: dice.pick(&[8192, usual.log.log_window_bytes]),
+            snapshot_window_bytes: dice.pick(&[4096, 16_384, usual.log.snapshot_window_bytes]),
+        },
+        ..usual
+    }
+}

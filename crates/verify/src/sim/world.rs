@@ -1,0 +1,245 @@
+//! The processes, and the loop that gives each its turn in order of true time.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap};
+use std::fmt;
+use std::time::Duration;
+
+use tidemark_dpr::{Incarnation, NodeId, Time};
+use tidemark_wire::{Trust, WorkerId};
+
+use super::env::Env;
+use super::network::{Arrival, Host, KEEPALIVE_INTERVAL, Me, Pid, Socket};
+use super::process::Program;
+use super::servers::{CoordinatorProcess, GatewayProcess, WorkerProcess};
+use super::trace;
+
+/// No turn of an event loop is free, so one that always wants another cannot stop time.
+const TURN: Duration = Duration::from_micros(20);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Role {
+    Worker(u16),
+    Coordinator,
+    Gateway,
+    Client,
+}
+
+pub struct Process {
+    pub me: Me,
+    pub role: Role,
+    pub incarnation: Incarnation,
+    program: Box<dyn Program>,
+    inbox: Vec<(Socket, Arrival)>,
+    alarm: Option<Time>,
+    paused_until: Time,
+}
+
+impl fmt::Display for Process {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:?} on {}", self.role, self.me.host)
+    }
+}
+
+pub struct World {
+    pub env: Env,
+    /// By pid.
+    processes: Vec<Option<Box<Process>>>,
+    alarms: BinaryHeap<Reverse<(Time, Pid)>>,
+    /// When each server that has exited is started again.
+    restarts: BTreeMap<(Host, Role), Time>,
+    keepalives_at: Time,
+    pub turns: u64,
+}
+
+impl World {
+    pub fn new(seed: u64) -> World {
+        World {
+            env: Env::new(seed),
+            processes: Vec::new(),
+            alarms: BinaryHeap::new(),
+            restarts: BTreeMap::new(),
+            keepalives_at: Time(0),
+            turns: 0,
+        }
+    }
+
+    pub fn processes(&self) -> impl Iterator<Item = &Process> {
+        self.processes.iter().flatten().map(|process| &**process)
+    }
+
+    pub fn process(&self, pid: Pid) -> &Process {
+        self.processes[pid.0].as_ref().expect("it is alive")
+    }
+
+    pub fn are_clients_done(&self) -> bool {
+        let mut clients = self.processes().filter(|process| process.role == Role::Client);
+        clients.all(|client| client.me.trust == Trust::Peer || client.program.is_done())
+    }
+
+    /// Whether every server that should run does.
+    pub fn is_all_started(&self) -> bool {
+        self.restarts.is_empty()
+    }
+
+    pub fn spawn<P: Program + 'static>(
+        &mut self,
+        (host, role, trust): (Host, Role, Trust),
+        make: impl FnOnce(&mut Env, Me, Incarnation) -> P,
+    ) {
+        let (env, pid) = (&mut self.env, Pid(self.processes.len()));
+        let uptime_ns = env.dice.pick(&[0, 1 << 52]);
+        let me = Me { pid, host, trust, clock_offset_ns: uptime_ns - env.now.0 as i64 };
+        let incarnation = Incarnation(env.dice.bits());
+        let program = Box::new(make(env, me, incarnation));
+        let (inbox, alarm, paused_until) = (Vec::new(), None, Time(0));
+        let process = Process { me, role, incarnation, program, inbox, alarm, paused_until };
+        self.processes.push(Some(Box::new(process)));
+        self.wake(pid, self.env.now);
+    }
+
+    /// Powers a node on. Its servers start a moment later, in any order.
+    pub fn boot(&mut self, host: Host) {
+        let env = &mut self.env;
+        env.network.powered_off.remove(&host);
+        let workers = (0..env.machines[host].workers).map(Role::Worker);
+        let coordinator = (host < env.shape.coordinators).then_some(Role::Coordinator);
+        for role in workers.chain(coordinator).chain((host < 3).then_some(Role::Gateway)) {
+            self.restarts.insert((host, role), env.now + env.dice.millis(1..40));
+        }
+    }
+
+    pub fn power_off(&mut self, host: Host) {
+        self.env.network.powered_off.insert(host);
+        let on_host = self.processes().filter(|process| process.me.host == host);
+        for pid in on_host.map(|process| process.me.pid).collect::<Vec<_>>() {
+            self.kill(pid, false, Duration::ZERO);
+        }
+        self.restarts.retain(|&(on, _), _| on != host);
+        let machine = &mut self.env.machines[host];
+        machine.dead.clear();
+        machine.disk.power_loss(self.env.dice.bits());
+    }
+
+    /// `is_seen` is whether its supervisor can vouch that it is dead.
+    pub fn kill(&mut self, pid: Pid, is_seen: bool, restart_after: Duration) {
+        let mut process = self.processes[pid.0].take().expect("it is alive");
+        let (env, Me { host, .. }) = (&mut self.env, process.me);
+        process.program.die(env, process.me);
+        env.network.end_process(pid, env.now, &mut env.dice);
+        if let (Role::Worker(index), true) = (process.role, is_seen) {
+            let worker = WorkerId { node: NodeId(host as u16), index };
+            env.machines[host].dead.push((worker, process.incarnation));
+        }
+        self.restarts.insert((host, process.role), env.now + restart_after);
+    }
+
+    pub fn stop(&mut self, pid: Pid) {
+        let process = self.processes[pid.0].as_mut().expect("it is alive");
+        process.program.stop(&mut self.env, process.me);
+        self.wake(pid, self.env.now);
+    }
+
+    pub fn pause(&mut self, pid: Pid, until: Time) {
+        let process = self.processes[pid.0].as_mut().expect("it is alive");
+        process.paused_until = until.max(process.paused_until);
+    }
+
+    pub fn run_for(&mut self, span: Duration) {
+        let end = self.env.now + span;
+        while let Some((&(host, role), &at)) = self.restarts.iter().min_by_key(|(_, at)| **at)
+            && at <= end
+        {
+            self.run_to(at);
+            self.restarts.remove(&(host, role));
+            self.start(host, role);
+        }
+        self.run_to(end);
+    }
+
+    fn start(&mut self, host: Host, role: Role) {
+        tracing::info!("{role:?} starts on {host}");
+        match role {
+            Role::Worker(index) => self.spawn((host, role, Trust::Peer), |env, me, incarnation| {
+                let worker = WorkerId { node: NodeId(host as u16), index };
+                WorkerProcess::new(env, me, worker, incarnation)
+            }),
+            Role::Coordinator => {
+                self.spawn((host, role, Trust::Peer), |env, me, _| {
+                    CoordinatorProcess::new(env, me)
+                });
+            }
+            Role::Gateway => {
+                self.spawn((host, role, Trust::Client), |env, me, _| GatewayProcess::new(env, me));
+            }
+            Role::Client => unreachable!("clients are never killed"),
+        }
+    }
+
+    fn run_to(&mut self, end: Time) {
+        let never = Time(u64::MAX);
+        loop {
+            let alarm_at = self.alarms.peek().map_or(never, |Reverse((at, _))| *at);
+            let packet_at = self.env.network.next_alarm().unwrap_or(never);
+            let next = alarm_at.min(packet_at).min(self.keepalives_at);
+            self.env.now = self.env.now.max(next.min(end));
+            trace::set_time(self.env.now);
+            if next > end {
+                return;
+            } else if next == packet_at {
+                self.deliver();
+            } else if next == alarm_at {
+                let Reverse((at, pid)) = self.alarms.pop().expect("just seen");
+                if self.processes[pid.0].as_ref().is_some_and(|it| it.alarm == Some(at)) {
+                    self.give_turn(pid);
+                }
+            } else {
+                self.env.network.send_keepalives(next, &mut self.env.dice);
+                self.keepalives_at = next + KEEPALIVE_INTERVAL;
+            }
+        }
+    }
+
+    fn deliver(&mut self) {
+        let Some((pid, socket, arrival)) = self.env.network.step(&mut self.env.dice) else {
+            return;
+        };
+        let process = self.processes[pid.0].as_mut().expect("its sockets closed with it");
+        process.inbox.push((socket, arrival));
+        // A process that is slow to wake finds several things waiting.
+        if self.env.dice.chance(0.1) {
+            let at = self.env.now + self.env.dice.micros(20..2000);
+            self.wake(pid, at);
+        } else {
+            self.give_turn(pid);
+        }
+    }
+
+    fn give_turn(&mut self, pid: Pid) {
+        let process = self.processes[pid.0].as_mut().expect("it is alive");
+        let now = self.env.now;
+        process.alarm.take_if(|at| *at <= now);
+        let next = if now < process.paused_until {
+            Some(process.paused_until)
+        } else {
+            let _span = tracing::info_span!("", on = %process).entered();
+            self.turns += 1;
+            process.program.run(&mut self.env, process.me, process.inbox.drain(..))
+        };
+        if process.role != Role::Client && process.program.is_done() {
+            tracing::info!("{process} has exited");
+            let restart_after = self.env.dice.millis(1..500);
+            self.kill(pid, true, restart_after);
+        } else if let Some(at) = next {
+            self.wake(pid, at.max(now + TURN));
+        }
+    }
+
+    fn wake(&mut self, pid: Pid, at: Time) {
+        let process = self.processes[pid.0].as_mut().expect("it is alive");
+        if process.alarm.is_none_or(|alarm| at < alarm) {
+            process.alarm = Some(at);
+            self.alarms.push(Reverse((at, pid)));
+        }
+    }
+}
