@@ -1,0 +1,98 @@
+"""The blocking client."""
+
+import time
+from typing import Any
+
+import redis
+from redis.backoff import NoBackoff
+from redis.retry import Retry
+
+from ._errors import Command
+from ._protocol import BaseSession, SessionState, Steps, T, is_gateways_fault
+
+
+class Client:
+    """A cluster's gateways. Threads may share it.
+
+    A call tries one gateway after another for `patience_s`. Other options go to redis-py;
+    `socket_timeout` should be longer than the cluster's `--op-timeout-ms`.
+    """
+
+    def __init__(self, *urls: str, patience_s: float = 30.0, **options: Any):
+        if not urls:
+            raise ValueError("give at least one gateway's URL")
+        # redis-py would resend a command after a broken connection, and so might run it twice.
+        options = {"socket_timeout": 10.0, **options, "retry": Retry(NoBackoff(), 0)}
+        self._gateways = [redis.Redis.from_url(url, **options) for url in urls]
+        self._current = 0
+        self._patience_s = patience_s
+
+    def session(self) -> "Session":
+        session = Session(self)
+        session._drive(session._state.start())
+        return session
+
+    def resume(self, token: str) -> "Session":
+        """Takes over a session by its newest token. Its previous holder must have stopped."""
+        session = Session(self)
+        session._drive(session._state.resume(token))
+        return session
+
+    def close(self) -> None:
+        for gateway in self._gateways:
+            gateway.close()
+
+    def __enter__(self) -> "Client":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def _perform(self, step: Command | float) -> Any:
+        if not isinstance(step, tuple):
+            return time.sleep(step) if step else None
+        index = self._current
+        try:
+            return self._gateways[index].execute_command(*step)
+        except redis.RedisError as error:
+            if is_gateways_fault(error):
+                self._current = (index + 1) % len(self._gateways)
+            raise
+
+
+class Session(BaseSession):
+    """One player's operations, in order. Make one call at a time."""
+
+    def __init__(self, client: Client):
+        self._client = client
+        self._state = SessionState(client._patience_s)
+
+    def execute(self, *command: Any) -> Any:
+        """Runs a command exactly once, and returns its reply, which is not yet committed."""
+        return self._drive(self._state.execute(command))
+
+    def wait_committed(self, timeout_s: float | None = None) -> bool:
+        """Returns whether everything so far was committed in time."""
+        return self._drive(self._state.wait_committed(timeout_s))
+
+    def acknowledge(self) -> None:
+        """Accepts the loss that a RollbackError told of. Numbering goes on from what was kept."""
+        self._drive(self._state.acknowledge())
+
+    def resolve(self) -> Any:
+        """Finishes the command that an InDoubtError told of, as `execute` would have."""
+        return self._drive(self._state.resolve())
+
+    def _drive(self, steps: Steps[T]) -> T:
+        with self._state.exclusively():
+            try:
+                step = next(steps)
+                while True:
+                    try:
+                        reply = self._client._perform(step)
+                    except redis.RedisError as error:
+                        step = steps.throw(error)
+                    else:
+                        step = steps.send(reply)
+            except StopIteration as done:
+                return done.value

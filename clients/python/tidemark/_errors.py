@@ -1,0 +1,53 @@
+"""What can go wrong, by what the application should do about it."""
+
+from typing import Any, NamedTuple
+
+Command = tuple[Any, ...]
+
+
+class Operation(NamedTuple):
+    """A command that a shard answered. Its command is None if it ran before a `resume`."""
+
+    number: int
+    command: Command | None
+
+
+class TidemarkError(Exception):
+    """The base of this package's errors."""
+
+
+class CommandError(TidemarkError):
+    """The command ran and failed, as with INSUFFICIENT or WRONGTYPE. It took a number."""
+
+    @property
+    def code(self) -> str:
+        return str(self).partition(" ")[0]
+
+
+class RollbackError(TidemarkError):
+    """Operations 1..kept are committed, and those in `lost` are undone.
+
+    The call that raised this had no effect. Every call raises it until `acknowledge`.
+    """
+
+    def __init__(self, worldline: int, kept: int, lost: list[Operation]):
+        super().__init__(f"a rollback kept {kept} operations and lost the {len(lost)} after them")
+        self.worldline = worldline
+        self.kept = kept
+        self.lost = lost
+
+
+class UnavailableError(TidemarkError):
+    """No gateway could serve the call in time. It had no effect, and never will."""
+
+
+class InDoubtError(TidemarkError):
+    """A command may or may not have run. The session does nothing else until `resolve`."""
+
+    def __init__(self, command: Command):
+        super().__init__(f"the fate of {command[0]} is unknown; call resolve() to learn it")
+        self.command = command
+
+
+class BadTokenError(TidemarkError):
+    """The session has expired or is another cluster's. A command in doubt stays unknown."""

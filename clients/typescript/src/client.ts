@@ -1,0 +1,37 @@
+import type { RedisOptions } from "ioredis";
+
+import { TidemarkError } from "./errors.js";
+import { Gateways } from "./gateways.js";
+import { Session } from "./session.js";
+
+export interface ClientOptions {
+  /** How long a call tries one gateway after another. The default is 30 s. */
+  patienceMs?: number;
+  /** For ioredis. `commandTimeout` should be longer than the cluster's `--op-timeout-ms`. */
+  redis?: RedisOptions;
+}
+
+/** A cluster's gateways. One serves any number of sessions. */
+export class Client {
+  readonly #gateways: Gateways;
+  readonly #patienceMs: number;
+
+  constructor(urls: string[], options: ClientOptions = {}) {
+    if (urls.length === 0) throw new TidemarkError("give at least one gateway's URL");
+    this.#gateways = new Gateways(urls, options.redis ?? {});
+    this.#patienceMs = options.patienceMs ?? 30_000;
+  }
+
+  session(): Promise<Session> {
+    return Session.open(this.#gateways, this.#patienceMs);
+  }
+
+  /** Takes over a session by its newest token. Its previous holder must have stopped. */
+  resume(token: string): Promise<Session> {
+    return Session.open(this.#gateways, this.#patienceMs, token);
+  }
+
+  close(): void {
+    this.#gateways.close();
+  }
+}

@@ -1,0 +1,5 @@
+/** Sessions for Tidemark, on ioredis. */
+
+export { Client, type ClientOptions } from "./client.js";
+export * from "./errors.js";
+export type { Session } from "./session.js";
