@@ -12,7 +12,7 @@ use rand::distr::weighted::WeightedIndex;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tidemark_dpr::WallTime;
-use tidemark_store::{Changes, Command, Hint, SnapshotCursor, Store, encode_command};
+use tidemark_store::{Changes, Command, SnapshotCursor, Store, encode_command};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -108,20 +108,21 @@ impl Worker {
     fn run(&mut self, requests: &Requests, prefetch: bool) -> Duration {
         let started = Instant::now();
         let (mut rest, mut replies) = (&requests.bytes[..], Vec::new());
-        let mut batch = Vec::with_capacity(BATCH);
+        let (mut batch, mut hints) = (Vec::with_capacity(BATCH), Vec::with_capacity(BATCH));
         for shards in requests.shards.chunks(BATCH) {
             for &shard in shards {
                 let command;
                 (command, rest) = Command::parse(rest).unwrap();
-                let hint =
-                    if prefetch { self.stores[shard].0.hint(command) } else { Hint::default() };
-                batch.push((shard, command, hint));
+                hints.extend(prefetch.then(|| (shard, self.stores[shard].0.hint(command))));
+                batch.push((shard, command));
             }
-            if prefetch {
-                batch.iter().for_each(|&(shard, _, hint)| self.stores[shard].0.prefetch(hint));
+            while !hints.is_empty() {
+                hints.retain_mut(|(shard, hint)| {
+                    self.stores[*shard].0.prefetch(*hint).map(|next| *hint = next).is_some()
+                });
             }
             replies.clear();
-            for (shard, command, _) in batch.drain(..) {
+            for (shard, command) in batch.drain(..) {
                 let (store, changes) = &mut self.stores[shard];
                 store.execute(command, WallTime(1_800_000_000_000), changes, &mut replies);
             }

@@ -7,6 +7,7 @@
 use thiserror::Error;
 
 use crate::commands::{FAMILIES, Handler, find};
+use crate::hint::Reach;
 use crate::{slot_of, varint};
 
 /// Appends the encoding of a command. `args[0]` is its name, in any case.
@@ -37,8 +38,8 @@ pub struct Spec {
     pub summary: &'static str,
     /// How it differs from Redis 7.0, or empty.
     pub difference: &'static str,
-    /// The position of the one sorted-set member that it looks up, for prefetching.
-    pub(crate) member_at: Option<u8>,
+    /// What to prefetch.
+    pub(crate) reach: Reach,
     pub(crate) run: Handler,
 }
 

@@ -6,7 +6,8 @@
 //! the collection may only look empty; a command that really empties one says `Delete` as well.
 
 use crate::data::{
-    Collection, Deadline, Entry, FieldTable, Key, Kind, Packed, Place, Scalar, Table, Timers, Value,
+    Collection, Deadline, Entry, FieldTable, Key, Kind, Packed, Place, Scalar, Spares, Table,
+    Timers, Value,
 };
 use crate::effect::Effect;
 
@@ -39,12 +40,18 @@ impl Displaced {
 pub struct Keyspace {
     table: Table<Entry>,
     timers: Timers,
+    spares: Spares,
     entry_bytes: usize,
 }
 
 impl Keyspace {
     pub fn new(seed: u64) -> Self {
-        Keyspace { table: Table::new(seed), timers: Timers::default(), entry_bytes: 0 }
+        Keyspace {
+            table: Table::new(seed),
+            timers: Timers::default(),
+            spares: Spares::default(),
+            entry_bytes: 0,
+        }
     }
 
     #[inline]
@@ -136,7 +143,7 @@ impl Keyspace {
         let timer = self.timers.change(key.hash, entry.timer(), deadline);
         self.entry_bytes -= entry.memory_bytes();
         if copy_to_past(entry, past) {
-            entry.overwrite(timer, value);
+            entry.overwrite(timer, value, &mut self.spares);
         } else {
             let new = Entry::holding(key.tag(), key.name, timer, value);
             past.keep(Displaced::Entry(std::mem::replace(entry, new)));
@@ -202,7 +209,8 @@ impl Keyspace {
         self.edit(key, Kind::String, true, past, |entry, past| {
             if let Value::String(Scalar::Int(n)) = entry.value() {
                 Scalar::Int(n).with_bytes(|digits| {
-                    entry.overwrite(entry.timer(), Value::String(Scalar::Bytes(digits)));
+                    let text = Value::String(Scalar::Bytes(digits));
+                    *entry = Entry::holding(key.tag(), key.name, entry.timer(), text);
                 });
             }
             if let Value::String(Scalar::Bytes(old)) = entry.value() {
@@ -246,8 +254,13 @@ impl Keyspace {
 /// Records the whole of an entry that is about to go, if it is small enough to copy.
 #[inline(always)]
 fn copy_to_past(entry: &Entry, past: &mut impl Past) -> bool {
-    let copy = Effect::recreating(entry).filter(|_| entry.memory_bytes() <= COPIED_ENTRY_BYTES);
-    copy.inspect(|&inverse| past.record(entry.key(), inverse)).is_some()
+    match Effect::recreating(entry) {
+        Some(inverse) if entry.memory_bytes() <= COPIED_ENTRY_BYTES => {
+            past.record(entry.key(), inverse)
+        }
+        _ => return false,
+    }
+    true
 }
 
 #[cold]

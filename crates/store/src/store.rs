@@ -8,7 +8,7 @@ use crate::command::Command;
 use crate::data::{Collection, Entry, Fields, Value};
 use crate::db::{Db, Dice};
 use crate::effect::{Corrupt, Effect, Reader};
-use crate::hint::Hint;
+use crate::hint::{Hint, Reach};
 use crate::keyspace::Keyspace;
 use crate::snapshot::SnapshotCursor;
 
@@ -53,10 +53,11 @@ impl Store {
         Hint::of_command(self.keyspace.table(), command)
     }
 
-    /// The second stage of prefetching.
+    /// The next stage of prefetching. For a sorted set it returns a hint for yet another stage, so
+    /// go round the batch again until none is left.
     #[inline]
-    pub fn prefetch(&self, hint: Hint) {
-        hint.second_stage(self.keyspace.table());
+    pub fn prefetch(&self, mut hint: Hint) -> Option<Hint> {
+        hint.advance(self.keyspace.table()).then_some(hint)
     }
 
     /// Reverses the newest changes that have not been reversed yet. A snapshot that is under way
@@ -69,25 +70,29 @@ impl Store {
     /// error some of the effects may have been applied, so the store should be dropped.
     pub fn apply(&mut self, bytes: &[u8]) -> Result<(), Corrupt> {
         let mut reader = Reader::new(bytes);
-        let mut batch = Vec::with_capacity(BATCH);
+        let (mut batch, mut hints) = (Vec::with_capacity(BATCH), Vec::with_capacity(BATCH));
         loop {
             let table = self.keyspace.table();
             while batch.len() < BATCH {
                 let offset = reader.offset();
                 let Some((name, effect)) = reader.next().transpose()? else { break };
-                let member = match effect {
-                    Effect::Restore => return Err(Corrupt { offset }),
-                    Effect::Score(member, _) => Some(member),
-                    _ => None,
-                };
                 let key = table.key(name);
-                batch.push((key, effect, Hint::first_stage(table, key.hash, member)));
+                hints.push(match effect {
+                    Effect::Restore => return Err(Corrupt { offset }),
+                    Effect::Score(member, Some(score)) => {
+                        Hint::of_member(table, key.hash, member, Reach::NewScore, score.get())
+                    }
+                    _ => Hint::of_key(table, key.hash),
+                });
+                batch.push((key, effect));
             }
             if batch.is_empty() {
                 return Ok(());
             }
-            batch.iter().for_each(|(_, _, hint)| hint.second_stage(table));
-            for (key, effect, _) in batch.drain(..) {
+            while !hints.is_empty() {
+                hints.retain_mut(|hint| hint.advance(table));
+            }
+            for (key, effect) in batch.drain(..) {
                 self.keyspace.apply(key, effect, &mut self.garbage);
             }
         }

@@ -27,6 +27,7 @@ use self::out::{Done, Out};
 use crate::command::{Access, Args, Command, Keys, Spec};
 use crate::data::MAX_STRING_BYTES;
 use crate::db::Db;
+use crate::hint::Reach;
 use crate::reply::Item;
 
 pub struct Family {
@@ -83,16 +84,16 @@ pub fn run(db: &mut Db, command: Command, reply: &mut Vec<u8>) {
 impl Spec {
     /// A command whose one key is its first argument.
     const fn new(access: Access, name: &'static str, arity: i32, run: Handler) -> Spec {
-        let (keys, member_at) = (Keys::First(1), None);
-        Spec { name, arity, access, keys, syntax: "", summary: "", difference: "", member_at, run }
+        let (keys, reach) = (Keys::First(1), Reach::Key);
+        Spec { name, arity, access, keys, syntax: "", summary: "", difference: "", reach, run }
     }
 
     const fn keys(self, keys: Keys) -> Spec {
         Spec { keys, ..self }
     }
 
-    const fn member_at(self, position: u8) -> Spec {
-        Spec { member_at: Some(position), ..self }
+    const fn reach(self, reach: Reach) -> Spec {
+        Spec { reach, ..self }
     }
 
     const fn doc(self, syntax: &'static str, summary: &'static str) -> Spec {

@@ -9,6 +9,7 @@ use crate::command::{Args, Keys};
 use crate::data::{Key, Scalar, Score, Scored, Zset};
 use crate::db::Db;
 use crate::effect::Effect;
+use crate::hint::Reach;
 use crate::reply::{Item, format_double};
 
 const NAN: Fail = fail("ERR resulting score is not a number (NaN)");
@@ -19,11 +20,13 @@ pub const FAMILY: Family = Family {
     title: "Sorted sets",
     commands: &[
         grow("zadd", -4, zadd)
-            .member_at(3)
+            .reach(Reach::NewScore)
             .doc("key [NX|XX] [GT|LT] [CH] [INCR] (score member)…", "Sets scores.")
             .differs("A score of `-0` is stored as `0`."),
-        grow("zincrby", 4, zincrby).member_at(3).doc("key amount member", "Adds to a score."),
-        write("zrem", -3, zrem).member_at(2).doc("key member…", "Removes members."),
+        grow("zincrby", 4, zincrby)
+            .reach(Reach::AddedScore)
+            .doc("key amount member", "Adds to a score."),
+        write("zrem", -3, zrem).reach(Reach::Member).doc("key member…", "Removes members."),
         read("zcard", 2, |db, mut args, out| {
             Ok(out.count(zset(db, &mut args)?.map_or(0, Zset::len)))
         })
@@ -31,10 +34,10 @@ pub const FAMILY: Family = Family {
         read("zscore", 3, zscore).doc("key member", "Returns a score."),
         read("zmscore", -3, zmscore).doc("key member…", "Returns several scores."),
         read("zrank", 3, |db, args, out| rank(db, args, out, false))
-            .member_at(2)
+            .reach(Reach::Member)
             .doc("key member", "Returns a member's place, from the lowest score."),
         read("zrevrank", 3, |db, args, out| rank(db, args, out, true))
-            .member_at(2)
+            .reach(Reach::Member)
             .doc("key member", "Returns a member's place, from the highest score."),
         write("zpopmin", -2, |db, args, out| pop(db, args, out, false))
             .doc("key [count]", "Takes the members with the lowest scores."),
@@ -181,7 +184,7 @@ fn zrem(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     let key = db.key(args.bytes());
     let mut removed = 0;
     for member in args {
-        if db.zset(key)?.is_some_and(|zset| zset.get(member).is_some()) {
+        if db.zset(key)?.is_some_and(|zset| zset.score(member).is_some()) {
             db.write(key, Effect::Score(member, None));
             removed += 1;
         }
@@ -203,7 +206,7 @@ fn zmscore(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
 
 fn rank(db: &mut Db, mut args: Args, out: &mut Out, down: bool) -> Outcome {
     let Some(zset) = zset(db, &mut args)? else { return Ok(out.nil()) };
-    let Some(rank) = zset.get(args.bytes()).map(|item| zset.rank(item)) else {
+    let Some(rank) = zset.rank(args.bytes()) else {
         return Ok(out.nil());
     };
     Ok(out.count(if down { zset.len() - 1 - rank } else { rank }))

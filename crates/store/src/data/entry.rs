@@ -19,7 +19,7 @@ use std::slice;
 
 use super::table::Slot;
 use super::timers::{Deadline, Timer};
-use super::{Collection, Kind, Packed, Scalar};
+use super::{Collection, Key, Kind, Packed, Scalar, Spares};
 
 const HEADER_BYTES: usize = 8;
 const TIMER_BYTES: usize = 16;
@@ -64,6 +64,12 @@ struct Header {
 }
 
 impl Header {
+    #[inline]
+    fn of(key: &[u8], timer: Option<Timer>, form: u8, value: &[u8]) -> Header {
+        let header = Header { body_len: 0, key_len: key.len(), form, timed: timer.is_some() };
+        Header { body_len: header.value_at() + value.len(), ..header }
+    }
+
     #[inline]
     fn pack(self) -> u64 {
         assert!(self.body_len < 1 << 31 && self.key_len < 1 << 29);
@@ -129,22 +135,33 @@ impl Entry {
 
     #[inline]
     fn assemble(tag: u16, key: &[u8], timer: Option<Timer>, form: u8, value: &[u8]) -> Self {
-        let mut header = Header { body_len: 0, key_len: key.len(), form, timed: timer.is_some() };
-        header.body_len = header.value_at() + value.len();
+        let header = Header::of(key, timer, form, value);
         let (word, layout) = (header.pack(), layout(header.body_len));
-        // SAFETY: the layout is not empty; `handle` refuses a null; and the writes fill the header
-        // and exactly `body_len` bytes of the fresh allocation.
+        // SAFETY: the layout is not empty and is that of the header, and `handle` refuses a null.
         unsafe {
-            let start = alloc::alloc(layout);
-            let entry = Entry(handle(tag, start, layout));
-            start.cast::<u64>().write(word);
-            let body = start.add(HEADER_BYTES);
+            let mut entry = Entry(handle(tag, alloc::alloc(layout), layout));
+            entry.fill(word, key, timer, value);
+            entry
+        }
+    }
+
+    /// Writes the whole allocation.
+    ///
+    /// # Safety
+    /// `word` must be the header for these parts, and the allocation of that header's layout.
+    #[inline(always)]
+    unsafe fn fill(&mut self, word: u64, key: &[u8], timer: Option<Timer>, value: &[u8]) {
+        // SAFETY: the writes cover the header and exactly `body_len` bytes, and the sources cannot
+        // lie inside an entry that is borrowed exclusively.
+        unsafe {
+            self.start().cast::<u64>().write(word);
+            let body = self.start().add(HEADER_BYTES);
             body.copy_from_nonoverlapping(key.as_ptr(), key.len());
             if let Some(timer) = timer {
                 body.add(key.len()).cast::<[u8; TIMER_BYTES]>().write(timer.to_bytes());
             }
-            body.add(header.value_at()).copy_from_nonoverlapping(value.as_ptr(), value.len());
-            entry
+            let value_at = Header::unpack(word).value_at();
+            body.add(value_at).copy_from_nonoverlapping(value.as_ptr(), value.len());
         }
     }
 
@@ -257,16 +274,31 @@ impl Entry {
         }
     }
 
-    /// Replaces the timer and the value, in place if the allocation is the right size.
+    /// Replaces the timer and the value.
     #[inline(always)]
-    pub fn overwrite(&mut self, timer: Option<Timer>, value: Value) {
+    pub fn overwrite(&mut self, timer: Option<Timer>, value: Value, spares: &mut Spares) {
         let mut int = [0; 8];
         let (form, bytes) = flatten(value, &mut int);
         let old = self.header();
         if (old.form, form, old.timed, timer) == (INT, INT, false, None) {
             return self.body_mut()[old.key_len..].copy_from_slice(&bytes[..8]);
         }
-        *self = Self::assemble(self.tag(), self.key(), timer, form, bytes);
+        let header = Header::of(self.key(), timer, form, bytes);
+        let layout = layout(header.body_len);
+        let new = match spares.take(layout.size()) {
+            Some(mut spare) => {
+                assert!(capacity(spare.header().body_len) == layout.size());
+                spare.0 = handle(self.tag(), spare.start(), layout);
+                // SAFETY: the header is that of these parts, and the size was just checked.
+                unsafe { spare.fill(header.pack(), self.key(), timer, bytes) };
+                spare
+            }
+            None => Self::assemble(self.tag(), self.key(), timer, form, bytes),
+        };
+        let replaced = std::mem::replace(self, new);
+        if old.form != BOXED {
+            spares.give(capacity(old.body_len), replaced);
+        }
     }
 
     /// Replaces part of a string's bytes or of a packed value.
@@ -347,8 +379,8 @@ impl Slot for Entry {
     }
 
     #[inline]
-    fn name(&self) -> &[u8] {
-        self.key()
+    fn top_of_hash(&self, seed: u64) -> u32 {
+        Key::new(self.key(), seed).top()
     }
 
     #[inline]

@@ -36,7 +36,7 @@ impl FieldTable {
         self.entry_bytes -= found.map_or(0, |(_, entry)| entry.memory_bytes());
         let place = match (found.map(|(place, _)| place), value.map(Value::String)) {
             (Some(place), Some(value)) => {
-                self.table.at(place).overwrite(None, value);
+                *self.table.at(place) = Entry::holding(key.tag(), name, None, value);
                 place
             }
             (None, Some(value)) => {

@@ -7,6 +7,8 @@ mod fields;
 mod list;
 mod packed;
 mod scalar;
+mod score;
+mod spares;
 mod table;
 mod text;
 mod timers;
@@ -18,10 +20,12 @@ pub use fields::{FieldTable, Fields};
 pub use list::List;
 pub use packed::Packed;
 pub use scalar::{Scalar, parse_int};
+pub use score::{Score, Scored};
+pub use spares::Spares;
 pub use table::{Key, Place, Table, same};
 pub use text::Text;
 pub use timers::{Deadline, Timers};
-pub use tree::{Score, Scored};
+pub use tree::{Handle, Node};
 pub use zset::Zset;
 
 /// The longest string or command, as in Redis.

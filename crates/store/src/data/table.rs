@@ -8,7 +8,7 @@
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::prefetch;
+use super::{Entry, prefetch};
 
 /// A segment splits rather than grow past this many items, which bounds the longest pause.
 const SEGMENT_ITEMS: usize = if cfg!(test) { 12 } else { 1024 };
@@ -18,7 +18,8 @@ const LOOK_AHEAD: usize = 16;
 
 pub trait Slot {
     fn tag(&self) -> u16;
-    fn name(&self) -> &[u8];
+    /// The top half of the item's hash under this seed. Needed only when a segment splits.
+    fn top_of_hash(&self, seed: u64) -> u32;
     /// Prefetches whatever the slot points to.
     fn prefetch(&self) {}
 }
@@ -30,7 +31,17 @@ pub struct Key<'a> {
     pub hash: u64,
 }
 
-impl Key<'_> {
+impl<'a> Key<'a> {
+    #[inline]
+    pub fn new(name: &'a [u8], seed: u64) -> Self {
+        Key { name, hash: xxh3_64_with_seed(name, seed) }
+    }
+
+    #[inline]
+    pub fn top(self) -> u32 {
+        (self.hash >> 32) as u32
+    }
+
     #[inline]
     pub fn tag(self) -> u16 {
         self.hash as u16
@@ -86,7 +97,7 @@ impl<T: Slot> Table<T> {
 
     #[inline]
     pub fn key<'a>(&self, name: &'a [u8]) -> Key<'a> {
-        Key { name, hash: xxh3_64_with_seed(name, self.seed) }
+        Key::new(name, self.seed)
     }
 
     #[inline]
@@ -118,21 +129,6 @@ impl<T: Slot> Table<T> {
             }
             slot += 1;
         }
-    }
-
-    #[inline(always)]
-    pub fn find(&self, key: Key) -> Option<(Place, &T)> {
-        self.find_by(key.hash, |item| same(item.name(), key.name))
-    }
-
-    #[inline(always)]
-    pub fn get(&self, key: Key) -> Option<&T> {
-        self.find(key).map(|(_, item)| item)
-    }
-
-    #[inline(always)]
-    pub fn place(&self, key: Key) -> Option<Place> {
-        self.find(key).map(|(place, _)| place)
     }
 
     /// Prefetches the item that most likely has this hash.
@@ -211,7 +207,7 @@ impl<T: Slot> Table<T> {
                 ahead.prefetch();
             }
             if let Some(item) = old[slot].take() {
-                halves[(self.key(item.name()).hash >> (64 - depth)) as usize & 1].push(item);
+                halves[(item.top_of_hash(self.seed) >> (32 - depth)) as usize & 1].push(item);
             }
         }
         let [low, high] = halves.map(|items| {
@@ -269,6 +265,23 @@ impl<T: Slot> Table<T> {
         }
         // Nearly every segment is empty, so there are few items to count.
         self.iter().nth(random() as usize % self.len.max(1))
+    }
+}
+
+impl Table<Entry> {
+    #[inline(always)]
+    pub fn find(&self, key: Key) -> Option<(Place, &Entry)> {
+        self.find_by(key.hash, |item| same(item.key(), key.name))
+    }
+
+    #[inline(always)]
+    pub fn get(&self, key: Key) -> Option<&Entry> {
+        self.find(key).map(|(_, item)| item)
+    }
+
+    #[inline(always)]
+    pub fn place(&self, key: Key) -> Option<Place> {
+        self.find(key).map(|(place, _)| place)
     }
 }
 

@@ -1,8 +1,6 @@
 //! A byte string in 16 bytes: the whole of a short one, or the start of a long one and a pointer.
 //! Leaderboards are full of tied scores, and ties are broken here without a cache miss.
 
-use std::cmp::Ordering;
-
 use super::Entry;
 
 const SHORT_BYTES: usize = 14;
@@ -17,6 +15,8 @@ pub enum Text {
 const _: () = assert!(size_of::<Text>() == 16);
 
 impl Text {
+    pub const EMPTY: Text = Text::Short([0; SHORT_BYTES + 1]);
+
     #[inline]
     pub fn new(bytes: &[u8]) -> Self {
         match bytes.first_chunk() {
@@ -43,21 +43,19 @@ impl Text {
         if let Text::Long(_, whole) = self { whole.memory_bytes() } else { 0 }
     }
 
-    /// Two numbers that sort as a short string does.
+    /// The first seven bytes, padded with zeros, as a number that sorts as they do.
     #[inline(always)]
-    pub fn words(&self) -> Option<(u64, u64)> {
-        let Text::Short(short) = self else { return None };
-        Some((u64::from_be_bytes(*short.first_chunk()?), u64::from_be_bytes(*short.last_chunk()?)))
+    pub fn prefix(&self) -> u64 {
+        let (Text::Short([a, b, c, d, e, f, g, ..]) | Text::Long([a, b, c, d, e, f, g], _)) = *self;
+        u64::from(u32::from_be_bytes([a, b, c, d])) << 32
+            | u64::from(u32::from_be_bytes([d, e, f, g]))
     }
 
-    pub fn compare(&self, other: &Text) -> Ordering {
-        self.prefix().cmp(other.prefix()).then_with(|| self.as_bytes().cmp(other.as_bytes()))
-    }
-
-    fn prefix(&self) -> &[u8] {
-        match self {
-            Text::Short(short) => &short[..PREFIX_BYTES],
-            Text::Long(prefix, _) => prefix,
+    #[inline]
+    pub fn precedes(&self, other: &Text) -> bool {
+        match (self, other) {
+            (Text::Short(mine), Text::Short(theirs)) => mine < theirs,
+            _ => self.as_bytes() < other.as_bytes(),
         }
     }
 }

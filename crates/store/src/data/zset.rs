@@ -1,17 +1,16 @@
-//! A sorted set: a table from member to score, and a [`Tree`] in order of score, then member.
+//! A sorted set: a [`Tree`] of members in order of score, then name, and a table that finds a
+//! member's place in the tree from its name.
 
 use std::ops::Range;
 
 use super::table::Slot;
-use super::text::Text;
-use super::tree::Tree;
-use super::{Score, Scored, Table};
+use super::tree::{Handle, Tree};
+use super::{Key, Place, Score, Scored, Table, Text, same};
 
-/// An item's share of the tree, with spare places and branches.
-const TREE_ITEM_BYTES: usize = 36;
-
+/// The name is in the tree, so the slot keeps all of the hash that the table uses.
 struct Member {
-    item: Scored,
+    handle: Handle,
+    top: u32,
     tag: u16,
 }
 
@@ -22,8 +21,8 @@ impl Slot for Member {
     }
 
     #[inline]
-    fn name(&self) -> &[u8] {
-        self.item.member.as_bytes()
+    fn top_of_hash(&self, _: u64) -> u32 {
+        self.top
     }
 }
 
@@ -35,7 +34,7 @@ pub struct Zset {
 
 impl Zset {
     pub fn new(seed: u64) -> Self {
-        Zset { members: Table::new(seed), order: Tree::EMPTY, heap_bytes: 0 }
+        Zset { members: Table::new(seed), order: Tree::new(), heap_bytes: 0 }
     }
 
     #[inline]
@@ -45,23 +44,27 @@ impl Zset {
 
     #[inline]
     pub fn memory_bytes(&self) -> usize {
-        self.members.memory_bytes() + self.len() * TREE_ITEM_BYTES + self.heap_bytes
+        self.members.memory_bytes() + self.order.memory_bytes() + self.heap_bytes
     }
 
-    #[inline]
-    pub fn get(&self, member: &[u8]) -> Option<&Scored> {
-        self.members.get(self.members.key(member)).map(|member| &member.item)
+    #[inline(always)]
+    fn find(&self, key: Key) -> Option<(Place, Handle)> {
+        let named = |member: &Member| {
+            member.top == key.top()
+                && same(self.order.get(member.handle).member.as_bytes(), key.name)
+        };
+        self.members.find_by(key.hash, named).map(|(place, member)| (place, member.handle))
     }
 
     #[inline]
     pub fn score(&self, member: &[u8]) -> Option<Score> {
-        self.get(member).map(|item| item.score)
+        self.find(self.members.key(member)).map(|(_, handle)| self.order.get(handle).score)
     }
 
-    /// How many members come before `item`.
+    /// How many members come before this one.
     #[inline]
-    pub fn rank(&self, item: &Scored) -> usize {
-        self.order.count_while(|other| other.precedes(item))
+    pub fn rank(&self, member: &[u8]) -> Option<usize> {
+        self.find(self.members.key(member)).map(|(_, handle)| self.order.rank(handle))
     }
 
     /// How many members are `before`, which must hold of a prefix of the order.
@@ -79,44 +82,93 @@ impl Zset {
         cursor: u64,
         mut visit: impl FnMut(&'a Scored) -> bool,
     ) -> Option<u64> {
-        self.members.scan(cursor, |member| visit(&member.item))
+        self.members.scan(cursor, |member| visit(self.order.get(member.handle)))
     }
 
     /// Sets a member's score or removes the member, and returns the score that it had.
-    pub fn assign(&mut self, member: &[u8], score: Option<Score>) -> Option<Score> {
-        let key = self.members.key(member);
-        let Some(place) = self.members.place(key) else {
-            let item = Scored { score: score?, member: Text::new(member) };
-            self.heap_bytes += 2 * item.member.heap_bytes();
-            self.order.insert(item.clone());
-            self.members.insert(key.hash, Member { item, tag: key.tag() });
+    pub fn assign(&mut self, name: &[u8], score: Option<Score>) -> Option<Score> {
+        let key = self.members.key(name);
+        let Some((place, handle)) = self.find(key) else {
+            let item = Scored { score: score?, member: Text::new(name) };
+            self.heap_bytes += item.member.heap_bytes();
+            let handle = self.plant(item);
+            self.members.insert(key.hash, Member { handle, top: key.top(), tag: key.tag() });
             return None;
         };
-        let held = &mut self.members.at(place).item;
-        let old = held.score;
-        if score != Some(old) {
-            let Scored { member, .. } = self.order.remove(held);
-            if let Some(score) = score {
-                held.score = score;
-                self.order.insert(Scored { score, member });
-            } else {
-                self.heap_bytes -= 2 * member.heap_bytes();
-                self.members.remove(place);
-            }
+        let old = self.order.get(handle).score;
+        if score == Some(old) {
+            return score;
+        }
+        let stragglers = self.order.stragglers(handle);
+        let member = self.uproot(place).member;
+        if !stragglers.is_empty() {
+            self.rehome(&stragglers);
+        }
+        if let Some(score) = score {
+            self.members.at(place).handle = self.plant(Scored { score, member });
+        } else {
+            self.heap_bytes -= member.heap_bytes();
+            self.members.remove(place);
         }
         Some(old)
     }
 
+    /// Takes a member out of the tree, and leaves its slot pointing nowhere.
     #[inline]
-    pub fn prefetch_member(&self, hash: u64) {
+    fn uproot(&mut self, place: Place) -> Scored {
+        self.order.remove(std::mem::replace(&mut self.members.at(place).handle, Handle::NOWHERE))
+    }
+
+    /// Puts an item in the tree, and corrects the slots of any that it displaces.
+    #[inline]
+    fn plant(&mut self, item: Scored) -> Handle {
+        let mut moved = Vec::new();
+        let handle = self.order.insert(item, &mut moved);
+        if !moved.is_empty() {
+            for (place, (_, to)) in self.places(&moved).into_iter().zip(moved) {
+                self.members.at(place).handle = to;
+            }
+        }
+        handle
+    }
+
+    /// Empties a sparse leaf into its neighbours.
+    #[cold]
+    fn rehome(&mut self, stragglers: &[Handle]) {
+        let places = self.places(&stragglers.iter().map(|&at| (at, at)).collect::<Vec<_>>());
+        let items: Vec<_> = places.iter().map(|&place| self.uproot(place)).collect();
+        for (place, item) in places.into_iter().zip(items) {
+            self.members.at(place).handle = self.plant(item);
+        }
+    }
+
+    /// The slots of members, given the handle that each slot has and the one that it should have.
+    #[cold]
+    fn places(&self, members: &[(Handle, Handle)]) -> Vec<Place> {
+        let hash =
+            |&(_, at): &(_, Handle)| self.members.key(self.order.get(at).member.as_bytes()).hash;
+        let hashes: Vec<_> = members.iter().map(hash).collect();
+        hashes.iter().for_each(|&hash| self.members.prefetch_slot(hash));
+        let find = |(hash, &(held, _))| self.members.find_by(hash, |member| member.handle == held);
+        let found = hashes.into_iter().zip(members).map(find);
+        found.map(|slot| slot.expect("every item has a slot").0).collect()
+    }
+
+    #[inline]
+    pub fn prefetch_slot(&self, hash: u64) {
         self.members.prefetch_slot(hash);
     }
 
-    /// Prefetches the leaf that most likely holds the member with this hash.
+    /// Where the member that most likely has this hash is.
     #[inline]
-    pub fn prefetch_leaf(&self, hash: u64) {
-        if let Some((_, member)) = self.members.find_by(hash, |_| true) {
-            self.order.prefetch_leaf(&member.item);
-        }
+    pub fn likely(&self, hash: u64) -> Option<Handle> {
+        self.members
+            .find_by(hash, |member| member.top == (hash >> 32) as u32)
+            .map(|(_, m)| m.handle)
+    }
+
+    #[inline]
+    pub fn tree(&self) -> &Tree {
+        &self.order
     }
 }

@@ -44,7 +44,8 @@ impl Shard {
             Err(error) => return Reply::Error(error.to_string()),
         };
         let mut bytes = Vec::new();
-        self.store.prefetch(self.store.hint(command));
+        std::iter::successors(Some(self.store.hint(command)), |&hint| self.store.prefetch(hint))
+            .count();
         self.store.execute(command, WallTime(self.now_ms), &mut self.changes, &mut bytes);
         let (reply, rest) = Reply::decode(&bytes).unwrap();
         assert!(rest.is_empty(), "more than one reply");
