@@ -3,6 +3,8 @@
 //! A request is *doubtful* once any attempt at it has gone unanswered. From then on only a reply
 //! that says it ran, or a rollback that says it is lost, settles it. It is never called "not run".
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use tidemark_dpr::{Attempt, Edge, ShardId, Standing, Time};
 use tidemark_wire::{Link, Outcome, Reply, Request, TokenClaim};
@@ -10,12 +12,16 @@ use tidemark_wire::{Link, Outcome, Reply, Request, TokenClaim};
 use super::table::{Goal, Held, Key, Kind, Pending, Place, Ticket, Until};
 use super::{Answer, Completion, Core, Failure};
 
+/// A refused request is not sent again this close to its deadline. It is known not to have run, and
+/// one more attempt, still in flight at the deadline, would only put it in doubt.
+const LAST_CALL: Duration = Duration::from_millis(20);
+
 impl<T> Core<T> {
     /// Takes an entry that is in no queue as far as it can go: out, into flight, or to wait.
     #[inline]
     pub(super) fn advance(&mut self, now: Time, key: Key) {
         let Some(view) = &self.subscription.view else { return self.park(key, Until::Decided) };
-        let Pending { session, goal, .. } = &mut self.table[key];
+        let Pending { session, goal, deadline, .. } = &mut self.table[key];
         if matches!(goal, Goal::Run(run) if run.held.is_some()) {
             return self.advance_held(now, key);
         }
@@ -41,6 +47,9 @@ impl<T> Core<T> {
             return self.park(key, committed(oldest));
         }
         let has_ticket = run.ticket.is_some();
+        if has_ticket && !run.is_doubtful() && deadline.is_some_and(|due| due - now < LAST_CALL) {
+            return self.park(key, Until::Decided);
+        }
         if lane.admits(has_ticket) {
             return self.send(now, key);
         }

@@ -42,6 +42,17 @@ fn a_credit_behind_an_unexecuted_debit_never_runs() {
 }
 
 #[test]
+fn a_command_that_was_refused_is_not_put_in_doubt_at_the_last_moment() {
+    let mut rig = Rig::new();
+    let id = rig.connect();
+    rig.say(id, "DEBIT {a} 5");
+    rig.respond(Outcome::Busy, &Reply::Nil);
+    rig.pass_ms(OP_TIMEOUT_MS - 1);
+    rig.pass_ms(1);
+    assert_starts(rig.hear(id), "-TRYAGAIN");
+}
+
+#[test]
 fn a_commands_time_runs_from_when_its_turn_comes() {
     let mut rig = Rig::new();
     let id = rig.connect();
