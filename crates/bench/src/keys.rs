@@ -14,17 +14,21 @@ use crate::random::{below, nth};
 #[derive(Clone, Debug)]
 pub struct Topology {
     shards: usize,
-    owners: Vec<ShardId>,
+    /// `None` for equal runs, where arithmetic is cheaper than a table that falls out of cache.
+    owners: Option<Vec<ShardId>>,
 }
 
 impl Topology {
     /// Tidemark's: equal runs of slots.
     pub fn even(shards: usize) -> Topology {
-        Topology::new((0..SLOTS as u16).map(|slot| shard_of(slot, shards)).collect())
+        Topology { shards, owners: None }
     }
 
     pub fn new(owners: Vec<ShardId>) -> Topology {
-        Topology { shards: owners.iter().max().map_or(0, |last| last.index() + 1), owners }
+        Topology {
+            shards: owners.iter().max().map_or(0, |last| last.index() + 1),
+            owners: Some(owners),
+        }
     }
 
     pub fn shards(&self) -> usize {
@@ -33,7 +37,15 @@ impl Topology {
 
     #[inline]
     pub fn shard_of(&self, key: &[u8]) -> ShardId {
-        self.owners[usize::from(slot_of(key))]
+        self.owner(slot_of(key))
+    }
+
+    #[inline]
+    fn owner(&self, slot: u16) -> ShardId {
+        match &self.owners {
+            None => shard_of(slot, self.shards),
+            Some(owners) => owners[usize::from(slot)],
+        }
     }
 }
 
@@ -90,8 +102,8 @@ impl Keys {
         let mut tags = Vec::new();
         if realms > 1 {
             let mut by_shard = vec![Vec::new(); topology.shards];
-            for (owner, tag) in topology.owners.iter().zip(a_tag_for_each_slot()) {
-                by_shard[owner.index()].push(tag);
+            for (slot, tag) in (0..).zip(a_tag_for_each_slot()) {
+                by_shard[topology.owner(slot).index()].push(tag);
             }
             let tags_of = |realm| by_shard[shards_of(realm, realms, topology.shards)].concat();
             tags = (0..realms).map(tags_of).collect();

@@ -12,12 +12,16 @@ use crate::target::{Link, acknowledge};
 
 /// The clock is read again after this many, so time spent on a long queue is charged to it.
 const ANSWERS_PER_CLOCK_READ: u32 = 32;
+/// What an answer will touch is fetched this many answers ahead.
+const LOOKAHEAD: usize = 6;
 
 impl<L: Link<Job>> Lane<'_, '_, L> {
     /// Handles every completion, and says if there was any.
     pub(super) fn collect(&mut self, mut now: Time) -> Result<bool> {
         let mut count = 0u32;
+        (0..LOOKAHEAD).for_each(|ahead| self.prefetch(ahead));
         while let Some(Completion { mut session, tag: job, result }) = self.link.poll_completion() {
+            self.prefetch(LOOKAHEAD - 1);
             count += 1;
             if count.is_multiple_of(ANSWERS_PER_CLOCK_READ) {
                 now = self.meter.now();
@@ -54,6 +58,16 @@ impl<L: Link<Job>> Lane<'_, '_, L> {
             }
         }
         Ok(count > 0)
+    }
+
+    #[inline]
+    fn prefetch(&mut self, ahead: usize) {
+        if let Some(&Job { player, seat: Some(seat), step: Step::Send(operation, _), .. }) =
+            self.link.peek_tag(ahead)
+        {
+            self.seats.prefetch(seat);
+            self.model.prefetch(player, operation);
+        }
     }
 
     #[inline]

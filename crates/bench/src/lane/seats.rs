@@ -55,9 +55,14 @@ impl Seats {
     #[inline]
     pub fn draw(&self, rng: &mut Rng) -> u32 {
         let seat = self.law.pick(rng.bits());
+        self.prefetch(seat);
+        seat
+    }
+
+    #[inline]
+    pub fn prefetch(&self, seat: u32) {
         prefetch(&self.players[seat as usize]);
         prefetch(&self.sessions[seat as usize]);
-        seat
     }
 
     /// Draws again while the seat is busy. There must be a free one.

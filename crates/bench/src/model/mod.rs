@@ -182,7 +182,9 @@ impl<'a> Model<'a> {
     pub fn prefetch(&self, me: u32, operation: Operation) {
         prefetch(self.own(me));
         match operation {
-            Operation::Debit { other, .. } | Operation::Peek { other, .. } => {
+            Operation::Debit { other, .. }
+            | Operation::Credit { other, .. }
+            | Operation::Peek { other, .. } => {
                 self.roster.get(other).map(prefetch);
             }
             Operation::Loot { item, .. } => prefetch(&self.inventory(me)[item as usize]),

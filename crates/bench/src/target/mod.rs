@@ -34,6 +34,8 @@ pub trait Link<T> {
     /// Sends what is queued, and waits at most `timeout` for something to arrive.
     fn turn(&mut self, timeout: Duration) -> Result<()>;
     fn poll_completion(&mut self) -> Option<Completion<T>>;
+    /// The tag of the completion that is `ahead` places from the front.
+    fn peek_tag(&mut self, ahead: usize) -> Option<&T>;
     /// What is known to be committed. Redis cannot say.
     fn frontier(&mut self) -> Option<(Revision, &Frontier)>;
 }

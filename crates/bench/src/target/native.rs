@@ -75,6 +75,11 @@ impl<T> Link<T> for NativeLink<T> {
     }
 
     #[inline]
+    fn peek_tag(&mut self, ahead: usize) -> Option<&T> {
+        self.reactor.core().peek_tag(ahead)
+    }
+
+    #[inline]
     fn frontier(&mut self) -> Option<(Revision, &Frontier)> {
         self.reactor.core().view().map(|view| (view.revision, &view.frontier))
     }

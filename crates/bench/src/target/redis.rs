@@ -216,6 +216,11 @@ impl<T> Link<T> for RedisLink<T> {
         self.done.pop_front()
     }
 
+    #[inline]
+    fn peek_tag(&mut self, ahead: usize) -> Option<&T> {
+        self.done.get(ahead).map(|completion| &completion.tag)
+    }
+
     fn frontier(&mut self) -> Option<(Revision, &Frontier)> {
         None
     }

@@ -213,6 +213,10 @@ impl<T> Link<T> for FakeLink<T> {
         self.done.pop_front()
     }
 
+    fn peek_tag(&mut self, ahead: usize) -> Option<&T> {
+        self.done.get(ahead).map(|completion| &completion.tag)
+    }
+
     fn frontier(&mut self) -> Option<(Revision, &Frontier)> {
         Some((self.known.0, &self.known.1))
     }

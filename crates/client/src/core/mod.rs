@@ -157,6 +157,13 @@ impl<T> Core<T> {
         self.completions.pop_front()
     }
 
+    /// The tag of the completion that is `ahead` places from the front, so that a caller with more
+    /// state than fits in cache can start to fetch it.
+    #[inline]
+    pub fn peek_tag(&self, ahead: usize) -> Option<&T> {
+        self.completions.get(ahead).map(|completion| &completion.tag)
+    }
+
     pub fn has_completions(&self) -> bool {
         !self.completions.is_empty()
     }

@@ -1,0 +1,162 @@
+//! `tidemark bench` against real clusters, whose every answer it checks while they are killed.
+
+mod common;
+
+use std::fs::File;
+use std::path::{Path, PathBuf};
+use std::process::Child;
+
+use common::{Cluster, eventually, tidemark, wait_for};
+use serde_json::Value;
+
+const WORKLOAD: &str = "
+    sessions = 2_000
+    players = 8_000
+    rate = 10_000
+    churn_per_s = 200
+    [world]
+    boards = 20
+    queues = 8
+    [mix]
+    trade = 30
+    read_state = 15
+    write_state = 15
+    peek = 10
+    poke = 2
+    inventory = 5
+    loot = 10
+    rank = 4
+    top = 1
+    matchmake = 5
+    purchase = 1";
+
+/// A `tidemark bench --json` that dies with its test.
+struct Bench {
+    child: Child,
+    report: PathBuf,
+    log: PathBuf,
+}
+
+impl Bench {
+    fn start(cluster: &Cluster, name: &str, flags: &str) -> Bench {
+        let file = |ending| cluster.scratch().join(format!("{name}.{ending}"));
+        let (workload, report, log) = (file("toml"), file("json"), file("log"));
+        std::fs::write(&workload, WORKLOAD).unwrap();
+        let mut command = tidemark(["bench", "--json", "--warmup", "0"]);
+        command.arg(workload).args(flags.split(' '));
+        if !flags.contains("--cluster") {
+            command.arg("--dir").arg(cluster.dir());
+        }
+        command.stdout(File::create(&report).unwrap()).stderr(File::create(&log).unwrap());
+        Bench { child: command.spawn().unwrap(), report, log }
+    }
+
+    fn wait_until_measuring(&self) {
+        eventually("the players to be loaded", || read(&self.log).contains("loaded"));
+    }
+
+    /// The report, and whether the command succeeded.
+    fn outcome(&mut self) -> (Value, bool) {
+        let status = wait_for("the run to end", || self.child.try_wait().unwrap());
+        let report = serde_json::from_str(&read(&self.report));
+        (report.unwrap_or_else(|_| panic!("{}", read(&self.log))), status.success())
+    }
+
+    #[track_caller]
+    fn clean_report(&mut self) -> Value {
+        let (report, has_succeeded) = self.outcome();
+        assert_eq!(report["complaints"], serde_json::json!([]));
+        assert!(has_succeeded && report["wrong_answers"] == 0 && report["errors"] == 0);
+        assert!(report["answers_checked"].as_u64().unwrap() > 0);
+        report
+    }
+}
+
+impl Drop for Bench {
+    fn drop(&mut self) {
+        let _ = self.child.kill();
+        let _ = self.child.wait();
+    }
+}
+
+fn read(path: &Path) -> String {
+    std::fs::read_to_string(path).unwrap()
+}
+
+/// Returns once a few checkpoints of the running load have been committed.
+fn let_it_run(cluster: &Cluster) {
+    let committed = || cluster.status().column("committed")[0];
+    let before = committed();
+    eventually("the load to commit", || committed() > before + 2);
+}
+
+#[test]
+fn a_run_reports_what_the_contract_lists_and_can_be_repeated_through_a_gateway() {
+    let cluster = Cluster::up("--shards 8 --workers 2");
+    let report = Bench::start(&cluster, "first", "--seconds 1 --sessions 3000").clean_report();
+    assert_eq!((&report["sessions"], &report["lost_ops"]), (&3_000.into(), &0.into()));
+    for figure in [
+        "/ops_per_s",
+        "/reply_us/p50",
+        "/reply_us/p99",
+        "/reply_us/p999",
+        "/reply_us/max",
+        "/commit_ms/p50",
+        "/commit_ms/p99",
+        "/commit_ms/max",
+        "/debits_worked_share",
+    ] {
+        assert!(report.pointer(figure).and_then(Value::as_f64) > Some(0.0), "{figure}");
+    }
+    let flags = format!("--seconds 1 --threads 2 --cluster {}", cluster.gateway(0));
+    Bench::start(&cluster, "second", &flags).clean_report();
+}
+
+#[test]
+fn gold_from_nowhere_fails_the_run() {
+    let cluster = Cluster::up("--shards 4 --workers 1");
+    let mut bench = Bench::start(&cluster, "run", "--seconds 3 --threads 1");
+    bench.wait_until_measuring();
+    cluster.connect().call::<i64>("INCRBY gold:{77} 1").unwrap();
+    let (report, has_succeeded) = bench.outcome();
+    assert!(!has_succeeded && report["complaints"].to_string().contains("not conserved"));
+}
+
+#[test]
+fn every_answer_is_right_through_the_death_of_a_worker_the_coordinator_and_everything() {
+    // Checkpoints this far apart leave work uncommitted whenever a process dies.
+    const FLAGS: &str = "--shards 8 --workers 2 --checkpoint-ms 200";
+    let mut cluster = Cluster::up(FLAGS);
+    let mut bench = Bench::start(&cluster, "run", "--seconds 15 --threads 2");
+    bench.wait_until_measuring();
+    for role in ["worker", "coordinator"] {
+        let_it_run(&cluster);
+        cluster.kill(role);
+        cluster.wait_until_healthy();
+    }
+    let_it_run(&cluster);
+    cluster.crash();
+    cluster.start(FLAGS);
+    let report = bench.clean_report();
+    let count = |field: &str| report[field].as_u64().unwrap();
+    assert!(count("rollbacks") >= 2 && count("lost_ops") > 0, "{report}");
+}
+
+#[test]
+fn the_reports_of_two_parts_merge_into_one_that_balances() {
+    let cluster = Cluster::up("--shards 4 --workers 1");
+    let mut parts = [0, 1].map(|part| {
+        let flags = format!("--seconds 1 --threads 1 --seed 5 --part {part}/2");
+        Bench::start(&cluster, &format!("part-{part}"), &flags)
+    });
+    let checked = |report: Value| report["answers_checked"].as_u64().unwrap();
+    let sum: u64 = parts.iter_mut().map(|part| checked(part.clean_report())).sum();
+    let merge = |parts: &[Bench]| {
+        let mut command = tidemark(["bench-merge", "--json"]);
+        command.args(parts.iter().map(|part| &part.report)).output().unwrap()
+    };
+    let merged = merge(&parts);
+    assert!(merged.status.success(), "{merged:?}");
+    assert_eq!(checked(serde_json::from_slice(&merged.stdout).unwrap()), sum);
+    assert!(!merge(&parts[..1]).status.success());
+}
