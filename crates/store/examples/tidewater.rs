@@ -20,9 +20,9 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 const SHARDS: usize = 8;
 const WORKERS: usize = 16;
 const PLAYERS: usize = 12_000_000;
-const ROUNDS: usize = 2000;
+const ROUNDS: usize = 8000;
 /// Commands between seals: few enough that the scheduler interrupts few rounds.
-const ROUND: usize = 1000;
+const ROUND: usize = 256;
 const BATCH: usize = 32;
 
 /// Each command with its weight. This worker's boards get 2.9 times the average share.
@@ -228,6 +228,22 @@ fn recover(worker: &mut Worker, players: &mut Players) {
     println!("load: {loading:.2?}; replay: {each} ns for each command of the mix");
 }
 
+/// Lets the deadlines from `set-ex` pass.
+fn expire(worker: &mut Worker) {
+    const KEYS: usize = 128;
+    let mut calls = Vec::new();
+    for (store, changes) in &mut worker.stores {
+        let mut more = true;
+        while more {
+            let started = Instant::now();
+            more = store.expire(WallTime(u64::MAX), changes, KEYS);
+            changes.seal();
+            calls.push(started.elapsed());
+        }
+    }
+    println!("expiry: {} ns a key", median(calls).as_nanos() as usize / KEYS);
+}
+
 fn main() {
     let stores = (0..SHARDS).map(|shard| (Store::new(shard as u64), Changes::default())).collect();
     let (mut worker, mut players) =
@@ -235,12 +251,13 @@ fn main() {
     load(&mut worker, &mut players);
     let mut names: Vec<_> = std::env::args().skip(1).collect();
     if names.is_empty() {
-        let others = ["zincrby-big", "zrevrank-big", "recover", "set-ex"];
+        let others = ["zincrby-big", "zrevrank-big", "recover", "set-ex", "expire"];
         names = MIX.iter().map(|&(name, _)| name).chain(others).map(String::from).collect();
     }
     for name in names {
         match name.as_str() {
             "recover" => recover(&mut worker, &mut players),
+            "expire" => expire(&mut worker),
             name => measure(&mut worker, &mut players, name),
         }
     }

@@ -51,7 +51,8 @@ struct Pending<'a> {
     client: u128,
     request: Request<'a>,
     run: Run<'a>,
-    hint: Hint,
+    /// The next stage of prefetching, until there is none.
+    hint: Option<Hint>,
 }
 
 type Batch<'a> = SmallVec<[Pending<'a>; BATCH]>;
@@ -108,7 +109,7 @@ impl Worker {
         };
         match Run::parse(request.commands) {
             Ok(run) => {
-                let hint = shard.store.hint(run.first);
+                let hint = Some(shard.store.hint(run.first));
                 batch.push(Pending { link, client, request, run, hint });
             }
             Err(error) => self.reject(link, &request, &error.to_string()),
@@ -126,9 +127,9 @@ impl Worker {
     fn execute(&mut self, now: Now, batch: &mut Batch) {
         // Only loaded shards' requests are gathered, and a shard is loaded only under a view.
         let Some(view) = self.view.as_ref().filter(|_| !batch.is_empty()) else { return };
-        for pending in batch.iter() {
-            if let Some(shard) = self.shards.get(pending.request.shard) {
-                shard.store.prefetch(pending.hint);
+        while batch.iter().any(|pending| pending.hint.is_some()) {
+            for Pending { request, hint, .. } in batch.iter_mut() {
+                *hint = hint.and_then(|hint| self.shards.get(request.shard)?.store.prefetch(hint));
             }
         }
         let may_answer = self.is_open_for_work() && self.uplink.has_lease(now.time);

@@ -162,3 +162,26 @@ fn chance_can_pick_every_member_and_never_picks_one_twice() {
         assert_eq!(seen.len(), 100);
     }
 }
+
+#[test]
+fn ranks_stay_exact_while_a_tall_tree_grows_and_is_emptied_from_either_end_or_at_random() {
+    let name = |n: usize| format!("{}{n}", ["", "player:", "a-much-longer-prefix:"][n % 3]);
+    for stride in [1, 2999, 1237] {
+        let mut shard = Shard::new(0);
+        let mut left: Vec<_> = (0..3000).map(|n| (n % 5, name(n))).collect();
+        left.iter().for_each(|(score, name)| _ = shard.say(&format!("zadd z {score} {name}")));
+        left.sort();
+        let sorted = left.clone();
+        for step in 0..3000 {
+            let item = &sorted[step * stride % 3000];
+            let rank = left.binary_search(item).unwrap();
+            assert_eq!(shard.say(&format!("zrank z {}", item.1)), Reply::Int(rank as i64));
+            assert_eq!(
+                shard.say(&format!("zrange z {rank} {rank}")),
+                Reply::Array(vec![bulk(&item.1)])
+            );
+            shard.say(&format!("zrem z {}", left.remove(rank).1));
+        }
+        assert!(shard.store.is_empty());
+    }
+}
