@@ -2,7 +2,8 @@
 //!
 //!     cargo run --release -p tidemark-client --example round_trip
 //!
-//! Times are the client thread's processor time, so they mean something on a busy machine too.
+//! Times are the client thread's processor time, in the quickest of many stretches: the one that
+//! the rest of the machine disturbed least.
 
 #[path = "../tests/common/mod.rs"]
 mod common;
@@ -19,6 +20,8 @@ use tidemark_wire::{
 
 const WORKERS: usize = 16;
 const SHARDS: usize = 128;
+const STRETCHES: usize = 200;
+const OPERATIONS_PER_STRETCH: u64 = 20_000;
 const COMMAND: &[u8] = &[0; 32];
 
 fn processor_time() -> Duration {
@@ -26,6 +29,19 @@ fn processor_time() -> Duration {
     // SAFETY: `time` is valid for the call to write.
     unsafe { libc::clock_gettime(libc::CLOCK_THREAD_CPUTIME_ID, &mut time) };
     Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+}
+
+/// Nanoseconds an operation. `turn` returns how many it completed, and the time that it took.
+fn quickest(mut turn: impl FnMut() -> (u64, Duration)) -> f64 {
+    let stretch = |_| {
+        let (mut operations, mut spent) = (0, Duration::ZERO);
+        while operations < OPERATIONS_PER_STRETCH {
+            let (count, time) = turn();
+            (operations, spent) = (operations + count, spent + time);
+        }
+        spent.as_nanos() as f64 / operations as f64
+    };
+    (0..STRETCHES).map(stretch).fold(f64::INFINITY, f64::min)
 }
 
 /// Every operation runs in a version that is already committed, so no session is ever held back.
@@ -104,16 +120,13 @@ fn fed_core() -> (Core<u64>, View, Link) {
 fn core_alone(in_flight: u64, timeout: Option<Duration>) -> f64 {
     let ((mut core, view, _), mut now) = (fed_core(), Now::default());
     start_sessions(&mut core, now, in_flight);
-    let (mut spent, mut operations) = (Duration::ZERO, 0);
-    while operations < 20_000_000 {
+    quickest(|| {
         now.time = now.time + Duration::from_micros(200);
         let events = answers_in_memory(&mut core, &view);
         let start = processor_time();
         events.into_iter().for_each(|event| core.handle_event(now, event));
-        operations += resubmit(&mut core, now, timeout);
-        spent += processor_time() - start;
-    }
-    spent.as_nanos() as f64 / operations as f64
+        (resubmit(&mut core, now, timeout), processor_time() - start)
+    })
 }
 
 /// The cost of a cut that concerns none of a million waiting sessions.
@@ -162,13 +175,12 @@ fn over_loopback(options: &Options, in_flight: u64) -> Result<f64, Box<dyn std::
     reactor.wait_for_view(Duration::from_secs(5))?;
     let now = reactor.now();
     start_sessions(reactor.core(), now, in_flight);
-    let (start, mut operations) = (processor_time(), 0);
-    while operations < 5_000_000 {
-        let now = reactor.now();
-        operations += resubmit(reactor.core(), now, None);
-        reactor.turn(None)?;
-    }
-    Ok((processor_time() - start).as_nanos() as f64 / operations as f64)
+    Ok(quickest(|| {
+        let (start, now) = (processor_time(), reactor.now());
+        let count = resubmit(reactor.core(), now, None);
+        reactor.turn(None).expect("polling works");
+        (count, processor_time() - start)
+    }))
 }
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {

@@ -50,7 +50,8 @@ pub struct Core<T> {
     pauses: BTreeSet<(Time, ShardId)>,
     parked: Groups<Until>,
     deadlines: Groups<Time>,
-    completions: VecDeque<Completion<T>>,
+    /// A session stays in the table until it is polled, which spares it one move.
+    completions: VecDeque<(Key, Result<Answer, Failure>)>,
     /// How old a session's oldest uncommitted reply may be when it sends again.
     max_exposure: Duration,
     latest: Time,
@@ -97,7 +98,7 @@ impl<T> Core<T> {
 
     /// How many sessions have been handed in and have no result yet.
     pub fn pending(&self) -> usize {
-        self.table.len()
+        self.table.len() - self.completions.len()
     }
 
     pub fn new_session(&mut self) -> Session {
@@ -115,8 +116,8 @@ impl<T> Core<T> {
         let Call { shard, commands, operations, mode, deadline } = call;
         if commands.len() > MAX_REQUEST_BYTES {
             let why = format!("ERR a request may take at most {MAX_REQUEST_BYTES} bytes");
-            let result = Err(Failure::Invalid(why));
-            return self.completions.push_back(Completion { session, tag, result });
+            let key = self.admit(now.time, session, Goal::Decide, &[], None, tag);
+            return self.completions.push_back((key, Err(Failure::Invalid(why))));
         }
         let (kind, stamp) = match mode {
             Mode::Native => (Kind::Native, Stamp::from(now.wall)),
@@ -154,7 +155,9 @@ impl<T> Core<T> {
 
     #[inline]
     pub fn poll_completion(&mut self) -> Option<Completion<T>> {
-        self.completions.pop_front()
+        let (key, result) = self.completions.pop_front()?;
+        let Pending { session, tag, .. } = self.table.remove(key);
+        Some(Completion { session, tag, result })
     }
 
     /// The tag of the completion that is `ahead` places from the front, so that a caller with more
@@ -217,7 +220,7 @@ impl<T> Core<T> {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn admit(
         &mut self,
         now: Time,

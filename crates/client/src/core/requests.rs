@@ -10,7 +10,7 @@ use tidemark_dpr::{Attempt, Edge, ShardId, Standing, Time};
 use tidemark_wire::{Link, Outcome, Reply, Request, TokenClaim};
 
 use super::table::{Goal, Held, Key, Kind, Pending, Place, Ticket, Until};
-use super::{Answer, Completion, Core, Failure};
+use super::{Answer, Core, Failure};
 
 /// A refused request is not sent again this close to its deadline. It is known not to have run, and
 /// one more attempt, still in flight at the deadline, would only put it in doubt.
@@ -244,8 +244,8 @@ impl<T> Core<T> {
 
     #[inline]
     fn complete(&mut self, key: Key, result: Result<Answer, Failure>) {
-        let Pending { session, tag, deadline, goal, .. } = self.table.remove(key);
-        if let Some(deadline) = deadline {
+        let Pending { deadline, goal, .. } = &self.table[key];
+        if let Some(deadline) = *deadline {
             self.deadlines.remove(deadline, key);
         }
         if let Goal::Run(run) = goal
@@ -253,7 +253,7 @@ impl<T> Core<T> {
         {
             self.lanes[run.shard.index()].give_back(ticket);
         }
-        self.completions.push_back(Completion { session, tag, result });
+        self.completions.push_back((key, result));
     }
 }
 

@@ -126,7 +126,7 @@ impl<T> Table<T> {
         self.entries.len() - self.free.len()
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn insert(&mut self, pending: Pending<T>, commands: &[u8]) -> Key {
         let key = self.free.pop().unwrap_or_else(|| self.grow());
         let entry = &mut self.entries[key.index()];
