@@ -164,7 +164,7 @@ impl<T> Core<T> {
     /// state than fits in cache can start to fetch it.
     #[inline]
     pub fn peek_tag(&self, ahead: usize) -> Option<&T> {
-        self.completions.get(ahead).map(|completion| &completion.tag)
+        self.completions.get(ahead).map(|&(key, _)| &self.table[key].tag)
     }
 
     pub fn has_completions(&self) -> bool {
