@@ -2,7 +2,6 @@
 
 mod common;
 
-use std::io::{Read, Write};
 use std::net::TcpStream;
 
 use common::*;
@@ -135,11 +134,8 @@ fn a_password_is_required_and_no_secret_is_in_arguments_or_logs() {
 }
 
 fn get(cluster: &Cluster, path: &str) -> String {
-    let mut socket = TcpStream::connect(("127.0.0.10", cluster.ports.first + 2)).unwrap();
-    write!(socket, "GET {path} HTTP/1.1\r\nHost: tidemark\r\n\r\n").unwrap();
-    let mut answer = String::new();
-    socket.read_to_string(&mut answer).unwrap();
-    answer
+    let address = format!("127.0.0.10:{}", cluster.ports.first + 2);
+    http(&address, &format!("GET {path} HTTP/1.1\r\nHost: tidemark\r\n\r\n")).unwrap()
 }
 
 #[test]

@@ -9,15 +9,18 @@
 
 #![allow(dead_code, unused_imports, reason = "each test program uses its own part of this")]
 
+mod etcd;
 mod load;
 mod running;
 
 use std::ffi::OsStr;
-use std::net::TcpListener;
+use std::io::Write;
+use std::net::{TcpListener, TcpStream};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
 use std::time::{Duration, Instant};
 
+pub use etcd::Etcd;
 pub use load::{Client, Load, key_on};
 pub use running::Running;
 pub use rustix::process::Signal;
@@ -49,6 +52,34 @@ pub fn wait_for<T>(what: &str, mut probe: impl FnMut() -> Option<T>) -> T {
 #[track_caller]
 pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
     wait_for(what, || holds().then_some(()));
+}
+
+/// Says that a test cannot run here. The test runner would hide a `println!`.
+pub fn skip(why: &str) {
+    let test = std::thread::current().name().unwrap_or_default().to_owned();
+    writeln!(std::io::stderr(), "SKIPPED {test}: {why}").unwrap();
+}
+
+/// Sends a raw HTTP request, and returns the raw response.
+pub fn http(address: &str, request: &str) -> std::io::Result<String> {
+    let mut socket = TcpStream::connect(address)?;
+    socket.set_read_timeout(Some(Duration::from_secs(10)))?;
+    socket.write_all(request.as_bytes())?;
+    std::io::read_to_string(socket)
+}
+
+/// Writes `ca.pem`, `cert.pem` and `key.pem`, good for Tidemark and for a local etcd.
+pub fn write_certificates(dir: &Path) {
+    use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
+    let mut ca = CertificateParams::default();
+    ca.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+    ca.distinguished_name.push(DnType::CommonName, "test authority");
+    let ca = CertifiedIssuer::self_signed(ca, KeyPair::generate().unwrap()).unwrap();
+    let (key, names) = (KeyPair::generate().unwrap(), ["tidemark".into(), "127.0.0.1".into()]);
+    let cert = CertificateParams::new(names).unwrap().signed_by(&key, &ca).unwrap();
+    for (name, pem) in [("ca", ca.pem()), ("cert", cert.pem()), ("key", key.serialize_pem())] {
+        std::fs::write(dir.join(format!("{name}.pem")), pem).unwrap();
+    }
 }
 
 pub fn signal(pid: u32, signal: Signal) {

@@ -154,7 +154,9 @@ impl Directory {
 
     pub fn load(&mut self, target: Position, apply: Apply<'_>) -> Result<Footprint> {
         self.refresh()?;
-        let route = self.index.route(target).map_err(|stranded| self.no_route(target, stranded))?;
+        let route = self.index.route(target).map_err(|stranded| self.no_route(target, stranded));
+        // An operator may restore the files, and their names and sizes would not show it.
+        let route = route.inspect_err(|_| self.forget())?;
         if let Err(error) = self.replay(&route, apply) {
             // The next survey will see any new damage, and may find a way round it.
             self.forget();

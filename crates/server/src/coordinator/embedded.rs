@@ -190,9 +190,8 @@ fn commit(database: &Database, swap: &Swap) -> Result<(), redb::Error> {
 /// Durably replaces the store's file with a new one that holds `contents`.
 fn rewrite(dir: &Path, contents: &Contents) -> Result<Database, redb::Error> {
     let fresh = dir.join(FRESH_FILE);
-    let file = private_file(&fresh)?;
-    file.set_len(0)?;
-    let database = Database::builder().create_file(file)?;
+    private_file(&fresh)?.set_len(0)?;
+    let database = Database::create(&fresh)?;
     let puts = contents.entries.clone().into_iter().collect();
     let swap = Swap { expected: Revision(0), next: contents.revision, puts, deletes: Vec::new() };
     commit(&database, &swap)?;

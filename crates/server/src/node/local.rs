@@ -53,6 +53,7 @@ pub fn up(options: &UpOptions) -> Result<(), NodeError> {
     plan(options, remembered(dir)?)?;
     let roster = Roster::claim(dir, ROSTER_NAME)?;
     let config = plan(options, remembered(dir)?)?;
+    let is_first_run = !dir.join(CONFIG_FILE).exists();
     check_store(dir, &config)?;
     let nodes: Vec<NodeId> = config.nodes.iter().map(|node| node.id).collect();
     let made = nodes.iter().map(|node| format!("node-{node}")).chain(["coordinator".into()]);
@@ -72,7 +73,12 @@ pub fn up(options: &UpOptions) -> Result<(), NodeError> {
     save(&dir.join(CONFIG_FILE), &format!("# Rewritten by each `tidemark up`.\n{text}"), 0o644)?;
     let seeds: String = cluster.seeds(NodeId(0)).iter().map(|seed| format!("{seed}\n")).collect();
     save(&dir.join("seeds"), &seeds, 0o644)?;
-    supervisor::supervise(cluster, &nodes, roster, Relay::to_dir(&dir.join("logs"))?)
+    let outcome = supervisor::supervise(cluster, &nodes, roster, Relay::to_dir(&dir.join("logs"))?);
+    if is_first_run && matches!(outcome, Err(NodeError::Refused(_))) {
+        // The store knows better, so these flags must not bind the next run.
+        let _ = fs::remove_file(dir.join(CONFIG_FILE));
+    }
+    outcome
 }
 
 /// The cluster that `up` last ran in `dir`.

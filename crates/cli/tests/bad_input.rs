@@ -1,0 +1,246 @@
+//! Bad flags, directories and disks get a clear error, and lose nothing.
+
+mod common;
+
+use std::fs;
+use std::io::Write;
+use std::net::TcpListener;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use common::*;
+
+const SMALL: &str = "--shards 2 --workers 2";
+
+/// A stopped cluster in which each counter is committed at 3.
+fn with_data() -> Cluster {
+    let mut cluster = Cluster::up(SMALL);
+    let mut client = cluster.connect();
+    for _ in 0..3 {
+        client.count(2);
+        client.commit();
+    }
+    cluster.stop();
+    cluster
+}
+
+fn assert_intact(cluster: &mut Cluster) {
+    cluster.start("");
+    assert_eq!(cluster.connect().counters(2), [3; 2]);
+}
+
+fn files_in(dir: &Path) -> Vec<PathBuf> {
+    let files: Vec<_> = fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path()).collect();
+    assert!(!files.is_empty());
+    files
+}
+
+#[track_caller]
+fn assert_says(text: &str, words: &str) {
+    assert!(text.contains(words), "expected {words:?} in: {text}");
+}
+
+#[test]
+fn a_bad_flag_is_refused_before_any_file_is_made() {
+    let cluster = Cluster::stopped();
+    for (flags, words) in [
+        ("--shards 0", "shards"),
+        ("--shards 20000", "shards must be"),
+        ("--shards many", "--shards"),
+        ("--nodes 0", "--nodes must be"),
+        ("--nodes 3 --workers 2", "--workers must be"),
+        ("--shards 4 --workers 5", "--workers must be"),
+        ("--copies 3", "copies must be 1 or 2"),
+        ("--copies 2 --nodes 2", "three or more nodes"),
+        ("--checkpoint-ms 0", "checkpoint-ms must be"),
+        ("--session-ttl soon", "--session-ttl"),
+        ("--max-memory lots", "--max-memory"),
+        ("--etcd ftp://etcd", "not an etcd URL"),
+        ("--tls-ca ca.pem", "--tls-cert"),
+    ] {
+        assert_says(&cluster.refusal(flags), words);
+        assert!(!cluster.dir().exists(), "{flags}");
+    }
+}
+
+#[test]
+fn a_port_in_use_is_named_and_fixes_nothing_about_the_directory() {
+    let mut cluster = Cluster::stopped();
+    for (ip, offset) in [("127.0.0.1", 0), ("127.0.0.10", 1), ("127.0.0.10", 11)] {
+        let squatter = TcpListener::bind((ip, cluster.ports.first + offset)).unwrap();
+        let words = format!("{} is already in use", squatter.local_addr().unwrap());
+        assert_says(&cluster.refusal(SMALL), &words);
+    }
+    cluster.start("--shards 1");
+}
+
+#[test]
+fn a_directory_in_use_is_refused_and_its_cluster_goes_on() {
+    let mut cluster = Cluster::up(SMALL);
+    let other_ports = Ports::reserve();
+    let second = Running::spawn(cluster.command(&format!("up --port {}", other_ports.first)));
+    assert_says(&second.refusal(), &format!("supervisor, pid {}", cluster.running().pid()));
+    assert_eq!(cluster.wait_until_healthy().worldline(), 1);
+}
+
+#[test]
+fn a_directory_made_with_another_shape_is_refused() {
+    let mut cluster = with_data();
+    assert_says(&cluster.refusal("--shards 3"), "made with --shards 2");
+    assert_says(&cluster.refusal("--nodes 2"), "made with --nodes 1");
+    assert_says(&cluster.refusal("--copies 2"), "made with --copies 1");
+    assert_says(&cluster.refusal("--etcd http://127.0.0.1:1"), "made without --etcd");
+    // The store remembers too.
+    fs::remove_file(cluster.dir().join("cluster.toml")).unwrap();
+    assert_says(&cluster.refusal("--shards 3"), "made with 2 shards");
+    cluster.start(SMALL);
+    assert_eq!(cluster.connect().counters(2), [3; 2]);
+}
+
+#[test]
+fn a_missing_store_is_never_taken_for_a_new_cluster() {
+    let mut cluster = with_data();
+    let (store, aside) = (cluster.dir().join("coordinator"), cluster.scratch().join("aside"));
+    fs::rename(&store, &aside).unwrap();
+    assert_says(&cluster.refusal(""), "is missing, but");
+    fs::rename(&aside, &store).unwrap();
+    assert_intact(&mut cluster);
+}
+
+#[test]
+fn a_damaged_store_is_refused() {
+    let mut cluster = with_data();
+    let path = cluster.dir().join("coordinator/store.redb");
+    let intact = fs::read(&path).unwrap();
+    for damaged in [&[][..], &intact[..intact.len() / 2], &vec![0x5a; intact.len()]] {
+        fs::write(&path, damaged).unwrap();
+        assert_says(&cluster.refusal(""), "is damaged");
+    }
+    fs::write(&path, intact).unwrap();
+    assert_intact(&mut cluster);
+}
+
+#[test]
+fn a_torn_log_tail_is_ignored() {
+    let mut cluster = with_data();
+    for path in files_in(&cluster.dir().join("node-0/shard-0")) {
+        let torn = fs::read(&path).unwrap().split_off(17);
+        fs::File::options().append(true).open(path).unwrap().write_all(&torn[..99]).unwrap();
+    }
+    assert_intact(&mut cluster);
+    let mut client = cluster.connect();
+    client.count(2);
+    client.commit();
+    cluster.crash();
+    cluster.start("");
+    assert_eq!(cluster.connect().counters(2), [4; 2]);
+}
+
+/// Spoils shard 0, sees it refuse while shard 1 serves, and then puts its files back.
+fn assert_refuses_until_restored(spoil: impl Fn(&Path)) {
+    let cluster = with_data();
+    let dir = cluster.dir().join("node-0/shard-0");
+    let intact: Vec<_> = files_in(&dir).into_iter().map(|p| (fs::read(&p).unwrap(), p)).collect();
+    spoil(&dir);
+    let mut up = cluster.spawn("--op-timeout-ms 300");
+    eventually("the reason", || up.output().contains("restore this disk"));
+    let get = |shard| cluster.connect().call::<u64>(&format!("GET {}", key_on(shard, 2)));
+    eventually("the other shard", || get(1) == Ok(3));
+    assert_eq!(get(0).unwrap_err().code(), Some("TRYAGAIN"));
+    assert_says(&cluster.status().0["problems"].to_string(), "restore this disk");
+    assert!(!up.has_said_ready());
+
+    fs::create_dir_all(&dir).unwrap();
+    intact.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+    up.wait_until_ready();
+    eventually("the restored shard", || get(0) == Ok(3));
+}
+
+#[test]
+fn a_shard_whose_committed_data_is_missing_refuses_to_serve_and_says_why() {
+    assert_refuses_until_restored(|dir| fs::remove_dir_all(dir).unwrap());
+}
+
+#[test]
+fn a_shard_whose_committed_data_is_damaged_refuses_to_serve_and_says_why() {
+    assert_refuses_until_restored(|dir| {
+        let key = key_on(0, 2);
+        for path in files_in(dir) {
+            let mut bytes = fs::read(&path).unwrap();
+            if let Some(at) = bytes.windows(key.len()).position(|text| text == key.as_bytes()) {
+                bytes[at] ^= 1;
+                fs::write(path, bytes).unwrap();
+            }
+        }
+    });
+}
+
+/// A small filesystem, which only root can mount.
+struct SmallDisk(PathBuf);
+
+impl SmallDisk {
+    fn mount(at: PathBuf) -> Option<SmallDisk> {
+        fs::create_dir_all(&at).unwrap();
+        let mount = Command::new("mount").args(["-t", "tmpfs", "-osize=32m", "small"]).arg(&at).output();
+        let is_mounted = mount.is_ok_and(|output| output.status.success());
+        if !is_mounted {
+            skip("mounting a small disk needs root");
+        }
+        is_mounted.then(|| SmallDisk(at))
+    }
+
+    fn fill(&self) {
+        fs::write(self.0.join("ballast"), vec![1; 32 << 20]).unwrap_err();
+    }
+
+    fn empty(&self) {
+        fs::remove_file(self.0.join("ballast")).unwrap();
+    }
+}
+
+impl Drop for SmallDisk {
+    fn drop(&mut self) {
+        let _ = Command::new("umount").arg("--lazy").arg(&self.0).status();
+    }
+}
+
+#[test]
+fn a_full_disk_commits_nothing_more_says_so_and_loses_nothing() {
+    let mut cluster = Cluster::stopped();
+    let Some(disk) = SmallDisk::mount(cluster.dir().join("node-0")) else { return };
+    cluster.start(&format!("{SMALL} --evict-stalled-ms 0 --lease-ms 5000"));
+    let mut client = cluster.connect();
+    client.count(2);
+    client.commit();
+    disk.fill();
+    client.call::<()>(&format!("SET large {}", "x".repeat(4 << 20))).unwrap();
+    eventually("the reason", || cluster.status().0["problems"].to_string().contains("No space"));
+    assert_eq!(client.call("SESSION WAIT 200"), Ok(2));
+
+    disk.empty();
+    client.commit();
+    cluster.crash();
+    cluster.start("");
+    assert_eq!(cluster.connect().call("STRLEN large"), Ok(4 << 20));
+}
+
+#[test]
+fn the_embedded_store_outlives_a_full_disk() {
+    use tidemark_server::coordinator::embedded::EmbeddedStore;
+    use tidemark_server::coordinator::{CoordinatorStore, StoreReply, StoreRequest, Swap};
+    use tidemark_wire::Revision;
+
+    let scratch = tempfile::tempdir().unwrap();
+    let Some(disk) = SmallDisk::mount(scratch.path().join("disk")) else { return };
+    let mut store = EmbeddedStore::open(&disk.0).unwrap();
+    let puts = vec![("cut".to_owned(), vec![7; 4 << 20])];
+    let swap = Swap { expected: Revision(0), next: Revision(1), puts, deletes: Vec::new() };
+    disk.fill();
+    let StoreReply::Failed(why) = store.call(StoreRequest::Swap(swap.clone())) else { panic!() };
+    assert_says(&why, "No space");
+    disk.empty();
+    assert_eq!(store.call(StoreRequest::Swap(swap)), StoreReply::Swapped);
+    drop(store);
+    let revision = EmbeddedStore::open(&disk.0).unwrap().call(StoreRequest::ReadRevision);
+    assert_eq!(revision, StoreReply::Revision(Revision(1)));
+}

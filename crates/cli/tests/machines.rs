@@ -1,0 +1,206 @@
+//! Several nodes: coordinators and etcd members that die, disks that vanish, nodes that come and go.
+
+mod common;
+
+use std::fs;
+use std::path::PathBuf;
+
+use common::*;
+
+/// Tests share their cores, and a starved worker must not be taken for a dead one.
+const LEASE_MS: u64 = 3000;
+const SHARDS: usize = 6;
+
+fn three_nodes(flags: &str) -> Cluster {
+    let patience = format!("--lease-ms {LEASE_MS} --op-timeout-ms 30000");
+    Cluster::up(&format!("--shards {SHARDS} --nodes 3 --workers 3 {patience} {flags}"))
+}
+
+fn leader(status: &Status) -> u32 {
+    status.pids_where(|p| p["role"] == "coordinator" && p["node"] == status.0["leader"])[0]
+}
+
+fn wait_for_commits(cluster: &Cluster) -> Vec<u64> {
+    let answer = || Some(cluster.status().column("committed")).filter(|cut| !cut.is_empty());
+    let before = wait_for("a coordinator", answer);
+    let is_later = |cut: &Vec<u64>| cut.iter().zip(&before).all(|(now, then)| now > then);
+    wait_for("every shard to commit more", || answer().filter(is_later))
+}
+
+#[test]
+fn losing_the_leading_coordinator_costs_no_rollback() {
+    let Some(etcd) = Etcd::start() else { return };
+    let cluster = three_nodes(&format!("--etcd {}", etcd.urls.join(",")));
+    let load = Load::start(&cluster.gateway(1), SHARDS);
+    signal(leader(&cluster.wait_until_healthy()), Signal::KILL);
+    wait_for_commits(&cluster);
+
+    let paused = leader(&cluster.wait_until_healthy());
+    signal(paused, Signal::STOP);
+    let cut = wait_for_commits(&cluster);
+    signal(paused, Signal::CONT);
+    let after = cluster.wait_until_healthy().column("committed");
+    assert!(cut.iter().zip(&after).all(|(then, now)| then <= now), "{cut:?}, then {after:?}");
+    load.finish();
+    assert_eq!(cluster.wait_until_healthy().worldline(), 1);
+}
+
+#[test]
+fn losing_any_member_of_etcd_costs_no_rollback() {
+    let Some(etcd) = Etcd::start() else { return };
+    let mut cluster = three_nodes(&format!("--etcd {}", etcd.urls.join(",")));
+    let load = Load::start(&cluster.gateway(1), SHARDS);
+    for member in 0..3 {
+        signal(etcd.pid(member), Signal::STOP);
+        wait_for_commits(&cluster);
+        signal(etcd.pid(member), Signal::CONT);
+    }
+    signal(etcd.pid(etcd.leader()), Signal::KILL);
+    wait_for_commits(&cluster);
+    let rounds = load.finish();
+    assert_eq!(cluster.wait_until_healthy().worldline(), 1);
+
+    cluster.crash();
+    cluster.start("");
+    assert_eq!(cluster.connect().counters(SHARDS), [rounds; SHARDS]);
+}
+
+#[test]
+fn with_two_copies_each_node_in_turn_can_lose_its_disk() {
+    let mut cluster = three_nodes("--copies 2");
+    for node in 0..3 {
+        let rounds = Load::start(&cluster.gateway(0), SHARDS).finish();
+        let is_its_worker = |p: &serde_json::Value| p["role"] == "worker" && p["node"] == node;
+        let worker = cluster.wait_until_healthy().pids_where(is_its_worker)[0];
+        signal(worker, Signal::STOP);
+        let dir = cluster.dir().join(format!("node-{node}"));
+        fs::rename(dir, cluster.scratch().join(format!("lost-{node}"))).unwrap();
+        signal(worker, Signal::KILL);
+        eventually("the worker to die", || !is_alive(worker));
+        cluster.wait_until_healthy();
+        assert_eq!(cluster.connect().counters(SHARDS), [rounds; SHARDS]);
+    }
+    let counters = cluster.connect().counters(SHARDS);
+    cluster.stop();
+    fs::remove_dir_all(cluster.dir().join("node-0")).unwrap();
+    cluster.start("");
+    assert_eq!(cluster.connect().counters(SHARDS), counters);
+}
+
+/// A config for `tidemark node`, with each node at a loopback address of its own.
+struct Fleet(Cluster);
+
+impl Fleet {
+    fn config(&self) -> PathBuf {
+        self.0.scratch().join("tidemark.toml")
+    }
+
+    fn configure(&self, top: &str, nodes: u16) {
+        let port = self.0.ports.first;
+        let mut text = format!("shards = {SHARDS}\ndir = 'data'\nport = {port}\nworkers = 1\n{top}\n");
+        text += &format!("[tuning]\nlease_ms = {LEASE_MS}\nop_timeout_ms = 30000\n");
+        text.extend((0..nodes).map(|id| format!("[[node]]\nid = {id}\naddress = '127.0.0.1{id}'\n")));
+        fs::write(self.config(), text).unwrap();
+    }
+
+    fn command(&self, words: &str) -> std::process::Command {
+        let mut command = tidemark(words.split(' '));
+        command.arg("--config").arg(self.config());
+        command
+    }
+
+    fn spawn(&self, id: u16) -> Running {
+        Running::spawn(self.command(&format!("node --id {id}")))
+    }
+
+    fn start(&self, nodes: u16) -> Vec<Running> {
+        let mut nodes: Vec<_> = (0..nodes).map(|id| self.spawn(id)).collect();
+        nodes.iter_mut().for_each(Running::wait_until_ready);
+        nodes
+    }
+
+    fn run(&self, words: &str) -> String {
+        let mut running = Running::spawn(self.command(words));
+        assert!(running.wait_for_exit().success(), "{words}");
+        running.output()
+    }
+
+    fn status(&self) -> Status {
+        Status::from(self.command("status --json").output().unwrap())
+    }
+
+    fn wait_until_it_owns_shards(&self, node: u64) -> Status {
+        let is_done = |status: &Status| status.is_healthy() && status.column("node").contains(&node);
+        wait_for("a node to be given shards", || Some(self.status()).filter(is_done))
+    }
+}
+
+#[test]
+fn nodes_join_drain_and_restart_under_load_with_no_rollback() {
+    let fleet = Fleet(Cluster::stopped());
+    fleet.configure("", 3);
+    let mut nodes = fleet.start(3);
+    let load = Load::start(&fleet.0.gateway(0), SHARDS);
+    assert!(fleet.status().shards().iter().all(|shard| shard["copies"][2].is_u64()));
+
+    fleet.configure("founders = 3", 4);
+    nodes.push(fleet.spawn(3));
+    fleet.wait_until_it_owns_shards(3);
+    fleet.run("drain 1");
+    nodes[1].stop();
+    fs::remove_dir_all(fleet.0.dir().join("node-1")).unwrap();
+    load.wait_for_progress();
+    assert!(!Status::wait_until_healthy(|| fleet.status()).column("node").contains(&1));
+
+    nodes[1] = fleet.spawn(1);
+    fleet.run("drain --undo 1");
+    fleet.wait_until_it_owns_shards(1);
+    load.finish();
+    assert_eq!(Status::wait_until_healthy(|| fleet.status()).worldline(), 1);
+}
+
+#[test]
+fn with_one_copy_a_drained_node_takes_nothing_with_it() {
+    let mut cluster = three_nodes("");
+    let load = Load::start(&cluster.gateway(0), SHARDS);
+    assert!(Running::spawn(cluster.command("drain 2")).wait_for_exit().success());
+    let rounds = load.finish();
+    assert_eq!(cluster.wait_until_healthy().worldline(), 1);
+    assert!(Running::spawn(cluster.command("drain 9")).refusal().contains("there is no node 9"));
+    cluster.crash();
+    fs::rename(cluster.dir().join("node-2"), cluster.scratch().join("gone")).unwrap();
+    cluster.start("");
+    assert_eq!(cluster.connect().counters(SHARDS), [rounds; SHARDS]);
+}
+
+#[test]
+fn a_node_open_to_the_network_needs_secrets_and_guards_its_metrics() {
+    let fleet = Fleet(Cluster::stopped());
+    let configure = |top| {
+        fleet.configure(top, 1);
+        let text = fs::read_to_string(fleet.config()).unwrap();
+        fs::write(fleet.config(), text + "listen = '0.0.0.0'\n").unwrap();
+    };
+    configure("shard = 3");
+    assert!(fleet.spawn(0).refusal().contains("unknown field `shard`"));
+    configure("");
+    assert!(fleet.spawn(0).refusal().contains("open to anyone"));
+    fs::write(fleet.0.scratch().join("password"), "swordfish").unwrap();
+    fs::write(fleet.0.scratch().join("secret"), "open sesame").unwrap();
+    configure("password_file = 'password'\npeer_secret_file = 'password'");
+    assert!(fleet.spawn(0).refusal().contains("pose as a node"));
+
+    write_certificates(fleet.0.scratch());
+    configure(
+        "password_file = 'password'\npeer_secret_file = 'secret'\n\
+         tls = { ca = 'ca.pem', cert = 'cert.pem', key = 'key.pem' }",
+    );
+    let _node = fleet.start(1);
+    assert_eq!(Status::wait_until_healthy(|| fleet.status()).pids("").len(), 4);
+    let metrics = |token: &str| {
+        let request = format!("GET /metrics HTTP/1.0\r\nAuthorization: Bearer {token}\r\n\r\n");
+        http(&format!("127.0.0.10:{}", fleet.0.ports.first + 2), &request).unwrap()
+    };
+    assert!(metrics("swordfish").contains("401 Unauthorized"));
+    assert!(metrics(fleet.run("metrics-token").trim()).contains("tidemark_leader 1"));
+}

@@ -1,0 +1,198 @@
+//! The coordinator's two real stores, against the one that is only a map.
+
+mod common;
+
+use std::fs;
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::path::Path;
+
+use common::*;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use tidemark_server::coordinator::embedded::{EmbeddedError, EmbeddedStore};
+use tidemark_server::coordinator::etcd::{EtcdOptions, EtcdStore};
+use tidemark_server::coordinator::{Contents, CoordinatorStore, StoreReply, StoreRequest, Swap};
+use tidemark_wire::Revision;
+use tidemark_wire::net::TlsFiles;
+
+fn put(expected: u64, name: &str, value: &[u8]) -> StoreRequest {
+    let (puts, deletes) = (vec![(name.to_owned(), value.to_vec())], Vec::new());
+    StoreRequest::Swap(Swap { expected: Revision(expected), next: Revision(expected + 1), puts, deletes })
+}
+
+fn options(urls: &[String], name: &str) -> EtcdOptions {
+    EtcdOptions { urls: urls.into(), cluster_name: name.into(), source_ip: None, tls: None }
+}
+
+fn on_etcd(urls: &[String], name: &str) -> EtcdStore {
+    EtcdStore::new(&options(urls, name)).unwrap()
+}
+
+/// Now and then stale, idle, or past one of etcd's limits.
+fn random_request(random: &mut StdRng, at: Revision, step: u32) -> StoreRequest {
+    let names = ["cut", "cut/0", "cut%2F0", "cut0", "recovery/7", ""];
+    let name = |random: &mut StdRng| names[random.random_range(0..names.len())].to_owned();
+    let mut swap = Swap { expected: at, next: Revision(at.0 + 1), puts: vec![], deletes: vec![] };
+    for _ in 0..random.random_range(0..3) {
+        swap.puts.push((name(random), vec![step as u8; random.random_range(0..3) * 100]));
+        swap.deletes.push(name(random));
+    }
+    match step % 20 {
+        3 => swap.expected = Revision(at.0.saturating_sub(1)),
+        5 => swap = Swap { expected: at, next: at, puts: vec![], deletes: vec![] },
+        7 => return StoreRequest::ReadRevision,
+        9 => swap.puts.push((name(random), (0..700_000).map(|i| (i % 251) as u8).collect())),
+        13 if step < 20 => swap.puts.push((name(random), (0..5 << 20).map(|i| (i % 251) as u8).collect())),
+        17 => swap.puts.extend((0..150).map(|i| (format!("many/{i}"), vec![step as u8]))),
+        _ => {}
+    }
+    StoreRequest::Swap(swap)
+}
+
+/// `call` may use another instance of the store each time.
+fn assert_acts_like_a_map(mut call: impl FnMut(u32, StoreRequest) -> StoreReply) {
+    let (mut model, mut random) = (Contents::default(), StdRng::seed_from_u64(1));
+    for step in 0..45 {
+        for request in [random_request(&mut random, model.revision, step), StoreRequest::Read] {
+            let reply = call(step, request.clone());
+            assert!(reply == model.call(request), "step {step}: {:.300}", format!("{reply:?}"));
+        }
+    }
+}
+
+#[test]
+fn the_embedded_store_acts_like_a_map_across_restarts() {
+    let (dir, mut store) = (tempfile::tempdir().unwrap(), None);
+    assert_acts_like_a_map(|step, request| {
+        store.take_if(|_| step % 7 == 0);
+        store.get_or_insert_with(|| EmbeddedStore::open(dir.path()).unwrap()).call(request)
+    });
+}
+
+#[test]
+fn the_embedded_store_has_one_user_at_a_time() {
+    let dir = tempfile::tempdir().unwrap();
+    let _first = EmbeddedStore::open(dir.path()).unwrap();
+    assert!(matches!(EmbeddedStore::open(dir.path()), Err(EmbeddedError::InUse(_))));
+}
+
+fn copy_files(from: &Path, to: &Path) {
+    for entry in fs::read_dir(from).unwrap().map(Result::unwrap) {
+        fs::copy(entry.path(), to.join(entry.file_name())).unwrap();
+    }
+}
+
+#[test]
+fn damage_to_the_embedded_stores_last_commit_never_brings_back_the_one_before() {
+    let [closed, crashed] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let mut store = EmbeddedStore::open(closed.path()).unwrap();
+    store.call(put(0, "cut", b"the older cut"));
+    store.call(put(1, "cut", b"the newer cut"));
+    copy_files(closed.path(), crashed.path());
+    drop(store);
+    for dir in [closed, crashed] {
+        let path = dir.path().join("store.redb");
+        let mut bytes = fs::read(&path).unwrap();
+        let at = bytes.windows(5).position(|text| text == b"newer").unwrap();
+        bytes[at] ^= 1;
+        fs::write(path, bytes).unwrap();
+        assert!(matches!(EmbeddedStore::open(dir.path()), Err(EmbeddedError::Damaged { .. })));
+    }
+}
+
+#[test]
+fn power_lost_during_a_swap_leaves_the_embedded_store_before_it_or_after_it() {
+    let (dir, mut random) = (tempfile::tempdir().unwrap(), StdRng::seed_from_u64(2));
+    let read = |name: &str| fs::read(dir.path().join(name)).unwrap();
+    let mut store = EmbeddedStore::open(dir.path()).unwrap();
+    for revision in 0..30 {
+        let (old, witness, before) = (read("store.redb"), read("witness"), store.call(StoreRequest::Read));
+        let value = vec![revision as u8; random.random_range(0..3) * 9000];
+        assert_eq!(store.call(put(revision, "cut", &value)), StoreReply::Swapped);
+        let (new, after) = (read("store.redb"), store.call(StoreRequest::Read));
+        for _ in 0..4 {
+            // Each page of the swap's writes has reached the disk, or has not.
+            let mut torn = old.clone();
+            torn.resize(old.len().max(new.len()), 0);
+            for (page, written) in torn.chunks_mut(4096).zip(new.chunks(4096)) {
+                if random.random() {
+                    page[..written.len()].copy_from_slice(written);
+                }
+            }
+            let crashed = tempfile::tempdir().unwrap();
+            fs::write(crashed.path().join("store.redb"), torn).unwrap();
+            fs::write(crashed.path().join("witness"), &witness).unwrap();
+            let found = EmbeddedStore::open(crashed.path()).unwrap().call(StoreRequest::Read);
+            assert!(found == before || found == after, "at revision {revision}");
+        }
+    }
+}
+
+#[test]
+fn etcd_acts_like_a_map_for_two_coordinators_and_keeps_clusters_apart() {
+    let Some(etcd) = Etcd::start() else { return };
+    let mut neighbour = on_etcd(&etcd.urls, "game2");
+    assert_eq!(neighbour.call(put(0, "cut", b"theirs")), StoreReply::Swapped);
+    let before = neighbour.call(StoreRequest::Read);
+    let mut stores = [on_etcd(&etcd.urls[..1], "game"), on_etcd(&etcd.urls[1..], "game")];
+    assert_acts_like_a_map(|step, request| stores[step as usize / 3 % 2].call(request));
+    assert_eq!(neighbour.call(StoreRequest::Read), before);
+}
+
+/// Passes on every request, and no answer to a transaction. Returns its URL.
+fn swallow_answers(url: &str) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (front, back) = (listener.local_addr().unwrap(), url["http://".len()..].to_owned());
+    std::thread::spawn(move || {
+        let (mut client, mut member) = (listener.accept().unwrap().0, TcpStream::connect(back).unwrap());
+        let (mut from, mut to) = (client.try_clone().unwrap(), member.try_clone().unwrap());
+        std::thread::spawn(move || std::io::copy(&mut from, &mut to));
+        let mut answer = [0; 4096];
+        while let Ok(count @ 1..) = member.read(&mut answer) {
+            if answer[..count].windows(9).any(|text| text == b"succeeded") {
+                break;
+            }
+            client.write_all(&answer[..count]).unwrap();
+        }
+        let _ = client.shutdown(std::net::Shutdown::Both);
+    });
+    format!("http://{front}")
+}
+
+#[test]
+fn a_swap_whose_answer_is_lost_is_found_to_have_happened() {
+    let Some(etcd) = Etcd::start() else { return };
+    let mut store = on_etcd(&[swallow_answers(&etcd.urls[0]), etcd.urls[1].clone()], "game");
+    assert_eq!(store.call(put(0, "cut", b"once")), StoreReply::Swapped);
+    assert_eq!(store.call(put(0, "cut", b"twice")), StoreReply::Conflict);
+    assert_eq!(store.call(StoreRequest::ReadRevision), StoreReply::Revision(Revision(1)));
+}
+
+#[test]
+fn etcds_old_history_is_compacted_away() {
+    let Some(etcd) = Etcd::start() else { return };
+    let mut store = on_etcd(&etcd.urls, "game");
+    let is_compacted = || {
+        let answer = etcd.post(0, "kv/range", r#"{"key": "AA==", "revision": "2"}"#);
+        answer.unwrap().to_string().contains("compacted")
+    };
+    for revision in 0..70 {
+        assert_eq!(store.call(put(revision, "cut", &[0; 500_000])), StoreReply::Swapped);
+    }
+    eventually("a compaction", is_compacted);
+}
+
+#[test]
+fn etcd_is_reached_over_tls_with_a_client_certificate() {
+    let [ours, theirs] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    [&ours, &theirs].iter().for_each(|dir| write_certificates(dir.path()));
+    let Some(etcd) = Etcd::start_with(Some(ours.path())) else { return };
+    let swap = |dir: &Path| {
+        let [ca, cert, key] = ["ca.pem", "cert.pem", "key.pem"].map(|name| dir.join(name));
+        let options = EtcdOptions { tls: Some(TlsFiles { ca, cert, key }), ..options(&etcd.urls, "game") };
+        EtcdStore::new(&options).unwrap().call(put(0, "cut", b"secret"))
+    };
+    assert!(matches!(swap(theirs.path()), StoreReply::Failed(why) if why.contains("certificate")));
+    assert_eq!(swap(ours.path()), StoreReply::Swapped);
+}
