@@ -1,6 +1,7 @@
 //! The `tidemark` command. It parses arguments and calls the other crates.
 
 mod bench;
+mod demo;
 mod drain;
 mod node;
 mod process;
@@ -28,6 +29,8 @@ struct Cli {
 enum Command {
     /// Run a whole cluster on this machine
     Up(Box<up::Args>),
+    /// Trade gold on a cluster of its own, kill a shard, and show what survived
+    Demo,
     /// Run this machine's part of a cluster
     Node(node::Args),
     /// Show the processes and shards, and what is wrong
@@ -57,6 +60,7 @@ enum Command {
 fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Up(args) => up::run(*args),
+        Command::Demo => demo::run(),
         Command::Node(args) => node::run(args),
         Command::Status(args) => status::run(args),
         Command::Top(args) => top::run(args),

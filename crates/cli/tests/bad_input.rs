@@ -181,7 +181,8 @@ struct SmallDisk(PathBuf);
 impl SmallDisk {
     fn mount(at: PathBuf) -> Option<SmallDisk> {
         fs::create_dir_all(&at).unwrap();
-        let mount = Command::new("mount").args(["-t", "tmpfs", "-osize=32m", "small"]).arg(&at).output();
+        let mount =
+            Command::new("mount").args(["-t", "tmpfs", "-osize=32m", "small"]).arg(&at).output();
         let is_mounted = mount.is_ok_and(|output| output.status.success());
         if !is_mounted {
             skip("mounting a small disk needs root");

@@ -97,9 +97,12 @@ impl Fleet {
 
     fn configure(&self, top: &str, nodes: u16) {
         let port = self.0.ports.first;
-        let mut text = format!("shards = {SHARDS}\ndir = 'data'\nport = {port}\nworkers = 1\n{top}\n");
+        let mut text =
+            format!("shards = {SHARDS}\ndir = 'data'\nport = {port}\nworkers = 1\n{top}\n");
         text += &format!("[tuning]\nlease_ms = {LEASE_MS}\nop_timeout_ms = 30000\n");
-        text.extend((0..nodes).map(|id| format!("[[node]]\nid = {id}\naddress = '127.0.0.1{id}'\n")));
+        text.extend(
+            (0..nodes).map(|id| format!("[[node]]\nid = {id}\naddress = '127.0.0.1{id}'\n")),
+        );
         fs::write(self.config(), text).unwrap();
     }
 
@@ -130,7 +133,8 @@ impl Fleet {
     }
 
     fn wait_until_it_owns_shards(&self, node: u64) -> Status {
-        let is_done = |status: &Status| status.is_healthy() && status.column("node").contains(&node);
+        let is_done =
+            |status: &Status| status.is_healthy() && status.column("node").contains(&node);
         wait_for("a node to be given shards", || Some(self.status()).filter(is_done))
     }
 }

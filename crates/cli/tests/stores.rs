@@ -18,7 +18,12 @@ use tidemark_wire::net::TlsFiles;
 
 fn put(expected: u64, name: &str, value: &[u8]) -> StoreRequest {
     let (puts, deletes) = (vec![(name.to_owned(), value.to_vec())], Vec::new());
-    StoreRequest::Swap(Swap { expected: Revision(expected), next: Revision(expected + 1), puts, deletes })
+    StoreRequest::Swap(Swap {
+        expected: Revision(expected),
+        next: Revision(expected + 1),
+        puts,
+        deletes,
+    })
 }
 
 fn options(urls: &[String], name: &str) -> EtcdOptions {
@@ -43,7 +48,9 @@ fn random_request(random: &mut StdRng, at: Revision, step: u32) -> StoreRequest 
         5 => swap = Swap { expected: at, next: at, puts: vec![], deletes: vec![] },
         7 => return StoreRequest::ReadRevision,
         9 => swap.puts.push((name(random), (0..700_000).map(|i| (i % 251) as u8).collect())),
-        13 if step < 20 => swap.puts.push((name(random), (0..5 << 20).map(|i| (i % 251) as u8).collect())),
+        13 if step < 20 => {
+            swap.puts.push((name(random), (0..5 << 20).map(|i| (i % 251) as u8).collect()))
+        }
         17 => swap.puts.extend((0..150).map(|i| (format!("many/{i}"), vec![step as u8]))),
         _ => {}
     }
@@ -107,7 +114,8 @@ fn power_lost_during_a_swap_leaves_the_embedded_store_before_it_or_after_it() {
     let read = |name: &str| fs::read(dir.path().join(name)).unwrap();
     let mut store = EmbeddedStore::open(dir.path()).unwrap();
     for revision in 0..30 {
-        let (old, witness, before) = (read("store.redb"), read("witness"), store.call(StoreRequest::Read));
+        let (old, witness, before) =
+            (read("store.redb"), read("witness"), store.call(StoreRequest::Read));
         let value = vec![revision as u8; random.random_range(0..3) * 9000];
         assert_eq!(store.call(put(revision, "cut", &value)), StoreReply::Swapped);
         let (new, after) = (read("store.redb"), store.call(StoreRequest::Read));
@@ -145,7 +153,8 @@ fn swallow_answers(url: &str) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let (front, back) = (listener.local_addr().unwrap(), url["http://".len()..].to_owned());
     std::thread::spawn(move || {
-        let (mut client, mut member) = (listener.accept().unwrap().0, TcpStream::connect(back).unwrap());
+        let (mut client, mut member) =
+            (listener.accept().unwrap().0, TcpStream::connect(back).unwrap());
         let (mut from, mut to) = (client.try_clone().unwrap(), member.try_clone().unwrap());
         std::thread::spawn(move || std::io::copy(&mut from, &mut to));
         let mut answer = [0; 4096];
@@ -190,7 +199,8 @@ fn etcd_is_reached_over_tls_with_a_client_certificate() {
     let Some(etcd) = Etcd::start_with(Some(ours.path())) else { return };
     let swap = |dir: &Path| {
         let [ca, cert, key] = ["ca.pem", "cert.pem", "key.pem"].map(|name| dir.join(name));
-        let options = EtcdOptions { tls: Some(TlsFiles { ca, cert, key }), ..options(&etcd.urls, "game") };
+        let options =
+            EtcdOptions { tls: Some(TlsFiles { ca, cert, key }), ..options(&etcd.urls, "game") };
         EtcdStore::new(&options).unwrap().call(put(0, "cut", b"secret"))
     };
     assert!(matches!(swap(theirs.path()), StoreReply::Failed(why) if why.contains("certificate")));

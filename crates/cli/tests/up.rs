@@ -160,3 +160,30 @@ fn health_and_metrics_follow_the_cluster() {
             && !metrics.contains("tidemark_rollbacks_total 0")
     });
 }
+
+#[test]
+fn a_rollback_counts_the_operations_that_it_undoes() {
+    let cluster = Cluster::up(&format!("{SMALL} --checkpoint-ms 20000 --max-loss-ms 90000"));
+    let mut client = cluster.connect();
+    client.count(4);
+    client.count(4);
+    cluster.kill("worker");
+    // Shards 2 and 3 live on, but all that they ran came after something that died.
+    eventually("the count", || cluster.status().column("undone_operations") == [0, 0, 2, 2]);
+}
+
+#[test]
+fn top_names_the_shard_whose_worker_holds_commits_back() {
+    let cluster = Cluster::up("--shards 2 --workers 2");
+    let top = || String::from_utf8(cluster.command("top").output().unwrap().stdout).unwrap();
+    eventually("a clean bill", || top().contains("Nothing is holding the commit point back"));
+    signal(cluster.status().pids("worker")[1], Signal::STOP);
+    eventually("the culprit", || top().contains("Shard 1 is"));
+}
+
+#[test]
+fn the_demo_finds_its_books_in_order() {
+    let mut demo = Running::spawn(tidemark(["demo"]));
+    assert!(demo.wait_for_exit().success());
+    assert!(demo.output().contains("8000000 gold of the 8000000"));
+}

@@ -137,6 +137,8 @@ pub struct ShardState {
     pub disk_bytes: u64,
     /// Since this owner loaded it.
     pub operations: u64,
+    /// How many of those a rollback has undone.
+    pub undone_operations: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

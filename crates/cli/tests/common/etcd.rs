@@ -73,7 +73,8 @@ impl Etcd {
 
     /// A call to the JSON gateway.
     pub fn post(&self, member: usize, method: &str, body: &str) -> Option<Value> {
-        let request = format!("POST /v3/{method} HTTP/1.0\r\nContent-Length: {}\r\n\r\n{body}", body.len());
+        let request =
+            format!("POST /v3/{method} HTTP/1.0\r\nContent-Length: {}\r\n\r\n{body}", body.len());
         let answer = super::http(self.plain[member].strip_prefix("http://")?, &request).ok()?;
         serde_json::from_str(answer.split_once("\r\n\r\n")?.1).ok()
     }

@@ -57,7 +57,7 @@ pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
 /// Says that a test cannot run here. The test runner would hide a `println!`.
 pub fn skip(why: &str) {
     let test = std::thread::current().name().unwrap_or_default().to_owned();
-    writeln!(std::io::stderr(), "SKIPPED {test}: {why}").unwrap();
+    std::io::stderr().write_all(format!("SKIPPED {test}: {why}\n").as_bytes()).unwrap();
 }
 
 /// Sends a raw HTTP request, and returns the raw response.

@@ -132,6 +132,7 @@ fn shard_json(shard: &ShardStatus) -> Value {
         "memory_bytes": state.map_or(0, |state| state.memory_bytes),
         "disk_bytes": state.map_or(0, |state| state.disk_bytes),
         "operations": state.map_or(0, |state| state.operations),
+        "undone_operations": state.map_or(0, |state| state.undone_operations),
     })
 }
 
@@ -169,7 +170,8 @@ fn shard_problems(status: &ClusterStatus) -> Vec<String> {
     }
     let line = |(problem, shards): (&str, Vec<ShardId>)| {
         let noun = if shards.len() == 1 { "shard" } else { "shards" };
-        format!("{noun} {}: {problem}", runs(&shards))
+        let subject = format!("{noun} {}: ", runs(&shards));
+        format!("{subject}{}", problem.strip_prefix(&subject).unwrap_or(problem))
     };
     afflicted.into_iter().map(line).collect()
 }

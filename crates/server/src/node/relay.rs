@@ -64,7 +64,8 @@ impl Relay {
                 if is_trouble || file.is_none() {
                     let _ = stderr.write_all(line.as_bytes());
                 }
-                if is_trouble && !text.starts_with("note: ") {
+                // Neither a panic's advice nor its backtrace says what went wrong.
+                if is_trouble && !["note: ", "stack ", " "].iter().any(|s| text.starts_with(s)) {
                     last_words = text;
                 }
             }

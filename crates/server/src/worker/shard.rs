@@ -45,12 +45,15 @@ pub(super) struct Shard {
     pub duty: Duty,
     pub store: Store,
     pub receipts: Receipts,
-    pub versions: Versions<(Undo, ReceiptsUndo)>,
+    /// With each, how to undo it, and how many operations it holds.
+    pub versions: Versions<(Undo, ReceiptsUndo, u64)>,
     pub writer: Writer,
     pub retiring: Option<Retiring>,
     /// What the open version has done to the store.
     changes: Changes,
     operations: u64,
+    sealed_operations: u64,
+    undone_operations: u64,
 }
 
 impl Shard {
@@ -58,7 +61,7 @@ impl Shard {
         id: ShardId,
         tenure: Tenure,
         Recovered { store, receipts, .. }: Recovered,
-        versions: Versions<(Undo, ReceiptsUndo)>,
+        versions: Versions<(Undo, ReceiptsUndo, u64)>,
         writer: Writer,
     ) -> Shard {
         let (duty, changes) = (Duty::AwaitingCopies, Changes::default());
@@ -73,6 +76,8 @@ impl Shard {
             retiring: None,
             changes,
             operations: 0,
+            sealed_operations: 0,
+            undone_operations: 0,
         }
     }
 
@@ -175,12 +180,13 @@ impl Shard {
     /// Seals the open version if `floor` is ahead of it. The block is only queued for the disks.
     #[inline]
     pub fn advance_to(&mut self, floor: Version, now: Time) {
-        let Shard { versions, changes, receipts, writer, .. } = self;
+        let Shard { versions, changes, receipts, writer, operations, sealed_operations, .. } = self;
         versions.advance_to(floor, now, || {
             let (effects, undo) = changes.seal();
             let (block, receipts_undo) = pack(effects, |out| receipts.seal(out));
             let bytes = block.len() + undo.bytes();
-            Checkpoint { position: writer.append(block), bytes, undo: (undo, receipts_undo) }
+            let count = *operations - std::mem::replace(sealed_operations, *operations);
+            Checkpoint { position: writer.append(block), bytes, undo: (undo, receipts_undo, count) }
         });
     }
 
@@ -192,7 +198,7 @@ impl Shard {
     }
 
     pub fn commit(&mut self, version: Version, garbage: &mut Vec<Box<dyn Send>>) {
-        self.versions.commit(version, |(undo, _)| {
+        self.versions.commit(version, |(undo, ..)| {
             if undo.is_heavy() {
                 garbage.push(Box::new(undo));
             }
@@ -204,7 +210,8 @@ impl Shard {
     pub fn roll_back(&mut self, version: Version, now: Time, garbage: &mut Vec<Box<dyn Send>>) {
         self.seal(now);
         self.commit(version, garbage);
-        self.versions.roll_back(|(undo, receipts_undo)| {
+        self.versions.roll_back(|(undo, receipts_undo, count)| {
+            self.undone_operations += count;
             self.store.undo(undo);
             self.receipts.undo(receipts_undo);
         });
@@ -243,6 +250,7 @@ impl Shard {
             memory_bytes: self.memory_bytes() as u64,
             disk_bytes: footprint.snapshot_bytes + footprint.log_bytes,
             operations: self.operations,
+            undone_operations: self.undone_operations,
         }
     }
 }

@@ -77,6 +77,8 @@ fn shard_states(registry: &mut Registry, shards: &[ShardStatus]) {
     gauge("shard_disk_bytes", "Its log and snapshots", |state| state.disk_bytes as f64);
     let operations = states().map(|(labels, state)| (labels, state.operations));
     counters(registry, "shard_operations", "Operations since its owner loaded it", operations);
+    let undone = states().map(|(labels, state)| (labels, state.undone_operations));
+    counters(registry, "shard_undone_operations", "Those of them that were rolled back", undone);
     let lags = states().flat_map(|(labels, state)| {
         state.copies.iter().map(move |copy| {
             let labels = labels.iter().cloned().chain([("copy", copy.node.to_string())]);

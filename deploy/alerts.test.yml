@@ -1,0 +1,41 @@
+rule_files: [alerts.yml]
+evaluation_interval: 15s
+
+tests:
+  - name: a change of leader is neither an outage nor a rollback
+    interval: 15s
+    input_series:
+      - {series: 'tidemark_leader{instance="a"}', values: 1x20 0x20}
+      - {series: 'tidemark_leader{instance="b"}', values: 0x20 1x20}
+      - {series: 'tidemark_rollbacks_total{instance="a"}', values: 4x20 stale}
+      - {series: 'tidemark_rollbacks_total{instance="b"}', values: _x21 4x20}
+    alert_rule_test:
+      - {eval_time: 6m, alertname: TidemarkNoLeader}
+      - {eval_time: 6m, alertname: TidemarkRollback}
+
+  - name: a rollback is noticed even if the leader died with the worker
+    interval: 15s
+    input_series:
+      - {series: 'tidemark_rollbacks_total{instance="a"}', values: 4x20 stale}
+      - {series: 'tidemark_rollbacks_total{instance="b"}', values: _x21 5x20}
+    alert_rule_test:
+      - eval_time: 6m
+        alertname: TidemarkRollback
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations:
+              summary: The cluster rolled back. The leading coordinator's log gives the cause.
+
+  - name: a shard that stays out of service pages, and one that is only restarting does not
+    interval: 15s
+    input_series:
+      - {series: 'tidemark_shard_serving{shard="0"}', values: 1 0 1x10}
+      - {series: 'tidemark_shard_serving{shard="1"}', values: 1x4 0x10}
+    alert_rule_test:
+      - {eval_time: 45s, alertname: TidemarkShardOutOfService}
+      - eval_time: 2m
+        alertname: TidemarkShardOutOfService
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: "Shards out of service: 1. `tidemark status` says why."

@@ -1,0 +1,73 @@
+# Prometheus rules for one cluster, scraped as the job `tidemark`. docs/operations.md says what to
+# do about each. Check them with `promtool test rules deploy/alerts.test.yml`.
+groups:
+  - name: tidemark
+    rules:
+      - alert: TidemarkNoLeader
+        expr: max(tidemark_leader) == 0 or absent(tidemark_leader)
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: No coordinator leads, so nothing commits and no request is answered.
+
+      - alert: TidemarkShardOutOfService
+        expr: count(tidemark_shard_serving == 0) > 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "Shards out of service: {{ $value }}. `tidemark status` says why."
+
+      - alert: TidemarkDiskStalled
+        expr: max(tidemark_shard_stalled_seconds) > 1
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: A disk is holding the commit point back. `tidemark top` says which.
+
+      - alert: TidemarkRollback
+        # The series moves with the leader, so it is joined up before it is compared.
+        expr: delta(max(tidemark_rollbacks_total)[10m:15s]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: The cluster rolled back. The leading coordinator's log gives the cause.
+
+      - alert: TidemarkCopiesMissing
+        expr: count(tidemark_shard_copies < tidemark_shard_copies_wanted) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Shards with too few copies: {{ $value }}."
+
+      - alert: TidemarkCopyLagging
+        expr: max by (copy) (tidemark_copy_lag_bytes) > 16 * 1024 * 1024
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Node {{ $labels.copy }} is not keeping up with its copies."
+
+      - alert: TidemarkNodeDown
+        expr: up{job="tidemark"} == 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+
+      - alert: TidemarkProcessKeepsDying
+        expr: increase(tidemark_process_restarts_total[10m]) > 3
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.process }} on {{ $labels.instance }} keeps being restarted."
+
+      - alert: TidemarkSlowCommits
+        expr: histogram_quantile(0.99, sum by (le) (rate(tidemark_probe_commit_seconds_bucket[5m]))) > 0.25
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: One commit in a hundred takes over 250 ms.
+
+      - alert: TidemarkSlowReplies
+        expr: histogram_quantile(0.99, sum by (le) (rate(tidemark_probe_reply_seconds_bucket[5m]))) > 0.005
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: One reply in a hundred takes over 5 ms.
