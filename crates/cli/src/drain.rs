@@ -26,7 +26,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     let style = ProgressStyle::with_template("draining {bar:40} {pos}/{len} shards {wide_msg}")?;
     let bar = ProgressBar::new(0).with_style(style);
-    admin.drain(node, |left, status| {
+    let copies_left = admin.drain(node, |left, status| {
         let total = bar.length().unwrap_or(0).max(left as u64);
         bar.set_length(total);
         bar.set_position(total - left as u64);
@@ -34,6 +34,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         bar.set_message(held.find_map(|shard| shard.problem.clone()).unwrap_or_default());
     })?;
     bar.finish_and_clear();
-    println!("node {node} holds nothing and can be stopped; `--undo` gives it shards again");
+    if copies_left > 0 {
+        println!("no other node can take its {copies_left} spare copies; add one to replace it");
+    }
+    println!("node {node} serves nothing and can be stopped; `--undo` gives it shards again");
     Ok(())
 }

@@ -10,7 +10,7 @@ use std::{io, thread};
 pub use report::{Report, runs, serves};
 use tidemark_dpr::NodeId;
 use tidemark_wire::net::{Hub, Security};
-use tidemark_wire::{ClusterStatus, Event, Frame, Frames, Links, Message, Trust};
+use tidemark_wire::{ClusterStatus, Event, Frame, Frames, Links, Message, ShardStatus, Trust};
 
 use crate::node::Cluster;
 
@@ -55,18 +55,21 @@ impl Admin {
     }
 
     /// Moves every shard and copy off `node`, and returns once it can be switched off.
-    /// `progress` hears how many shards still have files there.
+    /// `progress` hears how many shards still need it.
+    ///
+    /// A copy stays if no other node could take it, as in a cluster of three. Returns how many did.
     pub fn drain(
         &self,
         node: NodeId,
         mut progress: impl FnMut(usize, &ClusterStatus),
-    ) -> Result<(), AdminError> {
+    ) -> Result<usize, AdminError> {
         let mut status = self.set_draining(node, true)?;
         loop {
-            let left = status.shards.iter().filter(|s| s.placement.copies.contains(&node)).count();
+            let held = status.shards.iter().filter(|shard| shard.placement.copies.contains(&node));
+            let left = held.clone().filter(|shard| !is_spare_copy(&status, shard, node)).count();
             progress(left, &status);
             if left == 0 {
-                return Ok(());
+                return Ok(held.count());
             }
             thread::sleep(DRAIN_POLL);
             status = self.ask(&Message::GetStatus, DRAIN_PATIENCE)?;
@@ -115,4 +118,15 @@ fn first_message(bytes: &[u8]) -> Option<Message> {
         Ok(Frame::Message(message)) => Some(*message),
         _ => None,
     }
+}
+
+/// Whether the copy on `node` has nowhere to go, and the shard serves and commits without it.
+fn is_spare_copy(status: &ClusterStatus, shard: &ShardStatus, node: NodeId) -> bool {
+    let is_staying = |other: &NodeId| !status.draining.contains(other);
+    let mut staying = status.workers.iter().map(|status| status.worker.node).filter(is_staying);
+    let holders = shard.state.iter().flat_map(|state| &state.holders);
+    shard.placement.owner != node
+        && serves(shard)
+        && staying.all(|other| shard.placement.copies.contains(&other))
+        && holders.filter(|holder| is_staying(holder)).count() >= status.settings.copies
 }

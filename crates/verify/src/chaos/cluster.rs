@@ -118,6 +118,10 @@ impl Cluster {
         })
     }
 
+    pub fn firewall(&self) -> Result<&Firewall> {
+        self.firewall.as_ref().context("there is no firewall")
+    }
+
     pub fn node_dir(&self, node: usize) -> PathBuf {
         self.dir.join(format!("cluster/node-{node}"))
     }

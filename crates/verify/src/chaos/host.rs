@@ -14,6 +14,7 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use rustix::fs::FallocateFlags;
 use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal};
 
 /// Sparse, so only what is written takes room.
@@ -120,6 +121,8 @@ pub fn furnish_namespaces() -> Result<()> {
 pub struct Firewall(());
 
 impl Firewall {
+    pub const HARASSMENT: &str = "harassment";
+
     pub fn new() -> Result<Firewall> {
         run(Command::new("nft").arg("add table ip chaos"))?;
         Ok(Firewall(()))
@@ -134,6 +137,19 @@ impl Firewall {
              add rule ip chaos {name} ip saddr {{ {} }} ip daddr {{ {} }} drop",
             set(from),
             set(to)
+        )))
+    }
+
+    /// Gives `verdict` on some of the packets to and from `ip`, until [`Self::HARASSMENT`] is healed.
+    pub fn harass(&self, ip: Ipv4Addr, percent: u32, verdict: &str) -> Result<()> {
+        let name = Self::HARASSMENT;
+        let rule = format!(
+            "ip protocol tcp tcp flags & rst == 0 numgen random mod 100 < {percent} {verdict}"
+        );
+        run(Command::new("nft").arg(format!(
+            "add chain ip chaos {name} {{ type filter hook input priority 0; }}; \
+             add rule ip chaos {name} ip saddr {ip} {rule}; \
+             add rule ip chaos {name} ip daddr {ip} {rule}"
         )))
     }
 
@@ -177,6 +193,16 @@ impl Disk {
         let said = BufReader::new(frozen.0.stdout.take().expect("it is piped")).lines().next();
         said.with_context(|| format!("cannot freeze {}", self.mount_point.display()))??;
         Ok(frozen)
+    }
+
+    /// Takes all the free space, until the result is dropped.
+    pub fn fill(&self) -> Result<File> {
+        let path = self.mount_point.join("ballast");
+        let ballast = File::create(&path)?;
+        fs::remove_file(path)?;
+        // It is meant to fail, having taken what there is.
+        let _ = rustix::fs::fallocate(&ballast, FallocateFlags::empty(), 0, DISK_BYTES);
+        Ok(ballast)
     }
 
     /// Nothing more reaches the disk, not even the journal, and every later call fails.

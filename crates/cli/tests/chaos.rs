@@ -1,0 +1,53 @@
+//! Short runs of the fault runner, and the bugs that longer ones found. `.ci/chaos` has the rest.
+
+mod common;
+
+use common::{Cluster, Load, Signal, signal, tidemark};
+
+/// Returns what it printed, having found no violation.
+#[track_caller]
+fn chaos(flags: &str) -> String {
+    let scratch = Cluster::stopped();
+    let light =
+        format!("--rate 3000 --sessions 100 --gateway-sessions 8 --port {}", scratch.ports.first);
+    let output = scratch.command(&format!("chaos --seed 1 {light} {flags}")).output().unwrap();
+    let said = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
+    assert!(output.status.success(), "{said}");
+    assert!(scratch.dir().join("timeline.svg").exists());
+    let recheck = tidemark(["chaos", "--recheck", "--dir"]).arg(scratch.dir()).output().unwrap();
+    assert!(recheck.status.success());
+    said
+}
+
+#[test]
+fn sessions_that_lose_operations_to_crashes_are_told_exactly() {
+    let said = chaos("--seconds 6 --faults kill-worker,kill-all --shards 4 --nodes 2 --workers 2");
+    assert!(!said.contains("\n0 rollbacks told"), "{said}");
+}
+
+#[test]
+fn a_cluster_that_someone_else_breaks_can_be_checked() {
+    let cluster = Cluster::up("--shards 4 --nodes 2 --workers 2");
+    // The last address stands for a node that never comes back.
+    let gateways = [0, 1, 99].map(|node| cluster.gateway(node)).join(",");
+    std::thread::scope(|scope| {
+        let run = scope.spawn(|| chaos(&format!("--seconds 4 --cluster {gateways}")));
+        common::eventually("the load", || cluster.status().column("operations")[0] > 500);
+        signal(cluster.status().pids("worker")[0], Signal::KILL);
+        run.join().unwrap();
+    });
+}
+
+#[test]
+fn a_node_can_be_drained_though_no_other_can_take_its_copies() {
+    let cluster = Cluster::up("--shards 6 --nodes 3 --workers 3 --copies 2");
+    let load = Load::start(&cluster.gateway(0), 6);
+    let mut drain = common::Running::spawn(cluster.command("drain 2"));
+    assert!(drain.wait_for_exit().success());
+    assert!(drain.output().contains("its 6 spare copies"));
+    assert!(!cluster.status().column("node").contains(&2));
+    let on_node_2 = cluster.status().pids_where(|process| process["node"] == 2);
+    on_node_2.into_iter().for_each(|pid| signal(pid, Signal::KILL));
+    load.finish();
+    assert_eq!(cluster.status().worldline(), 1);
+}
