@@ -1,7 +1,7 @@
 //! Requests that went unanswered.
 
 use tidemark_client::{Failure, Mode};
-use tidemark_dpr::{Attempt, Incarnation, NodeId, Stamp};
+use tidemark_dpr::{Attempt, Incarnation, NodeId, Recovery, Stamp, Version, WorldLine};
 use tidemark_wire::{Change, Outcome, Request};
 
 use crate::script::{Script, Sent, ran};
@@ -167,4 +167,20 @@ fn a_retry_that_is_rolled_back_is_tried_again_as_the_same_operation() {
     script.assert_quiet();
     script.commit([6, 6, 6]);
     assert_eq!(script.done().session.issued(), 1);
+}
+
+#[test]
+fn a_retry_is_judged_by_the_cut_that_ended_its_world_line() {
+    let mut script = Script::new();
+    script.start(1, RETRY, None);
+    let first = script.one_sent();
+    script.answer(first, ran(5));
+    // The client misses the rollback, and next hears of a cut that has used version 5 again.
+    let recovery = Recovery { cut: [Version(4); 3].into_iter().collect(), at: script.now.wall };
+    script.view.apply(&Change::RolledBack(WorldLine(1), recovery.into()));
+    script.view.apply(&Change::Cut([Version(9); 3].into_iter().collect()));
+    script.view.revision.0 += 2;
+    script.feed_whole();
+    assert_eq!(script.one_sent().request.worldline, WorldLine(2));
+    script.assert_quiet();
 }
