@@ -250,3 +250,21 @@ fn a_waker_ends_a_poll_that_has_no_timeout() {
     end.hub.poll(&mut end.links, None, &mut Vec::new()).unwrap();
     assert!(end.hub.foreign().is_empty());
 }
+
+#[test]
+fn a_reset_at_the_last_step_of_a_handshake_leaves_no_timer_behind() {
+    let mut server = End::new(&Security::default(), Trust::Peer);
+    let address = server.hub.listen(([127, 0, 0, 1], 0).into()).unwrap();
+    let (mut dialler, mut greeting) = (TcpStream::connect(address).unwrap(), [0; 44]);
+    dialler.set_nonblocking(true).unwrap();
+    server.until(|_| dialler.peek(&mut [0; 44]).is_ok_and(|count| count == greeting.len()));
+    dialler.peek(&mut greeting).unwrap();
+    // Its own greeting with another nonce, and a proof, which an open door does not check.
+    greeting[43] ^= 1;
+    dialler.write_all(&[&greeting[..], &[0; 32]].concat()).unwrap();
+    // Closing with bytes unread sends a reset, so the server's verdict cannot be written.
+    drop(dialler);
+    let past_the_timer = Instant::now() + Duration::from_millis(1200);
+    server.until(|_| Instant::now() > past_the_timer);
+    assert!(server.accepted.is_empty());
+}

@@ -11,6 +11,10 @@ use tidemark_wire::{Beat, Feed, Join, Link, Message, Pulse, Revision, ShardRepor
 use super::{Exit, Worker};
 
 const RECONNECT_AFTER: Duration = Duration::from_millis(20);
+/// TCP takes a second to notice a packet lost in setting up a link, and a lease is shorter. So a
+/// link made in search of a leader is made again if none speaks, after twice as long each time.
+const FIRST_REDIAL: Duration = Duration::from_millis(100);
+const MAX_REDIAL_DOUBLINGS: u32 = 6;
 /// Several beats in a row can be late before a lease lapses.
 const BEATS_PER_LEASE: u32 = 6;
 const STATES_EVERY: Duration = Duration::from_millis(200);
@@ -22,6 +26,9 @@ struct Coordinator {
     address: SocketAddr,
     link: Option<Link>,
     connect_at: Time,
+    redial_at: Option<Time>,
+    /// Links given up on since there was last a leader.
+    dials: u32,
 }
 
 #[derive(Default)]
@@ -49,7 +56,13 @@ pub(super) struct Uplink {
 
 impl Uplink {
     pub fn new(addresses: &[SocketAddr]) -> Uplink {
-        let unlinked = |&address| Coordinator { address, link: None, connect_at: Time::default() };
+        let unlinked = |&address| Coordinator {
+            address,
+            link: None,
+            connect_at: Time::default(),
+            redial_at: None,
+            dials: 0,
+        };
         Uplink { coordinators: addresses.iter().map(unlinked).collect(), ..Uplink::default() }
     }
 
@@ -113,10 +126,21 @@ impl Uplink {
 impl Worker {
     pub(super) fn connect_to_coordinators(&mut self, now: Time) {
         for index in 0..self.uplink.coordinators.len() {
-            let Coordinator { address, link, connect_at } = self.uplink.coordinators[index];
+            let coordinator = &mut self.uplink.coordinators[index];
+            if self.uplink.leader.is_some() {
+                (coordinator.redial_at, coordinator.dials) = (None, 0);
+            } else if coordinator.redial_at.take_if(|at| *at <= now).is_some()
+                && let Some(silent) = coordinator.link.take()
+            {
+                self.links.close(silent);
+                coordinator.dials += 1;
+            }
+            let Coordinator { address, link, connect_at, dials, .. } = *coordinator;
             if link.is_none() && now >= connect_at {
                 let link = self.connect(address);
-                self.uplink.coordinators[index].link = Some(link);
+                let patience = FIRST_REDIAL * (1 << dials.min(MAX_REDIAL_DOUBLINGS));
+                let coordinator = &mut self.uplink.coordinators[index];
+                (coordinator.link, coordinator.redial_at) = (Some(link), Some(now + patience));
                 let join = Join {
                     worker: self.config.worker,
                     member: self.config.member,
@@ -234,5 +258,35 @@ impl Worker {
                 && !(self.uplink.is_flushing() && shard.versions.is_used());
         }
         is_all_reported
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_dpr::{Incarnation, NodeId};
+    use tidemark_wire::{Action, Member, WorkerId};
+
+    use super::*;
+    use crate::worker::{Tuning, WorkerConfig};
+
+    #[test]
+    fn a_link_on_which_no_leader_speaks_is_made_again_within_a_lease_and_then_less_often() {
+        let address = SocketAddr::from(([127, 0, 0, 1], 1));
+        let config = WorkerConfig {
+            worker: WorkerId { node: NodeId(0), index: 0 },
+            member: Member { address, incarnation: Incarnation(1) },
+            node_workers: 1,
+            dead: Vec::new(),
+            coordinators: vec![address],
+            on_disk: Vec::new(),
+            tuning: Tuning::default(),
+        };
+        let mut worker = Worker::new(config, Now::default());
+        let dials = |ms: &u64| {
+            worker.tick(Now { time: Time(ms * 1_000_000), ..Now::default() });
+            let actions = std::iter::from_fn(|| worker.links().poll_action());
+            actions.filter(|action| matches!(action, Action::Connect(..))).count() > 0
+        };
+        assert_eq!((0..2000).filter(dials).collect::<Vec<_>>(), [0, 100, 300, 700, 1500]);
     }
 }

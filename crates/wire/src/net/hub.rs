@@ -317,9 +317,8 @@ impl Hub {
         if connection.is_queued {
             self.to_read.retain(|&other| other != key);
         }
-        if !connection.is_established() {
-            self.handshakes.retain(|&(other, _)| other != key);
-        }
+        // Even if it is established, for it may have failed in its handshake's last write.
+        self.handshakes.retain(|&(other, _)| other != key);
         // Closing is not enough while a child process, not yet past its exec, shares the socket.
         let _ = self.registry().deregister(connection.stream().socket());
         connection
