@@ -7,6 +7,7 @@ use std::sync::Arc;
 use serde::de::Error as _;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::probe::planted;
 use crate::{ShardId, Version, WallTime, WorldLine};
 
 /// One version for each shard. Everything at or below it is committed.
@@ -114,7 +115,7 @@ impl Frontier {
     /// The cut that decides the fate of versions of `worldline`, if it is known.
     #[inline]
     pub fn cut_of(&self, worldline: WorldLine) -> Option<&Cut> {
-        if worldline == self.worldline {
+        if worldline == self.worldline || planted("judge a session by the current cut") {
             return Some(&self.cut);
         }
         self.recoveries.get(&worldline).map(|recovery| &recovery.cut)

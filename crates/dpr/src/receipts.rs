@@ -20,6 +20,7 @@ use indexmap::map::Entry;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::probe::{planted, reached};
 use crate::{SessionId, Version, WallTime};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -155,13 +156,15 @@ impl Receipts {
         let Some(receipt) = self.by_caller.get_mut(&claim.caller) else {
             return if claim.stamp <= self.horizon { Verdict::Stale } else { Verdict::New };
         };
-        if claim.number > receipt.number {
+        if claim.number > receipt.number || planted("apply a retry twice") {
             return Verdict::New;
         }
         if claim.number < receipt.number || claim.fingerprint != receipt.fingerprint {
+            reached("receipts: an attempt arrives after its caller has moved on");
             return Verdict::Stale;
         }
         if !receipt.is_pinned {
+            reached("receipts: a repeat pins one");
             save(&mut self.open, claim.caller, receipt);
             receipt.is_pinned = true;
         }
@@ -203,7 +206,7 @@ impl Receipts {
     pub fn release(&mut self, caller: Caller, number: u64) {
         if let Some((index, _, receipt)) = self.by_caller.get_full(&caller)
             && receipt.number == number
-            && !receipt.is_pinned
+            && (!receipt.is_pinned || planted("release a pinned receipt"))
         {
             self.remove(index);
         }
@@ -216,6 +219,7 @@ impl Receipts {
         for index in self.sweep.take(count, self.by_caller.len()) {
             let stamp = self.by_caller[index].stamp;
             if u64::from(stamp.0) + keep.as_secs() < u64::from(now.0) {
+                reached("receipts: one expires");
                 self.horizon = self.horizon.max(stamp);
                 self.remove(index);
             }

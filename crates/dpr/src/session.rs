@@ -6,6 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::probe::planted;
 use crate::{Cut, Frontier, ShardId, Time, Version, WorldLine};
 
 /// Drawn at random, so that sessions are made without asking anyone.
@@ -132,6 +133,7 @@ impl Session {
     #[inline]
     pub fn may_send(&self, now: Time, max_loss: Duration) -> bool {
         self.spans.first().is_none_or(|oldest| oldest.age(now) < max_loss)
+            || planted("never hold a session back")
     }
 
     /// Counts `operations` more as answered, by `at` in the session's world-line.
@@ -164,7 +166,9 @@ impl Session {
         let worldline = self.worldline.next();
         match cut {
             None => Standing::Expired,
-            Some(_) if frontier.fenced < worldline => Standing::Undecided,
+            Some(_) if frontier.fenced < worldline && !planted("tell before the fence") => {
+                Standing::Undecided
+            }
             Some(_) => {
                 Standing::Lost(Rollback { worldline, kept: self.committed(), issued: self.issued })
             }

@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use crate::deps::DepBits;
+use crate::probe::planted;
 use crate::{Deps, Edge, Position, Report, ShardId, Time, Version};
 
 /// What the shard's owner made of a version when it was sealed.
@@ -112,7 +113,7 @@ impl<U> Versions<U> {
         self.first_used.get_or_insert(now);
         if let Some(edge) = after {
             assert!(edge.version <= self.open, "a version must not depend on a higher one");
-            if edge.shard != self.shard {
+            if edge.shard != self.shard && !planted("drop a dependency") {
                 self.deps.insert(edge.shard);
             }
         }

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{Attempt, Edge, ShardId, Standing, Time};
 use tidemark_wire::{Link, Outcome, Reply, Request, TokenClaim};
 
@@ -27,8 +28,16 @@ impl<T> Core<T> {
         }
         match session.catch_up(&view.frontier) {
             Standing::Current => {}
-            Standing::Undecided => return self.park(key, Until::Decided),
-            Standing::Lost(rollback) => return self.complete(key, Err(Failure::Lost(rollback))),
+            Standing::Undecided => {
+                reached("client: a session waits for a newer view or the fence");
+                return self.park(key, Until::Decided);
+            }
+            Standing::Lost(rollback) => {
+                if rollback.worldline < view.frontier.worldline {
+                    reached("client: a session sleeps through several rollbacks");
+                }
+                return self.complete(key, Err(Failure::Lost(rollback)));
+            }
             Standing::Expired => return self.complete(key, Err(Failure::Expired)),
         }
         let run = match (goal, session.after()) {
@@ -43,6 +52,7 @@ impl<T> Core<T> {
         // An attempt that may have run in this world-line has already taken the risk.
         let is_at_risk = run.unanswered_in == Some(session.worldline());
         if !is_at_risk && !session.may_send(now, self.max_exposure) {
+            reached("client: holds a session back");
             let (_, oldest, _) = session.spans(now).next().expect("something holds it back");
             return self.park(key, committed(oldest));
         }
@@ -65,7 +75,9 @@ impl<T> Core<T> {
         let pending = &mut self.table[key];
         let held = pending.run().held.take().expect("the caller checked");
         let at = held.at;
-        if frontier.cut_of(held.worldline).is_some_and(|cut| cut.covers(at.shard, at.version)) {
+        if frontier.cut_of(held.worldline).is_some_and(|cut| cut.covers(at.shard, at.version))
+            || planted("answer a retry before it commits")
+        {
             let operations = pending.run().operations.into();
             pending.session.record(at, operations, now);
             pending.session.catch_up(frontier);
@@ -74,6 +86,7 @@ impl<T> Core<T> {
             pending.run().held = Some(held);
             self.park(key, committed(at));
         } else {
+            reached("client: a retry's answer is rolled back, and it starts again");
             self.advance(now, key);
         }
     }

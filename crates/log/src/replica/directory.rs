@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 use std::io;
 
+use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{Position, Tenure};
 
 use super::LoadError;
@@ -89,8 +90,10 @@ impl Directory {
         };
         let is_new = segment.size == 0;
         let placed = segment.append(blocks).and_then(|placed| {
-            segment.sync()?;
-            if is_new {
+            if !planted("skip an fsync") {
+                segment.sync()?;
+            }
+            if is_new && !planted("skip a directory's fsync") {
                 self.fs.sync_dir()?;
             }
             Ok(placed)
@@ -144,6 +147,7 @@ impl Directory {
         if obsolete.is_empty() {
             return Ok(());
         }
+        reached("log: old files are pruned");
         let listing = self.list()?;
         if !self.matches(&listing) {
             let error = io::Error::other("its files were changed by something else");
@@ -186,6 +190,7 @@ impl Directory {
 
     fn replay(&mut self, route: &Route, apply: Apply<'_>) -> Result<()> {
         if let Some((name, span)) = route.snapshot {
+            reached("log: a shard loads from a snapshot");
             self.replay_snapshot(name, span, apply)?;
         }
         for run in route.blocks.chunk_by(|a, b| a.file == b.file) {
@@ -267,6 +272,7 @@ impl Directory {
     /// After a failed write or sync, nothing more of the file is believed. If it holds nothing from
     /// before, it goes, so that retries on a full disk leave no trail.
     fn give_up(&mut self, name: FileName, error: io::Error) -> LoadError {
+        reached("log: a write or sync fails");
         let contents = &self.index.files[&name];
         self.failed.insert(name, contents.size);
         if contents.extent().is_none() {

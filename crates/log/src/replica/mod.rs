@@ -11,6 +11,7 @@ mod index;
 
 use std::{io, mem};
 
+use tidemark_dpr::probe::reached;
 use tidemark_dpr::{Position, ShardId};
 
 use self::directory::Directory;
@@ -132,6 +133,7 @@ impl Replica {
     fn check_fence(&self, stream: StreamId) -> Result<(), Reply> {
         let tenure = self.latest.tenure.max(self.directory.tenure_on_disk);
         if stream.tenure < tenure {
+            reached("log: an old owner wakes and is refused");
             let shard = self.directory.identity.shard;
             return Err(Reply::Failed(format!(
                 "shard {shard}: the owner of tenure {} has been replaced by that of tenure {tenure}",

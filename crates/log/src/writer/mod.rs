@@ -11,6 +11,7 @@ mod tail;
 
 use std::time::Duration;
 
+use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{NodeId, Position, Tenure, Time};
 
 use self::copy::Follower;
@@ -145,7 +146,8 @@ impl Writer {
     /// and false of an earlier one. It also turns false again while copies reopen, and for
     /// positions before the committed one.
     pub fn is_persisted(&self, position: Position) -> bool {
-        self.streams().filter(|stream| stream.holds(position)).count() >= self.needed
+        let needed = if planted("count one copy as enough") { 1 } else { self.needed };
+        self.streams().filter(|stream| stream.holds(position)).count() >= needed
             && self.tail.contains(position)
     }
 
@@ -217,6 +219,7 @@ impl Writer {
         };
         for copy in &mut self.copies {
             if copy.stream().is_some_and(stalled) {
+                reached("log: a stalled copy is left out of a snapshot");
                 copy.close(now);
             }
         }
@@ -270,6 +273,7 @@ impl Writer {
         let mut for_all = true;
         for stream in self.copies.iter_mut().filter_map(Follower::stream_mut) {
             if refill && stream.progress.is_some() {
+                reached("log: a copy is refilled");
                 for_all = false;
             } else {
                 stream.begin_snapshot(begin);
@@ -331,6 +335,7 @@ impl Writer {
         for copy in &mut self.copies {
             let progress = copy.stream().and_then(|stream| stream.progress);
             if progress.is_some_and(|at| at.sent < self.tail.base()) {
+                reached("log: a copy falls too far behind");
                 copy.close(self.now);
             }
         }

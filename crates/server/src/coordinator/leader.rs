@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{CutFinder, Deps, Incarnation, NodeId, Now, ShardId, Time, Version};
 use tidemark_wire::{
     Beat, Change, Feed, Join, Link, Links, Message, Node, Phase, Pulse, Revision, ShardReport,
@@ -182,7 +183,7 @@ impl Leader {
         }
         pulse.states.into_iter().for_each(|state| self.handle_state(pulse.revision, state));
         // Version numbers from before a rollback have been given out again.
-        if pulse.worldline != self.view.frontier.worldline {
+        if pulse.worldline != self.view.frontier.worldline && !planted("take old reports") {
             return;
         }
         pulse.reports.into_iter().for_each(|report| self.handle_report(report));
@@ -349,6 +350,7 @@ impl Leader {
         };
         let age = Duration::from_millis(now.wall.0.saturating_sub(oldest.at.0));
         if age > self.view.settings.retention() && now.time - self.since > FORGET_AFTER_LEADING {
+            reached("coordinator: forgets a recovery cut");
             self.decide(Change::Forget(ended));
         }
     }

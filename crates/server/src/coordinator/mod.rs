@@ -20,6 +20,7 @@ mod store;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{NodeId, Now, Time};
 use tidemark_wire::{Event, Frame, Frames, Join, Link, Links, Message, Settings, Trust};
 
@@ -115,11 +116,16 @@ impl Coordinator {
     pub fn handle_store(&mut self, now: Now, reply: StoreReply) {
         self.is_store_busy = false;
         match (&mut self.role, reply) {
+            (Role::Leader(_), StoreReply::Swapped)
+                if planted("announce before the store has it") => {}
             (Role::Leader(leader), StoreReply::Swapped) => {
                 leader.handle_swapped(now.time, &mut self.links);
             }
             (Role::Leader(_), StoreReply::Failed(reason)) => self.step_down(now.time, &reason),
-            (Role::Leader(_), _) => self.step_down(now.time, "another coordinator has taken over"),
+            (Role::Leader(_), _) => {
+                reached("coordinator: two lead at once");
+                self.step_down(now.time, "another coordinator has taken over");
+            }
             (Role::Standby(standby), reply) => match standby.handle_store(now, &self.config, reply)
             {
                 Progress::None => {}
@@ -147,6 +153,7 @@ impl Coordinator {
             Role::Leader(leader)
                 if leader.is_isolated(now.time) && now.time >= self.may_abdicate_at =>
             {
+                reached("coordinator: abdicates");
                 self.may_abdicate_at = now.time + ABDICATE_AT_MOST_EVERY;
                 self.step_down(now.time, "it hears from under half the nodes");
                 self.role = Role::Standby(Box::new(Standby::after_abdicating(now.time)));
@@ -154,7 +161,11 @@ impl Coordinator {
             }
             Role::Leader(leader) => {
                 leader.tick(now, &mut self.links);
-                may_ask.then(|| leader.poll_swap(now.time).map(StoreRequest::Swap)).flatten()
+                let swap = may_ask.then(|| leader.poll_swap(now.time)).flatten();
+                if swap.is_some() && planted("announce before the store has it") {
+                    leader.handle_swapped(now.time, &mut self.links);
+                }
+                swap.map(StoreRequest::Swap)
             }
         };
         if request.is_some() {

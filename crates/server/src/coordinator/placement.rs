@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{NodeId, ShardId, Time};
 use tidemark_wire::{Change, Copies, Join, Phase, Placement, ShardState, Stage, WorkerId};
 
@@ -127,6 +128,7 @@ impl Leader {
             if affected
                 .iter()
                 .any(|&shard| !matches!(self.placement(shard).phase, Phase::Loading(_)))
+                && !planted("rejoin with no rollback")
             {
                 continue;
             }
@@ -221,6 +223,7 @@ impl Leader {
             }
             attempt.tried.clear();
         }
+        reached("coordinator: tries a shard on another copy");
         attempt.tried.push(placement.owner);
         attempt.count += u32::from(is_slow);
         census.of(placement.owner).owned -= 1;
@@ -279,6 +282,7 @@ impl Leader {
         if let Phase::Leaving { to } = placement.phase {
             let since = *self.plans.leaving_since.entry(shard).or_insert(now);
             if !census.of(to).is_willing || now - since > LEAVE_PATIENCE {
+                reached("coordinator: calls off a move");
                 self.plans.moves.remove(&shard);
                 self.plans.leaving_since.remove(&shard);
                 self.update(shard, |placement| placement.phase = Phase::Serving);
@@ -320,6 +324,7 @@ impl Leader {
         }
         if let Some(retiring) = placement.retiring {
             if state.retired == Some(retiring) {
+                reached("coordinator: retires a copy");
                 self.update(shard, |placement| {
                     placement.copies.retain(|node| *node != retiring);
                     placement.retiring = None;

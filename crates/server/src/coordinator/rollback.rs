@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{Now, Recovery, ShardId, Time};
 use tidemark_wire::{Change, Links, Message, Phase, Stage, WorkerId};
 
@@ -69,7 +70,7 @@ impl Leader {
         {
             causes.insert(worker, "went silent");
         }
-        for join in self.unadmitted() {
+        for join in self.unadmitted().filter(|_| !planted("rejoin with no rollback")) {
             causes.insert(join.worker, "restarted");
             let workers = layout.nodes.get(&join.worker.node).map_or(0, |node| node.workers.len());
             if workers != usize::from(join.node_workers) {
@@ -84,6 +85,9 @@ impl Leader {
                 state.zip(limit).is_some_and(|(state, limit)| state.stalled_for > limit);
             let of_worker =
                 (!causes.is_empty()).then(|| causes.get(&layout.owner(shard))).flatten();
+            if is_stalled {
+                reached("coordinator: evicts a stalled shard");
+            }
             of_worker.copied().or(is_stalled.then_some("could not persist its log"))
         };
         self.in_service().filter_map(|shard| Some((shard, cause_of(shard)?))).collect()
@@ -139,6 +143,7 @@ impl Leader {
                 && failure.flushed.contains(&self.view.layout.owner(*shard))
         };
         for shard in self.in_service().filter(is_flushed).collect::<Vec<_>>() {
+            reached("coordinator: a flush closes a shard");
             self.finder.close(shard, self.highest);
         }
         self.find_cut();

@@ -10,6 +10,7 @@
 use std::time::Duration;
 
 use tidemark_client::{Answer, Call, Failure, Mode};
+use tidemark_dpr::probe::planted;
 use tidemark_dpr::{AckError, Session, ShardId, Standing, Time, WorldLine};
 use tidemark_wire::{Release, Token};
 
@@ -77,7 +78,9 @@ impl Inquiry {
                 Err(AckError::WrongWorldLine(_)) => Verdict::NotRolledBack(worldline),
             };
         }
-        let is_sure = is_confirmed || self.holder == Holder::Connection;
+        let is_sure = is_confirmed
+            || self.holder == Holder::Connection
+            || planted("answer INFO from a stale view");
         match (session.catch_up(frontier), self.question) {
             (Standing::Lost(rollback), _) => Verdict::Refuse(Failure::Lost(rollback)),
             (Standing::Expired, _) => Verdict::Refuse(Failure::Expired),

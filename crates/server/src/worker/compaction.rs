@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{ReceiptsCursor, ShardId, Tenure, Time};
 use tidemark_log::SnapshotPhase;
 use tidemark_store::SnapshotCursor;
@@ -51,7 +52,9 @@ impl Compactor {
 
     /// What it has read may have been undone.
     pub fn abandon(&mut self) {
-        self.current = None;
+        if self.current.take().is_some() {
+            reached("worker: a rollback interrupts a snapshot");
+        }
     }
 }
 
@@ -159,7 +162,9 @@ impl Worker {
                 }
                 SnapshotPhase::WantsChunk if snapshot.step(shard, tuning, now) => {
                     // The snapshot may show writes of the open version, so it must end after them.
-                    shard.seal(now);
+                    if !planted("end a snapshot before its writes") {
+                        shard.seal(now);
+                    }
                     shard.writer.end_snapshot(now);
                     if shard.is_in_service() {
                         self.highest = self.highest.max(shard.versions.open());

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 
+use tidemark_dpr::probe::reached;
 use tidemark_dpr::{NodeId, ShardId, Time};
 use tidemark_log::{Ack, Job};
 use tidemark_wire::{Link, Member, Message, Phase, Revision, WorkerId};
@@ -161,6 +162,7 @@ impl Worker {
             self.copies.on_disk.iter().filter(is_unwanted).map(|(&s, _)| s).collect();
         let cluster = view.cluster;
         for shard in unwanted {
+            reached("worker: discards a copy");
             self.copies.on_disk.remove(&shard);
             self.disk.push_back((shard, DiskTask { cluster, shard, work: Work::Discard }));
         }

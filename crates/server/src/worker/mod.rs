@@ -18,6 +18,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use tidemark_dpr::probe::planted;
 use tidemark_dpr::{Incarnation, Now, ShardId, Time, Version};
 use tidemark_log::Limits;
 use tidemark_wire::{Event, Link, Links, Member, Message, Trust, View, WorkerId};
@@ -266,7 +267,7 @@ impl Worker {
 
     /// Whether shards may take new operations, or are being wound up.
     fn is_open_for_work(&self) -> bool {
-        self.stop_at.is_none() && !self.uplink.is_flushing()
+        self.stop_at.is_none() && (!self.uplink.is_flushing() || planted("work through a flush"))
     }
 
     /// Seals what is due, sends log blocks to their copies, and reports what they have persisted.

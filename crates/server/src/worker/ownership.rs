@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tidemark_dpr::probe::reached;
 use tidemark_dpr::{Now, Position, ShardId, Tenure, Time, Versions};
 use tidemark_log::Writer;
 use tidemark_wire::{Feed, Phase, Placement, ShardState, Stage, View};
@@ -56,6 +57,9 @@ impl Worker {
                 shard.commit(frontier.cut[shard.id], &mut self.garbage);
             }
         } else {
+            if worldline.is_some_and(|old| old.next() < frontier.worldline) {
+                reached("worker: sleeps through several rollbacks");
+            }
             // However many world-lines have passed, a shard's cut moves only on its own reports.
             for shard in self.shards.iter_mut() {
                 shard.roll_back(frontier.cut[shard.id], now, &mut self.garbage);
@@ -147,6 +151,7 @@ impl Worker {
                 self.shards.insert(shard);
             }
             Err(reason) => {
+                reached("worker: cannot load a shard");
                 if load.last_failure.as_ref() != Some(&reason) {
                     tracing::error!(shard = %id, "cannot serve: {reason}");
                 }
@@ -170,6 +175,7 @@ impl Worker {
                     Duty::Released
                 }
                 Duty::Leaving { to } if is_committed && shard.writer.holds(to, committed) => {
+                    reached("worker: releases a shard that is moving");
                     Duty::Released
                 }
                 _ => continue,

@@ -7,6 +7,7 @@
 use std::time::Duration;
 
 use smallvec::SmallVec;
+use tidemark_dpr::probe::planted;
 use tidemark_dpr::{Caller, Now, Time};
 use tidemark_store::{Command, CommandError, Hint};
 use tidemark_wire::{Event, Frame, Frames, Link, Outcome, Release, Request};
@@ -137,7 +138,8 @@ impl Worker {
         for Pending { link, client, request, run, .. } in batch.iter() {
             let out = self.links.out(*link);
             let is_welcome = may_answer
-                && request.worldline == view.frontier.worldline
+                && (request.worldline == view.frontier.worldline
+                    || planted("accept another world-line"))
                 && out.len() < MAX_UNSENT_BYTES;
             let shard = self.shards.get_mut(request.shard).filter(|shard| {
                 is_welcome

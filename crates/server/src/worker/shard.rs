@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tidemark_dpr::probe::planted;
 use tidemark_dpr::{
     Caller, Checkpoint, Claim, NodeId, Now, Position, Receipts, ReceiptsUndo, ShardId, Tenure,
     Time, Verdict, Version, Versions, WallTime,
@@ -213,7 +214,9 @@ impl Shard {
         self.versions.roll_back(|(undo, receipts_undo, count)| {
             self.undone_operations += count;
             self.store.undo(undo);
-            self.receipts.undo(receipts_undo);
+            if !planted("keep receipts through a rollback") {
+                self.receipts.undo(receipts_undo);
+            }
         });
         let committed = self.versions.committed_position();
         self.writer.roll_back(committed);

@@ -5,6 +5,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{Now, Time, Version};
 use tidemark_wire::{Beat, Feed, Join, Link, Message, Pulse, Revision, ShardReport};
 
@@ -72,7 +73,7 @@ impl Uplink {
 
     #[inline]
     pub fn has_lease(&self, now: Time) -> bool {
-        now < self.lease_until
+        now < self.lease_until || planted("answer without a lease")
     }
 
     #[inline]
@@ -165,6 +166,7 @@ impl Worker {
             _ if uplink.leader != Some(link) => {}
             Message::Feed(feed) => self.handle_feed(now.time, feed),
             Message::Grant(beat) => self.handle_grant(now.time, beat),
+            Message::Highest(..) if planted("ignore the highest version") => {}
             Message::Highest(of, version) if Some(of) == worldline => {
                 self.highest = self.highest.max(version);
                 uplink.said_highest = uplink.said_highest.max(version);
@@ -187,10 +189,14 @@ impl Worker {
         if let Feed::Whole(_) = feed {
             // A deposed leader can no longer end the world-line, and this view shows if it did.
             let term = self.uplink.term;
-            self.uplink.flush_for.take_if(|asker| *asker != term);
+            if self.uplink.flush_for.take_if(|asker| *asker != term).is_some() {
+                reached("worker: a new leader calls off a flush");
+            }
             self.uplink.is_in_step = true;
             self.uplink.start_afresh();
-            self.shards.iter_mut().for_each(|shard| shard.versions.report_again());
+            if !planted("never resend reports") {
+                self.shards.iter_mut().for_each(|shard| shard.versions.report_again());
+            }
         }
         self.subscribers.relay(feed, &mut self.links);
     }

@@ -70,20 +70,23 @@ pub struct Env {
     pub nodes: usize,
     pub store: Store,
     pub history: History,
+    /// The first fault of a storm has begun, and the last has not.
+    pub is_storming: bool,
     /// The faults are over, and players do only what it takes to learn their operations' fate.
     pub is_settling: bool,
     /// The operator's latest answer, and when it was asked for.
     pub status: Option<(Time, ClusterStatus)>,
     /// The node that the operator wants drained.
     pub draining: Option<NodeId>,
+    /// A node that will never come back.
+    pub lost: Option<Host>,
 }
 
 impl Env {
-    pub fn new(seed: u64) -> Env {
-        let mut dice = Dice::new(seed);
-        let shape = Shape::draw(&mut dice);
+    pub fn new(shape: Shape, mut dice: Dice) -> Env {
         let settings = &shape.settings;
-        let mut history = History::new(Workload::new(seed, settings.shards), settings.max_loss);
+        let mut history =
+            History::new(Workload::new(dice.bits() >> 56, settings.shards), settings.max_loss);
         history.may_expire =
             shape.has_wild_clocks || settings.session_ttl < Duration::from_secs(60);
         if shape.has_wild_clocks {
@@ -103,9 +106,11 @@ impl Env {
             nodes: shape.founders.len(),
             store: Store::default(),
             history,
+            is_storming: false,
             is_settling: false,
             status: None,
             draining: None,
+            lost: None,
             dice,
             shape,
         }
@@ -139,7 +144,21 @@ impl Env {
     }
 
     pub fn any_gateway(&mut self) -> SocketAddr {
-        address(self.dice.within(0..self.nodes.min(3)), GATEWAY_PORT)
+        let hosts = (0..self.nodes.min(3)).filter(|&host| Some(host) != self.lost);
+        address(self.dice.any(hosts).expect("only one of several is lost"), GATEWAY_PORT)
+    }
+
+    /// Whether a node could go, and leave enough for every copy.
+    pub fn has_spare_node(&self) -> bool {
+        let gone = usize::from(self.lost.is_some()) + usize::from(self.draining.is_some());
+        self.nodes - gone > self.shape.settings.full_copies()
+    }
+
+    /// How long a disk takes over something. In a storm it now and then takes far longer.
+    pub fn disk_time(&mut self) -> Duration {
+        let is_slow = self.is_storming;
+        let time = self.dice.micros(50..self.shape.max_disk_us);
+        if is_slow && self.dice.chance(0.01) { self.dice.millis(20..400) } else { time }
     }
 
     pub fn connect(&mut self, me: Me, to: SocketAddr) -> Socket {

@@ -18,6 +18,7 @@ enum Fault {
     CrashCoordinator,
     CrashGateway,
     StopWorker,
+    StopAllWorkers,
     Pause,
     PauseNode,
     PowerLoss,
@@ -37,9 +38,9 @@ enum Fault {
     AddNode,
 }
 
-const GENTLE: [Fault; 6] = {
+const GENTLE: [Fault; 7] = {
     use Fault::*;
-    [CrashCoordinator, CrashGateway, StopWorker, Sever, Drain, AddNode]
+    [CrashCoordinator, CrashGateway, StopWorker, StopAllWorkers, Sever, Drain, AddNode]
 };
 const HARSH: [Fault; 17] = {
     use Fault::*;
@@ -98,7 +99,7 @@ impl Nemesis {
         let (always, share) = (env.dice.any(faults.clone()), env.dice.pick(&[0.15, 0.4, 1.0]));
         faults.retain(|&fault| Some(fault) == always || env.dice.chance(share));
         faults.extend(env.shape.has_wild_clocks.then_some(Fault::ClockJump));
-        Nemesis { faults, ..Nemesis::default() }
+        Nemesis { faults, harmed: env.lost, ..Nemesis::default() }
     }
 
     pub fn is_over(&self) -> bool {
@@ -118,9 +119,11 @@ impl Nemesis {
 
     /// Begins one fault, if the one that it draws is possible now.
     pub fn strike(&mut self, world: &mut World) {
-        self.note_recovery(world);
+        // The best moment to harm a disk is as soon as the last is said to be made good.
+        let is_recovered = self.note_recovery(world);
         let env = &mut world.env;
         let Some(fault) = env.dice.any(self.faults.iter().copied()) else { return };
+        let fault = if is_recovered && env.dice.chance(0.5) { Fault::BadDisk } else { fault };
         let (host, until) = (env.dice.within(0..env.nodes), env.now + env.dice.millis(8..4000));
         if env.dice.chance(0.3) {
             self.backups.insert(host, env.machines[host].disk.image());
@@ -134,6 +137,7 @@ impl Nemesis {
             ended: until,
             may_roll_back: env.shape.weather == Weather::Storm,
         });
+        env.is_storming = env.shape.weather == Weather::Storm;
         self.cures.insert(self.cures.partition_point(|(at, _)| *at <= until), (until, cure));
     }
 
@@ -148,6 +152,11 @@ impl Nemesis {
                 let pid = victim(world, |role| matches!(role, Role::Worker(_)))?;
                 world.stop(pid);
             }
+            Fault::StopAllWorkers => {
+                let workers = world.processes().filter(|it| matches!(it.role, Role::Worker(_)));
+                let pids: Vec<_> = workers.map(|process| process.me.pid).collect();
+                pids.into_iter().for_each(|pid| world.stop(pid));
+            }
             Fault::Pause => {
                 let pid = victim(world, |_| true)?;
                 world.pause(pid, until);
@@ -157,7 +166,13 @@ impl Nemesis {
                 let pids: Vec<_> = on_host.map(|process| process.me.pid).collect();
                 pids.into_iter().for_each(|pid| world.pause(pid, until));
             }
-            Fault::PowerLoss => return Some(power_off(world, host..host + 1)),
+            Fault::PowerLoss => {
+                if env.dice.chance(0.15) {
+                    reached("node: comes back with another number of workers");
+                    machine.workers = machine.workers % 2 + 1;
+                }
+                return Some(power_off(world, host..host + 1));
+            }
             Fault::Blackout => return Some(power_off(world, 0..world.env.nodes)),
             Fault::BadDisk => return self.harm_disk(world, host),
             Fault::Isolate | Fault::Cut => return Some(cut(world, host, fault == Fault::Isolate)),
@@ -180,9 +195,9 @@ impl Nemesis {
             Fault::StoreFailure => env.store.failing_until = until.max(env.store.failing_until),
             Fault::ClockJump => return jump_clock(world, host),
             Fault::Drain => {
-                let is_possible = env.nodes > env.shape.settings.full_copies();
-                env.draining = Some(NodeId(host as u16)).filter(|_| is_possible);
-                return Some(Cure::Undrain);
+                env.draining = None;
+                env.draining = env.has_spare_node().then_some(NodeId(host as u16));
+                return Some(if env.dice.chance(0.5) { Cure::Undrain } else { Cure::Nothing });
             }
             Fault::AddNode => {
                 let added = Some(env.nodes).filter(|&added| added < MAX_NODES)?;
@@ -202,6 +217,13 @@ impl Nemesis {
         }
         self.harmed = Some(host);
         let cure = power_off(world, host..host + 1);
+        let env = &mut world.env;
+        let has_only_store = host == 0 && env.shape.coordinators == 1;
+        let is_founded = env.status.is_some();
+        if is_founded && env.has_spare_node() && !has_only_store && env.dice.chance(0.25) {
+            reached("node: never comes back");
+            env.lost = Some(host);
+        }
         let (disk, dice) = (&world.env.machines[host].disk, &mut world.env.dice);
         match (dice.within(0..3), self.backups.get(&host)) {
             (0, Some(backup)) => {
@@ -222,8 +244,10 @@ impl Nemesis {
     }
 
     /// An operator would go by `healthy`, once the status shows that the node has come back.
-    fn note_recovery(&mut self, world: &World) {
-        let Some((host, (_, status))) = self.harmed.zip(world.env.status.as_ref()) else { return };
+    fn note_recovery(&mut self, world: &World) -> bool {
+        let Some((host, (_, status))) = self.harmed.zip(world.env.status.as_ref()) else {
+            return false;
+        };
         let on_host = world.processes().filter(|process| process.me.host == host);
         let known = on_host.filter(|process| {
             status.workers.iter().any(|worker| worker.member.incarnation == process.incarnation)
@@ -232,6 +256,7 @@ impl Nemesis {
             reached("disk: healthy again after a bad one, while faults go on");
             self.harmed = None;
         }
+        self.harmed.is_none()
     }
 }
 

@@ -6,13 +6,14 @@ use tidemark_dpr::WorldLine;
 use tidemark_wire::Trust;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::env::{OPERATOR_HOST, PLAYER_HOSTS};
+use super::dice::Dice;
+use super::env::{Env, OPERATOR_HOST, PLAYER_HOSTS};
 use super::nemesis::Nemesis;
 use super::players::auditor::Auditor;
 use super::players::native::GameServer;
 use super::players::operator::Operator;
 use super::players::redis::RedisClient;
-use super::shape::Weather;
+use super::shape::{Shape, Weather};
 use super::world::{Role, World};
 use crate::checker::{Tally, check};
 use crate::history::{Fault, SessionKind};
@@ -35,7 +36,8 @@ pub struct Summary {
 }
 
 pub fn run(seed: u64) -> Result<Summary, String> {
-    let world = &mut World::new(seed);
+    let mut dice = Dice::new(seed);
+    let world = &mut World::new(Env::new(Shape::draw(&mut dice), dice));
     tracing::info!("{:?}", world.env.shape);
     (0..world.env.nodes).for_each(|host| world.boot(host));
     world.spawn((OPERATOR_HOST, Role::Client, Trust::Peer), |_, _, _| Operator::default());
@@ -43,6 +45,9 @@ pub fn run(seed: u64) -> Result<Summary, String> {
         await_health(world)?;
     } else {
         note_fault(world, "the cluster is not founded yet");
+    }
+    if world.env.shape.op_timeout < Duration::from_secs(1) {
+        note_fault(world, "requests may time out before a checkpoint ends");
     }
     add_players(world);
     play_through_faults(world)?;
@@ -54,6 +59,9 @@ pub fn run(seed: u64) -> Result<Summary, String> {
     }
     world.env.is_settling = true;
     wait(world, "every session has settled", World::are_clients_done)?;
+    if world.env.shape.has_night {
+        sleep_through_the_night(world)?;
+    }
     audit(world, false)?;
 
     note_fault(world, "the final loss of power");
@@ -101,8 +109,21 @@ fn play_through_faults(world: &mut World) -> Result<(), String> {
             await_health(world)?;
         }
     }
+    world.env.is_storming = false;
     finish_faults(world, &mut nemesis);
     Ok(())
+}
+
+/// Long enough for receipts and recovery cuts to expire. Then there is more play, and more faults.
+fn sleep_through_the_night(world: &mut World) -> Result<(), String> {
+    world.run_for(world.env.shape.settings.retention() + Duration::from_secs(10));
+    world.env.is_settling = false;
+    note_fault(world, "the morning");
+    add_players(world);
+    play_through_faults(world)?;
+    await_health(world)?;
+    world.env.is_settling = true;
+    wait(world, "every session has settled", World::are_clients_done).map(drop)
 }
 
 fn finish_faults(world: &mut World, nemesis: &mut Nemesis) {
@@ -126,10 +147,12 @@ fn audit(world: &mut World, reads: bool) -> Result<(), String> {
 fn await_health(world: &mut World) -> Result<Duration, String> {
     let since = world.env.now;
     wait(world, "the cluster is healthy", |world| {
-        let is_well = |(asked, status): &(_, tidemark_wire::ClusterStatus)| {
-            *asked >= since && status.healthy && status.draining.is_empty()
-        };
-        world.is_all_started() && world.env.status.as_ref().is_some_and(is_well)
+        let Some((asked, status)) = &world.env.status else { return false };
+        let draining = world.env.draining;
+        let mut copies = status.shards.iter().flat_map(|shard| &shard.placement.copies);
+        let is_drained =
+            status.draining == draining.as_slice() && copies.all(|&node| Some(node) != draining);
+        world.is_all_started() && *asked >= since && status.healthy && is_drained
     })
 }
 

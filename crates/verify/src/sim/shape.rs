@@ -35,6 +35,8 @@ pub struct Shape {
     pub max_latency_us: u64,
     pub max_disk_us: u64,
     pub max_store_us: u64,
+    /// Whether the cluster is left idle, at the end, until all that it retains has expired.
+    pub has_night: bool,
     pub op_timeout: Duration,
     /// How many shards a player that roams may use.
     pub roaming: usize,
@@ -66,6 +68,7 @@ impl Shape {
             lease: millis(&[200, 300, 600], 600),
         };
         let (op_timeout, evict) = (millis(&[150, 500, 2000], 5000), millis(&[0, 500, 4000], 4000));
+        let is_forgetful = settings.session_ttl < Duration::from_secs(60);
         Shape {
             weather,
             founders: (0..nodes).map(|_| dice.pick(&[1, 1, 2])).collect(),
@@ -78,6 +81,7 @@ impl Shape {
             max_latency_us: dice.pick(&[100, 1000, 6000]),
             max_disk_us: dice.pick(&[400, 4000, 30_000]),
             max_store_us: dice.pick(&[400, 4000, 20_000]),
+            has_night: is_forgetful && dice.chance(0.02),
             op_timeout,
             roaming: dice.pick(&[1, shards, shards, shards]),
             max_think_us: dice.pick(&[50_000, 200_000, 400_000]),
@@ -88,18 +92,19 @@ impl Shape {
 
 /// Each worker process gets its own.
 pub fn draw_tuning(dice: &mut Dice) -> Tuning {
-    let usual = Tuning::default();
+    // With the least of both, a snapshot would take longer than the run.
+    let (chunk_bytes, window_bytes) =
+        dice.pick(&[(64, 16_384), (512, 4096), (64, 2 << 20), (8192, 2 << 20)]);
+    // A copy can keep up only if the log is retained for as long as its window may hold it back.
+    let (retained_bytes, log_window_bytes) =
+        dice.pick(&[(0, 8 << 20), (20_000, 8192), (32 << 20, 8192), (32 << 20, 8 << 20)]);
     Tuning {
         checkpoint: dice.millis(10..160),
         max_uncommitted_bytes: dice.pick(&[1000, 1 << 20, 1 << 20]),
         min_log_bytes: dice.pick(&[10_000, 50_000, 200_000]),
         snapshot_step_bytes: dice.pick(&[64, 256, 4096]),
-        snapshot_chunk_bytes: dice.pick(&[64, 512, 8192]),
-        log: Limits {
-            retained_bytes: dice.pick(&[0, 20_000, usual.log.retained_bytes]),
-            log_window_bytes: dice.pick(&[8192, usual.log.log_window_bytes]),
-            snapshot_window_bytes: dice.pick(&[4096, 16_384, usual.log.snapshot_window_bytes]),
-        },
-        ..usual
+        snapshot_chunk_bytes: chunk_bytes,
+        log: Limits { retained_bytes, log_window_bytes, snapshot_window_bytes: window_bytes },
+        ..Tuning::default()
     }
 }

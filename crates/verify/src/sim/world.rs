@@ -53,9 +53,9 @@ pub struct World {
 }
 
 impl World {
-    pub fn new(seed: u64) -> World {
+    pub fn new(env: Env) -> World {
         World {
-            env: Env::new(seed),
+            env,
             processes: Vec::new(),
             alarms: BinaryHeap::new(),
             restarts: BTreeMap::new(),
@@ -101,6 +101,9 @@ impl World {
     /// Powers a node on. Its servers start a moment later, in any order.
     pub fn boot(&mut self, host: Host) {
         let env = &mut self.env;
+        if env.lost == Some(host) {
+            return;
+        }
         env.network.powered_off.remove(&host);
         let workers = (0..env.machines[host].workers).map(Role::Worker);
         let coordinator = (host < env.shape.coordinators).then_some(Role::Coordinator);

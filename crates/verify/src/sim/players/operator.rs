@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidemark_dpr::Time;
+use tidemark_dpr::{Time, Version};
 use tidemark_wire::{Event, Frame, Frames, Link, Links, Message};
 
 use crate::sim::env::Env;
@@ -18,6 +18,8 @@ pub struct Operator {
     /// For each coordinator, its link and when the question that is out on it was asked.
     lines: Vec<Option<(Link, Option<Time>)>>,
     due: Time,
+    /// The highest `committed` of each shard, and when it was heard.
+    last: (Time, Vec<Version>),
 }
 
 impl Operator {
@@ -27,7 +29,14 @@ impl Operator {
         if let Some(Ok(Frame::Message(message))) = Frames(bytes).next()
             && let Message::Status(status) = *message
         {
-            env.status = Some((asked, *status));
+            let committed = status.shards.iter().map(|shard| shard.committed);
+            let (heard_at, before) = &self.last;
+            let is_lower = committed.clone().zip(before).any(|(now, &before)| now < before);
+            assert!(asked < *heard_at || !is_lower, "the status showed `committed` going down");
+            if !is_lower {
+                self.last = (env.now, committed.collect());
+                env.status = Some((asked, *status));
+            }
         }
     }
 

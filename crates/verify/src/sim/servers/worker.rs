@@ -77,7 +77,7 @@ impl WorkerProcess {
         }
         for thread in self.threads.values_mut() {
             if thread.due.is_none() && (thread.done.is_some() || !thread.tasks.is_empty()) {
-                thread.due = Some(env.now + env.dice.micros(50..env.shape.max_disk_us));
+                thread.due = Some(env.now + env.disk_time());
             }
         }
     }
