@@ -25,5 +25,5 @@ pub use receipts::{
     Attempt, Caller, Claim, CorruptReceipts, Receipts, ReceiptsCursor, ReceiptsUndo, Stamp, Verdict,
 };
 pub use session::{AckError, Edge, Rollback, Session, SessionId, Standing};
-pub use time::{Now, Time, WallTime};
+pub use time::{Now, Time, WallTime, WallWatch};
 pub use versions::{Checkpoint, Versions};

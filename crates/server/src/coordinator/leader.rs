@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidemark_dpr::probe::{planted, reached};
-use tidemark_dpr::{CutFinder, Deps, Incarnation, NodeId, Now, ShardId, Time, Version};
+use tidemark_dpr::{CutFinder, Deps, Incarnation, NodeId, Now, ShardId, Time, Version, WallWatch};
 use tidemark_wire::{
     Beat, Change, Feed, Join, Link, Links, Message, Node, Phase, Pulse, Revision, ShardReport,
     ShardState, Step, View, WorkerId,
@@ -18,7 +18,7 @@ use super::placement::Plans;
 use super::record::{self, Record};
 use super::rollback::Failure;
 use super::roster::Roster;
-use super::{CoordinatorConfig, Swap};
+use super::{CoordinatorConfig, Swap, standby};
 
 const REVIEW_EVERY: Duration = Duration::from_millis(25);
 /// However much is happening, decisions are batched this long.
@@ -28,9 +28,11 @@ const MIN_SEARCH_GAP: Duration = Duration::from_millis(1);
 const BEAT_PATIENCE: Duration = Duration::from_millis(20);
 /// How often a leader writes to a shared store just to show the standbys that it lives.
 const WRITE_EVERY: Duration = Duration::from_millis(100);
+/// A swap that has taken this long may hold up grants for long enough to worry workers.
+const SLOW_WRITE: Duration = Duration::from_millis(20);
 const ABDICATE_AFTER: Duration = Duration::from_secs(1);
-/// Recovery cuts age by the wall clock, so a new leader with a wild clock waits before judging.
-const FORGET_AFTER_LEADING: Duration = Duration::from_secs(600);
+/// Recovery cuts age by the wall clock, but only by one that has not jumped for this long.
+const TRUST_CLOCK_AFTER: Duration = Duration::from_secs(600);
 
 struct LeaseRequest {
     link: Link,
@@ -70,9 +72,14 @@ pub(super) struct Leader {
     /// The highest version open in `view`'s world-line.
     pub highest: Version,
     pub since: Time,
+    wall_clock: WallWatch,
     term: Revision,
     next: Batch,
     writing: Option<(Revision, Batch)>,
+    /// When the latest swap began.
+    wrote_at: Time,
+    /// When the latest swap that succeeded began.
+    led_at: Option<Time>,
     has_new_reports: bool,
     reviewed_at: Time,
     review_at: Time,
@@ -84,8 +91,9 @@ impl Leader {
     pub fn new(
         config: CoordinatorConfig,
         Record { view, positions, .. }: Record,
-        now: Time,
+        now: Now,
     ) -> Leader {
+        let (wall_clock, now) = (WallWatch::new(now), now.time);
         let mut finder = CutFinder::new(view.frontier.cut.clone(), positions);
         for (shard, placement) in ShardId::all(view.settings.shards).zip(&view.layout.shards) {
             finder.set_in_service(shard, !matches!(placement.phase, Phase::Loading(_)));
@@ -98,9 +106,12 @@ impl Leader {
             plans: Plans::default(),
             highest: view.frontier.cut.highest().next(),
             since: now,
+            wall_clock,
             term: view.revision,
             next: Batch::default(),
             writing: None,
+            wrote_at: now,
+            led_at: None,
             has_new_reports: false,
             reviewed_at: Time::default(),
             review_at: now,
@@ -122,6 +133,11 @@ impl Leader {
     /// Whether a standby might do better.
     pub fn is_isolated(&self, now: Time) -> bool {
         self.config.is_store_shared && self.roster.isolated_for(now) > ABDICATE_AFTER
+    }
+
+    /// Whether a standby could have taken over, and committed more, with no word to this leader.
+    pub fn may_be_deposed(&self, now: Time) -> bool {
+        self.config.is_store_shared && self.led_at.is_none_or(|at| now - at >= standby::PATIENCE)
     }
 
     /// Returns a link that this one replaces.
@@ -177,6 +193,10 @@ impl Leader {
         if let Some(beat) = pulse.beat {
             let request = LeaseRequest { link, holder: member.incarnation, beat, arrived: now };
             self.next.leases.insert(worker, request);
+            if self.writing.is_some() && now - self.wrote_at > SLOW_WRITE {
+                // The store may be slow. The worker must not conclude that its link is dead.
+                links.send(link, &Message::Highest(self.view.frontier.worldline, self.highest));
+            }
             let is_free =
                 beat.is_urgent || !self.config.is_store_shared || pulse.revision <= self.term;
             self.write_within(now, if is_free { Duration::ZERO } else { BEAT_PATIENCE });
@@ -303,13 +323,14 @@ impl Leader {
         if self.config.is_store_shared || !batch.changes.is_empty() {
             swap.next = Revision(expected.0 + 1);
         }
-        self.writing = Some((swap.next, batch));
+        (self.writing, self.wrote_at) = (Some((swap.next, batch)), now);
         Some(swap)
     }
 
     pub fn handle_swapped(&mut self, now: Time, links: &mut Links) {
         let (revision, Batch { changes, leases, askers }) =
             self.writing.take().expect("a swap was out");
+        self.led_at = Some(self.wrote_at);
         if !changes.is_empty() {
             self.announce(
                 Step { revision, changes, fenced: self.announced.frontier.fenced },
@@ -345,11 +366,12 @@ impl Leader {
     }
 
     fn forget_old_recoveries(&mut self, now: Now) {
+        let is_steady = self.wall_clock.steady_for(now) > TRUST_CLOCK_AFTER;
         let Some((&ended, oldest)) = self.view.frontier.recoveries.first_key_value() else {
             return;
         };
         let age = Duration::from_millis(now.wall.0.saturating_sub(oldest.at.0));
-        if age > self.view.settings.retention() && now.time - self.since > FORGET_AFTER_LEADING {
+        if age > self.view.settings.retention() && is_steady {
             reached("coordinator: forgets a recovery cut");
             self.decide(Change::Forget(ended));
         }

@@ -132,7 +132,7 @@ impl Coordinator {
                 Progress::Refuse(reason) => self.refusal = Some(reason),
                 Progress::Lead(record) => {
                     tracing::info!(revision = record.view.revision.0, "leading");
-                    let leader = Leader::new(self.config.clone(), *record, now.time);
+                    let leader = Leader::new(self.config.clone(), *record, now);
                     self.role = Role::Leader(Box::new(leader));
                     for (link, join) in self.visitors.clone() {
                         join.into_iter().for_each(|join| self.welcome(now.time, link, join));
@@ -196,6 +196,12 @@ impl Coordinator {
                 if let Some(Some(join)) = self.visitors.get(&link) {
                     leader.handle_pulse(now, link, join.worker, pulse, &mut self.links);
                 }
+            }
+            (Message::GetStatus | Message::SetDraining(..), Role::Leader(leader))
+                if leader.may_be_deposed(now) =>
+            {
+                let excuse = "this coordinator is waiting for its store, and may no longer lead";
+                self.links.send(link, &Message::Refused(excuse.to_owned()));
             }
             (Message::GetStatus, Role::Leader(leader)) => {
                 leader.handle_get_status(now, link, &mut self.links);

@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{NodeId, ShardId, Time};
-use tidemark_wire::{Change, Copies, Join, Phase, Placement, ShardState, Stage, WorkerId};
+use tidemark_wire::{
+    Change, Copies, Join, Phase, Placement, Revision, ShardState, Stage, WorkerId,
+};
 
 use super::leader::Leader;
 
@@ -40,6 +42,8 @@ pub(super) struct Plans {
     attempts: BTreeMap<ShardId, Attempt>,
     moves: BTreeMap<ShardId, NodeId>,
     leaving_since: BTreeMap<ShardId, Time>,
+    /// The revision that began each retirement. An owner's word from before it is about another.
+    retiring_since: BTreeMap<ShardId, Revision>,
 }
 
 impl Plans {
@@ -306,6 +310,11 @@ impl Leader {
             !census.0[usize::from(node.0)].is_going && Some(**node) != placement.retiring
         };
         let staying = placement.copies.iter().filter(is_staying).count();
+        if staying < full && placement.retiring.is_some_and(|node| !census.of(node).is_going) {
+            // It was spare, but another has been lost since, and it may be the only one left.
+            reached("coordinator: calls off a copy's retirement");
+            return self.update(shard, |placement| placement.retiring = None);
+        }
         if staying < full && full > 1 && placement.copies.len() < MAX_COPIES {
             // Only a live owner can fill a new copy.
             let others = census.willing().filter(|(node, _)| !placement.copies.contains(node));
@@ -323,7 +332,8 @@ impl Leader {
             return;
         }
         if let Some(retiring) = placement.retiring {
-            if state.retired == Some(retiring) {
+            let since = self.plans.retiring_since.get(&shard).copied().unwrap_or_default();
+            if state.retired == Some(retiring) && self.heard[shard.index()].revision >= since {
                 reached("coordinator: retires a copy");
                 self.update(shard, |placement| {
                     placement.copies.retain(|node| *node != retiring);
@@ -343,6 +353,7 @@ impl Leader {
             let spare = placement.copies.iter().copied().filter(is_spare).max_by_key(urgency);
             if let Some(node) = spare.filter(|node| census.of(*node).is_going || staying > full) {
                 census.of(node).copies -= 1;
+                self.plans.retiring_since.insert(shard, self.next_revision());
                 self.update(shard, |placement| placement.retiring = Some(node));
             }
         }

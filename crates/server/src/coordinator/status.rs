@@ -82,6 +82,15 @@ impl Leader {
                 state.stalled_for.as_millis()
             ));
         }
+        // A copy that follows the log may still lag, and an operator who sees no problem may take
+        // the next disk away.
+        if state.holders.len() < self.view.settings.copies {
+            let why = trouble().unwrap_or_else(|| "the others are catching up".to_owned());
+            return Some(format!(
+                "only {} copies hold all that is committed: {why}",
+                state.holders.len()
+            ));
+        }
         let is_up = |node: NodeId| self.roster.is_up(now, layout, layout.worker_on(node, shard));
         let is_good = |copy: &&CopyStatus| {
             copy_problem(copy).is_none()

@@ -19,7 +19,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use tidemark_dpr::probe::planted;
-use tidemark_dpr::{Incarnation, Now, ShardId, Time, Version};
+use tidemark_dpr::{Incarnation, Now, ShardId, Time, Version, WallWatch};
 use tidemark_log::Limits;
 use tidemark_wire::{Event, Link, Links, Member, Message, Trust, View, WorkerId};
 
@@ -118,6 +118,7 @@ pub struct Worker {
     /// The highest open version that this worker has heard of in this world-line.
     highest: Version,
     is_out_of_memory: bool,
+    wall_clock: WallWatch,
     /// When a shard next needs attention: a checkpoint, a job to send, a report.
     tend_at: Time,
     chores_at: Time,
@@ -141,6 +142,7 @@ impl Worker {
             garbage: Vec::new(),
             highest: Version::default(),
             is_out_of_memory: false,
+            wall_clock: WallWatch::new(now),
             tend_at: now.time,
             chores_at: now.time,
             stop_at: None,

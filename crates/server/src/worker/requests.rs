@@ -22,6 +22,9 @@ const MAX_UNSENT_BYTES: usize = 64 << 20;
 const MAX_JUMP: u64 = 1 << 20;
 /// How many keys a shard may expire between two batches of requests.
 const EXPIRY_STEP: usize = 128;
+/// Receipts expire only by a wall clock that has not jumped for this long. A gateway may share the
+/// clock, and between them they would have every older token refused.
+const TRUST_CLOCK_AFTER: Duration = Duration::from_secs(600);
 
 /// A request's commands, all checked, so that it can be run whole or not at all.
 pub(super) struct Run<'a> {
@@ -174,7 +177,10 @@ impl Worker {
     /// A hint from before a rollback could name a request number that has since been reused.
     pub(super) fn release_receipts(&mut self, now: Time, releases: &[Release]) {
         let Some(view) = self.view.as_ref().filter(|_| self.is_open_for_work()) else { return };
-        for release in releases.iter().filter(|hint| hint.worldline == view.frontier.worldline) {
+        for release in releases
+            .iter()
+            .filter(|hint| hint.worldline == view.frontier.worldline || planted("take an old hint"))
+        {
             if let Some(shard) = self.shards.get_mut(release.shard).filter(|s| s.is_serving()) {
                 shard.receipts.release(Caller::session(release.session), release.number);
                 shard.note_changes(now);
@@ -189,10 +195,12 @@ impl Worker {
             return false;
         };
         let max_bytes = self.config.tuning.max_uncommitted_bytes;
+        let is_steady = self.wall_clock.steady_for(now) > TRUST_CLOCK_AFTER;
+        let retention = is_steady.then(|| view.settings.retention());
         let mut has_more = false;
         for shard in self.shards.iter_mut() {
             if shard.is_serving() && shard.has_room(now.time, view.settings.max_loss, max_bytes) {
-                has_more |= shard.expire(now, view.settings.retention(), EXPIRY_STEP);
+                has_more |= shard.expire(now, retention, EXPIRY_STEP);
             }
         }
         has_more

@@ -8,7 +8,7 @@ use tidemark_dpr::{
     Time, Verdict, Version, Versions, WallTime,
 };
 use tidemark_log::{CopyState, Writer};
-use tidemark_store::{Changes, Command, Store, Undo};
+use tidemark_store::{Changes, Command, Reply, Store, Undo};
 use tidemark_wire::{Outcome, Request, ShardState, Stage};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -157,16 +157,22 @@ impl Shard {
             self.operations += 1;
             rest = after;
         }
-        if let Some(claim) = claim {
+        let is_failure = || matches!(Reply::decode(&out[start..]), Ok((Reply::Error(_), _)));
+        if let Some(claim) =
+            claim.filter(|_| !(planted("keep no receipt of a failure") && is_failure()))
+        {
             self.receipts.record(&claim, open, &out[start..]);
         }
         Outcome::Ran(open)
     }
 
     /// Deletes up to `count` expired keys and receipts, as logged writes. Says if more keys are due.
-    pub fn expire(&mut self, now: Now, retention: Duration, count: usize) -> bool {
+    /// With no `retention`, every receipt is kept.
+    pub fn expire(&mut self, now: Now, retention: Option<Duration>, count: usize) -> bool {
         let has_more = self.store.expire(now.wall, &mut self.changes, count);
-        self.receipts.sweep(now.wall, retention, count / 16);
+        if let Some(retention) = retention {
+            self.receipts.sweep(now.wall, retention, count / 16);
+        }
         self.note_changes(now.time);
         has_more
     }

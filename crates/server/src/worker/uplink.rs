@@ -41,6 +41,8 @@ pub(super) struct Uplink {
     /// Whether the leader's whole view has come. Nothing is said to it before.
     is_in_step: bool,
     lease_until: Time,
+    /// When the oldest beat was sent that the leader has said nothing since.
+    unanswered_since: Option<Time>,
     /// The term of a leader that has asked for a flush of this world-line.
     flush_for: Option<Revision>,
     has_said_flushed: bool,
@@ -118,6 +120,7 @@ impl Uplink {
         }
         let beat = Beat { number: self.next_beat, sent: now, is_urgent };
         self.next_beat += 1;
+        self.unanswered_since.get_or_insert(now);
         self.beat_at = now + lease / BEATS_PER_LEASE;
         (self.is_beat_wanted, self.is_urgent_beat_out) = (false, is_urgent);
         Some(beat)
@@ -126,6 +129,7 @@ impl Uplink {
 
 impl Worker {
     pub(super) fn connect_to_coordinators(&mut self, now: Time) {
+        self.leave_silent_leader(now);
         for index in 0..self.uplink.coordinators.len() {
             let coordinator = &mut self.uplink.coordinators[index];
             if self.uplink.leader.is_some() {
@@ -155,6 +159,16 @@ impl Worker {
         }
     }
 
+    /// A link can die with no word to this end, and TCP takes longer than a lease to notice. So a
+    /// silent one is replaced while there is still time to be heard on the next.
+    fn leave_silent_leader(&mut self, now: Time) {
+        let Some((leader, view)) = self.uplink.leader.zip(self.view.as_ref()) else { return };
+        if self.uplink.unanswered_since.is_some_and(|since| now - since > view.settings.lease / 2) {
+            reached("worker: replaces a silent link to the leader");
+            self.close(now, leader);
+        }
+    }
+
     pub(super) fn handle_coordinator(&mut self, now: Now, link: Link, message: Message) {
         let worldline = self.view.as_ref().map(|view| view.frontier.worldline);
         let uplink = &mut self.uplink;
@@ -174,6 +188,7 @@ impl Worker {
             Message::Flush(of) if Some(of) == worldline => uplink.flush_for = Some(uplink.term),
             _ => {}
         }
+        self.uplink.unanswered_since.take_if(|_| self.uplink.leader == Some(link));
         self.tend_at = now.time;
     }
 

@@ -25,6 +25,8 @@ enum Fault {
     Blackout,
     BadDisk,
     Isolate,
+    /// A rollback that one node does not hear of, while its lease still runs.
+    Ambush,
     Cut,
     Delay,
     Sever,
@@ -42,7 +44,7 @@ const GENTLE: [Fault; 7] = {
     use Fault::*;
     [CrashCoordinator, CrashGateway, StopWorker, StopAllWorkers, Sever, Drain, AddNode]
 };
-const HARSH: [Fault; 17] = {
+const HARSH: [Fault; 18] = {
     use Fault::*;
     [
         CrashWorker,
@@ -54,6 +56,7 @@ const HARSH: [Fault; 17] = {
         BadDisk,
         BadDisk,
         Isolate,
+        Ambush,
         Cut,
         Delay,
         DiskStall,
@@ -176,6 +179,10 @@ impl Nemesis {
             Fault::Blackout => return Some(power_off(world, 0..world.env.nodes)),
             Fault::BadDisk => return self.harm_disk(world, host),
             Fault::Isolate | Fault::Cut => return Some(cut(world, host, fault == Fault::Isolate)),
+            Fault::Ambush => {
+                crash(world, |role| matches!(role, Role::Worker(_)), span / 50)?;
+                return Some(cut(world, host, true));
+            }
             Fault::Delay => {
                 env.network.delays.insert(host, env.dice.millis(4..500));
                 return Some(Cure::Hasten(host));
@@ -196,7 +203,9 @@ impl Nemesis {
             Fault::ClockJump => return jump_clock(world, host),
             Fault::Drain => {
                 env.draining = None;
-                env.draining = env.has_spare_node().then_some(NodeId(host as u16));
+                let mut known = env.status.iter().flat_map(|(_, status)| &status.workers);
+                let node = known.find(|it| it.worker.node == NodeId(host as u16));
+                env.draining = node.map(|it| it.worker.node).filter(|_| env.has_spare_node());
                 return Some(if env.dice.chance(0.5) { Cure::Undrain } else { Cure::Nothing });
             }
             Fault::AddNode => {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidemark_dpr::WorldLine;
+use tidemark_dpr::{Time, WorldLine};
 use tidemark_wire::Trust;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -46,9 +46,6 @@ pub fn run(seed: u64) -> Result<Summary, String> {
     } else {
         note_fault(world, "the cluster is not founded yet");
     }
-    if world.env.shape.op_timeout < Duration::from_secs(1) {
-        note_fault(world, "requests may time out before a checkpoint ends");
-    }
     add_players(world);
     play_through_faults(world)?;
 
@@ -61,6 +58,10 @@ pub fn run(seed: u64) -> Result<Summary, String> {
     wait(world, "every session has settled", World::are_clients_done)?;
     if world.env.shape.has_night {
         sleep_through_the_night(world)?;
+    }
+    if world.env.shape.op_timeout < Duration::from_secs(1) {
+        let (what, ended) = ("timeouts shorter than a commit may take".into(), world.env.now);
+        world.env.history.faults.push(Fault { what, began: Time(0), ended, may_roll_back: false });
     }
     audit(world, false)?;
 

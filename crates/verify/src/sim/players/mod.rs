@@ -76,7 +76,7 @@ impl Player {
             return Some(Move::Retry(op));
         }
         // A player that has been told sometimes goes on regardless, and must be refused.
-        if let Some(worldline) = self.told.filter(|_| env.is_settling || env.dice.chance(0.6)) {
+        if let Some(worldline) = self.told.filter(|_| env.is_settling || env.dice.chance(0.3)) {
             return Some(Move::Ack(worldline));
         }
         if env.is_settling {
@@ -120,7 +120,8 @@ impl Player {
 
     /// Thinks before its next move, and now and then sleeps through whatever happens.
     pub fn rest(&mut self, env: &mut Env) {
-        let think = env.dice.micros(200..env.shape.max_think_us);
+        let longest_us = if self.told.is_some() { 10_000 } else { env.shape.max_think_us };
+        let think = env.dice.micros(200..longest_us);
         let is_sleepy = !env.is_settling && env.dice.chance(0.008);
         self.due = Some(env.now + if is_sleepy { env.dice.millis(200..3200) } else { think });
     }

@@ -10,6 +10,7 @@ use crate::sim::network::Me;
 use crate::sim::process::{Inbox, Program, Wires};
 
 const ASK_EVERY: Duration = Duration::from_millis(100);
+const PATIENCE: Duration = Duration::from_millis(400);
 
 #[derive(Default)]
 pub struct Operator {
@@ -33,6 +34,13 @@ impl Operator {
             let (heard_at, before) = &self.last;
             let is_lower = committed.clone().zip(before).any(|(now, &before)| now < before);
             assert!(asked < *heard_at || !is_lower, "the status showed `committed` going down");
+            // An operator who sees `healthy` may take the next disk away.
+            let mut states = status.shards.iter().filter_map(|shard| shard.state.as_ref());
+            let is_safe = states.all(|state| state.holders.len() >= status.settings.copies);
+            assert!(
+                is_safe || !status.healthy,
+                "healthy, yet too few disks hold what is committed"
+            );
             if !is_lower {
                 self.last = (env.now, committed.collect());
                 env.status = Some((asked, *status));
@@ -42,9 +50,9 @@ impl Operator {
 
     /// A drain may be refused, so every other question is for the status alone.
     fn question(env: &mut Env) -> Message {
-        let draining = env.status.as_ref().and_then(|(_, status)| status.draining.first().copied());
-        match (draining, env.draining) {
-            (Some(node), wanted) if wanted != draining => Message::SetDraining(node, false),
+        let mut draining = env.status.iter().flat_map(|(_, status)| status.draining.clone());
+        match (draining.find(|&node| Some(node) != env.draining), env.draining) {
+            (Some(unwanted), _) => Message::SetDraining(unwanted, false),
             (None, Some(node)) if env.dice.chance(0.5) => Message::SetDraining(node, true),
             _ => Message::GetStatus,
         }
@@ -62,7 +70,10 @@ impl Program for Operator {
             self.due = env.now + ASK_EVERY;
             self.lines.resize(env.shape.coordinators, None);
             for (line, address) in self.lines.iter_mut().zip(env.coordinators()) {
-                line.take_if(|(link, _)| !self.links.is_open(*link));
+                let is_dead = |&mut (link, asked): &mut (Link, Option<Time>)| {
+                    !self.links.is_open(link) || asked.is_some_and(|at| env.now - at > PATIENCE)
+                };
+                line.take_if(is_dead).inspect(|&(link, _)| self.links.close(link));
                 let (link, asked) = line.get_or_insert_with(|| (self.links.connect(address), None));
                 if asked.is_none() {
                     *asked = Some(env.now);

@@ -71,7 +71,7 @@ impl RedisClient {
     }
 
     fn send(&mut self, env: &mut Env, me: Me, lines: Vec<(Option<Ask>, String)>) -> Socket {
-        if self.has_token() && env.dice.chance(0.3) {
+        if self.has_token() && (self.player.told.is_some() || env.dice.chance(0.3)) {
             self.socket.take().inspect(|&socket| env.close(socket));
         }
         let socket = *self.socket.get_or_insert_with(|| {
