@@ -5,7 +5,7 @@
 #   scripts/redis-cluster.sh usage DIR     CPU seconds and resident bytes of all masters, as JSON
 #   scripts/redis-cluster.sh stop DIR      ends the masters that `start` began; their files stay
 #
-# Masters listen on PORT, PORT+1, … and on those plus 10000, and own equal runs of slots.
+# Masters listen on PORT, PORT+1, … and gossip on as many ports after those. They own equal runs of slots.
 # To confine them to some cores, run `start` under taskset.
 set -euo pipefail
 
@@ -39,6 +39,7 @@ start() {
         port=$((first + i))
         mkdir "$dir/$port"
         (cd "$dir/$port" && exec redis-server --bind 127.0.0.1 --port "$port" --cluster-enabled yes \
+            --cluster-port $((port + masters)) \
             --appendonly yes --appendfsync "$fsync" --save '' >redis.log 2>&1 </dev/null) &
         echo $! >>"$dir/pids"
         # Anything else that already listens there is left alone.
@@ -46,7 +47,7 @@ start() {
         redis-cli -p "$port" CLUSTER ADDSLOTSRANGE \
             $((i * 16384 / masters)) $(((i + 1) * 16384 / masters - 1)) >/dev/null
         redis-cli -p "$port" CLUSTER SET-CONFIG-EPOCH $((i + 1)) >/dev/null
-        ((i == 0)) || redis-cli -p "$port" CLUSTER MEET 127.0.0.1 "$first" >/dev/null
+        ((i == 0)) || redis-cli -p "$port" CLUSTER MEET 127.0.0.1 "$first" $((first + masters)) >/dev/null
     done
     for ((i = 0; i < masters; i++)); do
         await says $((first + i)) cluster_state:ok CLUSTER INFO

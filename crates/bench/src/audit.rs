@@ -51,6 +51,8 @@ pub fn audit(
         }
         Ok(())
     });
+    let shape = &world.workload.world;
+    bulk.expect_replies_of(shape.state_bytes[1].max(16 * shape.items as usize));
     for (done, player) in stripe.iter(world.players.total).enumerate() {
         for (kind, question, name) in [
             (Kind::Gold, Question::Gold { player }, "GET"),

@@ -15,7 +15,7 @@ use crate::target::Target;
 
 const KEY: &[u8] = b"bench:barrier";
 /// The slowest part may still be loading.
-const MAX_WAIT: Duration = Duration::from_secs(1_800);
+const MAX_WAIT: Duration = Duration::from_secs(600);
 const POLL_EVERY: Duration = Duration::from_millis(2);
 
 #[derive(Clone, Copy, PartialEq)]

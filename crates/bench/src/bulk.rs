@@ -19,6 +19,7 @@ const MAX_RUN_COMMANDS: usize = 256;
 /// What one thread may hold unsent, over all shards.
 const MAX_GATHERED_BYTES: usize = 4 << 20;
 const MAX_RUN_BYTES: usize = 32 << 10;
+const MAX_RUN_REPLY_BYTES: usize = 256 << 10;
 
 /// With no commands, it stands for a wait until the session is committed.
 pub struct Run<Q> {
@@ -38,6 +39,7 @@ pub struct Bulk<'l, L, Q, F> {
     on_reply: F,
     gathering: Vec<Run<Q>>,
     run_bytes: usize,
+    run_commands: usize,
     idle: Vec<Session>,
     has_lost: bool,
     /// A copy of the run being sent, since the run itself travels as the tag.
@@ -54,11 +56,17 @@ where
             on_reply,
             gathering: ShardId::all(shards).map(Run::new).collect(),
             run_bytes: (MAX_GATHERED_BYTES / shards).min(MAX_RUN_BYTES),
+            run_commands: MAX_RUN_COMMANDS,
             idle: (0..SESSIONS).map(|_| link.new_session()).collect(),
             has_lost: false,
             scratch: Vec::new(),
             link,
         }
+    }
+
+    /// Shortens runs to suit replies of this size.
+    pub fn expect_replies_of(&mut self, bytes: usize) {
+        self.run_commands = (MAX_RUN_REPLY_BYTES / bytes.max(1)).min(MAX_RUN_COMMANDS);
     }
 
     /// Adds a command that is sure to run just before the shard's next.
@@ -71,7 +79,7 @@ where
     pub fn push(&mut self, shard: ShardId, question: Q, args: &[&[u8]]) -> Result<()> {
         self.push_first(shard, question, args);
         let run = &self.gathering[shard.index()];
-        if run.commands.len() >= self.run_bytes || run.questions.len() >= MAX_RUN_COMMANDS {
+        if run.commands.len() >= self.run_bytes || run.questions.len() >= self.run_commands {
             self.dispatch(shard)?;
         }
         Ok(())

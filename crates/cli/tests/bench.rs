@@ -4,7 +4,7 @@ mod common;
 
 use std::fs::File;
 use std::path::{Path, PathBuf};
-use std::process::Child;
+use std::process::{Child, Command};
 
 use common::{Cluster, eventually, tidemark, wait_for};
 use serde_json::Value;
@@ -44,7 +44,7 @@ impl Bench {
         std::fs::write(&workload, WORKLOAD).unwrap();
         let mut command = tidemark(["bench", "--json", "--warmup", "0"]);
         command.arg(workload).args(flags.split(' '));
-        if !flags.contains("--cluster") {
+        if !flags.contains("--cluster") && !flags.contains("--redis") {
             command.arg("--dir").arg(cluster.dir());
         }
         command.stdout(File::create(&report).unwrap()).stderr(File::create(&log).unwrap());
@@ -159,4 +159,31 @@ fn the_reports_of_two_parts_merge_into_one_that_balances() {
     assert!(merged.status.success(), "{merged:?}");
     assert_eq!(checked(serde_json::from_slice(&merged.stdout).unwrap()), sum);
     assert!(!merge(&parts[..1]).status.success());
+}
+
+#[test]
+fn a_redis_cluster_passes_the_same_checks() {
+    /// Stops the masters, however the test ends.
+    struct Masters(PathBuf);
+    impl Masters {
+        fn script(&self, verb: &str, args: &[&str]) -> bool {
+            let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/redis-cluster.sh");
+            Command::new(script).arg(verb).arg(&self.0).args(args).status().unwrap().success()
+        }
+    }
+    impl Drop for Masters {
+        fn drop(&mut self) {
+            self.script("stop", &[]);
+        }
+    }
+    let version = Command::new("redis-server").arg("--version").output();
+    if !version.is_ok_and(|output| String::from_utf8_lossy(&output.stdout).contains("v=7.")) {
+        return eprintln!("skipped: this test needs redis-server 7 on the PATH");
+    }
+    let place = Cluster::stopped();
+    let (masters, port) = (Masters(place.dir()), place.ports.first.to_string());
+    assert!(masters.script("start", &["3", "everysec", &port]));
+    let flags = format!("--seconds 1 --threads 2 --redis 127.0.0.1:{port}");
+    let report = Bench::start(&place, "run", &flags).clean_report();
+    assert_eq!((&report["shards"], &report["debits_worked_share"]), (&3.into(), &1.0.into()));
 }

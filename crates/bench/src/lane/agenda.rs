@@ -50,10 +50,12 @@ impl Agenda {
     }
 
     #[inline]
-    pub fn pop(&mut self, model: &Model, seats: &Seats, rng: &mut Rng) -> Plan {
+    pub fn pop(&mut self, now: Time, model: &Model, seats: &Seats, rng: &mut Rng) -> Plan {
         let soon = &mut self.plans[LOOKAHEAD / 2];
         if let Some(player) = seats.player_if_free(soon.seat) {
-            let operation = Operation::first(soon.action, player, soon.due, model.world, rng);
+            // With a rate of 0 nothing has a due time, but the busy players still drift.
+            let due = if soon.due == NEVER { now } else { soon.due };
+            let operation = Operation::first(soon.action, player, due, model.world, rng);
             model.prefetch(player, operation);
             soon.prepared = Some((player, operation));
         }

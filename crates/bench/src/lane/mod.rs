@@ -210,7 +210,7 @@ impl<'a, 'm, L: Link<Job>> Lane<'a, 'm, L> {
                 Some((_, action)) => Plan { due, action, seat: 0, prepared: None },
                 None => {
                     self.meter.offer(due, self.ops_per_action);
-                    Plan { due, ..self.agenda.pop(self.model, &self.seats, &mut self.rng) }
+                    Plan { due, ..self.agenda.pop(now, self.model, &self.seats, &mut self.rng) }
                 }
             };
             self.start(plan, now);

@@ -9,7 +9,8 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use tidemark_client::{Answer, Completion, Failure};
 use tidemark_dpr::{
-    Cut, Edge, Frontier, Recovery, Session, SessionId, ShardId, Standing, Time, Version, WallTime,
+    Cut, Edge, Frontier, Recovery, Rollback, Session, SessionId, ShardId, Standing, Time, Version,
+    WallTime,
 };
 use tidemark_store::{Changes, Command, Reply, Route, Store, Undo, encode_command, shard_of};
 use tidemark_wire::Revision;
@@ -34,6 +35,8 @@ pub struct Cluster {
     pub rollback_at: Option<u64>,
     /// Whether a rollback really undoes what it says was lost.
     pub undoes: bool,
+    /// Whether a session is told that it lost only its last operation.
+    pub understates_losses: bool,
     /// The store's clock runs this many times as fast as it should.
     pub clock_speed: u64,
     began: Instant,
@@ -55,6 +58,7 @@ impl Fake {
             rollback_every: None,
             rollback_at: None,
             undoes: true,
+            understates_losses: false,
             clock_speed: 1,
             began: Instant::now(),
             store: Store::new(1),
@@ -187,6 +191,9 @@ impl<T> Link<T> for FakeLink<T> {
         }
         for (mut session, request, tag) in std::mem::take(&mut self.calls) {
             let result = match (session.catch_up(&cluster.frontier), request) {
+                (Standing::Lost(loss), _) if cluster.understates_losses => {
+                    Err(Failure::Lost(Rollback { kept: loss.issued - 1, ..loss }))
+                }
                 (Standing::Lost(rollback), _) => Err(Failure::Lost(rollback)),
                 (_, Some(Request { shard, commands, count })) => {
                     let at = Edge { shard, version: cluster.open_version() };

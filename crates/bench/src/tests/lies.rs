@@ -194,3 +194,15 @@ fn a_cluster_that_keeps_what_it_said_was_lost_is_wrong() {
     let fake = Fake::new(|cluster| (cluster.rollback_every, cluster.undoes) = (Some(1_013), false));
     assert_blamed(&play(&fake, &settings("[mix]\nloot = 1")), "an inventory must");
 }
+
+#[test]
+fn a_session_must_be_told_of_exactly_what_the_cut_took() {
+    let understating = |mix| {
+        let fake = Fake::new(|cluster| {
+            (cluster.rollback_every, cluster.understates_losses) = (Some(1_013), true)
+        });
+        play(&fake, &settings(&format!("[skew]\nactor = 1\n[mix]\n{mix} = 1")))
+    };
+    assert_blamed(&understating("loot"), "does not agree with the cut");
+    assert_blamed(&understating("peek"), "but sessions were told of");
+}
