@@ -13,7 +13,7 @@ runs the whole generator against clusters that each break one rule, and the repo
 2. *Bounds from constants alone,* such as "between zero and all the gold". No sharing, and nearly no check.
 3. *Bounds from what has been sent.* Chosen. A player is one cache line, which its own thread writes before it sends: gold
    spent, writes made. Others only read it. The one shared write is an atomic add to the payee's line, once a trade. I had
-   meant to have none, but without it a balance has no useful upper bound. With it, a credit that is off by one is caught.
+   meant to have none, but without it a balance has no useful upper bound. With it, the bounds meet for a quiet player.
 
 **The audit of gold.** A conserved total does not show a coin with the wrong player. Counting credits for each payee takes
 a 48 MB table on each thread, to be shipped between machines. Instead each player has a random odd weight, and a thread keeps
