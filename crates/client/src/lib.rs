@@ -31,7 +31,7 @@ mod reactor;
 pub use tidemark_store::Reply;
 pub use tidemark_wire::net::{Security, TlsFiles};
 
-pub use crate::core::{Answer, Call, Completion, Core, Failure, Mode};
+pub use crate::core::{Answer, Call, Completion, Core, Failure, Mode, Replies};
 pub use api::{Client, Config, Error, Operation, Rollback, Session};
 pub use discover::{ConnectError, discover, seeds_in};
 pub use reactor::{Options, Reactor};

@@ -22,7 +22,8 @@ pub use deps::Deps;
 pub use finder::{CutFinder, Report};
 pub use ids::{Incarnation, NodeId, Position, ShardId, Tenure, Version, WorldLine};
 pub use receipts::{
-    Attempt, Caller, Claim, CorruptReceipts, Receipts, ReceiptsCursor, ReceiptsUndo, Stamp, Verdict,
+    Attempt, Caller, Claim, CorruptReceipts, MAX_SLOTS, Receipts, ReceiptsCursor, ReceiptsUndo,
+    Stamp, Verdict,
 };
 pub use session::{AckError, Edge, Rollback, Session, SessionId, Standing};
 pub use time::{Now, Time, WallTime, WallWatch};

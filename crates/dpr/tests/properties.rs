@@ -75,7 +75,8 @@ struct Shard {
 
 impl Shard {
     fn claim(&self, slot: u16, attempt: Attempt) -> Claim {
-        let (caller, number) = (Caller::slot(1 << 70, slot), self.numbers[usize::from(slot)]);
+        let (caller, number) =
+            (Caller::Session(SessionId(slot.into())), self.numbers[usize::from(slot)]);
         Claim { caller, number, fingerprint: 0, stamp: Stamp(self.seconds), attempt }
     }
 
@@ -91,8 +92,7 @@ impl Shard {
                 self.receipts.check(&self.claim(slot, Attempt::Again), open);
             }
             Change::Release(slot) => {
-                let claim = self.claim(slot, Attempt::First);
-                self.receipts.release(claim.caller, claim.number);
+                self.receipts.release(SessionId(slot.into()), self.numbers[usize::from(slot)]);
             }
             Change::Sweep => self.receipts.sweep(WallTime(u64::MAX), Duration::from_secs(10), 4),
         }
@@ -104,11 +104,11 @@ fn contents(receipts: &Receipts) -> (Vec<Vec<u8>>, Stamp) {
     let mut bytes = Vec::new();
     let mut cursor = ReceiptsCursor::default();
     receipts.snapshot_step(&mut cursor, &mut bytes, 0);
-    let horizon = postcard::from_bytes(&bytes).unwrap();
+    let (_, horizon): (u8, Stamp) = postcard::from_bytes(&bytes).unwrap();
     let entry = |_| {
         let mut bytes = Vec::new();
         receipts.snapshot_step(&mut cursor, &mut bytes, 1);
-        postcard::take_from_bytes::<Stamp>(&bytes).unwrap().1.to_vec()
+        postcard::take_from_bytes::<(u8, Stamp)>(&bytes).unwrap().1.to_vec()
     };
     let mut entries: Vec<_> = (0..receipts.len()).map(entry).collect();
     entries.sort();

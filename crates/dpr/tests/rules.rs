@@ -54,7 +54,7 @@ fn session_at_risk() -> (Session, Frontier) {
 
 fn claim(number: u64, attempt: Attempt) -> Claim {
     Claim {
-        caller: Caller::session(SessionId(1)),
+        caller: Caller::Session(SessionId(1)),
         number,
         fingerprint: 7,
         stamp: Stamp(5),
@@ -205,9 +205,9 @@ fn a_failed_write_is_repeated_as_the_same_failure() {
 fn a_hint_releases_only_the_receipt_with_its_number() {
     let (mut receipts, second) = (Receipts::default(), claim(2, Attempt::First));
     receipts.record(&second, Version(1), b"ok");
-    receipts.release(second.caller, 1);
+    receipts.release(SessionId(1), 1);
     assert_eq!(receipts.len(), 1);
-    receipts.release(second.caller, 2);
+    receipts.release(SessionId(1), 2);
     assert!(receipts.is_empty());
 }
 
@@ -223,7 +223,7 @@ fn a_retry_pins_the_receipt_and_is_answered_in_the_pins_own_version() {
     assert!(receipts.is_changed(), "the pin must be logged");
 
     receipts.record(&claim(2, Attempt::First), Version(4), b"ok");
-    receipts.release(first.caller, 2);
+    receipts.release(SessionId(1), 2);
     assert_eq!(receipts.check(&first, Version(4)), Verdict::Stale);
 }
 
@@ -234,9 +234,52 @@ fn an_attempt_that_outlives_its_receipt_is_refused() {
     receipts.sweep(WallTime(900_000), Duration::from_secs(60), 10);
     assert_eq!(receipts.len(), 1, "one clock alone expires nothing");
 
-    let newer = Claim { caller: Caller::slot(9, 0), stamp: Stamp(900), ..old };
+    let newer = Claim { caller: Caller::Slot(9, 0), stamp: Stamp(900), ..old };
     receipts.record(&newer, Version(1), b"ok");
     receipts.sweep(WallTime(900_000), Duration::from_secs(60), 10);
     assert_eq!(receipts.len(), 1);
     assert_eq!(receipts.check(&old, Version(1)), Verdict::Stale);
+}
+
+fn in_slot(slot: u16, serial: u64) -> Claim {
+    Claim { caller: Caller::Slot(5, slot), ..claim(serial, Attempt::Again) }
+}
+
+#[test]
+fn a_slot_is_logged_once_a_version_with_its_last_reply() {
+    let log_of = |serials: std::ops::RangeInclusive<u64>| {
+        let (mut receipts, mut log) = (Receipts::default(), Vec::new());
+        serials
+            .for_each(|serial| receipts.record(&in_slot(3, serial), Version(1), &[serial as u8]));
+        receipts.seal(&mut log);
+        log
+    };
+    assert_eq!(log_of(1..=100), log_of(100..=100));
+
+    let mut replayed = Receipts::default();
+    replayed.apply(&log_of(1..=100)).unwrap();
+    let repeat = Verdict::Repeat { version: Version(1), replies: &[100] };
+    assert_eq!(replayed.check(&in_slot(3, 100), Version(9)), repeat);
+    assert_eq!(replayed.check(&in_slot(3, 99), Version(9)), Verdict::Stale);
+    assert_eq!(replayed.check(&in_slot(2, 99), Version(9)), Verdict::New);
+}
+
+#[test]
+fn undoing_a_version_empties_its_slots_and_no_others() {
+    let mut receipts = Receipts::default();
+    receipts.record(&in_slot(0, 1), Version(1), b"kept");
+    receipts.seal(&mut Vec::new());
+    receipts.record(&in_slot(1, 2), Version(2), b"lost");
+    let undo = receipts.seal(&mut Vec::new());
+    receipts.undo(undo);
+
+    let mut snapshot = Vec::new();
+    assert!(receipts.snapshot_step(&mut Default::default(), &mut snapshot, 100));
+    let mut loaded = Receipts::default();
+    loaded.apply(&snapshot).unwrap();
+    for mut receipts in [receipts, loaded] {
+        let kept = Verdict::Repeat { version: Version(1), replies: b"kept" };
+        assert_eq!(receipts.check(&in_slot(0, 1), Version(2)), kept);
+        assert_eq!(receipts.check(&in_slot(1, 2), Version(2)), Verdict::New);
+    }
 }

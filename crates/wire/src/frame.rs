@@ -2,7 +2,7 @@
 //!
 //! There is no batch frame. A batch is whatever one `write` carried, so it needs no timer.
 
-use tidemark_dpr::{Attempt, Edge, SessionId, ShardId, Stamp, Version, WorldLine};
+use tidemark_dpr::{Attempt, Edge, MAX_SLOTS, SessionId, ShardId, Stamp, Version, WorldLine};
 use zerocopy::little_endian::{U16, U32, U64, U128};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
@@ -156,7 +156,7 @@ impl<'a> Request<'a> {
         Some(Request {
             worldline: WorldLine(head.worldline.get()),
             shard: ShardId(head.shard.get()),
-            slot: head.slot.get(),
+            slot: Some(head.slot.get()).filter(|&slot| usize::from(slot) < MAX_SLOTS)?,
             serial: head.serial.get(),
             after: (after.version != Version(0)).then_some(after),
             stamp: Stamp(stamp.get()),

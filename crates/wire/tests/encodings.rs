@@ -24,7 +24,8 @@ fn edge() -> impl Strategy<Value = Edge> {
 
 prop_compose! {
     fn request()(
-        (worldline, shard, slot, serial, stamp) in any::<(u32, u16, u16, u64, u32)>(),
+        (worldline, shard, serial, stamp) in any::<(u32, u16, u64, u32)>(),
+        slot in 0..tidemark_dpr::MAX_SLOTS as u16,
         after in option::of(edge()),
         attempt in select(&[Attempt::First, Attempt::Again, Attempt::Retry][..]),
         claim in option::of(any::<(u128, u64)>()),

@@ -9,10 +9,9 @@ use std::net::{SocketAddr, ToSocketAddrs};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use bytes::Bytes;
 use mio::net::TcpStream;
 use mio::{Events, Interest, Poll, Token};
-use tidemark_client::{Answer, Completion};
+use tidemark_client::{Answer, Completion, Replies};
 use tidemark_dpr::{Frontier, Session, SessionId, ShardId};
 use tidemark_store::{Reply, SLOTS};
 use tidemark_wire::Revision;
@@ -160,7 +159,7 @@ impl<T> Master<T> {
         }
     }
 
-    /// Completes the calls whose replies have all arrived, out of one shared buffer.
+    /// Completes the calls whose replies have all arrived.
     fn complete(&mut self, done: &mut VecDeque<Completion<T>>) -> Result<()> {
         let (mut used, mut ends) = (0, Vec::with_capacity(self.calls.len().min(256)));
         let mut replies = Vec::with_capacity(self.input.len());
@@ -171,9 +170,9 @@ impl<T> Master<T> {
             ends.push(replies.len());
         }
         self.input.drain(..used);
-        let (replies, mut start) = (Bytes::from(replies), 0);
+        let mut start = 0;
         for ((session, _, tag), end) in self.calls.drain(..ends.len()).zip(ends) {
-            let replies = replies.slice(std::mem::replace(&mut start, end)..end);
+            let replies = Replies::from_slice(&replies[std::mem::replace(&mut start, end)..end]);
             done.push_back(Completion { session, tag, result: Ok(Answer { at: None, replies }) });
         }
         Ok(())
@@ -196,7 +195,7 @@ impl<T> Link<T> for RedisLink<T> {
 
     /// Redis has nothing to wait for.
     fn wait_committed(&mut self, session: Session, tag: T) {
-        let result = Ok(Answer { at: None, replies: Bytes::new() });
+        let result = Ok(Answer::default());
         self.done.push_back(Completion { session, tag, result });
     }
 

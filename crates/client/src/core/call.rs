@@ -1,6 +1,6 @@
 //! What is asked of a [`Core`](super::Core), and what comes back.
 
-use bytes::Bytes;
+use smallvec::SmallVec;
 use tidemark_dpr::{Edge, Rollback, Session, ShardId, Stamp, Time};
 
 /// A run of operations for one shard, executed together or not at all.
@@ -35,13 +35,17 @@ pub struct Completion<T> {
     pub result: Result<Answer, Failure>,
 }
 
+/// A copy, since sharing the read buffer would cost two atomic operations, and those wait for every
+/// cache miss before them.
+pub type Replies = SmallVec<[u8; 24]>;
+
 /// Empty for a wait or a confirmation.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Answer {
     /// Where the operations ran.
     pub at: Option<Edge>,
-    /// One encoded reply for each command. It shares a large buffer: copy what is to be kept.
-    pub replies: Bytes,
+    /// One encoded reply for each command.
+    pub replies: Replies,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

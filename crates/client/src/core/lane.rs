@@ -5,14 +5,12 @@
 
 use std::time::Duration;
 
-use tidemark_dpr::{Tenure, Time};
+use tidemark_dpr::{MAX_SLOTS, Tenure, Time};
 
 use super::lists::{Chains, List};
 use super::peers::PeerId;
 use super::table::{Key, Ticket};
 
-/// Bounds the requests in flight to one shard, and the receipts that it keeps for this client.
-const MAX_SLOTS: usize = 1024;
 const FIRST_PAUSE: Duration = Duration::from_millis(2);
 const LONGEST_PAUSE: Duration = Duration::from_millis(20);
 

@@ -21,11 +21,10 @@ use std::collections::{BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use bytes::Bytes;
 use tidemark_dpr::{Now, Session, SessionId, ShardId, Stamp, Time};
 use tidemark_wire::{Event, Frame, Frames, Link, Links, MAX_REQUEST_BYTES, Message, Release, View};
 
-pub use call::{Answer, Call, Completion, Failure, Mode};
+pub use call::{Answer, Call, Completion, Failure, Mode, Replies};
 use lane::{Lane, Route};
 use lists::{Chains, Groups};
 use peers::Peers;
@@ -240,11 +239,11 @@ impl<T> Core<T> {
         key
     }
 
-    fn handle_replies(&mut self, now: Time, link: Link, bytes: &Bytes) -> Result<(), String> {
+    fn handle_replies(&mut self, now: Time, link: Link, bytes: &[u8]) -> Result<(), String> {
         let Some(peer) = self.peers.at(link) else { return Ok(()) };
         for frame in Frames(bytes) {
             match frame.map_err(|error| error.to_string())? {
-                Frame::Reply(reply) => self.handle_reply(now, link, &reply, bytes),
+                Frame::Reply(reply) => self.handle_reply(now, link, &reply),
                 Frame::Message(message) => check_not_refused(*message)?,
                 Frame::Request(_) => {}
             }

@@ -5,13 +5,12 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{Attempt, Edge, ShardId, Standing, Time};
 use tidemark_wire::{Link, Outcome, Reply, Request, TokenClaim};
 
 use super::table::{Goal, Held, Key, Kind, Pending, Place, Ticket, Until};
-use super::{Answer, Core, Failure};
+use super::{Answer, Core, Failure, Replies};
 
 /// A refused request is not sent again this close to its deadline. It is known not to have run, and
 /// one more attempt, still in flight at the deadline, would only put it in doubt.
@@ -128,7 +127,7 @@ impl<T> Core<T> {
     }
 
     #[inline]
-    pub(super) fn handle_reply(&mut self, now: Time, link: Link, reply: &Reply, bytes: &Bytes) {
+    pub(super) fn handle_reply(&mut self, now: Time, link: Link, reply: &Reply) {
         let Reply { worldline, shard, slot, serial, outcome, body } = *reply;
         let Some(lane) = self.lanes.get_mut(shard.index()) else { return };
         let Some(key) = lane.holder(slot) else { return };
@@ -152,14 +151,14 @@ impl<T> Core<T> {
         lane.served();
         match outcome {
             Outcome::Ran(version) if run.kind == Kind::Retry => {
-                let (at, replies) = (Edge { shard, version }, Bytes::copy_from_slice(body));
+                let (at, replies) = (Edge { shard, version }, Replies::from_slice(body));
                 run.held = Some(Box::new(Held { worldline, at, replies }));
                 self.advance_held(now, key);
             }
             Outcome::Ran(version) => {
                 let at = Edge { shard, version };
                 session.record(at, run.operations.into(), now);
-                self.complete(key, Ok(Answer { at: Some(at), replies: bytes.slice_ref(body) }));
+                self.complete(key, Ok(Answer { at: Some(at), replies: Replies::from_slice(body) }));
             }
             Outcome::Stale if run.kind == Kind::Native && run.is_doubtful() => {
                 self.complete(key, Err(Failure::InDoubt));

@@ -5,7 +5,6 @@
 use std::num::NonZeroU32;
 use std::ops::{Index, IndexMut};
 
-use bytes::Bytes;
 use tidemark_dpr::{Edge, Session, ShardId, Stamp, Time, Version, WorldLine};
 use tidemark_wire::Link;
 
@@ -76,7 +75,7 @@ pub struct Ticket {
 pub struct Held {
     pub worldline: WorldLine,
     pub at: Edge,
-    pub replies: Bytes,
+    pub replies: super::Replies,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

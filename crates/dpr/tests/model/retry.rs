@@ -156,8 +156,8 @@ impl Retries {
         errand.held = None;
         let serial = errand.write + if self.has(Rule::KeepTheSerial) { 0 } else { state.resends };
         let (caller, number) = match self.is_native {
-            true => (Caller::slot(7, 0), u64::from(serial)),
-            false => (Caller::session(SESSION), errand.session.issued() + 1),
+            true => (Caller::Slot(7, 0), u64::from(serial)),
+            false => (Caller::Session(SESSION), errand.session.issued() + 1),
         };
         let (write, attempt) = (errand.write, errand.attempt);
         let claim = Claim { caller, number, fingerprint: 0, stamp: Stamp(write.into()), attempt };
@@ -244,7 +244,7 @@ impl Retries {
 
     /// Some other caller and this shard agree that a long time has passed.
     fn expire(state: &mut State) {
-        let (caller, attempt) = (Caller::slot(9, 0), Attempt::First);
+        let (caller, attempt) = (Caller::Slot(9, 0), Attempt::First);
         let claim = Claim { caller, number: 1, fingerprint: 0, stamp: Stamp(99), attempt };
         state.receipts.record(&claim, state.versions.open(), &[0]);
         state.receipts.sweep(WallTime(99_000), Duration::ZERO, 2);
@@ -312,7 +312,7 @@ impl Model for Retries {
             Step::Hint(index) => {
                 let (worldline, number) = state.hints.remove(index);
                 if worldline == state.frontier.worldline || !self.has(Rule::HintMatchesWorldLine) {
-                    state.receipts.release(Caller::session(SESSION), number);
+                    state.receipts.release(SESSION, number);
                 }
             }
             Step::Acknowledge => self.acknowledge(&mut state)?,

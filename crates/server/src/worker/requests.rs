@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 use tidemark_dpr::probe::planted;
-use tidemark_dpr::{Caller, Now, Time};
+use tidemark_dpr::{Now, Time};
 use tidemark_store::{Command, CommandError, Hint};
 use tidemark_wire::{Event, Frame, Frames, Link, Outcome, Release, Request};
 
@@ -182,7 +182,7 @@ impl Worker {
             .filter(|hint| hint.worldline == view.frontier.worldline || planted("take an old hint"))
         {
             if let Some(shard) = self.shards.get_mut(release.shard).filter(|s| s.is_serving()) {
-                shard.receipts.release(Caller::session(release.session), release.number);
+                shard.receipts.release(release.session, release.number);
                 shard.note_changes(now);
             }
         }

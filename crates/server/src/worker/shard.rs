@@ -268,9 +268,9 @@ impl Shard {
 fn claim_of(client: u128, request: &Request) -> Claim {
     let Request { stamp, attempt, .. } = *request;
     let (caller, number, fingerprint) = match request.token {
-        None => (Caller::slot(client, request.slot), request.serial, 0),
+        None => (Caller::Slot(client, request.slot), request.serial, 0),
         Some(token) => {
-            (Caller::session(token.session), token.number, xxh3_64(request.commands) as u32)
+            (Caller::Session(token.session), token.number, xxh3_64(request.commands) as u32)
         }
     };
     Claim { caller, number, fingerprint, stamp, attempt }
