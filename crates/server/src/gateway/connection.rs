@@ -4,6 +4,7 @@
 //! prefix: nothing can overtake a command that then fails to run.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use tidemark_client::{Answer, Failure};
 use tidemark_dpr::{Frontier, Session, Time};
@@ -20,6 +21,9 @@ const MAX_READ_AHEAD_BYTES: usize = 64 << 10;
 /// Commands stop running while this much waits to be sent. Stock clients write a whole pipeline
 /// before they read any of it, so as much again may then be read ahead.
 const MAX_BACKLOG_BYTES: usize = 16 << 20;
+/// How long replies may wait for the rest of their pipeline, so as to share one write with it.
+const MAX_CORK: Duration = Duration::from_millis(2);
+const MAX_CORKED_BYTES: usize = 16 << 10;
 
 pub struct Connection {
     input: Buffer,
@@ -31,6 +35,8 @@ pub struct Connection {
     is_abandoned: bool,
     /// When the next command gives up waiting for the gateway's first view.
     parked_until: Option<Time>,
+    /// Until when the output is kept from the driver.
+    corked_until: Option<Time>,
     conversation: Conversation,
 }
 
@@ -43,6 +49,7 @@ impl Connection {
             has_input_ended: false,
             is_abandoned: false,
             parked_until: None,
+            corked_until: None,
             conversation,
         }
     }
@@ -92,13 +99,20 @@ impl Connection {
         if self.conversation.stranger_until.is_some_and(|until| until <= turn.now.time) {
             self.abandon();
         }
-        for _ in 0..COMMANDS_PER_TURN {
+        let has_more = (0..COMMANDS_PER_TURN).all(|_| {
             let is_held = self.conversation.pending.is_some() || self.is_backlogged();
-            if is_held || self.conversation.is_over || !self.run_next(turn) {
-                return false;
-            }
-        }
-        true
+            !is_held && !self.conversation.is_over && self.run_next(turn)
+        });
+        self.cork(turn.now.time);
+        has_more
+    }
+
+    #[inline]
+    fn cork(&mut self, now: Time) {
+        let is_mid_pipeline = self.conversation.pending.is_some() && !self.input.bytes().is_empty();
+        let is_worthwhile = (1..MAX_CORKED_BYTES).contains(&self.conversation.output.bytes().len());
+        let until = self.corked_until.unwrap_or(now + MAX_CORK);
+        self.corked_until = (is_mid_pipeline && is_worthwhile && now < until).then_some(until);
     }
 
     /// Returns whether there was a command, and it was taken from the input.
@@ -145,7 +159,7 @@ impl Connection {
 
     #[inline]
     pub fn unsent(&self) -> &[u8] {
-        self.conversation.output.bytes()
+        if self.corked_until.is_some() { &[] } else { self.conversation.output.bytes() }
     }
 
     /// A conversation that is over discards its input, so that a peer which is still writing can
@@ -160,13 +174,14 @@ impl Connection {
 
     #[inline]
     pub fn is_finished(&self) -> bool {
-        self.conversation.is_over && self.conversation.pending.is_none() && self.unsent().is_empty()
+        let Conversation { is_over, pending, output, .. } = &self.conversation;
+        *is_over && pending.is_none() && output.bytes().is_empty()
     }
 
     /// When it next needs a turn, even if nothing happens.
     #[inline]
     pub fn alarm(&self) -> Option<Time> {
-        self.parked_until.or(self.conversation.stranger_until)
+        self.corked_until.or(self.parked_until).or(self.conversation.stranger_until)
     }
 
     #[inline]

@@ -19,6 +19,17 @@ fn nothing_overtakes_an_unanswered_command() {
 }
 
 #[test]
+fn a_reply_waits_only_a_moment_for_the_rest_of_its_pipeline() {
+    let mut rig = Rig::new();
+    let id = rig.connect();
+    rig.say(id, "GET {a}; GET {b}; GET {a}");
+    rig.serve();
+    assert_eq!(rig.hear(id), "");
+    rig.pass_ms(2);
+    assert_eq!(rig.hear(id), ":1");
+}
+
+#[test]
 fn a_credit_behind_an_unexecuted_debit_never_runs() {
     type Fault = fn(&mut Rig);
     let in_doubt: Fault = |rig| rig.pass_ms(OP_TIMEOUT_MS);
