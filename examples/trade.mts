@@ -29,7 +29,10 @@ export async function trade(session: Session, payer: string, payee: string, amou
     } catch (error) {
       if (error instanceof CommandError && error.code === "INSUFFICIENT") return false;
       if (!(error instanceof RollbackError)) throw error;
-      console.log("a rollback lost", error.lost.map((lost) => lost.command?.join(" ")));
+      console.log(
+        "a rollback lost",
+        error.lost.map((lost) => lost.command?.join(" ")),
+      );
       await session.acknowledge();
       // If both halves are gone, start again.
       // Otherwise the payer has paid for good, and only the credit is owed.

@@ -24,7 +24,9 @@ class Cluster:
             raise RuntimeError(f"{' '.join(command)} ended before it was ready")
 
     def pid(self, role: str, node: int) -> int:
-        status = subprocess.check_output([self._binary, "status", "--dir", self._dir.name, "--json"])
+        status = subprocess.check_output(
+            [self._binary, "status", "--dir", self._dir.name, "--json"]
+        )
         processes = json.loads(status)["processes"]
         return next(p["pid"] for p in processes if (p["role"], p["node"]) == (role, node))
 

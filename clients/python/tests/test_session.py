@@ -12,9 +12,10 @@ import unittest
 from pathlib import Path
 
 import redis
+from cluster import Cluster
+
 import tidemark
 import tidemark.asyncio
-from cluster import Cluster
 
 EXAMPLE = Path(__file__).parents[3] / "examples" / "trade.py"
 # A wait for commit ends at a checkpoint, so what follows it stays uncommitted for this long.
@@ -50,7 +51,9 @@ class Rules:
         pid = self.cluster.pid(role, node)
         os.kill(pid, signal.SIGSTOP)
         # The signal is sent at once, but each thread stops only when it next runs.
-        while not all(") T " in stat.read_text() for stat in Path(f"/proc/{pid}/task").glob("*/stat")):
+        while not all(
+            ") T " in stat.read_text() for stat in Path(f"/proc/{pid}/task").glob("*/stat")
+        ):
             time.sleep(0.001)
         return lambda: os.kill(pid, signal.SIGCONT)
 

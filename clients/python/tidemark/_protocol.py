@@ -128,7 +128,9 @@ class SessionState:
             limit_ms = round(1000 * min(left_s, WAIT_SLICE_S))
             with suppress(UnavailableError):
                 patience_s = min(left_s, self._patience_s)
-                committed = yield from self._ask("WAIT", limit_ms, self.token, patience_s=patience_s)
+                committed = yield from self._ask(
+                    "WAIT", limit_ms, self.token, patience_s=patience_s
+                )
                 self._learn(committed)
             if time.monotonic() >= deadline:
                 break

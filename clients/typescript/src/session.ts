@@ -210,7 +210,7 @@ export class Session {
 async function* attempts(patienceMs: number): AsyncGenerator<void> {
   const deadline = performance.now() + patienceMs;
   yield;
-  for (let ms = FIRST_PAUSE_MS; performance.now() + ms < deadline; ) {
+  for (let ms = FIRST_PAUSE_MS; performance.now() + ms < deadline;) {
     yield await sleep(ms);
     ms = Math.min(2 * ms, LONGEST_PAUSE_MS);
   }

@@ -71,7 +71,10 @@ test("a command stuck in a paused gateway takes effect once", async (t) => {
 });
 
 test("a session in doubt does nothing else until it is resolved", async (t) => {
-  const { cluster, session } = await start(t, [], { patienceMs: 0, redis: { commandTimeout: 2000 } });
+  const { cluster, session } = await start(t, [], {
+    patienceMs: 0,
+    redis: { commandTimeout: 2000 },
+  });
   const wakers = await Promise.all([0, 1].map((node) => pause(cluster.pid("gateway", node))));
   const doubt = { name: "InDoubtError", command: ["INCR", "n"] };
   await assert.rejects(session.execute("INCR", "n"), doubt);
@@ -114,7 +117,10 @@ test("the example pays once when the debit survived and the credit did not", asy
   };
   assert.ok(await trade(session, "b", "a", 30));
   assert.deepEqual(sent, ["DEBIT", "INCRBY", "INCRBY"]);
-  assert.deepEqual([await execute("GET", "gold:{b}"), await execute("GET", "gold:{a}")], ["70", "30"]);
+  assert.deepEqual(
+    [await execute("GET", "gold:{b}"), await execute("GET", "gold:{a}")],
+    ["70", "30"],
+  );
 });
 
 test("the example runs", async (t) => {

@@ -1,10 +1,15 @@
 //! Slow, flooding and hostile clients.
 
+use proptest::collection::vec;
+use proptest::prelude::*;
+use proptest::sample::select;
+use tidemark_server::gateway::ConnectionId;
+
 use crate::assert_starts;
-use crate::rig::Rig;
+use crate::rig::{OP_TIMEOUT_MS, Rig};
 
 /// Sends `bytes` again and again, reading nothing, until the gateway stops listening.
-fn flood(rig: &mut Rig, id: tidemark_server::gateway::ConnectionId, bytes: &[u8]) -> usize {
+fn flood(rig: &mut Rig, id: ConnectionId, bytes: &[u8]) -> usize {
     let mut sent = 0;
     while rig.gateway.wants_input(id) {
         rig.gateway.handle_input(id, bytes);
@@ -78,4 +83,35 @@ fn a_request_from_a_web_page_runs_nothing() {
     let id = rig.connect();
     assert_eq!(rig.say(id, "POST / HTTP/1.1; Host: localhost;; FLUSHALL"), "");
     assert!(rig.gateway.is_finished(id) && rig.requests().is_empty());
+}
+
+const WORDS: &str = "SESSION DO RETRY INFO WAIT ACK NEW token MULTI EXEC DISCARD RESET HELLO AUTH \
+                     CLIENT COMMAND CONFIG GET INCR MGET SCAN KEYS FLUSHALL PING {a} {b} 0 2 3 -1";
+
+proptest! {
+    #[test]
+    fn no_order_of_words_and_faults_panics_or_wedges_a_connection(
+        script in vec((vec(select(WORDS.split(' ').collect::<Vec<_>>()), 0..5), 0..12u8), 0..60),
+    ) {
+        let mut rig = Rig::new();
+        let id = rig.connect();
+        let token = rig.new_token(id);
+        for (words, event) in script {
+            let lead = ["", "", "SESSION ", "SESSION DO token "][usize::from(event % 4)];
+            rig.say(id, &(lead.to_owned() + &words.join(" ")).replace("token", &token));
+            match event {
+                0 => rig.roll_back(),
+                1 => rig.commit(),
+                2 | 3 => rig.confirm(),
+                _ if !rig.requests().is_empty() => rig.serve(),
+                _ => rig.pass_ms(1),
+            }
+        }
+        rig.gateway.handle_end(id);
+        for _ in 0..200 {
+            rig.pass_ms(OP_TIMEOUT_MS);
+            rig.hear(id);
+        }
+        prop_assert!(rig.gateway.is_finished(id));
+    }
 }
