@@ -222,6 +222,12 @@ impl Cluster {
         self.processes().iter().filter(|process| process.node == node).map(Process::pid).collect()
     }
 
+    pub fn stop_supervisor(&mut self) -> Result<()> {
+        host::halt(&self.supervisor(), Signal::TERM)?;
+        self.up = None;
+        Ok(())
+    }
+
     /// Stops every process in one instant, calls `meanwhile`, and kills them.
     pub fn kill_everything(&mut self, meanwhile: impl FnOnce(&Self) -> Result<()>) -> Result<()> {
         host::halt(&self.supervisor(), Signal::STOP)?;

@@ -38,6 +38,8 @@ pub enum FaultKind {
     KillNode,
     /// kill -9 every process, and start again
     KillAll,
+    /// SIGTERM `up`, and start it again
+    StopAll,
     /// SIGSTOP a worker, which may wake to find its shards gone
     PauseWorker,
     /// SIGSTOP every process of a node
@@ -48,6 +50,8 @@ pub enum FaultKind {
     Leader,
     /// Kill or pause an etcd member. No rollback
     Etcd,
+    /// Pause two etcd members, so that nothing can be decided
+    Quorum,
     /// SIGTERM a worker. No rollback
     Restart,
     /// Drop packets to or from a node, one way or both
@@ -97,7 +101,7 @@ impl FaultKind {
             }
             LoseMachine | Wipe | WipeInTurn | Stale | Damage => shape.copies > 1,
             Drain | CrashInDrain => shape.nodes > shape.copies,
-            Etcd => shape.etcd,
+            Etcd | Quorum => shape.etcd,
             _ => true,
         }
     }
@@ -137,6 +141,8 @@ impl Injector<'_> {
                 host::halt(&this.cluster.pids_on(node), Signal::KILL)
             })?,
             FaultKind::KillAll => self.restart_everything("kill everything", false)?,
+            FaultKind::StopAll => self.stop_everything()?,
+            FaultKind::Quorum => self.pause_quorum()?,
             FaultKind::Blackout => self.restart_everything("power loss everywhere", true)?,
             FaultKind::PauseWorker => self.pause_any("worker", true)?,
             FaultKind::PauseNode => {

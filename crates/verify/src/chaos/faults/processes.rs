@@ -65,6 +65,27 @@ impl Injector<'_> {
         })
     }
 
+    pub(super) fn pause_quorum(&mut self) -> Result<()> {
+        let spared = self.rng.random_range(0..ETCD_MEMBERS);
+        let members = (0..ETCD_MEMBERS).filter(|&member| member != spared);
+        let pids: Vec<_> = members.flat_map(|member| self.cluster.etcd_member(member)).collect();
+        self.fault(format!("pause every etcd member but {spared}"), true, |this| {
+            host::signal(&pids, Signal::STOP);
+            this.maybe_crash(0.5, 0..1000)?;
+            this.sleep(500..3000);
+            host::signal(&pids, Signal::CONT);
+            Ok(())
+        })
+    }
+
+    pub(super) fn stop_everything(&mut self) -> Result<()> {
+        self.fault("stop everything".into(), true, |this| {
+            this.cluster.stop_supervisor()?;
+            this.cluster.start_everything()?;
+            this.any_process("gateway").map(drop)
+        })
+    }
+
     pub(super) fn terminate_worker(&mut self) -> Result<()> {
         let worker = self.any_process("worker")?;
         self.fault(format!("stop {}", name(&worker)), false, |_| {
