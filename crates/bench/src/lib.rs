@@ -9,6 +9,7 @@ mod audit;
 mod barrier;
 mod bulk;
 mod command;
+pub mod cut;
 mod keys;
 mod lane;
 mod load;

@@ -47,6 +47,8 @@ enum Command {
     BenchMerge(tidemark_bench::MergeArgs),
     /// Run whole clusters through faults in a deterministic simulator
     Sim(tidemark_verify::sim::Args),
+    /// Measure the coordinator alone, against stand-ins for any number of shards
+    BenchCut(tidemark_bench::cut::Args),
     /// Print the bearer token that Prometheus needs to read /metrics
     MetricsToken(target::Target),
     /// One of a node's processes. Only its supervisor runs this
@@ -69,6 +71,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Bench(args) => bench::run(args),
         Command::BenchMerge(args) => tidemark_bench::merge(&args),
         Command::Sim(args) => tidemark_verify::sim::run(args),
+        Command::BenchCut(args) => tidemark_bench::cut::run(args),
         Command::MetricsToken(target) => {
             target.cluster().map(|c| println!("{}", c.metrics_token()))
         }

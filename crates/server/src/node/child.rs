@@ -5,7 +5,7 @@
 
 use std::error::Error;
 use std::fs::File;
-use std::io::{self, PipeWriter, Seek, Write};
+use std::io::{self, Seek, Write};
 use std::os::unix::process::{CommandExt, parent_id};
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
@@ -36,7 +36,7 @@ pub(super) struct Orders {
     pub dead: Vec<Incarnation>,
 }
 
-pub(super) fn spawn(cluster: &Cluster, orders: &Orders, stderr: PipeWriter) -> io::Result<Child> {
+pub(super) fn spawn(cluster: &Cluster, orders: &Orders, stderr: impl Into<Stdio>) -> io::Result<Child> {
     let mut stdin = File::from(memfd_create("tidemark-orders", MemfdFlags::CLOEXEC)?);
     stdin.write_all(&serde_json::to_vec(&(cluster, orders))?)?;
     stdin.rewind()?;
@@ -50,6 +50,18 @@ pub(super) fn spawn(cluster: &Cluster, orders: &Orders, stderr: PipeWriter) -> i
         // Ctrl-C must reach only the supervisor, which stops the others in order.
         .process_group(0)
         .spawn()
+}
+
+/// Starts node 0's coordinator with no supervisor, to be measured. It dies with the calling thread.
+pub fn spawn_coordinator(cluster: &Cluster) -> io::Result<Child> {
+    let orders = Orders {
+        supervisor: std::process::id(),
+        node: NodeId(0),
+        role: Role::Coordinator,
+        incarnation: Incarnation(rand::random()),
+        dead: Vec::new(),
+    };
+    spawn(cluster, &orders, Stdio::inherit())
 }
 
 /// The whole life of a process that a supervisor started. Call it on the main thread.

@@ -20,7 +20,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 use std::{fmt, io};
 
-pub use child::serve;
+pub use child::{serve, spawn_coordinator};
 pub use cluster::{Cluster, Machine};
 pub use config::{Config, DEFAULT_PORT, Knobs, NodeConfig, TlsPaths};
 pub use roster::{Process, Roster, State};
