@@ -72,6 +72,14 @@ impl CutFinder {
         self.chains.iter().map(|chain| chain.reports.len()).sum()
     }
 
+    /// Whether every shard in service has reported up to the same version. The greatest cut then
+    /// takes in every report, and waiting would not improve it.
+    pub fn is_level(&self) -> bool {
+        let chains = ShardId::all(self.chains.len()).zip(&self.chains);
+        let mut ends = chains.filter(|(_, chain)| chain.in_service).map(|(s, _)| self.persisted(s));
+        ends.next().is_none_or(|first| ends.all(|end| end == first))
+    }
+
     /// Takes a report, unless it is old news or leaves a gap. Returns whether it was taken.
     pub fn report(&mut self, shard: ShardId, report: Report) -> bool {
         let persisted = self.persisted(shard);

@@ -283,3 +283,19 @@ fn undoing_a_version_empties_its_slots_and_no_others() {
         assert_eq!(receipts.check(&in_slot(1, 2), Version(2)), Verdict::New);
     }
 }
+
+#[test]
+fn reports_are_level_once_every_shard_in_service_has_reached_the_same_version() {
+    let (mut a, mut b, mut finder) = (shard(A), shard(B), finder());
+    advance(&mut a, 3, NOW);
+    deliver(A, &mut a, &mut finder);
+    assert!(!finder.is_level());
+    advance(&mut b, 3, NOW);
+    deliver(B, &mut b, &mut finder);
+    assert!(finder.is_level());
+
+    finder.set_in_service(B, false);
+    advance(&mut a, 4, NOW);
+    deliver(A, &mut a, &mut finder);
+    assert!(finder.is_level());
+}

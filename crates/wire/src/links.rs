@@ -162,6 +162,11 @@ impl Links {
         self.actions.pop_front()
     }
 
+    /// Gives back the memory of buffers that one large message has left large.
+    pub fn shrink_to(&mut self, bytes_each: usize) {
+        self.slots.iter_mut().for_each(|slot| slot.out.shrink_to(bytes_each));
+    }
+
     /// The next link with new bytes. The driver must take them all out of the buffer.
     pub fn poll_output(&mut self) -> Option<(Link, &mut Vec<u8>)> {
         loop {

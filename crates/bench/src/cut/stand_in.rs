@@ -258,11 +258,11 @@ impl Shard {
             stalled_for: now - self.versions.oldest_unpersisted().unwrap_or(now),
             copies: nodes.clone().map(copy).collect(),
             holders: nodes.collect(),
-            retired: None,
             keys: 100_000,
             memory_bytes: 50 << 20,
             disk_bytes: 100 << 20,
             operations: self.persisted / 100,
+            ..ShardState::default()
         }
     }
 }

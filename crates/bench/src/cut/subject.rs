@@ -25,7 +25,8 @@ pub struct Subject {
 impl Subject {
     pub fn start(parent: &Path, shards: usize, workers: usize) -> anyhow::Result<Subject> {
         let dir = tempfile::Builder::new().prefix("tidemark-cut-").tempdir_in(parent);
-        let dir = dir.with_context(|| format!("cannot make a directory in {}", parent.display()))?;
+        let dir =
+            dir.with_context(|| format!("cannot make a directory in {}", parent.display()))?;
         let address = TcpListener::bind("127.0.0.1:0")?.local_addr()?;
         let node = |id| NodeConfig {
             id: NodeId(id as u16),

@@ -8,7 +8,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidemark_dpr::probe::{planted, reached};
-use tidemark_dpr::{CutFinder, Deps, Incarnation, NodeId, Now, ShardId, Time, Version, WallWatch};
+use tidemark_dpr::{
+    CutFinder, Deps, Incarnation, NodeId, Now, ShardId, Time, Version, WallWatch, WorldLine,
+};
 use tidemark_wire::{
     Beat, Change, Feed, Join, Link, Links, Message, Node, Phase, Pulse, Revision, ShardReport,
     ShardState, Step, View, WorkerId,
@@ -24,6 +26,10 @@ const REVIEW_EVERY: Duration = Duration::from_millis(25);
 /// However much is happening, decisions are batched this long.
 const MIN_REVIEW_GAP: Duration = Duration::from_millis(1);
 const MIN_SEARCH_GAP: Duration = Duration::from_millis(1);
+/// About twice what it costs to send one worker one message. Whatever all must hear is gathered
+/// for this long a worker, so that broadcasts leave time for reports and leases at any size.
+const GATHER_PER_WORKER: Duration = Duration::from_micros(20);
+const MAX_GATHER: Duration = Duration::from_millis(25);
 /// A lease request that nobody is waiting for can wait this long to share a write with others.
 const BEAT_PATIENCE: Duration = Duration::from_millis(20);
 /// How often a leader writes to a shared store just to show the standbys that it lives.
@@ -80,7 +86,10 @@ pub(super) struct Leader {
     wrote_at: Time,
     /// When the latest swap that succeeded began.
     led_at: Option<Time>,
-    has_new_reports: bool,
+    /// When the oldest report that no search has seen arrived.
+    unsearched_since: Option<Time>,
+    /// `announced` as a frame, since every worker may join at once.
+    whole: Option<(Revision, WorldLine, Vec<u8>)>,
     reviewed_at: Time,
     review_at: Time,
     search_at: Time,
@@ -112,7 +121,8 @@ impl Leader {
             writing: None,
             wrote_at: now,
             led_at: None,
-            has_new_reports: false,
+            unsearched_since: None,
+            whole: None,
             reviewed_at: Time::default(),
             review_at: now,
             search_at: now,
@@ -159,13 +169,24 @@ impl Leader {
             return None;
         }
         links.send(link, &Message::Lead(self.term));
-        links.send(link, &Message::Feed(Feed::Whole(Box::new(self.announced.clone()))));
+        links.out(link).extend_from_slice(self.whole_view());
         links.send(link, &Message::Highest(self.view.frontier.worldline, self.highest));
         if self.failure.as_ref().is_some_and(Failure::is_flushing) {
             links.send(link, &Message::Flush(self.view.frontier.worldline));
         }
         self.review_soon();
         self.roster.join(now, link, join)
+    }
+
+    fn whole_view(&mut self) -> &[u8] {
+        let (revision, fenced) = (self.announced.revision, self.announced.frontier.fenced);
+        self.whole.take_if(|whole| (whole.0, whole.1) != (revision, fenced));
+        let (.., frame) = self.whole.get_or_insert_with(|| {
+            let mut frame = Vec::new();
+            Message::Feed(Feed::Whole(Box::new(self.announced.clone()))).encode(&mut frame);
+            (revision, fenced, frame)
+        });
+        frame
     }
 
     pub fn handle_closed(&mut self, link: Link, worker: WorkerId) {
@@ -206,7 +227,7 @@ impl Leader {
         if pulse.worldline != self.view.frontier.worldline && !planted("take old reports") {
             return;
         }
-        pulse.reports.into_iter().for_each(|report| self.handle_report(report));
+        pulse.reports.into_iter().for_each(|report| self.handle_report(now, report));
         if pulse.highest > self.highest {
             self.highest = pulse.highest;
             links.broadcast(self.roster.links(), &Message::Highest(pulse.worldline, self.highest));
@@ -218,12 +239,14 @@ impl Leader {
     }
 
     /// A tenure is given to one process, so a report or a state with the current one is the owner's.
-    fn handle_report(&mut self, ShardReport { shard, tenure, report }: ShardReport) {
+    fn handle_report(&mut self, now: Time, ShardReport { shard, tenure, report }: ShardReport) {
         if self.view.layout.shards.get(shard.index()).is_some_and(|at| at.tenure == tenure) {
             if report.needs > report.after {
                 self.heard[shard.index()].deps.clone_from(&report.deps);
             }
-            self.has_new_reports |= self.finder.report(shard, report);
+            if self.finder.report(shard, report) {
+                self.unsearched_since.get_or_insert(now);
+            }
         }
     }
 
@@ -270,7 +293,7 @@ impl Leader {
 
     /// Moves the cut as far as the reports allow.
     pub fn find_cut(&mut self) {
-        self.has_new_reports = false;
+        self.unsearched_since = None;
         if self.finder.advance() {
             self.next.changes.retain(|change| !matches!(change, Change::Cut(_)));
             self.decide(Change::Cut(self.finder.cut().clone()));
@@ -298,16 +321,19 @@ impl Leader {
     }
 
     pub fn next_deadline(&self, is_store_busy: bool) -> Time {
-        let search_at = self.has_new_reports.then_some(self.search_at);
+        let search_at = self.unsearched_since.map(|_| self.search_at);
         let store_work = self.write_by.into_iter().chain(search_at).filter(|_| !is_store_busy);
         store_work.fold(self.review_at, Time::min)
     }
 
     /// The next swap, if one is due. The previous one must have succeeded.
     pub fn poll_swap(&mut self, now: Time) -> Option<Swap> {
-        if self.has_new_reports && now >= self.search_at {
+        if let Some(since) = self.unsearched_since.filter(|_| now >= self.search_at) {
             self.search_at = now + MIN_SEARCH_GAP;
-            self.find_cut();
+            // A level cut travels as one number. A ragged one is long, and soon overtaken.
+            if now - since >= self.gathering_time() || self.finder.is_level() {
+                self.find_cut();
+            }
         }
         self.write_by.take_if(|by| *by <= now)?;
         let batch = std::mem::take(&mut self.next);
@@ -378,7 +404,12 @@ impl Leader {
     }
 
     fn review_soon(&mut self) {
-        self.review_at = self.review_at.min(self.reviewed_at + MIN_REVIEW_GAP);
+        let gap = MIN_REVIEW_GAP.max(self.gathering_time());
+        self.review_at = self.review_at.min(self.reviewed_at + gap);
+    }
+
+    pub fn gathering_time(&self) -> Duration {
+        (GATHER_PER_WORKER * self.roster.workers.len() as u32).min(MAX_GATHER)
     }
 
     fn write_within(&mut self, now: Time, patience: Duration) {

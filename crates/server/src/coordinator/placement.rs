@@ -16,6 +16,8 @@ use super::leader::Leader;
 
 /// How long a load may take before another copy is tried. It doubles with each attempt.
 const LOAD_PATIENCE: Duration = Duration::from_secs(4);
+/// Among a thousand workers, it takes seconds just to tell everyone what to load.
+const LOAD_PATIENCE_GATHERINGS: u32 = 1000;
 /// How long to wait when every copy has been tried and none could be loaded.
 const ROUND_PAUSE: Duration = Duration::from_secs(1);
 /// How long a node may be away before its copies are rebuilt elsewhere.
@@ -189,6 +191,7 @@ impl Leader {
             self.finder.set_in_service(shard, true);
             return self.update(shard, |placement| placement.phase = Phase::Serving);
         }
+        let patience = LOAD_PATIENCE.max(self.gathering_time() * LOAD_PATIENCE_GATHERINGS);
         let attempt = self
             .plans
             .attempts
@@ -196,7 +199,7 @@ impl Leader {
             .or_insert(Attempt { since: now, ..Attempt::default() });
         let is_stopping =
             roster.admitted(layout, worker).is_some_and(|presence| presence.is_stopping);
-        let is_slow = now - attempt.since > LOAD_PATIENCE * (1 << attempt.count.min(6));
+        let is_slow = now - attempt.since > patience * (1 << attempt.count.min(6));
         let is_hopeless =
             matches!(stage, Some(Stage::Unloadable(_))) || roster.is_lost(now, worker);
         if !(is_hopeless || is_stopping || is_slow || !has_sat_out) {

@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::sync::mpsc::channel;
+use std::time::Duration;
 use std::{io, thread};
 
 use tidemark_wire::Trust;
@@ -9,6 +10,10 @@ use tidemark_wire::net::{Clock, Hub, Security};
 
 use super::{Coordinator, CoordinatorConfig, CoordinatorStore};
 use crate::signals::StopSignal;
+
+/// A whole view for each of a thousand workers is hundreds of megabytes, and is rarely sent.
+const SHRINK_EVERY: Duration = Duration::from_secs(1);
+const KEPT_BYTES_PER_LINK: usize = 8 << 10;
 
 #[derive(Clone, Debug)]
 pub struct CoordinatorOptions {
@@ -46,7 +51,7 @@ pub fn run(
 
     let clock = Clock::new();
     let mut coordinator = Coordinator::new(config, clock.now());
-    let mut events = Vec::new();
+    let (mut events, mut shrink_at) = (Vec::new(), clock.now().time);
     while !stop.take() {
         let now = clock.now();
         events.drain(..).for_each(|event| coordinator.handle_event(now, event));
@@ -59,6 +64,10 @@ pub fn run(
             ask.send(request).map_err(|_| io::Error::other("the store's thread has died"))?;
         }
         hub.flush(coordinator.links());
+        if now.time >= shrink_at {
+            coordinator.links().shrink_to(KEPT_BYTES_PER_LINK);
+            shrink_at = now.time + SHRINK_EVERY;
+        }
         let timeout = coordinator.next_deadline().map(|deadline| deadline - now.time);
         hub.poll(coordinator.links(), timeout, &mut events)?;
     }

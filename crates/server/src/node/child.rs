@@ -36,7 +36,11 @@ pub(super) struct Orders {
     pub dead: Vec<Incarnation>,
 }
 
-pub(super) fn spawn(cluster: &Cluster, orders: &Orders, stderr: impl Into<Stdio>) -> io::Result<Child> {
+pub(super) fn spawn(
+    cluster: &Cluster,
+    orders: &Orders,
+    stderr: impl Into<Stdio>,
+) -> io::Result<Child> {
     let mut stdin = File::from(memfd_create("tidemark-orders", MemfdFlags::CLOEXEC)?);
     stdin.write_all(&serde_json::to_vec(&(cluster, orders))?)?;
     stdin.rewind()?;
