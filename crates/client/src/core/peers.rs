@@ -88,8 +88,16 @@ impl Peers {
     }
 
     pub fn at(&self, link: Link) -> Option<PeerId> {
-        let id = (*self.by_link.get(link.index())?)?;
-        (self.peers.get(id.0)?.link == Some(link)).then_some(id)
+        let usual = self.by_link.get(link.index()).copied().flatten();
+        usual.filter(|id| self.peers.get(id.0).is_some_and(|it| it.link == Some(link))).or_else(
+            || {
+                // A broken link's index can go to a new link before the news of the break is handled.
+                self.peers
+                    .iter()
+                    .find(|(_, peer)| peer.link == Some(link))
+                    .map(|(id, _)| PeerId(id))
+            },
+        )
     }
 
     /// The link to write a request to.
@@ -156,5 +164,23 @@ impl Peers {
                 self.connect_and_release(id, links);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_break_is_noticed_even_after_its_links_index_has_been_reused() {
+        let (mut peers, links) = (Peers::new(1), &mut Links::default());
+        let [first, second] = [1, 2].map(|port| {
+            let address = SocketAddr::from(([127, 0, 0, 1], port));
+            peers.meet(Member { address, incarnation: Incarnation(1) })
+        });
+        let broken = peers.link(Time(0), first, links);
+        links.forget(broken);
+        assert_eq!(peers.link(Time(0), second, links).index(), broken.index());
+        assert_eq!(peers.at(broken), Some(first));
     }
 }

@@ -20,7 +20,7 @@ use super::placement::Plans;
 use super::record::{self, Record};
 use super::rollback::Failure;
 use super::roster::Roster;
-use super::{CoordinatorConfig, Swap, standby};
+use super::{CoordinatorConfig, Swap};
 
 const REVIEW_EVERY: Duration = Duration::from_millis(25);
 /// However much is happening, decisions are batched this long.
@@ -84,8 +84,6 @@ pub(super) struct Leader {
     writing: Option<(Revision, Batch)>,
     /// When the latest swap began.
     wrote_at: Time,
-    /// When the latest swap that succeeded began.
-    led_at: Option<Time>,
     /// When the oldest report that no search has seen arrived.
     unsearched_since: Option<Time>,
     /// `announced` as a frame, since every worker may join at once.
@@ -120,7 +118,6 @@ impl Leader {
             next: Batch::default(),
             writing: None,
             wrote_at: now,
-            led_at: None,
             unsearched_since: None,
             whole: None,
             reviewed_at: Time::default(),
@@ -143,11 +140,6 @@ impl Leader {
     /// Whether a standby might do better.
     pub fn is_isolated(&self, now: Time) -> bool {
         self.config.is_store_shared && self.roster.isolated_for(now) > ABDICATE_AFTER
-    }
-
-    /// Whether a standby could have taken over, and committed more, with no word to this leader.
-    pub fn may_be_deposed(&self, now: Time) -> bool {
-        self.config.is_store_shared && self.led_at.is_none_or(|at| now - at >= standby::PATIENCE)
     }
 
     /// Returns a link that this one replaces.
@@ -356,7 +348,6 @@ impl Leader {
     pub fn handle_swapped(&mut self, now: Time, links: &mut Links) {
         let (revision, Batch { changes, leases, askers }) =
             self.writing.take().expect("a swap was out");
-        self.led_at = Some(self.wrote_at);
         if !changes.is_empty() {
             self.announce(
                 Step { revision, changes, fenced: self.announced.frontier.fenced },

@@ -197,21 +197,14 @@ impl Coordinator {
                     leader.handle_pulse(now, link, join.worker, pulse, &mut self.links);
                 }
             }
-            (Message::GetStatus | Message::SetDraining(..), Role::Leader(leader))
-                if leader.may_be_deposed(now) =>
-            {
-                let excuse = "this coordinator is waiting for its store, and may no longer lead";
-                self.links.send(link, &Message::Refused(excuse.to_owned()));
-            }
             (Message::GetStatus, Role::Leader(leader)) => {
                 leader.handle_get_status(now, link, &mut self.links);
             }
             (Message::SetDraining(node, is_draining), Role::Leader(leader)) => {
-                let answer = match leader.set_draining(node, is_draining) {
-                    Ok(()) => Message::Status(Box::new(leader.status(now))),
-                    Err(reason) => Message::Refused(reason),
-                };
-                self.links.send(link, &answer);
+                match leader.set_draining(node, is_draining) {
+                    Ok(()) => leader.handle_get_status(now, link, &mut self.links),
+                    Err(reason) => self.links.send(link, &Message::Refused(reason)),
+                }
             }
             (Message::GetStatus | Message::SetDraining(..), Role::Standby(standby)) => {
                 self.links.send(link, &Message::Refused(standby.excuse().to_owned()));

@@ -15,7 +15,7 @@ use super::{Contents, CoordinatorConfig, StoreReply, StoreRequest};
 const WATCH_EVERY: Duration = Duration::from_millis(50);
 const FOUND_EVERY: Duration = Duration::from_millis(10);
 /// How long a leader may go without writing. Each rank waits a little longer than the one before.
-pub(super) const PATIENCE: Duration = Duration::from_millis(450);
+const PATIENCE: Duration = Duration::from_millis(450);
 const PATIENCE_PER_RANK: Duration = Duration::from_millis(60);
 /// How long a leader that gave way stays out of the running.
 const ABDICATION: Duration = Duration::from_secs(2);

@@ -177,10 +177,7 @@ impl Worker {
     /// A hint from before a rollback could name a request number that has since been reused.
     pub(super) fn release_receipts(&mut self, now: Time, releases: &[Release]) {
         let Some(view) = self.view.as_ref().filter(|_| self.is_open_for_work()) else { return };
-        for release in releases
-            .iter()
-            .filter(|hint| hint.worldline == view.frontier.worldline || planted("take an old hint"))
-        {
+        for release in releases.iter().filter(|hint| hint.worldline == view.frontier.worldline) {
             if let Some(shard) = self.shards.get_mut(release.shard).filter(|s| s.is_serving()) {
                 shard.receipts.release(release.session, release.number);
                 shard.note_changes(now);

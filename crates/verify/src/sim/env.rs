@@ -15,6 +15,7 @@ use super::shape::Shape;
 use crate::history::{History, Workload};
 
 pub const MAX_NODES: usize = 6;
+pub const MAX_GATEWAYS: usize = 3;
 pub const PLAYER_HOSTS: [Host; 2] = [6, 7];
 /// Where a shared store runs.
 pub const STORE_HOST: Host = 8;
@@ -143,9 +144,9 @@ impl Env {
         (0..self.shape.coordinators).map(|host| address(host, COORDINATOR_PORT)).collect()
     }
 
-    pub fn any_gateway(&mut self) -> SocketAddr {
-        let hosts = (0..self.nodes.min(3)).filter(|&host| Some(host) != self.lost);
-        address(self.dice.any(hosts).expect("only one of several is lost"), GATEWAY_PORT)
+    pub fn gateways(&self) -> Vec<SocketAddr> {
+        let hosts = (0..self.nodes.min(MAX_GATEWAYS)).filter(|&host| Some(host) != self.lost);
+        hosts.map(|host| address(host, GATEWAY_PORT)).collect()
     }
 
     /// Whether a node could go, and leave enough for every copy.

@@ -14,6 +14,8 @@ mod process;
 mod run;
 mod servers;
 mod shape;
+#[cfg(test)]
+mod tests;
 mod trace;
 mod world;
 

@@ -30,6 +30,7 @@ enum Fault {
     Cut,
     Delay,
     Sever,
+    BlackHole,
     DiskStall,
     DiskFull,
     FailSyncs,
@@ -40,9 +41,9 @@ enum Fault {
     AddNode,
 }
 
-const GENTLE: [Fault; 7] = {
+const GENTLE: [Fault; 8] = {
     use Fault::*;
-    [CrashCoordinator, CrashGateway, StopWorker, StopAllWorkers, Sever, Drain, AddNode]
+    [CrashCoordinator, CrashGateway, StopWorker, StopAllWorkers, Sever, BlackHole, Drain, AddNode]
 };
 const HARSH: [Fault; 18] = {
     use Fault::*;
@@ -188,6 +189,7 @@ impl Nemesis {
                 return Some(Cure::Hasten(host));
             }
             Fault::Sever => (0..4).for_each(|_| env.network.sever(env.now, &mut env.dice)),
+            Fault::BlackHole => env.network.black_hole(host, until),
             Fault::DiskStall => machine.disk_stalled_until = until.max(machine.disk_stalled_until),
             Fault::DiskFull => {
                 let room = env.dice.within(0..20_000) as u64;

@@ -159,6 +159,14 @@ impl Network {
         }
     }
 
+    /// Holds up every connection that a host has now, as a firewall that forgot them would. New
+    /// ones work.
+    pub fn black_hole(&mut self, host: Host, until: Time) {
+        for ends in self.ends.chunks_mut(2).filter(|ends| ends.iter().any(|end| end.host == host)) {
+            ends.iter_mut().for_each(|end| end.held_until = until);
+        }
+    }
+
     pub fn send_keepalives(&mut self, now: Time, dice: &mut Dice) {
         let idle = self.open.iter().filter(|socket| self.ends[socket.0].outbound.is_empty());
         for socket in idle.copied().collect::<Vec<_>>() {

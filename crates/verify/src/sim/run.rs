@@ -38,9 +38,7 @@ pub struct Summary {
 pub fn run(seed: u64) -> Result<Summary, String> {
     let mut dice = Dice::new(seed);
     let world = &mut World::new(Env::new(Shape::draw(&mut dice), dice));
-    tracing::info!("{:?}", world.env.shape);
-    (0..world.env.nodes).for_each(|host| world.boot(host));
-    world.spawn((OPERATOR_HOST, Role::Client, Trust::Peer), |_, _, _| Operator::default());
+    found(world);
     if world.env.shape.weather != Weather::Storm || world.env.dice.chance(0.9) {
         await_health(world)?;
     } else {
@@ -48,7 +46,17 @@ pub fn run(seed: u64) -> Result<Summary, String> {
     }
     add_players(world);
     play_through_faults(world)?;
+    finish(world)
+}
 
+pub fn found(world: &mut World) {
+    tracing::info!("{:?}", world.env.shape);
+    (0..world.env.nodes).for_each(|host| world.boot(host));
+    world.spawn((OPERATOR_HOST, Role::Client, Trust::Peer), |_, _, _| Operator::default());
+}
+
+/// Requires a cluster whose faults are over to heal, and then judges its history.
+pub fn finish(world: &mut World) -> Result<Summary, String> {
     let healed_in = await_health(world)?;
     let worldline = world.env.status.as_ref().expect("it is healthy").1.worldline;
     if world.env.shape.weather != Weather::Storm && worldline != WorldLine(1) {
@@ -86,7 +94,7 @@ pub fn run(seed: u64) -> Result<Summary, String> {
     })
 }
 
-fn add_players(world: &mut World) {
+pub fn add_players(world: &mut World) {
     for host in PLAYER_HOSTS {
         let client = (host, Role::Client, Trust::Client);
         let sessions = world.env.dice.within(1..4);
@@ -133,7 +141,7 @@ fn finish_faults(world: &mut World, nemesis: &mut Nemesis) {
     }
 }
 
-fn note_fault(world: &mut World, what: &str) {
+pub fn note_fault(world: &mut World, what: &str) {
     tracing::info!("FAULT {what}");
     let (began, ended) = (world.env.now, world.env.now);
     world.env.history.faults.push(Fault { what: what.into(), began, ended, may_roll_back: true });
@@ -145,7 +153,7 @@ fn audit(world: &mut World, reads: bool) -> Result<(), String> {
     wait(world, "every shard has committed a new write", World::are_clients_done).map(drop)
 }
 
-fn await_health(world: &mut World) -> Result<Duration, String> {
+pub fn await_health(world: &mut World) -> Result<Duration, String> {
     let since = world.env.now;
     wait(world, "the cluster is healthy", |world| {
         let Some((asked, status)) = &world.env.status else { return false };

@@ -8,7 +8,7 @@ use std::time::Duration;
 use tidemark_dpr::{Incarnation, NodeId, Time};
 use tidemark_wire::{Trust, WorkerId};
 
-use super::env::Env;
+use super::env::{Env, MAX_GATEWAYS};
 use super::network::{Arrival, Host, KEEPALIVE_INTERVAL, Me, Pid, Socket};
 use super::process::Program;
 use super::servers::{CoordinatorProcess, GatewayProcess, WorkerProcess};
@@ -107,7 +107,8 @@ impl World {
         env.network.powered_off.remove(&host);
         let workers = (0..env.machines[host].workers).map(Role::Worker);
         let coordinator = (host < env.shape.coordinators).then_some(Role::Coordinator);
-        for role in workers.chain(coordinator).chain((host < 3).then_some(Role::Gateway)) {
+        for role in workers.chain(coordinator).chain((host < MAX_GATEWAYS).then_some(Role::Gateway))
+        {
             self.restarts.insert((host, role), env.now + env.dice.millis(1..40));
         }
     }

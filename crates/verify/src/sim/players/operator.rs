@@ -16,35 +16,37 @@ const PATIENCE: Duration = Duration::from_millis(400);
 pub struct Operator {
     links: Links,
     wires: Wires,
-    /// For each coordinator, its link and when the question that is out on it was asked.
-    lines: Vec<Option<(Link, Option<Time>)>>,
+    /// For each coordinator, its link and the question that is out on it.
+    lines: Vec<Option<(Link, Option<Asked>)>>,
     due: Time,
-    /// The highest `committed` of each shard, and when it was heard.
-    last: (Time, Vec<Version>),
+    /// The highest that any status has shown for each shard.
+    committed: Vec<Version>,
+}
+
+#[derive(Clone)]
+struct Asked {
+    at: Time,
+    committed: Vec<Version>,
 }
 
 impl Operator {
     fn hear(&mut self, env: &mut Env, link: Link, bytes: &[u8]) {
         let line = self.lines.iter_mut().flatten().find(|(open, _)| *open == link);
         let Some(asked) = line.and_then(|(_, asked)| asked.take()) else { return };
-        if let Some(Ok(Frame::Message(message))) = Frames(bytes).next()
-            && let Message::Status(status) = *message
-        {
-            let committed = status.shards.iter().map(|shard| shard.committed);
-            let (heard_at, before) = &self.last;
-            let is_lower = committed.clone().zip(before).any(|(now, &before)| now < before);
-            assert!(asked < *heard_at || !is_lower, "the status showed `committed` going down");
-            // An operator who sees `healthy` may take the next disk away.
-            let mut states = status.shards.iter().filter_map(|shard| shard.state.as_ref());
-            let is_safe = states.all(|state| state.holders.len() >= status.settings.copies);
-            assert!(
-                is_safe || !status.healthy,
-                "healthy, yet too few disks hold what is committed"
-            );
-            if !is_lower {
-                self.last = (env.now, committed.collect());
-                env.status = Some((asked, *status));
-            }
+        let Some(Ok(Frame::Message(message))) = Frames(bytes).next() else { return };
+        let Message::Status(status) = *message else { return };
+
+        let committed: Vec<_> = status.shards.iter().map(|shard| shard.committed).collect();
+        let reaches =
+            |floor: &[Version]| committed.iter().zip(floor).all(|(it, floor)| it >= floor);
+        assert!(reaches(&asked.committed), "the status showed `committed` going down");
+        // An operator who sees `healthy` may take the next disk away.
+        let well = status.shards.iter().filter(|shard| shard.problem.is_none());
+        let mut states = well.filter_map(|shard| shard.state.as_ref());
+        let is_safe = states.all(|state| state.holders.len() >= status.settings.copies);
+        assert!(is_safe, "a shard is healthy, yet too few disks hold what is committed");
+        if reaches(&self.committed) {
+            (self.committed, env.status) = (committed, Some((asked.at, *status)));
         }
     }
 
@@ -70,13 +72,14 @@ impl Program for Operator {
             self.due = env.now + ASK_EVERY;
             self.lines.resize(env.shape.coordinators, None);
             for (line, address) in self.lines.iter_mut().zip(env.coordinators()) {
-                let is_dead = |&mut (link, asked): &mut (Link, Option<Time>)| {
-                    !self.links.is_open(link) || asked.is_some_and(|at| env.now - at > PATIENCE)
+                let is_dead = |(link, asked): &mut (Link, Option<Asked>)| {
+                    let is_late = asked.as_ref().is_some_and(|it| env.now - it.at > PATIENCE);
+                    is_late || !self.links.is_open(*link)
                 };
                 line.take_if(is_dead).inspect(|&(link, _)| self.links.close(link));
                 let (link, asked) = line.get_or_insert_with(|| (self.links.connect(address), None));
                 if asked.is_none() {
-                    *asked = Some(env.now);
+                    *asked = Some(Asked { at: env.now, committed: self.committed.clone() });
                     self.links.send(*link, &Operator::question(env));
                 }
             }

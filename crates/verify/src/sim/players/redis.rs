@@ -6,11 +6,11 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use tidemark_dpr::{Rollback, Time, WorldLine};
+use tidemark_dpr::{Rollback, ShardId, Time, WorldLine};
 use tidemark_store::Reply;
 
 use super::{Move, Player};
-use crate::history::{Ask, OpId, Outcome, SessionKind};
+use crate::history::{Ask, Outcome, SessionKind};
 use crate::sim::env::Env;
 use crate::sim::network::{Arrival, Me, Socket};
 use crate::sim::process::{Inbox, Program};
@@ -26,7 +26,8 @@ pub struct RedisClient {
     asked: VecDeque<(Time, Option<Ask>)>,
     /// When it stops waiting, and what it then records.
     patience: Option<(Time, Outcome)>,
-    strays: BTreeMap<Socket, (Time, OpId)>,
+    /// Other connections, each with one request whose answer the player does not go by.
+    strays: BTreeMap<Socket, (Time, Ask)>,
 }
 
 impl RedisClient {
@@ -70,18 +71,30 @@ impl RedisClient {
         }
     }
 
+    /// From the moment that a session is told, every gateway and shard must refuse it.
+    fn try_every_door(&mut self, env: &mut Env, me: Me) {
+        let Some(token) = &self.token else { return };
+        for gateway in env.gateways() {
+            for shard in ShardId::all(env.shape.settings.shards) {
+                let (op, socket) = (env.history.workload.draw(shard), env.connect(me, gateway));
+                let line = format!("SESSION DO {token} {}", env.history.workload.command(op));
+                env.send(socket, render(&line).into());
+                self.strays.insert(socket, (env.now, Ask::Do(op)));
+            }
+        }
+    }
+
     fn send(&mut self, env: &mut Env, me: Me, lines: Vec<(Option<Ask>, String)>) -> Socket {
         if self.has_token() && (self.player.told.is_some() || env.dice.chance(0.3)) {
             self.socket.take().inspect(|&socket| env.close(socket));
         }
         let socket = *self.socket.get_or_insert_with(|| {
-            let gateway = env.any_gateway();
+            let gateway = env.dice.pick(&env.gateways());
             env.connect(me, gateway)
         });
         let (mut bytes, timeouts) = (String::new(), lines.len() as u32);
         for (ask, line) in lines {
-            bytes += &format!("*{}\r\n", line.split_whitespace().count());
-            bytes.extend(line.split_whitespace().map(|w| format!("${}\r\n{w}\r\n", w.len())));
+            bytes += &render(&line);
             self.asked.push_back((env.now, ask));
         }
         env.send(socket, bytes.into());
@@ -90,9 +103,10 @@ impl RedisClient {
     }
 
     fn receive(&mut self, env: &mut Env, socket: Socket, reply: Reply) {
-        if let Some((sent, op)) = self.strays.remove(&socket) {
-            let outcome = self.interpret(Ask::Stray(op), reply).0;
-            self.player.record(env, sent, Ask::Stray(op), outcome);
+        if let Some((sent, ask)) = self.strays.remove(&socket) {
+            if let (outcome @ Outcome::Value(_), _) = self.interpret(ask, reply) {
+                self.player.record(env, sent, ask, outcome);
+            }
             return env.close(socket);
         }
         if self.socket != Some(socket) {
@@ -124,7 +138,7 @@ impl RedisClient {
         let Some(socket) = self.socket.take() else { return };
         match self.asked.front() {
             Some(&(sent, Some(Ask::Do(op) | Ask::Retry(op)))) if self.has_token() => {
-                self.strays.insert(socket, (sent, op));
+                self.strays.insert(socket, (sent, Ask::Stray(op)));
             }
             _ => env.close(socket),
         }
@@ -176,6 +190,7 @@ impl Program for RedisClient {
     }
 
     fn run(&mut self, env: &mut Env, me: Me, inbox: Inbox) -> Option<Time> {
+        let was_told = self.player.told.is_some();
         for (socket, arrival) in inbox {
             match arrival {
                 Arrival::Data(bytes) => {
@@ -191,6 +206,9 @@ impl Program for RedisClient {
         }
         if let Some((_, outcome)) = self.patience.take_if(|(until, _)| *until <= env.now) {
             self.hang_up(env, outcome);
+        }
+        if self.player.told.is_some() && !was_told {
+            self.try_every_door(env, me);
         }
         self.play(env, me);
         self.player.due.or(self.patience.as_ref().map(|(until, _)| *until))
@@ -210,6 +228,11 @@ fn refusal(error: &str) -> Outcome {
         ["BADTOKEN", ..] | ["ERR", "this", "connection's", "session", ..] => Outcome::Expired,
         _ => Outcome::Error(error.into()),
     }
+}
+
+fn render(line: &str) -> String {
+    let words = line.split_whitespace().map(|word| format!("${}\r\n{word}\r\n", word.len()));
+    format!("*{}\r\n{}", words.clone().count(), words.collect::<String>())
 }
 
 /// Takes one RESP2 value from the front of `bytes`.

@@ -24,9 +24,11 @@ impl GatewayProcess {
     pub fn new(env: &mut Env, me: Me) -> GatewayProcess {
         let op_timeout = env.shape.op_timeout;
         env.network.listen(address(me.host, GATEWAY_PORT), me.pid);
+        let mut seeds = env.seeds();
+        seeds.sort_by_key(|seed| seed.ip() != address(me.host, 0).ip());
         GatewayProcess {
             gateway: Gateway::new(GatewayConfig { op_timeout, password: None, first_client_id: 1 }),
-            core: Core::new(env.dice.wide_bits(), env.seeds()),
+            core: Core::new(env.dice.wide_bits(), seeds),
             wires: Wires::default(),
             ids: BTreeMap::new(),
             sockets: Vec::new(),

@@ -1,0 +1,196 @@
+use std::time::Duration;
+
+use tidemark_dpr::{NodeId, Time, probe};
+use tidemark_wire::Settings;
+
+use super::dice::Dice;
+use super::env::Env;
+use super::run::{add_players, await_health, finish, found};
+use super::shape::{Shape, Weather};
+use super::world::World;
+use super::{Campaign, cores};
+use crate::history::Fault;
+
+const SEEDS_PER_CORE: u64 = 250;
+
+#[test]
+fn a_seed_replays_its_run_exactly() {
+    let [first, second] = [(); 2].map(|()| Campaign::default().run(0..30));
+    assert_eq!(first.clean.len(), 30, "{first}");
+    assert_eq!((first.clean, first.reached), (second.clean, second.reached));
+}
+
+#[test]
+fn every_promise_holds_through_random_faults() {
+    let results = Campaign::default().run(0..SEEDS_PER_CORE * cores() as u64);
+    assert!(results.failures.is_empty(), "{results}");
+    assert!(results.reached.len() >= 30, "the runs have become too tame\n{results}");
+}
+
+/// Each name is that of a call to `probe::planted` in the production code.
+#[cfg(debug_assertions)]
+mod planted {
+    use super::Campaign;
+
+    /// The rarest shows in about one seed of 400. A run stops at the first that shows it.
+    const MAX_SEEDS: u64 = 10_000;
+
+    macro_rules! are_caught {
+        ($($test:ident: $bug:literal,)*) => {$(
+            #[test]
+            fn $test() {
+                let results = Campaign { bug: Some($bug), ..Campaign::default() }.run(0..MAX_SEEDS);
+                let (&seed, _) = results.failures.first_key_value().expect("it goes unnoticed");
+                Campaign::default().run_one(seed).0.expect("the seed fails without the bug too");
+            }
+        )*};
+    }
+
+    are_caught! {
+        a_dropped_dependency_is_caught: "drop a dependency",
+        a_skipped_fsync_is_caught: "skip an fsync",
+        a_skipped_directory_fsync_is_caught: "skip a directory's fsync",
+        a_cut_announced_before_it_is_durable_is_caught: "announce before the store has it",
+        a_session_judged_by_the_current_cut_is_caught: "judge a session by the current cut",
+        an_old_world_line_accepted_is_caught: "accept another world-line",
+        a_retry_applied_twice_is_caught: "apply a retry twice",
+        a_retry_answered_before_it_commits_is_caught: "answer a retry before it commits",
+        a_pinned_receipt_released_is_caught: "release a pinned receipt",
+        a_failure_without_a_receipt_is_caught: "keep no receipt of a failure",
+        a_receipt_that_outlives_a_rollback_is_caught: "keep receipts through a rollback",
+        a_shard_that_does_not_follow_the_highest_version_is_caught: "ignore the highest version",
+        reports_not_resent_to_a_new_leader_are_caught: "never resend reports",
+        a_report_from_before_a_rollback_is_caught: "take old reports",
+        a_restart_without_a_rollback_is_caught: "rejoin with no rollback",
+        a_session_never_held_back_is_caught: "never hold a session back",
+        a_loss_told_before_the_fence_is_caught: "tell before the fence",
+        an_answer_without_a_lease_is_caught: "answer without a lease",
+        work_during_a_flush_is_caught: "work through a flush",
+        one_copy_counted_as_two_is_caught: "count one copy as enough",
+        a_snapshot_that_ends_before_its_writes_is_caught: "end a snapshot before its writes",
+        info_from_a_stale_view_is_caught: "answer INFO from a stale view",
+    }
+}
+
+// The rest are the bugs that random runs have found, each told as a story that needs no luck.
+
+/// A healthy cluster under load, with the default settings. Any rollback fails its `finish`.
+fn cluster(seed: u64, nodes: usize, copies: usize, coordinators: usize) -> World {
+    let mut dice = Dice::new(seed);
+    let settings = Settings {
+        shards: 2,
+        copies,
+        max_loss: Duration::from_secs(1),
+        session_ttl: Duration::from_secs(86_400),
+        lease: Duration::from_millis(600),
+    };
+    let shape = Shape {
+        weather: Weather::Gentle,
+        founders: vec![1; nodes],
+        settings,
+        coordinators,
+        evict_stalled_after: None,
+        has_wild_clocks: false,
+        has_night: false,
+        op_timeout: Duration::from_secs(5),
+        roaming: 2,
+        max_think_us: 50_000,
+        ..Shape::draw(&mut dice)
+    };
+    let mut world = World::new(Env::new(shape, dice));
+    found(&mut world);
+    await_health(&mut world).unwrap();
+    add_players(&mut world);
+    let (what, ended) = ("the story".into(), world.env.now);
+    world.env.history.faults.push(Fault { what, began: Time(0), ended, may_roll_back: false });
+    play(&mut world, 300);
+    world
+}
+
+fn play(world: &mut World, millis: u64) {
+    world.run_for(Duration::from_millis(millis));
+}
+
+fn allow_rollbacks(world: &mut World) {
+    world.env.shape.weather = Weather::Storm;
+    world.env.history.faults[0].may_roll_back = true;
+}
+
+#[test]
+fn a_link_to_the_leader_that_dies_in_silence_costs_no_rollback() {
+    let world = &mut cluster(0, 2, 1, 1);
+    world.env.network.black_hole(1, world.env.now + Duration::from_secs(3));
+    play(world, 3000);
+    finish(world).unwrap();
+}
+
+#[test]
+fn a_retiring_copy_is_kept_after_all_if_another_is_lost() {
+    let is_called_off = |delay_ms: u64| {
+        let world = &mut cluster(delay_ms, 4, 2, 1);
+        allow_rollbacks(world);
+        world.env.draining = Some(NodeId(1));
+        play(world, delay_ms);
+        world.power_off(3);
+        (world.env.draining, world.env.lost) = (None, Some(3));
+        let (result, reached) = probe::observe(None, || finish(world));
+        result.unwrap();
+        reached.contains("coordinator: calls off a copy's retirement")
+    };
+    assert!((100..1000).step_by(10).any(is_called_off));
+}
+
+#[test]
+fn clocks_that_jump_ahead_and_back_expire_no_receipts() {
+    let world = &mut cluster(0, 1, 1, 1);
+    (world.env.history.may_expire, world.env.history.max_loss) = (true, Duration::MAX);
+    for offset_days in [1, 3, 0] {
+        let machines = world.env.machines.iter_mut();
+        machines.for_each(|machine| machine.wall_offset_ms = offset_days * 86_400_000);
+        play(world, 500);
+    }
+    finish(world).unwrap();
+}
+
+#[test]
+fn a_shard_is_not_healthy_while_one_disk_alone_holds_what_is_committed() {
+    for seed in 0..20 {
+        let world = &mut cluster(seed, 3, 2, 1);
+        allow_rollbacks(world);
+        world.env.machines[1].disk_stalled_until = world.env.now + Duration::from_secs(3);
+        play(world, 300);
+        let old_disk = world.env.machines[2].disk.image();
+        play(world, 500);
+        world.power_off(2);
+        world.env.machines[2].disk.restore(old_disk);
+        world.boot(2);
+        for _ in 0..8 {
+            world.env.machines[2].disk_stalled_until = world.env.now + Duration::from_millis(130);
+            play(world, 130);
+        }
+        finish(world).unwrap();
+    }
+}
+
+#[test]
+fn a_deposed_leader_that_wakes_gives_no_status() {
+    for seed in 0..10 {
+        let world = &mut cluster(seed, 3, 1, 3);
+        let leader = usize::from(world.env.status.as_ref().unwrap().1.leader.0);
+        allow_rollbacks(world);
+        world.env.draining = Some(NodeId(2));
+        // Cut off, it hears of its successor from no worker, but only from the store.
+        world
+            .env
+            .network
+            .cuts
+            .extend((0..3).filter(|&host| host != leader).map(|host| (host, leader)));
+        let on_node = world.processes().filter(|it| it.me.host == leader).map(|it| it.me.pid);
+        for pid in on_node.collect::<Vec<_>>() {
+            world.pause(pid, world.env.now + Duration::from_secs(2));
+        }
+        play(world, 2100);
+        world.env.network.cuts.clear();
+        finish(world).unwrap();
+    }
+}
