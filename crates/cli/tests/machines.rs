@@ -140,7 +140,7 @@ impl Fleet {
 }
 
 #[test]
-fn nodes_join_drain_and_restart_under_load_with_no_rollback() {
+fn nodes_join_drain_and_return_under_load_with_no_rollback() {
     let fleet = Fleet(Cluster::stopped());
     fleet.configure("", 3);
     let mut nodes = fleet.start(3);
@@ -161,6 +161,26 @@ fn nodes_join_drain_and_restart_under_load_with_no_rollback() {
     fleet.wait_until_it_owns_shards(1);
     load.finish();
     assert_eq!(Status::wait_until_healthy(|| fleet.status()).worldline(), 1);
+}
+
+#[test]
+fn restarting_each_node_in_turn_under_load_loses_nothing() {
+    let fleet = Fleet(Cluster::stopped());
+    fleet.configure("", 3);
+    let mut nodes = fleet.start(3);
+    for id in 0..3 {
+        let load = Load::start(&fleet.0.gateway((id + 1) % 3), SHARDS);
+        nodes[usize::from(id)].stop();
+        nodes[usize::from(id)] = fleet.spawn(id);
+        assert_eq!(Status::wait_until_healthy(|| fleet.status()).worldline(), 1);
+        load.finish();
+    }
+}
+
+#[test]
+fn the_example_config_is_valid() {
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/tidemark.toml");
+    tidemark_server::node::Config::load(path.as_ref()).unwrap().validate().unwrap();
 }
 
 #[test]

@@ -162,6 +162,18 @@ fn health_and_metrics_follow_the_cluster() {
 }
 
 #[test]
+fn every_metric_in_the_alert_rules_is_exported() {
+    let cluster = Cluster::up(SMALL);
+    let words = include_str!("../../../deploy/alerts.yml").split(['(', ')', '[', ' ', '\n']);
+    let names: Vec<_> = words.filter(|word| word.starts_with("tidemark_")).collect();
+    assert!(names.len() > 5);
+    for name in names {
+        let is_sample = |line: &str| line.split(['{', ' ']).next() == Some(name);
+        eventually(name, || get(&cluster, "/metrics").lines().any(is_sample));
+    }
+}
+
+#[test]
 fn a_rollback_counts_the_operations_that_it_undoes() {
     let cluster = Cluster::up(&format!("{SMALL} --checkpoint-ms 20000 --max-loss-ms 90000"));
     let mut client = cluster.connect();

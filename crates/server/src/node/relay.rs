@@ -3,14 +3,18 @@
 
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, Read, Write};
+use std::mem::take;
 use std::path::{Path, PathBuf};
+use std::sync::mpsc;
 use std::thread::{self, JoinHandle};
+use std::time::Duration;
 
 use tracing_appender::non_blocking::{NonBlocking, NonBlockingBuilder, WorkerGuard};
 
 use super::NodeError;
 
 const MAX_QUEUED_LINES: usize = 8192;
+const FLUSH_PATIENCE: Duration = Duration::from_secs(2);
 const MAX_LINE_BYTES: u64 = 16 << 10;
 /// One older file of this size is kept too.
 const MAX_LOG_FILE_BYTES: u64 = 32 << 20;
@@ -19,13 +23,13 @@ pub struct Relay {
     stderr: NonBlocking,
     /// If there is one it gets everything, and standard error only what is wrong.
     file: Option<NonBlocking>,
-    _flush_on_drop: Vec<WorkerGuard>,
+    flush_on_drop: Vec<WorkerGuard>,
 }
 
 impl Relay {
     pub fn to_stderr() -> Relay {
         let (stderr, guard) = queue(io::stderr());
-        Relay { stderr, file: None, _flush_on_drop: vec![guard] }
+        Relay { stderr, file: None, flush_on_drop: vec![guard] }
     }
 
     pub fn to_dir(dir: &Path) -> Result<Relay, NodeError> {
@@ -33,7 +37,7 @@ impl Relay {
         let (file, guard) = queue(LogFile { path: dir.join("tidemark.log"), open: None });
         let mut relay = Relay::to_stderr();
         relay.file = Some(file);
-        relay._flush_on_drop.push(guard);
+        relay.flush_on_drop.push(guard);
         Ok(relay)
     }
 
@@ -71,6 +75,16 @@ impl Relay {
             }
             last_words
         })
+    }
+}
+
+/// With its queue full, a guard complains on standard output, which may be the same stuck pipe.
+impl Drop for Relay {
+    fn drop(&mut self) {
+        let (guards, (flushing, flushed)) = (take(&mut self.flush_on_drop), mpsc::channel::<()>());
+        if thread::Builder::new().spawn(move || drop((guards, flushing))).is_ok() {
+            let _ = flushed.recv_timeout(FLUSH_PATIENCE);
+        }
     }
 }
 
