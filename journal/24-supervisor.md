@@ -39,5 +39,7 @@ upper bounds.
 
 - `up` remembers its flags before the coordinator has compared them with the store. With `cluster.toml` deleted, one run
   with a wrong `--shards` then locked the right one out. A refused first run now forgets its flags.
+- `healthy` took a gateway that existed for one that served, so a client that trusted it just after a restart was refused
+  now and then. `status` now calls the gateway's port.
 - A shard with damaged files said "restore this disk", and went on saying so after it was restored. The log kept its index
   while names and sizes were unchanged. It now reads the files afresh after a failed load.

@@ -149,6 +149,7 @@ fn process_problem(process: &Process, status: Option<&ClusterStatus>) -> Option<
         }
         (State::Gone, None) => return Some(format!("{name} is not running")),
         (State::Paused, _) => return Some(format!("{name} (pid {}) is paused", process.pid)),
+        (State::Starting, _) => return Some(format!("{name} is not listening yet")),
         (State::Running, _) => {}
     }
     // Until it has joined, the coordinator may still think well of the one that it replaces.

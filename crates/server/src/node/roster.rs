@@ -5,7 +5,8 @@
 //! and `status` works while the supervisor is paused.
 
 use std::fs::{self, File, TryLockError};
-use std::net::SocketAddr;
+use std::io::ErrorKind;
+use std::net::{SocketAddr, TcpStream};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Condvar, Mutex};
@@ -22,6 +23,8 @@ use super::{NodeError, Role};
 const ORPHAN_PATIENCE: Duration = Duration::from_secs(20);
 /// A supervisor that holds the lock has listed itself within this long.
 const LISTING_PATIENCE: Duration = Duration::from_millis(200);
+/// A port on this machine that nobody listens on refuses at once.
+const CALL_TIMEOUT: Duration = Duration::from_millis(20);
 /// The file is written in place and padded to this for each process, so a full disk is harmless.
 const BYTES_PER_PROCESS: usize = 1024;
 
@@ -44,6 +47,8 @@ pub struct Process {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum State {
+    /// A gateway that is not listening yet.
+    Starting,
     Running,
     /// By SIGSTOP.
     Paused,
@@ -69,7 +74,16 @@ impl Process {
     fn checked(mut self) -> Process {
         let same = inspect(self.pid).filter(|(started, _)| *started == self.started);
         self.state = same.map_or(State::Gone, |(_, state)| state);
+        // The coordinator vouches for workers, but nobody hears from a gateway.
+        if (self.role, self.state) == (Role::Gateway, State::Running) && self.refuses_callers() {
+            self.state = State::Starting;
+        }
         self
+    }
+
+    fn refuses_callers(&self) -> bool {
+        let call = TcpStream::connect_timeout(&self.address, CALL_TIMEOUT);
+        call.is_err_and(|error| error.kind() == ErrorKind::ConnectionRefused)
     }
 }
 
