@@ -18,7 +18,7 @@ fsync the page cache cannot be trusted. A full disk is tested on a real one. A f
 
 **Wrong guess:** that a database reports damage as an error. redb 4.1 panicked on a truncated file, and on one flipped bit
 in the last commit of a file that had not been closed. redb 5 returns errors for both, so the project needs Rust 1.90.
-`cargo test --test stores` keeps the flipped bit and tears 120 commits page by page; `--test bad_input` truncates.
+`cargo test --test stores` keeps the flipped bit and tears 30 commits four ways each; `--test bad_input` truncates.
 
 ## etcd
 
