@@ -88,16 +88,10 @@ impl Peers {
     }
 
     pub fn at(&self, link: Link) -> Option<PeerId> {
-        let usual = self.by_link.get(link.index()).copied().flatten();
-        usual.filter(|id| self.peers.get(id.0).is_some_and(|it| it.link == Some(link))).or_else(
-            || {
-                // A broken link's index can go to a new link before the news of the break is handled.
-                self.peers
-                    .iter()
-                    .find(|(_, peer)| peer.link == Some(link))
-                    .map(|(id, _)| PeerId(id))
-            },
-        )
+        let is_on = |id: &PeerId| self.peers.get(id.0).is_some_and(|peer| peer.link == Some(link));
+        // A broken link's index can go to a new link before the news of the break is handled.
+        let usual = self.by_link.get(link.index()).copied().flatten().filter(is_on);
+        usual.or_else(|| self.by_member.values().copied().find(is_on))
     }
 
     /// The link to write a request to.

@@ -131,6 +131,7 @@ impl Coordinator {
                 Progress::None => {}
                 Progress::Refuse(reason) => self.refusal = Some(reason),
                 Progress::Lead(record) => {
+                    reached("coordinator: takes the lead");
                     tracing::info!(revision = record.view.revision.0, "leading");
                     let leader = Leader::new(self.config.clone(), *record, now);
                     self.role = Role::Leader(Box::new(leader));

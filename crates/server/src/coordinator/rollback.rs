@@ -129,6 +129,7 @@ impl Leader {
         let is_announced = self.announced.frontier.worldline == self.view.frontier.worldline;
         let awaited = if is_announced { awaited } else { BTreeSet::new() };
         if !awaited.is_empty() {
+            reached("coordinator: asks for a flush");
             links.broadcast(self.roster.links(), &Message::Flush(self.view.frontier.worldline));
         }
         let (causes, flushed) = (BTreeMap::new(), BTreeSet::new());

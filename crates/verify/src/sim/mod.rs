@@ -20,7 +20,7 @@ mod trace;
 mod world;
 
 use std::cell::Cell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fmt;
 use std::num::NonZeroUsize;
 use std::ops::Range;
@@ -29,7 +29,7 @@ use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
-use tidemark_dpr::probe;
+use tidemark_dpr::probe::{self, Paths};
 
 pub use self::run::Summary;
 
@@ -124,7 +124,7 @@ impl Campaign {
     }
 
     /// Also returns the rare paths that the run reached.
-    pub fn run_one(self, seed: u64) -> (Result<Summary, String>, BTreeSet<&'static str>) {
+    pub fn run_one(self, seed: u64) -> (Result<Summary, String>, Paths) {
         SEED.set(Some(seed));
         probe::observe(self.bug, || {
             catch_unwind(|| trace::traced(self.detail, || run::run(seed))).unwrap_or_else(|panic| {
@@ -144,12 +144,12 @@ pub struct Results {
 }
 
 impl Results {
-    fn add(&mut self, seed: u64, outcome: Result<Summary, String>, paths: BTreeSet<&'static str>) {
+    fn add(&mut self, seed: u64, outcome: Result<Summary, String>, paths: Paths) {
         match outcome {
             Ok(summary) => drop(self.clean.insert(seed, summary)),
             Err(failure) => drop(self.failures.insert(seed, failure)),
         }
-        paths.into_iter().for_each(|path| *self.reached.entry(path).or_default() += 1);
+        paths.into_keys().for_each(|path| *self.reached.entry(path).or_default() += 1);
     }
 }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidemark_dpr::probe::reached;
+use tidemark_dpr::probe::{reached, times_reached};
 use tidemark_dpr::{NodeId, Time};
 use tidemark_log::DiskImage;
 
@@ -69,6 +69,19 @@ const HARSH: [Fault; 18] = {
     ]
 };
 
+/// Moments at which the cluster is in the middle of something.
+const DELICATE: [&str; 9] = [
+    "coordinator: asks for a flush",
+    "coordinator: a flush closes a shard",
+    "coordinator: takes the lead",
+    "coordinator: retires a copy",
+    "coordinator: tries a shard on another copy",
+    "worker: releases a shard that is moving",
+    "worker: discards a copy",
+    "log: a copy is refilled",
+    "log: old files are pruned",
+];
+
 /// What ends a fault.
 #[derive(Debug)]
 enum Cure {
@@ -119,6 +132,20 @@ impl Nemesis {
             apply(world, cure);
         }
         world.run_for(end - world.env.now);
+    }
+
+    /// Waits before the next fault. In a storm, it may pounce early on a delicate moment.
+    pub fn lurk(&mut self, world: &mut World, span: Duration) {
+        let env = &mut world.env;
+        if env.shape.weather != Weather::Storm || env.dice.chance(0.5) {
+            return self.run_for(world, span);
+        }
+        let (end, moments) = (env.now + span, [(); 2].map(|()| env.dice.pick(&DELICATE)));
+        let before = moments.map(times_reached);
+        while world.env.now < end && moments.map(times_reached) == before {
+            let step = world.env.dice.micros(500..8000);
+            self.run_for(world, step);
+        }
     }
 
     /// Begins one fault, if the one that it draws is possible now.

@@ -111,7 +111,7 @@ fn play_through_faults(world: &mut World) -> Result<(), String> {
     while world.env.now < end {
         let longest = world.env.shape.max_fault_gap_ms;
         let gap = world.env.dice.millis(longest / 16..longest);
-        nemesis.run_for(world, gap);
+        nemesis.lurk(world, gap);
         nemesis.strike(world);
         if world.env.shape.weather == Weather::Gentle {
             finish_faults(world, &mut nemesis);

@@ -135,7 +135,7 @@ fn a_retiring_copy_is_kept_after_all_if_another_is_lost() {
         (world.env.draining, world.env.lost) = (None, Some(3));
         let (result, reached) = probe::observe(None, || finish(world));
         result.unwrap();
-        reached.contains("coordinator: calls off a copy's retirement")
+        reached.contains_key("coordinator: calls off a copy's retirement")
     };
     assert!((100..1000).step_by(10).any(is_called_off));
 }
