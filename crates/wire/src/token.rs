@@ -56,6 +56,14 @@ struct Body {
     spans: Vec<(u64, ShardId, u64, u64)>,
 }
 
+impl Body {
+    /// Native clients hold the key, so a good MAC does not show that a gateway wrote the numbers.
+    fn is_possible(&self) -> bool {
+        let is_issued = |later: u64| later < self.issued.min(u32::MAX.into());
+        self.issued < u64::MAX / 2 && self.spans.iter().all(|&(later, ..)| is_issued(later))
+    }
+}
+
 impl Token {
     /// Writes out `session` as of `now`.
     pub fn encode(
@@ -86,7 +94,7 @@ impl Token {
             return Err(BadToken::Invalid);
         }
         let body: Body = postcard::from_bytes(bytes).map_err(|_| BadToken::Invalid)?;
-        if body.format != FORMAT {
+        if body.format != FORMAT || !body.is_possible() {
             return Err(BadToken::Invalid);
         }
         let idle = Duration::from_millis(now.wall.0.saturating_sub(body.made.0));
@@ -100,5 +108,35 @@ impl Token {
         });
         let session = Session::restore(body.id, body.worldline, body.issued, spans, now.time);
         Ok(Token { session, made: body.made, receipt: body.receipt })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_signed_token_that_no_session_could_have_made_is_refused() {
+        let key = TokenKey([3; 32]);
+        let decode = |issued, later| {
+            let (id, worldline, spans) =
+                (SessionId(1), WorldLine(1), vec![(later, ShardId(0), 1, 0)]);
+            let body = Body {
+                format: FORMAT,
+                id,
+                worldline,
+                issued,
+                made: WallTime(0),
+                receipt: None,
+                spans,
+            };
+            let bytes = postcard::to_stdvec(&body).unwrap();
+            let text = BASE64.encode([&bytes[..], &key.mac(&bytes)].concat());
+            Token::decode(text.as_bytes(), &key, Duration::MAX, Now::default()).map(drop)
+        };
+        assert_eq!(decode(5, 4), Ok(()));
+        for (issued, later) in [(5, 5), (5, 6), (u64::MAX, 0)] {
+            assert_eq!(decode(issued, later), Err(BadToken::Invalid));
+        }
     }
 }

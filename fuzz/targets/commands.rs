@@ -1,0 +1,39 @@
+//! Any commands into a store: each gives one reply, and redo, undo and a snapshot all agree with it.
+
+#![no_main]
+
+use libfuzzer_sys::fuzz_target;
+use tidemark_fuzz::{START, command_from};
+use tidemark_store::{Changes, Command, Reply, SnapshotCursor, Store};
+
+/// Past this a run only tests the allocator.
+const MAX_BYTES: usize = 1 << 20;
+
+fuzz_target!(|input: &[u8]| {
+    let (mut store, mut replayed, mut undos) = (Store::new(1), Store::new(2), Vec::new());
+    let mut now = START.wall;
+    for line in input.split(|&byte| byte == b'\n') {
+        let encoded = command_from(line);
+        let Ok((command, _)) = Command::parse(&encoded) else { continue };
+        let (before, mut changes, mut reply) = (store.digest(), Changes::default(), Vec::new());
+        store.execute(command, now, &mut changes, &mut reply);
+        if store.memory_bytes() + reply.len() > MAX_BYTES {
+            return;
+        }
+        assert!(Reply::decode(&reply).unwrap().1.is_empty());
+        now.0 += 400;
+        store.expire(now, &mut changes, 1);
+        let (redo, undo) = changes.seal();
+        replayed.apply(&redo).unwrap();
+        assert_eq!(replayed.digest(), store.digest());
+        undos.push((undo, before));
+    }
+    let (mut cursor, mut snapshot, mut loaded) = (SnapshotCursor::default(), vec![], Store::new(3));
+    while !store.snapshot_step(&mut cursor, &mut snapshot, 64) {}
+    loaded.apply(&snapshot).unwrap();
+    assert_eq!(loaded.digest(), store.digest());
+    for (undo, before) in undos.into_iter().rev() {
+        store.undo(undo);
+        assert_eq!(store.digest(), before);
+    }
+});

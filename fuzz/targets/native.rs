@@ -1,0 +1,75 @@
+//! Any frames from a client to a worker: it answers in well-formed frames, and still serves others.
+
+#![no_main]
+
+use libfuzzer_sys::arbitrary::{self, Arbitrary};
+use libfuzzer_sys::fuzz_target;
+use tidemark_dpr::{Attempt, Edge, SessionId, ShardId, Stamp, Version, WorldLine};
+use tidemark_fuzz::{Cluster, command_from};
+use tidemark_wire::{Event, Frames, Message, Request, TokenClaim, Trust};
+
+#[derive(Arbitrary, Debug)]
+enum Act<'a> {
+    Reconnect,
+    Wait(u8),
+    Bytes(&'a [u8]),
+    /// Bytes with the right length in front.
+    Frame(&'a [u8]),
+    Request(Fields, &'a [u8]),
+}
+
+#[derive(Arbitrary, Debug)]
+struct Fields {
+    shard: u8,
+    slot: u16,
+    serial: u64,
+    after: Option<(u16, u64)>,
+    stamp: u32,
+    attempt: u8,
+    token: Option<(u8, u64)>,
+}
+
+fn encode(fields: Fields, lines: &[u8], out: &mut Vec<u8>) {
+    let Fields { shard, slot, serial, after, stamp, attempt, token } = fields;
+    let commands: Vec<u8> = lines.split(|&byte| byte == b'\n').flat_map(command_from).collect();
+    let request = Request {
+        worldline: WorldLine(1),
+        shard: ShardId((shard % 3).into()),
+        slot,
+        serial,
+        after: after.map(|(on, version)| Edge { shard: ShardId(on), version: Version(version) }),
+        stamp: Stamp(stamp),
+        attempt: [Attempt::First, Attempt::Again, Attempt::Retry][usize::from(attempt % 3)],
+        token: token.map(|(id, number)| TokenClaim { session: SessionId(id.into()), number }),
+        commands: &commands,
+    };
+    request.encode(out);
+}
+
+fuzz_target!(|acts: Vec<Act>| {
+    let (mut cluster, mut open) = (Cluster::serving(), None);
+    for act in acts {
+        let mut out = Vec::new();
+        let link = *open.get_or_insert_with(|| {
+            let link = cluster.worker.links().accept();
+            cluster.worker.handle_event(cluster.now, Event::Accepted(link, Trust::Client));
+            Message::Hello { client: 1, cluster: None }.encode(&mut out);
+            link
+        });
+        match act {
+            Act::Reconnect if cluster.worker.links().forget(link) => {
+                cluster.worker.handle_event(cluster.now, Event::Closed(link));
+            }
+            Act::Reconnect => {}
+            Act::Wait(ms) => cluster.wait_ms(ms.into()),
+            Act::Bytes(bytes) => out.extend(bytes),
+            Act::Frame(body) => out.extend((body.len() as u32).to_le_bytes().iter().chain(body)),
+            Act::Request(fields, lines) => encode(fields, lines, &mut out),
+        }
+        cluster.worker.handle_event(cluster.now, Event::Received(link, out.into()));
+        cluster.settle();
+        open.take_if(|link| !cluster.worker.links().is_open(*link));
+    }
+    cluster.assert_healthy();
+    assert!(Frames(&cluster.overheard).all(|frame| frame.is_ok()));
+});
