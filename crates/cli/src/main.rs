@@ -1,5 +1,6 @@
 //! The `tidemark` command. It parses arguments and calls the other crates.
 
+mod backup;
 mod bench;
 mod demo;
 mod drain;
@@ -39,6 +40,10 @@ enum Command {
     Top(top::Args),
     /// Move every shard off a node, with no rollback
     Drain(drain::Args),
+    /// Copy one committed cut of a running cluster to a directory
+    Backup(backup::BackupArgs),
+    /// Load a backup into a running cluster that has no keys
+    Restore(backup::RestoreArgs),
     /// Check the promises on real processes, under load and real faults
     Chaos(Box<tidemark_verify::chaos::Args>),
     /// Run a workload against Tidemark or Redis, and check every answer
@@ -67,6 +72,8 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Status(args) => status::run(args),
         Command::Top(args) => top::run(args),
         Command::Drain(args) => drain::run(args),
+        Command::Backup(args) => backup::backup(args),
+        Command::Restore(args) => backup::restore(args),
         Command::Chaos(args) => tidemark_verify::chaos::run(*args),
         Command::Bench(args) => bench::run(args),
         Command::BenchMerge(args) => tidemark_bench::merge(&args),

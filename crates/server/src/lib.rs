@@ -1,6 +1,7 @@
 //! Tidemark's processes: worker, coordinator, gateway, and the node that supervises them.
 
 pub mod admin;
+pub mod backup;
 pub mod coordinator;
 pub mod gateway;
 mod http;

@@ -17,8 +17,8 @@ pub use frame::{
 };
 pub use links::{Action, Event, Link, Links, Trust};
 pub use message::{
-    Beat, ClusterStatus, Join, Message, Pulse, Release, ShardReport, ShardState, ShardStatus,
-    Stage, WorkerStatus,
+    BackupAsk, BackupPart, Beat, ClusterStatus, Join, Message, Pulse, Release, ShardReport,
+    ShardState, ShardStatus, Stage, WorkerStatus,
 };
 pub use token::{BadToken, Token, TokenKey};
 pub use view::{

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_dpr::{
     Incarnation, NodeId, Report, SessionId, ShardId, Tenure, Time, Version, WorldLine,
@@ -58,6 +59,42 @@ pub enum Message {
     GetStatus,
     SetDraining(NodeId, bool),
     Status(Box<ClusterStatus>),
+
+    // A backup to a shard's owner, and back. An owner that cannot go on says `Refused`.
+    BackupAsk(BackupAsk),
+    BackupPart(ShardId, BackupPart),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum BackupAsk {
+    /// Asks for a `Block` for each version sealed from now on, while these two stay as they are.
+    Begin(ShardId, WorldLine, Tenure),
+    /// Asks for the next `Chunk`.
+    Next(ShardId),
+    Finish(ShardId),
+    /// This many more bytes of effects have arrived on the link.
+    Received(usize),
+}
+
+/// The chunks, and then the blocks up to any version at or after the end, give that version's state.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum BackupPart {
+    Chunk(Bytes),
+    Block(Version, Bytes),
+    /// There are no more chunks, and they show no write of a version after this.
+    Ended(Version),
+    /// Every version sealed between `Begin` and `Finish` has been sent.
+    Finished,
+}
+
+impl BackupPart {
+    /// The effects that it carries.
+    pub fn bytes(&self) -> &[u8] {
+        match self {
+            BackupPart::Chunk(bytes) | BackupPart::Block(_, bytes) => bytes,
+            BackupPart::Ended(_) | BackupPart::Finished => &[],
+        }
+    }
 }
 
 /// A token session's next request has shown that the reply to this write arrived.

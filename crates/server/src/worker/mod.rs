@@ -12,6 +12,7 @@ mod requests;
 mod run;
 mod shard;
 mod subscribers;
+mod taps;
 mod uplink;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -30,6 +31,7 @@ use self::ownership::Load;
 pub use self::run::{WorkerError, WorkerOptions, run};
 use self::shard::{Shard, Shards};
 use self::subscribers::Subscribers;
+use self::taps::Backups;
 use self::uplink::Uplink;
 
 /// How often to look at timeouts, expiry and compaction while any shard has work outstanding.
@@ -112,6 +114,7 @@ pub struct Worker {
     loads: BTreeMap<ShardId, Load>,
     copies: Copies,
     compactor: Compactor,
+    backups: Backups,
     disk: VecDeque<(ShardId, DiskTask)>,
     /// Things too large to free between two requests.
     garbage: Vec<Box<dyn Send>>,
@@ -138,6 +141,7 @@ impl Worker {
             loads: BTreeMap::new(),
             copies: Copies::new(&config.on_disk),
             compactor: Compactor::default(),
+            backups: Backups::new(),
             disk: VecDeque::new(),
             garbage: Vec::new(),
             highest: Version::default(),
@@ -218,6 +222,7 @@ impl Worker {
     fn close(&mut self, now: Time, link: Link) {
         self.links.close(link);
         self.subscribers.remove(link);
+        self.remove_taps(link);
         self.uplink.handle_closed(now, link);
         self.handle_keeper_closed(now, link);
         self.chores_at = self.chores_at.min(now + CHORES_EVERY);
@@ -252,6 +257,9 @@ impl Worker {
             Message::Release(releases) => self.release_receipts(now.time, &releases),
             Message::Job(shard, revision, job) if visitor.trust == Trust::Peer => {
                 self.handle_job(now.time, link, shard, revision, job);
+            }
+            Message::BackupAsk(ask) if visitor.trust == Trust::Peer => {
+                self.handle_backup(now.time, link, ask);
             }
             _ => self.close(now.time, link),
         }
@@ -294,6 +302,7 @@ impl Worker {
         self.send_jobs(now);
         self.update_stages();
         self.send_pulse(now);
+        self.drain_taps(now);
     }
 
     fn do_chores(&mut self, now: Now) {

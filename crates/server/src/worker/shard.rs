@@ -14,6 +14,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::disk::{Recovered, pack};
 use super::requests::Run;
+use super::taps::Tap;
 
 /// A rough size for one receipt and its place in the table.
 const RECEIPT_BYTES: usize = 112;
@@ -50,6 +51,7 @@ pub(super) struct Shard {
     pub versions: Versions<(Undo, ReceiptsUndo, u64)>,
     pub writer: Writer,
     pub retiring: Option<Retiring>,
+    pub tap: Option<Tap>,
     /// What the open version has done to the store.
     changes: Changes,
     operations: u64,
@@ -75,6 +77,7 @@ impl Shard {
             versions,
             writer,
             retiring: None,
+            tap: None,
             changes,
             operations: 0,
             sealed_operations: 0,
@@ -188,8 +191,10 @@ impl Shard {
     #[inline]
     pub fn advance_to(&mut self, floor: Version, now: Time) {
         let Shard { versions, changes, receipts, writer, operations, sealed_operations, .. } = self;
+        let open = versions.open();
         versions.advance_to(floor, now, || {
             let (effects, undo) = changes.seal();
+            self.tap.iter_mut().for_each(|tap| tap.note_sealed(open, &effects));
             let (block, receipts_undo) = pack(effects, |out| receipts.seal(out));
             let bytes = block.len() + undo.bytes();
             let count = *operations - std::mem::replace(sealed_operations, *operations);
@@ -215,6 +220,7 @@ impl Shard {
 
     /// Returns to `version`, in time proportional to what is undone.
     pub fn roll_back(&mut self, version: Version, now: Time, garbage: &mut Vec<Box<dyn Send>>) {
+        self.tap = None;
         self.seal(now);
         self.commit(version, garbage);
         self.versions.roll_back(|(undo, receipts_undo, count)| {

@@ -1,0 +1,243 @@
+//! Backups of real clusters under load, and what comes back from them.
+
+mod common;
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread::{self, JoinHandle};
+
+use common::{Client, Cluster, Running, Signal, eventually, signal};
+use redis::{RedisResult, Value};
+
+const TRADERS: usize = 4;
+/// Each trader's session goes round this many accounts, which lie on all the shards.
+const ACCOUNTS: usize = 24;
+
+/// Sessions that pass a coin round a ring of accounts: a debit here, then a credit there. Each
+/// account counts both, and appends every debit to a list, since a list shows a replay done twice.
+struct Trades {
+    is_over: Arc<AtomicBool>,
+    threads: Vec<JoinHandle<RedisResult<()>>>,
+}
+
+impl Trades {
+    /// Returns once every trader has been round once, and that is committed.
+    fn start(cluster: &Cluster) -> Trades {
+        let is_over = Arc::new(AtomicBool::new(false));
+        let start = |trader| {
+            let (mut client, is_over) = (cluster.connect(), is_over.clone());
+            go_round(&mut client, trader).unwrap();
+            client.commit();
+            thread::spawn(move || {
+                while !is_over.load(Relaxed) {
+                    go_round(&mut client, trader)?;
+                }
+                Ok(())
+            })
+        };
+        Trades { threads: (0..TRADERS).map(start).collect(), is_over }
+    }
+
+    fn finish(self) -> RedisResult<()> {
+        self.is_over.store(true, Relaxed);
+        self.threads.into_iter().try_for_each(|thread| thread.join().unwrap())
+    }
+}
+
+fn go_round(client: &mut Client, trader: usize) -> RedisResult<()> {
+    let mut pipe = redis::pipe();
+    for account in 0..ACCOUNTS {
+        pipe.rpush(format!("debits:{trader}:{account}"), "coin");
+        pipe.incr(format!("credits:{trader}:{}", (account + 1) % ACCOUNTS), 1);
+    }
+    pipe.exec(&mut client.0)
+}
+
+/// Checks that what remains of each session is an exact prefix, so that no credit lacks its debit.
+/// Returns how many whole rounds the slowest has made.
+fn audit(cluster: &Cluster) -> u64 {
+    let mut client = cluster.connect();
+    let mut count = |command: String| client.call::<Option<u64>>(&command).unwrap().unwrap_or(0);
+    let rounds = (0..TRADERS).map(|trader| {
+        let steps = (0..ACCOUNTS).flat_map(|account| {
+            let next = (account + 1) % ACCOUNTS;
+            [format!("LLEN debits:{trader}:{account}"), format!("GET credits:{trader}:{next}")]
+        });
+        let counts: Vec<u64> = steps.map(&mut count).collect();
+        let (first, last) = (counts[0], counts[counts.len() - 1]);
+        assert!(counts.is_sorted_by(|a, b| a >= b) && first - last <= 1, "no prefix: {counts:?}");
+        last
+    });
+    rounds.min().unwrap()
+}
+
+/// Enough data that a backup at a low rate spans many versions.
+fn add_ballast(cluster: &Cluster) {
+    let (mut client, mut pipe) = (cluster.connect(), redis::pipe());
+    for key in 0..2000 {
+        pipe.set(format!("ballast:{key}"), "x".repeat(500));
+    }
+    pipe.exec(&mut client.0).unwrap();
+    client.commit();
+}
+
+fn spawn(cluster: &Cluster, words: &str, dir: &Path) -> Running {
+    let mut command = cluster.command(words);
+    command.arg(dir);
+    Running::spawn(command)
+}
+
+fn succeed(cluster: &Cluster, words: &str, dir: &Path) {
+    assert!(spawn(cluster, words, dir).wait_for_exit().success());
+}
+
+fn back_up(cluster: &Cluster, name: &str, rate: &str) -> PathBuf {
+    let dir = cluster.scratch().join(name);
+    succeed(cluster, &format!("backup --rate {rate}"), &dir);
+    dir
+}
+
+fn wait_until_under_way(dir: &Path) {
+    eventually("a backup's first chunk", || {
+        dir.join("shard-0").metadata().is_ok_and(|m| m.len() > 0)
+    });
+}
+
+#[test]
+fn no_backup_taken_under_load_has_a_credit_without_its_debit() {
+    let source = Cluster::up("--shards 8 --nodes 3 --workers 3 --copies 2 --checkpoint-ms 10");
+    add_ballast(&source);
+    let trades = Trades::start(&source);
+    let rates = ["1MiB", "1GiB", "2MiB", "1GiB", "4MiB", "1GiB"].into_iter().enumerate();
+    let backups: Vec<_> = rates.map(|(n, rate)| back_up(&source, &format!("b{n}"), rate)).collect();
+    trades.finish().unwrap();
+    assert_eq!(source.status().worldline(), 1);
+
+    let (target, mut rounds) = (Cluster::up("--shards 5 --workers 2"), Vec::new());
+    for backup in backups {
+        succeed(&target, "restore", &backup);
+        rounds.push(audit(&target));
+        target.connect().call::<()>("FLUSHALL").unwrap();
+    }
+    assert!(rounds[0] >= 1 && rounds.is_sorted() && rounds[0] < rounds[5], "{rounds:?}");
+}
+
+#[test]
+fn a_backup_that_meets_a_rollback_starts_again_and_is_still_a_cut() {
+    let source = Cluster::up("--shards 8 --workers 2");
+    add_ballast(&source);
+    let (trades, dir) = (Trades::start(&source), source.scratch().join("backup"));
+    let mut backup = spawn(&source, "backup --rate 256KiB", &dir);
+    wait_until_under_way(&dir);
+    signal(backup.pid(), Signal::STOP);
+    source.kill("worker");
+    eventually("the rollback", || source.status().worldline() > 1);
+    signal(backup.pid(), Signal::CONT);
+    assert!(backup.wait_for_exit().success());
+    assert!(backup.output().contains("starting the backup again"));
+    let _may_be_told_of_a_loss = trades.finish();
+
+    let target = Cluster::up("--shards 8 --workers 1");
+    succeed(&target, "restore", &dir);
+    assert!(audit(&target) >= 1);
+}
+
+#[test]
+fn a_backup_that_hangs_or_dies_holds_up_no_commit_and_no_later_backup() {
+    let cluster = Cluster::up("--shards 1 --workers 1");
+    add_ballast(&cluster);
+    let dir = cluster.scratch().join("hung");
+    let hung = spawn(&cluster, "backup --rate 16KiB", &dir);
+    wait_until_under_way(&dir);
+    signal(hung.pid(), Signal::STOP);
+    let (mut client, value) = (cluster.connect(), "x".repeat(1 << 20));
+    // More than a worker will hold for a backup.
+    for _ in 0..80 {
+        client.call::<()>(&format!("SET big {value}")).unwrap();
+    }
+    client.commit();
+    back_up(&cluster, "beside", "1GiB");
+
+    let dir = cluster.scratch().join("killed");
+    let killed = spawn(&cluster, "backup --rate 16KiB", &dir);
+    wait_until_under_way(&dir);
+    drop(killed);
+    back_up(&cluster, "after", "1GiB");
+    assert!(spawn(&cluster, "restore --check", &dir).refusal().contains("not a finished backup"));
+    assert_eq!(cluster.status().worldline(), 1);
+}
+
+/// Each key's type, deadline and contents.
+fn dump(client: &mut Client) -> BTreeMap<String, String> {
+    let keys: Vec<String> = client.call("KEYS *").unwrap();
+    let describe = |key: String| {
+        let kind: String = client.call(&format!("TYPE {key}")).unwrap();
+        let deadline: i64 = client.call(&format!("PEXPIRETIME {key}")).unwrap();
+        let mut read = |command: &str| client.call::<Value>(&command.replace('K', &key)).unwrap();
+        let contents = match kind.as_str() {
+            "string" => format!("{:?}", read("get K")),
+            "list" => format!("{:?}", read("lrange K 0 -1")),
+            "zset" => format!("{:?}", read("zrange K 0 -1 withscores")),
+            unordered => {
+                let (command, width) =
+                    if unordered == "set" { ("smembers K", 1) } else { ("hgetall K", 2) };
+                let cells = read(command).into_sequence().unwrap();
+                let mut cells: Vec<_> = cells.chunks(width).map(|c| format!("{c:?}")).collect();
+                cells.sort();
+                cells.concat()
+            }
+        };
+        (key, format!("{kind} {deadline} {contents}"))
+    };
+    keys.into_iter().map(describe).collect()
+}
+
+#[test]
+fn every_type_and_deadline_comes_back_exactly_and_survives_a_crash() {
+    let source = Cluster::up("--shards 4 --workers 2");
+    let mut client = source.connect();
+    let many = |each: fn(usize) -> String| (0..20_000).map(each).collect::<Vec<_>>().join(" ");
+    let commands = [
+        "SET empty ".to_owned(),
+        "SET number 007 EX 100000".to_owned(),
+        format!("SET long {}", many(|n| format!("{n}-{n}-{n}")).replace(' ', ",")),
+        "HSET small a 1 b ".to_owned(),
+        "ZADD odd inf a -inf b 0.1 c 1e308 d 5e-324 e".to_owned(),
+        format!("HSET hash {}", many(|n| format!("field{n} {n}"))),
+        format!("SADD set {}", many(|n| format!("member{n}"))),
+        format!("LPUSH list {}", many(|n| format!("element{}", n % 7))),
+        format!("ZADD zset {}", many(|n| format!("{} m{n}", n as f64 / 3.0))),
+        "EXPIRE list 100000".to_owned(),
+    ];
+    commands.iter().for_each(|command| client.call::<()>(command).unwrap());
+    let token: String = client.call("SESSION NEW").unwrap();
+    let backup = back_up(&source, "backup", "1GiB");
+
+    let flags = "--shards 7 --nodes 3 --workers 3 --copies 2";
+    let mut target = Cluster::up(flags);
+    succeed(&target, "restore", &backup);
+    target.crash();
+    target.start(flags);
+    let restored = dump(&mut target.connect());
+    assert!(restored.len() == 9 && restored == dump(&mut client));
+    let refusal = target.connect().call::<()>(&format!("SESSION INFO {token}")).unwrap_err();
+    assert_eq!(refusal.code(), Some("BADTOKEN"));
+}
+
+#[test]
+fn nothing_is_overwritten_and_nothing_damaged_is_restored() {
+    let cluster = Cluster::up("--shards 2 --workers 1");
+    add_ballast(&cluster);
+    let dir = back_up(&cluster, "backup", "1GiB");
+    assert!(spawn(&cluster, "backup", &dir).refusal().contains("is not empty"));
+    assert!(spawn(&cluster, "restore", &dir).refusal().contains("already has keys"));
+
+    cluster.connect().call::<()>("FLUSHALL").unwrap();
+    let mut bytes = std::fs::read(dir.join("shard-1")).unwrap();
+    bytes[100_000] ^= 1;
+    std::fs::write(dir.join("shard-1"), bytes).unwrap();
+    assert!(spawn(&cluster, "restore", &dir).refusal().contains("shard-1 is damaged"));
+    assert_eq!(cluster.connect().call::<u64>("DBSIZE").unwrap(), 0);
+}
