@@ -1,5 +1,7 @@
 //! Millions of sessions do not fit in any cache. These hints hide the misses, and change nothing else.
 
+pub use tidemark_dpr::cache::prefetch;
+
 /// Collects into memory that the kernel is asked to back with huge pages.
 pub fn on_huge_pages<T>(count: usize, values: impl Iterator<Item = T>) -> Vec<T> {
     let mut table = Vec::<T>::with_capacity(count);
@@ -14,17 +16,4 @@ pub fn on_huge_pages<T>(count: usize, values: impl Iterator<Item = T>) -> Vec<T>
     }
     table.extend(values);
     table
-}
-
-/// Starts to fetch every cache line of `value`.
-#[inline]
-pub fn prefetch<T>(value: &T) {
-    for offset in (0..size_of::<T>()).step_by(64) {
-        let _line = std::ptr::from_ref(value).cast::<i8>().wrapping_add(offset);
-        #[cfg(target_arch = "x86_64")]
-        // SAFETY: a prefetch reads nothing and cannot fault, and every x86-64 has SSE.
-        unsafe {
-            std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(_line);
-        }
-    }
 }

@@ -16,7 +16,7 @@ fn status_lists_every_process_at_its_nodes_address() {
     assert_eq!(counts, [1, 1, 2, 4]);
     assert_eq!(status.pids("supervisor"), [supervisor]);
     let mut served = Vec::new();
-    for process in status.processes().iter().filter(|process| process["role"] != "supervisor") {
+    for process in status.processes() {
         let address = process["address"].as_str().unwrap();
         let ip = format!("127.0.0.{}:", 10 + process["node"].as_u64().unwrap());
         assert!(address.starts_with(&ip), "{process}");

@@ -64,8 +64,7 @@ impl<T> Reactor<T> {
     }
 
     /// Writes, waits for at most `timeout`, and hands the core what arrived. It does not wait while
-    /// the core has completions to be taken. Drop their replies before the next turn, so that the
-    /// buffer which they share can be used again.
+    /// the core has completions to be taken.
     pub fn turn(&mut self, timeout: Option<Duration>) -> io::Result<()> {
         let is_urgent = timeout == Some(Duration::ZERO) || self.core.has_completions();
         self.turn_within(if is_urgent { Some(Duration::ZERO) } else { timeout })

@@ -254,7 +254,9 @@ impl Status {
     }
 
     pub fn pids_where(&self, is_wanted: impl Fn(&Value) -> bool) -> Vec<u32> {
-        let wanted = self.processes().iter().filter(|process| is_wanted(process));
+        let supervisor = Some(&self.0["supervisor"]).filter(|process| !process.is_null());
+        let wanted =
+            supervisor.into_iter().chain(self.processes()).filter(|process| is_wanted(process));
         wanted.map(|process| process["pid"].as_u64().unwrap() as u32).collect()
     }
 

@@ -33,6 +33,9 @@ use table::{Goal, Key, Kind, Pending, Place, Run, Table, Until};
 
 /// Deadlines are rounded up to this, so that a stream of requests shares a few timers.
 const DEADLINE_GRAIN_NS: u64 = 1_000_000;
+/// A table of up to this many entries stays in the processor's cache.
+const CACHED_ENTRIES: usize = 512;
+const LOOKAHEAD: usize = 8;
 
 /// `T` is the caller's tag, handed back with each result. The core holds one entry for each session
 /// handed in and not yet polled out, so the caller's number of sessions bounds every queue here.
@@ -155,6 +158,9 @@ impl<T> Core<T> {
     #[inline]
     pub fn poll_completion(&mut self) -> Option<Completion<T>> {
         let (key, result) = self.completions.pop_front()?;
+        if let Some(&(ahead, _)) = self.completions.get(2 * LOOKAHEAD) {
+            self.table.prefetch(ahead);
+        }
         let Pending { session, tag, .. } = self.table.remove(key);
         Some(Completion { session, tag, result })
     }
@@ -241,7 +247,12 @@ impl<T> Core<T> {
 
     fn handle_replies(&mut self, now: Time, link: Link, bytes: &[u8]) -> Result<(), String> {
         let Some(peer) = self.peers.at(link) else { return Ok(()) };
+        // In a backlog, entries leave the cache before their replies come. Without looking ahead,
+        // falling behind would make each reply dearer, and the client would never catch up.
+        let mut ahead = Frames(if self.table.len() > CACHED_ENTRIES { bytes } else { &[] });
+        ahead.by_ref().take(LOOKAHEAD).for_each(|frame| self.prefetch_for(frame.ok()));
         for frame in Frames(bytes) {
+            self.prefetch_for(ahead.next().and_then(Result::ok));
             match frame.map_err(|error| error.to_string())? {
                 Frame::Reply(reply) => self.handle_reply(now, link, &reply),
                 Frame::Message(message) => check_not_refused(*message)?,
@@ -250,6 +261,16 @@ impl<T> Core<T> {
         }
         self.peers.answered(peer);
         Ok(())
+    }
+
+    #[inline]
+    fn prefetch_for(&self, frame: Option<Frame>) {
+        if let Some(Frame::Reply(reply)) = frame
+            && let Some(key) =
+                self.lanes.get(reply.shard.index()).and_then(|lane| lane.holder(reply.slot))
+        {
+            self.table.prefetch(key);
+        }
     }
 
     fn handle_feed(&mut self, now: Time, bytes: &[u8]) -> Result<(), String> {

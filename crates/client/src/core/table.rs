@@ -5,6 +5,7 @@
 use std::num::NonZeroU32;
 use std::ops::{Index, IndexMut};
 
+use tidemark_dpr::cache::prefetch;
 use tidemark_dpr::{Edge, Session, ShardId, Stamp, Time, Version, WorldLine};
 use tidemark_wire::Link;
 
@@ -132,6 +133,11 @@ impl<T> Table<T> {
         entry.pending = Some(pending);
         entry.commands.extend_from_slice(commands);
         key
+    }
+
+    #[inline]
+    pub fn prefetch(&self, key: Key) {
+        prefetch(&self.entries[key.index()]);
     }
 
     #[cold]

@@ -163,6 +163,12 @@ impl Receipts {
         !self.sessions.saved.is_empty() || !self.slots.changed.is_empty()
     }
 
+    /// Starts to fetch what checking a write in this slot will touch.
+    #[inline]
+    pub fn prefetch(&self, client: u128, slot: u16) {
+        self.slots.prefetch(client, slot);
+    }
+
     /// Says whether a write request may run. It may change a receipt, by pinning it.
     #[inline]
     pub fn check(&mut self, claim: &Claim, open: Version) -> Verdict<'_> {

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Claim, Entry, Journal, Replies, Stamp, Table, Verdict};
 use crate::Version;
+use crate::cache::prefetch;
 
 /// The most requests that one client may have in flight to one shard.
 pub const MAX_SLOTS: usize = 1024;
@@ -62,10 +63,22 @@ impl Client {
 }
 
 impl Slots {
+    #[inline]
+    fn get(&self, client: u128, slot: u16) -> Option<&Slot> {
+        self.clients.get(&client)?.slots.get(usize::from(slot))
+    }
+
+    #[inline]
+    pub fn prefetch(&self, client: u128, slot: u16) {
+        if let Some(held) = self.get(client, slot) {
+            prefetch(held);
+        }
+    }
+
     /// `None` if nothing is remembered of the slot.
     #[inline]
     pub fn check(&self, client: u128, slot: u16, serial: u64) -> Option<Verdict<'_>> {
-        let held = self.clients.get(&client)?.slots.get(usize::from(slot))?;
+        let held = self.get(client, slot)?;
         (held.serial > 0).then(|| match serial.cmp(&held.serial) {
             std::cmp::Ordering::Greater => Verdict::New,
             std::cmp::Ordering::Equal => {

@@ -107,7 +107,9 @@ impl Report {
             "leader": status.map(|status| status.leader),
             "draining": status.map_or(&[][..], |status| &status.draining),
             "problems": self.problems,
-            "processes": self.processes.iter().map(process).collect::<Value>(),
+            "processes": self.processes.iter().filter(|p| p.node.is_some()).map(process).collect::<Value>(),
+            // `up` itself belongs to no node, and nothing restarts it.
+            "supervisor": self.processes.iter().find(|p| p.node.is_none()).map(process),
             "shards": self.shards().iter().map(shard_json).collect::<Value>(),
         })
     }

@@ -12,6 +12,8 @@ const OWN_PAUSE: Duration = Duration::from_millis(150);
 const ISOLATION_PATIENCE: Duration = Duration::from_secs(10);
 /// How long workers get to reconnect once that ends.
 const RECONNECT_GRACE: Duration = Duration::from_secs(1);
+/// How many leases a worker may be silent while its machine is known to be up.
+const LEASES_FOR_A_LIVE_NODE: u32 = 3;
 /// A worker that has not failed for this long starts with a clean sheet.
 const STRIKES_LAST: Duration = Duration::from_secs(30);
 /// Failures that cost a worker nothing. Each after them doubles its wait, up to the most.
@@ -126,9 +128,17 @@ impl Roster {
         now - heard.max(self.amnesty)
     }
 
-    /// Whether it has been silent for so long that it has certainly stopped answering.
+    /// Whether it has been silent for so long that it is not worth waiting for.
+    ///
+    /// If its node's other workers are talking, it is not dead, or its supervisor would have
+    /// replaced it. It is starved or paused, and patience may save players their last actions.
     pub fn is_lost(&self, now: Time, worker: WorkerId) -> bool {
-        self.silent_for(now, worker) > self.lease
+        let silence = self.silent_for(now, worker);
+        let siblings = WorkerId { index: 0, ..worker }..=WorkerId { index: u16::MAX, ..worker };
+        let is_talking = |(_, sibling): (_, &Presence)| now - sibling.heard < self.lease / 2;
+        silence > self.lease
+            && (silence > self.lease * LEASES_FOR_A_LIVE_NODE
+                || !self.workers.range(siblings).any(is_talking))
     }
 
     /// The presence of the process that `layout` records as this worker, if that one has joined.

@@ -113,6 +113,9 @@ impl Worker {
         };
         match Run::parse(request.commands) {
             Ok(run) => {
+                if run.is_write {
+                    shard.receipts.prefetch(client, request.slot);
+                }
                 let hint = Some(shard.store.hint(run.first));
                 batch.push(Pending { link, client, request, run, hint });
             }

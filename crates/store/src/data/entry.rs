@@ -21,6 +21,8 @@ use super::table::Slot;
 use super::timers::{Deadline, Timer};
 use super::{Collection, Key, Kind, Packed, Scalar, Spares};
 
+use super::prefetch;
+
 const HEADER_BYTES: usize = 8;
 const TIMER_BYTES: usize = 16;
 const LINE_BYTES: usize = 64;
@@ -32,19 +34,6 @@ const INT: u8 = 1;
 const PACKED_HASH: u8 = 2;
 const PACKED_SET: u8 = 3;
 const BOXED: u8 = 4;
-
-/// Asks for the cache lines that hold `bytes` bytes at `start`, and does not wait for them.
-#[inline(always)]
-pub fn prefetch<T>(start: *const T, bytes: usize) {
-    #[cfg(target_arch = "x86_64")]
-    for offset in (0..bytes).step_by(LINE_BYTES) {
-        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-        // SAFETY: a prefetch reads nothing and cannot fault, and every x86-64 has SSE.
-        unsafe { _mm_prefetch::<_MM_HINT_T0>(start.cast::<i8>().wrapping_add(offset)) }
-    }
-    #[cfg(not(target_arch = "x86_64"))]
-    let _ = (start, bytes);
-}
 
 /// A view of what an entry holds.
 #[derive(Clone, Copy)]

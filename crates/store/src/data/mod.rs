@@ -15,7 +15,7 @@ mod timers;
 mod tree;
 mod zset;
 
-pub use entry::{Entry, Value, prefetch};
+pub use entry::{Entry, Value};
 pub use fields::{FieldTable, Fields};
 pub use list::List;
 pub use packed::Packed;
@@ -24,6 +24,7 @@ pub use score::{Score, Scored};
 pub use spares::Spares;
 pub use table::{Key, Place, Table, same};
 pub use text::Text;
+pub use tidemark_dpr::cache::prefetch_bytes as prefetch;
 pub use timers::{Deadline, Timers};
 pub use tree::{Handle, Node};
 pub use zset::Zset;

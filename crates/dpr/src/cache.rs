@@ -1,0 +1,26 @@
+//! Sessions, receipts and keys number in the millions and fit in no cache. Every layer hides its
+//! misses the same way: ask for a batch's memory first, and use it afterwards.
+
+const LINE_BYTES: usize = 64;
+
+/// Asks for the cache lines that hold `bytes` bytes at `start`, and does not wait for them.
+#[inline(always)]
+pub fn prefetch_bytes<T>(start: *const T, bytes: usize) {
+    for offset in (0..bytes).step_by(LINE_BYTES) {
+        let _line = start.cast::<i8>().wrapping_add(offset);
+        #[cfg(target_arch = "x86_64")]
+        // SAFETY: a prefetch reads nothing and cannot fault, and every x86-64 has SSE.
+        unsafe {
+            std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(_line);
+        }
+    }
+}
+
+#[inline(always)]
+pub fn prefetch<T>(value: &T) {
+    let start = std::ptr::from_ref(value);
+    prefetch_bytes(start, size_of::<T>());
+    if align_of::<T>() < LINE_BYTES && size_of::<T>() > align_of::<T>() {
+        prefetch_bytes(start.wrapping_add(1).wrapping_byte_sub(1), 1);
+    }
+}
