@@ -4,6 +4,7 @@ mod backup;
 mod bench;
 mod demo;
 mod drain;
+mod heap;
 mod node;
 mod process;
 mod status;
@@ -14,9 +15,6 @@ mod up;
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// A sharded in-memory key-value cluster that recovers every session to an exact prefix.
 #[derive(Parser)]
@@ -88,6 +86,7 @@ fn run(command: Command) -> anyhow::Result<()> {
 
 fn main() -> ExitCode {
     let cli = Cli::parse();
+    heap::keep_warm();
     process::raise_file_limit();
     let logs = process::start_logging();
     let result = run(cli.command);
