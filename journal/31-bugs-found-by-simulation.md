@@ -1,0 +1,43 @@
+# Bugs found by simulation
+
+Seeds are not given, because any change to the code changes what a seed does. Each bug has a test that tells its story
+instead, in `crates/verify/src/sim/tests.rs` unless another place is named. The five stories were each seen to fail with
+the fix taken out. No run has yet broken one of the six promises. These broke progress, or what an operator is told.
+
+1. **A client never noticed a broken link, and hung for ever** (1 seed in 30,000). The driver frees a broken link's
+   index before the client hears of the break. An earlier event in the same batch made the client connect elsewhere; the
+   new link took the index, and the break was then looked up by index and ignored. Every later request to that worker was
+   written to nowhere. The lookup now falls back on a search.
+   `a_break_is_noticed_even_after_its_links_index_has_been_reused`, in the client.
+2. **The status said healthy while one disk alone held committed data** (14 in 4,000). A node came back with an old disk
+   while another's was stalled. Both followed the log, under the lag limit, so both counted. An operator who then
+   replaced the third disk would have lost committed writes. We suspected it from reading, and the runs showed it only
+   once the simulated operator checked for it. A shard is now healthy only if enough copies hold the committed position.
+   `a_shard_is_not_healthy_while_one_disk_alone_holds_what_is_committed`.
+3. **One dead connection cost the cluster a rollback** (11 in 6,000). The coordinator's end of a link broke, and no word
+   reached the worker. TCP gives up after 2 s and the lease is 0.6 s, so a healthy worker was evicted. A worker now
+   replaces a link on which the leader has been silent for half a lease. A leader whose store is slow answers beats with
+   a sign of life, so that a slow store does not make every worker join again at once.
+   `a_link_to_the_leader_that_dies_in_silence_costs_no_rollback`.
+4. **A clock that jumped ahead for a moment expired a shard's receipts** (3 in 6,000). Expiry needed two clocks to agree,
+   the worker's and some client's, but a gateway shares its node's. The shard then refused every older token, and
+   all new writes until the true time passed the newest stamp dropped. Receipts and recovery cuts now expire only by a
+   clock that has kept pace with the monotonic one for ten minutes. A clock that stays wrong for longer can still do this.
+   `clocks_that_jump_ahead_and_back_expire_no_receipts`.
+5. **A shard stayed a copy short for ever** (1 in 6,000). One copy was retiring when another's machine was lost. The
+   retirement waited for three others, and the only node that could be the third was the retiring one. A retirement is
+   now called off when too few copies would stay. `a_retiring_copy_is_kept_after_all_if_another_is_lost`.
+6. **A deposed leader showed `committed` going down** (seen once). It answered a request to drain with its own old status.
+   Our first fix, refusing whenever its last write was old, was aimed at plain status requests, which already waited for a
+   swap; the story passed without it, which is how we knew. A drain's answer now waits for a swap too.
+   `a_deposed_leader_that_wakes_gives_no_status`.
+
+## Failures that were the simulator's own
+
+- A player acknowledged a rollback while an operation was in doubt, and then retried it with the new token. The contract
+  forbids that. It now retries first.
+- Some seeds have a 150 ms request timeout and a checkpoint interval of up to 160 ms, so a `RETRY` rightly timed out with no
+  fault. Seeds with a timeout under a second now record that as a fault which excuses timeouts and no rollback.
+- Two pairs of tiny bounds made healing impossible by arithmetic: 64-byte snapshot chunks with one in flight, and no
+  retained log with a two-block window. Each bound is still drawn, but not with that partner.
+- The operator tried to drain a node that had never joined, and overlooked a second draining node.
