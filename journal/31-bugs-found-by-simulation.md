@@ -1,7 +1,7 @@
 # Bugs found by simulation
 
 Seeds are not given, because any change to the code changes what a seed does. Each bug has a test that tells its story
-instead, in `crates/verify/src/sim/tests.rs` unless another place is named. The five stories were each seen to fail with
+instead, in `crates/verify/src/sim/tests.rs` unless another place is named. The six stories were each seen to fail with
 the fix taken out. No run has yet broken one of the six promises. These broke progress, or what an operator is told.
 
 1. **A client never noticed a broken link, and hung for ever** (1 seed in 30,000). The driver frees a broken link's
@@ -31,6 +31,10 @@ the fix taken out. No run has yet broken one of the six promises. These broke pr
    Our first fix, refusing whenever its last write was old, was aimed at plain status requests, which already waited for a
    swap; the story passed without it, which is how we knew. A drain's answer now waits for a swap too.
    `a_deposed_leader_that_wakes_gives_no_status`.
+7. **A dead worker's late join unseated its successor** (1 in 100,000). The join had been held up by a cut. It looked like
+   a restart, so a healthy cluster rolled back. Incarnations are random and cannot be ordered, and not every death is seen
+   by a supervisor. So a new process is now believed only once it has answered its welcome, which costs one round trip.
+   `a_dead_workers_late_join_does_not_unseat_its_successor`.
 
 ## Failures that were the simulator's own
 

@@ -199,6 +199,9 @@ impl Leader {
         let Some(presence) = presence else { return };
         (presence.heard, presence.is_stopping) = (now, pulse.is_stopping);
         let member = presence.join.as_ref().expect("a link comes with a join").member;
+        if !std::mem::replace(&mut presence.has_answered, true) {
+            self.review_soon();
+        }
         self.roster.note_worldline(member.incarnation, pulse.worldline);
         if self.view.layout.member(worker) != Some(member) {
             return;

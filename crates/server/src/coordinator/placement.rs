@@ -115,7 +115,9 @@ impl Leader {
     /// The processes that have joined and are not the ones on record.
     pub(super) fn unadmitted(&self) -> impl Iterator<Item = &Join> {
         let connected = self.roster.workers.values().filter(|presence| presence.link.is_some());
-        let joins = connected.filter_map(|presence| presence.join.as_ref());
+        let joins = connected
+            .filter(|presence| presence.has_answered)
+            .filter_map(|presence| presence.join.as_ref());
         joins.filter(|join| self.view.layout.member(join.worker) != Some(join.member))
     }
 

@@ -101,8 +101,7 @@ impl Leader {
     /// A new leader waits a moment for everyone, so that a restart of the whole cluster is one
     /// rollback and not one for each worker.
     fn is_gathering(&self, now: Time) -> bool {
-        let has_joined =
-            |worker| self.roster.workers.get(&worker).is_some_and(|p| p.join.is_some());
+        let has_joined = |worker| self.roster.workers.get(&worker).is_some_and(|p| p.has_answered);
         now - self.since < self.view.settings.lease
             && !self.view.layout.members().all(|(worker, _)| has_joined(worker))
     }

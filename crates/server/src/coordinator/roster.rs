@@ -26,6 +26,8 @@ pub(super) struct Presence {
     pub link: Option<Link>,
     /// From the newest process to join as this worker.
     pub join: Option<Join>,
+    /// Whether that process has answered its welcome. A join alone may be a dead one's, come late.
+    pub has_answered: bool,
     pub heard: Time,
     pub is_stopping: bool,
     /// The first revision that records that process.
@@ -82,6 +84,7 @@ impl Roster {
         }
         let presence = self.workers.entry(join.worker).or_default();
         (presence.join, presence.heard, presence.is_stopping) = (Some(join), now, false);
+        presence.has_answered = false;
         presence.link.replace(link).filter(|&replaced| replaced != link)
     }
 

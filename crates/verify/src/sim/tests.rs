@@ -7,7 +7,7 @@ use super::dice::Dice;
 use super::env::Env;
 use super::run::{add_players, await_health, finish, found};
 use super::shape::{Shape, Weather};
-use super::world::World;
+use super::world::{Role, World};
 use super::{Campaign, cores};
 use crate::history::Fault;
 
@@ -193,4 +193,18 @@ fn a_deposed_leader_that_wakes_gives_no_status() {
         world.env.network.cuts.clear();
         finish(world).unwrap();
     }
+}
+
+#[test]
+fn a_dead_workers_late_join_does_not_unseat_its_successor() {
+    let world = &mut cluster(0, 2, 1, 1);
+    allow_rollbacks(world);
+    for _ in 0..2 {
+        world.env.network.black_hole(1, world.env.now + Duration::from_millis(1500));
+        let worker = world.processes().find(|it| (it.me.host, it.role) == (1, Role::Worker(0)));
+        world.kill(worker.unwrap().me.pid, false, Duration::from_millis(1));
+        play(world, 1);
+    }
+    play(world, 2500);
+    assert_eq!(finish(world).unwrap().rollbacks, 1);
 }
