@@ -15,8 +15,8 @@ Test: `a_reset_at_the_last_step_of_a_handshake_leaves_no_timer_behind`, which fa
 
 ## 2. One packet lost while reconnecting cost a rollback
 
-The same run, and `--seed 10 --faults reset,flaky,long-stall,disk-full`. Resetting a node's connections for a moment ended in
-"worker went silent" in 3 of 6 rounds. The cause is reasoned, not traced: a worker redials after 20 ms, and if the reset hits the
+The same run, and `--seed 10 --faults reset,flaky,long-stall,disk-full`. Resetting a node's connections for a moment cost a rollback
+in 3 of 6 rounds, one of them through that panic. The cause is reasoned, not traced: a worker redials after 20 ms, and if the reset hits the
 coordinator's half of the new link, the worker has nothing to send and waits a second for a timer. A lease is 600 ms.
 
 A reset is a fault, so the contract allows that rollback, and I thought of excusing it. But it is cheap to avoid. A worker with no
@@ -30,13 +30,17 @@ and `drain` waited for them in silence. That is the smallest real deployment. No
 others hold enough to commit, and says how many spare copies stay.
 Test: `a_node_can_be_drained_though_no_other_can_take_its_copies`.
 
-## One failure that is not fully explained
+## One shape that still fails
 
 `--seed 8 --copies 2 --etcd --nodes 4 --workers 4 --shards 1024 --rate 10000 --seconds 150`, before these fixes. Fifteen requests
-missed a one-second deadline, the first 6 s after the last fault, while shards were still moving home. The six promises held.
+missed a one-second deadline, more than 5 s after the last fault, while shards were still moving home. The six promises held.
 Commits were taking 0.4 to 1.1 s, etcd logged slow calls in the same seconds, and the machine was overloaded. With the disk
 images in memory, the same seed and limits passed. So the likely cause is 3,072 logs syncing through loop devices onto one busy
-disk, with each move waiting for a commit. The limit was not changed. It should be run again on a quiet machine.
+disk, with each move waiting for a commit. The limit was not changed.
+
+On the real disk it failed again at 8a38973, with 130 such requests, and again no other violation. Nearly all traffic stopped for a
+second, and the etcd of a separate cluster logged slow calls at that moment too. So the whole machine stalled, though this cluster
+may be what stalled it. It has not been run on a quiet machine, and it is not one of the shapes below.
 
 ## The hour
 
@@ -46,6 +50,9 @@ shards, one and two copies, with and without etcd, checkpoints from 5 to 300 ms,
 | Time under faults | Faults | Operations | Rollbacks told | Longest loss | Violations |
 | --- | --- | --- | --- | --- | --- |
 | 3,760 s | 1,369 | 43,161,979 | 447,886 | 901 ms | 0 |
+
+At 8a38973, three more runs were clean: 424 s, 165 faults and 21,368,892 operations. Checking the largest history, of 18 million,
+took about 36 s on one thread of the busy machine.
 
 ## A crash in a flood
 
