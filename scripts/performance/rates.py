@@ -1,0 +1,101 @@
+"""Rate and reply time under `tidemark bench`, for Tidemark, its baseline, Redis and a bare echo."""
+
+import os
+import subprocess
+import time
+
+import rig
+
+MILLION = 1e6
+# What `tidemark up` and `tidemark bench` choose by themselves.
+WORKERS = max(1, len(os.sched_getaffinity(0)) // 2)
+THREADS = max(1, len(os.sched_getaffinity(0)) * 3 // 8)
+
+
+def show(label, report):
+    reply, rate = report["reply_us"], report["ops_per_s"]
+    print(
+        f"{label}: {rate / MILLION:.2f}M/s reply_us {reply['p50']}/{reply['p99']}/{reply['p999']}",
+        f"commit_ms {report['commit_ms']['p99']:.0f} cores {report['server_cores']:.1f}",
+        f"memory_gb {max(report['memory_bytes']) / 1e9:.2f}",
+        *(f"{name} {report[name]}" for name in ("errors", "rollbacks") if report[name]),
+    )
+
+
+def offered(millions):
+    return f"at {millions:g}M" if millions else "at peak"
+
+
+def sweep(*rates):
+    """[MILLIONS…]  the main job at each rate, on one cluster; 0 is as fast as it goes"""
+    with rig.tidemark() as cluster:
+        for rate in rates or (1, 2, 4, 6, 8, 10, 12, 0):
+            show(f"tidemark {offered(rate)}", rig.bench(cluster, rate=rate * MILLION))
+
+
+def baseline(binary):
+    """BINARY  an older build and this one in turn, three times, at 6M/s and at peak"""
+    for _ in range(3):
+        for name, build in (("old", binary), ("new", rig.TIDEMARK)):
+            with rig.tidemark(binary=build) as cluster:
+                for rate in (6, 0):
+                    show(f"{name} {offered(rate)}", rig.bench(cluster, rate=rate * MILLION))
+
+
+def redis(masters=WORKERS, threads=THREADS, fsync="everysec", *rates):
+    """[MASTERS THREADS everysec|always MILLIONS…]  the same against Redis Cluster"""
+    with rig.redis(masters, fsync) as cluster:
+        for rate in rates or (0.25, 0.5, 1, 1.5, 2, 3, 0):
+            report = rig.bench(cluster, rate=rate * MILLION, flags=["--threads", threads])
+            show(f"redis {masters}+{threads} {fsync} {offered(rate)}", report)
+
+
+def echo(*rates):
+    """[MILLIONS…]  the floor: workers that only echo. Needs FANOUT, the path of fanout.cpp"""
+    if "FANOUT" not in os.environ:
+        return print("echo: skipped, since FANOUT is not set")
+    with rig.scratch() as work:
+        fanout, seconds = f"{work}/fanout", 3
+        rig.output("g++", "-O2", "-std=c++20", "-pthread", os.environ["FANOUT"], "-o", fanout)
+        for rate in rates or (6,):
+            place = ["127.0.0.1", str(rig.PORT), str(WORKERS)]
+            with subprocess.Popen([fanout, "serve", *place, str(seconds + 3)]):
+                time.sleep(0.3)
+                said = rig.output(fanout, "load", *place, THREADS, rate * MILLION * rig.SCALE, seconds)
+            print(f"echo {offered(rate)}: reply_us", "/".join(said.split()[-5::2]))
+
+
+def workloads(*names):
+    """[NAME…]  the other workloads, each at its own rate on a fresh cluster"""
+    others = sorted(file.stem for file in rig.ROOT.glob("workloads/*.toml") if file.stem != "tidewater")
+    for name in names or others:
+        with rig.tidemark() as cluster:
+            show(name, rig.bench(cluster, name, seconds=20))
+
+
+def overload(rate=30):
+    """[MILLIONS]  far more than can be served: the rate and the memory, in fifths of the run"""
+    with rig.tidemark() as cluster:
+        report = rig.bench(cluster, rate=rate * MILLION, seconds=30)
+    show(f"overload {offered(rate)}", report)
+    rates = [moment["ops_per_s"] / MILLION for moment in report["timeline"]]
+    print("  M/s", *(f"{sum(part) / len(part):.2f}" for part in fifths(rates)))
+    print("  memory_gb", *(f"{max(part) / 1e9:.2f}" for part in fifths(report["memory_bytes"])))
+
+
+def fifths(values):
+    return [values[i * len(values) // 5 : (i + 1) * len(values) // 5] for i in range(5)]
+
+
+def layout(workers=128, *rates):
+    """[WORKERS MILLIONS…]  the main job on another number of workers"""
+    with rig.tidemark("--workers", workers) as cluster:
+        for rate in rates or (1, 0):
+            show(f"{workers} workers {offered(rate)}", rig.bench(cluster, rate=rate * MILLION))
+
+
+def tls():
+    """the main job with TLS on every link"""
+    with rig.scratch() as work, rig.tidemark(*rig.certificates(work)[1]) as cluster:
+        for rate in (6, 0):
+            show(f"tls {offered(rate)}", rig.bench(cluster, rate=rate * MILLION))
