@@ -1,7 +1,7 @@
 # Bugs found by simulation
 
 Seeds are not given, because any change to the code changes what a seed does. Each bug has a test that tells its story
-instead, in `crates/verify/src/sim/tests.rs` unless another place is named. The six stories were each seen to fail with
+instead, in `crates/verify/src/sim/tests.rs` unless another place is named. The seven stories were each seen to fail with
 the fix taken out. No run has yet broken one of the six promises. These broke progress, or what an operator is told.
 
 1. **A client never noticed a broken link, and hung for ever** (1 seed in 30,000). The driver frees a broken link's
@@ -35,6 +35,9 @@ the fix taken out. No run has yet broken one of the six promises. These broke pr
    a restart, so a healthy cluster rolled back. Incarnations are random and cannot be ordered, and not every death is seen
    by a supervisor. So a new process is now believed only once it has answered its welcome, which costs one round trip.
    `a_dead_workers_late_join_does_not_unseat_its_successor`.
+8. **A drain stood still for 16 s after faults had ended** (1 in 100,000). The only node that could take the shards had
+   been failing, and was sitting out four times its penalty, a wait meant for evening out. During a drain it now sits out
+   only the penalty itself. `a_drain_does_not_wait_long_for_a_node_that_used_to_fail`.
 
 ## Failures that were the simulator's own
 

@@ -155,6 +155,9 @@ impl Leader {
         let layout = &self.view.layout;
         let ids = layout.nodes.last_key_value().map_or(0, |(last, _)| usize::from(last.0) + 1);
         let mut census = Census(vec![Tally::default(); ids]);
+        // Evening out can wait for a node to prove itself. An operator should not have to.
+        let is_draining = layout.nodes.values().any(|node| node.is_draining);
+        let penalty_times = if is_draining { 1 } else { MOVE_PENALTY_TIMES };
         for (&node, record) in &layout.nodes {
             let mut workers =
                 (0..record.workers.len() as u16).map(|index| WorkerId { node, index });
@@ -166,7 +169,7 @@ impl Leader {
             tally.is_willing = !record.is_draining
                 && workers.all(|worker| {
                     self.roster.is_up(now, layout, worker)
-                        && self.roster.has_sat_out(now, worker, MOVE_PENALTY_TIMES)
+                        && self.roster.has_sat_out(now, worker, penalty_times)
                 });
         }
         for placement in &layout.shards {

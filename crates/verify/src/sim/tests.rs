@@ -208,3 +208,17 @@ fn a_dead_workers_late_join_does_not_unseat_its_successor() {
     play(world, 2500);
     assert_eq!(finish(world).unwrap().rollbacks, 1);
 }
+
+#[test]
+fn a_drain_does_not_wait_long_for_a_node_that_used_to_fail() {
+    let world = &mut cluster(0, 2, 1, 1);
+    allow_rollbacks(world);
+    for _ in 0..7 {
+        await_health(world).unwrap();
+        let worker = world.processes().find(|it| (it.me.host, it.role) == (1, Role::Worker(0)));
+        world.kill(worker.unwrap().me.pid, true, Duration::from_millis(1));
+    }
+    world.env.history.faults[0].ended = world.env.now;
+    world.env.draining = Some(NodeId(0));
+    finish(world).unwrap();
+}
