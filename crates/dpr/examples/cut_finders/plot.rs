@@ -29,7 +29,7 @@ pub fn svg(rows: &[Row]) -> String {
             svg.push_str("</g>\n");
         }
     }
-    svg + "</svg>\n"
+    svg + "<text x='500' y='580' text-anchor='middle'>shards</text>\n</svg>\n"
 }
 
 fn panel(svg: &mut String, rows: &[&Row], column: usize) {
@@ -46,7 +46,7 @@ fn panel(svg: &mut String, rows: &[&Row], column: usize) {
     }
     for shards in SIZES {
         let (x, y) = (x(shards), PANEL.1 + 17.0);
-        writeln!(svg, "<text x='{x}' y='{y}' text-anchor='middle'>{shards} shards</text>").unwrap();
+        writeln!(svg, "<text x='{x}' y='{y}' text-anchor='middle'>{shards}</text>").unwrap();
     }
     for (name, colour) in COLOURS {
         let own = rows.iter().filter(|row| row.finder == name);

@@ -173,3 +173,36 @@ impl Manifest {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tidemark_dpr::WallTime;
+    use tidemark_store::{Changes, Command, encode_command};
+
+    use super::*;
+
+    fn set(store: &mut Store, value: &[u8]) -> Vec<u8> {
+        let (mut command, mut changes) = (Vec::new(), Changes::default());
+        encode_command(&mut command, &[b"SET", b"key", value]);
+        let (command, _) = Command::parse(&command).unwrap();
+        store.execute(command, WallTime(0), &mut changes, &mut Vec::new());
+        changes.seal().0
+    }
+
+    #[test]
+    fn chunks_load_before_blocks_and_nothing_after_the_cut_loads() {
+        let (dir, shard, mut store) = (tempfile::tempdir().unwrap(), ShardId(0), Store::new(1));
+        let (chunk, inside) = (set(&mut store, b"old"), set(&mut store, b"at the cut"));
+        let (expected, beyond) = (store.digest(), set(&mut store, b"never committed"));
+        let mut file = ShardFile::create(dir.path(), shard).unwrap();
+        for (version, effects) in [(Version(7), inside), (CHUNK, chunk), (Version(8), beyond)] {
+            file.append(version, &effects).unwrap();
+        }
+        Manifest::write(dir.path(), String::new(), vec![file.finish(Version(7)).unwrap()]).unwrap();
+
+        let mut manifest = Manifest::verify(dir.path()).unwrap();
+        assert_eq!(manifest.load(dir.path(), shard).unwrap().digest(), expected);
+        manifest.shards[0].version = Version(8);
+        assert!(manifest.load(dir.path(), shard).is_err(), "the checksum covers the cut");
+    }
+}
