@@ -55,11 +55,13 @@ struct Pending<'a> {
     client: u128,
     request: Request<'a>,
     run: Run<'a>,
-    /// The next stage of prefetching, until there is none.
-    hint: Option<Hint>,
+    /// The next stage of prefetching.
+    hint: Hint,
 }
 
 type Batch<'a> = SmallVec<[Pending<'a>; BATCH]>;
+/// Places in a batch.
+type Places = SmallVec<[u8; BATCH]>;
 
 impl Worker {
     /// Like [`handle_event`](Self::handle_event) for each, but faster.
@@ -116,7 +118,7 @@ impl Worker {
                 if run.is_write {
                     shard.receipts.prefetch(client, request.slot);
                 }
-                let hint = Some(shard.store.hint(run.first));
+                let hint = shard.store.hint(run.first);
                 batch.push(Pending { link, client, request, run, hint });
             }
             Err(error) => self.reject(link, &request, &error.to_string()),
@@ -131,50 +133,69 @@ impl Worker {
         });
     }
 
+    /// A sorted set takes several more stages of prefetching than a plain key, each waiting for the
+    /// last. So the plain requests run in between, and the waits cost nothing. Every request is a
+    /// different session's, so their order is free.
     fn execute(&mut self, now: Now, batch: &mut Batch) {
-        // Only loaded shards' requests are gathered, and a shard is loaded only under a view.
-        let Some(view) = self.view.as_ref().filter(|_| !batch.is_empty()) else { return };
-        while batch.iter().any(|pending| pending.hint.is_some()) {
-            for Pending { request, hint, .. } in batch.iter_mut() {
-                *hint = hint.and_then(|hint| self.shards.get(request.shard)?.store.prefetch(hint));
-            }
+        let (mut ready, mut fetching) = (Places::new(), Places::new());
+        for (place, pending) in batch.iter_mut().enumerate() {
+            let places = if self.prefetch(pending) { &mut fetching } else { &mut ready };
+            places.push(place as u8);
         }
-        let may_answer = self.is_open_for_work() && self.uplink.has_lease(now.time);
-        let tuning = &self.config.tuning;
-        for Pending { link, client, request, run, .. } in batch.iter() {
-            let out = self.links.out(*link);
-            let is_welcome = may_answer
-                && (request.worldline == view.frontier.worldline
-                    || planted("accept another world-line"))
-                && out.len() < MAX_UNSENT_BYTES;
-            let shard = self.shards.get_mut(request.shard).filter(|shard| {
-                is_welcome
-                    && shard.is_serving()
-                    && shard.has_room(
-                        now.time,
-                        view.settings.max_loss,
-                        tuning.max_uncommitted_bytes,
-                    )
-            });
-            request.reply(out, |out| {
-                let Some(shard) = shard else { return Outcome::Busy };
-                if request.after.is_some_and(|after| {
-                    after.shard.index() >= view.settings.shards
-                        || after.version.0 > self.highest.0 + MAX_JUMP
-                }) {
-                    out.extend_from_slice(b"the request depends on a version that cannot exist");
-                    return Outcome::Invalid;
-                }
-                let outcome = shard.execute(now, *client, request, run, self.is_out_of_memory, out);
-                if shard.versions.open() > self.highest {
-                    (self.highest, self.tend_at) = (shard.versions.open(), now.time);
-                } else if let Some(due) = shard.versions.seal_due(tuning.checkpoint) {
-                    self.tend_at = self.tend_at.min(due);
-                }
-                outcome
+        let mut answered = 0;
+        while answered < batch.len() {
+            if let Some(&place) = ready.get(answered) {
+                self.answer(now, &batch[usize::from(place)]);
+                answered += 1;
+            }
+            fetching.retain(|place| {
+                let has_more = self.prefetch(&mut batch[usize::from(*place)]);
+                ready.extend((!has_more).then_some(*place));
+                has_more
             });
         }
         batch.clear();
+    }
+
+    /// Starts the next stage, and says whether there is another.
+    #[inline]
+    fn prefetch(&self, pending: &mut Pending) -> bool {
+        let shard = self.shards.get(pending.request.shard);
+        let next = shard.and_then(|shard| shard.store.prefetch(pending.hint));
+        next.map(|hint| pending.hint = hint).is_some()
+    }
+
+    #[inline]
+    fn answer(&mut self, now: Now, Pending { link, client, request, run, .. }: &Pending) {
+        let may_answer = self.is_open_for_work() && self.uplink.has_lease(now.time);
+        let view = self.view.as_ref().expect("a shard is loaded only under a view");
+        let (tuning, out) = (&self.config.tuning, self.links.out(*link));
+        let is_welcome = may_answer
+            && (request.worldline == view.frontier.worldline
+                || planted("accept another world-line"))
+            && out.len() < MAX_UNSENT_BYTES;
+        let shard = self.shards.get_mut(request.shard).filter(|shard| {
+            is_welcome
+                && shard.is_serving()
+                && shard.has_room(now.time, view.settings.max_loss, tuning.max_uncommitted_bytes)
+        });
+        request.reply(out, |out| {
+            let Some(shard) = shard else { return Outcome::Busy };
+            if request.after.is_some_and(|after| {
+                after.shard.index() >= view.settings.shards
+                    || after.version.0 > self.highest.0 + MAX_JUMP
+            }) {
+                out.extend_from_slice(b"the request depends on a version that cannot exist");
+                return Outcome::Invalid;
+            }
+            let outcome = shard.execute(now, *client, request, run, self.is_out_of_memory, out);
+            if shard.versions.open() > self.highest {
+                (self.highest, self.tend_at) = (shard.versions.open(), now.time);
+            } else if let Some(due) = shard.versions.seal_due(tuning.checkpoint) {
+                self.tend_at = self.tend_at.min(due);
+            }
+            outcome
+        });
     }
 
     /// A hint from before a rollback could name a request number that has since been reused.

@@ -59,21 +59,22 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
 
     let clock = Clock::new();
     let mut worker = Worker::new(config, clock.now());
-    let mut disks = Disks::new(dir, hub.waker());
+    let (disks, disks_done) = Disks::start(dir, hub.waker())?;
     let (dustbin, garbage) = channel::<Box<dyn Send>>();
     thread::Builder::new().name("free".to_owned()).spawn(|| garbage.into_iter().for_each(drop))?;
     let mut events = Vec::new();
     loop {
         let now = clock.now();
-        for (shard, done) in disks.done.try_iter() {
+        for (shard, done) in disks_done.try_iter() {
             worker.handle_disk(now, shard, done);
         }
         if stop.take() {
             worker.stop(now);
         }
         worker.tick(now);
-        while let Some((shard, task)) = worker.poll_disk() {
-            disks.submit(shard, task)?;
+        let tasks: Tasks = std::iter::from_fn(|| worker.poll_disk()).collect();
+        if !tasks.is_empty() {
+            disks.send(tasks).map_err(|_| io::Error::other("cannot run a thread for a disk"))?;
         }
         while let Some(thing) = worker.take_garbage() {
             dustbin.send(thing).expect("the freeing thread lives as long as the process");
@@ -108,19 +109,31 @@ fn shards_in(dir: &Path) -> io::Result<Vec<ShardId>> {
     Ok(entries.into_iter().filter_map(shard_of).collect())
 }
 
+type Tasks = Vec<(ShardId, DiskTask)>;
+type Finished = Receiver<(ShardId, DiskDone)>;
+
 /// The threads that do disk work. Their queues are bounded by the log's windows.
 struct Disks {
     dir: PathBuf,
     waker: Arc<Waker>,
     threads: BTreeMap<ShardId, Sender<DiskTask>>,
     report: Sender<(ShardId, DiskDone)>,
-    done: Receiver<(ShardId, DiskDone)>,
 }
 
 impl Disks {
-    fn new(dir: PathBuf, waker: Arc<Waker>) -> Disks {
-        let (report, done) = channel();
-        Disks { dir, waker, threads: BTreeMap::new(), report, done }
+    /// All of a worker's shards seal together, and waking a thread takes tens of microseconds. So
+    /// the event loop wakes one, which wakes the rest.
+    fn start(dir: PathBuf, waker: Arc<Waker>) -> io::Result<(Sender<Tasks>, Finished)> {
+        let ((report, done), (submit, batches)) = (channel(), channel::<Tasks>());
+        let mut disks = Disks { dir, waker, threads: BTreeMap::new(), report };
+        thread::Builder::new().name("disks".to_owned()).spawn(move || {
+            yield_to_requests();
+            let mut tasks = batches.into_iter().flatten();
+            if let Err(error) = tasks.try_for_each(|(shard, task)| disks.submit(shard, task)) {
+                tracing::error!("cannot hand work to a disk: {error}");
+            }
+        })?;
+        Ok((submit, done))
     }
 
     fn submit(&mut self, shard: ShardId, task: DiskTask) -> io::Result<()> {
@@ -146,4 +159,12 @@ impl Disks {
         })?;
         Ok(submit)
     }
+}
+
+/// This thread, and those that it starts, keep their share of the processor but do not push an
+/// event loop off its core when they wake.
+fn yield_to_requests() {
+    let priority = libc::sched_param { sched_priority: 0 };
+    // SAFETY: `priority` outlives the call. If it fails, scheduling is as it was.
+    unsafe { libc::sched_setscheduler(0, libc::SCHED_BATCH, &priority) };
 }
