@@ -121,6 +121,7 @@ pub struct Worker {
     /// The highest open version that this worker has heard of in this world-line.
     highest: Version,
     is_out_of_memory: bool,
+    requests: u64,
     wall_clock: WallWatch,
     /// When a shard next needs attention: a checkpoint, a job to send, a report.
     tend_at: Time,
@@ -146,6 +147,7 @@ impl Worker {
             garbage: Vec::new(),
             highest: Version::default(),
             is_out_of_memory: false,
+            requests: 0,
             wall_clock: WallWatch::new(now),
             tend_at: now.time,
             chores_at: now.time,
@@ -191,6 +193,11 @@ impl Worker {
     /// The next task for a shard's disk. Each shard's tasks must be run in order.
     pub fn poll_disk(&mut self) -> Option<(ShardId, DiskTask)> {
         self.disk.pop_front()
+    }
+
+    /// How many requests its shards have been given.
+    pub fn requests(&self) -> u64 {
+        self.requests
     }
 
     /// Something to drop on another thread.

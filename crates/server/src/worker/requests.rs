@@ -154,6 +154,7 @@ impl Worker {
                 has_more
             });
         }
+        self.requests += batch.len() as u64;
         batch.clear();
     }
 

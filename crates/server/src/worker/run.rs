@@ -6,10 +6,11 @@ use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, channel};
+use std::time::Duration;
 use std::{fs, io, thread};
 
 use mio::Waker;
-use tidemark_dpr::{Incarnation, ShardId};
+use tidemark_dpr::{Incarnation, ShardId, Time};
 use tidemark_log::DiskFs;
 use tidemark_wire::net::{Clock, Hub, Security};
 use tidemark_wire::{Member, Trust, WorkerId};
@@ -62,7 +63,7 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
     let (disks, disks_done) = Disks::start(dir, hub.waker())?;
     let (dustbin, garbage) = channel::<Box<dyn Send>>();
     thread::Builder::new().name("free".to_owned()).spawn(|| garbage.into_iter().for_each(drop))?;
-    let mut events = Vec::new();
+    let (mut events, mut pace) = (Vec::new(), Pace::default());
     loop {
         let now = clock.now();
         for (shard, done) in disks_done.try_iter() {
@@ -89,12 +90,40 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
             }
         }
         hub.flush(worker.links());
-        let timeout = worker.next_deadline().map(|deadline| deadline - now.time);
+        let timeout = match pace.is_rushed(now.time, worker.requests()) {
+            true => Some(Duration::ZERO),
+            false => worker.next_deadline().map(|deadline| deadline - now.time),
+        };
         hub.poll(worker.links(), timeout, &mut events)?;
         worker.handle_events(clock.now(), &events);
         // Replies leave before any checkpoint or snapshot step is made.
         hub.flush(worker.links());
         events.clear();
+    }
+}
+
+/// Chooses between sleeping and spinning. When requests come microseconds apart, a sleep saves
+/// nothing, and costs the client a wake-up and the next request a delay. At any lower rate the core
+/// is better left to others, and an idle worker uses none of it.
+#[derive(Default)]
+struct Pace {
+    since: Time,
+    requests_then: u64,
+    is_rushed: bool,
+}
+
+impl Pace {
+    const WINDOW: Duration = Duration::from_millis(2);
+    const RUSHED_GAP: Duration = Duration::from_micros(6);
+
+    fn is_rushed(&mut self, now: Time, requests: u64) -> bool {
+        let window = now - self.since;
+        if window >= Self::WINDOW {
+            let count = u32::try_from(requests - self.requests_then).unwrap_or(u32::MAX);
+            let is_rushed = window < Self::RUSHED_GAP * count;
+            *self = Pace { since: now, requests_then: requests, is_rushed };
+        }
+        self.is_rushed
     }
 }
 
