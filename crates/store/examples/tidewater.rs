@@ -12,7 +12,7 @@ use rand::distr::weighted::WeightedIndex;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tidemark_dpr::WallTime;
-use tidemark_store::{Changes, Command, Loader, SnapshotCursor, Store, encode_command};
+use tidemark_store::{Changes, Command, SnapshotCursor, Store, encode_command};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -228,28 +228,6 @@ fn recover(worker: &mut Worker, players: &mut Players) {
     println!("load: {loading:.2?}; replay: {each} ns for each command of the mix");
 }
 
-/// Loads the largest board's shard from a snapshot and two million moves, with and without a
-/// [`Loader`].
-fn recover_big(worker: &mut Worker, players: &mut Players) {
-    let (mut cursor, mut chunk, mut blocks) = (SnapshotCursor::default(), Vec::new(), Vec::new());
-    while !worker.stores[0].0.snapshot_step(&mut cursor, &mut chunk, 256 << 10) {
-        blocks.push(std::mem::take(&mut chunk));
-    }
-    blocks.push(chunk);
-    measure(worker, players, "zincrby-big");
-    blocks.append(&mut worker.logs[0]);
-    for seed in 0..3 {
-        let (started, mut plain, mut loader) =
-            (Instant::now(), Store::new(seed), Loader::new(seed));
-        blocks.iter().for_each(|block| plain.apply(block).unwrap());
-        let halfway = Instant::now();
-        blocks.iter().for_each(|block| loader.apply(block).unwrap());
-        let loaded = loader.finish();
-        println!("in turn: {:.2?}; held back: {:.2?}", halfway - started, halfway.elapsed());
-        assert_eq!(loaded.digest(), plain.digest());
-    }
-}
-
 /// Lets the deadlines from `set-ex` pass.
 fn expire(worker: &mut Worker) {
     const KEYS: usize = 128;
@@ -273,13 +251,12 @@ fn main() {
     load(&mut worker, &mut players);
     let mut names: Vec<_> = std::env::args().skip(1).collect();
     if names.is_empty() {
-        let others = ["zincrby-big", "zrevrank-big", "recover", "recover-big", "set-ex", "expire"];
+        let others = ["zincrby-big", "zrevrank-big", "recover", "set-ex", "expire"];
         names = MIX.iter().map(|&(name, _)| name).chain(others).map(String::from).collect();
     }
     for name in names {
         match name.as_str() {
             "recover" => recover(&mut worker, &mut players),
-            "recover-big" => recover_big(&mut worker, &mut players),
             "expire" => expire(&mut worker),
             name => measure(&mut worker, &mut players, name),
         }

@@ -262,16 +262,6 @@ impl<'a> Reader<'a> {
         self.len - self.rest.len()
     }
 
-    /// The next effect of a log or a snapshot, where only damage can put a `Restore`.
-    #[inline(always)]
-    pub fn next_redo(&mut self) -> Result<Option<(&'a [u8], Effect<'a>)>, Corrupt> {
-        let offset = self.offset();
-        match self.next().transpose()? {
-            Some((_, Effect::Restore)) => Err(Corrupt { offset }),
-            next => Ok(next),
-        }
-    }
-
     #[inline(always)]
     fn take(&mut self, opcode: u8) -> Option<(&'a [u8], Effect<'a>)> {
         if opcode & op::SAME_KEY == 0 {

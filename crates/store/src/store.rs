@@ -70,22 +70,15 @@ impl Store {
     /// error some of the effects may have been applied, so the store should be dropped.
     pub fn apply(&mut self, bytes: &[u8]) -> Result<(), Corrupt> {
         let mut reader = Reader::new(bytes);
-        self.apply_each(|| reader.next_redo())
-    }
-
-    /// Applies effects in prefetched batches, until `next` has none.
-    #[inline(always)]
-    pub(crate) fn apply_each<'a>(
-        &mut self,
-        mut next: impl FnMut() -> Result<Option<(&'a [u8], Effect<'a>)>, Corrupt>,
-    ) -> Result<(), Corrupt> {
         let (mut batch, mut hints) = (Vec::with_capacity(BATCH), Vec::with_capacity(BATCH));
         loop {
             let table = self.keyspace.table();
             while batch.len() < BATCH {
-                let Some((name, effect)) = next()? else { break };
+                let offset = reader.offset();
+                let Some((name, effect)) = reader.next().transpose()? else { break };
                 let key = table.key(name);
                 hints.push(match effect {
+                    Effect::Restore => return Err(Corrupt { offset }),
                     Effect::Score(member, Some(score)) => {
                         Hint::of_member(table, key.hash, member, Reach::NewScore, score.get())
                     }
@@ -102,15 +95,6 @@ impl Store {
             for (key, effect) in batch.drain(..) {
                 self.keyspace.apply(key, effect, &mut self.garbage);
             }
-        }
-    }
-
-    /// The size of the sorted set at `key`, or 0.
-    pub(crate) fn zset_len(&self, key: &[u8]) -> usize {
-        let table = self.keyspace.table();
-        match table.get(table.key(key)).and_then(Entry::collection) {
-            Some(Collection::Zset(zset)) => zset.len(),
-            _ => 0,
         }
     }
 

@@ -2,7 +2,7 @@
 
 use tidemark_dpr::{Position, Receipts, ShardId, Tenure};
 use tidemark_log::{Ack, Footprint, Fs, Job, Replica};
-use tidemark_store::{Loader, Store};
+use tidemark_store::Store;
 use tidemark_wire::Link;
 
 pub struct DiskTask {
@@ -83,14 +83,15 @@ impl ShardDisk {
 }
 
 fn recover(replica: &mut Replica, position: Position, seed: u64) -> Result<Box<Recovered>, String> {
-    let (mut loader, mut receipts) = (Loader::new(seed), Receipts::default());
+    let (mut store, mut receipts) = (Store::new(seed), Receipts::default());
     let mut apply = |payload: &[u8]| {
         let (effects, entries) = unpack(payload).ok_or("a payload is cut short")?;
-        loader.apply(effects).map_err(|error| error.to_string())?;
+        store.apply(effects).map_err(|error| error.to_string())?;
+        drop(store.take_garbage());
         receipts.apply(entries).map_err(|error| error.to_string())
     };
     let footprint = replica.load(position, &mut apply).map_err(|error| error.to_string())?;
-    Ok(Box::new(Recovered { store: loader.finish(), receipts, footprint }))
+    Ok(Box::new(Recovered { store, receipts, footprint }))
 }
 
 /// A log block or a snapshot chunk: the store's effects, then receipts, then the receipts' length.

@@ -6,7 +6,7 @@ use rand::{Rng, SeedableRng};
 
 use super::generate::{FLUSHES, Generator, TEMPLATES, templates};
 use super::{Shard, encode};
-use crate::{Command, Loader, Reply, SnapshotCursor, Store, commands};
+use crate::{Command, Reply, SnapshotCursor, Store, commands};
 
 const ADDITIONS: &str = "debit K I; hdebit K M I; set K V ifeq V";
 
@@ -103,30 +103,6 @@ proptest! {
             game.shard.store = loaded;
         }
         digest_at_the_end_of_time(game.shard.store);
-    }
-
-    #[test]
-    fn holding_scores_back_changes_nothing_that_is_loaded(seed in any::<u64>()) {
-        let mut game = Game::new(seed);
-        game.generator.templates.extend(["zadd K I M", "zincrby K I M"].repeat(game.rng.random_range(1..500)));
-        game.generator.templates.push("flushall");
-        game.play(600);
-        game.shard.changes.seal();
-        let (mut cursor, mut loader, mut redo) = (SnapshotCursor::default(), Loader::new(!seed), Vec::new());
-        let mut is_done = false;
-        while !is_done {
-            let mut chunk = Vec::new();
-            is_done = game.shard.store.snapshot_step(&mut cursor, &mut chunk, 20);
-            loader.apply(&chunk).unwrap();
-            game.play(4);
-            redo.push(game.shard.changes.seal().0);
-        }
-        for _ in 0..game.rng.random_range(0..40) {
-            game.play(20);
-            redo.push(game.shard.changes.seal().0);
-        }
-        redo.iter().for_each(|block| loader.apply(block).unwrap());
-        assert_eq!(loader.finish().digest(), game.shard.store.digest());
     }
 
     #[test]
