@@ -27,3 +27,6 @@ Three things came out of working through late attempts.
 
 **Cost.** A client may have at most 1,024 requests in flight to one shard; more wait in the client. A dead client's
 receipts stay for the session TTL.
+
+**A wrong guess.** "A table of a few hundred entries" was true only while nothing queued. Slots now have arrays of their own;
+[entry 7](07-where-the-time-went.md) tells why.

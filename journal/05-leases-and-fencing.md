@@ -24,3 +24,8 @@ finds it unfinished waits a full lease for a holder that it cannot name.
 
 **Cost.** With etcd the leader writes at least ten times a second, even when idle. If the store stalls for longer than a
 lease, workers stop answering; they would have reached the one-second bound soon after.
+
+**Patience, added later.** With the machine badly overloaded, a benchmark saw a rollback that no fault had caused. We took it
+for a worker starved past its lease. If a silent worker's siblings are talking, its machine is up, and a dead process would have been
+replaced by now. So the coordinator waits three leases for it. The price is that a worker which really is paused holds up commits
+for 2 s and not 0.7.
