@@ -10,6 +10,10 @@ use bytes::Bytes;
 
 use crate::Message;
 
+/// Batches of requests that a link may have unanswered. What is written meanwhile makes up the
+/// next, so a network or a worker that slows down is sent fewer packets, and fuller ones.
+const MAX_BATCHES_IN_FLIGHT: usize = 2;
+
 /// One connection. Its index is reused once it is closed; the link as a whole never is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Link {
@@ -56,6 +60,10 @@ struct Slot {
     is_open: bool,
     is_dirty: bool,
     out: Vec<u8>,
+    /// Requests in `out`.
+    unsent: usize,
+    /// How many replies each batch in flight is still owed, oldest first.
+    owed: VecDeque<usize>,
 }
 
 #[derive(Default)]
@@ -113,6 +121,31 @@ impl Links {
         &mut slot.out
     }
 
+    /// Like [`out`](Self::out), to append one request that will get exactly one reply.
+    #[inline]
+    pub fn request(&mut self, link: Link) -> &mut Vec<u8> {
+        self.slots[link.index()].unsent += usize::from(self.is_open(link));
+        self.out(link)
+    }
+
+    /// Counts replies against the oldest batches, which may let the next one go.
+    pub fn note_replies(&mut self, link: Link, mut count: usize) {
+        if !self.is_open(link) {
+            return;
+        }
+        let slot = &mut self.slots[link.index()];
+        while let Some(owed) = slot.owed.pop_front() {
+            if owed > count {
+                slot.owed.push_front(owed - count);
+                break;
+            }
+            count -= owed;
+        }
+        if !slot.out.is_empty() {
+            self.out(link);
+        }
+    }
+
     #[inline]
     pub fn is_open(&self, link: Link) -> bool {
         let slot = &self.slots[link.index()];
@@ -167,14 +200,20 @@ impl Links {
         self.slots.iter_mut().for_each(|slot| slot.out.shrink_to(bytes_each));
     }
 
-    /// The next link with new bytes. The driver must take them all out of the buffer.
+    /// The next link with bytes to send now. The driver must take them all out of the buffer.
     pub fn poll_output(&mut self) -> Option<(Link, &mut Vec<u8>)> {
         loop {
             let link = self.dirty.pop_front()?;
-            if self.is_open(link) {
-                let slot = &mut self.slots[link.index()];
-                slot.is_dirty = false;
-                return Some((link, &mut slot.out));
+            if !self.is_open(link) {
+                continue;
+            }
+            let slot = &mut self.slots[link.index()];
+            slot.is_dirty = false;
+            if slot.owed.len() < MAX_BATCHES_IN_FLIGHT {
+                if slot.unsent > 0 {
+                    slot.owed.push_back(std::mem::take(&mut slot.unsent));
+                }
+                return Some((link, &mut self.slots[link.index()].out));
             }
         }
     }

@@ -251,14 +251,19 @@ impl<T> Core<T> {
         // falling behind would make each reply dearer, and the client would never catch up.
         let mut ahead = Frames(if self.table.len() > CACHED_ENTRIES { bytes } else { &[] });
         ahead.by_ref().take(LOOKAHEAD).for_each(|frame| self.prefetch_for(frame.ok()));
+        let mut replies = 0;
         for frame in Frames(bytes) {
             self.prefetch_for(ahead.next().and_then(Result::ok));
             match frame.map_err(|error| error.to_string())? {
-                Frame::Reply(reply) => self.handle_reply(now, link, &reply),
+                Frame::Reply(reply) => {
+                    replies += 1;
+                    self.handle_reply(now, link, &reply);
+                }
                 Frame::Message(message) => check_not_refused(*message)?,
                 Frame::Request(_) => {}
             }
         }
+        self.links.note_replies(link, replies);
         self.peers.answered(peer);
         Ok(())
     }

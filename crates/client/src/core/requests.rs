@@ -121,7 +121,7 @@ impl<T> Core<T> {
         };
         let route = lane.route.expect("the lane admitted it");
         let link = self.peers.link(now, route.peer, &mut self.links);
-        request.encode(self.links.out(link));
+        request.encode(self.links.request(link));
         lane.in_flight += 1;
         *place = Place::InFlight(link, request.worldline);
     }

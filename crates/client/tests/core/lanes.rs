@@ -31,13 +31,31 @@ fn requests_beyond_the_slots_wait_in_order_and_a_reused_slot_has_a_higher_serial
     }
     let first = script.sent();
     assert_eq!(first.len(), 1024);
-    for (earlier, &session) in first[100..].iter().zip(&ids[1024..]) {
-        script.answer(*earlier, ran(1));
-        let next = script.one_sent().request;
+    first[100..106].iter().for_each(|&earlier| script.answer(earlier, ran(1)));
+    let later = script.sent();
+    assert_eq!(later.len(), 6);
+    for ((earlier, later), &session) in first[100..].iter().zip(later).zip(&ids[1024..]) {
+        let next = later.request;
         assert_eq!(next.token, Some(TokenClaim { session, number: 1 }));
         assert_eq!((next.slot, next.stamp), (earlier.request.slot, Stamp(9)));
         assert!(next.serial > earlier.request.serial);
     }
+}
+
+#[test]
+fn behind_two_unanswered_batches_requests_gather_and_hold_up_no_other_worker() {
+    let mut script = Script::new();
+    let mut send = |count: usize| {
+        (0..count).for_each(|_| script.start(0, Mode::Native, None));
+        script.sent()
+    };
+    let batches = [2, 1, 3, 4].map(&mut send);
+    assert_eq!(batches.each_ref().map(Vec::len), [2, 1, 0, 0]);
+    script.session_after(&[(1, 1)]);
+    script.answer(batches[0][0], ran(1));
+    assert_eq!(script.sent().len(), 0);
+    script.answer(batches[0][1], ran(1));
+    assert_eq!(script.sent().len(), 7);
 }
 
 #[test]
