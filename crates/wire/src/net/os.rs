@@ -13,6 +13,11 @@ use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 /// off for minutes, and stay silent long after the network had healed.
 const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(2);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
+/// Every commit waits for every worker's report. At the kernel's own 200 ms, one lost packet
+/// anywhere makes all commits late, and two in a row outlast a lease.
+const MIN_RETRANSMIT: Duration = Duration::from_millis(20);
+/// Since Linux 6.15.
+const TCP_RTO_MIN_US: libc::c_int = 45;
 const LISTEN_BACKLOG: i32 = 4096;
 const MAX_EVENTS_PER_WAIT: usize = 1024;
 
@@ -55,16 +60,19 @@ pub(super) fn connect(source_ip: Option<IpAddr>, to: SocketAddr) -> io::Result<T
 
 /// Lets links to different places share a source port. It only saves ports, so it may fail.
 fn choose_port_at_connect(socket: &Socket) {
-    let (on, name): (libc::c_int, _) = (1, libc::IP_BIND_ADDRESS_NO_PORT);
-    let size = size_of_val(&on) as libc::socklen_t;
-    // SAFETY: the pointer and size describe `on`, which outlives the call.
-    unsafe {
-        libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_IP, name, (&raw const on).cast(), size)
-    };
+    try_option(socket, libc::IPPROTO_IP, libc::IP_BIND_ADDRESS_NO_PORT, 1);
+}
+
+/// Sets an option that an older kernel may lack, and that a link works without.
+fn try_option(socket: &impl AsRawFd, level: libc::c_int, name: libc::c_int, value: libc::c_int) {
+    let size = size_of_val(&value) as libc::socklen_t;
+    // SAFETY: the pointer and size describe `value`, which outlives the call.
+    unsafe { libc::setsockopt(socket.as_raw_fd(), level, name, (&raw const value).cast(), size) };
 }
 
 pub(super) fn tune(socket: &TcpStream) -> io::Result<()> {
     socket.set_nodelay(true)?;
+    try_option(socket, libc::IPPROTO_TCP, TCP_RTO_MIN_US, MIN_RETRANSMIT.as_micros() as _);
     let keepalive = TcpKeepalive::new().with_time(KEEPALIVE_INTERVAL);
     let socket = SockRef::from(socket);
     socket.set_tcp_keepalive(&keepalive.with_interval(KEEPALIVE_INTERVAL))?;
