@@ -78,11 +78,9 @@ impl Leader {
                 causes.extend(siblings.map(|worker| (worker, "restarted")));
             }
         }
+        let stalled = self.stalled_shards();
         let cause_of = |shard: ShardId| {
-            let state = self.heard[shard.index()].state.as_ref();
-            let limit = self.config.evict_stalled_after;
-            let is_stalled =
-                state.zip(limit).is_some_and(|(state, limit)| state.stalled_for > limit);
+            let is_stalled = stalled.contains(&shard);
             let of_worker =
                 (!causes.is_empty()).then(|| causes.get(&layout.owner(shard))).flatten();
             if is_stalled {
@@ -91,6 +89,18 @@ impl Leader {
             of_worker.copied().or(is_stalled.then_some("could not persist its log"))
         };
         self.in_service().filter_map(|shard| Some((shard, cause_of(shard)?))).collect()
+    }
+
+    /// Once one shard has stalled for too long, those that are halfway there go with it. They share
+    /// its disk and only report at other moments, and a rollback would restart their clocks.
+    fn stalled_shards(&self) -> BTreeSet<ShardId> {
+        let stalled_past = |limit: Duration| {
+            self.in_service().filter(move |shard| {
+                self.heard[shard.index()].state.as_ref().is_some_and(|s| s.stalled_for > limit)
+            })
+        };
+        let reached = self.config.evict_stalled_after.filter(|&it| stalled_past(it).count() > 0);
+        reached.into_iter().flat_map(|limit| stalled_past(limit / 2)).collect()
     }
 
     fn in_service(&self) -> impl Iterator<Item = ShardId> + '_ {

@@ -76,6 +76,16 @@ mod planted {
 
 /// A healthy cluster under load, with the default settings. Any rollback fails its `finish`.
 fn cluster(seed: u64, nodes: usize, copies: usize, coordinators: usize) -> World {
+    cluster_with(seed, nodes, copies, coordinators, |_| {})
+}
+
+fn cluster_with(
+    seed: u64,
+    nodes: usize,
+    copies: usize,
+    coordinators: usize,
+    adjust: impl FnOnce(&mut Shape),
+) -> World {
     let mut dice = Dice::new(seed);
     let settings = Settings {
         shards: 2,
@@ -84,7 +94,7 @@ fn cluster(seed: u64, nodes: usize, copies: usize, coordinators: usize) -> World
         session_ttl: Duration::from_secs(86_400),
         lease: Duration::from_millis(600),
     };
-    let shape = Shape {
+    let mut shape = Shape {
         weather: Weather::Gentle,
         founders: vec![1; nodes],
         settings,
@@ -97,6 +107,7 @@ fn cluster(seed: u64, nodes: usize, copies: usize, coordinators: usize) -> World
         max_think_us: 50_000,
         ..Shape::draw(&mut dice)
     };
+    adjust(&mut shape);
     let mut world = World::new(Env::new(shape, dice));
     found(&mut world);
     await_health(&mut world).unwrap();
@@ -122,6 +133,24 @@ fn a_link_to_the_leader_that_dies_in_silence_costs_no_rollback() {
     world.env.network.black_hole(1, world.env.now + Duration::from_secs(3));
     play(world, 3000);
     finish(world).unwrap();
+}
+
+#[test]
+fn one_stalled_disk_costs_one_rollback_however_many_workers_share_it() {
+    for seed in 0..10 {
+        let world = &mut cluster_with(seed, 2, 1, 1, |shape| {
+            (shape.founders, shape.settings.shards) = (vec![2, 2], 4);
+            shape.evict_stalled_after = Some(Duration::from_secs(2));
+        });
+        let worldline = |world: &World| world.env.status.as_ref().unwrap().1.worldline;
+        let before = worldline(world);
+        allow_rollbacks(world);
+        world.env.machines[1].disk_stalled_until = world.env.now + Duration::from_secs(6);
+        play(world, 6000);
+        await_health(world).unwrap();
+        assert_eq!(worldline(world), before.next(), "seed {seed}");
+        finish(world).unwrap();
+    }
 }
 
 #[test]
