@@ -19,6 +19,10 @@ use super::{Tuning, Worker};
 const MAX_AMPLIFICATION: f64 = 2.5;
 /// A snapshot is read at this pace, plus as fast as the worker's logs grow.
 const BYTES_PER_S: u64 = 32 << 20;
+/// The same when it also crosses the network twice, where replies and blocks queue behind it.
+const COPIED_BYTES_PER_S: u64 = 2 << 20;
+/// Growth of the logs is worked off over about this long, not in one burst after each seal.
+const WORK_OFF_S: f64 = 0.25;
 /// The pace while a copy is missing.
 const REFILL_BYTES_PER_S: u64 = 512 << 20;
 /// The most steps taken between two batches of requests, however far behind the snapshot is.
@@ -38,16 +42,20 @@ struct Snapshot {
     /// Set once the keys are done.
     receipts: Option<ReceiptsCursor>,
     chunk: Vec<u8>,
+    pace: Pace,
+}
+
+struct Pace {
     bytes_per_s: u64,
     stepped_at: Time,
     step_at: Time,
-    /// The sum of the worker's log offsets at the last step.
+    /// How much of the sum of the worker's log offsets has been worked off.
     logged: u64,
 }
 
 impl Compactor {
     pub fn next_deadline(&self) -> Option<Time> {
-        self.current.as_ref().map(|snapshot| snapshot.step_at)
+        self.current.as_ref().map(|snapshot| snapshot.pace.step_at)
     }
 
     /// What it has read may have been undone.
@@ -55,6 +63,18 @@ impl Compactor {
         if self.current.take().is_some() {
             reached("worker: a rollback interrupts a snapshot");
         }
+    }
+}
+
+impl Pace {
+    /// How many steps are due, now that the logs have reached `logged`.
+    fn take_steps(&mut self, now: Time, logged: u64, step_bytes: usize) -> u64 {
+        let growth_per_s = logged.saturating_sub(self.logged) as f64 / WORK_OFF_S;
+        let step_s = step_bytes as f64 / (self.bytes_per_s as f64 + growth_per_s);
+        let steps = (((now - self.stepped_at).as_secs_f64() / step_s) as u64).clamp(1, MAX_STEPS);
+        self.logged = logged.min(self.logged + (steps as f64 * step_s * growth_per_s) as u64);
+        (self.stepped_at, self.step_at) = (now, now + Duration::from_secs_f64(step_s));
+        steps
     }
 }
 
@@ -87,9 +107,13 @@ impl Worker {
     /// Begins a snapshot if a copy needs one, or if the logs have grown long.
     pub(super) fn plan_compaction(&mut self, now: Time) {
         let is_refill_wanted = self.shards.iter().any(|shard| shard.writer.needs_refill());
-        let bytes_per_s = if is_refill_wanted { REFILL_BYTES_PER_S } else { BYTES_PER_S };
+        let bytes_per_s = match &self.view {
+            _ if is_refill_wanted => REFILL_BYTES_PER_S,
+            Some(view) if view.settings.copies > 1 => COPIED_BYTES_PER_S,
+            _ => BYTES_PER_S,
+        };
         if let Some(snapshot) = &mut self.compactor.current {
-            snapshot.bytes_per_s = snapshot.bytes_per_s.max(bytes_per_s);
+            snapshot.pace.bytes_per_s = snapshot.pace.bytes_per_s.max(bytes_per_s);
             return;
         }
         let idle = self.shards.iter().filter(|s| s.writer.snapshot_phase() == SnapshotPhase::Idle);
@@ -124,16 +148,13 @@ impl Worker {
             keys: SnapshotCursor::default(),
             receipts: None,
             chunk: Vec::new(),
-            bytes_per_s,
-            stepped_at: now,
-            step_at: now + BLOCKED_RETRY,
-            logged,
+            pace: Pace { bytes_per_s, stepped_at: now, step_at: now + BLOCKED_RETRY, logged },
         });
     }
 
     /// Takes the steps that are due.
     pub(super) fn compact(&mut self, now: Time) {
-        let Some(mut snapshot) = self.compactor.current.take_if(|s| s.step_at <= now) else {
+        let Some(mut snapshot) = self.compactor.current.take_if(|s| s.pace.step_at <= now) else {
             return;
         };
         let (logged, tuning) = (self.logged_bytes(), &self.config.tuning);
@@ -142,22 +163,12 @@ impl Worker {
         else {
             return;
         };
-        let step_bytes = tuning.snapshot_step_bytes as u64;
-        let earned = (now - snapshot.stepped_at).as_secs_f64() * snapshot.bytes_per_s as f64;
-        let steps = (earned as u64 / step_bytes).clamp(1, MAX_STEPS);
-        // Growth of the logs is worked off a step at a time, not in one burst after each seal.
-        let is_behind = snapshot.logged + step_bytes <= logged;
-        let steps = if is_behind { (2 * steps).max(2) } else { steps };
-        snapshot.logged =
-            (snapshot.logged + u64::from(is_behind) * steps / 2 * step_bytes).min(logged);
-        let pause = Duration::from_secs_f64(step_bytes as f64 / snapshot.bytes_per_s as f64);
-        (snapshot.stepped_at, snapshot.step_at) =
-            (now, now + if is_behind { pause / 2 } else { pause });
+        let steps = snapshot.pace.take_steps(now, logged, tuning.snapshot_step_bytes);
         for _ in 0..steps {
             match shard.writer.snapshot_phase() {
                 SnapshotPhase::Idle | SnapshotPhase::Finishing => return,
                 SnapshotPhase::Blocked => {
-                    snapshot.step_at = now + BLOCKED_RETRY;
+                    snapshot.pace.step_at = now + BLOCKED_RETRY;
                     break;
                 }
                 SnapshotPhase::WantsChunk if snapshot.step(shard, tuning, now) => {
@@ -189,4 +200,26 @@ fn files_and_live_bytes(shard: &Shard) -> (f64, f64) {
     let footprint = shard.writer.footprint();
     let live = footprint.snapshot_bytes.min(shard.memory_bytes() as u64);
     ((footprint.snapshot_bytes + footprint.log_bytes) as f64, live as f64)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_snapshot_keeps_up_with_the_logs_and_never_runs_far_ahead_of_them() {
+        const STEP_BYTES: usize = 16 << 10;
+        for growth_per_s in [0, 8 << 20, 200 << 20] {
+            let (bytes_per_s, zero) = (COPIED_BYTES_PER_S, Time(0));
+            let mut pace = Pace { bytes_per_s, stepped_at: zero, step_at: zero, logged: 0 };
+            let mut read_in_each_10_ms = [0; 1000];
+            while let ms @ ..10_000 = (pace.step_at - zero).as_millis() as u64 {
+                let steps = pace.take_steps(pace.step_at, ms / 50 * growth_per_s / 20, STEP_BYTES);
+                read_in_each_10_ms[ms as usize / 10] += steps * STEP_BYTES as u64;
+            }
+            assert!(read_in_each_10_ms.iter().sum::<u64>() >= 9 * (bytes_per_s + growth_per_s));
+            let most = read_in_each_10_ms.into_iter().max().unwrap();
+            assert!(most * 100 <= 2 * (bytes_per_s + growth_per_s), "{most} bytes in 10 ms");
+        }
+    }
 }
