@@ -1,0 +1,208 @@
+"""Holds a record against the contract's promises.
+
+Each session is replayed by the contract's rules, which gives every operation a fate: it must have survived, must not
+have, or may have. The final lists then have to agree with those fates and with every surviving reply.
+"""
+
+import math
+import re
+from collections import Counter, defaultdict
+
+from record import SILENCE
+from resp import code
+
+COMMITTED = "1 committed is for ever"
+PREFIX = "2 exact prefix"
+ORPHAN = "3 no orphan"
+TOLD = "4 told exactly"
+BOUNDED = "5 one second at most"
+LINEARIZABLE = "6 linearizable keys"
+PROGRESS = "progress"
+NEEDLESS = "no rollback without a fault"
+PROTOCOL = "session protocol"
+
+ROLLBACK = re.compile(r"ROLLBACK worldline=(\d+) kept=(\d+) issued=(\d+)")
+
+
+class Operation:
+    def __init__(self, exchange):
+        self.name, self.commands, self.sent = exchange.name, exchange.commands, exchange.sent
+        self.replied, self.replies = math.inf, None
+        self.keys_written = [command[1] for command in self.commands if command[0] == "RPUSH"]
+
+
+class Checker:
+    """`history` has `sessions`, `lists`, `statuses`, `max_loss_s`, and `calm`: the spans of time with no fault."""
+
+    def __init__(self, history):
+        self.history, self.violations, self.counts = history, [], Counter()
+        self.widest_loss_s = 0
+        self.places = {}
+        self.by_key = defaultdict(list)
+        for key, names in history["lists"].items():
+            for place, name in enumerate(names, 1):
+                self.require(self.places.setdefault((key, name), place) == place, PREFIX, f"{name} was applied twice")
+        self.unexplained = set(self.places)
+        for name, session in history["sessions"].items():
+            Replay(self, name, session)
+        self.require(not self.unexplained, PREFIX, f"nobody wrote {list(self.unexplained)[:3]}")
+        for key, steps in self.by_key.items():
+            self.check_real_time(key, steps)
+        self.check_statuses()
+
+    def require(self, holds, promise, complaint):
+        if not holds:
+            self.violations.append((promise, complaint))
+        return holds
+
+    def is_present(self, operation):
+        found = [(key, operation.name) in self.places for key in operation.keys_written]
+        self.require(all(found) or not any(found), PREFIX, f"half of transaction {operation.name} survived")
+        self.unexplained.difference_update((key, operation.name) for key in operation.keys_written)
+        return any(found)
+
+    def rank(self, operation, command, reply):
+        """Where a surviving command stands in its key's order: write n at 2n, and reads of it at 2n + 1."""
+        verb, key = command[:2]
+        if verb == "RPUSH":
+            place = self.places.get((key, operation.name))
+            if place is not None and operation.replies is not None:
+                promise = ORPHAN if isinstance(reply, int) and reply > place else LINEARIZABLE
+                self.require(reply == place, promise, f"{operation.name} was told place {reply} of {key}, has {place}")
+            return place and 2 * place
+        if operation.replies is None:
+            return None
+        if verb == "DEBIT":
+            self.require(code(reply) == "INSUFFICIENT", LINEARIZABLE, f"{operation.name} debited nothing: {reply}")
+            return None
+        seen = reply if verb == "LLEN" else 0 if reply is None else self.places.get((key, reply), math.inf)
+        if self.require(seen <= len(self.history["lists"][key]), ORPHAN, f"{operation.name} saw {reply}, now lost"):
+            return 2 * seen + 1
+
+    def check_survivors(self, operations):
+        latest = {}
+        for operation in operations:
+            ranks = []
+            for command, reply in zip(operation.commands, operation.replies or [None] * len(operation.commands)):
+                ranks.append(rank := self.rank(operation, command, reply))
+                if rank:
+                    key = command[1]
+                    self.require(rank >= latest.get(key, 0), LINEARIZABLE, f"{operation.name} ran out of its turn")
+                    latest[key] = rank
+                    self.by_key[key].append((rank, operation.sent, operation.replied, operation.name))
+            if len(ranks) > 1 and ranks[0] and ranks[1]:
+                self.require(ranks[0] + 1 == ranks[1], LINEARIZABLE, f"transaction {operation.name} was not atomic")
+
+    def check_real_time(self, key, steps):
+        """The order is known, so it is linearizable unless a step was answered before an earlier one was sent."""
+        last_sent, last_name = -math.inf, None
+        for _, sent, replied, name in sorted(steps):
+            self.require(replied >= last_sent, LINEARIZABLE, f"{key}: {name} ended before {last_name} began")
+            if sent > last_sent:
+                last_sent, last_name = sent, name
+
+    def check_statuses(self):
+        highest = {}
+        for status in self.history["statuses"]:
+            for shard, committed in status.items():
+                self.require(committed >= highest.get(shard, 0), TOLD, f"shard {shard}'s `committed` went down")
+                highest[shard] = committed
+
+
+class Replay:
+    """One session. `live` are its answered operations 1..issued."""
+
+    def __init__(self, checker, name, session):
+        self.checker, self.name, self.is_token = checker, name, session["kind"] == "token"
+        self.operations, self.live, self.unknown = {}, [], []
+        self.committed, self.told, self.refused = 0, None, False
+        for self.exchange in session["log"]:
+            self.step(self.exchange)
+        self.finish()
+
+    def require(self, holds, promise, complaint):
+        return holds or self.checker.require(False, promise, f"{self.name}: {complaint}")
+
+    def expect(self, holds, promise, complaint):
+        return holds or self.require(False, promise, f"{complaint}: {self.exchange}")
+
+    def step(self, exchange):
+        verb, reply, error = exchange.verb, exchange.reply, code(exchange.reply)
+        self.checker.counts[f"{verb} {error or ('silence' if reply == SILENCE else 'answered')}"] += 1
+        self.expect(verb != "CLOSED", PROTOCOL, "the connection stayed open")
+        allowed = {"RETRY": ["INDOUBT"], "DO": ["INDOUBT", "TRYAGAIN"]}.get(verb, ["TRYAGAIN"])
+        self.expect(error in (None, *allowed) or error == "ROLLBACK" and verb != "ACK", PROTOCOL, "a wrong error")
+        if error == "ROLLBACK":
+            self.hear_rollback(reply.text)
+        if verb in ("DO", "RETRY"):
+            self.operate(exchange)
+        elif error or reply == SILENCE:
+            pass
+        elif verb == "ACK":
+            self.expect(reply.isprintable() if self.is_token else reply == "OK", PROTOCOL, "a wrong reply")
+            self.told = None
+        elif verb in ("INFO", "WAIT"):
+            self.expect(not self.told, TOLD, "answered before its acknowledgement")
+            committed = reply["committed"] if verb == "INFO" else reply
+            issued = reply["issued"] if verb == "INFO" else len(self.live)
+            self.expect(committed <= issued == len(self.live), PROTOCOL, f"{len(self.live)} were answered")
+            self.expect(committed >= self.committed, TOLD, f"the commit point was already {self.committed}")
+            self.committed = max(self.committed, committed)
+
+    def operate(self, exchange):
+        operation = self.operations.setdefault(exchange.name, Operation(exchange))
+        self.unknown = [other for other in self.unknown if other is not operation]
+        if isinstance(exchange.reply, list):
+            self.expect(not self.told, TOLD, "served before its acknowledgement")
+            (reply,) = exchange.reply
+            operation.replies = reply if len(operation.commands) > 1 else [reply]
+            operation.replied = exchange.replied
+            self.live.append(operation)
+            if exchange.verb == "RETRY":
+                self.committed = len(self.live)
+        elif exchange.reply == SILENCE or code(exchange.reply) == "INDOUBT":
+            if not self.told and not self.refused:
+                self.unknown.append(operation)
+        elif not self.is_token and code(exchange.reply) != "ROLLBACK":
+            self.refused = True
+
+    def hear_rollback(self, text):
+        if not self.expect(match := ROLLBACK.fullmatch(text), PROTOCOL, "a malformed rollback"):
+            return
+        if self.told:
+            self.expect(text == self.told, TOLD, f"it was told {self.told}")
+            return
+        _, kept, issued = map(int, match.groups())
+        self.expect(kept < issued == len(self.live), TOLD, f"{len(self.live)} were answered")
+        self.expect(kept >= self.committed, COMMITTED, f"{self.committed} were committed")
+        lost = self.live[kept:]
+        self.check_loss(lost)
+        for start, end in self.checker.history["calm"] if lost else []:
+            self.expect(not start < lost[0].sent < self.exchange.replied < end, NEEDLESS, "nothing had failed")
+        self.checker.counts.update({"sessions rolled back": 1, "operations lost": len(lost)})
+        self.live, self.unknown, self.committed, self.told = self.live[:kept], [], kept, text
+
+    def check_loss(self, lost):
+        if lost:
+            span = lost[-1].sent - lost[0].replied
+            self.checker.widest_loss_s = max(self.checker.widest_loss_s, span)
+            self.require(span <= self.checker.history["max_loss_s"], BOUNDED, f"lost {span:.3f} s from {lost[0].name}")
+
+    def finish(self):
+        issued = self.live + self.unknown
+        present = {operation for operation in self.operations.values() if self.checker.is_present(operation)}
+        for operation in present.difference(issued):
+            promise = TOLD if operation.replies else PROTOCOL
+            self.require(False, promise, f"{operation.name} was called lost or not executed, but survived")
+        last_write = max((n for n, operation in enumerate(issued, 1) if operation in present), default=0)
+        kept = max(last_write, self.committed)
+        missing = [n for n, operation in enumerate(issued) if operation.keys_written and operation not in present]
+        if missing:
+            first = missing[0]
+            self.require(first >= self.committed, COMMITTED, f"{issued[first].name} was committed, and is gone")
+            self.require(first >= last_write, PREFIX, f"{issued[first].name} is gone, but a later write survived")
+            self.check_loss(self.live[first:])
+        if self.is_token:
+            self.require(self.committed == len(issued) and not self.told, PROGRESS, "its last operations never committed")
+        self.checker.counts["operations survived"] += kept
+        self.checker.check_survivors(issued[:kept])

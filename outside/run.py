@@ -1,0 +1,133 @@
+#!/usr/bin/env python3
+"""Checks Tidemark from outside. Each shape runs in namespaces of its own, so this needs root. See README.md."""
+
+import argparse
+import os
+import pickle
+import re
+import shutil
+import subprocess
+import sys
+import tempfile
+import time
+import traceback
+from concurrent.futures import ThreadPoolExecutor
+
+from check import NEEDLESS, Checker
+from cluster import Cluster, Etcd, sh
+from faults import Faults
+from record import Load
+
+CALM_S = 5
+SHAPES = {
+    "one-node": dict(shards=8, nodes=1, workers=2, copies=1),
+    "one-copy": dict(shards=8, nodes=3, workers=3, copies=1, max_loss_ms=400, op_timeout_ms=1500),
+    "two-copies": dict(shards=12, nodes=3, workers=6, copies=2),
+    "five-nodes": dict(shards=16, nodes=5, workers=5, copies=2, checkpoint_ms=200),
+    "etcd": dict(shards=8, nodes=3, workers=3, copies=2, etcd=Etcd.URLS),
+    "process-per-shard": dict(shards=12, nodes=4, workers=12, copies=2, checkpoint_ms=20, port=7100),
+}
+
+
+def record(cluster, faults, options):
+    """Calm, faults, calm. Then the lists are read, and read again after a last power cut."""
+    first = cluster.start().wait_healthy()
+    load, started = Load(cluster, options.seed), time.monotonic()
+    time.sleep(CALM_S)
+    calm = [(started, time.monotonic())]
+    assert cluster.status()["worldline"] == first["worldline"], NEEDLESS
+    for fault in (fault for _ in range(options.rounds) for fault in faults.deck()):
+        if not re.search(options.faults, fault.__name__):
+            continue
+        print(f"{time.strftime('%T')} {time.monotonic():.3f} {fault.__name__}", file=sys.stderr, flush=True)
+        fault()
+        faults.counts["faults"] += 1
+        time.sleep(faults.random.choice([0.1, 1, 2]))
+    ended = time.monotonic()
+    cluster.wait_healthy()
+    faults.counts["ms until healthy"] = round(1000 * (time.monotonic() - ended))
+    # A fault that has just ended may still be reported.
+    time.sleep(2)
+    last, started = cluster.wait_healthy(), time.monotonic()
+    time.sleep(CALM_S)
+    load.stop()
+    lists = load.read_lists()
+    calm.append((started, time.monotonic()))
+    assert cluster.status()["worldline"] == last["worldline"], NEEDLESS
+    faults.counts["rollbacks"] = last["worldline"] - first["worldline"]
+    faults.power_off_everything()
+    assert load.read_lists() == lists, "a power cut changed a cluster at rest"
+    max_loss_s = cluster.flags.get("max_loss_ms", 1000) / 1000
+    return dict(sessions=load.sessions, lists=lists, statuses=load.statuses, calm=calm, max_loss_s=max_loss_s)
+
+
+def check_shape(shape, root, options):
+    cluster = Cluster(options.binary, f"{root}/cluster", **SHAPES[shape])
+    faults = Faults(cluster, root, f"{options.seed}/{shape}")
+    try:
+        history = record(cluster, faults, options)
+    finally:
+        faults.close()
+    checker = Checker(history)
+    counts = checker.counts + faults.counts
+    print(", ".join(f"{name}: {count}" for name, count in sorted(counts.items())))
+    print(f"widest loss: {checker.widest_loss_s * 1000:.0f} ms, violations: {len(checker.violations)}")
+    for promise, complaint in checker.violations[:20]:
+        print(f"  {promise}: {complaint}")
+    if checker.violations:
+        with open(f"{root}/history.pickle", "wb") as file:
+            pickle.dump(history, file)
+    for proof in ["sessions rolled back", "RETRY answered", "disks that lost an unsynced write"]:
+        assert counts[proof], f"the run proves little, with no {proof}"
+    return not checker.violations
+
+
+def inside(shape, root, options):
+    sh("ip", "link", "set", "lo", "up")
+    if shape == "letter":
+        import letter
+
+        return letter.check(options.binary, root)
+    return check_shape(shape, root, options)
+
+
+def launch(shape, options):
+    root = tempfile.mkdtemp(prefix=f"outside-{shape}-", dir=options.dir)
+    command = ["unshare", "--net", "--mount", sys.executable, __file__, shape, f"--inside={root}",
+               f"--binary={options.binary}", f"--seed={options.seed}", f"--rounds={options.rounds}",
+               f"--faults={options.faults}"]
+    with open(f"{root}/faults.log", "w") as log:
+        done = subprocess.run(command, stdout=subprocess.PIPE, stderr=log, text=True)
+    passed = done.returncode == 0
+    print(f"== {shape}: {'passed' if passed else f'FAILED, see {root}'}\n{done.stdout}", flush=True)
+    if passed:
+        shutil.rmtree(root)
+    return passed
+
+
+def main():
+    every = [*SHAPES, "letter"]
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("shapes", nargs="*", default=every, help=f"of {', '.join(every)}; by default all")
+    parser.add_argument("--binary", type=os.path.abspath, default=f"{sys.path[0]}/../target/release/tidemark")
+    parser.add_argument("--dir", type=os.path.abspath, help="where the disks' images go")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--rounds", type=int, default=1, help="how often each shape meets each fault")
+    parser.add_argument("--faults", default="", help="only the faults whose names match this pattern")
+    parser.add_argument("--jobs", type=int, default=2, help="shapes at once; each wants about two cores")
+    parser.add_argument("--inside", help=argparse.SUPPRESS)
+    options = parser.parse_args()
+    if unknown := set(options.shapes).difference(every):
+        parser.error(f"no such shape: {', '.join(unknown)}")
+    if options.inside:
+        try:
+            return inside(options.shapes[0], options.inside, options)
+        except Exception:
+            traceback.print_exc(file=sys.stdout)
+            return False
+    with ThreadPoolExecutor(options.jobs) as pool:
+        return all(list(pool.map(lambda shape: launch(shape, options), options.shapes)))
+
+
+if __name__ == "__main__":
+    sys.exit(0 if main() else 1)

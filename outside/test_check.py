@@ -1,0 +1,149 @@
+"""The checker must fail. Each test doctors one honest history, and names the promise that this breaks."""
+
+import unittest
+
+import check
+from record import SILENCE, Exchange
+from resp import Error
+
+TOLD = Error("ROLLBACK worldline=2 kept=1 issued=3")
+
+
+def push(key, name, at, reply, verb="DO"):
+    return Exchange(verb, name, (("RPUSH", key, name),), at, at + 0.01, reply)
+
+
+def read(key, name, at, reply):
+    return Exchange("DO", name, (("LINDEX", key, -1),), at, at + 0.01, [reply])
+
+
+def ask(verb, at, reply):
+    return Exchange(verb, None, None, at, at + 0.01, reply)
+
+
+class DoctoredHistories(unittest.TestCase):
+    def setUp(self):
+        self.ann = [
+            push("a", "ann1", 1.0, [1]),
+            ask("INFO", 1.1, {"worldline": 1, "issued": 1, "committed": 1}),
+            push("b", "ann2", 2.0, [1]),
+            push("a", "ann3", 2.5, [2]),
+            ask("WAIT", 3.0, TOLD),
+            push("a", "ann4", 3.1, TOLD),
+            ask("ACK", 3.2, "token"),
+            push("a", "ann5", 4.0, SILENCE),
+            push("a", "ann5", 4.1, [2], "RETRY"),
+        ]
+        both = (("LINDEX", "b", -1), ("RPUSH", "b", "bob3"), ("RPUSH", "c", "bob3"))
+        self.bob = [
+            read("a", "bob1", 5.0, "ann5"),
+            push("b", "bob2", 5.1, [1]),
+            Exchange("DO", "bob3", both, 5.2, 5.3, [["bob2", 2, 1]]),
+            push("a", "bob4", 5.4, Error("TRYAGAIN")),
+            push("b", "bob5", 5.4, SILENCE),
+        ]
+        self.lists = {"a": ["ann1", "ann5"], "b": ["bob2", "bob3"], "c": ["bob3"]}
+        self.statuses, self.calm = [{0: 4}, {}, {0: 5}], [(0, 1.5)]
+
+    def broken(self):
+        sessions = {"ann": {"kind": "token", "log": self.ann}, "bob": {"kind": "connection", "log": self.bob}}
+        history = dict(sessions=sessions, lists=self.lists, statuses=self.statuses, calm=self.calm, max_loss_s=1)
+        return {promise for promise, _ in check.Checker(history).violations}
+
+    def breaks(self, promise):
+        self.assertIn(promise, self.broken())
+
+    def test_the_honest_history_passes(self):
+        self.assertEqual(self.broken(), set())
+
+    def test_a_connection_may_lose_its_tail_untold(self):
+        self.lists.update(b=["bob2"], c=[])
+        self.assertEqual(self.broken(), set())
+
+    def test_a_committed_write_that_is_gone(self):
+        self.lists["a"].remove("ann1")
+        self.breaks(check.COMMITTED)
+
+    def test_a_retry_that_was_answered_and_then_lost(self):
+        self.ann.append(ask("INFO", 4.2, Error("ROLLBACK worldline=3 kept=1 issued=2")))
+        self.breaks(check.COMMITTED)
+
+    def test_a_hole_in_a_session(self):
+        self.lists["b"].remove("bob2")
+        self.breaks(check.PREFIX)
+
+    def test_a_retry_applied_twice(self):
+        self.lists["a"].append("ann5")
+        self.breaks(check.PREFIX)
+
+    def test_half_a_transaction(self):
+        self.lists["c"] = []
+        self.breaks(check.PREFIX)
+
+    def test_a_write_that_nobody_sent(self):
+        self.lists["c"].append("ghost")
+        self.breaks(check.PREFIX)
+
+    def test_a_surviving_read_of_a_lost_write(self):
+        self.bob[0] = read("a", "bob1", 2.6, "ann3")
+        self.breaks(check.ORPHAN)
+
+    def test_a_surviving_write_on_top_of_a_lost_one(self):
+        self.bob[1] = push("b", "bob2", 5.1, [2])
+        self.breaks(check.ORPHAN)
+
+    def test_a_write_called_lost_that_survived(self):
+        self.lists["a"].append("ann3")
+        self.breaks(check.TOLD)
+
+    def test_a_session_served_before_it_acknowledges(self):
+        del self.ann[6]
+        self.breaks(check.TOLD)
+
+    def test_a_rollback_told_to_a_session_that_lost_nothing(self):
+        self.bob[3:] = [ask("INFO", 6, Error("ROLLBACK worldline=2 kept=3 issued=3"))]
+        self.breaks(check.TOLD)
+
+    def test_a_commit_point_that_moves_backward(self):
+        self.ann.insert(2, ask("WAIT", 1.2, 0))
+        self.breaks(check.TOLD)
+
+    def test_a_shard_whose_committed_goes_down(self):
+        self.statuses.append({0: 4})
+        self.breaks(check.TOLD)
+
+    def test_a_loss_longer_than_the_bound(self):
+        self.ann[2] = push("b", "ann2", 1.4, [1])
+        self.breaks(check.BOUNDED)
+
+    def test_a_stale_read(self):
+        self.bob[0] = read("a", "bob1", 5.0, "ann1")
+        self.breaks(check.LINEARIZABLE)
+
+    def test_a_read_from_the_future(self):
+        self.bob[0] = read("a", "bob1", 3.5, "ann5")
+        self.breaks(check.LINEARIZABLE)
+
+    def test_a_refused_command_that_ran(self):
+        self.lists["a"].append("bob4")
+        self.breaks(check.PROTOCOL)
+
+    def test_a_credit_that_ran_behind_a_refused_debit(self):
+        self.lists["b"].append("bob5")
+        self.breaks(check.PROTOCOL)
+
+    def test_a_retry_told_to_try_again(self):
+        self.ann.insert(8, push("a", "ann5", 4.05, Error("TRYAGAIN"), "RETRY"))
+        self.breaks(check.PROTOCOL)
+
+    def test_a_session_that_never_commits(self):
+        self.ann.append(read("a", "ann6", 6, "ann5"))
+        self.breaks(check.PROGRESS)
+
+    def test_a_rollback_with_no_fault(self):
+        self.calm = [(0, 10)]
+        self.breaks(check.NEEDLESS)
+
+
+if __name__ == "__main__":
+    unittest.main()
