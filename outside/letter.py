@@ -311,6 +311,21 @@ def a_shard_or_store_that_is_gone_never_starts_empty(cluster):
         same(cluster.start().connect().call("GET", A), "1")
 
 
+@rule(nodes=3, copies=2, workers=3)
+def an_idle_cluster_replaces_files_deleted_from_one_node_at_a_time(cluster):
+    c = cluster.connect()
+    same([c.call("SET", A, 1), c.call("SET", B, 2), c.call("SESSION", "WAIT", 5000)], ["OK", "OK", 2])
+    for node in range(3):
+        kill(cluster.pids(node=node))
+        time.sleep(1.5)
+        shutil.rmtree(f"{cluster.dir}/node-{node}")
+        time.sleep(2)
+        cluster.wait_healthy()
+    kill(cluster.pids(role="worker"))
+    cluster.wait_healthy()
+    same([cluster.connect().call("GET", key) for key in (A, B)], ["1", "2"])
+
+
 @rule()
 def bad_input_is_an_error_and_kills_nothing(cluster):
     pids, c = cluster.pids(), cluster.connect()

@@ -73,7 +73,7 @@ pub(crate) enum Work {
     Open {
         offers: Vec<Position>,
     },
-    /// Asks a silent copy whether it has had every job.
+    /// Asks a quiet copy whether it has had every job, and still has its files.
     Probe,
     Block {
         prev: Position,

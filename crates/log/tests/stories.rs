@@ -136,6 +136,22 @@ fn a_refilled_copy_counts_only_from_its_snapshots_end_and_until_that_is_undone()
 }
 
 #[test]
+fn an_idle_copy_whose_files_are_deleted_stops_counting_and_is_refilled() {
+    let (mut rig, [_, erased]) = Rig::in_memory(2);
+    let a = rig.commit("a");
+    rig.wait_ms(3_000);
+    assert!(rig.writer.is_persisted(a) && !rig.writer.needs_refill());
+    let mut intruder = erased.fs(DIR);
+    for (name, _) in intruder.list().unwrap() {
+        intruder.remove(&name).unwrap();
+    }
+    rig.wait_ms(1_100);
+    assert!(!rig.writer.is_persisted(a) && rig.writer.needs_refill());
+    rig.snapshot(&["A"]);
+    assert_eq!(recover(&erased, a).unwrap(), ["A"]);
+}
+
+#[test]
 fn a_snapshot_whose_end_cannot_commit_does_not_block_a_refill() {
     let (mut rig, [_, empty]) = Rig::in_memory(2);
     rig.commit("a");

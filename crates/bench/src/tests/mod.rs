@@ -65,6 +65,14 @@ fn the_model_stays_exact_through_rollbacks_and_half_done_trades_are_finished() {
 }
 
 #[test]
+fn the_model_stays_exact_when_most_operations_commit_between_rollbacks() {
+    for mix in ["", EVERY_ACTION] {
+        let fake = Fake::new(|cluster| cluster.rollback_every = Some(1_013));
+        assert_clean(&play(&fake, &settings(&format!("[world]\nrealms = 2\n{mix}"))));
+    }
+}
+
+#[test]
 fn a_rollback_during_the_load_is_made_good() {
     let mut settings = settings("");
     settings.threads = 1;

@@ -73,6 +73,12 @@ impl Directory {
         Ok(())
     }
 
+    /// Whether no file has been added, deleted or shortened behind our back. None is read.
+    pub fn is_as_indexed(&mut self) -> Result<bool> {
+        let listing = self.list()?;
+        Ok(self.matches(&listing))
+    }
+
     /// Removes files that hold nothing usable. They are evidence until the shard is known to have
     /// been recovered from somewhere, so a load that fails must not come here.
     pub fn sweep(&mut self) -> Result<()> {
@@ -148,8 +154,7 @@ impl Directory {
             return Ok(());
         }
         reached("log: old files are pruned");
-        let listing = self.list()?;
-        if !self.matches(&listing) {
+        if !self.is_as_indexed()? {
             let error = io::Error::other("its files were changed by something else");
             return Err(self.unreadable("", error));
         }

@@ -121,7 +121,9 @@ impl Replica {
         stream.owes_ack = true;
         match job.work {
             Work::Open { .. } => Ok(()),
-            Work::Probe if job.sequence == stream.sequence => Ok(()),
+            Work::Probe if job.sequence == stream.sequence => {
+                self.directory.is_as_indexed()?.then_some(()).ok_or(Reply::Reopen)
+            }
             work if job.sequence == stream.sequence + 1 => {
                 stream.sequence += 1;
                 stream.perform(work, &mut self.directory)

@@ -26,7 +26,7 @@ const FORGIVE_AFTER: Duration = Duration::from_secs(30);
 /// The wait after a lost link, so that a driver that cannot connect does not spin.
 const RECONNECT_AFTER: Duration = Duration::from_millis(10);
 /// An unanswered `Open` is repeated after as long as it has waited already, within these bounds.
-/// A silent stream is probed at the upper one.
+/// A silent or idle stream is probed at the upper one.
 const MIN_REPEAT: Duration = Duration::from_millis(100);
 const MAX_REPEAT: Duration = Duration::from_secs(1);
 
@@ -183,7 +183,7 @@ impl Follower {
             Link::Open { id, stream, probed_at } => {
                 let work = stream.poll(tail, limits, now).or_else(|| {
                     let quiet_for = now - stream.heard_at.max(*probed_at);
-                    (stream.is_waiting() && quiet_for > MAX_REPEAT).then(|| {
+                    (quiet_for > MAX_REPEAT).then(|| {
                         *probed_at = now;
                         Work::Probe
                     })
