@@ -40,7 +40,11 @@ disk, with each move waiting for a commit. The limit was not changed.
 
 On the real disk it failed again at 8a38973, with 130 such requests, and again no other violation. Nearly all traffic stopped for a
 second, and the etcd of a separate cluster logged slow calls at that moment too. So the whole machine stalled, though this cluster
-may be what stalled it. It has not been run on a quiet machine, and it is not one of the shapes below.
+may be what stalled it. It is not one of the shapes below.
+
+At dde7b51, as the only cluster on the machine, the same command passed. That clears nothing: no change was aimed at it, and one
+pass after two failures does not show the cause. Take it that 3,072 logs are too many for one shared disk. A log for each worker
+would be the cure.
 
 ## The hour
 
