@@ -1,6 +1,7 @@
 """Moves gold between two players, who may be on different shards.
 
     tidemark up
+    pip install ./clients/python
     python examples/trade.py redis://127.0.0.1:6379
 
 A session loses only its newest operations, so a credit can never outlive its debit. The one case

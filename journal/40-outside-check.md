@@ -1,0 +1,38 @@
+# Checking from outside
+
+**Problem.** The simulator and the fault runner share one checker, and their authors knew the code. A misreading of the
+contract would be in all three. So someone who had read only the documents wrote [another](../outside), in Python.
+
+**Options** (argued). Registers with a search for a linearization would have repeated [27](27-the-history-checker.md). Lists
+that only grow need no search: the final list is the order, and each reply says how much of it was seen. That is exact and
+short enough to audit. It cannot test the undo of an overwrite, which the other checker does.
+
+**Result.** No history broke one of the six promises. [guarantees.md](../docs/guarantees.md) has the figures. Both bugs were
+found on idle clusters, where the checks under load had not looked.
+
+1. **An idle copy never noticed that its files were deleted.** Kill a node, let the supervisor restart it, delete its
+   directory, wait for `healthy`, and go on to the next. After the third, committed data was on no disk, and killing the
+   workers lost it. Under load the same steps passed, because a sync notices a deleted file. An owner now probes an idle
+   copy every second, and the copy lists its directory. That costs one listing a second for each idle copy, and nothing for
+   a busy one. Test: `an_idle_copy_whose_files_are_deleted_stops_counting_and_is_refilled`. Damage *inside* the files of a
+   running copy is still not noticed.
+2. **`ready` came before the workers had leases.** A rule that pauses the coordinator just after `ready` got `TRYAGAIN`. I
+   first blamed the busy machine, but it happened 35 times in 40, and on any new cluster the first command took 71 to 92 ms.
+   A worker's first beat is sent before it is admitted, so it earns nothing, and the next came 100 ms later. A worker now
+   beats on admission. The first command takes 0.5 ms, and the rule's steps passed 40 times in 40.
+   Test: `a_worker_asks_for_a_lease_as_soon_as_it_is_admitted`.
+
+Three of my first rules were wrong, or asked for more than the contract gives. None was a fault test. One spoiled a key that
+`bench` does not use. One retried `incr` as `INCR`, and got `BADTOKEN`: a retry must match byte for byte. One asked for fewer
+workers than nodes, which `up` refuses. The last two are safe, and are now in the guides.
+
+## Three fault tests that their authors had changed
+
+Each was changed after it failed, so each was reviewed. The first versions of the two in `bench` were never committed; I
+rebuilt them from their author's description, and ran each planted bug three times.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `the_model_stays_exact_through_rollbacks…` | A rollback every 151 requests, not 1,013 | As strict. Both rates caught each of eight bugs every time: six kinds of undo left out, undo in the wrong order, and a half-done trade left so. But at 151 few operations ever commit, so 1,013 is back as a second test |
+| `a_stall_is_charged_to_every_operation…` | Only reads, and a higher bound | As strict. The bound is a floor under the median, so higher is harder. With the whole mix a right generator shows 36 to 40 ms, not 100, since a trade's later steps fall due after the stall. Timing from the send fails it every time |
+| `pause` in the Python and TypeScript tests | Waits until every thread has stopped | Stricter, by reading: the fault is now sure to be in place before the test goes on. The helper asserts nothing, and excuses nothing |
