@@ -145,6 +145,13 @@ fn one_stalled_disk_costs_one_rollback_however_many_workers_share_it() {
         let worldline = |world: &World| world.env.status.as_ref().unwrap().1.worldline;
         let before = worldline(world);
         allow_rollbacks(world);
+        // Pauses of different lengths put the workers' reports out of step.
+        let on_node = world.processes().filter(|it| it.me.host == 1).map(|it| it.me.pid);
+        for (pid, ms) in on_node.collect::<Vec<_>>().into_iter().zip([210, 290].into_iter().cycle())
+        {
+            world.pause(pid, world.env.now + Duration::from_millis(ms));
+        }
+        play(world, 400 + 20 * seed);
         world.env.machines[1].disk_stalled_until = world.env.now + Duration::from_secs(6);
         play(world, 6000);
         await_health(world).unwrap();
