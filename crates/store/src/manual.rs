@@ -20,6 +20,8 @@ For all of them:
 - A command marked *every shard* has no key, and cannot share a transaction with one that has.
 - A key's deadline is judged by the clock of the shard's machine. An expiry is a logged delete, so
   a key that has been seen to expire does not come back when a clock does.
+- A string holds at most 64 MiB. The replies to one command, transaction or run of pipelined
+  commands hold at most 128 MiB. A command past that still runs, and an error replaces its reply.
 - Numbers are decimal. Redis also happens to accept hexadecimal floats.
 - The order of a hash's fields or a set's members can change in a rollback or a restart, and a
   cursor of `SCAN` or its relatives is not good across a restart or a move of its shard.

@@ -42,8 +42,22 @@ impl Store {
         changes: &mut Changes,
         reply: &mut Vec<u8>,
     ) {
+        self.execute_within(command, now, changes, reply, usize::MAX);
+    }
+
+    /// Like [`execute`](Self::execute), but if the values asked for would make `reply` longer than
+    /// `limit`, an error takes their place. Whatever the command changed stays changed.
+    #[inline]
+    pub fn execute_within(
+        &mut self,
+        command: Command,
+        now: WallTime,
+        changes: &mut Changes,
+        reply: &mut Vec<u8>,
+        limit: usize,
+    ) {
         let mut db = Db::new(&mut self.keyspace, changes, &self.dice, now);
-        crate::commands::run(&mut db, command, reply);
+        crate::commands::run(&mut db, command, reply, limit);
     }
 
     /// The first stage of prefetching. Call it for a batch of some tens of commands, then

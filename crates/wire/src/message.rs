@@ -72,7 +72,7 @@ pub enum BackupAsk {
     /// Asks for the next `Chunk`.
     Next(ShardId),
     Finish(ShardId),
-    /// This many more bytes of effects have arrived on the link.
+    /// This many more bytes of blocks have arrived on the link.
     Received(usize),
 }
 
@@ -88,11 +88,11 @@ pub enum BackupPart {
 }
 
 impl BackupPart {
-    /// The effects that it carries.
-    pub fn bytes(&self) -> &[u8] {
+    /// How much of it the receiver did not ask for, and must acknowledge.
+    pub fn unasked_bytes(&self) -> usize {
         match self {
-            BackupPart::Chunk(bytes) | BackupPart::Block(_, bytes) => bytes,
-            BackupPart::Ended(_) | BackupPart::Finished => &[],
+            BackupPart::Block(_, bytes) => bytes.len(),
+            BackupPart::Chunk(_) | BackupPart::Ended(_) | BackupPart::Finished => 0,
         }
     }
 }

@@ -277,7 +277,7 @@ impl Attempt {
         let Some((tapped, source)) = tapped.zip(self.sources.get_mut(&link)) else {
             return Err(Interrupted(format!("shard {shard} came from the wrong worker")));
         };
-        source.unacknowledged_bytes += part.bytes().len();
+        source.unacknowledged_bytes += part.unasked_bytes();
         match part {
             // Blocks keep coming however stuck the backup is.
             BackupPart::Block(version, effects) => return tapped.file.append(*version, effects),

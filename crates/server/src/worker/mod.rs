@@ -13,6 +13,8 @@ mod run;
 mod shard;
 mod subscribers;
 mod taps;
+#[cfg(test)]
+mod tests;
 mod uplink;
 
 use std::collections::{BTreeMap, VecDeque};

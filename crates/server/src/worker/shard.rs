@@ -9,7 +9,7 @@ use tidemark_dpr::{
 };
 use tidemark_log::{CopyState, Writer};
 use tidemark_store::{Changes, Command, Reply, Store, Undo};
-use tidemark_wire::{Outcome, Request, ShardState, Stage};
+use tidemark_wire::{MAX_FRAME_BYTES, Outcome, Request, ShardState, Stage};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::disk::{Recovered, pack};
@@ -18,6 +18,8 @@ use super::taps::Tap;
 
 /// A rough size for one receipt and its place in the table.
 const RECEIPT_BYTES: usize = 112;
+/// For one request. They must fit in a frame, and as a receipt, in a block with much else.
+const MAX_REPLY_BYTES: usize = MAX_FRAME_BYTES / 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Duty {
@@ -54,6 +56,8 @@ pub(super) struct Shard {
     pub tap: Option<Tap>,
     /// What the open version has done to the store.
     changes: Changes,
+    /// The replies that the open version has put in receipts, which are logged too.
+    receipt_bytes: usize,
     operations: u64,
     sealed_operations: u64,
     undone_operations: u64,
@@ -79,6 +83,7 @@ impl Shard {
             retiring: None,
             tap: None,
             changes,
+            receipt_bytes: 0,
             operations: 0,
             sealed_operations: 0,
             undone_operations: 0,
@@ -115,7 +120,7 @@ impl Shard {
 
     #[inline]
     fn uncommitted_bytes(&self) -> usize {
-        self.versions.sealed_bytes() + self.changes.bytes()
+        self.versions.sealed_bytes() + self.changes.bytes() + self.receipt_bytes
     }
 
     pub fn memory_bytes(&self) -> usize {
@@ -150,13 +155,13 @@ impl Shard {
             }
         }
         self.versions.record(request.after, now.time);
-        let start = out.len();
-        self.store.execute(run.first, now.wall, &mut self.changes, out);
+        let (start, limit) = (out.len(), out.len() + MAX_REPLY_BYTES);
+        self.store.execute_within(run.first, now.wall, &mut self.changes, out, limit);
         self.operations += 1;
         let mut rest = run.rest;
         while !rest.is_empty() {
             let (command, after) = Command::parse(rest).expect("the whole run has been checked");
-            self.store.execute(command, now.wall, &mut self.changes, out);
+            self.store.execute_within(command, now.wall, &mut self.changes, out, limit);
             self.operations += 1;
             rest = after;
         }
@@ -165,6 +170,7 @@ impl Shard {
             claim.filter(|_| !(planted("keep no receipt of a failure") && is_failure()))
         {
             self.receipts.record(&claim, open, &out[start..]);
+            self.receipt_bytes += out.len() - start;
         }
         Outcome::Ran(open)
     }
@@ -196,6 +202,7 @@ impl Shard {
             let (effects, undo) = changes.seal();
             self.tap.iter_mut().for_each(|tap| tap.note_sealed(open, &effects));
             let (block, receipts_undo) = pack(effects, |out| receipts.seal(out));
+            self.receipt_bytes = 0;
             let bytes = block.len() + undo.bytes();
             let count = *operations - std::mem::replace(sealed_operations, *operations);
             Checkpoint { position: writer.append(block), bytes, undo: (undo, receipts_undo, count) }

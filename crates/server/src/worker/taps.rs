@@ -11,7 +11,7 @@ use tidemark_wire::{BackupAsk, BackupPart, Link, Message};
 
 use super::Worker;
 
-/// A backup that has not acknowledged this much is cut off.
+/// A backup that has not acknowledged this much of its blocks is cut off. Chunks come only on request.
 const MAX_UNACKNOWLEDGED_BYTES: usize = 64 << 20;
 const INTERRUPTED: &str = "a shard has moved or been rolled back";
 
@@ -115,7 +115,7 @@ impl Worker {
     fn send_part(&mut self, now: Time, link: Link, shard: ShardId, part: BackupPart) {
         match self.backups.get_mut(&link) {
             Some(unacknowledged) if *unacknowledged < MAX_UNACKNOWLEDGED_BYTES => {
-                *unacknowledged += part.bytes().len();
+                *unacknowledged += part.unasked_bytes();
                 self.links.send(link, &Message::BackupPart(shard, part));
             }
             Some(_) => {

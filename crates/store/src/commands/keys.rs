@@ -166,7 +166,7 @@ fn flush(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
 /// As in Redis, a command that fails does not stop the others.
 fn exec(db: &mut Db, args: Args, out: &mut Out) -> Outcome {
     let done = out.array(args.len());
-    args.commands().for_each(|command| super::run(db, command, out.0));
+    args.commands().for_each(|command| super::run(db, command, out.bytes, out.limit));
     Ok(done)
 }
 

@@ -57,6 +57,7 @@ pub const WRONG_TYPE: Fail =
 const SYNTAX: Fail = fail("ERR syntax error");
 const NO_SUCH_KEY: Fail = fail("ERR no such key");
 const TOO_LONG: Fail = fail("ERR string exceeds maximum allowed size (proto-max-bulk-len)");
+const REPLY_TOO_LONG: Fail = fail("ERR the command ran, but its reply is too long; ask for less");
 
 const fn fail(text: &'static str) -> Fail {
     Cow::Borrowed(text)
@@ -68,14 +69,15 @@ fn wrong_arity(name: &'static str) -> Fail {
 
 /// Runs a command, and appends its reply or its error.
 #[inline]
-pub fn run(db: &mut Db, command: Command, reply: &mut Vec<u8>) {
+pub fn run(db: &mut Db, command: Command, reply: &mut Vec<u8>, limit: usize) {
     let start = reply.len();
+    let mut out = Out { bytes: reply, limit, is_cut_short: false };
     let outcome = if command.as_bytes().len() < MAX_STRING_BYTES {
-        (command.spec().run)(db, command.args(), &mut Out(reply))
+        (command.spec().run)(db, command.args(), &mut out)
     } else {
         Err(TOO_LONG)
     };
-    if let Err(error) = outcome {
+    if let Some(error) = outcome.err().or(out.is_cut_short.then_some(REPLY_TOO_LONG)) {
         reply.truncate(start);
         Item::Error(&error).encode(reply);
     }

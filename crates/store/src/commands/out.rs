@@ -6,12 +6,18 @@ use crate::reply::Item;
 /// Proof that something was written: a command cannot succeed without one.
 pub struct Done(());
 
-pub struct Out<'r>(pub &'r mut Vec<u8>);
+pub struct Out<'r> {
+    pub bytes: &'r mut Vec<u8>,
+    /// No bulk string takes `bytes` past this length.
+    pub limit: usize,
+    /// Whether one has been left out for that reason.
+    pub is_cut_short: bool,
+}
 
 impl Out<'_> {
     #[inline(always)]
     pub fn item(&mut self, item: Item) -> Done {
-        item.encode(self.0);
+        item.encode(self.bytes);
         Done(())
     }
 
@@ -42,6 +48,10 @@ impl Out<'_> {
 
     #[inline]
     pub fn bulk(&mut self, bytes: &[u8]) -> Done {
+        if self.bytes.len() + bytes.len() > self.limit {
+            self.is_cut_short = true;
+            return Done(());
+        }
         self.item(Item::Bulk(bytes))
     }
 

@@ -29,8 +29,8 @@ pub use timers::{Deadline, Timers};
 pub use tree::{Handle, Node};
 pub use zset::Zset;
 
-/// The longest string or command, as in Redis.
-pub const MAX_STRING_BYTES: usize = 512 << 20;
+/// The longest string or command. A snapshot carries a string whole, so it must fit well in a frame.
+pub const MAX_STRING_BYTES: usize = 64 << 20;
 
 /// A value's type, as a user sees it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -1,0 +1,188 @@
+//! One worker with one shard, at edges that the simulator's small keys and honest gateways miss.
+
+use tidemark_dpr::{
+    Attempt, Frontier, NodeId, Position, Recovery, SessionId, Stamp, Tenure, WorldLine,
+};
+use tidemark_log::MemDisk;
+use tidemark_store::{Reply, encode_command};
+use tidemark_wire::{
+    Action, BackupAsk, BackupPart, Beat, Feed, Frame, Frames, Layout, Node, Outcome, Phase,
+    Placement, Release, Request, Revision, Settings, TokenClaim, TokenKey,
+};
+
+use super::*;
+
+const SHARD: ShardId = ShardId(0);
+const SESSION: SessionId = SessionId(7);
+
+/// It plays the coordinator and one visitor. Time stands still, so nothing is ever committed.
+struct Rig {
+    worker: Worker,
+    view: View,
+    coordinator: Link,
+    visitor: Link,
+}
+
+impl Rig {
+    fn serving(max_uncommitted_bytes: usize) -> Rig {
+        let address = SocketAddr::from(([127, 0, 0, 1], 1));
+        let member = Member { address, incarnation: Incarnation(1) };
+        let config = WorkerConfig {
+            worker: WorkerId { node: NodeId(0), index: 0 },
+            member,
+            node_workers: 1,
+            dead: Vec::new(),
+            coordinators: vec![address],
+            on_disk: Vec::new(),
+            tuning: Tuning { max_uncommitted_bytes, ..Tuning::default() },
+        };
+        let mut worker = Worker::new(config, Now::default());
+        worker.tick(Now::default());
+        let Some(Action::Connect(coordinator, _)) = worker.links().poll_action() else {
+            panic!("a worker first calls its coordinator")
+        };
+        let visitor = worker.links().accept();
+        worker.handle_event(Now::default(), Event::Accepted(visitor, Trust::Peer));
+
+        let mut rig = Rig { worker, view: founded(member), coordinator, visitor };
+        rig.tell(coordinator, Message::Lead(Revision(1)));
+        rig.announce();
+        rig.worker.tick(Now::default());
+        let (_, load) = rig.worker.poll_disk().expect("it has been given a shard");
+        for done in ShardDisk::new(MemDisk::new().fs("shard")).run(vec![load]) {
+            rig.worker.handle_disk(Now::default(), SHARD, done);
+        }
+        rig.view.layout.shards[0].phase = Phase::Serving;
+        rig.announce();
+        rig.tell(coordinator, Message::Grant(Beat { number: 0, sent: Time(0), is_urgent: false }));
+        rig.tell(visitor, Message::Hello { client: 1, cluster: None });
+        rig
+    }
+
+    fn tell(&mut self, link: Link, message: Message) {
+        let mut bytes = Vec::new();
+        message.encode(&mut bytes);
+        self.worker.handle_event(Now::default(), Event::Received(link, bytes.into()));
+    }
+
+    fn announce(&mut self) {
+        self.view.revision.0 += 1;
+        self.tell(self.coordinator, Message::Feed(Feed::Whole(Box::new(self.view.clone()))));
+    }
+
+    fn roll_back(&mut self) {
+        let frontier = &mut self.view.frontier;
+        let recovery = Recovery { cut: frontier.cut.clone(), at: Now::default().wall };
+        frontier.recoveries.insert(frontier.worldline, recovery.into());
+        frontier.worldline = frontier.worldline.next();
+        self.announce();
+    }
+
+    fn release(&mut self, worldline: WorldLine, number: u64) {
+        let hint = Release { worldline, shard: SHARD, session: SESSION, number };
+        self.tell(self.visitor, Message::Release(vec![hint]));
+    }
+
+    fn heard(&mut self) -> Vec<u8> {
+        std::mem::take(self.worker.links().out(self.visitor))
+    }
+
+    /// Sends the session's request `number`. `None` if the worker would not run it.
+    fn ask(&mut self, number: u64, line: &str) -> Option<Reply> {
+        let (mut commands, mut bytes) = (Vec::new(), Vec::new());
+        encode_command(&mut commands, &line.split(' ').map(str::as_bytes).collect::<Vec<_>>());
+        let request = Request {
+            worldline: self.view.frontier.worldline,
+            shard: SHARD,
+            slot: 0,
+            serial: number,
+            after: None,
+            stamp: Stamp(1),
+            attempt: Attempt::First,
+            token: Some(TokenClaim { session: SESSION, number }),
+            commands: &commands,
+        };
+        request.encode(&mut bytes);
+        self.worker.handle_event(Now::default(), Event::Received(self.visitor, bytes.into()));
+        let heard = self.heard();
+        let Some(Ok(Frame::Reply(reply))) = Frames(&heard).next() else { panic!("no reply") };
+        matches!(reply.outcome, Outcome::Ran(_)).then(|| Reply::decode(reply.body).unwrap().0)
+    }
+}
+
+fn founded(member: Member) -> View {
+    let placement = Placement {
+        owner: NodeId(0),
+        tenure: Tenure(1),
+        phase: Phase::Loading(Position::default()),
+        copies: [NodeId(0)].into_iter().collect(),
+        retiring: None,
+    };
+    let node = Node { workers: vec![Some(member)], is_draining: false };
+    let second = Duration::from_secs(1);
+    View {
+        revision: Revision(1),
+        cluster: 1,
+        token_key: TokenKey([0; 32]),
+        settings: Settings {
+            shards: 1,
+            copies: 1,
+            max_loss: second,
+            session_ttl: second,
+            lease: second,
+        },
+        layout: Layout { founders: 1, nodes: [(NodeId(0), node)].into(), shards: vec![placement] },
+        frontier: Frontier::new(1),
+    }
+}
+
+#[test]
+fn a_release_hint_from_an_old_world_line_is_ignored() {
+    let count_after_a_hint_from = |worldline| {
+        let mut rig = Rig::serving(usize::MAX);
+        rig.ask(1, "incr coins");
+        rig.roll_back();
+        assert_eq!(rig.ask(1, "incr coins"), Some(Reply::Int(1)));
+        rig.release(worldline, 1);
+        rig.ask(1, "incr coins")
+    };
+    assert_eq!(count_after_a_hint_from(WorldLine(1)), Some(Reply::Int(1)));
+    assert_eq!(count_after_a_hint_from(WorldLine(2)), Some(Reply::Int(2)));
+}
+
+#[test]
+fn a_reply_that_no_frame_could_carry_is_an_error() {
+    let mut rig = Rig::serving(usize::MAX);
+    rig.ask(1, &format!("sadd set {}", "x".repeat(1 << 20)));
+    let reply = rig.ask(2, "srandmember set -513");
+    assert!(matches!(reply, Some(Reply::Error(_))), "it was sent");
+    assert_eq!(rig.ask(3, "scard set"), Some(Reply::Int(1)));
+}
+
+#[test]
+fn no_string_grows_too_long_for_a_snapshot_to_carry() {
+    let mut rig = Rig::serving(usize::MAX);
+    let reply = rig.ask(1, &format!("setrange text {} x", tidemark_wire::MAX_FRAME_BYTES - 1));
+    assert!(matches!(reply, Some(Reply::Error(_))), "{reply:?}");
+}
+
+#[test]
+fn the_replies_in_receipts_count_as_uncommitted_bytes() {
+    let mut rig = Rig::serving(10_000);
+    rig.ask(1, "setrange text 4000 x");
+    let run = (2..10).take_while(|&number| rig.ask(number, "getex text").is_some());
+    assert_eq!(run.count(), 3);
+}
+
+#[test]
+fn a_backup_is_not_cut_off_for_the_chunks_that_it_asked_for() {
+    let mut rig = Rig::serving(usize::MAX);
+    for key in 1..=4 {
+        rig.ask(key, &format!("setrange {key} {} x", 24 << 20));
+    }
+    rig.tell(rig.visitor, Message::BackupAsk(BackupAsk::Begin(SHARD, WorldLine(1), Tenure(1))));
+    (0..5).for_each(|_| rig.tell(rig.visitor, Message::BackupAsk(BackupAsk::Next(SHARD))));
+    let heard = rig.heard();
+    let Some(Ok(Frame::Message(last))) = Frames(&heard).last() else { panic!("it was cut off") };
+    assert!(matches!(*last, Message::BackupPart(_, BackupPart::Ended(_))));
+}
