@@ -48,3 +48,36 @@ the fix taken out. No run has yet broken one of the six promises. These broke pr
 - Two pairs of tiny bounds made healing impossible by arithmetic: 64-byte snapshot chunks with one in flight, and no
   retained log with a two-block window. Each bound is still drawn, but not with that partner.
 - The operator tried to drain a node that had never joined, and overlooked a second draining node.
+
+## A second look at those four, by someone who did not make the changes
+
+1. **The early `ACK`: the test was wrong, and its replacement is as strict.** The contract says to retry with the token
+   first used, and to issue nothing else meanwhile. A player that has been told still goes on regardless at times, and must
+   be refused. Judged by reading; the first version was never committed.
+2. **Short timeouts: the test was wrong, but the replacement was looser than its reason.** With no excuse at all, 3 seeds in
+   2,000 fail, all with the 150 ms timeout, which is less than a checkpoint interval can be. But the excuse also covered
+   the 500 ms timeout, a third of all storms, where nothing calls for it. It now covers only 150 ms. Those seeds still
+   cannot show a request that is refused without cause, though they must heal, settle and commit.
+3. **The tiny bounds: the test was wrong, but the replacement was narrower than its reason.** To exclude two pairs it
+   drew 16 of the 54 combinations, where 40 have neither. With all 54, 10,000 seeds were clean, and I wrongly concluded
+   that nothing need be excluded. On a later commit 2 seeds in 2,000 did not heal in 10 s, and their traces match the
+   account above: one was still sending an 80-byte chunk each round trip, and in the other a refill fell off the back of
+   the log again and again. The defaults retain four windows of log, and chunks are 512 KiB. All 40 are now drawn, and
+   4,000 seeds are clean. What stays true at any size: a copy that is slower than the writes is never refilled.
+4. **The drain: the test was wrong, and its replacement is as strict.** Refusing to drain an unknown node is right, and the
+   operator did look only at the first of several draining nodes. Healing still requires the drained node to be empty,
+   and no other to be draining. Judged by reading.
+
+## What the simulator's small values hid
+
+Found by reading. Each has a test in `crates/server/src/worker/tests.rs` that failed before its fix. The first three were
+also seen on a cluster of three nodes with `--copies 2`.
+
+- **A reply over 512 MiB could not be framed.** An `MGET` of 600 MB got `INDOUBT`, and `SRANDMEMBER` could ask a worker
+  for a terabyte. A request's replies are now bounded at 128 MiB, and past that a command gets an error.
+- **A string of 512 MiB made a snapshot chunk that no keeper would take**, so a lost copy could not be refilled. One
+  `SETRANGE` was enough. Strings are now bounded at 64 MiB, as requests already were.
+- **A backup of four 30 MB values always failed.** The chunks that it had asked for counted as falling behind.
+- **Replies kept in receipts were logged but not counted** until sealed, so one block could grow past its bound.
+
+Not fixed: one `COPY` or `RENAME` of a collection over 512 MiB makes a block that cannot be sent to a keeper.

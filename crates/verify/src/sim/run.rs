@@ -20,6 +20,8 @@ use crate::history::{Fault, SessionKind};
 
 /// How long the cluster may take over each step, once no fault is left.
 const PATIENCE: Duration = Duration::from_secs(10);
+/// With no fault, a commit takes less: the longest checkpoint interval, and the slowest disk and store.
+const LONGEST_COMMIT: Duration = Duration::from_millis(500);
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 
 /// What a clean run came to.
@@ -67,7 +69,7 @@ pub fn finish(world: &mut World) -> Result<Summary, String> {
     if world.env.shape.has_night {
         sleep_through_the_night(world)?;
     }
-    if world.env.shape.op_timeout < Duration::from_secs(1) {
+    if world.env.shape.op_timeout < LONGEST_COMMIT {
         let (what, ended) = ("timeouts shorter than a commit may take".into(), world.env.now);
         world.env.history.faults.push(Fault { what, began: Time(0), ended, may_roll_back: false });
     }

@@ -92,19 +92,24 @@ impl Shape {
 
 /// Each worker process gets its own.
 pub fn draw_tuning(dice: &mut Dice) -> Tuning {
-    // With the least of both, a snapshot would take longer than the run.
-    let (chunk_bytes, window_bytes) =
-        dice.pick(&[(64, 16_384), (512, 4096), (64, 2 << 20), (8192, 2 << 20)]);
-    // A copy can keep up only if the log is retained for as long as its window may hold it back.
-    let (retained_bytes, log_window_bytes) =
-        dice.pick(&[(0, 8 << 20), (20_000, 8192), (32 << 20, 8192), (32 << 20, 8 << 20)]);
-    Tuning {
+    let usual = Tuning::default();
+    let tuning = Tuning {
         checkpoint: dice.millis(10..160),
         max_uncommitted_bytes: dice.pick(&[1000, 1 << 20, 1 << 20]),
         min_log_bytes: dice.pick(&[10_000, 50_000, 200_000]),
         snapshot_step_bytes: dice.pick(&[64, 256, 4096]),
-        snapshot_chunk_bytes: chunk_bytes,
-        log: Limits { retained_bytes, log_window_bytes, snapshot_window_bytes: window_bytes },
-        ..Tuning::default()
-    }
+        snapshot_chunk_bytes: dice.pick(&[64, 512, 8192]),
+        log: Limits {
+            retained_bytes: dice.pick(&[0, 20_000, usual.log.retained_bytes]),
+            log_window_bytes: dice.pick(&[8192, usual.log.log_window_bytes]),
+            snapshot_window_bytes: dice.pick(&[4096, 16_384, usual.log.snapshot_window_bytes]),
+        },
+        ..usual
+    };
+    let Limits { retained_bytes, log_window_bytes, snapshot_window_bytes } = tuning.log;
+    // With the least of both, a snapshot would take longer than the run.
+    let is_too_slow = (tuning.snapshot_chunk_bytes, snapshot_window_bytes) == (64, 4096);
+    // A copy can keep up only if the log is retained for as long as its window may hold it back.
+    let is_left_behind = (retained_bytes, log_window_bytes) == (0, 8192);
+    if is_too_slow || is_left_behind { draw_tuning(dice) } else { tuning }
 }
