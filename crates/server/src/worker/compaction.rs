@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use tidemark_dpr::probe::{planted, reached};
-use tidemark_dpr::{ReceiptsCursor, ShardId, Tenure, Time};
+use tidemark_dpr::{ReceiptsCursor, ShardId, Tenure, Time, Version};
 use tidemark_log::SnapshotPhase;
 use tidemark_store::SnapshotCursor;
 
@@ -42,6 +42,8 @@ struct Snapshot {
     /// Set once the keys are done.
     receipts: Option<ReceiptsCursor>,
     chunk: Vec<u8>,
+    /// Set once all has been read: the version that was open then.
+    read_in: Option<Version>,
     pace: Pace,
 }
 
@@ -148,6 +150,7 @@ impl Worker {
             keys: SnapshotCursor::default(),
             receipts: None,
             chunk: Vec::new(),
+            read_in: None,
             pace: Pace { bytes_per_s, stepped_at: now, step_at: now + BLOCKED_RETRY, logged },
         });
     }
@@ -165,26 +168,34 @@ impl Worker {
         };
         let steps = snapshot.pace.take_steps(now, logged, tuning.snapshot_step_bytes);
         for _ in 0..steps {
-            match shard.writer.snapshot_phase() {
-                SnapshotPhase::Idle | SnapshotPhase::Finishing => return,
-                SnapshotPhase::Blocked => {
-                    snapshot.pace.step_at = now + BLOCKED_RETRY;
-                    break;
-                }
-                SnapshotPhase::WantsChunk if snapshot.step(shard, tuning, now) => {
-                    // The snapshot may show writes of the open version, so it must end after them.
-                    if !planted("end a snapshot before its writes") {
-                        shard.seal(now);
-                    }
+            match (shard.writer.snapshot_phase(), snapshot.read_in) {
+                (SnapshotPhase::Idle | SnapshotPhase::Finishing, _) => return,
+                // The snapshot may show writes of the open version, so it must end after them.
+                (_, Some(version))
+                    if shard.versions.open() > version
+                        || !shard.versions.is_used()
+                        || planted("end a snapshot before its writes") =>
+                {
                     shard.writer.end_snapshot(now);
-                    if shard.is_in_service() {
-                        self.highest = self.highest.max(shard.versions.open());
-                    }
                     (self.tend_at, self.chores_at) = (now, now);
                     return;
                 }
-                SnapshotPhase::WantsChunk if snapshot.chunk.is_empty() => self.tend_at = now,
-                SnapshotPhase::WantsChunk => {}
+                // Every shard in the cluster follows a seal, so only a missing copy is worth one.
+                (_, Some(_)) if snapshot.pace.bytes_per_s == REFILL_BYTES_PER_S => {
+                    shard.seal(now);
+                    (self.highest, self.tend_at) = (self.highest.max(shard.versions.open()), now);
+                }
+                (SnapshotPhase::Blocked, _) | (_, Some(_)) => {
+                    snapshot.pace.step_at = now + BLOCKED_RETRY;
+                    break;
+                }
+                (SnapshotPhase::WantsChunk, None) => {
+                    snapshot.read_in =
+                        snapshot.step(shard, tuning, now).then(|| shard.versions.open());
+                    if snapshot.chunk.is_empty() {
+                        self.tend_at = now;
+                    }
+                }
             }
         }
         self.compactor.current = Some(snapshot);

@@ -112,10 +112,6 @@ impl Worker {
             }
         }
         self.follow_keepers(now);
-        // A beat sent before this process was admitted gets no grant.
-        if !self.uplink.has_lease(now) {
-            self.uplink.beat_now();
-        }
         self.uplink.send_states_soon();
     }
 

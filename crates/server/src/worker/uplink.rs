@@ -87,10 +87,6 @@ impl Uplink {
         self.states_at = Time::default();
     }
 
-    pub fn beat_now(&mut self) {
-        self.beat_at = Time::default();
-    }
-
     /// Asks for a beat to be sent soon, and returns its number.
     pub fn request_beat(&mut self) -> u64 {
         self.is_beat_wanted = true;
