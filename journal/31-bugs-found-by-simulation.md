@@ -45,7 +45,7 @@ the fix taken out. No run has yet broken one of the six promises. These broke pr
   forbids that. It now retries first.
 - Some seeds have a 150 ms request timeout and a checkpoint interval of up to 160 ms, so a `RETRY` rightly timed out with no
   fault. Seeds with a timeout under a second now record that as a fault which excuses timeouts and no rollback.
-- Two pairs of tiny bounds made healing impossible by arithmetic: 64-byte snapshot chunks with one in flight, and no
+- Two pairs of tiny bounds could make healing too slow to finish: 64-byte snapshot chunks with one in flight, and no
   retained log with a two-block window. Each bound is still drawn, but not with that partner.
 - The operator tried to drain a node that had never joined, and overlooked a second draining node.
 
@@ -81,3 +81,6 @@ also seen on a cluster of three nodes with `--copies 2`.
 - **Replies kept in receipts were logged but not counted** until sealed, so one block could grow past its bound.
 
 Not fixed: one `COPY` or `RENAME` of a collection over 512 MiB makes a block that cannot be sent to a keeper.
+
+A second reader checked that last change, and found it at least as strict. One excluded pair does stand for a real limit: a copy
+that stays slower than the writes is never refilled. The design document now says so.

@@ -31,8 +31,11 @@ fn requests_beyond_the_slots_wait_in_order_and_a_reused_slot_has_a_higher_serial
     }
     let first = script.sent();
     assert_eq!(first.len(), 1024);
-    first[100..106].iter().for_each(|&earlier| script.answer(earlier, ran(1)));
-    let later = script.sent();
+    script.answer(first[100], ran(1));
+    let mut later = vec![script.one_sent()];
+    // The link now has two batches out, so the rest go only when the first is wholly answered.
+    first[101..].iter().chain(&first[..100]).for_each(|&earlier| script.answer(earlier, ran(1)));
+    later.extend(script.sent());
     assert_eq!(later.len(), 6);
     for ((earlier, later), &session) in first[100..].iter().zip(later).zip(&ids[1024..]) {
         let next = later.request;
