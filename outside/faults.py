@@ -132,6 +132,8 @@ class Faults:
                 pass
         self.hold()
         os.remove(filler)
+        # Or a power cut would bring it back, and this fault would never end.
+        sh("sync", os.path.dirname(filler))
 
     def count_canary(self, disk):
         self.counts["disks that lost power"] += 1
