@@ -26,6 +26,12 @@ Three of my first rules were wrong, or asked for more than the contract gives. N
 `bench` does not use. One retried `incr` as `INCR`, and got `BADTOKEN`: a retry must match byte for byte. One asked for fewer
 workers than nodes, which `up` refuses. The last two are safe, and are now in the guides.
 
+**One failure was the check's own.** In the first run on the final commit, the shape with a process for each shard was not
+`healthy` 30 s after a power cut. Just before, a disk had been filled and the filler deleted. The deletion was not synced, so
+the cut brought it back: the saved image held the 994 MB file and no free block. The fault had never ended, and the status
+was right. That run's history was not checked. The deletion is now synced, and the whole check was repeated with the same
+seed and limits. It did show that a node whose disk stays full leaves the cluster unhealthy, even with a fourth node to spare.
+
 ## Three fault tests that their authors had changed
 
 Each was changed after it failed, so each was reviewed. The first versions of the two in `bench` were never committed; I
