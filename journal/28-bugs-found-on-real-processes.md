@@ -58,6 +58,10 @@ shards, one and two copies, with and without etcd, checkpoints from 5 to 300 ms,
 At 8a38973, three more runs were clean: 424 s, 165 faults and 21,368,892 operations. Checking the largest history, of 18 million,
 took about 36 s on one thread of the busy machine.
 
+At 4ce7253 the hour was repeated: 15 runs of 245 s, seeds 201 to 215, seven or eight at a time, with 1 to 6 nodes and 3 to 256
+shards. That made 3,702 s, 1,441 faults, 28,786,741 operations and 323,921 rollbacks told. The longest loss was 901 ms, and there
+was no violation. `tidemark sim --seeds 100000` was clean on the same commit.
+
 ## A crash in a flood
 
 `--flood 200000 --shards 128 --nodes 2 --workers 2 --seed 6`, at 1fafd43. A worker was killed with 250,000 requests submitted and

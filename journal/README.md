@@ -1,0 +1,47 @@
+# The journal
+
+One entry for each key decision: the problem, the options, the numbers, and the wrong guesses. Each says which options were
+measured and which only argued. Numbers are grouped by subject, so some are unused.
+
+| | |
+| --- | --- |
+| 00 | [The baseline](00-baseline.md) |
+| 01 | [State machines that write to links](01-state-machines-and-links.md) |
+| 02 | [A worker queues nothing](02-busy-instead-of-queues.md) |
+| 03 | [Receipts belong to slots, unless the session is a token](03-receipts-and-slots.md) |
+| 04 | [Spare what does not depend on the failure, by flushing first](04-flush-before-rollback.md) |
+| 05 | [Leases ride on the coordinator's writes, and the supervisor cuts them short](05-leases-and-fencing.md) |
+| 06 | [One fixed worker for each shard on each node, and copies that retire in two steps](06-placement-and-copies.md) |
+| 07 | [From a queue of a second to under a millisecond](07-where-the-time-went.md) |
+| 10 | [One kind of change: physical effects](10-effects.md) |
+| 11 | [Snapshots that capture no moment](11-fuzzy-snapshots.md) |
+| 12 | [Keys in memory](12-keys-in-memory.md) |
+| 13 | [Sorted sets that climb](13-sorted-sets.md) |
+| 14 | [Expiry: one alarm a key, allowed to ring early](14-expiry.md) |
+| 15 | [The log is a hash chain, read backward](15-log-as-a-hash-chain.md) |
+| 16 | [Fuzzy snapshots, and one way to repair a copy](16-snapshots-and-refills.md) |
+| 17 | [Direct I/O, and what deleting costs](17-direct-io.md) |
+| 18 | [Links over TCP](18-links-over-tcp.md) |
+| 19 | [The client is where requests wait](19-the-client.md) |
+| 20 | [The gateway: one command at a time, and few system calls](20-the-gateway.md) |
+| 21 | [What a gateway may say about a token, and what the helpers hide](21-tokens-and-client-helpers.md) |
+| 22 | [Checking every answer, at millions a second](22-checking-every-answer.md) |
+| 23 | [The generator's honesty, and its own cost](23-the-generators-own-cost.md) |
+| 24 | [The supervisor](24-supervisor.md) |
+| 25 | [The coordinator's two stores](25-coordinator-stores.md) |
+| 26 | [Monitoring that the hot path does not pay for](26-monitoring.md) |
+| 27 | [The history checker and the fault runner](27-the-history-checker.md) |
+| 28 | [Bugs found on real processes](28-bugs-found-on-real-processes.md) |
+| 29 | [Checking the cut, rollback and retries exhaustively](29-model-checking.md) |
+| 30 | [The simulator](30-the-simulator.md) |
+| 31 | [Bugs found by simulation](31-bugs-found-by-simulation.md) |
+| 32 | [Three cut finders, and how dependencies travel](32-cut-finders.md) |
+| 33 | [The coordinator at 8,192 shards](33-coordinator-at-8192-shards.md) |
+| 34 | [Fuzzing](34-fuzzing.md) |
+| 35 | [Backups by tapping the shards](35-backups.md) |
+| 36 | [Faults on real machines](36-faults-on-real-machines.md) |
+| 37 | [What a real network showed](37-a-real-network.md) |
+| 38 | [Three answers to a stalled disk](38-a-stalled-disk.md) |
+| 40 | [Checking from outside](40-outside-check.md) |
+| 41 | [Loading a large leaderboard: a short cut that did not pay](41-loading-a-large-board.md) |
+| 42 | [Measuring against Redis, on hosts that differ](42-measuring-against-redis.md) |
