@@ -32,7 +32,7 @@ def draw():
 
 
 def everything():
-    """all of the above but `baseline`, in about 40 minutes; writes latency.svg"""
+    """all of the above but `baseline`, in about an hour; writes latency.svg"""
     machine()
     for_plot = io.StringIO()
     with contextlib.redirect_stdout(for_plot):
