@@ -50,6 +50,7 @@ impl Job {
             Work::Chunk(payload) => (4, &[][..], payload.hash),
             Work::EndSnapshot { end } => (5, slice::from_ref(end), 0),
             Work::Prune { committed } => (6, slice::from_ref(committed), 0),
+            Work::Piece(bytes) => (7, &[][..], bytes.len() as u64),
         };
         let words = [self.stream.tenure.0.into(), self.stream.number, self.sequence, kind, hash];
         let positions = positions.iter().flat_map(|position| [position.offset, position.checksum]);
@@ -90,13 +91,24 @@ pub(crate) enum Work {
     Prune {
         committed: Position,
     },
+    /// The front of a payload that is too large to send at once. The block or chunk that follows
+    /// the pieces has the rest of the bytes, and the hash of them all.
+    Piece(Bytes),
 }
 
 impl Work {
     pub fn bytes(&self) -> usize {
         match self {
             Work::Block { payload, .. } | Work::Chunk(payload) => payload.bytes.len(),
+            Work::Piece(bytes) => bytes.len(),
             _ => 0,
+        }
+    }
+
+    pub fn payload_mut(&mut self) -> Option<&mut Payload> {
+        match self {
+            Work::Block { payload, .. } | Work::Chunk(payload) => Some(payload),
+            _ => None,
         }
     }
 }

@@ -10,6 +10,7 @@ const SMALL: Limits = Limits {
     retained_bytes: 64 << 10,
     log_window_bytes: 16 << 10,
     snapshot_window_bytes: 16 << 10,
+    piece_bytes: 16 << 10,
 };
 
 #[test]
@@ -378,4 +379,37 @@ fn the_owners_footprint_is_the_size_of_the_files() {
     let loaded = rig.replicas[0].load(b, &mut |_| Ok(())).unwrap();
     assert_eq!(loaded.snapshot_bytes + loaded.log_bytes, disk.bytes_used());
     assert_eq!(loaded.snapshot_bytes, footprint.snapshot_bytes);
+}
+
+#[test]
+fn a_block_or_chunk_of_any_size_goes_in_bounded_jobs_and_counts_only_when_whole() {
+    let (mut rig, [disk]) = Rig::in_memory(1);
+    rig.take_over(Tenure(2), Position::default(), SMALL);
+    let text = |from: u32| (from..from + 40_000).map(|n| n.to_string()).collect::<String>();
+    rig.writer.begin_snapshot(rig.now);
+    rig.writer.snapshot_chunk(text(0).into(), rig.now);
+    let end = rig.writer.append(text(7).into());
+    rig.writer.end_snapshot(rig.now);
+    while !rig.writer.is_persisted(end) {
+        let jobs: Vec<_> = std::iter::from_fn(|| Some(rig.writer.poll_job()?.1)).collect();
+        assert!(!jobs.is_empty() && jobs.iter().all(|job| job.bytes() <= SMALL.piece_bytes));
+        assert!(jobs.iter().map(Job::bytes).sum::<usize>() <= 2 * SMALL.piece_bytes);
+        for ack in rig.replicas[0].run(jobs) {
+            rig.writer.handle_ack(NodeId(0), ack, rig.now);
+        }
+    }
+    assert!(recover(&disk, end).unwrap() == [text(0), text(7)]);
+}
+
+#[test]
+fn the_pieces_of_an_undone_block_are_not_joined_to_the_next() {
+    let (mut rig, [disk]) = Rig::in_memory(1);
+    rig.take_over(Tenure(2), Position::default(), SMALL);
+    let a = rig.commit("a");
+    rig.stalled = Some(0);
+    rig.write(&"b".repeat(100_000));
+    rig.writer.roll_back(a);
+    rig.stalled = None;
+    let c = rig.commit("c");
+    assert_eq!(recover(&disk, c).unwrap(), ["a", "c"]);
 }

@@ -39,6 +39,8 @@ struct Stream {
     snapshot: Option<Snapshot>,
     /// Blocks of this batch that are not yet written.
     blocks: Vec<(Record, Payload)>,
+    /// The front of the next block or chunk. It is no larger than what the owner holds in memory.
+    pieces: Vec<u8>,
     owes_ack: bool,
 }
 
@@ -157,6 +159,7 @@ impl Replica {
             tip: found.map(|reach| reach.tip),
             snapshot: None,
             blocks: Vec::new(),
+            pieces: Vec::new(),
             owes_ack: true,
         });
         Ok(())
@@ -180,7 +183,11 @@ impl Replica {
 }
 
 impl Stream {
-    fn perform(&mut self, work: Work, directory: &mut Directory) -> Result<(), Reply> {
+    fn perform(&mut self, mut work: Work, directory: &mut Directory) -> Result<(), Reply> {
+        if let Some(payload) = work.payload_mut().filter(|_| !self.pieces.is_empty()) {
+            self.pieces.extend_from_slice(&payload.bytes);
+            payload.bytes = mem::take(&mut self.pieces).into();
+        }
         let tenure = self.id.tenure;
         let record =
             |kind, position, payload| (Record::new(kind, tenure, position, &payload), payload);
@@ -212,6 +219,7 @@ impl Stream {
                     .append_to_snapshot(&records, Some(Span { begin: snapshot.begin, end }))?;
                 self.snapshot = None;
             }
+            (Work::Piece(bytes), _) => self.pieces.extend_from_slice(&bytes),
             (Work::Prune { committed }, _) => {
                 self.flush(directory)?;
                 directory.prune(committed)?;

@@ -24,7 +24,7 @@ use crate::job::{Ack, Job, Payload, StreamId};
 /// A copy that holds up a snapshot, and acknowledges nothing for this long, is left out of it.
 const SNAPSHOT_PATIENCE: Duration = Duration::from_secs(1);
 
-/// The bounds on a writer's queues. A window may be overshot by one job, however large.
+/// The bounds on a writer's queues. A window may be overshot by one block or chunk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Limits {
     /// Committed blocks kept for copies that lag.
@@ -33,11 +33,18 @@ pub struct Limits {
     pub log_window_bytes: u64,
     /// Unacknowledged chunks, for each copy. A block may have to wait behind this much.
     pub snapshot_window_bytes: u64,
+    /// The most that one job carries. A larger block or chunk goes in pieces, a log window at a time.
+    pub piece_bytes: usize,
 }
 
 impl Default for Limits {
     fn default() -> Self {
-        Self { retained_bytes: 32 << 20, log_window_bytes: 8 << 20, snapshot_window_bytes: 2 << 20 }
+        Self {
+            retained_bytes: 32 << 20,
+            log_window_bytes: 8 << 20,
+            snapshot_window_bytes: 2 << 20,
+            piece_bytes: 4 << 20,
+        }
     }
 }
 

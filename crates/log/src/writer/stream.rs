@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 
+use tidemark_dpr::probe::reached;
 use tidemark_dpr::{Position, Time};
 
 use super::Limits;
@@ -28,8 +29,11 @@ pub(super) struct Stream {
     owes_prune: bool,
     /// Snapshot jobs, each with the offset that the blocks must reach first.
     queued: VecDeque<(u64, Work)>,
+    /// What is left of a job that is going in pieces. Nothing else is sent until it has gone.
+    remainder: Option<(Work, Unacked)>,
     unacked: VecDeque<Unacked>,
     unacked_log_bytes: u64,
+    unacked_piece_bytes: u64,
     /// Snapshot jobs, queued or unacknowledged.
     snapshot_bytes: u64,
 }
@@ -49,6 +53,7 @@ impl Progress {
 enum Unacked {
     Block { bytes: u64, end: Position },
     Other { bytes: u64, ends_snapshot: Option<Position> },
+    Piece { bytes: u64 },
 }
 
 impl Stream {
@@ -63,8 +68,10 @@ impl Stream {
             // The last prune may have been lost with the last stream.
             owes_prune: found.is_some_and(|reach| reach.tip != Position::default()),
             queued: VecDeque::new(),
+            remainder: None,
             unacked: VecDeque::new(),
             unacked_log_bytes: 0,
+            unacked_piece_bytes: 0,
             snapshot_bytes: 0,
         };
         stream.prune(committed);
@@ -116,9 +123,31 @@ impl Stream {
 
     /// The next job, which takes the next `sequence`.
     pub fn poll(&mut self, tail: &Tail, limits: &Limits, now: Time) -> Option<Work> {
+        if self.unacked_piece_bytes >= limits.log_window_bytes {
+            return None;
+        }
+        let (mut work, mut unacked) = self.remainder.take().or_else(|| self.next(tail, limits))?;
+        if let Some(payload) = work.payload_mut().filter(|it| it.bytes.len() > limits.piece_bytes) {
+            reached("log: a payload goes in pieces");
+            let (piece, bytes) =
+                (payload.bytes.split_to(limits.piece_bytes), limits.piece_bytes as u64);
+            self.unacked_piece_bytes += bytes;
+            self.remainder = Some((work, unacked));
+            (work, unacked) = (Work::Piece(piece), Unacked::Piece { bytes });
+        }
+        if self.unacked.is_empty() {
+            self.heard_at = now;
+        }
+        self.unacked.push_back(unacked);
+        self.sequence += 1;
+        Some(work)
+    }
+
+    /// A queued job if its place in the log has been reached, or else a block.
+    fn next(&mut self, tail: &Tail, limits: &Limits) -> Option<(Work, Unacked)> {
         let progress = self.progress.as_mut()?;
         let due = self.queued.front().is_some_and(|(after, _)| *after <= progress.sent.offset);
-        let (work, unacked) = if due {
+        if due {
             let (_, work) = self.queued.pop_front()?;
             let mut ends_snapshot = None;
             match work {
@@ -127,23 +156,17 @@ impl Stream {
                 _ => {}
             }
             let bytes = padded(work.bytes() as u64);
-            (work, Unacked::Other { bytes, ends_snapshot })
+            Some((work, Unacked::Other { bytes, ends_snapshot }))
         } else if self.unacked_log_bytes < limits.log_window_bytes {
             let block = tail.after(progress.sent)?;
             let prev = std::mem::replace(&mut progress.sent, block.end);
             let bytes = padded(block.payload.len());
             self.unacked_log_bytes += bytes;
             let work = Work::Block { prev, payload: block.payload.clone() };
-            (work, Unacked::Block { bytes, end: block.end })
+            Some((work, Unacked::Block { bytes, end: block.end }))
         } else {
-            return None;
-        };
-        if self.unacked.is_empty() {
-            self.heard_at = now;
+            None
         }
-        self.unacked.push_back(unacked);
-        self.sequence += 1;
-        Some(work)
     }
 
     /// Takes in that every job up to `sequence` is done. Says whether that covered a block.
@@ -164,6 +187,7 @@ impl Stream {
                     // A prune may already be on its way, so claim nothing below what is committed.
                     self.floor = self.floor.or(ends_snapshot.map(|end| end.max(tail.committed())));
                 }
+                Unacked::Piece { bytes } => self.unacked_piece_bytes -= bytes,
             }
         }
         progress.synced != before

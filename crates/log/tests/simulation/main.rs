@@ -32,6 +32,7 @@ const LIMITS: Limits = Limits {
     retained_bytes: 96 << 10,
     log_window_bytes: 32 << 10,
     snapshot_window_bytes: 16 << 10,
+    piece_bytes: 2 << 10,
 };
 
 struct Node {

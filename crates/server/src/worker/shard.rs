@@ -18,7 +18,7 @@ use super::taps::Tap;
 
 /// A rough size for one receipt and its place in the table.
 const RECEIPT_BYTES: usize = 112;
-/// For one request. They must fit in a frame, and as a receipt, in a block with much else.
+/// For one request. They must fit in a frame, and are kept as a receipt.
 const MAX_REPLY_BYTES: usize = MAX_FRAME_BYTES / 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

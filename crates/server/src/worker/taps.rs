@@ -7,12 +7,14 @@ use std::collections::BTreeMap;
 
 use tidemark_dpr::{ShardId, Tenure, Time, Version, WorldLine};
 use tidemark_store::SnapshotCursor;
-use tidemark_wire::{BackupAsk, BackupPart, Link, Message};
+use tidemark_wire::{BackupAsk, BackupPart, Link, MAX_FRAME_BYTES, Message};
 
 use super::Worker;
 
 /// A backup that has not acknowledged this much of its blocks is cut off. Chunks come only on request.
 const MAX_UNACKNOWLEDGED_BYTES: usize = 64 << 20;
+/// A block travels as one frame.
+const MAX_BLOCK_BYTES: usize = MAX_FRAME_BYTES - 1024;
 const INTERRUPTED: &str = "a shard has moved or been rolled back";
 
 /// It goes with its shard, and with its world-line.
@@ -114,6 +116,10 @@ impl Worker {
 
     fn send_part(&mut self, now: Time, link: Link, shard: ShardId, part: BackupPart) {
         match self.backups.get_mut(&link) {
+            Some(_) if part.unasked_bytes() > MAX_BLOCK_BYTES => {
+                tracing::warn!(%shard, "cutting off a backup: one version wrote too much to send");
+                self.close(now, link);
+            }
             Some(unacknowledged) if *unacknowledged < MAX_UNACKNOWLEDGED_BYTES => {
                 *unacknowledged += part.unasked_bytes();
                 self.links.send(link, &Message::BackupPart(shard, part));

@@ -103,10 +103,11 @@ pub fn draw_tuning(dice: &mut Dice) -> Tuning {
             retained_bytes: dice.pick(&[0, 20_000, usual.log.retained_bytes]),
             log_window_bytes: dice.pick(&[8192, usual.log.log_window_bytes]),
             snapshot_window_bytes: dice.pick(&[4096, 16_384, usual.log.snapshot_window_bytes]),
+            piece_bytes: dice.pick(&[200, usual.log.piece_bytes]),
         },
         ..usual
     };
-    let Limits { retained_bytes, log_window_bytes, snapshot_window_bytes } = tuning.log;
+    let Limits { retained_bytes, log_window_bytes, snapshot_window_bytes, .. } = tuning.log;
     // With the least of both, a snapshot would take longer than the run.
     let is_too_slow = (tuning.snapshot_chunk_bytes, snapshot_window_bytes) == (64, 4096);
     // A copy can keep up only if the log is retained for as long as its window may hold it back.
