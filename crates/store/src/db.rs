@@ -29,11 +29,16 @@ impl Dice {
     }
 }
 
+/// The most that one operation may copy from key to key. Its worker does nothing else meanwhile.
+const MAX_COPIED_BYTES: usize = 128 << 20;
+
+/// It lasts for one operation: a command, or a transaction.
 pub struct Db<'s> {
     keyspace: &'s mut Keyspace,
     changes: &'s mut Changes,
     pub dice: &'s Dice,
     pub now_ms: i64,
+    copied_bytes: usize,
 }
 
 impl<'s> Db<'s> {
@@ -44,7 +49,8 @@ impl<'s> Db<'s> {
         dice: &'s Dice,
         now: WallTime,
     ) -> Self {
-        Db { keyspace, changes, dice, now_ms: now.0.try_into().unwrap_or(i64::MAX) }
+        let now_ms = now.0.try_into().unwrap_or(i64::MAX);
+        Db { keyspace, changes, dice, now_ms, copied_bytes: 0 }
     }
 
     /// Hashes a key, and deletes it if it has expired. Every key that a command uses comes from
@@ -129,6 +135,17 @@ impl<'s> Db<'s> {
             Some(Some(Collection::Zset(zset))) => Ok(Some(zset)),
             Some(_) => Err(WRONG_TYPE),
         }
+    }
+
+    /// Asks leave to copy so much. A short command could otherwise log any amount.
+    pub fn may_copy(&mut self, bytes: usize) -> Result<(), Fail> {
+        if self.copied_bytes + bytes > MAX_COPIED_BYTES {
+            let most = MAX_COPIED_BYTES >> 20;
+            let why = format!("ERR one command or transaction may copy at most {most} MiB");
+            return Err(format!("{why}; copy the value a range at a time").into());
+        }
+        self.copied_bytes += bytes;
+        Ok(())
     }
 
     /// Makes a change. Nothing that can fail may come after a command's first.

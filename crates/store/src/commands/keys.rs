@@ -12,7 +12,8 @@ use crate::effect::{Effect, Reader, Writer};
 use crate::reply::Item;
 use crate::snapshot;
 
-const COPIES: &str = "Takes time in proportion to the size of the value, all of which is logged.";
+const COPIES: &str =
+    "Takes time in proportion to the size of the value, and refuses one over 128 MiB.";
 const EACH_SHARD: &str = "Runs on each shard in turn, so it is not atomic across the cluster.";
 
 pub const FAMILY: Family = Family {
@@ -90,7 +91,7 @@ fn rename(db: &mut Db, mut args: Args, replace: bool) -> Result<bool, Fail> {
     if !db.exists(from) {
         return Err(NO_SUCH_KEY);
     }
-    Ok(from.name != to.name && duplicate(db, from, to, replace) && db.delete(from))
+    Ok(from.name != to.name && duplicate(db, from, to, replace)? && db.delete(from))
 }
 
 fn copy(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
@@ -107,19 +108,23 @@ fn copy(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     if from.name == to.name {
         return Err(fail("ERR source and destination objects are the same"));
     }
-    Ok(out.int(duplicate(db, from, to, replace)))
+    Ok(out.int(duplicate(db, from, to, replace)?))
 }
 
 /// Copies cell by cell. An effect that said "what that key holds" would not be idempotent.
-fn duplicate(db: &mut Db, from: Key, to: Key, replace: bool) -> bool {
-    let Some(entry) = db.entry(from).filter(|_| replace || !db.exists(to)) else { return false };
+fn duplicate(db: &mut Db, from: Key, to: Key, replace: bool) -> Result<bool, Fail> {
+    let Some(entry) = db.entry(from).filter(|_| replace || !db.exists(to)) else {
+        return Ok(false);
+    };
+    db.may_copy(entry.memory_bytes())?;
+    let entry = db.entry(from).expect("found above");
     let (mut effects, mut writer) = (Vec::new(), Writer::default());
     snapshot::describe(entry, |effect| writer.write(&mut effects, &[], effect));
     db.delete(to);
     for effect in Reader::new(&effects) {
         db.write(to, effect.expect("just written").1);
     }
-    true
+    Ok(true)
 }
 
 fn keys(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {

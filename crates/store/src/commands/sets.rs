@@ -171,6 +171,7 @@ fn show(db: &mut Db, args: Args, out: &mut Out, op: Op) -> Outcome {
 fn store(db: &mut Db, mut args: Args, out: &mut Out, op: Op) -> Outcome {
     let key = db.key(args.bytes());
     let members: Vec<_> = combine(db, args, op)?.into_iter().map(<[u8]>::to_vec).collect();
+    db.may_copy(members.iter().map(|member| size_of::<Vec<u8>>() + member.len()).sum())?;
     db.delete(key);
     members
         .iter()

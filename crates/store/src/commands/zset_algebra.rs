@@ -181,7 +181,7 @@ fn show(db: &mut Db, mut args: Args, out: &mut Out, op: Op, name: &str) -> Outco
 fn store(db: &mut Db, mut args: Args, out: &mut Out, op: Op, name: &str) -> Outcome {
     let key = db.key(args.bytes());
     let items = Plan::new(db, &mut args, op, name)?.with_options(args, true)?.run();
-    Ok(zsets::store(db, key, &items, out))
+    zsets::store(db, key, &items, out)
 }
 
 fn zintercard(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {

@@ -182,7 +182,7 @@ fn range(db: &mut Db, mut args: Args, out: &mut Out, fixed: Option<(By, bool)>) 
 fn zrangestore(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     let (to, from) = (db.key(args.bytes()), db.key(args.bytes()));
     let items = Query::parse(args, None, true)?.copy(db.zset(from)?);
-    Ok(zsets::store(db, to, &items, out))
+    zsets::store(db, to, &items, out)
 }
 
 fn count(db: &mut Db, mut args: Args, out: &mut Out, by: By) -> Outcome {

@@ -74,12 +74,13 @@ pub fn remove(db: &mut Db, key: Key, items: &[Scored]) {
 }
 
 /// Makes `key` a sorted set of exactly these members, and replies with how many.
-pub fn store(db: &mut Db, key: Key, items: &[Scored], out: &mut Out) -> Done {
+pub fn store(db: &mut Db, key: Key, items: &[Scored], out: &mut Out) -> Outcome {
+    db.may_copy(items.iter().map(|item| size_of::<Scored>() + item.member.as_bytes().len()).sum())?;
     db.delete(key);
     for item in items {
         db.write(key, Effect::Score(item.member.as_bytes(), Some(item.score)));
     }
-    out.count(items.len())
+    Ok(out.count(items.len()))
 }
 
 impl Out<'_> {

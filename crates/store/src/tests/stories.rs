@@ -185,3 +185,24 @@ fn ranks_stay_exact_while_a_tall_tree_grows_and_is_emptied_from_either_end_or_at
         assert!(shard.store.is_empty());
     }
 }
+
+#[test]
+fn one_operation_copies_only_so_much_and_a_refusal_changes_nothing() {
+    let mut shard = Shard::new(0);
+    for member in [b'a', b'b', b'c'] {
+        shard.execute(&encode(&[b"sadd".to_vec(), b"big".to_vec(), vec![member; 43 << 20]]));
+    }
+    shard.say("set old 1");
+    let logged = shard.changes.redo_len();
+    for line in
+        ["copy big old replace", "rename big old", "sunionstore old big", "zunionstore old 1 big"]
+    {
+        assert!(is_error(&shard.say(line), "ERR one command or transaction may copy"), "{line}");
+    }
+    assert_eq!((shard.changes.redo_len(), shard.say("get old")), (logged, bulk("1")));
+
+    shard.say("spop big");
+    let parts = [b"exec".to_vec(), words("copy big x"), words("copy big y")];
+    let Reply::Array(replies) = shard.execute(&encode(&parts)) else { panic!() };
+    assert!(replies[0] == Reply::Int(1) && is_error(&replies[1], "ERR one command"));
+}
