@@ -225,6 +225,15 @@ impl Records {
         Self { file, salt, at: HEADER_BYTES as u64, limit, payload: Vec::new() }
     }
 
+    /// Where the next record will be looked for.
+    pub fn offset(&self) -> u64 {
+        self.at
+    }
+
+    pub fn skip_to(&mut self, offset: u64) {
+        self.at = self.at.max(offset);
+    }
+
     /// The next intact record and its offset.
     pub fn next(&mut self) -> io::Result<Option<(u64, Record)>> {
         while self.at < self.limit {

@@ -51,6 +51,7 @@ impl Job {
             Work::EndSnapshot { end } => (5, slice::from_ref(end), 0),
             Work::Prune { committed } => (6, slice::from_ref(committed), 0),
             Work::Piece(bytes) => (7, &[][..], bytes.len() as u64),
+            Work::Scrub { bytes } => (8, &[][..], *bytes),
         };
         let words = [self.stream.tenure.0.into(), self.stream.number, self.sequence, kind, hash];
         let positions = positions.iter().flat_map(|position| [position.offset, position.checksum]);
@@ -94,6 +95,10 @@ pub(crate) enum Work {
     /// The front of a payload that is too large to send at once. The block or chunk that follows
     /// the pieces has the rest of the bytes, and the hash of them all.
     Piece(Bytes),
+    /// Asks the copy to read about this much more of its files back.
+    Scrub {
+        bytes: u64,
+    },
 }
 
 impl Work {

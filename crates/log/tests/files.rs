@@ -214,3 +214,48 @@ fn restarts_leave_no_trail_of_empty_segments_and_discard_leaves_nothing() {
     assert!(!dir.path().exists());
     replica(dir.fs()).discard().unwrap();
 }
+
+#[test]
+fn a_scrub_finds_a_flipped_bit_in_any_record_and_the_file_goes_only_once_replaced() {
+    // A snapshot's begin, two chunks and its end, and then two blocks.
+    for (file, sector) in [(0, 0), (0, 1), (0, 2), (0, 3), (1, 0), (1, 1)] {
+        let (dir, mut rig, _) = Dir::with_abc(ONE_FILE);
+        rig.writer.begin_snapshot(rig.now);
+        for chunk in ["one", "two"] {
+            rig.pump();
+            rig.writer.snapshot_chunk(chunk.into(), rig.now);
+        }
+        rig.pump();
+        rig.writer.end_snapshot(rig.now);
+        let [_, e] = ["d", "e"].map(|text| rig.commit(text));
+        let is_found = |rig: &mut Rig| {
+            rig.writer.scrub(100);
+            rig.pump();
+            !rig.writer.is_persisted(e)
+        };
+        assert!(!(0..20).any(|_| is_found(&mut rig)));
+
+        dir.edit(file, |bytes| bytes[sector * 4096 + if sector == 0 { 60 } else { 48 }] ^= 1);
+        let files = dir.files();
+        assert!((0..8).any(|_| is_found(&mut rig)), "file {file}, sector {sector}");
+        rig.wait_ms(100);
+        assert!(matches!(rig.state(0), CopyState::Failed(why) if why.contains("read back")));
+        assert!(rig.writer.needs_refill() && dir.files() == files);
+
+        rig.snapshot(&["abcde"]);
+        assert_eq!((rig.state(0), dir.files().len()), (CopyState::Current, 1));
+        assert_eq!(dir.load(e).unwrap(), ["abcde"]);
+    }
+}
+
+#[test]
+fn a_step_of_a_scrub_reads_only_so_far() {
+    let (dir, mut rig, [_, _, c]) = Dir::with_abc(ONE_FILE);
+    dir.edit(0, |bytes| bytes[2 * 4096 + 48] ^= 1);
+    let steps = (1..10).find(|_| {
+        rig.writer.scrub(4096);
+        rig.pump();
+        !rig.writer.is_persisted(c)
+    });
+    assert_eq!(steps, Some(3));
+}

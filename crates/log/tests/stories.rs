@@ -413,3 +413,18 @@ fn the_pieces_of_an_undone_block_are_not_joined_to_the_next() {
     let c = rig.commit("c");
     assert_eq!(recover(&disk, c).unwrap(), ["a", "c"]);
 }
+
+#[test]
+fn a_passing_error_in_a_scrub_destroys_nothing() {
+    for operations in 0..5 {
+        let (mut rig, [disk]) = Rig::in_memory(1);
+        let a = rig.commit("a");
+        disk.fail_after(operations);
+        rig.writer.scrub(1 << 20);
+        rig.pump();
+        disk.heal();
+        rig.wait_ms(200);
+        assert!(rig.writer.is_persisted(a) || rig.writer.needs_refill());
+        assert_eq!(recover(&disk, a).unwrap(), ["a"]);
+    }
+}

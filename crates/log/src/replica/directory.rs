@@ -112,6 +112,11 @@ impl Directory {
         Ok(())
     }
 
+    /// Later blocks will go to a new file.
+    pub fn end_segment(&mut self) {
+        self.segment = None;
+    }
+
     /// Starts a snapshot's file. Later blocks go to later files, so that the earlier ones can go.
     pub fn begin_snapshot(&mut self) -> Result<()> {
         self.segment = None;
@@ -132,7 +137,7 @@ impl Directory {
         }
         written.map_err(|error| self.give_up(snapshot.name, error))?;
         if whole.is_some() {
-            let contents = Contents { size: snapshot.size, blocks: Vec::new(), span: whole };
+            let contents = Contents { size: snapshot.size, span: whole, ..Contents::default() };
             self.index.files.insert(snapshot.name, contents);
         } else {
             self.snapshot = Some(snapshot);
@@ -266,6 +271,12 @@ impl Directory {
         }
     }
 
+    /// Opens an indexed file without reading its header. Only our own records match its salt.
+    pub fn read_known(&mut self, name: FileName) -> io::Result<Records> {
+        let file = self.fs.open(&name.to_string())?;
+        Ok(Records::new(file, Salt::new(self.identity, name), u64::MAX))
+    }
+
     fn create(&mut self, kind: FileKind) -> Result<Appender> {
         self.last_number += 1;
         let name = FileName { number: self.last_number, kind };
@@ -298,7 +309,7 @@ impl Directory {
         self.fs.sync_dir().map_err(|error| self.unwritable("", error))
     }
 
-    fn path(&self, name: impl ToString) -> String {
+    pub fn path(&self, name: impl ToString) -> String {
         format!("{}/{}", self.fs.location(), name.to_string())
     }
 

@@ -29,6 +29,12 @@ pub enum LoadError {
     Damaged { shard: ShardId, file: String },
 
     #[error(
+        "shard {shard}: {file} could not be read back: {reason}; what it held is being written \
+         again from memory, and the disk should be checked"
+    )]
+    Rotten { shard: ShardId, file: String, reason: String },
+
+    #[error(
         "shard {shard}: {file} belongs to shard {its_shard} of cluster {its_cluster:032x}, and \
          this is cluster {cluster:032x}; mount the right disk or move those files away"
     )]

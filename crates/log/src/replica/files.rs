@@ -100,5 +100,5 @@ pub(super) fn survey(mut records: Records, size: u64, tenure: &mut Tenure) -> io
             blocks.push((at, record));
         }
     }
-    Ok(Contents { size, blocks, span: snapshot.span })
+    Ok(Contents { size, blocks, span: snapshot.span, is_suspect: false })
 }

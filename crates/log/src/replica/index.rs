@@ -5,12 +5,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tidemark_dpr::Position;
 
+use super::scrub::Scrub;
 use crate::format::{FileKind, FileName, Footprint, Record};
 use crate::job::Reach;
 
 #[derive(Default)]
 pub(super) struct Index {
     pub files: BTreeMap<FileName, Contents>,
+    pub scrub: Scrub,
 }
 
 #[derive(Default)]
@@ -20,6 +22,8 @@ pub(super) struct Contents {
     pub blocks: Vec<(u64, Record)>,
     /// Set for a snapshot that is whole.
     pub span: Option<Span>,
+    /// A scrub could not read it back, so nothing is recovered from it.
+    pub is_suspect: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -106,10 +110,14 @@ impl Index {
         }
     }
 
+    fn trusted(&self) -> impl Iterator<Item = (&FileName, &Contents)> {
+        self.files.iter().filter(|(_, file)| !file.is_suspect)
+    }
+
     /// A block that was sent twice is found in the newer file.
     fn blocks_by_end(&self) -> BTreeMap<Position, Place> {
         let mut blocks = BTreeMap::new();
-        for (&file, contents) in &self.files {
+        for (&file, contents) in self.trusted() {
             for &(at, block) in &contents.blocks {
                 blocks.insert(block.end(), Place { file, at, block });
             }
@@ -132,7 +140,7 @@ impl Index {
             ancestors.insert(oldest);
         }
 
-        let spans = self.files.iter().filter_map(|(&name, file)| Some((name, file.span?)));
+        let spans = self.trusted().filter_map(|(&name, file)| Some((name, file.span?)));
         let usable: Vec<_> = spans
             .filter(|(_, span)| ancestors.contains(&span.begin) && ancestors.contains(&span.end))
             .collect();

@@ -8,6 +8,7 @@ mod directory;
 mod error;
 mod files;
 mod index;
+mod scrub;
 
 use std::{io, mem};
 
@@ -220,6 +221,8 @@ impl Stream {
                 self.snapshot = None;
             }
             (Work::Piece(bytes), _) => self.pieces.extend_from_slice(&bytes),
+            (Work::Scrub { .. }, _) if !directory.is_as_indexed()? => return Err(Reply::Reopen),
+            (Work::Scrub { bytes }, _) => directory.scrub(bytes)?,
             (Work::Prune { committed }, _) => {
                 self.flush(directory)?;
                 directory.prune(committed)?;

@@ -251,6 +251,12 @@ impl Writer {
         self.footprint
     }
 
+    /// Asks each copy to verify about `bytes` more of its files. One that finds damage fails, stops
+    /// counting, and then needs a refill.
+    pub fn scrub(&mut self, bytes: u64) {
+        self.copies.iter_mut().filter_map(Follower::stream_mut).for_each(|it| it.scrub(bytes));
+    }
+
     /// Whether a copy is waiting for a snapshot to begin.
     pub fn needs_refill(&self) -> bool {
         self.streams().any(|stream| stream.progress.is_none())

@@ -121,6 +121,13 @@ impl Stream {
         }
     }
 
+    /// Only a whole copy with no other errand is asked, so these never pile up behind a slow disk.
+    pub fn scrub(&mut self, bytes: u64) {
+        if self.floor.is_some() && !self.in_snapshot && self.snapshot_bytes == 0 {
+            self.enqueue(0, Work::Scrub { bytes });
+        }
+    }
+
     /// The next job, which takes the next `sequence`.
     pub fn poll(&mut self, tail: &Tail, limits: &Limits, now: Time) -> Option<Work> {
         if self.unacked_piece_bytes >= limits.log_window_bytes {

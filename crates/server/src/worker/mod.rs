@@ -10,6 +10,7 @@ mod disk;
 mod ownership;
 mod requests;
 mod run;
+mod scrubbing;
 mod shard;
 mod subscribers;
 mod taps;
@@ -31,6 +32,7 @@ use self::copies::Copies;
 pub use self::disk::{DiskDone, DiskTask, ShardDisk};
 use self::ownership::Load;
 pub use self::run::{WorkerError, WorkerOptions, run};
+use self::scrubbing::Scrubber;
 use self::shard::{Shard, Shards};
 use self::subscribers::Subscribers;
 use self::taps::Backups;
@@ -57,6 +59,9 @@ pub struct Tuning {
     /// How much of a snapshot is read from memory between two batches of requests.
     pub snapshot_step_bytes: usize,
     pub snapshot_chunk_bytes: usize,
+    /// How often one of this worker's shards has some of its files read back, and how much.
+    pub scrub_every: Duration,
+    pub scrub_step_bytes: u64,
     pub log: Limits,
 }
 
@@ -69,6 +74,8 @@ impl Default for Tuning {
             min_log_bytes: 1 << 20,
             snapshot_step_bytes: 16 << 10,
             snapshot_chunk_bytes: 512 << 10,
+            scrub_every: Duration::from_secs(2),
+            scrub_step_bytes: 1 << 20,
             log: Limits::default(),
         }
     }
@@ -116,6 +123,7 @@ pub struct Worker {
     loads: BTreeMap<ShardId, Load>,
     copies: Copies,
     compactor: Compactor,
+    scrubber: Scrubber,
     backups: Backups,
     disk: VecDeque<(ShardId, DiskTask)>,
     /// Things too large to free between two requests.
@@ -144,6 +152,7 @@ impl Worker {
             loads: BTreeMap::new(),
             copies: Copies::new(&config.on_disk),
             compactor: Compactor::default(),
+            scrubber: Scrubber::new(now.time + config.tuning.scrub_every),
             backups: Backups::new(),
             disk: VecDeque::new(),
             garbage: Vec::new(),
@@ -327,6 +336,7 @@ impl Worker {
         self.is_out_of_memory =
             self.config.tuning.max_memory_bytes.is_some_and(|limit| memory_bytes > limit);
         self.plan_compaction(now.time);
+        self.scrub(now.time);
         if let Some(stop_at) = &mut self.stop_at {
             if self.shards.iter().all(|shard| shard.is_loaded_only()) {
                 *stop_at = (now.time + STOP_LINGER).min(*stop_at);

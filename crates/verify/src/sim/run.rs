@@ -64,8 +64,7 @@ pub fn finish(world: &mut World) -> Result<Summary, String> {
     if world.env.shape.weather != Weather::Storm && worldline != WorldLine(1) {
         return Err("the cluster rolled back, with no fault to excuse it".into());
     }
-    world.env.is_settling = true;
-    wait(world, "every session has settled", World::are_clients_done)?;
+    settle(world)?;
     if world.env.shape.has_night {
         sleep_through_the_night(world)?;
     }
@@ -133,6 +132,11 @@ fn sleep_through_the_night(world: &mut World) -> Result<(), String> {
     add_players(world);
     play_through_faults(world)?;
     await_health(world)?;
+    settle(world)
+}
+
+/// Lets the players learn their operations' fate, and go.
+pub fn settle(world: &mut World) -> Result<(), String> {
     world.env.is_settling = true;
     wait(world, "every session has settled", World::are_clients_done).map(drop)
 }

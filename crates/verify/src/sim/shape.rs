@@ -99,6 +99,8 @@ pub fn draw_tuning(dice: &mut Dice) -> Tuning {
         min_log_bytes: dice.pick(&[10_000, 50_000, 200_000]),
         snapshot_step_bytes: dice.pick(&[64, 256, 4096]),
         snapshot_chunk_bytes: dice.pick(&[64, 512, 8192]),
+        scrub_every: dice.millis(100..400),
+        scrub_step_bytes: dice.pick(&[30_000, usual.scrub_step_bytes]),
         log: Limits {
             retained_bytes: dice.pick(&[0, 20_000, usual.log.retained_bytes]),
             log_window_bytes: dice.pick(&[8192, usual.log.log_window_bytes]),

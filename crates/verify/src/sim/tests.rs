@@ -11,6 +11,8 @@ use super::world::{Role, World};
 use super::{Campaign, cores};
 use crate::history::Fault;
 
+mod repairs;
+
 const SEEDS_PER_CORE: u64 = 250;
 
 #[test]

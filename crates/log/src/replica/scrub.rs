@@ -1,0 +1,102 @@
+//! Reading a copy's files back, a little at a time, so that rot is found while the owner still has
+//! the data in memory.
+//!
+//! A file that fails is not deleted, since the fault may have been in the reading. It becomes
+//! *suspect*: no route passes through it, so the copy claims less when its stream reopens, and is
+//! refilled. The file then goes with the next prune, like any that a snapshot has replaced.
+
+use std::io;
+
+use tidemark_dpr::probe::reached;
+
+use super::LoadError;
+use super::directory::Directory;
+use super::files::SnapshotCheck;
+use super::index::Contents;
+use crate::format::{FileName, Records};
+
+/// Opening a file costs a read, however small it is.
+const MAX_FILES_IN_A_STEP: usize = 4;
+
+/// How far the scrub has come. Files are taken in the order of their numbers.
+#[derive(Default)]
+pub(super) struct Scrub {
+    number: u64,
+    at: u64,
+    snapshot: SnapshotCheck,
+}
+
+impl Scrub {
+    fn start_of(number: u64) -> Self {
+        Self { number, ..Self::default() }
+    }
+
+    /// Checks records until one ends past `until`. Says whether they were as indexed.
+    fn advance(&mut self, mut records: Records, file: &Contents, until: u64) -> io::Result<bool> {
+        records.skip_to(self.at);
+        while file.span.is_some() && self.snapshot.span != file.span {
+            if self.at >= until {
+                return Ok(true);
+            }
+            match records.next()? {
+                Some((_, record)) if self.snapshot.accept(&record, records.payload()) => {}
+                _ => return Ok(false),
+            }
+            self.at = records.offset();
+        }
+        for (at, block) in &file.blocks[file.blocks.partition_point(|(at, _)| *at < self.at)..] {
+            self.at = *at;
+            if *at >= until {
+                return Ok(true);
+            }
+            if !records.revisit(*at, block)? {
+                return Ok(false);
+            }
+        }
+        self.at = file.size;
+        Ok(true)
+    }
+}
+
+impl Directory {
+    /// Verifies about `bytes` more, and at least one record. After the last file it starts again.
+    pub fn scrub(&mut self, mut bytes: u64) -> Result<(), LoadError> {
+        for _ in 0..MAX_FILES_IN_A_STEP {
+            let mut scrub = std::mem::take(&mut self.index.scrub);
+            let is_next = |(name, file): &(&FileName, &Contents)| {
+                name.number >= scrub.number && !file.is_suspect && file.extent().is_some()
+            };
+            let Some((&name, _)) = self.index.files.iter().find(is_next) else { break };
+            if name.number > scrub.number {
+                scrub = Scrub::start_of(name.number);
+            }
+            // A failure to open says little about the file: the process may be out of descriptors.
+            self.index.scrub = Scrub::start_of(name.number + 1);
+            let Ok(records) = self.read_known(name) else { break };
+            let (file, from) = (&self.index.files[&name], scrub.at);
+            match scrub.advance(records, file, from.saturating_add(bytes)) {
+                Ok(true) => {}
+                Ok(false) => return Err(self.suspect(name, "it no longer matches its checksums")),
+                Err(error) => return Err(self.suspect(name, &error.to_string())),
+            }
+            bytes = bytes.saturating_sub(scrub.at - from);
+            if scrub.at < file.size {
+                self.index.scrub = scrub;
+            }
+            if bytes == 0 {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    fn suspect(&mut self, name: FileName, reason: &str) -> LoadError {
+        reached("log: a scrub finds damage");
+        self.index.files.entry(name).or_default().is_suspect = true;
+        self.end_segment();
+        let (shard, file, reason) = (self.identity.shard, self.path(name), reason.to_owned());
+        let error = LoadError::Rotten { shard, file, reason };
+        tracing::error!("{error}");
+        error
+    }
+}
