@@ -29,7 +29,7 @@ pub struct Args {
     /// How long to measure
     #[arg(long, value_name = "S", default_value = "30", value_parser = seconds)]
     seconds: Duration,
-    /// How long to run before measuring [default: a fifth of --seconds, at most 5]
+    /// How long to run before measuring [default: half of --seconds, at most 8]
     #[arg(long, value_name = "S", value_parser = seconds)]
     warmup: Option<Duration>,
     /// Scale the workload's sessions, and its players with them
@@ -106,7 +106,7 @@ impl Args {
         Ok(Settings {
             workload,
             seed: self.seed.unwrap_or_else(|| rand::random::<u32>().into()),
-            warmup: self.warmup.unwrap_or((self.seconds / 5).min(Duration::from_secs(5))),
+            warmup: self.warmup.unwrap_or((self.seconds / 2).min(Duration::from_secs(8))),
             window: self.seconds,
             part: self.part.unwrap_or(Stripe::ALL),
             threads: self.threads.map_or((cores * 3 / 8).max(1), |threads| threads.get().into()),

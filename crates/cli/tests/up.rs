@@ -199,3 +199,37 @@ fn the_demo_finds_its_books_in_order() {
     assert!(demo.wait_for_exit().success());
     assert!(demo.output().contains("8000000 gold of the 8000000"));
 }
+
+#[test]
+fn a_busy_workers_shards_shift_with_no_rollback_and_stay_shifted_through_a_restart() {
+    let flags = "--shards 4 --workers 2 --balance-above 100";
+    let mut cluster = Cluster::up(flags);
+    let shares = |cluster: &Cluster| -> Vec<usize> {
+        let status = cluster.status();
+        let workers = status.processes().iter().filter(|process| process["role"] == "worker");
+        workers.map(|worker| worker["shards"].as_array().unwrap().len()).collect()
+    };
+    assert_eq!(shares(&cluster), [2, 2]);
+    let (mut client, mut counts) = (cluster.connect(), [0; 2]);
+    let mut count = |client: &mut Client| {
+        for shard in [0, 1].repeat(50) {
+            counts[shard] += 1;
+            assert_eq!(
+                client.call::<u64>(&format!("INCR {}", key_on(shard, 4))).unwrap(),
+                counts[shard]
+            );
+        }
+    };
+    eventually("a shard to shift", || {
+        count(&mut client);
+        shares(&cluster) == [1, 3]
+    });
+    count(&mut client);
+    client.commit();
+    assert_eq!(cluster.wait_until_healthy().worldline(), 1);
+
+    cluster.crash();
+    cluster.start(flags);
+    assert_eq!(shares(&cluster), [1, 3]);
+    count(&mut cluster.connect());
+}

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_dpr::{
-    Incarnation, NodeId, Report, SessionId, ShardId, Tenure, Time, Version, WorldLine,
+    Incarnation, NodeId, Position, Report, SessionId, ShardId, Tenure, Time, Version, WorldLine,
 };
 use tidemark_log::{Ack, CopyStatus, Job};
 
@@ -145,6 +145,8 @@ pub struct Pulse {
     pub is_stopping: bool,
     /// Sent now and then, and whenever a shard's stage changes.
     pub states: Vec<ShardState>,
+    /// Sent with `states`: the rehearsals that are over, with what each loaded unless it failed.
+    pub rehearsed: Option<Vec<(ShardId, Option<Position>)>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -176,6 +178,8 @@ pub struct ShardState {
     pub operations: u64,
     /// How many of those a rollback has undone.
     pub undone_operations: u64,
+    /// How much work it is, in units of about a cache miss, once it has served long enough to say.
+    pub effort_per_s: Option<u64>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -189,6 +193,8 @@ pub enum Stage {
     Serving,
     /// It has stopped for good, and everything that it ran is committed.
     Released,
+    /// Released, and its files are closed, so another worker of the node may have them.
+    Vacated,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

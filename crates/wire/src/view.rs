@@ -85,6 +85,25 @@ pub struct Placement {
     pub copies: Copies,
     /// One of `copies` that no longer counts. It keeps its files until the rest hold everything.
     pub retiring: Option<NodeId>,
+    /// The nodes on which it has been shifted, each with the worker that has it now.
+    pub shifted: Vec<WorkerId>,
+    pub heir: Option<Heir>,
+}
+
+impl Placement {
+    /// A shard's first placement, on the first of `copies`.
+    pub fn new(copies: Copies, phase: Phase) -> Placement {
+        let (owner, tenure, shifted) = (copies[0], Tenure(1), Vec::new());
+        Placement { owner, tenure, phase, copies, retiring: None, shifted, heir: None }
+    }
+}
+
+/// Another worker of the owner's node, to which the shard is about to be shifted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Heir {
+    pub index: u16,
+    /// A committed position, for it to load ahead of time.
+    pub position: Position,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -100,7 +119,7 @@ pub enum Phase {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Layout {
-    /// How many nodes the cluster began with. It fixes [`Layout::worker_on`] for ever.
+    /// How many nodes the cluster began with. It fixes where shards start on each node.
     pub founders: usize,
     pub nodes: BTreeMap<NodeId, Node>,
     pub shards: Vec<Placement>,
@@ -112,16 +131,18 @@ pub fn even_share(items: usize, parts: usize, index: usize) -> usize {
 }
 
 impl Layout {
-    /// The one worker of `node` that may touch the shard's files, as owner or as keeper of a copy.
+    /// The one worker of `node` that may write the shard's files, as owner or as keeper of a copy.
     ///
     /// Founders get runs of consecutive shards and split them into runs among their workers, so
-    /// that shards which share a realm share a fate.
+    /// that shards which share a realm share a fate. A shard stays there until it is shifted.
     pub fn worker_on(&self, node: NodeId, shard: ShardId) -> WorkerId {
         let (shards, founders) = (self.shards.len(), self.founders.min(self.shards.len()));
         let run = even_share(shards, founders, shard.index() * founders / shards);
         let place_in_run = shard.index() * founders % shards / founders;
         let workers = self.nodes.get(&node).map_or(1, |node| node.workers.len());
-        WorkerId { node, index: (place_in_run * workers / run) as u16 }
+        let is_here = |it: &&WorkerId| it.node == node && usize::from(it.index) < workers;
+        let shifted = self.shards[shard.index()].shifted.iter().find(is_here).copied();
+        shifted.unwrap_or(WorkerId { node, index: (place_in_run * workers / run) as u16 })
     }
 
     pub fn owner(&self, shard: ShardId) -> WorkerId {

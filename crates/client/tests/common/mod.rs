@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use tidemark_dpr::{Frontier, Incarnation, NodeId, Tenure};
+use tidemark_dpr::{Frontier, Incarnation, NodeId};
 use tidemark_wire::{Layout, Member, Node, Phase, Placement, Revision, Settings, TokenKey, View};
 
 /// One node for each address, with one worker, and `shards` dealt among them in runs.
@@ -14,8 +14,7 @@ pub fn view_of(workers: &[SocketAddr], shards: usize) -> View {
     };
     let placement = |shard| {
         let owner = NodeId((shard * workers.len() / shards) as u16);
-        let copies = [owner].into_iter().collect();
-        Placement { owner, tenure: Tenure(1), phase: Phase::Serving, copies, retiring: None }
+        Placement::new([owner].into_iter().collect(), Phase::Serving)
     };
     View {
         revision: Revision(1),

@@ -18,7 +18,7 @@ use crate::fs::Fs;
 use crate::job::Payload;
 
 type Result<T> = std::result::Result<T, LoadError>;
-type Apply<'a> = &'a mut dyn FnMut(&[u8]) -> std::result::Result<(), String>;
+pub(super) type Apply<'a> = &'a mut dyn FnMut(&[u8]) -> std::result::Result<(), String>;
 
 /// A segment this large is followed by a new one.
 const SEGMENT_BYTES: u64 = 64 << 20;
@@ -59,9 +59,17 @@ impl Directory {
             return Ok(());
         }
         self.forget();
-        let mut index = Index::default();
-        for (&name, &size) in &listing {
+        self.survey(&listing, Index::default())
+    }
+
+    /// Indexes the listed files, reading those that are not in `index` at their present size.
+    fn survey(&mut self, listing: &BTreeMap<FileName, u64>, mut index: Index) -> Result<()> {
+        index.files.retain(|name, file| listing.get(name) == Some(&file.size));
+        for (&name, &size) in listing {
             self.last_number = self.last_number.max(name.number);
+            if index.files.contains_key(&name) {
+                continue;
+            }
             // An I/O error is never taken for damage: it may pass, and the file may be needed.
             let contents = survey(self.read(name)?, size, &mut self.tenure_on_disk);
             index.files.insert(name, contents.map_err(|error| self.unreadable(name, error))?);
@@ -167,6 +175,31 @@ impl Directory {
     }
 
     pub fn load(&mut self, target: Position, apply: Apply<'_>) -> Result<Footprint> {
+        let route = self.read_to(target, apply)?;
+        self.take_over(&route)
+    }
+
+    /// The rest of a load, after one that only read as far as `base`.
+    pub fn load_after(
+        &mut self,
+        base: Position,
+        target: Position,
+        apply: Apply<'_>,
+    ) -> Result<Footprint> {
+        let (listing, mut known) = (self.list()?, std::mem::take(&mut self.index));
+        // The files that were being written may have been read in the middle of a write.
+        let newest = known.files.keys().rfind(|name| name.kind == FileKind::Segment).copied();
+        known.files.retain(|&name, file| Some(name) != newest && file.extent().is_some());
+        self.survey(&listing, known)?;
+        let no_route = |stranded| self.no_route(target, stranded);
+        let whole = self.index.route(target).map_err(no_route)?;
+        let blocks = self.index.path(base, target).map_err(no_route)?;
+        self.replay(&Route { snapshot: None, blocks, floor: base }, apply)?;
+        self.take_over(&whole)
+    }
+
+    /// Gives `apply` all that leads to `target`, and writes nothing.
+    pub fn read_to(&mut self, target: Position, apply: Apply<'_>) -> Result<Route> {
         self.refresh()?;
         let route = self.index.route(target).map_err(|stranded| self.no_route(target, stranded));
         // An operator may restore the files, and their names and sizes would not show it.
@@ -176,10 +209,14 @@ impl Directory {
             self.forget();
             return Err(error);
         }
+        Ok(route)
+    }
+
+    fn take_over(&mut self, route: &Route) -> Result<Footprint> {
         self.segment = None;
         self.sweep()?;
         self.append_blocks(&[])?;
-        Ok(self.index.footprint(&route))
+        Ok(self.index.footprint(route))
     }
 
     pub fn discard(&mut self) -> Result<()> {
@@ -244,7 +281,7 @@ impl Directory {
             && listing.values().zip(known.values()).all(|(&size, file)| size >= file.size)
     }
 
-    fn forget(&mut self) {
+    pub fn forget(&mut self) {
         (self.index, self.segment, self.snapshot) = (Index::default(), None, None);
     }
 

@@ -63,6 +63,18 @@ impl Index {
         self.route_in(&self.blocks_by_end(), target)
     }
 
+    /// The blocks that lead from `base` to `target`, or else where the walk backward was stranded.
+    pub fn path(&self, base: Position, target: Position) -> Result<Vec<Place>, Position> {
+        let (blocks, mut path, mut oldest) = (self.blocks_by_end(), Vec::new(), target);
+        while oldest != base {
+            let &place = blocks.get(&oldest).ok_or(oldest)?;
+            path.push(place);
+            oldest = place.block.position;
+        }
+        path.reverse();
+        Ok(path)
+    }
+
     /// The highest of `offers` that can be recovered.
     pub fn best_of(&self, mut offers: Vec<Position>) -> Option<Reach> {
         let blocks = self.blocks_by_end();

@@ -8,6 +8,7 @@ mod directory;
 mod error;
 mod files;
 mod index;
+mod rehearsal;
 mod scrub;
 
 use std::{io, mem};

@@ -16,6 +16,7 @@ use tidemark_wire::{
     ShardState, Step, View, WorkerId,
 };
 
+use super::balance::Balance;
 use super::placement::Plans;
 use super::record::{self, Record};
 use super::rollback::Failure;
@@ -75,6 +76,7 @@ pub(super) struct Leader {
     pub heard: Vec<Heard>,
     pub failure: Option<Failure>,
     pub plans: Plans,
+    pub balance: Balance,
     /// The highest version open in `view`'s world-line.
     pub highest: Version,
     pub since: Time,
@@ -110,6 +112,7 @@ impl Leader {
             roster: Roster::new(&view, now),
             heard: vec![Heard::default(); view.settings.shards],
             failure: None,
+            balance: Balance::default(),
             plans: Plans::default(),
             highest: view.frontier.cut.highest().next(),
             since: now,
@@ -218,6 +221,9 @@ impl Leader {
             self.write_within(now, if is_free { Duration::ZERO } else { BEAT_PATIENCE });
         }
         pulse.states.into_iter().for_each(|state| self.handle_state(pulse.revision, state));
+        if let Some(shards) = pulse.rehearsed {
+            self.balance.note_rehearsed(worker, shards);
+        }
         // Version numbers from before a rollback have been given out again.
         if pulse.worldline != self.view.frontier.worldline && !planted("take old reports") {
             return;
@@ -307,6 +313,7 @@ impl Leader {
             self.review_failures(now, links);
             if self.failure.is_none() {
                 self.review_placement(now.time);
+                self.review_balance(now.time);
             }
             self.forget_old_recoveries(now);
             self.announce_fence(now.time, links);

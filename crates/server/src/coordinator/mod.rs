@@ -5,6 +5,7 @@
 //! has it, so a leader can be dropped at any moment: workers resend whatever the next one lacks.
 //! [`run`] drives it with real sockets and a real store.
 
+mod balance;
 pub mod embedded;
 pub mod etcd;
 mod leader;
@@ -46,6 +47,8 @@ pub struct CoordinatorConfig {
     /// How long a shard's disks may stall before it is taken out of service, at the price of a
     /// rollback. Until then, and for ever if `None`, requests wait at the bounds.
     pub evict_stalled_after: Option<Duration>,
+    /// The effort a second above which a worker's shards may be shifted to others on its node.
+    pub balance_above: Option<u64>,
     /// Secret and random. It names this process, and any cluster that it founds.
     pub entropy: [u8; 32],
 }

@@ -109,6 +109,7 @@ impl Leader {
             (placement.owner, placement.tenure, placement.phase) =
                 (owner, placement.tenure.next(), phase);
             placement.retiring.take_if(|retiring| *retiring == owner);
+            placement.heir = None;
         });
     }
 
@@ -265,6 +266,7 @@ impl Leader {
                 let placement = self.placement(*shard);
                 placement.phase == Phase::Serving
                     && placement.retiring.is_none()
+                    && placement.heir.is_none()
                     && has_surplus(placement.owner)
                     && !self.plans.moves.contains_key(shard)
             };
@@ -297,7 +299,7 @@ impl Leader {
                 reached("coordinator: calls off a move");
                 self.plans.moves.remove(&shard);
                 self.plans.leaving_since.remove(&shard);
-                self.update(shard, |placement| placement.phase = Phase::Serving);
+                self.update(shard, |it| (it.phase, it.heir) = (Phase::Serving, None));
             }
             return;
         }
@@ -375,11 +377,11 @@ impl Leader {
         heard.state.as_ref().filter(|_| heard.revision >= keeper.admitted)
     }
 
-    fn placement(&self, shard: ShardId) -> &Placement {
+    pub(super) fn placement(&self, shard: ShardId) -> &Placement {
         &self.view.layout.shards[shard.index()]
     }
 
-    fn update(&mut self, shard: ShardId, change: impl FnOnce(&mut Placement)) {
+    pub(super) fn update(&mut self, shard: ShardId, change: impl FnOnce(&mut Placement)) {
         let mut placement = self.placement(shard).clone();
         change(&mut placement);
         self.decide(Change::Shard(shard, placement));

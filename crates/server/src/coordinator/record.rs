@@ -4,14 +4,14 @@ use std::sync::Arc;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tidemark_dpr::{Cut, Frontier, NodeId, Position, ShardId, Tenure, WorldLine};
+use tidemark_dpr::{Cut, Frontier, NodeId, Position, ShardId, WorldLine};
 use tidemark_wire::{
     Change, Copies, Layout, Node, Phase, Placement, Revision, Settings, TokenKey, View,
 };
 
 use super::{Contents, CoordinatorConfig, Swap};
 
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 const HEAD: &str = "head";
 const CUT: &str = "cut";
 const LAYOUT: &str = "layout";
@@ -60,8 +60,7 @@ impl Record {
                 (0..founders - 1).map(|step| owner + 1 + (shard.index() + step) % (founders - 1));
             let nodes = std::iter::once(owner).chain(others).take(config.settings.full_copies());
             let copies: Copies = nodes.map(|node| NodeId((node % founders) as u16)).collect();
-            let phase = Phase::Loading(Position::default());
-            Placement { owner: copies[0], tenure: Tenure(1), phase, copies, retiring: None }
+            Placement::new(copies, Phase::Loading(Position::default()))
         };
         let node =
             |&workers: &u16| Node { workers: vec![None; workers.into()], is_draining: false };

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{Now, Recovery, ShardId, Time};
-use tidemark_wire::{Change, Links, Message, Phase, Stage, WorkerId};
+use tidemark_wire::{Change, Heir, Links, Message, Phase, Placement, Stage, WorkerId};
 
 use super::leader::Leader;
 
@@ -181,14 +181,21 @@ impl Leader {
 
     /// A released shard has had everything committed, so it leaves service with no rollback.
     fn hand_over_released(&mut self, now: Time) {
-        let is_released = |shard: &ShardId| {
-            self.heard[shard.index()].state.as_ref().is_some_and(|s| s.stage == Stage::Released)
+        let released = |shard: ShardId| {
+            let stage = &self.heard[shard.index()].state.as_ref()?.stage;
+            matches!(stage, Stage::Released | Stage::Vacated).then(|| (shard, stage.clone()))
         };
-        for shard in self.in_service().filter(is_released).collect::<Vec<_>>() {
-            let placement = &self.view.layout.shards[shard.index()];
-            let next =
-                if let Phase::Leaving { to } = placement.phase { to } else { placement.owner };
-            self.assign(now, shard, next);
+        for (shard, stage) in self.in_service().filter_map(released).collect::<Vec<_>>() {
+            let &Placement { owner, phase, heir, .. } = self.placement(shard);
+            // Only once the files are closed, or two processes might write to one directory.
+            if let Some(Heir { index, .. }) = heir.filter(|_| stage == Stage::Vacated) {
+                reached("coordinator: shifts a shard to another worker");
+                self.update(shard, |placement| {
+                    placement.shifted.retain(|worker| worker.node != owner);
+                    placement.shifted.push(WorkerId { node: owner, index });
+                });
+            }
+            self.assign(now, shard, if let Phase::Leaving { to } = phase { to } else { owner });
         }
     }
 }

@@ -65,6 +65,9 @@ impl Leader {
                 let reasons = state.copies.iter().filter_map(copy_problem).collect::<Vec<_>>();
                 return Some(format!("loaded, and waiting for its copies: {}", reasons.join("; ")));
             }
+            (_, Phase::Leaving { to }) if to == placement.owner => {
+                return Some("shifting to a quieter worker".to_owned());
+            }
             (_, Phase::Leaving { to }) => return Some(format!("moving to node {to}")),
             (Some((state, Stage::Serving)), Phase::Serving) => state,
             (None, Phase::Serving) => return Some(format!("{worker} has not reported yet")),

@@ -133,6 +133,9 @@ fn coordinate(cluster: &Cluster, node: NodeId) -> Result<(), Failure> {
         settings: config.settings(),
         founders: (0..config.founders()).map(workers_on).collect(),
         is_store_shared: !config.etcd.is_empty(),
+        // A node's memory limit is shared evenly by its workers, so its shards must be too.
+        balance_above: Some(config.tuning.balance_above)
+            .filter(|&effort| effort > 0 && config.tuning.max_memory.is_none()),
         evict_stalled_after: Some(evict_stalled_after).filter(|after| !after.is_zero()),
         entropy: rand::random(),
     };

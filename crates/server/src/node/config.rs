@@ -104,6 +104,10 @@ pub struct Knobs {
     /// How long a shard's disks may stall before it is rolled back; 0 holds for ever
     #[arg(long, value_name = "MS", default_value_t = Knobs::default().evict_stalled_ms)]
     pub evict_stalled_ms: u64,
+    /// The effort a second (about 4 for a plain request) above which a worker's shards may be
+    /// shifted to quieter workers of its node; 0 for never. Ignored with --max-memory
+    #[arg(long, value_name = "EFFORT", default_value_t = Knobs::default().balance_above)]
+    pub balance_above: u64,
     /// The data that each node may hold before writes get OOM, such as 8GiB [default: no limit]
     #[arg(long, value_name = "SIZE")]
     #[serde(serialize_with = "exact_bytes", skip_serializing_if = "Option::is_none")]
@@ -126,6 +130,7 @@ impl Default for Knobs {
             session_ttl: Duration::from_secs(24 * 3600),
             lease_ms: 600,
             evict_stalled_ms: 4000,
+            balance_above: 1_000_000,
             max_memory: None,
             max_uncommitted_bytes: None,
             gateway_threads: None,

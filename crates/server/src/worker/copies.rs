@@ -38,7 +38,7 @@ impl Copies {
 impl Worker {
     pub(super) fn send_jobs(&mut self, now: Time) {
         let mut jobs = Vec::new();
-        for shard in self.shards.iter_mut() {
+        for shard in self.shards.iter_mut().filter(|shard| shard.may_use_files()) {
             let id = shard.id;
             jobs.extend(std::iter::from_fn(|| shard.writer.poll_job()).map(|job| (id, job)));
         }
@@ -118,7 +118,9 @@ impl Worker {
     ) {
         let me = self.config.worker;
         let Some(view) = self.admitted_view().filter(|view| {
-            shard.index() < view.settings.shards && view.layout.worker_on(me.node, shard) == me
+            shard.index() < view.settings.shards
+                && view.layout.worker_on(me.node, shard) == me
+                && self.shards.get(shard).is_none_or(|owned| owned.may_use_files())
         }) else {
             return self.close(now, link);
         };

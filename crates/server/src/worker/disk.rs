@@ -1,9 +1,10 @@
 //! The part of a worker that may block: one shard's directory, on a thread of its own.
 
+use tidemark_dpr::probe::reached;
 use tidemark_dpr::{Position, Receipts, ShardId, Tenure};
 use tidemark_log::{Ack, Footprint, Fs, Job, Replica};
 use tidemark_store::Store;
-use tidemark_wire::Link;
+use tidemark_wire::{Link, Revision};
 
 pub struct DiskTask {
     pub(super) cluster: u128,
@@ -22,6 +23,15 @@ pub(super) enum Work {
         position: Position,
         seed: u64,
     },
+    /// Loads a committed position from files that another worker owns, ready for a `Load`.
+    Rehearse {
+        position: Position,
+        seed: u64,
+    },
+    /// Drops what a rehearsal loaded.
+    Forget,
+    /// Leaves the files to another process.
+    LetGo(Revision),
     Discard,
 }
 
@@ -30,6 +40,8 @@ pub struct DiskDone(pub(super) Done);
 pub(super) enum Done {
     Acks { origin: Option<Link>, acks: Vec<Ack> },
     Load { tenure: Tenure, result: Result<Box<Recovered>, String> },
+    Rehearsal { position: Position, has_worked: bool },
+    LetGo(Revision),
 }
 
 pub(super) struct Recovered {
@@ -42,11 +54,12 @@ pub struct ShardDisk {
     /// Until the first task says whose directory this is.
     fs: Option<Box<dyn Fs>>,
     replica: Option<Replica>,
+    rehearsed: Option<(Position, Box<Recovered>)>,
 }
 
 impl ShardDisk {
     pub fn new(fs: Box<dyn Fs>) -> ShardDisk {
-        ShardDisk { fs: Some(fs), replica: None }
+        ShardDisk { fs: Some(fs), replica: None, rehearsed: None }
     }
 
     /// Does the tasks in order. Neighbouring jobs share one sync.
@@ -57,6 +70,10 @@ impl ShardDisk {
             let replica = self.replica.get_or_insert_with(|| {
                 Replica::new(self.fs.take().expect("taken once"), cluster, shard)
             });
+            let mut rehearsed = self.rehearsed.take();
+            if !matches!(work, Work::Load { .. }) && rehearsed.take().is_some() {
+                replica.let_go();
+            }
             match work {
                 Work::Job { origin, job } => {
                     let mut jobs = vec![job];
@@ -68,8 +85,24 @@ impl ShardDisk {
                     done.push(DiskDone(Done::Acks { origin, acks: replica.run(jobs) }));
                 }
                 Work::Load { tenure, position, seed } => {
-                    let result = recover(replica, position, seed);
+                    let finished =
+                        rehearsed.and_then(|(base, it)| it.finish(replica, base, position));
+                    let result = finished.map_or_else(|| recover(replica, position, seed), Ok);
                     done.push(DiskDone(Done::Load { tenure, result }));
+                }
+                Work::Rehearse { position, seed } => {
+                    let mut recovered = Recovered::new(seed);
+                    match replica.rehearse(position, &mut |payload| recovered.apply(payload)) {
+                        Ok(()) => self.rehearsed = Some((position, recovered)),
+                        Err(_) => replica.let_go(),
+                    }
+                    let has_worked = self.rehearsed.is_some();
+                    done.push(DiskDone(Done::Rehearsal { position, has_worked }));
+                }
+                Work::Forget => {}
+                Work::LetGo(revision) => {
+                    replica.let_go();
+                    done.push(DiskDone(Done::LetGo(revision)));
                 }
                 Work::Discard => {
                     if let Err(error) = replica.discard() {
@@ -82,16 +115,38 @@ impl ShardDisk {
     }
 }
 
-fn recover(replica: &mut Replica, position: Position, seed: u64) -> Result<Box<Recovered>, String> {
-    let (mut store, mut receipts) = (Store::new(seed), Receipts::default());
-    let mut apply = |payload: &[u8]| {
+impl Recovered {
+    fn new(seed: u64) -> Box<Recovered> {
+        let (store, receipts, footprint) =
+            (Store::new(seed), Receipts::default(), Footprint::default());
+        Box::new(Recovered { store, receipts, footprint })
+    }
+
+    fn apply(&mut self, payload: &[u8]) -> Result<(), String> {
         let (effects, entries) = unpack(payload).ok_or("a payload is cut short")?;
-        store.apply(effects).map_err(|error| error.to_string())?;
-        drop(store.take_garbage());
-        receipts.apply(entries).map_err(|error| error.to_string())
-    };
-    let footprint = replica.load(position, &mut apply).map_err(|error| error.to_string())?;
-    Ok(Box::new(Recovered { store, receipts, footprint }))
+        self.store.apply(effects).map_err(|error| error.to_string())?;
+        drop(self.store.take_garbage());
+        self.receipts.apply(entries).map_err(|error| error.to_string())
+    }
+
+    /// Brings what was rehearsed from `base` to `target`, unless the log between has been pruned.
+    fn finish(
+        mut self: Box<Self>,
+        replica: &mut Replica,
+        base: Position,
+        target: Position,
+    ) -> Option<Box<Self>> {
+        self.footprint = replica.load_after(base, target, &mut |it| self.apply(it)).ok()?;
+        reached("worker: finishes a load that it has rehearsed");
+        Some(self)
+    }
+}
+
+fn recover(replica: &mut Replica, position: Position, seed: u64) -> Result<Box<Recovered>, String> {
+    let mut recovered = Recovered::new(seed);
+    let footprint = replica.load(position, &mut |payload| recovered.apply(payload));
+    recovered.footprint = footprint.map_err(|error| error.to_string())?;
+    Ok(recovered)
 }
 
 /// A log block or a snapshot chunk: the store's effects, then receipts, then the receipts' length.

@@ -8,6 +8,7 @@ mod compaction;
 mod copies;
 mod disk;
 mod ownership;
+mod rehearsals;
 mod requests;
 mod run;
 mod scrubbing;
@@ -31,6 +32,7 @@ use self::compaction::Compactor;
 use self::copies::Copies;
 pub use self::disk::{DiskDone, DiskTask, ShardDisk};
 use self::ownership::Load;
+use self::rehearsals::Rehearsals;
 pub use self::run::{WorkerError, WorkerOptions, run};
 use self::scrubbing::Scrubber;
 use self::shard::{Shard, Shards};
@@ -94,6 +96,13 @@ pub struct WorkerConfig {
     pub tuning: Tuning,
 }
 
+impl WorkerConfig {
+    /// Keys the shard's hash tables.
+    fn seed_for(&self, shard: ShardId) -> u64 {
+        self.member.incarnation.0 ^ u64::from(shard.0)
+    }
+}
+
 /// Why a worker has finished.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Exit {
@@ -121,6 +130,7 @@ pub struct Worker {
     subscribers: Subscribers,
     shards: Shards,
     loads: BTreeMap<ShardId, Load>,
+    rehearsals: Rehearsals,
     copies: Copies,
     compactor: Compactor,
     scrubber: Scrubber,
@@ -150,6 +160,7 @@ impl Worker {
             subscribers: Subscribers::default(),
             shards: Shards::default(),
             loads: BTreeMap::new(),
+            rehearsals: Rehearsals::default(),
             copies: Copies::new(&config.on_disk),
             compactor: Compactor::default(),
             scrubber: Scrubber::new(now.time + config.tuning.scrub_every),
@@ -181,6 +192,10 @@ impl Worker {
         match done.0 {
             disk::Done::Acks { origin, acks } => self.forward_acks(now.time, shard, origin, acks),
             disk::Done::Load { tenure, result } => self.finish_load(now, shard, tenure, result),
+            disk::Done::Rehearsal { position, has_worked } => {
+                self.finish_rehearsal(shard, position, has_worked);
+            }
+            disk::Done::LetGo(revision) => self.finish_vacating(shard, revision),
         }
         self.tend_at = now.time;
     }

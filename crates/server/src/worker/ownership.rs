@@ -5,7 +5,7 @@ use std::time::Duration;
 use tidemark_dpr::probe::reached;
 use tidemark_dpr::{Now, Position, ShardId, Tenure, Time, Versions};
 use tidemark_log::Writer;
-use tidemark_wire::{Feed, Phase, Placement, ShardState, Stage, View};
+use tidemark_wire::{Feed, Phase, Placement, Revision, ShardState, Stage, View};
 
 use super::Worker;
 use super::disk::{DiskTask, Recovered, Work};
@@ -111,6 +111,7 @@ impl Worker {
                 });
             }
         }
+        self.follow_heirs();
         self.follow_keepers(now);
         self.uplink.send_states_soon();
     }
@@ -119,7 +120,7 @@ impl Worker {
         let Some(view) = &self.view else { return };
         for (&shard, load) in &mut self.loads {
             if load.start_at.take_if(|at| *at <= now).is_some() {
-                let seed = self.config.member.incarnation.0 ^ u64::from(shard.0);
+                let seed = self.config.seed_for(shard);
                 let work = Work::Load { tenure: load.tenure, position: load.position, seed };
                 self.disk.push_back((shard, DiskTask { cluster: view.cluster, shard, work }));
                 self.copies.note_files(shard, view.revision);
@@ -164,7 +165,7 @@ impl Worker {
 
     /// Moves on the shards that were waiting for their copies or for the cut.
     pub(super) fn update_stages(&mut self) {
-        let is_stopping = self.stop_at.is_some();
+        let (Some(view), is_stopping) = (&self.view, self.stop_at.is_some()) else { return };
         for shard in self.shards.iter_mut() {
             let committed = shard.versions.committed_position();
             let is_committed = shard.versions.oldest_uncommitted().is_none();
@@ -174,7 +175,15 @@ impl Worker {
                 Duty::Serving | Duty::Leaving { .. } if is_stopping && is_committed => {
                     Duty::Released
                 }
-                Duty::Leaving { to } if is_committed && shard.writer.holds(to, committed) => {
+                Duty::Leaving { to } if !(is_committed && shard.writer.holds(to, committed)) => {
+                    continue;
+                }
+                Duty::Leaving { to } if to == self.config.worker.node => {
+                    let (cluster, work) = (view.cluster, Work::LetGo(view.revision));
+                    self.disk.push_back((shard.id, DiskTask { cluster, shard: shard.id, work }));
+                    Duty::Vacating(view.revision)
+                }
+                Duty::Leaving { .. } => {
                     reached("worker: releases a shard that is moving");
                     Duty::Released
                 }
@@ -183,12 +192,22 @@ impl Worker {
             self.uplink.send_states_soon();
         }
     }
+
+    /// The disk has closed a shard's files, as it was asked to under the view of `revision`.
+    pub(super) fn finish_vacating(&mut self, id: ShardId, revision: Revision) {
+        if let Some(shard) = self.shards.get_mut(id).filter(|s| s.duty == Duty::Vacating(revision))
+        {
+            shard.duty = Duty::Vacated;
+            self.uplink.send_states_soon();
+        }
+    }
 }
 
 /// Brings a loaded shard in line with its placement, which is of the same tenure.
 fn place(shard: &mut Shard, placement: &Placement, now: Time) {
     shard.duty = match (shard.duty, placement.phase) {
-        (duty @ Duty::Released, _) | (duty, Phase::Loading(_)) => duty,
+        (duty @ (Duty::Released | Duty::Vacated), _) | (duty, Phase::Loading(_)) => duty,
+        (duty @ Duty::Vacating(_), Phase::Leaving { to }) if to == placement.owner => duty,
         (_, Phase::Serving) => Duty::Serving,
         (_, Phase::Leaving { to }) => Duty::Leaving { to },
     };

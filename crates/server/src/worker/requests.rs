@@ -57,6 +57,7 @@ struct Pending<'a> {
     run: Run<'a>,
     /// The next stage of prefetching.
     hint: Hint,
+    prefetches: u8,
 }
 
 type Batch<'a> = SmallVec<[Pending<'a>; BATCH]>;
@@ -119,7 +120,7 @@ impl Worker {
                     shard.receipts.prefetch(client, request.slot);
                 }
                 let hint = shard.store.hint(run.first);
-                batch.push(Pending { link, client, request, run, hint });
+                batch.push(Pending { link, client, request, run, hint, prefetches: 0 });
             }
             Err(error) => self.reject(link, &request, &error.to_string()),
         }
@@ -163,11 +164,13 @@ impl Worker {
     fn prefetch(&self, pending: &mut Pending) -> bool {
         let shard = self.shards.get(pending.request.shard);
         let next = shard.and_then(|shard| shard.store.prefetch(pending.hint));
+        pending.prefetches = pending.prefetches.saturating_add(1);
         next.map(|hint| pending.hint = hint).is_some()
     }
 
     #[inline]
-    fn answer(&mut self, now: Now, Pending { link, client, request, run, .. }: &Pending) {
+    fn answer(&mut self, now: Now, pending: &Pending) {
+        let Pending { link, client, request, run, prefetches, .. } = pending;
         let may_answer = self.is_open_for_work() && self.uplink.has_lease(now.time);
         let view = self.view.as_ref().expect("a shard is loaded only under a view");
         let (tuning, out) = (&self.config.tuning, self.links.out(*link));
@@ -189,7 +192,9 @@ impl Worker {
                 out.extend_from_slice(b"the request depends on a version that cannot exist");
                 return Outcome::Invalid;
             }
+            let start = out.len();
             let outcome = shard.execute(now, *client, request, run, self.is_out_of_memory, out);
+            shard.effort.add(*prefetches, request.commands.len() + out.len() - start);
             if shard.versions.open() > self.highest {
                 (self.highest, self.tend_at) = (shard.versions.open(), now.time);
             } else if let Some(due) = shard.versions.seal_due(tuning.checkpoint) {

@@ -9,10 +9,11 @@ use tidemark_dpr::{
 };
 use tidemark_log::{CopyState, Writer};
 use tidemark_store::{Changes, Command, Reply, Store, Undo};
-use tidemark_wire::{MAX_FRAME_BYTES, Outcome, Request, ShardState, Stage};
+use tidemark_wire::{MAX_FRAME_BYTES, Outcome, Request, Revision, ShardState, Stage};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::disk::{Recovered, pack};
+use super::rehearsals::Effort;
 use super::requests::Run;
 use super::taps::Tap;
 
@@ -32,8 +33,13 @@ pub(super) enum Duty {
     Leaving {
         to: NodeId,
     },
+    /// Leaving for another worker of this node, and waiting for the disk to close the files. It
+    /// asked under the view of this revision.
+    Vacating(Revision),
     /// It will never run another operation in this tenure.
     Released,
+    /// Released, and this process will not touch its files again in this tenure.
+    Vacated,
 }
 
 /// A copy that has stopped counting, and the last position that it may have vouched for.
@@ -54,6 +60,7 @@ pub(super) struct Shard {
     pub writer: Writer,
     pub retiring: Option<Retiring>,
     pub tap: Option<Tap>,
+    pub effort: Effort,
     /// What the open version has done to the store.
     changes: Changes,
     /// The replies that the open version has put in receipts, which are logged too.
@@ -82,6 +89,7 @@ impl Shard {
             writer,
             retiring: None,
             tap: None,
+            effort: Effort::default(),
             changes,
             receipt_bytes: 0,
             operations: 0,
@@ -96,7 +104,11 @@ impl Shard {
 
     /// Whether the cut waits for this shard's reports.
     pub fn is_in_service(&self) -> bool {
-        matches!(self.duty, Duty::Serving | Duty::Leaving { .. })
+        matches!(self.duty, Duty::Serving | Duty::Leaving { .. } | Duty::Vacating(_))
+    }
+
+    pub fn may_use_files(&self) -> bool {
+        !matches!(self.duty, Duty::Vacating(_) | Duty::Vacated)
     }
 
     pub fn is_loaded_only(&self) -> bool {
@@ -259,7 +271,8 @@ impl Shard {
             stage: match self.duty {
                 Duty::AwaitingCopies => Stage::Loading,
                 Duty::Loaded => Stage::Loaded,
-                Duty::Serving | Duty::Leaving { .. } => Stage::Serving,
+                Duty::Serving | Duty::Leaving { .. } | Duty::Vacating(_) => Stage::Serving,
+                Duty::Vacated => Stage::Vacated,
                 Duty::Released => Stage::Released,
             },
             version: self.versions.open(),
@@ -273,6 +286,7 @@ impl Shard {
             disk_bytes: footprint.snapshot_bytes + footprint.log_bytes,
             operations: self.operations,
             undone_operations: self.undone_operations,
+            effort_per_s: self.effort.per_s(),
         }
     }
 }

@@ -111,13 +111,8 @@ impl Rig {
 }
 
 fn founded(member: Member) -> View {
-    let placement = Placement {
-        owner: NodeId(0),
-        tenure: Tenure(1),
-        phase: Phase::Loading(Position::default()),
-        copies: [NodeId(0)].into_iter().collect(),
-        retiring: None,
-    };
+    let placement =
+        Placement::new([NodeId(0)].into_iter().collect(), Phase::Loading(Position::default()));
     let node = Node { workers: vec![Some(member)], is_draining: false };
     let second = Duration::from_secs(1);
     View {

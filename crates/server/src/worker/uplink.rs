@@ -249,6 +249,8 @@ impl Worker {
         let are_states_due = now >= uplink.states_at;
         if are_states_due {
             let full_copies = view.settings.full_copies();
+            self.shards.iter_mut().for_each(|shard| shard.effort.review(now, shard.is_serving()));
+            pulse.rehearsed = Some(self.rehearsals.outcomes());
             pulse.states.extend(self.shards.iter().map(|shard| shard.state(now, full_copies)));
             pulse.states.extend(self.loads.iter().map(|(&shard, load)| load.state(shard)));
             uplink.states_at = now + STATES_EVERY;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_client::Core;
-use tidemark_dpr::{Frontier, Incarnation, NodeId, Now, Recovery, Tenure, Time, WallTime};
+use tidemark_dpr::{Frontier, Incarnation, NodeId, Now, Recovery, Time, WallTime};
 use tidemark_server::gateway::{ConnectionId, Gateway, GatewayConfig};
 use tidemark_store::{Command, Reply};
 use tidemark_wire::{
@@ -214,8 +214,7 @@ fn address() -> SocketAddr {
 
 fn first_view() -> View {
     let (owner, member) = (NodeId(0), Member { address: address(), incarnation: Incarnation(1) });
-    let (tenure, phase, copies) = (Tenure(1), Phase::Serving, [owner].into_iter().collect());
-    let shards = vec![Placement { owner, tenure, phase, copies, retiring: None }; SHARDS];
+    let shards = vec![Placement::new([owner].into_iter().collect(), Phase::Serving); SHARDS];
     let nodes = BTreeMap::from([(owner, Node { workers: vec![Some(member)], is_draining: false })]);
     let minute = Duration::from_secs(60);
     View {

@@ -89,6 +89,9 @@ struct Shape {
     copies: usize,
     #[arg(long, value_name = "MS")]
     checkpoint_ms: Option<u64>,
+    /// As for `up`. A low one makes shards shift between a node's workers
+    #[arg(long, value_name = "EFFORT")]
+    balance_above: Option<u64>,
     /// Start three etcd members for the coordinators' store
     #[arg(long)]
     etcd: bool,

@@ -102,6 +102,7 @@ fn cluster_with(
         settings,
         coordinators,
         evict_stalled_after: None,
+        balance_above: None,
         has_wild_clocks: false,
         has_night: false,
         op_timeout: Duration::from_secs(5),

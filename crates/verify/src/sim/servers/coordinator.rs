@@ -28,6 +28,7 @@ impl CoordinatorProcess {
             settings: env.shape.settings.clone(),
             founders: env.shape.founders.clone(),
             is_store_shared: env.shape.coordinators > 1,
+            balance_above: env.shape.balance_above,
             evict_stalled_after: env.shape.evict_stalled_after,
             entropy: std::array::from_fn(|_| env.dice.bits() as u8),
         };
