@@ -117,9 +117,7 @@ impl Worker {
                 batch.push((shard, command));
             }
             while !hints.is_empty() {
-                hints.retain_mut(|(shard, hint)| {
-                    self.stores[*shard].0.prefetch(*hint).map(|next| *hint = next).is_some()
-                });
+                hints.retain_mut(|(shard, hint)| self.stores[*shard].0.prefetch(hint));
             }
             replies.clear();
             for (shard, command) in batch.drain(..) {
@@ -168,7 +166,8 @@ fn load(worker: &mut Worker, players: &mut Players) {
         sizes.flat_map(|(board, &size)| (0..size).map(move |n| (board, n))).collect();
     let members = worker.load(places.len(), |n, requests| {
         let (board, place) = places[n];
-        requests.push(board, &format!("zadd board:{{{board}}} 0 {}", players.member(board, place)));
+        let (score, member) = (players.rng.random_range(0..1024), players.member(board, place));
+        requests.push(board, &format!("zadd board:{{{board}}} {score} {member}"));
     });
     println!("bytes a player, resident (estimated): keys {} ({})", keys.0, keys.1);
     println!("                                      board {} ({})", members.0, members.1);

@@ -4,10 +4,12 @@
 //!
 //! A command on one member of a sorted set goes deeper. Sorted sets are few and their keys stay
 //! cached, so its stages fetch the member's slot, the member, its leaf's parent, and then level by
-//! level the way to the place that it will move to.
+//! level the way to the place that it will move to. The last stage leaves a note of that place, and
+//! the command need not search for it again.
 
 use crate::command::Command;
-use crate::data::{Collection, Entry, Handle, Node, Score, Scored, Table, Zset, parse_int};
+use crate::data::{Collection, Entry, Handle, Node, Score, Scored, Table, Text, Zset, parse_int};
+use crate::keyspace::Keyspace;
 
 /// How a command uses one member of a sorted set.
 #[derive(Clone, Copy, Debug, Default)]
@@ -16,6 +18,8 @@ pub(crate) enum Reach {
     Key,
     /// `key member`
     Member,
+    /// `key member`, and all its neighbours.
+    Rank,
     /// `key score member`
     NewScore,
     /// `key amount member`
@@ -28,18 +32,23 @@ pub struct Hint {
     key: u64,
     next: Stage,
     reach: Reach,
+    /// The member's hash, its [prefix](Text::prefix), and where it is once that is known.
+    member: u64,
+    prefix: u64,
+    handle: Option<Handle>,
     /// The score or the amount, if it is a whole number.
     number: f64,
 }
 
+/// What to prefetch next.
 #[derive(Clone, Copy, Debug, Default)]
 enum Stage {
     #[default]
     Entry,
-    /// The member that has this hash.
-    Member(u64),
-    /// The way to the member's new place, from a node or from the root.
-    Descent(Handle, Option<Node>),
+    Member,
+    Parent,
+    /// The way on from this node to the member's new place.
+    Descent(Node),
 }
 
 impl Hint {
@@ -49,7 +58,7 @@ impl Hint {
         let key = table.key(args.next().unwrap_or_default()).hash;
         let number = match reach {
             Reach::Key => return Self::of_key(table, key),
-            Reach::Member => None,
+            Reach::Member | Reach::Rank => None,
             Reach::NewScore | Reach::AddedScore => args.next().and_then(parse_int),
         };
         let member = args.next().unwrap_or_default();
@@ -71,46 +80,61 @@ impl Hint {
         number: f64,
     ) -> Hint {
         let Some(zset) = likely_zset(table, key) else { return Hint::default() };
-        let member = table.key(member).hash;
+        let (prefix, member) = (Text::prefix_of(member), table.key(member).hash);
         zset.prefetch_slot(member);
-        Hint { key, next: Stage::Member(member), reach, number }
+        Hint { key, next: Stage::Member, reach, member, prefix, handle: None, number }
     }
 
     /// Prefetches the next stage, and returns whether there is another.
     #[inline]
-    pub(crate) fn advance(&mut self, table: &Table<Entry>) -> bool {
+    pub(crate) fn advance(&mut self, keyspace: &Keyspace) -> bool {
         if let Stage::Entry = self.next {
-            table.prefetch_item(self.key);
+            keyspace.table().prefetch_item(self.key);
             return false;
         }
-        self.advance_in_zset(table).map(|next| self.next = next).is_some()
+        self.advance_in_zset(keyspace).map(|next| self.next = next).is_some()
     }
 
-    fn advance_in_zset(&self, table: &Table<Entry>) -> Option<Stage> {
-        let zset = likely_zset(table, self.key)?;
-        match self.next {
-            Stage::Entry => None,
-            Stage::Member(hash) => {
-                let handle = zset.likely(hash)?;
-                zset.tree().prefetch_item(handle);
-                Some(Stage::Descent(handle, None))
+    fn advance_in_zset(&mut self, keyspace: &Keyspace) -> Option<Stage> {
+        let zset = likely_zset(keyspace.table(), self.key)?;
+        let tree = zset.tree();
+        let from = match self.next {
+            Stage::Entry => return None,
+            Stage::Member => {
+                self.handle = zset.likely(self.member);
+                if let Some(handle) = self.handle {
+                    match self.reach {
+                        Reach::Rank => tree.prefetch_leaf(handle),
+                        _ => tree.prefetch_item(handle),
+                    }
+                    return Some(Stage::Parent);
+                }
+                None
             }
-            Stage::Descent(handle, from) => {
-                let item = zset.tree().prefetch_climb(handle)?;
-                let score = Score::new(match self.reach {
-                    Reach::NewScore => self.number,
-                    Reach::AddedScore => self.number + item.score.get(),
-                    Reach::Key | Reach::Member => return None,
-                })?;
-                let node =
-                    zset.tree().scout(from, &Scored { score, member: item.member.clone() })?;
-                Some(Stage::Descent(handle, Some(node)))
+            Stage::Parent => {
+                let item = tree.prefetch_climb(self.handle?)?;
+                if let Reach::AddedScore = self.reach {
+                    self.number += item.score.get();
+                }
+                None
             }
-        }
+            Stage::Descent(node) => {
+                if let Some(lead) = node.lead() {
+                    tree.prefetch_vacancy(lead);
+                    keyspace.leads().of(self.member).set(lead);
+                    return None;
+                }
+                Some(node)
+            }
+        };
+        let (Reach::NewScore | Reach::AddedScore) = self.reach else { return None };
+        let score = Score::new(self.number)?;
+        let whole = || Some(Scored { score, member: tree.peek(self.handle?)?.member.clone() });
+        tree.scout(from, score.digest(self.prefix), whole).map(Stage::Descent)
     }
 }
 
-#[inline]
+#[inline(always)]
 fn likely_zset(table: &Table<Entry>, hash: u64) -> Option<&Zset> {
     match table.find_by(hash, |_| true)?.1.collection()? {
         Collection::Zset(zset) => Some(zset),

@@ -6,8 +6,8 @@
 //! the collection may only look empty; a command that really empties one says `Delete` as well.
 
 use crate::data::{
-    Collection, Deadline, Entry, FieldTable, Key, Kind, Packed, Place, Scalar, Spares, Table,
-    Timers, Value,
+    Collection, Deadline, Entry, FieldTable, Key, Kind, Leads, Packed, Place, Scalar, Score,
+    Spares, Table, Timers, Value,
 };
 use crate::effect::Effect;
 
@@ -41,6 +41,7 @@ pub struct Keyspace {
     table: Table<Entry>,
     timers: Timers,
     spares: Spares,
+    leads: Leads,
     entry_bytes: usize,
 }
 
@@ -50,6 +51,7 @@ impl Keyspace {
             table: Table::new(seed),
             timers: Timers::default(),
             spares: Spares::default(),
+            leads: Leads::default(),
             entry_bytes: 0,
         }
     }
@@ -62,6 +64,11 @@ impl Keyspace {
     #[inline]
     pub fn timers(&self) -> &Timers {
         &self.timers
+    }
+
+    #[inline]
+    pub fn leads(&self) -> &Leads {
+        &self.leads
     }
 
     pub fn memory_bytes(&self) -> usize {
@@ -81,13 +88,7 @@ impl Keyspace {
             Effect::Open(kind) => self.edit(key, kind, true, past, |_, _| {}),
             Effect::Expire(deadline) => self.expire(key, deadline, past),
             Effect::Field(kind, name, value) => self.field(key, kind, name, value, past),
-            Effect::Score(member, score) => {
-                self.edit(key, Kind::Zset, score.is_some(), past, |entry, past| {
-                    if let Some(Collection::Zset(zset)) = entry.collection_mut() {
-                        past.record(key.name, Effect::Score(member, zset.assign(member, score)));
-                    }
-                });
-            }
+            Effect::Score(member, score) => self.score(key, member, score, past),
             Effect::Element(index, element) => {
                 self.edit(key, Kind::List, element.is_some(), past, |entry, past| {
                     if let Some(Collection::List(list)) = entry.collection_mut() {
@@ -180,15 +181,29 @@ impl Keyspace {
         past: &mut P,
         change: impl FnOnce(&mut Entry, &mut P),
     ) {
-        let place = match self.table.find(key) {
-            Some((place, entry)) if entry.kind() == kind => place,
-            _ if create => self.create(key, kind, past),
-            _ => return,
-        };
+        let Some(place) = self.open(key, kind, create, past) else { return };
         let entry = self.table.at(place);
         self.entry_bytes -= entry.memory_bytes();
         change(entry, past);
         self.entry_bytes += entry.memory_bytes();
+    }
+
+    #[inline(always)]
+    fn open(&mut self, key: Key, kind: Kind, create: bool, past: &mut impl Past) -> Option<Place> {
+        match self.table.find(key) {
+            Some((place, entry)) if entry.kind() == kind => Some(place),
+            _ => create.then(|| self.create(key, kind, past)),
+        }
+    }
+
+    #[inline(always)]
+    fn score(&mut self, key: Key, member: &[u8], score: Option<Score>, past: &mut impl Past) {
+        let Some(place) = self.open(key, Kind::Zset, score.is_some(), past) else { return };
+        if let Some(Collection::Zset(zset)) = self.table.at(place).collection_mut() {
+            self.entry_bytes -= zset.memory_bytes();
+            past.record(key.name, Effect::Score(member, zset.assign(member, score, &self.leads)));
+            self.entry_bytes += zset.memory_bytes();
+        }
     }
 
     #[inline(never)]

@@ -67,11 +67,11 @@ impl Store {
         Hint::of_command(self.keyspace.table(), command)
     }
 
-    /// The next stage of prefetching. For a sorted set it returns a hint for yet another stage, so
+    /// The next stage of prefetching. Returns whether there is yet another, as for a sorted set, so
     /// go round the batch again until none is left.
     #[inline]
-    pub fn prefetch(&self, mut hint: Hint) -> Option<Hint> {
-        hint.advance(self.keyspace.table()).then_some(hint)
+    pub fn prefetch(&self, hint: &mut Hint) -> bool {
+        hint.advance(&self.keyspace)
     }
 
     /// Reverses the newest changes that have not been reversed yet. A snapshot that is under way
@@ -96,6 +96,9 @@ impl Store {
                     Effect::Score(member, Some(score)) => {
                         Hint::of_member(table, key.hash, member, Reach::NewScore, score.get())
                     }
+                    Effect::Score(member, None) => {
+                        Hint::of_member(table, key.hash, member, Reach::Member, 0.0)
+                    }
                     _ => Hint::of_key(table, key.hash),
                 });
                 batch.push((key, effect));
@@ -104,7 +107,7 @@ impl Store {
                 return Ok(());
             }
             while !hints.is_empty() {
-                hints.retain_mut(|hint| hint.advance(table));
+                hints.retain_mut(|hint| hint.advance(&self.keyspace));
             }
             for (key, effect) in batch.drain(..) {
                 self.keyspace.apply(key, effect, &mut self.garbage);

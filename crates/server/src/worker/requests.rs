@@ -163,9 +163,8 @@ impl Worker {
     #[inline]
     fn prefetch(&self, pending: &mut Pending) -> bool {
         let shard = self.shards.get(pending.request.shard);
-        let next = shard.and_then(|shard| shard.store.prefetch(pending.hint));
         pending.prefetches = pending.prefetches.saturating_add(1);
-        next.map(|hint| pending.hint = hint).is_some()
+        shard.is_some_and(|shard| shard.store.prefetch(&mut pending.hint))
     }
 
     #[inline]

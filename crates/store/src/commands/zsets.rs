@@ -31,13 +31,13 @@ pub const FAMILY: Family = Family {
             Ok(out.count(zset(db, &mut args)?.map_or(0, Zset::len)))
         })
         .doc("key", "Counts members."),
-        read("zscore", 3, zscore).doc("key member", "Returns a score."),
+        read("zscore", 3, zscore).reach(Reach::Member).doc("key member", "Returns a score."),
         read("zmscore", -3, zmscore).doc("key member…", "Returns several scores."),
         read("zrank", 3, |db, args, out| rank(db, args, out, false))
-            .reach(Reach::Member)
+            .reach(Reach::Rank)
             .doc("key member", "Returns a member's place, from the lowest score."),
         read("zrevrank", 3, |db, args, out| rank(db, args, out, true))
-            .reach(Reach::Member)
+            .reach(Reach::Rank)
             .doc("key member", "Returns a member's place, from the highest score."),
         write("zpopmin", -2, |db, args, out| pop(db, args, out, false))
             .doc("key [count]", "Takes the members with the lowest scores."),

@@ -27,7 +27,7 @@ pub use text::Text;
 pub use tidemark_dpr::cache::prefetch_bytes as prefetch;
 pub use timers::{Deadline, Timers};
 pub use tree::{Handle, Node};
-pub use zset::Zset;
+pub use zset::{Leads, Zset};
 
 /// The longest string or command. A snapshot carries a string whole, so it must fit well in a frame.
 pub const MAX_STRING_BYTES: usize = 64 << 20;

@@ -17,6 +17,12 @@ impl Score {
     pub fn get(self) -> f64 {
         f64::from_bits(if self.0 >> 63 == 1 { self.0 & !(1 << 63) } else { !self.0 })
     }
+
+    /// The [digest](Scored::digest) of an item with this score, whose member has this prefix.
+    #[inline(always)]
+    pub fn digest(self, prefix: u64) -> u128 {
+        u128::from(self.0) << 64 | u128::from(prefix)
+    }
 }
 
 #[derive(Clone)]
@@ -32,7 +38,7 @@ impl Scored {
     /// The score and the start of the member. Items whose digests differ sort as those do.
     #[inline(always)]
     pub fn digest(&self) -> u128 {
-        u128::from(self.score.0) << 64 | u128::from(self.member.prefix())
+        self.score.digest(self.member.prefix())
     }
 
     /// Whether this sorts strictly before `other`.

@@ -12,11 +12,13 @@ use super::{Entry, prefetch};
 
 /// A segment splits rather than grow past this many items, which bounds the longest pause.
 const SEGMENT_ITEMS: usize = if cfg!(test) { 12 } else { 1024 };
-const MAX_DEPTH: u8 = 24;
 /// How many slots ahead a walk prefetches.
 const LOOK_AHEAD: usize = 16;
 
 pub trait Slot {
+    /// How many top bits of a hash may choose a segment. After that, segments just grow.
+    const MAX_DEPTH: u8 = 24;
+
     fn tag(&self) -> u16;
     /// The top half of the item's hash under this seed. Needed only when a segment splits.
     fn top_of_hash(&self, seed: u64) -> u32;
@@ -156,7 +158,7 @@ impl<T: Slot> Table<T> {
                 self.len += 1;
                 return Place { segment: index as u32, slot: slot as u32 };
             }
-            if segment.len as usize >= SEGMENT_ITEMS && segment.depth < MAX_DEPTH {
+            if segment.len as usize >= SEGMENT_ITEMS && segment.depth < T::MAX_DEPTH {
                 self.split(hash);
             } else {
                 self.refit(index);

@@ -43,12 +43,28 @@ impl Text {
         if let Text::Long(_, whole) = self { whole.memory_bytes() } else { 0 }
     }
 
-    /// The first seven bytes, padded with zeros, as a number that sorts as they do.
+    /// The first seven bytes and then a zero, padded with zeros, as a number that sorts as they do.
     #[inline(always)]
     pub fn prefix(&self) -> u64 {
-        let (Text::Short([a, b, c, d, e, f, g, ..]) | Text::Long([a, b, c, d, e, f, g], _)) = *self;
-        u64::from(u32::from_be_bytes([a, b, c, d])) << 32
-            | u64::from(u32::from_be_bytes([d, e, f, g]))
+        match *self {
+            Text::Short([a, b, c, d, e, f, g, h, ..]) => {
+                u64::from_be_bytes([a, b, c, d, e, f, g, h]) & !0xff
+            }
+            Text::Long([a, b, c, d, e, f, g], _) => u64::from_be_bytes([a, b, c, d, e, f, g, 0]),
+        }
+    }
+
+    /// The [`prefix`](Self::prefix) that a text of these bytes would have.
+    #[inline(always)]
+    pub fn prefix_of(bytes: &[u8]) -> u64 {
+        match (bytes.first_chunk(), bytes.first_chunk(), bytes.last_chunk()) {
+            (Some(&eight), ..) => u64::from_be_bytes(eight) & !0xff,
+            (_, Some(&head), Some(&tail)) => {
+                u64::from(u32::from_be_bytes(head)) << 32
+                    | u64::from(u32::from_be_bytes(tail)) << (64 - 8 * bytes.len())
+            }
+            _ => bytes.iter().rfold(0, |rest, &byte| rest >> 8 | u64::from(byte) << 56),
+        }
     }
 
     #[inline]

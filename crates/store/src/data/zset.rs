@@ -1,20 +1,26 @@
 //! A sorted set: a [`Tree`] of members in order of score, then name, and a table that finds a
 //! member's place in the tree from its name.
 
+use std::cell::Cell;
 use std::ops::Range;
 
 use super::table::Slot;
-use super::tree::{Handle, Tree};
+use super::tree::{Handle, Lead, Moved, Tree};
 use super::{Key, Place, Score, Scored, Table, Text, same};
+
+/// Enough that the members of one batch of commands seldom share a lead.
+const LEADS: usize = 256;
 
 /// The name is in the tree, so the slot keeps all of the hash that the table uses.
 struct Member {
     handle: Handle,
-    top: u32,
+    top: u16,
     tag: u16,
 }
 
 impl Slot for Member {
+    const MAX_DEPTH: u8 = 16;
+
     #[inline]
     fn tag(&self) -> u16 {
         self.tag
@@ -22,7 +28,29 @@ impl Slot for Member {
 
     #[inline]
     fn top_of_hash(&self, _: u64) -> u32 {
-        self.top
+        u32::from(self.top) << 16
+    }
+}
+
+#[inline(always)]
+fn top_of(hash: u64) -> u16 {
+    (hash >> 48) as u16
+}
+
+/// Where prefetching last found that a member is going, by the member's hash. All the sorted sets
+/// of a store share one.
+pub struct Leads(Box<[Cell<Lead>; LEADS]>);
+
+impl Default for Leads {
+    fn default() -> Leads {
+        Leads(Box::new(std::array::from_fn(|_| Cell::default())))
+    }
+}
+
+impl Leads {
+    #[inline(always)]
+    pub fn of(&self, member_hash: u64) -> &Cell<Lead> {
+        &self.0[member_hash as usize % LEADS]
     }
 }
 
@@ -50,7 +78,7 @@ impl Zset {
     #[inline(always)]
     fn find(&self, key: Key) -> Option<(Place, Handle)> {
         let named = |member: &Member| {
-            member.top == key.top()
+            member.top == top_of(key.hash)
                 && same(self.order.get(member.handle).member.as_bytes(), key.name)
         };
         self.members.find_by(key.hash, named).map(|(place, member)| (place, member.handle))
@@ -86,26 +114,25 @@ impl Zset {
     }
 
     /// Sets a member's score or removes the member, and returns the score that it had.
-    pub fn assign(&mut self, name: &[u8], score: Option<Score>) -> Option<Score> {
+    pub fn assign(&mut self, name: &[u8], score: Option<Score>, leads: &Leads) -> Option<Score> {
         let key = self.members.key(name);
+        let lead = leads.of(key.hash).get();
         let Some((place, handle)) = self.find(key) else {
-            let item = Scored { score: score?, member: Text::new(name) };
-            self.heap_bytes += item.member.heap_bytes();
-            let handle = self.plant(item);
-            self.members.insert(key.hash, Member { handle, top: key.top(), tag: key.tag() });
+            self.add(key, score?, lead);
             return None;
         };
         let old = self.order.get(handle).score;
         if score == Some(old) {
             return score;
         }
-        let stragglers = self.order.stragglers(handle);
-        let member = self.uproot(place).member;
-        if !stragglers.is_empty() {
-            self.rehome(&stragglers);
-        }
+        let mut moved = Moved::new();
+        self.members.at(place).handle = Handle::NOWHERE;
+        let member = self.order.remove(handle, &mut moved).member;
+        self.follow(&mut moved);
         if let Some(score) = score {
-            self.members.at(place).handle = self.plant(Scored { score, member });
+            let handle = self.order.insert(Scored { score, member }, lead, &mut moved);
+            self.follow(&mut moved);
+            self.members.at(place).handle = handle;
         } else {
             self.heap_bytes -= member.heap_bytes();
             self.members.remove(place);
@@ -113,45 +140,34 @@ impl Zset {
         Some(old)
     }
 
-    /// Takes a member out of the tree, and leaves its slot pointing nowhere.
-    #[inline]
-    fn uproot(&mut self, place: Place) -> Scored {
-        self.order.remove(std::mem::replace(&mut self.members.at(place).handle, Handle::NOWHERE))
+    #[inline(never)]
+    fn add(&mut self, key: Key, score: Score, lead: Lead) {
+        let (item, mut moved) = (Scored { score, member: Text::new(key.name) }, Moved::new());
+        self.heap_bytes += item.member.heap_bytes();
+        let handle = self.order.insert(item, lead, &mut moved);
+        self.follow(&mut moved);
+        self.members.insert(key.hash, Member { handle, top: top_of(key.hash), tag: key.tag() });
     }
 
-    /// Puts an item in the tree, and corrects the slots of any that it displaces.
-    #[inline]
-    fn plant(&mut self, item: Scored) -> Handle {
-        let mut moved = Vec::new();
-        let handle = self.order.insert(item, &mut moved);
+    /// Corrects the slots of items that the tree has moved.
+    #[inline(always)]
+    fn follow(&mut self, moved: &mut Moved) {
         if !moved.is_empty() {
-            for (place, (_, to)) in self.places(&moved).into_iter().zip(moved) {
-                self.members.at(place).handle = to;
-            }
-        }
-        handle
-    }
-
-    /// Empties a sparse leaf into its neighbours.
-    #[cold]
-    fn rehome(&mut self, stragglers: &[Handle]) {
-        let places = self.places(&stragglers.iter().map(|&at| (at, at)).collect::<Vec<_>>());
-        let items: Vec<_> = places.iter().map(|&place| self.uproot(place)).collect();
-        for (place, item) in places.into_iter().zip(items) {
-            self.members.at(place).handle = self.plant(item);
+            self.follow_all(std::mem::take(moved));
         }
     }
 
-    /// The slots of members, given the handle that each slot has and the one that it should have.
     #[cold]
-    fn places(&self, members: &[(Handle, Handle)]) -> Vec<Place> {
+    fn follow_all(&mut self, moved: Moved) {
         let hash =
-            |&(_, at): &(_, Handle)| self.members.key(self.order.get(at).member.as_bytes()).hash;
-        let hashes: Vec<_> = members.iter().map(hash).collect();
+            |&(_, to): &(_, Handle)| self.members.key(self.order.get(to).member.as_bytes()).hash;
+        let hashes: Vec<_> = moved.iter().map(hash).collect();
         hashes.iter().for_each(|&hash| self.members.prefetch_slot(hash));
-        let find = |(hash, &(held, _))| self.members.find_by(hash, |member| member.handle == held);
-        let found = hashes.into_iter().zip(members).map(find);
-        found.map(|slot| slot.expect("every item has a slot").0).collect()
+        for (hash, (from, to)) in hashes.into_iter().zip(moved) {
+            let slot = self.members.find_by(hash, |member| member.handle == from);
+            let place = slot.expect("every item has a slot").0;
+            self.members.at(place).handle = to;
+        }
     }
 
     #[inline]
@@ -162,9 +178,7 @@ impl Zset {
     /// Where the member that most likely has this hash is.
     #[inline]
     pub fn likely(&self, hash: u64) -> Option<Handle> {
-        self.members
-            .find_by(hash, |member| member.top == (hash >> 32) as u32)
-            .map(|(_, m)| m.handle)
+        self.members.find_by(hash, |member| member.top == top_of(hash)).map(|(_, m)| m.handle)
     }
 
     #[inline]

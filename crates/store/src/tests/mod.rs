@@ -44,8 +44,8 @@ impl Shard {
             Err(error) => return Reply::Error(error.to_string()),
         };
         let mut bytes = Vec::new();
-        std::iter::successors(Some(self.store.hint(command)), |&hint| self.store.prefetch(hint))
-            .count();
+        let mut hint = self.store.hint(command);
+        while self.store.prefetch(&mut hint) {}
         self.store.execute(command, WallTime(self.now_ms), &mut self.changes, &mut bytes);
         let (reply, rest) = Reply::decode(&bytes).unwrap();
         assert!(rest.is_empty(), "more than one reply");

@@ -1,43 +1,49 @@
-//! Nodes by number, in chunks, so that growing never copies more than one chunk. A freed node is
-//! used again, and its memory goes back only with the whole arena.
+//! A vector in chunks, so that growing never copies more than one chunk.
 
-const CHUNK_NODES: usize = 64;
-
-pub struct Arena<T> {
+pub struct Arena<T, const CHUNK: usize> {
     chunks: Vec<Vec<T>>,
-    free: Vec<u32>,
+    len: usize,
     capacity: usize,
 }
 
-impl<T> Arena<T> {
-    pub const EMPTY: Self = Arena { chunks: Vec::new(), free: Vec::new(), capacity: 0 };
+impl<T, const CHUNK: usize> Arena<T, CHUNK> {
+    pub const EMPTY: Self = Arena { chunks: Vec::new(), len: 0, capacity: 0 };
 
-    pub fn add(&mut self, node: T) -> u32 {
-        if let Some(id) = self.free.pop() {
-            self[id] = node;
-            return id;
-        }
-        if self.chunks.last().is_none_or(|chunk| chunk.len() == CHUNK_NODES) {
-            self.chunks.push(Vec::new());
-        }
-        let last = self.chunks.len() - 1;
-        let chunk = &mut self.chunks[last];
-        if chunk.len() == chunk.capacity() {
-            let more = self.capacity.clamp(1, CHUNK_NODES);
-            chunk.reserve_exact(more);
-            self.capacity += more;
-        }
-        chunk.push(node);
-        u32::try_from(last * CHUNK_NODES + chunk.len() - 1).expect("under four billion nodes")
+    #[inline]
+    pub fn len(&self) -> usize {
+        self.len
     }
 
-    pub fn release(&mut self, id: u32) {
-        self.free.push(id);
+    pub fn push(&mut self, value: T) {
+        if self.len == self.capacity {
+            self.grow();
+        }
+        self.chunks[self.len / CHUNK].push(value);
+        self.len += 1;
+    }
+
+    /// The first chunk doubles, so that a small arena is small.
+    #[cold]
+    fn grow(&mut self) {
+        if self.len.is_multiple_of(CHUNK) {
+            self.chunks.reserve_exact(usize::from(self.len == 0));
+            self.chunks.push(Vec::new());
+        }
+        let more = self.len.clamp(1, CHUNK);
+        self.chunks[self.len / CHUNK].reserve_exact(more);
+        self.capacity += more;
     }
 
     #[inline(always)]
-    pub fn get(&self, id: u32) -> Option<&T> {
-        self.chunks.get(id as usize / CHUNK_NODES)?.get(id as usize % CHUNK_NODES)
+    pub fn get(&self, index: u32) -> Option<&T> {
+        self.chunks.get(index as usize / CHUNK)?.get(index as usize % CHUNK)
+    }
+
+    /// From `index` to the end of its chunk.
+    #[inline(always)]
+    pub fn run_from(&self, index: u32) -> &[T] {
+        let chunk = self.chunks.get(index as usize / CHUNK);
+        chunk.and_then(|chunk| chunk.get(index as usize % CHUNK..)).unwrap_or_default()
     }
 
     #[inline]
@@ -46,18 +52,18 @@ impl<T> Arena<T> {
     }
 }
 
-impl<T> std::ops::Index<u32> for Arena<T> {
+impl<T, const CHUNK: usize> std::ops::Index<u32> for Arena<T, CHUNK> {
     type Output = T;
 
     #[inline(always)]
-    fn index(&self, id: u32) -> &T {
-        &self.chunks[id as usize / CHUNK_NODES][id as usize % CHUNK_NODES]
+    fn index(&self, index: u32) -> &T {
+        &self.chunks[index as usize / CHUNK][index as usize % CHUNK]
     }
 }
 
-impl<T> std::ops::IndexMut<u32> for Arena<T> {
+impl<T, const CHUNK: usize> std::ops::IndexMut<u32> for Arena<T, CHUNK> {
     #[inline(always)]
-    fn index_mut(&mut self, id: u32) -> &mut T {
-        &mut self.chunks[id as usize / CHUNK_NODES][id as usize % CHUNK_NODES]
+    fn index_mut(&mut self, index: u32) -> &mut T {
+        &mut self.chunks[index as usize / CHUNK][index as usize % CHUNK]
     }
 }

@@ -1,0 +1,222 @@
+//! The bottom of the tree. A leaf is a bucket: its items are in no order, and stay where they are
+//! put. So adding or removing one flips a bit and touches one item, and compares nothing. Order
+//! within a leaf is worked out by whoever asks for it, from a few adjacent cache lines.
+
+use std::mem::replace;
+use std::num::NonZero;
+
+use super::Link;
+use super::arena::Arena;
+use crate::data::{Scored, prefetch};
+
+pub const LEAF_ITEMS: usize = if cfg!(test) { 8 } else { 32 };
+const PLACES: u32 = LEAF_ITEMS as u32;
+const CHUNK_LEAVES: usize = if cfg!(test) { 4 } else { 32 };
+
+/// Where an item is: a leaf, and a place in it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Handle(NonZero<u32>);
+
+impl Handle {
+    /// The handle of no item.
+    pub const NOWHERE: Handle = Handle(NonZero::<u32>::MAX);
+
+    #[inline(always)]
+    fn new(leaf: u32, place: u32) -> Handle {
+        Handle(NonZero::<u32>::MIN.saturating_add(leaf * PLACES + place))
+    }
+
+    #[inline(always)]
+    fn index(self) -> u32 {
+        self.0.get() - 1
+    }
+
+    #[inline(always)]
+    pub fn leaf(self) -> u32 {
+        self.index() / PLACES
+    }
+}
+
+/// Kept apart from the items, where those of many leaves share a cache line.
+#[derive(Clone, Copy)]
+pub struct Head {
+    pub link: Link,
+    /// A bit for each place that holds an item.
+    used: u32,
+}
+
+impl Head {
+    #[inline(always)]
+    pub fn is_empty(self) -> bool {
+        self.used == 0
+    }
+
+    #[inline(always)]
+    pub fn is_full(self) -> bool {
+        self.used == u32::MAX >> (32 - PLACES)
+    }
+
+    pub fn len(self) -> usize {
+        self.used.count_ones() as usize
+    }
+
+    #[inline(always)]
+    fn places(self) -> impl Iterator<Item = u32> {
+        let mut left = self.used;
+        std::iter::from_fn(move || {
+            let place = NonZero::new(left)?.trailing_zeros();
+            left &= left - 1;
+            Some(place)
+        })
+    }
+}
+
+/// A freed leaf is used again, and its memory goes back only with the whole tree.
+pub struct Leaves {
+    pub heads: Arena<Head, { 32 * CHUNK_LEAVES }>,
+    /// While there is only one leaf, it has no more places than it has needed.
+    items: Arena<Scored, { LEAF_ITEMS * CHUNK_LEAVES }>,
+    free: Vec<u32>,
+}
+
+impl Leaves {
+    /// With one empty leaf, number 0.
+    pub fn new() -> Leaves {
+        let mut heads = Arena::EMPTY;
+        heads.push(Head { link: Link::ROOT, used: 0 });
+        Leaves { heads, items: Arena::EMPTY, free: Vec::new() }
+    }
+
+    pub fn add(&mut self) -> u32 {
+        self.free.pop().unwrap_or_else(|| {
+            self.heads.push(Head { link: Link::ROOT, used: 0 });
+            let places = self.heads.len() * LEAF_ITEMS;
+            assert!(places < u32::MAX as usize, "a sorted set has under four billion places");
+            (self.items.len()..places).for_each(|_| self.items.push(Scored::VACANT));
+            self.heads.len() as u32 - 1
+        })
+    }
+
+    pub fn release(&mut self, leaf: u32) {
+        self.free.push(leaf);
+    }
+
+    #[inline]
+    pub fn memory_bytes(&self) -> usize {
+        self.heads.memory_bytes() + self.items.memory_bytes()
+    }
+
+    #[inline(always)]
+    pub fn item(&self, handle: Handle) -> &Scored {
+        &self.items[handle.index()]
+    }
+
+    /// The leaf must not be full.
+    #[inline(always)]
+    pub fn put(&mut self, leaf: u32, item: Scored) -> Handle {
+        let head = &mut self.heads[leaf];
+        let handle = Handle::new(leaf, head.used.trailing_ones());
+        head.used |= head.used + 1;
+        if handle.index() as usize == self.items.len() {
+            self.items.push(item);
+        } else {
+            // What is there owns nothing, and to drop it would be to wait for its cache line.
+            std::mem::forget(replace(&mut self.items[handle.index()], item));
+        }
+        handle
+    }
+
+    #[inline(always)]
+    pub fn take(&mut self, handle: Handle) -> Scored {
+        self.heads[handle.leaf()].used &= !(1 << (handle.index() % PLACES));
+        replace(&mut self.items[handle.index()], Scored::VACANT)
+    }
+
+    /// Moves an item to another leaf, and returns its old handle and its new one.
+    pub fn transfer(&mut self, from: Handle, to: u32) -> (Handle, Handle) {
+        let item = self.take(from);
+        (from, self.put(to, item))
+    }
+
+    pub fn handles(&self, leaf: u32) -> impl Iterator<Item = Handle> + use<> {
+        self.heads[leaf].places().map(move |place| Handle::new(leaf, place))
+    }
+
+    #[inline(always)]
+    fn items_of(&self, leaf: u32) -> impl Iterator<Item = (u32, &Scored)> {
+        let items = self.items.run_from(leaf * PLACES);
+        self.heads[leaf].places().map(|place| (place, &items[place as usize]))
+    }
+
+    #[inline]
+    pub fn count(&self, leaf: u32, counts: impl Fn(&Scored) -> bool) -> usize {
+        self.items_of(leaf).filter(|(_, item)| counts(item)).count()
+    }
+
+    /// How many items of its leaf come before this one.
+    #[inline]
+    pub fn rank(&self, handle: Handle) -> usize {
+        let item = self.item(handle);
+        let (digest, mut below, mut above) = (item.digest(), 0, 0);
+        for (_, other) in self.items_of(handle.leaf()) {
+            below += usize::from(other.digest() < digest);
+            above += usize::from(other.digest() > digest);
+        }
+        if below + above + 1 == self.heads[handle.leaf()].len() {
+            return below;
+        }
+        self.count(handle.leaf(), |other| other.precedes(item))
+    }
+
+    /// The handles of a leaf's items in their order, and how many there are.
+    pub fn sorted(&self, leaf: u32) -> ([Handle; LEAF_ITEMS], usize) {
+        // A digest leaves its lowest byte free, and numbers sort much faster than items.
+        let (mut keys, mut len) = ([0; LEAF_ITEMS], 0);
+        for (place, item) in self.items_of(leaf) {
+            keys[len] = item.digest() | u128::from(place);
+            len += 1;
+        }
+        let handle = |key: u128| Handle::new(leaf, u32::from(key as u8));
+        let name = |key: u128| self.item(handle(key)).member.as_bytes();
+        keys[..len].sort_unstable();
+        let ties = keys[..len].chunk_by_mut(|a, b| a >> 8 == b >> 8).filter(|tied| tied.len() > 1);
+        ties.for_each(|tied| tied.sort_unstable_by_key(|&key| name(key)));
+        (keys.map(handle), len)
+    }
+}
+
+/// Prefetching. Handles and leaves given here may be out of date, or another tree's.
+impl Leaves {
+    #[inline(always)]
+    pub fn peek(&self, handle: Handle) -> Option<(Head, &Scored)> {
+        Some((*self.heads.get(handle.leaf())?, self.items.get(handle.index())?))
+    }
+
+    #[inline(always)]
+    pub fn prefetch_head(&self, leaf: u32) {
+        self.heads.get(leaf).inspect(|&head| prefetch(head, 1));
+    }
+
+    #[inline(always)]
+    pub fn prefetch_item(&self, handle: Handle) {
+        if let Some(item) = self.items.get(handle.index()) {
+            prefetch(item, 1);
+            prefetch(std::ptr::from_ref(item).wrapping_byte_add(size_of::<Scored>() - 1), 1);
+        }
+    }
+
+    #[inline(always)]
+    pub fn prefetch_items(&self, leaf: u32) {
+        prefetch(self.items.run_from(leaf * PLACES).as_ptr(), LEAF_ITEMS * size_of::<Scored>());
+    }
+
+    /// Prefetches what adding an item will touch: one place, or all if the leaf must split.
+    #[inline(always)]
+    pub fn prefetch_vacancy(&self, leaf: u32) {
+        match self.heads.get(leaf) {
+            Some(head) if head.is_full() => self.prefetch_items(leaf),
+            Some(head) => self.prefetch_item(Handle::new(leaf, head.used.trailing_ones())),
+            None => {}
+        }
+    }
+}

@@ -1,0 +1,149 @@
+//! Splitting full nodes and merging sparse leaves. Inner nodes are never merged: one is freed when
+//! its last branch goes.
+
+use super::inner::{BRANCHES, Branch, Inner, Link};
+use super::leaves::LEAF_ITEMS;
+use super::{Moved, Node, Scored, Tree};
+
+/// A leaf with no more items than this looks for a neighbour to join.
+const SPARSE_ITEMS: u32 = LEAF_ITEMS as u32 / 3;
+/// How full a merge may make a leaf, and how full items that arrive in order leave one.
+const ROOMY_ITEMS: usize = LEAF_ITEMS * 13 / 16;
+
+impl Tree {
+    /// Splits a full leaf, and returns the half where `item` belongs.
+    #[cold]
+    pub(super) fn split_leaf(&mut self, leaf: u32, item: &Scored, moved: &mut Moved) -> u32 {
+        if let Some((parent, _)) = self.leaves.heads[leaf].link.get() {
+            self.inners[parent as usize].prefetch_all();
+        }
+        let upper = self.leaves.add();
+        self.leaves.prefetch_items(upper);
+        let (handles, len) = self.leaves.sorted(leaf);
+        let is_append = self.get(handles[len - 1]).precedes(item);
+        let kept = if is_append { ROOMY_ITEMS } else { len / 2 };
+        let floor = self.get(handles[kept]).clone();
+        let half = if item.precedes(&floor) { leaf } else { upper };
+        moved.extend(handles[kept..].iter().map(|&from| self.leaves.transfer(from, upper)));
+        let branch = Branch { floor, child: upper, count: (len - kept) as u32 };
+        self.add_sibling(Node { id: leaf, height: 0 }, kept as u32, branch);
+        half
+    }
+
+    /// Links in `upper`, which was split off `node` and left it with `kept` items.
+    fn add_sibling(&mut self, node: Node, kept: u32, upper: Branch) {
+        let height = node.height + 1;
+        let (id, branch) = self.link(node).get().unwrap_or_else(|| {
+            let mut root = Inner::new();
+            root.insert(0, Branch { floor: Scored::VACANT, child: node.id, count: kept });
+            self.root = Node { id: self.add_inner(root), height };
+            self.relink(self.root, 0);
+            (self.root.id, 0)
+        });
+        let inner = &mut self.inners[id as usize];
+        inner.columns.counts[branch] = kept;
+        inner.insert(branch + 1, upper);
+        let is_full = inner.len() == BRANCHES;
+        self.relink(Node { id, height }, branch + 1);
+        if is_full {
+            let is_append = branch + 2 == BRANCHES;
+            self.split_inner(Node { id, height }, BRANCHES * if is_append { 3 } else { 2 } / 4);
+        }
+    }
+
+    fn split_inner(&mut self, node: Node, kept_branches: usize) {
+        let (lower, mut upper) = (&mut self.inners[node.id as usize], Inner::new());
+        let mut taken: Vec<_> =
+            (kept_branches..BRANCHES).rev().map(|at| lower.remove(at)).collect();
+        let floor = taken[taken.len() - 1].floor.clone();
+        while let Some(branch) = taken.pop() {
+            upper.insert(upper.len(), branch);
+        }
+        let [kept, count] = [&*lower, &upper].map(|half| half.count_before(BRANCHES) as u32);
+        let child = self.add_inner(upper);
+        self.relink(Node { id: child, ..node }, 0);
+        self.add_sibling(node, kept, Branch { floor, child, count });
+    }
+
+    fn add_inner(&mut self, inner: Inner) -> u32 {
+        if let Some(id) = self.free_inners.pop() {
+            self.inners[id as usize] = inner;
+            return id;
+        }
+        self.inners.push(inner);
+        self.inners.len() as u32 - 1
+    }
+
+    #[inline(always)]
+    pub(super) fn mend_if_sparse(&mut self, leaf: u32, moved: &mut Moved) {
+        if let Some((parent, branch)) = self.leaves.heads[leaf].link.get()
+            && self.inners[parent as usize].columns.counts[branch] <= SPARSE_ITEMS
+        {
+            self.mend(leaf, parent, branch, moved);
+        }
+    }
+
+    /// Frees a sparse leaf if it is empty, or if its smaller neighbour has room for its items.
+    #[inline(never)]
+    fn mend(&mut self, leaf: u32, parent: u32, branch: usize, moved: &mut Moved) {
+        let inner = &mut self.inners[parent as usize];
+        let counts = &inner.columns.counts[..inner.len()];
+        let mut dropped = branch;
+        if counts[branch] > 0 {
+            let joined = |other: usize| Some((counts.get(other)? + counts[branch], other));
+            let best = [branch.wrapping_sub(1), branch + 1].into_iter().filter_map(joined).min();
+            let Some((count, other)) = best.filter(|&(count, _)| count as usize <= ROOMY_ITEMS)
+            else {
+                return;
+            };
+            inner.prefetch_all();
+            self.leaves.prefetch_items(leaf);
+            let survivor = inner.columns.children[other];
+            self.leaves.prefetch_items(survivor);
+            // The lower of the two branches has the right floor for both.
+            let lower = branch.min(other);
+            (inner.columns.children[lower], inner.columns.counts[lower]) = (survivor, count);
+            self.leaves.heads[survivor].link = Link::new(parent, lower);
+            let handles = self.leaves.handles(leaf);
+            moved.extend(handles.map(|from| self.leaves.transfer(from, survivor)));
+            dropped = lower + 1;
+        }
+        self.leaves.release(leaf);
+        self.drop_branch(Node { id: parent, height: 1 }, dropped);
+    }
+
+    fn drop_branch(&mut self, node: Node, branch: usize) {
+        let inner = &mut self.inners[node.id as usize];
+        inner.remove(branch);
+        if inner.len() == 0 {
+            let (id, branch) = inner.link.get().expect("the root has two branches or more");
+            self.free_inners.push(node.id);
+            return self.drop_branch(Node { id, height: node.height + 1 }, branch);
+        }
+        self.relink(node, branch);
+        while self.root.height > 0 && self.inners[self.root.id as usize].len() == 1 {
+            self.free_inners.push(self.root.id);
+            self.root = self.child(self.root, 0);
+            *self.link(self.root) = Link::ROOT;
+        }
+    }
+
+    /// Tells a node's children, from this branch on, where they hang.
+    fn relink(&mut self, node: Node, from: usize) {
+        let branches = from..self.inners[node.id as usize].len();
+        if node.height == 1 {
+            branches.clone().for_each(|at| self.leaves.prefetch_head(self.child(node, at).id));
+        }
+        for branch in branches {
+            *self.link(self.child(node, branch)) = Link::new(node.id, branch);
+        }
+    }
+
+    #[inline]
+    fn link(&mut self, node: Node) -> &mut Link {
+        match node.height {
+            0 => &mut self.leaves.heads[node.id].link,
+            _ => &mut self.inners[node.id as usize].link,
+        }
+    }
+}
