@@ -20,6 +20,7 @@ LINEARIZABLE = "6 linearizable keys"
 PROGRESS = "progress"
 NEEDLESS = "no rollback without a fault"
 PROTOCOL = "session protocol"
+BACKUP = "a backup is one committed cut"
 
 ROLLBACK = re.compile(r"ROLLBACK worldline=(\d+) kept=(\d+) issued=(\d+)")
 
@@ -27,12 +28,13 @@ ROLLBACK = re.compile(r"ROLLBACK worldline=(\d+) kept=(\d+) issued=(\d+)")
 class Operation:
     def __init__(self, exchange):
         self.name, self.commands, self.sent = exchange.name, exchange.commands, exchange.sent
-        self.replied, self.replies = math.inf, None
+        self.replied, self.replies, self.ranks = math.inf, None, {}
         self.keys_written = [command[1] for command in self.commands if command[0] == "RPUSH"]
 
 
 class Checker:
-    """`history` has `sessions`, `lists`, `statuses`, `max_loss_s`, and `calm`: the spans of time with no fault."""
+    """`history` has `sessions`, `lists`, `statuses`, `max_loss_s`, `calm` (the spans of time with no fault), and
+    `backups`: when each began, and the lists that were restored from it."""
 
     def __init__(self, history):
         self.history, self.violations, self.counts = history, [], Counter()
@@ -43,6 +45,10 @@ class Checker:
             for place, name in enumerate(names, 1):
                 self.require(self.places.setdefault((key, name), place) == place, PREFIX, f"{name} was applied twice")
         self.unexplained = set(self.places)
+        self.overwritten = self.order_transactions()
+        for _, lists in history["backups"]:
+            for key, names in lists.items():
+                self.require(names == history["lists"][key][: len(names)], BACKUP, f"its {key} is not a prefix")
         for name, session in history["sessions"].items():
             Replay(self, name, session)
         self.require(not self.unexplained, PREFIX, f"nobody wrote {list(self.unexplained)[:3]}")
@@ -54,6 +60,21 @@ class Checker:
         if not holds:
             self.violations.append((promise, complaint))
         return holds
+
+    def report(self):
+        print(", ".join(f"{name}: {count}" for name, count in sorted(self.counts.items())))
+        print(f"widest loss: {self.widest_loss_s * 1000:.0f} ms, violations: {len(self.violations)}")
+        for promise, complaint in self.violations[:20]:
+            print(f"  {promise}: {complaint}")
+
+    def order_transactions(self):
+        """A transaction is a name in both lists of a tag. Maps each to the one before it."""
+        before = {}
+        for key, names in self.history["lists"].items():
+            if key.endswith("a"):
+                both = [name for name in names if (f"{key[:-1]}b", name) in self.places]
+                before.update(zip(both, [None, *both]))
+        return before
 
     def is_present(self, operation):
         found = [(key, operation.name) in self.places for key in operation.keys_written]
@@ -75,6 +96,11 @@ class Checker:
         if verb == "DEBIT":
             self.require(code(reply) == "INSUFFICIENT", LINEARIZABLE, f"{operation.name} debited nothing: {reply}")
             return None
+        if verb == "GETSET":
+            before = self.overwritten.get(operation.name)
+            promise = LINEARIZABLE if reply is None or reply in self.overwritten else ORPHAN
+            self.require(reply == before, promise, f"{operation.name} overwrote {reply}, but follows {before}")
+            return None
         seen = reply if verb == "LLEN" else 0 if reply is None else self.places.get((key, reply), math.inf)
         if self.require(seen <= len(self.history["lists"][key]), ORPHAN, f"{operation.name} saw {reply}, now lost"):
             return 2 * seen + 1
@@ -88,7 +114,7 @@ class Checker:
                 if rank:
                     key = command[1]
                     self.require(rank >= latest.get(key, 0), LINEARIZABLE, f"{operation.name} ran out of its turn")
-                    latest[key] = rank
+                    latest[key] = operation.ranks[key] = rank
                     self.by_key[key].append((rank, operation.sent, operation.replied, operation.name))
             if len(ranks) > 1 and ranks[0] and ranks[1]:
                 self.require(ranks[0] + 1 == ranks[1], LINEARIZABLE, f"transaction {operation.name} was not atomic")
@@ -115,9 +141,13 @@ class Replay:
     def __init__(self, checker, name, session):
         self.checker, self.name, self.is_token = checker, name, session["kind"] == "token"
         self.operations, self.live, self.unknown = {}, [], []
-        self.committed, self.told, self.refused = 0, None, False
+        self.committed, self.told, self.refused, self.worldline = 0, None, False, 0
+        self.owed_to_backup = Counter()
         for self.exchange in session["log"]:
             self.step(self.exchange)
+            for began, _ in checker.history["backups"]:
+                if self.exchange.replied < began:
+                    self.owed_to_backup[began] = self.committed
         self.finish()
 
     def require(self, holds, promise, complaint):
@@ -148,6 +178,10 @@ class Replay:
             self.expect(committed <= issued == len(self.live), PROTOCOL, f"{len(self.live)} were answered")
             self.expect(committed >= self.committed, TOLD, f"the commit point was already {self.committed}")
             self.committed = max(self.committed, committed)
+            if verb == "WAIT" and committed < issued:
+                # Clocks run at about the same rate, and the gateway's may count whole milliseconds.
+                waited_ms = 1000 * (exchange.replied - exchange.sent)
+                self.expect(waited_ms >= 0.99 * exchange.commands[0][2] - 1, PROTOCOL, "its time was not up")
 
     def operate(self, exchange):
         operation = self.operations.setdefault(exchange.name, Operation(exchange))
@@ -172,7 +206,9 @@ class Replay:
         if self.told:
             self.expect(text == self.told, TOLD, f"it was told {self.told}")
             return
-        _, kept, issued = map(int, match.groups())
+        worldline, kept, issued = map(int, match.groups())
+        self.expect(worldline > self.worldline, TOLD, f"it has acknowledged world-line {self.worldline}")
+        self.worldline = worldline
         self.expect(kept < issued == len(self.live), TOLD, f"{len(self.live)} were answered")
         self.expect(kept >= self.committed, COMMITTED, f"{self.committed} were committed")
         lost = self.live[kept:]
@@ -206,3 +242,13 @@ class Replay:
             self.require(self.committed == len(issued) and not self.told, PROGRESS, "its last operations never committed")
         self.checker.counts["operations survived"] += kept
         self.checker.check_survivors(issued[:kept])
+        for began, lists in self.checker.history["backups"]:
+            self.check_backup(issued[:kept], self.owed_to_backup[began], lists)
+
+    def check_backup(self, survivors, committed, lists):
+        """Up to its last write in the backup, or its last commit before it, a session wrote and saw nothing outside."""
+        inside = lambda operation, key: operation.ranks.get(key, math.inf) <= 2 * len(lists[key]) + 1
+        saved = [n for n, operation in enumerate(survivors, 1) if any(inside(operation, key) for key in operation.keys_written)]
+        for operation in survivors[: max([committed, *saved])]:
+            if not self.require(all(inside(operation, key) for key in operation.ranks), BACKUP, f"it lacks {operation.name}"):
+                return

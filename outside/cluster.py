@@ -3,6 +3,7 @@
 Everything here must run in network and mount namespaces of its own, which `run.py` makes.
 """
 
+import contextlib
 import fcntl
 import json
 import os
@@ -110,6 +111,19 @@ class Disk:
         lost = open(canary).read() != "never synced"
         os.remove(canary)
         return lost
+
+    def fill(self):
+        """Takes every free block: the large request leaves a few."""
+        with open(f"{self.path}/filler", "wb") as file:
+            for step in (1 << 30, 4096):
+                with contextlib.suppress(OSError):
+                    while True:
+                        os.posix_fallocate(file.fileno(), os.fstat(file.fileno()).st_size, step)
+
+    def free(self):
+        os.remove(f"{self.path}/filler")
+        # Or a power cut would bring it back, and the fault would never end.
+        sh("sync", self.path)
 
     def freeze(self):
         sh("fsfreeze", "-f", self.path)

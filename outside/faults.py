@@ -4,6 +4,8 @@ import os
 import random
 import shutil
 import signal
+import subprocess
+import sys
 import time
 from collections import Counter
 
@@ -15,6 +17,7 @@ EVERYONE = ["127.0.0.0/8"]
 class Faults:
     def __init__(self, cluster, root, seed):
         self.cluster, self.random, self.counts = cluster, random.Random(seed), Counter()
+        self.root, self.backups = root, []
         self.etcd = Etcd(root) if "etcd" in cluster.flags else None
         # The cluster's own directory is a disk too, which holds the coordinator's store.
         self.top = Disk(f"{root}/top.img", cluster.dir)
@@ -24,7 +27,8 @@ class Faults:
         deck = [self.kill_worker, self.kill_gateway, self.kill_coordinator, self.kill_several, self.pause_process,
                 self.pause_node, self.freeze_disk, self.fill_disk, self.power_off_node, self.power_off_everything,
                 self.stop_and_start, self.kill_supervisor, self.kill_during_recovery, self.freeze_then_kill,
-                self.power_off_unattended]
+                self.power_off_unattended, self.restart_on_full_disk, self.restart_coordinator_on_full_disk,
+                self.kill_during_backup]
         if self.cluster.nodes > 1:
             deck += [self.cut_off_node, self.cut_off_from_peers, self.cut_one_way, self.cut_one_pair]
         if self.cluster.flags["copies"] == 2:
@@ -124,16 +128,40 @@ class Faults:
             disk.thaw()
 
     def fill_disk(self):
-        filler = f"{self.disks[self.node()].path}/filler"
-        with open(filler, "wb") as file:
-            try:
-                os.posix_fallocate(file.fileno(), 0, 1 << 30)
-            except OSError:
-                pass
+        disk = self.disks[self.node()]
+        disk.fill()
         self.hold()
-        os.remove(filler)
-        # Or a power cut would bring it back, and this fault would never end.
-        sh("sync", os.path.dirname(filler))
+        disk.free()
+
+    def restart_on_full_disk(self):
+        """The node starts with no space, after a power cut and again after a kill. Space alone must then heal it."""
+        node = self.node()
+        self.cluster.wait_healthy()
+        self.power_cycle(node, mounted=Disk.fill)
+        self.restart_and_free(self.disks[node], node=node)
+
+    def restart_coordinator_on_full_disk(self):
+        """This disk also has the supervisor's files and the logs."""
+        self.top.fill()
+        self.restart_and_free(self.top, role="coordinator")
+
+    def restart_and_free(self, disk, **victims):
+        self.hold()
+        kill(self.cluster.pids(**victims))
+        time.sleep(1)
+        self.hold()
+        disk.free()
+        self.cluster.wait_healthy()
+
+    def kill_during_backup(self):
+        self.cluster.wait_healthy()
+        began, directory = time.monotonic(), f"{self.root}/backup-{len(self.backups)}"
+        command = [self.cluster.binary, "backup", directory, "--dir", self.cluster.dir, "--rate", "2MiB"]
+        with subprocess.Popen(command, stdout=sys.stderr) as backup:
+            time.sleep(0.3)
+            self.kill_worker()
+        assert backup.returncode == 0, "the backup failed"
+        self.backups.append((began, directory))
 
     def count_canary(self, disk):
         self.counts["disks that lost power"] += 1

@@ -1,7 +1,8 @@
 """Clients that write down what they send and get back. They judge nothing.
 
-Every key is a list that only grows, and every write pushes a name that is used once. So the lists, read at the end,
-say which writes survived and in what order, and each reply says how much of that order its operation saw.
+Every write pushes a name that is used once onto a list that only grows. So the lists, read at the end, say which writes
+survived and in what order, and each reply says how much of that order its operation saw. A transaction also swaps its
+name into a string, which shows whether overwrites are undone in step with the lists.
 """
 
 import random
@@ -41,7 +42,7 @@ class Session(threading.Thread):
             (("LINDEX", key, -1),): 4,
             (("LLEN", key),): 2,
             (("DEBIT", f"{tag}nothing", 1),): 1,
-            (("LINDEX", key, -1), ("RPUSH", key, name), ("RPUSH", other, name)): 3,
+            (("LINDEX", key, -1), ("RPUSH", key, name), ("RPUSH", other, name), ("GETSET", f"{tag}last", name)): 3,
         }
         return name, self.random.choices(list(choices), choices.values())[0]
 
@@ -132,7 +133,7 @@ class TokenSession(Session):
     def exchange(self, verb, *arguments):
         sent = time.monotonic()
         reply = as_map(self.call([("SESSION", verb, *arguments, self.token)]))
-        self.log.append(Exchange(verb, None, None, sent, time.monotonic(), reply))
+        self.log.append(Exchange(verb, None, (("SESSION", verb, *arguments),), sent, time.monotonic(), reply))
         return reply
 
     def ask(self, verb, *arguments):
@@ -209,8 +210,7 @@ class Load:
 
     def __init__(self, cluster, seed, tokens=32, connections=16):
         self.cluster, self.seed = cluster, seed
-        shards = cluster.flags["shards"]
-        self.tags = [key_on(shard, shards, "t") for shard in range(shards)]
+        self.tags = tags_of(cluster)
         self.stopping = threading.Event()
         self.sessions, self.statuses, self.crashes = {}, [], []
         threading.excepthook = lambda failure: self.crashes.append(repr(failure.exc_value))
@@ -240,6 +240,14 @@ class Load:
             thread.join(max(0, deadline - time.monotonic()))
         assert not self.crashes, f"a client could not make sense of a reply: {self.crashes}"
 
-    def read_lists(self):
-        connection = self.cluster.connect()
-        return {tag + end: connection.call("LRANGE", tag + end, 0, -1) for tag in self.tags for end in "ab"}
+
+def tags_of(cluster, prefix="t"):
+    shards = cluster.flags["shards"]
+    return [key_on(shard, shards, prefix) for shard in range(shards)]
+
+
+def read_lists(cluster, node=0, tags=None):
+    connection, tags = cluster.connect(node), tags or tags_of(cluster)
+    lists = {tag + end: connection.call("LRANGE", tag + end, 0, -1) for tag in tags for end in "ab"}
+    assert not (errors := [reply for reply in lists.values() if code(reply)]), f"node {node} answered {errors[0]}"
+    return lists

@@ -43,11 +43,13 @@ def as_map(reply):
 class Connection:
     """Every way in which a connection can break, or time out, is an `OSError`."""
 
-    def __init__(self, address, protocol=2, timeout=15):
+    def __init__(self, address, protocol=2, timeout=15, password=None):
         self.socket = socket.create_connection(address, timeout)
         self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self.input = self.socket.makefile("rb")
         self.protocol = protocol
+        if password and (reply := self.call("AUTH", password)) != "OK":
+            raise ValueError(f"AUTH got {reply}")
         if protocol == 3:
             self.call("HELLO", 3)
 

@@ -16,7 +16,7 @@ from concurrent.futures import ThreadPoolExecutor
 from check import NEEDLESS, Checker
 from cluster import Cluster, Etcd, sh
 from faults import Faults
-from record import Load
+from record import Load, read_lists
 
 CALM_S = 5
 SHAPES = {
@@ -34,6 +34,11 @@ def record(cluster, faults, options):
     first = cluster.start().wait_healthy()
     load, started = Load(cluster, options.seed), time.monotonic()
     time.sleep(CALM_S)
+    # A drain is no fault.
+    for undo in ([], ["--undo"]) if cluster.nodes > 1 else []:
+        sh(cluster.binary, "drain", cluster.nodes - 1, "--dir", cluster.dir, *undo, stdout=sys.stderr, timeout=60)
+        time.sleep(1)
+    cluster.wait_healthy()
     calm = [(started, time.monotonic())]
     assert cluster.status()["worldline"] == first["worldline"], NEEDLESS
     for fault in (fault for _ in range(options.rounds) for fault in faults.deck()):
@@ -51,14 +56,25 @@ def record(cluster, faults, options):
     last, started = cluster.wait_healthy(), time.monotonic()
     time.sleep(CALM_S)
     load.stop()
-    lists = load.read_lists()
+    lists = read_lists(cluster)
     calm.append((started, time.monotonic()))
     assert cluster.status()["worldline"] == last["worldline"], NEEDLESS
     faults.counts["rollbacks"] = last["worldline"] - first["worldline"]
     faults.power_off_everything()
-    assert load.read_lists() == lists, "a power cut changed a cluster at rest"
+    assert read_lists(cluster) == lists, "a power cut changed a cluster at rest"
     max_loss_s = cluster.flags.get("max_loss_ms", 1000) / 1000
-    return dict(sessions=load.sessions, lists=lists, statuses=load.statuses, calm=calm, max_loss_s=max_loss_s)
+    backups = [(began, restore(cluster.binary, directory, load.tags)) for began, directory in faults.backups]
+    return dict(sessions=load.sessions, lists=lists, statuses=load.statuses, calm=calm, max_loss_s=max_loss_s, backups=backups)
+
+
+def restore(binary, backup, tags):
+    """The lists that a backup gives to a new cluster of another shape."""
+    fresh = Cluster(binary, f"{backup}-restored", shards=3, workers=1, port=9000)
+    try:
+        sh(binary, "restore", backup, "--dir", fresh.start().dir, stdout=sys.stderr, timeout=60)
+        return read_lists(fresh, tags=tags)
+    finally:
+        fresh.destroy()
 
 
 def check_shape(shape, root, options):
@@ -69,22 +85,20 @@ def check_shape(shape, root, options):
     finally:
         faults.close()
     checker = Checker(history)
-    counts = checker.counts + faults.counts
-    print(", ".join(f"{name}: {count}" for name, count in sorted(counts.items())))
-    print(f"widest loss: {checker.widest_loss_s * 1000:.0f} ms, violations: {len(checker.violations)}")
-    for promise, complaint in checker.violations[:20]:
-        print(f"  {promise}: {complaint}")
+    checker.counts += faults.counts
+    checker.report()
     if checker.violations:
         with open(f"{root}/history.pickle", "wb") as file:
             pickle.dump(history, file)
     for proof in ["sessions rolled back", "RETRY answered", "disks that lost an unsynced write"]:
-        assert counts[proof], f"the run proves little, with no {proof}"
+        assert checker.counts[proof], f"the run proves little, with no {proof}"
     return not checker.violations
 
 
 def inside(shape, root, options):
     sh("ip", "link", "set", "lo", "up")
     if shape == "letter":
+        import guide  # It adds its rules to the letter's.
         import letter
 
         return letter.check(options.binary, root)

@@ -17,8 +17,13 @@ def read(key, name, at, reply):
     return Exchange("DO", name, (("LINDEX", key, -1),), at, at + 0.01, [reply])
 
 
-def ask(verb, at, reply):
-    return Exchange(verb, None, None, at, at + 0.01, reply)
+def ask(verb, at, reply, wait_ms=10):
+    return Exchange(verb, None, (("SESSION", verb, wait_ms),), at, at + 0.01, reply)
+
+
+def swap(name, at, place, overwritten):
+    commands = (("LINDEX", "xa", -1), ("RPUSH", "xa", name), ("RPUSH", "xb", name), ("GETSET", "xlast", name))
+    return Exchange("DO", name, commands, at, at + 0.01, [[f"cat{place - 1}" if place > 1 else None, place, place, overwritten]])
 
 
 class DoctoredHistories(unittest.TestCase):
@@ -42,12 +47,16 @@ class DoctoredHistories(unittest.TestCase):
             push("a", "bob4", 5.4, Error("TRYAGAIN")),
             push("b", "bob5", 5.4, SILENCE),
         ]
-        self.lists = {"a": ["ann1", "ann5"], "b": ["bob2", "bob3"], "c": ["bob3"]}
+        self.cat = [swap("cat1", 1.0, 1, None), swap("cat2", 2.0, 2, "cat1")]
+        self.lists = {"a": ["ann1", "ann5"], "b": ["bob2", "bob3"], "c": ["bob3"], "xa": ["cat1", "cat2"], "xb": ["cat1", "cat2"]}
+        self.backup = {"a": ["ann1"], "b": [], "c": [], "xa": ["cat1"], "xb": ["cat1"]}
         self.statuses, self.calm = [{0: 4}, {}, {0: 5}], [(0, 1.5)]
 
     def broken(self):
         sessions = {"ann": {"kind": "token", "log": self.ann}, "bob": {"kind": "connection", "log": self.bob}}
-        history = dict(sessions=sessions, lists=self.lists, statuses=self.statuses, calm=self.calm, max_loss_s=1)
+        sessions["cat"] = {"kind": "connection", "log": self.cat}
+        history = dict(sessions=sessions, lists=self.lists, statuses=self.statuses, calm=self.calm, max_loss_s=1,
+                       backups=[(1.5, self.backup)])
         return {promise for promise, _ in check.Checker(history).violations}
 
     def breaks(self, promise):
@@ -143,6 +152,38 @@ class DoctoredHistories(unittest.TestCase):
     def test_a_rollback_with_no_fault(self):
         self.calm = [(0, 10)]
         self.breaks(check.NEEDLESS)
+
+    def test_an_overwrite_that_was_not_undone(self):
+        self.cat[1] = swap("cat2", 2.0, 2, "lost")
+        self.breaks(check.ORPHAN)
+
+    def test_an_overwrite_that_was_undone_though_it_survived(self):
+        self.cat[1] = swap("cat2", 2.0, 2, None)
+        self.breaks(check.LINEARIZABLE)
+
+    def test_a_second_loss_in_a_world_line_that_was_acknowledged(self):
+        self.ann += [read("a", "ann6", 6, "ann5"), ask("INFO", 6.1, Error("ROLLBACK worldline=2 kept=2 issued=3"))]
+        self.breaks(check.TOLD)
+
+    def test_a_wait_that_gives_up_early(self):
+        self.ann.insert(1, ask("WAIT", 1.05, 0, wait_ms=300))
+        self.breaks(check.PROTOCOL)
+
+    def test_a_backup_that_lacks_what_was_committed_before_it(self):
+        self.backup["a"] = []
+        self.breaks(check.BACKUP)
+
+    def test_a_backup_with_a_write_that_was_lost(self):
+        self.backup["b"] = ["ann2"]
+        self.breaks(check.BACKUP)
+
+    def test_a_backup_with_a_session_but_not_what_it_read(self):
+        self.backup["b"] = ["bob2"]
+        self.breaks(check.BACKUP)
+
+    def test_a_backup_with_half_a_transaction(self):
+        self.backup["xb"] = []
+        self.breaks(check.BACKUP)
 
 
 if __name__ == "__main__":
