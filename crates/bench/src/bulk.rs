@@ -13,8 +13,9 @@ use tidemark_store::reply::Reader;
 
 use crate::target::{Link, PATIENCE, acknowledge};
 
-/// Runs in flight from one thread.
-const SESSIONS: usize = 32;
+/// Runs in flight from one thread. With many shards runs are short, so there are more of them.
+const MIN_SESSIONS: usize = 32;
+const SHARDS_PER_SESSION: usize = 16;
 const MAX_RUN_COMMANDS: usize = 256;
 /// What one thread may hold unsent, over all shards.
 const MAX_GATHERED_BYTES: usize = 4 << 20;
@@ -40,6 +41,7 @@ pub struct Bulk<'l, L, Q, F> {
     gathering: Vec<Run<Q>>,
     run_bytes: usize,
     run_commands: usize,
+    sessions: usize,
     idle: Vec<Session>,
     has_lost: bool,
     /// A copy of the run being sent, since the run itself travels as the tag.
@@ -52,12 +54,14 @@ where
     F: FnMut(Q, &[u8]) -> Result<()>,
 {
     pub fn new(link: &'l mut L, shards: usize, on_reply: F) -> Self {
+        let sessions = (shards / SHARDS_PER_SESSION).max(MIN_SESSIONS);
         Bulk {
             on_reply,
             gathering: ShardId::all(shards).map(Run::new).collect(),
             run_bytes: (MAX_GATHERED_BYTES / shards).min(MAX_RUN_BYTES),
             run_commands: MAX_RUN_COMMANDS,
-            idle: (0..SESSIONS).map(|_| link.new_session()).collect(),
+            sessions,
+            idle: (0..sessions).map(|_| link.new_session()).collect(),
             has_lost: false,
             scratch: Vec::new(),
             link,
@@ -92,11 +96,11 @@ where
                 self.dispatch(shard)?;
             }
         }
-        self.wait_for_idle(SESSIONS)?;
+        self.wait_for_idle(self.sessions)?;
         for session in std::mem::take(&mut self.idle) {
             self.send(session, Run::new(ShardId(0)));
         }
-        self.wait_for_idle(SESSIONS)?;
+        self.wait_for_idle(self.sessions)?;
         Ok(!self.has_lost)
     }
 

@@ -5,6 +5,7 @@ use std::net::{SocketAddr, TcpStream, ToSocketAddrs};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use rand::seq::SliceRandom;
 use tidemark_wire::net::{Security, Stream, Tls};
 
 const GATEWAY_TIMEOUT: Duration = Duration::from_secs(5);
@@ -25,6 +26,8 @@ pub enum ConnectError {
 }
 
 /// Asks a gateway, at `host:port`, where the workers are. It blocks.
+///
+/// They come in a random order, or every client would take its feed from the same one.
 pub fn discover(gateway: &str, security: &Security) -> Result<Vec<SocketAddr>, ConnectError> {
     let ask_each = || {
         let mut outcome = Err(io::Error::other("the name has no address"));
@@ -33,7 +36,10 @@ pub fn discover(gateway: &str, security: &Security) -> Result<Vec<SocketAddr>, C
         }
         outcome
     };
-    ask_each().map_err(|why| ConnectError::Gateway { gateway: gateway.into(), why })
+    let mut seeds =
+        ask_each().map_err(|why| ConnectError::Gateway { gateway: gateway.into(), why })?;
+    seeds.shuffle(&mut rand::rng());
+    Ok(seeds)
 }
 
 /// The workers of the cluster that `tidemark up` runs in `dir`.

@@ -22,6 +22,6 @@ pub use message::{
 };
 pub use token::{BadToken, Token, TokenKey};
 pub use view::{
-    Change, Copies, Feed, Heir, Layout, Member, Node, Phase, Placement, Revision, Settings, Step,
-    View, WorkerId, even_share,
+    Change, Copies, Feed, Heir, Layout, Member, Node, Outline, Phase, Placement, Revision,
+    Settings, Step, View, WorkerId, even_share,
 };

@@ -9,7 +9,7 @@ use tidemark_dpr::{
 };
 use tidemark_log::{Ack, CopyStatus, Job};
 
-use crate::{Feed, Member, Placement, Revision, Settings, WorkerId};
+use crate::{Feed, Member, Outline, Placement, Revision, Settings, WorkerId};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
@@ -41,7 +41,7 @@ pub enum Message {
     Pulse(Pulse),
 
     // A coordinator to a worker.
-    /// The sender has led since this revision. A whole view follows.
+    /// The sender has led since this revision. An `Outline` follows.
     Lead(Revision),
     /// The coordinator still led after this beat arrived, and has sent everything that it knew.
     Grant(Beat),
@@ -63,6 +63,16 @@ pub enum Message {
     // A backup to a shard's owner, and back. An owner that cannot go on says `Refused`.
     BackupAsk(BackupAsk),
     BackupPart(ShardId, BackupPart),
+
+    // A leader to a worker that joins, and back.
+    /// The feed starts here, for a worker that can fill it in.
+    Outline(Outline),
+    /// It could not. Its feed will start with the whole view.
+    GetView,
+
+    /// A supervisor to a coordinator. It gets `Refused`, or a `Status` with only this node's workers
+    /// and the few shards that are worst off, which is enough to judge health by.
+    GetHealth(NodeId),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

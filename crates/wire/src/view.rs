@@ -211,7 +211,38 @@ pub enum Feed {
     Step(Step),
 }
 
+/// Stands for a whole view, to someone whose own may differ only in what is committed. A layout of
+/// 8,192 shards takes over 100 kB, and a new leader has a thousand workers to tell within a lease.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Outline {
+    /// Of all that `step` does not set.
+    digest: [u8; 32],
+    step: Step,
+}
+
 impl View {
+    pub fn outline(&self) -> Outline {
+        let changes = vec![Change::Cut(self.frontier.cut.clone())];
+        let step = Step { revision: self.revision, changes, fenced: self.frontier.fenced };
+        Outline { digest: self.digest(), step }
+    }
+
+    /// What this view would become by following the outlined one, if the outline is enough to say.
+    pub fn fill_in(&self, outline: Outline) -> Option<View> {
+        (outline.digest == self.digest()).then(|| {
+            let mut view = self.clone();
+            view.follow(&Feed::Step(outline.step));
+            view
+        })
+    }
+
+    fn digest(&self) -> [u8; 32] {
+        let View { revision: _, cluster, token_key, settings, layout, frontier } = self;
+        let Frontier { worldline, cut: _, recoveries, fenced: _ } = frontier;
+        let rest = (cluster, token_key, settings, layout, worldline, recoveries);
+        blake3::hash(&postcard::to_stdvec(&rest).expect("a vector takes any write")).into()
+    }
+
     /// Takes an item of a feed. A view never goes back, so a feed that lags is harmless.
     pub fn follow(&mut self, feed: &Feed) {
         let known = self.frontier.fenced;

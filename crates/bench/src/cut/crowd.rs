@@ -61,7 +61,7 @@ pub fn run(plan: &Plan, coordinator: SocketAddr, nodes: Range<usize>) -> anyhow:
             let Event::Received(link, bytes) = event else {
                 bail!("lost the coordinator: {}", hub.last_failure().unwrap_or("it hung up"));
             };
-            crowd.receive(now, link, &bytes)?;
+            crowd.receive(now, link, &bytes, &mut links)?;
         }
         if !is_serving && crowd.members.iter().all(|(_, stand_in)| stand_in.is_serving()) {
             plan.serving.fetch_add(nodes.len(), Relaxed);
@@ -92,13 +92,21 @@ impl Crowd<'_> {
         deadline
     }
 
-    fn receive(&mut self, now: Time, link: Link, mut bytes: &[u8]) -> anyhow::Result<()> {
+    fn receive(
+        &mut self,
+        now: Time,
+        link: Link,
+        mut bytes: &[u8],
+        links: &mut Links,
+    ) -> anyhow::Result<()> {
         self.plan.bytes_out.fetch_add(bytes.len() as u64, Relaxed);
         while let Some(length) = bytes.first_chunk() {
             let frame;
             (frame, bytes) = bytes.split_at(length.len() + u32::from_le_bytes(*length) as usize);
             let message = self.decode(frame).context("the coordinator sent a malformed frame")?;
-            self.members[link.index()].1.handle(now, &message)?;
+            if let Some(answer) = self.members[link.index()].1.handle(now, &message)? {
+                links.send(link, &answer);
+            }
             if let (Message::Feed(Feed::Step(step)), true) = (&*message, self.last == Some(link)) {
                 step.changes.iter().for_each(|change| self.note(now, change));
             }

@@ -85,10 +85,13 @@ impl StandIn {
         self.shards.into_iter().map(|shard| shard.sent)
     }
 
-    pub fn handle(&mut self, now: Time, message: &Message) -> anyhow::Result<()> {
+    /// Returns its answer, if the message needs one.
+    pub fn handle(&mut self, now: Time, message: &Message) -> anyhow::Result<Option<Message>> {
         match message {
             Message::Refused(reason) => bail!("the coordinator refused a stand-in: {reason}"),
             Message::Lead(_) => ensure!(self.revision.is_none(), "the coordinator began again"),
+            Message::Outline(_) => return Ok(Some(Message::GetView)),
+            Message::Feed(Feed::Step(_)) if self.revision.is_none() => {}
             Message::Highest(_, version) => {
                 self.highest = self.highest.max(*version);
                 self.said_highest = self.said_highest.max(*version);
@@ -113,7 +116,7 @@ impl StandIn {
             _ => bail!("the coordinator took a stand-in for dead; is the machine overloaded?"),
         }
         self.tend_at = now;
-        Ok(())
+        Ok(None)
     }
 
     fn follow(&mut self, change: &Change) -> anyhow::Result<()> {

@@ -50,6 +50,12 @@ impl Admin {
         self.ask(&Message::GetStatus, ASK_TIMEOUT)
     }
 
+    /// A status with only `node`'s workers, and the shards that are worst off. Unlike the whole, it
+    /// is small enough for every node of a large cluster to ask for.
+    pub fn health(&self, node: NodeId) -> Result<ClusterStatus, AdminError> {
+        self.ask(&Message::GetHealth(node), ASK_TIMEOUT)
+    }
+
     pub fn set_draining(&self, node: NodeId, drains: bool) -> Result<ClusterStatus, AdminError> {
         self.ask(&Message::SetDraining(node, drains), 3 * ASK_TIMEOUT)
     }

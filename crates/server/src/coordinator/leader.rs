@@ -8,15 +8,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidemark_dpr::probe::{planted, reached};
-use tidemark_dpr::{
-    CutFinder, Deps, Incarnation, NodeId, Now, ShardId, Time, Version, WallWatch, WorldLine,
-};
+use tidemark_dpr::{CutFinder, Deps, Incarnation, NodeId, Now, ShardId, Time, Version, WallWatch};
 use tidemark_wire::{
     Beat, Change, Feed, Join, Link, Links, Message, Node, Phase, Pulse, Revision, ShardReport,
     ShardState, Step, View, WorkerId,
 };
 
 use super::balance::Balance;
+use super::crowd::{Allowance, Greetings, HealthAskers};
+use super::delays::Delays;
 use super::placement::Plans;
 use super::record::{self, Record};
 use super::rollback::Failure;
@@ -55,6 +55,7 @@ struct Batch {
     leases: BTreeMap<WorkerId, LeaseRequest>,
     /// Operators who have asked for the status.
     askers: BTreeSet<Link>,
+    health_askers: BTreeMap<Link, NodeId>,
 }
 
 /// What a shard's owner has said lately.
@@ -88,8 +89,12 @@ pub(super) struct Leader {
     wrote_at: Time,
     /// When the oldest report that no search has seen arrived.
     unsearched_since: Option<Time>,
-    /// `announced` as a frame, since every worker may join at once.
-    whole: Option<(Revision, WorldLine, Vec<u8>)>,
+    delays: Delays,
+    greetings: Greetings,
+    /// Links that have asked for the whole view, and wait for the allowance.
+    awaiting_view: BTreeSet<Link>,
+    health_askers: HealthAskers,
+    pub allowance: Allowance,
     reviewed_at: Time,
     review_at: Time,
     search_at: Time,
@@ -122,7 +127,11 @@ impl Leader {
             writing: None,
             wrote_at: now,
             unsearched_since: None,
-            whole: None,
+            delays: Delays::default(),
+            greetings: Greetings::default(),
+            awaiting_view: BTreeSet::new(),
+            health_askers: HealthAskers::default(),
+            allowance: Allowance::default(),
             reviewed_at: Time::default(),
             review_at: now,
             search_at: now,
@@ -164,27 +173,38 @@ impl Leader {
             return None;
         }
         links.send(link, &Message::Lead(self.term));
-        links.out(link).extend_from_slice(self.whole_view());
-        links.send(link, &Message::Highest(self.view.frontier.worldline, self.highest));
-        if self.failure.as_ref().is_some_and(Failure::is_flushing) {
-            links.send(link, &Message::Flush(self.view.frontier.worldline));
-        }
+        links.out(link).extend_from_slice(self.greetings.outline(&self.announced));
+        self.repeat_orders(link, links);
         self.review_soon();
         self.roster.join(now, link, join)
     }
 
-    fn whole_view(&mut self) -> &[u8] {
-        let (revision, fenced) = (self.announced.revision, self.announced.frontier.fenced);
-        self.whole.take_if(|whole| (whole.0, whole.1) != (revision, fenced));
-        let (.., frame) = self.whole.get_or_insert_with(|| {
-            let mut frame = Vec::new();
-            Message::Feed(Feed::Whole(Box::new(self.announced.clone()))).encode(&mut frame);
-            (revision, fenced, frame)
-        });
-        frame
+    pub fn handle_get_view(&mut self, link: Link, links: &mut Links) {
+        self.awaiting_view.insert(link);
+        self.send_views(links);
+    }
+
+    fn send_views(&mut self, links: &mut Links) {
+        while !self.allowance.is_spent()
+            && let Some(link) = self.awaiting_view.pop_first()
+        {
+            let frame = self.greetings.whole(&self.announced);
+            self.allowance.spend(frame.len());
+            links.out(link).extend_from_slice(frame);
+            self.repeat_orders(link, links);
+        }
+    }
+
+    /// These mean nothing to a worker until it has the view.
+    fn repeat_orders(&self, link: Link, links: &mut Links) {
+        links.send(link, &Message::Highest(self.view.frontier.worldline, self.highest));
+        if self.failure.as_ref().is_some_and(Failure::is_flushing) {
+            links.send(link, &Message::Flush(self.view.frontier.worldline));
+        }
     }
 
     pub fn handle_closed(&mut self, link: Link, worker: WorkerId) {
+        self.awaiting_view.remove(&link);
         if let Some(presence) = self.roster.workers.get_mut(&worker) {
             presence.link.take_if(|open| *open == link);
         }
@@ -227,6 +247,9 @@ impl Leader {
         // Version numbers from before a rollback have been given out again.
         if pulse.worldline != self.view.frontier.worldline && !planted("take old reports") {
             return;
+        }
+        if let Some(oldest) = pulse.reports.iter().map(|it| it.report.through).min() {
+            self.delays.note_report(now, worker, (pulse.worldline, oldest));
         }
         pulse.reports.into_iter().for_each(|report| self.handle_report(now, report));
         if pulse.highest > self.highest {
@@ -273,6 +296,17 @@ impl Leader {
         }
     }
 
+    pub fn handle_get_health(&mut self, now: Time, link: Link, node: NodeId) {
+        self.health_askers.add(link, node);
+        self.write_for_health_askers(now);
+    }
+
+    fn write_for_health_askers(&mut self, now: Time) {
+        if let Some(turn) = self.health_askers.next_turn() {
+            self.write_within(now, turn - now);
+        }
+    }
+
     pub fn set_draining(&mut self, id: NodeId, is_draining: bool) -> Result<(), String> {
         let nodes = &self.view.layout.nodes;
         let node = nodes.get(&id).ok_or_else(|| format!("there is no node {id}"))?;
@@ -287,6 +321,7 @@ impl Leader {
 
     /// Makes a change, to be announced once it is durable.
     pub fn decide(&mut self, change: Change) {
+        self.allowance.spend_on(&change, self.roster.workers.len());
         self.view.apply(&change);
         self.next.changes.push(change);
         self.write_by = Some(Time::default());
@@ -310,6 +345,8 @@ impl Leader {
         if now.time >= self.review_at {
             (self.reviewed_at, self.review_at) = (now.time, now.time + REVIEW_EVERY);
             self.roster.look(now.time, &self.view.layout);
+            self.allowance.renew(now.time);
+            self.send_views(links);
             self.review_failures(now, links);
             if self.failure.is_none() {
                 self.review_placement(now.time);
@@ -338,6 +375,8 @@ impl Leader {
             }
         }
         self.write_by.take_if(|by| *by <= now)?;
+        self.next.health_askers = self.health_askers.take_due(now, self.gathering_time());
+        self.write_for_health_askers(now);
         let batch = std::mem::take(&mut self.next);
         let expected = self.announced.revision;
         let mut swap = Swap { expected, next: expected, puts: Vec::new(), deletes: Vec::new() };
@@ -356,8 +395,9 @@ impl Leader {
     }
 
     pub fn handle_swapped(&mut self, now: Time, links: &mut Links) {
-        let (revision, Batch { changes, leases, askers }) =
+        let (revision, Batch { changes, leases, askers, health_askers }) =
             self.writing.take().expect("a swap was out");
+        self.delays.note_swap(now, now - self.wrote_at);
         if !changes.is_empty() {
             self.announce(
                 Step { revision, changes, fenced: self.announced.frontier.fenced },
@@ -372,6 +412,7 @@ impl Leader {
         if !askers.is_empty() {
             links.broadcast(askers, &Message::Status(Box::new(self.status(now))));
         }
+        self.tell_health(now, health_askers, links);
         self.announce_fence(now, links);
     }
 

@@ -6,6 +6,10 @@
 //! [`run`] drives it with real sockets and a real store.
 
 mod balance;
+mod crowd;
+#[cfg(test)]
+mod crowd_tests;
+mod delays;
 pub mod embedded;
 pub mod etcd;
 mod leader;
@@ -201,6 +205,12 @@ impl Coordinator {
                     leader.handle_pulse(now, link, join.worker, pulse, &mut self.links);
                 }
             }
+            (Message::GetView, Role::Leader(leader)) => {
+                leader.handle_get_view(link, &mut self.links);
+            }
+            (Message::GetHealth(node), Role::Leader(leader)) => {
+                leader.handle_get_health(now, link, node);
+            }
             (Message::GetStatus, Role::Leader(leader)) => {
                 leader.handle_get_status(now, link, &mut self.links);
             }
@@ -210,7 +220,10 @@ impl Coordinator {
                     Err(reason) => self.links.send(link, &Message::Refused(reason)),
                 }
             }
-            (Message::GetStatus | Message::SetDraining(..), Role::Standby(standby)) => {
+            (
+                Message::GetStatus | Message::GetHealth(_) | Message::SetDraining(..),
+                Role::Standby(standby),
+            ) => {
                 self.links.send(link, &Message::Refused(standby.excuse().to_owned()));
             }
             _ => self.close(link),

@@ -85,6 +85,9 @@ impl Leader {
         let mut census = self.census(now);
         self.plan_moves(&mut census);
         for shard in ShardId::all(self.view.settings.shards) {
+            if self.allowance.is_spent() {
+                return;
+            }
             match self.placement(shard).phase {
                 Phase::Loading(_) => self.review_loading(now, shard, &mut census),
                 Phase::Serving | Phase::Leaving { .. } => self.review_move(now, shard, &mut census),
@@ -126,6 +129,9 @@ impl Leader {
     /// rollback, however fast it came back, for that shard's memory is gone.
     fn admit(&mut self, now: Time) {
         for join in self.unadmitted().cloned().collect::<Vec<_>>() {
+            if self.allowance.is_spent() {
+                return;
+            }
             let layout = &self.view.layout;
             let mut node = layout.nodes.get(&join.worker.node).cloned().unwrap_or_default();
             let is_resized = node.workers.len() != usize::from(join.node_workers);

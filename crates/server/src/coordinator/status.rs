@@ -1,19 +1,41 @@
 //! The cluster's state for an operator, with whatever is wrong put into words.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidemark_dpr::{NodeId, ShardId, Time};
 use tidemark_log::{CopyState, CopyStatus};
-use tidemark_wire::{ClusterStatus, Phase, ShardStatus, Stage, WorkerStatus};
+use tidemark_wire::{ClusterStatus, Link, Links, Message, Phase, ShardStatus, Stage, WorkerStatus};
 
 use super::leader::Leader;
+use crate::admin::serves;
 
 /// A disk slower than this is worth an operator's attention.
 const NOTABLE_STALL: Duration = Duration::from_secs(1);
 /// A copy further behind than this is not counted as a full one.
 const NOTABLE_LAG_BYTES: u64 = 16 << 20;
+/// How many shards an answer to `GetHealth` describes.
+const MAX_TROUBLED_SHARDS: usize = 16;
 
 impl Leader {
+    /// Shards that do not serve come first, so an answer without one says that all do.
+    pub(super) fn tell_health(&self, now: Time, askers: BTreeMap<Link, NodeId>, links: &mut Links) {
+        if askers.is_empty() {
+            return;
+        }
+        let mut status = self.status(now);
+        status.shards.retain(|shard| shard.problem.is_some() || !serves(shard));
+        status.shards.sort_by_key(serves);
+        status.shards.truncate(MAX_TROUBLED_SHARDS);
+        status.shards.sort_by_key(|shard| shard.shard);
+        let all = std::mem::take(&mut status.workers);
+        for (link, node) in askers {
+            let workers = all.iter().filter(|it| it.worker.node == node).cloned().collect();
+            let answer = ClusterStatus { workers, ..status.clone() };
+            links.send(link, &Message::Status(Box::new(answer)));
+        }
+    }
+
     /// Gives only what has been announced, so nothing in it can later be taken back.
     pub(super) fn status(&self, now: Time) -> ClusterStatus {
         let layout = &self.announced.layout;

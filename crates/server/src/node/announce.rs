@@ -13,8 +13,9 @@ use super::{Cluster, Role, Roster};
 use crate::admin::{Admin, Report};
 
 const FIRST_POLL: Duration = Duration::from_millis(10);
-/// Many nodes may be waiting on one coordinator.
 const SLOWEST_POLL: Duration = Duration::from_millis(500);
+/// However many nodes wait on one coordinator, it is asked no more often than this in all.
+const POLL_PER_NODE: Duration = Duration::from_millis(3);
 /// Starting takes a moment, which needs no explaining.
 const EXPLAIN_EVERY: Duration = Duration::from_secs(2);
 const MAX_EXPLAINED_PROBLEMS: usize = 8;
@@ -48,8 +49,8 @@ fn wait(cluster: &Cluster, nodes: &[NodeId], roster: &Roster) {
     let (admin, start) = (Admin::new(cluster), Instant::now());
     let (mut serving_since, mut explained_at, mut explained) = (None, start, Vec::new());
     loop {
-        let status = admin.status().map_err(|error| error.to_string());
-        let mut report = Report::new(roster.processes(), status);
+        let status = if cluster.is_local { admin.status() } else { admin.health(nodes[0]) };
+        let mut report = Report::new(roster.processes(), status.map_err(|error| error.to_string()));
         serving_since =
             report.every_shard_serves().then(|| serving_since.unwrap_or(Instant::now()));
         if serving_since.is_some_and(|at| report.is_healthy() || at.elapsed() > SETTLE_PATIENCE) {
@@ -64,7 +65,8 @@ fn wait(cluster: &Cluster, nodes: &[NodeId], roster: &Roster) {
             report.problems.iter().for_each(|problem| say(&format!("waiting: {problem}")));
             (explained_at, explained) = (Instant::now(), report.problems);
         }
-        thread::sleep((start.elapsed() / 20).clamp(FIRST_POLL, SLOWEST_POLL));
+        let share = POLL_PER_NODE * (cluster.machines.len() / nodes.len()) as u32;
+        thread::sleep((start.elapsed() / 20).clamp(FIRST_POLL, SLOWEST_POLL).max(share));
     }
 }
 

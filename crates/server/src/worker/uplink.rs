@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{Now, Time, Version};
-use tidemark_wire::{Beat, Feed, Join, Link, Message, Pulse, Revision, ShardReport};
+use tidemark_wire::{Beat, Feed, Join, Link, Message, Outline, Pulse, Revision, ShardReport};
 
 use super::{Exit, Worker};
 
@@ -178,6 +178,8 @@ impl Worker {
                 (uplink.term, uplink.leader, uplink.is_in_step) = (term, Some(link), false);
             }
             _ if uplink.leader != Some(link) => {}
+            Message::Outline(outline) => self.handle_outline(now.time, link, outline),
+            Message::Feed(Feed::Step(_)) if !uplink.is_in_step => {}
             Message::Feed(feed) => self.handle_feed(now.time, feed),
             Message::Grant(beat) => self.handle_grant(now.time, beat),
             Message::Highest(..) if planted("ignore the highest version") => {}
@@ -190,6 +192,16 @@ impl Worker {
         }
         self.uplink.unanswered_since.take_if(|_| self.uplink.leader == Some(link));
         self.tend_at = now.time;
+    }
+
+    fn handle_outline(&mut self, now: Time, leader: Link, outline: Outline) {
+        match self.view.as_ref().and_then(|view| view.fill_in(outline)) {
+            Some(view) => {
+                reached("worker: fills in an outline of the view");
+                self.handle_feed(now, Feed::Whole(Box::new(view)));
+            }
+            None => self.links.send(leader, &Message::GetView),
+        }
     }
 
     fn handle_feed(&mut self, now: Time, feed: Feed) {

@@ -28,7 +28,7 @@ use tokio::sync::Semaphore;
 
 use self::probe::Probe;
 use super::{Cluster, NodeError, Process, Role, Roster, State};
-use crate::admin::{Admin, Report};
+use crate::admin::{Admin, AdminError, Report};
 
 const MAX_CONNECTIONS: usize = 64;
 const MAX_REQUEST_BYTES: usize = 8192;
@@ -45,7 +45,27 @@ struct Monitor {
     node: NodeId,
     roster: Roster,
     probe: Probe,
-    last_status: Mutex<Option<(Instant, Result<ClusterStatus, String>)>>,
+    last_status: Remembered,
+    last_health: Remembered,
+}
+
+/// The coordinator's latest answer to one question.
+#[derive(Default)]
+struct Remembered(Mutex<Option<(Instant, Result<ClusterStatus, String>)>>);
+
+impl Remembered {
+    fn or_ask(
+        &self,
+        ask: impl FnOnce() -> Result<ClusterStatus, AdminError>,
+    ) -> Result<ClusterStatus, String> {
+        let mut last = self.0.lock().unwrap();
+        last.take_if(|(at, _)| at.elapsed() > STATUS_GOOD_FOR);
+        let ask = || {
+            let status = ask().map_err(|error| error.to_string());
+            (Instant::now(), status)
+        };
+        last.get_or_insert_with(ask).1.clone()
+    }
 }
 
 /// Serves each node's port, from one thread, for as long as the process lives.
@@ -57,7 +77,8 @@ pub fn start(cluster: &Arc<Cluster>, nodes: &[NodeId], roster: &Roster) -> Resul
         let listener = listener.map_err(|error| NodeError::Listen { address, error })?;
         let (cluster, roster) = (cluster.clone(), roster.clone());
         let probe = Probe::new(&cluster, node);
-        let monitor = Monitor { cluster, node, roster, probe, last_status: Mutex::default() };
+        let (last_status, last_health) = Default::default();
+        let monitor = Monitor { cluster, node, roster, probe, last_status, last_health };
         runtime.spawn(accept(listener, Arc::new(monitor)));
     }
     let serve = move || runtime.block_on(std::future::pending::<()>());
@@ -95,7 +116,7 @@ impl Monitor {
         };
         let (code, kind, body): (_, _, String) = match request.uri().path() {
             "/live" => verdict(self.processes().iter().all(|p| p.state == State::Running)),
-            "/health" => verdict(Report::new(self.processes(), self.status()).is_healthy()),
+            "/health" => verdict(Report::new(self.processes(), self.health()).is_healthy()),
             "/metrics" | "/processes" if !self.admits(request) => {
                 let how = "send the output of `tidemark metrics-token` as a bearer token\n";
                 (StatusCode::UNAUTHORIZED, PLAIN, how.into())
@@ -126,13 +147,11 @@ impl Monitor {
     }
 
     fn status(&self) -> Result<ClusterStatus, String> {
-        let mut last = self.last_status.lock().unwrap();
-        last.take_if(|(at, _)| at.elapsed() > STATUS_GOOD_FOR);
-        let ask = || {
-            let status = Admin::new(&self.cluster).status().map_err(|error| error.to_string());
-            (Instant::now(), status)
-        };
-        last.get_or_insert_with(ask).1.clone()
+        self.last_status.or_ask(|| Admin::new(&self.cluster).status())
+    }
+
+    fn health(&self) -> Result<ClusterStatus, String> {
+        self.last_health.or_ask(|| Admin::new(&self.cluster).health(self.node))
     }
 
     /// Only the leader's node speaks for the shards, so each has one series however many nodes

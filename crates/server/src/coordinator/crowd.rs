@@ -1,0 +1,108 @@
+//! What keeps a leader of a thousand workers from drowning its own leases.
+//!
+//! The layout grows with the cluster, and so does its audience. Anything that sends the one to the
+//! other grows with the square, and grants queue behind it. So a worker that joins gets an outline,
+//! whole views and changes of layout go out at a bounded pace, and supervisors hear about health in
+//! turns.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidemark_dpr::{NodeId, Time, WorldLine};
+use tidemark_wire::{Change, Feed, Link, Message, Revision, View};
+
+/// A third of a gigabit link. A cluster of 32 workers can change every shard at once within it.
+const BYTES_PER_WINDOW: usize = 4_000_000;
+/// About what one node or one placement takes.
+const CHANGE_BYTES: usize = 25;
+const WINDOW: Duration = Duration::from_millis(100);
+/// Judging health takes a look at every shard, so it is done once in this many gathering times.
+const GATHERINGS_PER_TURN: u32 = 10;
+
+/// The frames that begin a feed, each encoded once for everyone who joins at one revision.
+#[derive(Default)]
+pub(super) struct Greetings {
+    outline: Encoded,
+    whole: Encoded,
+}
+
+#[derive(Default)]
+struct Encoded {
+    of: Option<(Revision, WorldLine)>,
+    frame: Vec<u8>,
+}
+
+impl Greetings {
+    pub fn outline(&mut self, view: &View) -> &[u8] {
+        self.outline.get(view, || Message::Outline(view.outline()))
+    }
+
+    pub fn whole(&mut self, view: &View) -> &[u8] {
+        self.whole.get(view, || Message::Feed(Feed::Whole(Box::new(view.clone()))))
+    }
+}
+
+impl Encoded {
+    fn get(&mut self, view: &View, message: impl FnOnce() -> Message) -> &[u8] {
+        let of = (view.revision, view.frontier.fenced);
+        if self.of.replace(of) != Some(of) {
+            self.frame.clear();
+            message().encode(&mut self.frame);
+        }
+        &self.frame
+    }
+}
+
+/// How much of the layout may still be sent for now. A rollback spends it, but never waits for it.
+#[derive(Default)]
+pub(super) struct Allowance {
+    renew_at: Time,
+    spent_bytes: usize,
+}
+
+impl Allowance {
+    pub fn renew(&mut self, now: Time) {
+        if now >= self.renew_at {
+            *self = Allowance { renew_at: now + WINDOW, spent_bytes: 0 };
+        }
+    }
+
+    pub fn spend(&mut self, bytes: usize) {
+        self.spent_bytes += bytes;
+    }
+
+    pub fn spend_on(&mut self, change: &Change, workers: usize) {
+        if let Change::Node(..) | Change::Shard(..) = change {
+            self.spend(CHANGE_BYTES * workers);
+        }
+    }
+
+    pub fn is_spent(&self) -> bool {
+        self.spent_bytes >= BYTES_PER_WINDOW
+    }
+}
+
+/// Supervisors that wait for the next turn. A turn's answers follow a swap, as a status does.
+#[derive(Default)]
+pub(super) struct HealthAskers {
+    waiting: BTreeMap<Link, NodeId>,
+    turn_at: Time,
+}
+
+impl HealthAskers {
+    pub fn add(&mut self, link: Link, node: NodeId) {
+        self.waiting.insert(link, node);
+    }
+
+    pub fn next_turn(&self) -> Option<Time> {
+        (!self.waiting.is_empty()).then_some(self.turn_at)
+    }
+
+    pub fn take_due(&mut self, now: Time, gathering_time: Duration) -> BTreeMap<Link, NodeId> {
+        if self.next_turn().is_none_or(|turn| now < turn) {
+            return BTreeMap::new();
+        }
+        self.turn_at = now + gathering_time * GATHERINGS_PER_TURN;
+        std::mem::take(&mut self.waiting)
+    }
+}

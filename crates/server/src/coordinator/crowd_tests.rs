@@ -1,0 +1,167 @@
+//! One leader of 1,000 workers and 8,192 shards, judged by the bytes that it sends.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidemark_dpr::{Incarnation, NodeId, Now, ShardId, Version};
+use tidemark_wire::{
+    Feed, Frame, Frames, Join, Link, Links, Member, Message, Phase, Pulse, Settings, ShardState,
+    Stage, View, WorkerId,
+};
+
+use super::CoordinatorConfig;
+use super::leader::Leader;
+use super::record::Record;
+
+const WORKERS: u16 = 1000;
+const SHARDS: usize = 8192;
+const TURN: Duration = Duration::from_millis(100);
+
+struct Rig {
+    leader: Leader,
+    links: Links,
+    workers: Vec<(Link, WorkerId)>,
+    now: Now,
+}
+
+impl Rig {
+    fn founded() -> Rig {
+        let second = Duration::from_secs(1);
+        let config = CoordinatorConfig {
+            node: NodeId(0),
+            rank: 0,
+            settings: Settings {
+                shards: SHARDS,
+                copies: 2,
+                max_loss: second,
+                session_ttl: second,
+                lease: second,
+            },
+            founders: vec![1; WORKERS.into()],
+            is_store_shared: true,
+            evict_stalled_after: None,
+            balance_above: None,
+            entropy: [1; 32],
+        };
+        Rig::leading(config.clone(), Record::found(&config))
+    }
+
+    fn leading(config: CoordinatorConfig, record: Record) -> Rig {
+        let (mut links, now) = (Links::default(), Now::default());
+        let mut leader = Leader::new(config, record, now);
+        let join = |node: u16| {
+            let (link, worker) = (links.accept(), WorkerId { node: NodeId(node), index: 0 });
+            let address = ([10, 0, 0, 1], node).into();
+            let member = Member { address, incarnation: Incarnation(u64::MAX - u64::from(node)) };
+            let join =
+                Join { worker, member, node_workers: 1, dead: vec![], is_blank: true, seen: None };
+            leader.handle_join(now.time, link, join, &mut links);
+            (link, worker)
+        };
+        let workers = (0..WORKERS).map(join).collect();
+        Rig { leader, links, workers, now }
+    }
+
+    /// Every worker says that it has whatever it was given. Returns all that is then sent.
+    fn turn(&mut self) -> BTreeMap<Link, Vec<u8>> {
+        self.now.time = self.now.time + TURN;
+        let mut pulses = vec![Pulse::default(); self.workers.len()];
+        for (shard, at) in ShardId::all(SHARDS).zip(&self.leader.announced.layout.shards) {
+            let stage = if at.phase == Phase::Serving { Stage::Serving } else { Stage::Loaded };
+            let state = ShardState { shard, tenure: at.tenure, stage, ..ShardState::default() };
+            pulses[usize::from(at.owner.0)].states.push(state);
+        }
+        for (&(link, worker), pulse) in self.workers.iter().zip(pulses) {
+            self.leader.handle_pulse(self.now.time, link, worker, pulse, &mut self.links);
+        }
+        self.leader.tick(self.now, &mut self.links);
+        if self.leader.poll_swap(self.now.time).is_some() {
+            self.leader.handle_swapped(self.now.time, &mut self.links);
+        }
+        self.sent()
+    }
+
+    fn sent(&mut self) -> BTreeMap<Link, Vec<u8>> {
+        let next = || self.links.poll_output().map(|(link, out)| (link, std::mem::take(out)));
+        std::iter::from_fn(next).collect()
+    }
+
+    fn serving(&self) -> usize {
+        let shards = &self.leader.announced.layout.shards;
+        shards.iter().filter(|at| at.phase == Phase::Serving).count()
+    }
+}
+
+fn messages(bytes: &[u8]) -> impl Iterator<Item = Message> {
+    Frames(bytes).map(|frame| match frame {
+        Ok(Frame::Message(message)) => *message,
+        other => panic!("a coordinator sends only messages, not {other:?}"),
+    })
+}
+
+#[test]
+fn a_cold_start_sends_at_most_five_megabytes_in_a_tenth_of_a_second() {
+    let mut rig = Rig::founded();
+    for _ in 0..150 {
+        let bytes: usize = rig.turn().values().map(Vec::len).sum();
+        assert!(bytes < 5_000_000, "{bytes} bytes, with {} shards serving", rig.serving());
+    }
+    assert_eq!(rig.serving(), SHARDS);
+}
+
+#[test]
+fn a_new_leader_needs_under_a_hundred_bytes_for_a_worker_that_has_the_layout() {
+    let mut old = Rig::founded();
+    old.turn();
+    let (known, mut record) = (old.leader.announced.clone(), Record::found(&old.leader.config));
+    record.view = known.clone();
+    record.view.revision.0 += 7;
+    record.view.frontier.cut = std::iter::repeat_n(Version(9), SHARDS).collect();
+    let stored = record.view.clone();
+
+    let sent = Rig::leading(old.leader.config.clone(), record).sent();
+    assert_eq!(sent.len(), usize::from(WORKERS));
+    assert!(sent.values().all(|bytes| bytes.len() < 100));
+    let fill_in = |view: &View| {
+        messages(sent.values().next().unwrap()).find_map(|message| match message {
+            Message::Outline(outline) => view.fill_in(outline),
+            _ => None,
+        })
+    };
+    assert!(fill_in(&known) == Some(stored));
+    let mut behind = known;
+    behind.layout.shards[SHARDS - 1].phase = Phase::Serving;
+    assert!(fill_in(&behind).is_none());
+}
+
+#[test]
+fn workers_that_all_ask_for_the_whole_view_get_it_a_few_at_a_time() {
+    let mut rig = Rig::founded();
+    rig.workers.iter().for_each(|&(link, _)| rig.leader.handle_get_view(link, &mut rig.links));
+    let is_whole = |message| matches!(message, Message::Feed(Feed::Whole(_)));
+    let mut served = 0;
+    for _ in 0..60 {
+        let sent = rig.turn();
+        // The first turn also carries what was sent before it began.
+        assert!(sent.values().map(Vec::len).sum::<usize>() < 9_000_000);
+        served += sent.values().filter(|bytes| messages(bytes).any(is_whole)).count();
+    }
+    assert_eq!(served, usize::from(WORKERS));
+}
+
+#[test]
+fn a_supervisor_hears_of_the_last_shard_to_serve_in_a_few_kilobytes() {
+    let mut rig = Rig::founded();
+    (0..40).for_each(|_| drop(rig.turn()));
+    loop {
+        let asker = rig.links.accept();
+        rig.leader.handle_get_health(rig.now.time, asker, NodeId(3));
+        let bytes = (0..3).find_map(|_| rig.turn().remove(&asker)).expect("it has had its turn");
+        assert!(bytes.len() < 4000, "{} bytes", bytes.len());
+        let Some(Message::Status(status)) = messages(&bytes).next() else { panic!("no status") };
+        assert!(status.workers.iter().map(|it| it.worker.node).eq([NodeId(3)]));
+        if status.shards.iter().all(crate::admin::serves) {
+            return assert_eq!(rig.serving(), SHARDS);
+        }
+    }
+}
