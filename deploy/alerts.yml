@@ -59,14 +59,14 @@ groups:
           summary: "{{ $labels.process }} on {{ $labels.instance }} keeps being restarted."
 
       - alert: TidemarkSlowCommits
-        expr: histogram_quantile(0.99, sum by (le) (rate(tidemark_probe_commit_seconds_bucket[5m]))) > 0.25
+        expr: histogram_quantile(0.99, sum by (le) (rate(tidemark_commit_seconds_bucket[5m]))) > 0.25
         for: 10m
         labels: {severity: ticket}
         annotations:
           summary: One commit in a hundred takes over 250 ms.
 
       - alert: TidemarkSlowReplies
-        expr: histogram_quantile(0.99, sum by (le) (rate(tidemark_probe_reply_seconds_bucket[5m]))) > 0.005
+        expr: histogram_quantile(0.99, sum by (le) (rate(tidemark_reply_seconds_bucket[5m]))) > 0.005
         for: 10m
         labels: {severity: ticket}
         annotations:

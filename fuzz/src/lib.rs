@@ -174,8 +174,9 @@ impl Cluster {
         while let Some(action) = self.links(from).poll_action() {
             match action {
                 Action::Connect(link, _) => {
+                    // The only client here is a gateway's, so every link is a peer's.
                     let (to, trust) = match from {
-                        Process::Client => (Process::Worker, Trust::Client),
+                        Process::Client => (Process::Worker, Trust::Peer),
                         _ => (Process::Coordinator, Trust::Peer),
                     };
                     let far = self.links(to).accept();

@@ -241,3 +241,36 @@ fn nothing_is_overwritten_and_nothing_damaged_is_restored() {
     assert!(spawn(&cluster, "restore", &dir).refusal().contains("shard-1 is damaged"));
     assert_eq!(cluster.connect().call::<u64>("DBSIZE").unwrap(), 0);
 }
+
+#[test]
+fn an_interrupted_restore_serves_nobody_until_another_finishes() {
+    let source = Cluster::up("--shards 8 --workers 1");
+    add_ballast(&source);
+    let large = back_up(&source, "large", "1GiB");
+    source.connect().call::<()>("FLUSHALL").unwrap();
+    source.connect().call::<()>("SET only one").unwrap();
+    let small = back_up(&source, "small", "1GiB");
+
+    // With so little room, each of the restore's requests waits for the last one's commit.
+    let flags = "--shards 2 --workers 2 --op-timeout-ms 300 --max-uncommitted-bytes 1000";
+    let mut target = Cluster::up(flags);
+    let stale = spawn(&target, "restore", &large);
+    eventually("the first keys", || target.status().column("keys").iter().any(|&keys| keys > 0));
+    signal(stale.pid(), Signal::STOP);
+    let is_closed = |target: &Cluster| {
+        let refusal = target.connect().call::<()>("GET ballast:1").unwrap_err();
+        refusal.code() == Some("TRYAGAIN") && !target.status().is_healthy()
+    };
+    assert!(is_closed(&target));
+    target.crash();
+    target.start(flags);
+    assert!(is_closed(&target), "a restart opened it");
+    let dir = target.scratch().join("of-a-part");
+    assert!(spawn(&target, "backup", &dir).refusal().contains("unfinished restore"));
+
+    succeed(&target, "restore", &small);
+    signal(stale.pid(), Signal::CONT);
+    assert!(stale.refusal().contains("stopped part way"));
+    assert_eq!(target.connect().call::<Vec<String>>("KEYS *").unwrap(), ["only"]);
+    target.wait_until_healthy();
+}

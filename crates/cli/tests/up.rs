@@ -143,10 +143,12 @@ fn health_and_metrics_follow_the_cluster() {
     let cluster = Cluster::up(SMALL);
     let is = |path, code| get(&cluster, path).starts_with(&format!("HTTP/1.1 {code}"));
     eventually("health", || is("/health", 200) && is("/live", 200));
-    eventually("the probe to see a commit", || {
+    cluster.connect().count(4);
+    eventually("a client's four requests to be timed", || {
         let metrics = get(&cluster, "/metrics");
         metrics.contains("tidemark_shard_serving{shard=\"3\"} 1")
-            && !metrics.contains("tidemark_probe_commit_seconds_count 0")
+            && metrics.contains("tidemark_reply_seconds_count 4\n")
+            && metrics.contains("tidemark_commit_seconds_bucket{le=\"+Inf\"} 4\n")
     });
     let worker = cluster.status().pids("worker")[0];
     signal(worker, Signal::STOP);
@@ -174,7 +176,7 @@ fn every_metric_in_the_alert_rules_is_exported() {
 }
 
 #[test]
-fn a_rollback_counts_the_operations_that_it_undoes() {
+fn a_rollback_counts_what_it_undoes_and_what_died_with_the_worker() {
     let cluster = Cluster::up(&format!("{SMALL} --checkpoint-ms 20000 --max-loss-ms 90000"));
     let mut client = cluster.connect();
     client.count(4);
@@ -182,6 +184,10 @@ fn a_rollback_counts_the_operations_that_it_undoes() {
     cluster.kill("worker");
     // Shards 2 and 3 live on, but all that they ran came after something that died.
     eventually("the count", || cluster.status().column("undone_operations") == [0, 0, 2, 2]);
+    let told = client.call::<()>("SESSION WAIT 60000").unwrap_err().to_string();
+    let kept = (0..2).find(|kept| told.contains(&format!("kept={kept} issued=8"))).expect(&told);
+    let sample = format!("tidemark_lost_operations_total {}\n", 8 - kept);
+    eventually("what the session lost", || get(&cluster, "/metrics").contains(&sample));
 }
 
 #[test]

@@ -31,12 +31,18 @@ pub struct Reactor<T> {
 impl<T> Reactor<T> {
     /// Connects to nothing until it is first turned.
     pub fn new(options: &Options) -> Result<Reactor<T>, ConnectError> {
+        Reactor::connecting_as(Trust::Client, options)
+    }
+
+    /// A peer proves the peer secret. Only a peer is given the gateways' token key, and may send
+    /// requests in a token's name.
+    pub fn connecting_as(trust: Trust, options: &Options) -> Result<Reactor<T>, ConnectError> {
         if options.seeds.is_empty() {
             return Err(ConnectError::NoSeeds);
         }
         Ok(Reactor {
             core: Core::new(rand::random(), options.seeds.clone()),
-            hub: Hub::new(options.source_ip, &options.security, Trust::Client)?,
+            hub: Hub::new(options.source_ip, &options.security, trust)?,
             clock: Clock::new(),
             events: Vec::new(),
         })

@@ -8,6 +8,7 @@ mod frame;
 mod links;
 mod message;
 pub mod net;
+mod readings;
 mod token;
 mod view;
 
@@ -17,11 +18,12 @@ pub use frame::{
 };
 pub use links::{Action, Event, Link, Links, Trust};
 pub use message::{
-    BackupAsk, BackupPart, Beat, ClusterStatus, Join, Message, Pulse, Release, ShardReport,
-    ShardState, ShardStatus, Stage, WorkerStatus,
+    BackupAsk, BackupPart, Beat, ClusterStatus, Join, Message, Pulse, Release, RestoreStep,
+    ShardReport, ShardState, ShardStatus, Stage, WorkerStatus,
 };
+pub use readings::{Latencies, Readings};
 pub use token::{BadToken, Token, TokenKey};
 pub use view::{
-    Change, Copies, Feed, Heir, Layout, Member, Node, Outline, Phase, Placement, Revision,
-    Settings, Step, View, WorkerId, even_share,
+    Change, Copies, Feed, Heir, Layout, Member, Node, Outline, Phase, Placement, Restore,
+    RestoreId, Revision, Settings, Step, View, WorkerId, even_share,
 };

@@ -9,7 +9,7 @@ use tidemark_dpr::{
 };
 use tidemark_log::{Ack, CopyStatus, Job};
 
-use crate::{Feed, Member, Outline, Placement, Revision, Settings, WorkerId};
+use crate::{Feed, Member, Outline, Placement, Readings, RestoreId, Revision, Settings, WorkerId};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
@@ -73,6 +73,23 @@ pub enum Message {
     /// A supervisor to a coordinator. It gets `Refused`, or a `Status` with only this node's workers
     /// and the few shards that are worst off, which is enough to judge health by.
     GetHealth(NodeId),
+
+    /// A client to the worker that feeds it.
+    Readings(Box<Readings>),
+    /// A restore to a coordinator. It gets `Status` or `Refused`, and the view shows the outcome.
+    Restore(RestoreId, RestoreStep),
+    /// A restore to a worker, after `Hello`: run its requests only while the view names it.
+    Restoring(RestoreId),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RestoreStep {
+    /// Serve this restore and nobody else, not even an earlier restore.
+    Close,
+    /// The cluster has no keys but a restore's, so the next restore may delete them.
+    Fill,
+    /// Serve everyone again.
+    Open,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -157,6 +174,8 @@ pub struct Pulse {
     pub states: Vec<ShardState>,
     /// Sent with `states`: the rehearsals that are over, with what each loaded unless it failed.
     pub rehearsed: Option<Vec<(ShardId, Option<Position>)>>,
+    /// The sum of what its clients have sent since it last gave one.
+    pub readings: Option<Box<Readings>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -218,6 +237,8 @@ pub struct ClusterStatus {
     pub draining: Vec<NodeId>,
     pub workers: Vec<WorkerStatus>,
     pub shards: Vec<ShardStatus>,
+    /// Since this coordinator began to lead.
+    pub readings: Readings,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

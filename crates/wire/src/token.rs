@@ -22,6 +22,12 @@ impl fmt::Debug for TokenKey {
 }
 
 impl TokenKey {
+    /// What a native client with only the password is given instead. Such clients can hand sessions
+    /// to each other with it, but no gateway accepts what it signs.
+    pub fn for_clients(&self) -> TokenKey {
+        TokenKey(blake3::derive_key("tidemark native clients' token key", &self.0))
+    }
+
     fn mac(&self, bytes: &[u8]) -> [u8; MAC_BYTES] {
         *blake3::keyed_hash(&self.0, bytes).as_bytes().first_chunk().expect("a hash is longer")
     }
@@ -57,7 +63,7 @@ struct Body {
 }
 
 impl Body {
-    /// Native clients hold the key, so a good MAC does not show that a gateway wrote the numbers.
+    /// Native clients sign tokens too, so a good MAC does not show that the numbers are honest.
     fn is_possible(&self) -> bool {
         let is_issued = |later: u64| later < self.issued.min(u32::MAX.into());
         self.issued < u64::MAX / 2 && self.spans.iter().all(|&(later, ..)| is_issued(later))

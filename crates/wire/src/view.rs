@@ -167,15 +167,29 @@ impl Layout {
     }
 }
 
+/// Drawn at random by each run of `tidemark restore`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RestoreId(pub u64);
+
+/// A restore that has not finished. The cluster serves nobody else, even if it never does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Restore {
+    pub id: RestoreId,
+    /// Whether the cluster's keys are a restore's. Until then they could be a client's.
+    pub is_filling: bool,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct View {
     pub revision: Revision,
     /// Drawn at random when the cluster was founded.
     pub cluster: u128,
+    /// Only peers are given the one that gateways use.
     pub token_key: TokenKey,
     pub settings: Settings,
     pub layout: Layout,
     pub frontier: Frontier,
+    pub restore: Option<Restore>,
 }
 
 /// Each change sets something to a value, so applying one that a view already has does no harm.
@@ -187,6 +201,7 @@ pub enum Change {
     /// This world-line has ended, and the next has begun.
     RolledBack(WorldLine, Arc<Recovery>),
     Forget(WorldLine),
+    Restore(Option<Restore>),
 }
 
 /// Everything that changed since the feed's previous item.
@@ -237,9 +252,9 @@ impl View {
     }
 
     fn digest(&self) -> [u8; 32] {
-        let View { revision: _, cluster, token_key, settings, layout, frontier } = self;
+        let View { revision: _, cluster, token_key, settings, layout, frontier, restore } = self;
         let Frontier { worldline, cut: _, recoveries, fenced: _ } = frontier;
-        let rest = (cluster, token_key, settings, layout, worldline, recoveries);
+        let rest = (cluster, token_key, settings, layout, worldline, recoveries, restore);
         blake3::hash(&postcard::to_stdvec(&rest).expect("a vector takes any write")).into()
     }
 
@@ -275,6 +290,7 @@ impl View {
                 frontier.worldline = frontier.worldline.max(ended.next());
             }
             Change::Forget(ended) => drop(frontier.recoveries.remove(ended)),
+            Change::Restore(restore) => self.restore = *restore,
         }
     }
 }

@@ -130,7 +130,7 @@ impl StandIn {
                 shard.placement.clone_from(placement);
             }
             Change::RolledBack(..) => bail!("the coordinator rolled back, with no fault"),
-            Change::Shard(..) | Change::Forget(_) => {}
+            Change::Shard(..) | Change::Forget(_) | Change::Restore(_) => {}
         }
         Ok(())
     }

@@ -12,7 +12,7 @@ use mio::Waker;
 use tidemark_dpr::{AckError, Now, Session, ShardId, WorldLine};
 use tidemark_store::Reply;
 use tidemark_store::reply::Malformed;
-use tidemark_wire::{BadToken, Release, Token};
+use tidemark_wire::{BadToken, Release, Token, Trust};
 
 use crate::{Call, Completion, ConnectError, Core, Failure, Mode, Options, Reactor};
 
@@ -68,7 +68,8 @@ pub struct Background {
 impl Background {
     /// Blocks until the thread has a view.
     pub fn start(options: &Options, patience: Duration) -> Result<Background, ConnectError> {
-        let mut reactor = Reactor::new(options)?;
+        let trust = options.security.peer_secret.as_ref().map_or(Trust::Client, |_| Trust::Peer);
+        let mut reactor = Reactor::connecting_as(trust, options)?;
         reactor.wait_for_view(patience)?;
         let shards = reactor.core().view().expect("it was waited for").settings.shards;
         let (mailbox, waker) = (Mailbox::default(), reactor.hub().waker());

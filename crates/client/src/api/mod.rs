@@ -25,6 +25,7 @@ pub use session::Session;
 
 #[derive(Clone, Debug)]
 pub struct Config {
+    /// The password is enough. With the peer secret, the client is trusted as a gateway is.
     pub security: Security,
     /// The address to connect from, if it matters.
     pub source_ip: Option<IpAddr>,
@@ -86,7 +87,8 @@ impl Client {
         Session::new(self.next_thread(), tidemark_dpr::Session::new(SessionId(rand::random())))
     }
 
-    /// Takes over a session from its newest token, which [`Session::export`] or a gateway made.
+    /// Takes over a session from its newest token, which [`Session::export`] made. A gateway's token
+    /// is good only if this client has the peer secret, and then no other kind is.
     /// The token must not be used again, nor have a command in doubt.
     pub async fn import(&self, token: &str) -> Result<Session, Error> {
         let (thread, token) = (self.next_thread(), token.to_owned());

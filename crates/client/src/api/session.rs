@@ -115,7 +115,8 @@ impl Session {
         Ok(())
     }
 
-    /// Hands the session over as a token, for any gateway or [`import`](super::Client::import).
+    /// Hands the session over as a token, for [`import`](super::Client::import). Gateways accept it
+    /// only if this client has the peer secret.
     /// This value is of no more use: two holders would each number their own operations.
     pub async fn export(&mut self) -> Result<String, Error> {
         self.check_usable()?;

@@ -12,6 +12,7 @@
 mod call;
 mod lane;
 mod lists;
+mod meter;
 mod peers;
 mod requests;
 mod subscription;
@@ -22,11 +23,14 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use tidemark_dpr::{Now, Session, SessionId, ShardId, Stamp, Time};
-use tidemark_wire::{Event, Frame, Frames, Link, Links, MAX_REQUEST_BYTES, Message, Release, View};
+use tidemark_wire::{
+    Event, Frame, Frames, Link, Links, MAX_REQUEST_BYTES, Message, Release, RestoreId, View,
+};
 
 pub use call::{Answer, Call, Completion, Failure, Mode, Replies};
 use lane::{Lane, Route};
 use lists::{Chains, Groups};
+use meter::Meter;
 use peers::Peers;
 use subscription::{News, Subscription};
 use table::{Goal, Key, Kind, Pending, Place, Run, Table, Until};
@@ -58,6 +62,7 @@ pub struct Core<T> {
     max_exposure: Duration,
     latest: Time,
     refusal: Option<String>,
+    meter: Meter,
 }
 
 impl<T> Core<T> {
@@ -80,7 +85,13 @@ impl<T> Core<T> {
             max_exposure: Duration::ZERO,
             latest: Time(0),
             refusal: None,
+            meter: Meter::default(),
         }
+    }
+
+    /// Makes this the client of one restore. It must not have sent a request yet.
+    pub fn restore_as(&mut self, id: RestoreId) {
+        self.peers.restore = Some(id);
     }
 
     pub fn links(&mut self) -> &mut Links {
@@ -126,9 +137,14 @@ impl<T> Core<T> {
             Mode::Token { stamp } => (Kind::Token, stamp),
             Mode::Retry { stamp } => (Kind::Retry, stamp),
         };
-        let run =
-            Run { shard, operations, kind, stamp, ticket: None, unanswered_in: None, held: None };
+        // A retry's reply waits for its commit, so it would say nothing about replies.
+        let is_timed = kind != Kind::Retry && self.meter.picks();
+        let (ticket, unanswered_in, held) = (None, None, None);
+        let run = Run { shard, operations, kind, is_timed, stamp, ticket, unanswered_in, held };
         let key = self.admit(now.time, session, Goal::Run(run), commands, deadline, tag);
+        if is_timed {
+            self.meter.start(now.time, key);
+        }
         self.advance(now.time, key);
     }
 
@@ -289,6 +305,10 @@ impl<T> Core<T> {
                     self.handle_news(now, news);
                 }
                 Message::Confirmed(number) => {
+                    // The worker has just heard from a coordinator, so it can pass these on.
+                    if let Some(readings) = self.meter.poll_report(now) {
+                        self.subscription.send(&Message::Readings(readings), &mut self.links);
+                    }
                     if self.subscription.confirm(now, number) {
                         let answered = self.parked.take_from(Until::Confirmed(0), |until| {
                             until <= Until::Confirmed(number)
@@ -303,6 +323,7 @@ impl<T> Core<T> {
     }
 
     fn handle_news(&mut self, now: Time, news: News) {
+        self.meter.follow(now, &self.subscription.view.as_ref().expect("news is of it").frontier);
         if news.has_layout || news.has_worldline {
             self.reroute(now, news.has_worldline);
         }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use slab::Slab;
 use tidemark_dpr::{Incarnation, Time};
-use tidemark_wire::{Link, Links, Member, Message, Release};
+use tidemark_wire::{Link, Links, Member, Message, Release, RestoreId};
 
 const FIRST_RECONNECT: Duration = Duration::from_millis(1);
 const LONGEST_RECONNECT: Duration = Duration::from_millis(100);
@@ -35,6 +35,7 @@ struct Peer {
 pub struct Peers {
     client: u128,
     cluster: Option<u128>,
+    pub restore: Option<RestoreId>,
     peers: Slab<Peer>,
     by_member: BTreeMap<(SocketAddr, Incarnation), PeerId>,
     by_link: Vec<Option<PeerId>>,
@@ -46,6 +47,7 @@ impl Peers {
         Peers {
             client,
             cluster: None,
+            restore: None,
             peers: Slab::new(),
             by_member: BTreeMap::new(),
             by_link: Vec::new(),
@@ -109,6 +111,9 @@ impl Peers {
         let link = self.peer(id).link.unwrap_or_else(|| {
             let link = links.connect(self.peer(id).address);
             links.send(link, &self.hello());
+            if let Some(id) = self.restore {
+                links.send(link, &Message::Restoring(id));
+            }
             self.by_link.resize(self.by_link.len().max(link.index() + 1), None);
             self.by_link[link.index()] = Some(id);
             *self.peer(id).link.insert(link)

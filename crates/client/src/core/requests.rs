@@ -158,6 +158,7 @@ impl<T> Core<T> {
             Outcome::Ran(version) => {
                 let at = Edge { shard, version };
                 session.record(at, run.operations.into(), now);
+                self.meter.count(at, run.operations);
                 self.complete(key, Ok(Answer { at: Some(at), replies: Replies::from_slice(body) }));
             }
             Outcome::Stale if run.kind == Kind::Native && run.is_doubtful() => {
@@ -260,10 +261,13 @@ impl<T> Core<T> {
         if let Some(deadline) = *deadline {
             self.deadlines.remove(deadline, key);
         }
-        if let Goal::Run(run) = goal
-            && let Some(ticket) = run.ticket
-        {
-            self.lanes[run.shard.index()].give_back(ticket);
+        if let Goal::Run(run) = goal {
+            if let Some(ticket) = run.ticket {
+                self.lanes[run.shard.index()].give_back(ticket);
+            }
+            if run.is_timed {
+                self.meter.finish(self.latest, key, result.as_ref().ok().and_then(|it| it.at));
+            }
         }
         self.completions.push_back((key, result));
     }

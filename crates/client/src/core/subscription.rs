@@ -108,10 +108,15 @@ impl Subscription {
     /// Asks whether the view is up to date. Returns the number that will answer.
     pub fn ask(&mut self, links: &mut Links) -> u64 {
         self.asked += 1;
-        if let Some(source) = &self.source {
-            links.send(source.link, &Message::Confirm(self.asked));
-        }
+        self.send(&Message::Confirm(self.asked), links);
         self.asked
+    }
+
+    /// To the source, if there is one.
+    pub fn send(&self, message: &Message, links: &mut Links) {
+        if let Some(source) = &self.source {
+            links.send(source.link, message);
+        }
     }
 
     /// Takes the source's `Confirmed`. Returns whether it answers anything new.

@@ -42,6 +42,8 @@ pub struct Run {
     pub shard: ShardId,
     pub operations: u32,
     pub kind: Kind,
+    /// Whether it is one of the meter's samples.
+    pub is_timed: bool,
     pub stamp: Stamp,
     pub ticket: Option<Ticket>,
     /// The latest world-line in which an attempt of ours went unanswered.

@@ -33,5 +33,6 @@ pub fn view_of(workers: &[SocketAddr], shards: usize) -> View {
             shards: (0..shards).map(placement).collect(),
         },
         frontier: Frontier::new(shards),
+        restore: None,
     }
 }

@@ -5,5 +5,6 @@ mod common;
 mod doubt;
 mod feed;
 mod lanes;
+mod readings;
 mod rollback;
 mod script;

@@ -10,7 +10,9 @@ use std::{io, thread};
 pub use report::{Report, runs, serves};
 use tidemark_dpr::NodeId;
 use tidemark_wire::net::{Hub, Security};
-use tidemark_wire::{ClusterStatus, Event, Frame, Frames, Links, Message, ShardStatus, Trust};
+use tidemark_wire::{
+    ClusterStatus, Event, Frame, Frames, Links, Message, RestoreId, RestoreStep, ShardStatus, Trust,
+};
 
 use crate::node::Cluster;
 
@@ -58,6 +60,11 @@ impl Admin {
 
     pub fn set_draining(&self, node: NodeId, drains: bool) -> Result<ClusterStatus, AdminError> {
         self.ask(&Message::SetDraining(node, drains), 3 * ASK_TIMEOUT)
+    }
+
+    /// The step has been taken once the view shows it. An answer alone does not make it durable.
+    pub(crate) fn restore(&self, id: RestoreId, step: RestoreStep) -> Result<(), AdminError> {
+        self.ask(&Message::Restore(id, step), 5 * ASK_TIMEOUT).map(drop)
     }
 
     /// Moves every shard and copy off `node`, and returns once it can be switched off.

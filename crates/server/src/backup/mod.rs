@@ -5,7 +5,8 @@
 //! chunks and the versions up to that cut give exactly its state, and a cut has no orphans.
 //!
 //! [`restore`] is an ordinary client. It rebuilds each shard in its own memory and writes the keys
-//! as commands, so the new cluster may have any number of shards, nodes and copies.
+//! as commands, so the new cluster may have any number of shards, nodes and copies. The cluster is
+//! closed to everyone else from before the first write until after the last is committed.
 
 mod files;
 mod restore;
@@ -34,8 +35,10 @@ pub enum BackupError {
     Interrupted(String),
     #[error("the cluster already has keys; restore into a new one, or empty it with FLUSHALL")]
     ClusterInUse,
-    #[error("the restore stopped part way: {0}. Empty the cluster with FLUSHALL, and run it again")]
+    #[error("the restore stopped part way: {0}. Run it again; no client sees part of a backup")]
     Partial(String),
+    #[error("the cluster holds an unfinished restore, so it has no cut worth keeping")]
+    Restoring,
     #[error(transparent)]
     Connect(#[from] tidemark_client::ConnectError),
     #[error(transparent)]

@@ -1,5 +1,9 @@
 //! Restoring: each shard is rebuilt in this process, and its keys are written as ordinary commands
 //! by one session, which then waits for them to be committed.
+//!
+//! It is all or nothing because the coordinator's store records a [`Restore`] before the first write,
+//! and drops it only after that commit. Meanwhile workers serve this restore alone. If it dies the
+//! record stays, and the next restore takes its place and deletes what it wrote.
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -9,8 +13,10 @@ use tidemark_client::{Answer, Call, Mode, Options, Reactor};
 use tidemark_dpr::{NodeId, Session, SessionId, ShardId, Time, WallTime};
 use tidemark_store::reply::{Item, Reader};
 use tidemark_store::{Changes, Command, Reply, Store, encode_command, shard_of, slot_of};
+use tidemark_wire::{Restore, RestoreId, RestoreStep, Trust};
 
 use super::{BackupError, Manifest};
+use crate::admin::Admin;
 use crate::node::Cluster;
 
 /// About the size of a request, and of each piece of a large value.
@@ -18,6 +24,8 @@ const BATCH_BYTES: usize = 128 << 10;
 const SCAN_COUNT: &[u8] = b"1024";
 const CONNECT_PATIENCE: Duration = Duration::from_secs(10);
 const PATIENCE: Duration = Duration::from_secs(60);
+/// A coordinator may agree to a step and die before it has recorded it.
+const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
 /// Loads the backup in `dir` into a cluster that has no keys. Returns how many keys it held, once
 /// all are committed. `progress` hears how many of the backup's shards are done, and of how many.
@@ -27,8 +35,16 @@ pub fn restore(
     mut progress: impl FnMut(usize, usize),
 ) -> Result<usize, BackupError> {
     let manifest = Manifest::verify(dir)?;
-    let (mut target, mut keys) = (Target::connect(cluster)?, 0);
-    target.require_empty()?;
+    // A cluster that is in use is refused without being closed for a moment.
+    let mut visitor = Target::connect(cluster, None)?;
+    if visitor.restore().is_none() && !visitor.is_empty().map_err(BackupError::NotServing)? {
+        return Err(BackupError::ClusterInUse);
+    }
+    drop(visitor);
+    let (mut target, mut keys) = (Target::connect(cluster, Some(RestoreId(rand::random())))?, 0);
+    if !target.claim().map_err(BackupError::Partial)? {
+        return Err(BackupError::ClusterInUse);
+    }
     for shard in ShardId::all(manifest.shards.len()) {
         let partial = |error: BackupError| BackupError::Partial(error.to_string());
         let mut store = manifest.load(dir, shard).map_err(partial)?;
@@ -36,7 +52,7 @@ pub fn restore(
         copy(&mut store, &mut target).map_err(BackupError::Partial)?;
         progress(shard.index() + 1, manifest.shards.len());
     }
-    target.commit().map_err(BackupError::Partial)?;
+    target.commit().and_then(|()| target.step(RestoreStep::Open)).map_err(BackupError::Partial)?;
     Ok(keys)
 }
 
@@ -132,31 +148,75 @@ struct Batch {
 /// The cluster being filled.
 struct Target {
     reactor: Reactor<()>,
+    admin: Admin,
+    /// Without one it is an ordinary client.
+    id: Option<RestoreId>,
     session: Session,
     shards: usize,
     batches: BTreeMap<ShardId, Batch>,
 }
 
 impl Target {
-    fn connect(cluster: &Cluster) -> Result<Target, BackupError> {
+    fn connect(cluster: &Cluster, id: Option<RestoreId>) -> Result<Target, BackupError> {
         let (seeds, security) = (cluster.seeds(NodeId(0)), cluster.security());
-        let mut reactor = Reactor::new(&Options { seeds, source_ip: None, security })?;
+        let options = Options { seeds, source_ip: None, security };
+        let mut reactor = Reactor::connecting_as(Trust::Peer, &options)?;
+        id.into_iter().for_each(|id| reactor.core().restore_as(id));
         reactor.wait_for_view(CONNECT_PATIENCE)?;
         let shards = reactor.core().view().expect("it has just come").settings.shards;
-        let session = Session::new(SessionId(rand::random()));
-        Ok(Target { reactor, session, shards, batches: BTreeMap::new() })
+        let (admin, session) = (Admin::new(cluster), Session::new(SessionId(rand::random())));
+        Ok(Target { reactor, admin, id, session, shards, batches: BTreeMap::new() })
     }
 
-    fn require_empty(&mut self) -> Result<(), BackupError> {
-        let mut batch = Batch { commands: Vec::new(), count: 1 };
-        encode_command(&mut batch.commands, &[b"DBSIZE"]);
-        for shard in ShardId::all(self.shards) {
-            let answer = self.run(shard, &batch).map_err(BackupError::NotServing)?;
-            if Reader::new(&answer.replies).next() != Ok(Item::Int(0)) {
-                return Err(BackupError::ClusterInUse);
+    fn restore(&mut self) -> Option<Restore> {
+        self.reactor.core().view().expect("it connected with one").restore
+    }
+
+    /// Closes the cluster, and leaves it empty. If a client has just written to it, opens it again
+    /// and returns false.
+    fn claim(&mut self) -> Result<bool, String> {
+        self.step(RestoreStep::Close)?;
+        if self.restore().is_some_and(|restore| restore.is_filling) {
+            return self.on_every_shard(b"FLUSHALL").map(|_| true);
+        }
+        let is_empty = self.is_empty()?;
+        // It may be empty only by a deletion that a rollback could still undo.
+        self.commit()?;
+        self.step(if is_empty { RestoreStep::Fill } else { RestoreStep::Open })?;
+        Ok(is_empty)
+    }
+
+    /// Returns once the view shows the step, so it is durable.
+    fn step(&mut self, step: RestoreStep) -> Result<(), String> {
+        let id = self.id.expect("only a restore takes steps");
+        let is_taken = |restore: Option<Restore>| match step {
+            RestoreStep::Close => restore.is_some_and(|it| it.id == id),
+            RestoreStep::Fill => restore == Some(Restore { id, is_filling: true }),
+            RestoreStep::Open => restore.is_none(),
+        };
+        let (mut ask_at, give_up) = (self.reactor.now().time, self.reactor.now().time + PATIENCE);
+        while !is_taken(self.restore()) {
+            let now = self.reactor.now().time;
+            if now >= give_up {
+                return Err("the workers do not hear from the coordinator".to_owned());
+            } else if now >= ask_at {
+                self.admin.restore(id, step).map_err(|error| error.to_string())?;
+                ask_at = now + ASK_AGAIN_AFTER;
             }
+            self.reactor.turn(Some(ask_at - now)).map_err(|error| error.to_string())?;
         }
         Ok(())
+    }
+
+    fn is_empty(&mut self) -> Result<bool, String> {
+        let sizes = self.on_every_shard(b"DBSIZE")?;
+        Ok(sizes.iter().all(|size| Reader::new(&size.replies).next() == Ok(Item::Int(0))))
+    }
+
+    fn on_every_shard(&mut self, command: &[u8]) -> Result<Vec<Answer>, String> {
+        let mut batch = Batch { commands: Vec::new(), count: 1 };
+        encode_command(&mut batch.commands, &[command]);
+        ShardId::all(self.shards).map(|shard| self.run(shard, &batch)).collect()
     }
 
     /// `args[1]` is the key.
@@ -211,6 +271,9 @@ impl Target {
                 return completion.result.map_err(|failure| failure.to_string());
             }
             self.reactor.turn(None).map_err(|error| error.to_string())?;
+            if self.restore().map(|restore| restore.id) != self.id {
+                return Err("another restore has begun".to_owned());
+            }
         }
     }
 }

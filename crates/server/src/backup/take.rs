@@ -163,6 +163,9 @@ struct Attempt {
 
 impl Attempt {
     fn new(mut net: Net, view: View, dir: &Path, bytes_per_s: u64) -> Result<Self, BackupError> {
+        if view.restore.is_some() {
+            return Err(BackupError::Restoring);
+        }
         let (mut links, mut sources, mut shards) = (BTreeMap::new(), BTreeMap::new(), Vec::new());
         let now = Instant::now();
         for (shard, placement) in ShardId::all(view.settings.shards).zip(&view.layout.shards) {
@@ -257,6 +260,9 @@ impl Attempt {
     fn follow(&mut self, feed: &Feed) -> Result<(), BackupError> {
         let worldline = self.view.frontier.worldline;
         self.view.follow(feed);
+        if self.view.restore.is_some() {
+            return Err(BackupError::Restoring);
+        }
         if self.view.frontier.worldline != worldline {
             return Err(Interrupted("the cluster rolled back".to_owned()));
         }

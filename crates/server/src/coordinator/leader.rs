@@ -10,8 +10,8 @@ use std::time::Duration;
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{CutFinder, Deps, Incarnation, NodeId, Now, ShardId, Time, Version, WallWatch};
 use tidemark_wire::{
-    Beat, Change, Feed, Join, Link, Links, Message, Node, Phase, Pulse, Revision, ShardReport,
-    ShardState, Step, View, WorkerId,
+    Beat, Change, Feed, Join, Link, Links, Message, Node, Phase, Pulse, Readings, Restore,
+    RestoreId, RestoreStep, Revision, ShardReport, ShardState, Step, View, WorkerId,
 };
 
 use super::balance::Balance;
@@ -78,6 +78,7 @@ pub(super) struct Leader {
     pub failure: Option<Failure>,
     pub plans: Plans,
     pub balance: Balance,
+    pub readings: Readings,
     /// The highest version open in `view`'s world-line.
     pub highest: Version,
     pub since: Time,
@@ -119,6 +120,7 @@ impl Leader {
             failure: None,
             balance: Balance::default(),
             plans: Plans::default(),
+            readings: Readings::default(),
             highest: view.frontier.cut.highest().next(),
             since: now,
             wall_clock,
@@ -240,6 +242,7 @@ impl Leader {
                 beat.is_urgent || !self.config.is_store_shared || pulse.revision <= self.term;
             self.write_within(now, if is_free { Duration::ZERO } else { BEAT_PATIENCE });
         }
+        pulse.readings.iter().for_each(|readings| self.readings.add(readings));
         pulse.states.into_iter().for_each(|state| self.handle_state(pulse.revision, state));
         if let Some(shards) = pulse.rehearsed {
             self.balance.note_rehearsed(worker, shards);
@@ -315,6 +318,26 @@ impl Leader {
         }
         if node.is_draining != is_draining {
             self.decide(Change::Node(id, Node { is_draining, ..node.clone() }));
+        }
+        Ok(())
+    }
+
+    /// Any step may be repeated. The newest restore to close the cluster has it.
+    pub fn restore(&mut self, id: RestoreId, step: RestoreStep) -> Result<(), String> {
+        let current = self.view.restore;
+        let next = match step {
+            RestoreStep::Close => {
+                Some(Restore { id, is_filling: current.is_some_and(|it| it.is_filling) })
+            }
+            RestoreStep::Open if current.is_none() => None,
+            _ if current.is_none_or(|it| it.id != id) => {
+                return Err("another restore has taken this one's place".to_owned());
+            }
+            RestoreStep::Fill => Some(Restore { id, is_filling: true }),
+            RestoreStep::Open => None,
+        };
+        if next != current {
+            self.decide(Change::Restore(next));
         }
         Ok(())
     }

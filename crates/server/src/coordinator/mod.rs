@@ -220,8 +220,15 @@ impl Coordinator {
                     Err(reason) => self.links.send(link, &Message::Refused(reason)),
                 }
             }
+            (Message::Restore(id, step), Role::Leader(leader)) => match leader.restore(id, step) {
+                Ok(()) => leader.handle_get_status(now, link, &mut self.links),
+                Err(reason) => self.links.send(link, &Message::Refused(reason)),
+            },
             (
-                Message::GetStatus | Message::GetHealth(_) | Message::SetDraining(..),
+                Message::GetStatus
+                | Message::GetHealth(_)
+                | Message::SetDraining(..)
+                | Message::Restore(..),
                 Role::Standby(standby),
             ) => {
                 self.links.send(link, &Message::Refused(standby.excuse().to_owned()));

@@ -15,6 +15,8 @@ const FORMAT: u32 = 2;
 const HEAD: &str = "head";
 const CUT: &str = "cut";
 const LAYOUT: &str = "layout";
+/// Missing until the first restore.
+const RESTORE: &str = "restore";
 const RECOVERY_PREFIX: &str = "recovery/";
 
 #[derive(Serialize, Deserialize)]
@@ -72,6 +74,7 @@ impl Record {
             settings: config.settings.clone(),
             layout: Layout { founders, nodes, shards: ShardId::all(shards).map(place).collect() },
             frontier: Frontier::new(shards),
+            restore: None,
         };
         Record { view, positions: vec![Position::default(); shards], leader: config.process_id() }
     }
@@ -94,8 +97,10 @@ impl Record {
                 frontier.recoveries.insert(WorldLine(ended), Arc::new(read(contents, name)?));
             }
         }
-        let view =
-            View { revision: contents.revision, cluster, token_key, settings, layout, frontier };
+        let has_restore = contents.entries.contains_key(RESTORE);
+        let restore = if has_restore { read(contents, RESTORE)? } else { None };
+        let revision = contents.revision;
+        let view = View { revision, cluster, token_key, settings, layout, frontier, restore };
         Ok(Record { view, positions, leader })
     }
 
@@ -126,12 +131,15 @@ pub(super) fn write(
     if changes.iter().any(|change| matches!(change, Change::Node(..) | Change::Shard(..))) {
         swap.puts.push(entry(LAYOUT, &view.layout));
     }
+    if changes.iter().any(|change| matches!(change, Change::Restore(_))) {
+        swap.puts.push(entry(RESTORE, &view.restore));
+    }
     let name = |ended: &WorldLine| format!("{RECOVERY_PREFIX}{ended}");
     for change in changes {
         match change {
             Change::RolledBack(ended, recovery) => swap.puts.push(entry(&name(ended), recovery)),
             Change::Forget(ended) => swap.deletes.push(name(ended)),
-            Change::Cut(_) | Change::Node(..) | Change::Shard(..) => {}
+            Change::Cut(_) | Change::Node(..) | Change::Shard(..) | Change::Restore(_) => {}
         }
     }
 }

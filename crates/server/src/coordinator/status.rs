@@ -17,6 +17,9 @@ const NOTABLE_LAG_BYTES: u64 = 16 << 20;
 /// How many shards an answer to `GetHealth` describes.
 const MAX_TROUBLED_SHARDS: usize = 16;
 
+const UNFINISHED_RESTORE: &str =
+    "closed to clients until a restore finishes; if none is running, run `tidemark restore` again";
+
 impl Leader {
     /// Shards that do not serve come first, so an answer without one says that all do.
     pub(super) fn tell_health(&self, now: Time, askers: BTreeMap<Link, NodeId>, links: &mut Links) {
@@ -55,6 +58,7 @@ impl Leader {
             draining: draining.map(|(&id, _)| id).collect(),
             workers: workers.collect(),
             shards,
+            readings: self.readings.clone(),
         }
     }
 
@@ -95,6 +99,9 @@ impl Leader {
             (None, Phase::Serving) => return Some(format!("{worker} has not reported yet")),
             _ => return Some(format!("loading on node {}", placement.owner)),
         };
+        if self.announced.restore.is_some() {
+            return Some(UNFINISHED_RESTORE.to_owned());
+        }
         if let Some(to) = self.plans.move_of(shard) {
             return Some(format!("about to move to node {to}"));
         }

@@ -13,6 +13,7 @@ use mio::Waker;
 use rustix::process::{Resource, getrlimit};
 use socket2::{SockRef, TcpKeepalive};
 use tidemark_client::{Options, Reactor};
+use tidemark_wire::Trust;
 use tidemark_wire::net::{self, Security, Tls};
 
 use super::driver::{Arrival, Driver};
@@ -91,8 +92,8 @@ fn serve(
     let password = security.password.clone();
     let first_client_id = (index as u64) << 40 | 1;
     let gateway = Gateway::new(GatewayConfig { op_timeout, password, first_client_id });
-    let mut reactor =
-        Reactor::new(&Options { seeds, source_ip, security }).map_err(io::Error::other)?;
+    let mut reactor = Reactor::connecting_as(Trust::Peer, &Options { seeds, source_ip, security })
+        .map_err(io::Error::other)?;
     let (arrivals, inbox) = mpsc::sync_channel(MAX_ARRIVALS);
     let door = Door { arrivals, waker: reactor.hub().waker(), clients: Arc::default() };
     let driver = Driver::new(reactor, gateway, inbox, door.clients.clone(), tls.clone());

@@ -26,7 +26,7 @@ use std::time::Duration;
 use tidemark_dpr::probe::planted;
 use tidemark_dpr::{Incarnation, Now, ShardId, Time, Version, WallWatch};
 use tidemark_log::Limits;
-use tidemark_wire::{Event, Link, Links, Member, Message, Trust, View, WorkerId};
+use tidemark_wire::{Event, Link, Links, Member, Message, RestoreId, Trust, View, WorkerId};
 
 use self::compaction::Compactor;
 use self::copies::Copies;
@@ -118,6 +118,7 @@ struct Visitor {
     trust: Trust,
     /// The id from its `Hello`, if it is a client.
     client: Option<u128>,
+    restore: Option<RestoreId>,
 }
 
 pub struct Worker {
@@ -247,7 +248,7 @@ impl Worker {
         if self.visitors.len() <= link.index() {
             self.visitors.resize(link.index() + 1, None);
         }
-        self.visitors[link.index()] = Some(Visitor { trust, client: None });
+        self.visitors[link.index()] = Some(Visitor { trust, client: None, restore: None });
     }
 
     /// Forgets a link, whether it broke or must be broken. An index is reused only by a new link,
@@ -282,12 +283,20 @@ impl Worker {
         };
         match message {
             Message::Hello { client, cluster } => self.handle_hello(link, client, cluster),
-            Message::Subscribe => self.subscribers.add(link, self.view.as_ref(), &mut self.links),
+            Message::Subscribe => {
+                self.subscribers.add(link, visitor.trust, self.view.as_ref(), &mut self.links);
+            }
+            Message::Readings(readings) => self.subscribers.readings.add(&readings),
             Message::Confirm(number) => {
                 self.subscribers.await_grant(link, number, self.uplink.request_beat());
                 self.tend_at = now.time;
             }
-            Message::Release(releases) => self.release_receipts(now.time, &releases),
+            Message::Release(releases) if visitor.trust == Trust::Peer => {
+                self.release_receipts(now.time, &releases);
+            }
+            Message::Restoring(id) if visitor.trust == Trust::Peer => {
+                self.visitors[link.index()] = Some(Visitor { restore: Some(id), ..visitor });
+            }
             Message::Job(shard, revision, job) if visitor.trust == Trust::Peer => {
                 self.handle_job(now.time, link, shard, revision, job);
             }

@@ -10,9 +10,9 @@ use smallvec::SmallVec;
 use tidemark_dpr::probe::planted;
 use tidemark_dpr::{Now, Time};
 use tidemark_store::{Command, CommandError, Hint};
-use tidemark_wire::{Event, Frame, Frames, Link, Outcome, Release, Request};
+use tidemark_wire::{Event, Frame, Frames, Link, Outcome, Release, Request, Trust};
 
-use super::Worker;
+use super::{Visitor, Worker};
 
 /// About as many cache misses as a core can have outstanding.
 const BATCH: usize = 24;
@@ -108,10 +108,15 @@ impl Worker {
 
     #[inline]
     fn gather<'a>(&mut self, link: Link, request: Request<'a>, batch: &mut Batch<'a>) {
-        let Some(client) = self.visitor(link).and_then(|visitor| visitor.client) else {
+        let Some(Visitor { trust, client: Some(client), restore }) = self.visitor(link) else {
             return self.reject(link, &request, "this connection has not been welcomed");
         };
-        let Some(shard) = self.shards.get(request.shard) else {
+        if request.token.is_some() && trust != Trust::Peer {
+            return self.reject(link, &request, "only a gateway may speak for a token");
+        }
+        // While a restore is unfinished only it is served, and it is served at no other time.
+        let is_admitted = restore == self.view.as_ref().and_then(|view| Some(view.restore?.id));
+        let Some(shard) = self.shards.get(request.shard).filter(|_| is_admitted) else {
             return request.reply(self.links.out(link), |_| Outcome::Busy);
         };
         match Run::parse(request.commands) {

@@ -7,7 +7,7 @@ use tidemark_log::MemDisk;
 use tidemark_store::{Reply, encode_command};
 use tidemark_wire::{
     Action, BackupAsk, BackupPart, Beat, Feed, Frame, Frames, Layout, Node, Outcome, Phase,
-    Placement, Release, Request, Revision, Settings, TokenClaim, TokenKey,
+    Placement, Release, Request, Restore, Revision, Settings, TokenClaim, TokenKey,
 };
 
 use super::*;
@@ -128,6 +128,7 @@ fn founded(member: Member) -> View {
         },
         layout: Layout { founders: 1, nodes: [(NodeId(0), node)].into(), shards: vec![placement] },
         frontier: Frontier::new(1),
+        restore: None,
     }
 }
 
@@ -180,4 +181,56 @@ fn a_backup_is_not_cut_off_for_the_chunks_that_it_asked_for() {
     let heard = rig.heard();
     let Some(Ok(Frame::Message(last))) = Frames(&heard).last() else { panic!("it was cut off") };
     assert!(matches!(*last, Message::BackupPart(_, BackupPart::Ended(_))));
+}
+
+#[test]
+fn a_password_neither_learns_the_token_key_nor_speaks_for_a_token() {
+    for trust in [Trust::Client, Trust::Peer] {
+        let mut rig = Rig::serving(usize::MAX);
+        rig.worker.handle_event(Now::default(), Event::Accepted(rig.visitor, trust));
+        rig.tell(rig.visitor, Message::Hello { client: 1, cluster: None });
+        assert_eq!(rig.ask(1, "incr coins").is_some(), trust == Trust::Peer);
+
+        rig.tell(rig.visitor, Message::Subscribe);
+        rig.announce();
+        let has_key = |frame: &Frame| match frame {
+            Frame::Message(message) => {
+                matches!(&**message, Message::Feed(Feed::Whole(it)) if it.token_key == TokenKey([0; 32]))
+            }
+            _ => false,
+        };
+        let keys: Vec<_> = Frames(&rig.heard()).map(|frame| has_key(&frame.unwrap())).collect();
+        assert_eq!(keys, [trust == Trust::Peer; 2]);
+    }
+}
+
+#[test]
+fn a_password_cannot_send_what_only_peers_may() {
+    let backup = BackupAsk::Begin(SHARD, WorldLine(1), Tenure(1));
+    let messages = [
+        Message::Release(Vec::new()),
+        Message::Restoring(RestoreId(1)),
+        Message::BackupAsk(backup),
+        Message::Lead(Revision(9)),
+        Message::Flush(WorldLine(1)),
+    ];
+    for message in messages {
+        let mut rig = Rig::serving(usize::MAX);
+        rig.worker.handle_event(Now::default(), Event::Accepted(rig.visitor, Trust::Client));
+        rig.tell(rig.visitor, message.clone());
+        assert!(!rig.worker.links().is_open(rig.visitor), "{message:?}");
+    }
+}
+
+#[test]
+fn a_restore_is_served_only_while_the_view_names_it_and_then_nobody_else_is() {
+    let is_served = |named: Option<u64>, asker: Option<u64>| {
+        let mut rig = Rig::serving(usize::MAX);
+        rig.view.restore = named.map(|id| Restore { id: RestoreId(id), is_filling: true });
+        rig.announce();
+        asker.into_iter().for_each(|id| rig.tell(rig.visitor, Message::Restoring(RestoreId(id))));
+        rig.ask(1, "incr coins").is_some()
+    };
+    assert!(is_served(None, None) && is_served(Some(1), Some(1)));
+    assert!(!is_served(Some(1), None) && !is_served(Some(2), Some(1)) && !is_served(None, Some(1)));
 }

@@ -265,6 +265,7 @@ impl Worker {
             pulse.rehearsed = Some(self.rehearsals.outcomes());
             pulse.states.extend(self.shards.iter().map(|shard| shard.state(now, full_copies)));
             pulse.states.extend(self.loads.iter().map(|(&shard, load)| load.state(shard)));
+            pulse.readings = self.subscribers.readings.take();
             uplink.states_at = now + STATES_EVERY;
         }
         if are_states_due
@@ -335,6 +336,7 @@ mod tests {
             settings: Settings { shards: 0, copies: 1, max_loss: lease, session_ttl: lease, lease },
             layout: Layout { founders: 1, nodes: [(NodeId(0), node)].into(), shards: Vec::new() },
             frontier: Frontier::new(0),
+            restore: None,
         })))
     }
 

@@ -230,5 +230,6 @@ fn first_view() -> View {
         },
         layout: Layout { founders: 1, nodes, shards },
         frontier: Frontier::new(SHARDS),
+        restore: None,
     }
 }

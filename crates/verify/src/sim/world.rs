@@ -174,7 +174,7 @@ impl World {
                 });
             }
             Role::Gateway => {
-                self.spawn((host, role, Trust::Client), |env, me, _| GatewayProcess::new(env, me));
+                self.spawn((host, role, Trust::Peer), |env, me, _| GatewayProcess::new(env, me));
             }
             Role::Client => unreachable!("clients are never killed"),
         }

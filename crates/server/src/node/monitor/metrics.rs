@@ -2,19 +2,20 @@
 
 use std::sync::atomic::AtomicU64;
 
+use prometheus_client::encoding::{EncodeMetric, MetricEncoder, NoLabelSet};
+use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
-use tidemark_wire::{ClusterStatus, ShardState, ShardStatus};
+use tidemark_wire::{ClusterStatus, Latencies, Readings, ShardState, ShardStatus};
 
-use super::probe::Readings;
 use crate::admin::serves;
 use crate::node::{Process, State};
 
 type Labels = Vec<(&'static str, String)>;
 
-pub fn render(processes: &[Process], probe: &Readings, status: Option<&ClusterStatus>) -> String {
+pub fn render(processes: &[Process], status: Option<&ClusterStatus>) -> String {
     let registry = &mut Registry::with_prefix("tidemark");
     let labels = |process: &Process| vec![("process", process.role.to_string())];
     let is_up = processes.iter().map(|p| (labels(p), f64::from(p.state == State::Running)));
@@ -22,14 +23,11 @@ pub fn render(processes: &[Process], probe: &Readings, status: Option<&ClusterSt
     let restarts = processes.iter().map(|process| (labels(process), process.restarts));
     counters(registry, "process_restarts", "How often it has been started again", restarts);
 
-    registry.register("probe_reply_seconds", "From a read to its reply", probe.reply_s.clone());
-    registry.register("probe_commit_seconds", "From that reply to commit", probe.commit_s.clone());
-    registry.register("probe_failures", "Probes lost or timed out", probe.failures.clone());
-
     let leads = ConstGauge::new(i64::from(status.is_some()));
     registry.register("leader", "Whether this node's coordinator leads", leads);
     if let Some(status) = status {
         cluster(registry, status);
+        readings(registry, &status.readings);
         shards(registry, &status.shards);
         shard_states(registry, &status.shards);
     }
@@ -50,6 +48,14 @@ fn cluster(registry: &mut Registry, status: &ClusterStatus) {
         "Silent workers, unless drained",
         ConstGauge::new(down as i64),
     );
+}
+
+fn readings(registry: &mut Registry, Readings { reply, commit, lost_operations }: &Readings) {
+    let (reply, commit) = (Histogram(reply.clone()), Histogram(commit.clone()));
+    registry.register("reply_seconds", "From a client's request to its result", reply);
+    registry.register("commit_seconds", "From a reply until the client knows it committed", commit);
+    let lost = ConstCounter::new(*lost_operations);
+    registry.register("lost_operations", "Answered, and then lost in a rollback", lost);
 }
 
 fn shards(registry: &mut Registry, shards: &[ShardStatus]) {
@@ -111,4 +117,21 @@ fn counters(
         family.get_or_create(&labels).inc_by(value);
     }
     into.register(name, help, family);
+}
+
+#[derive(Debug)]
+struct Histogram(Latencies);
+
+impl EncodeMetric for Histogram {
+    fn encode(&self, mut encoder: MetricEncoder) -> std::fmt::Result {
+        let seconds = |us: u64| us as f64 / 1e6;
+        let bounds = Latencies::BOUNDS_US.map(seconds).into_iter().chain([f64::INFINITY]);
+        let buckets: Vec<_> = bounds.zip(self.0.counts).collect();
+        let (sum, count) = (seconds(self.0.sum_us), self.0.count());
+        encoder.encode_histogram::<NoLabelSet>(sum, count, &buckets, None)
+    }
+
+    fn metric_type(&self) -> MetricType {
+        MetricType::Histogram
+    }
 }

@@ -1,4 +1,4 @@
-//! The supervisor's HTTP port. Workers and gateways do no work for it.
+//! The supervisor's HTTP port. A scrape makes no work for workers or gateways.
 //!
 //! | Path | Answer |
 //! | --- | --- |
@@ -10,7 +10,6 @@
 //! The first two say only yes or no. Off loopback, the others need the metrics token.
 
 mod metrics;
-mod probe;
 
 use std::convert::Infallible;
 use std::sync::{Arc, Mutex};
@@ -26,7 +25,6 @@ use tidemark_wire::ClusterStatus;
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 
-use self::probe::Probe;
 use super::{Cluster, NodeError, Process, Role, Roster, State};
 use crate::admin::{Admin, AdminError, Report};
 
@@ -44,7 +42,6 @@ struct Monitor {
     cluster: Arc<Cluster>,
     node: NodeId,
     roster: Roster,
-    probe: Probe,
     last_status: Remembered,
     last_health: Remembered,
 }
@@ -76,9 +73,8 @@ pub fn start(cluster: &Arc<Cluster>, nodes: &[NodeId], roster: &Roster) -> Resul
         let listener = runtime.block_on(TcpListener::bind(address));
         let listener = listener.map_err(|error| NodeError::Listen { address, error })?;
         let (cluster, roster) = (cluster.clone(), roster.clone());
-        let probe = Probe::new(&cluster, node);
         let (last_status, last_health) = Default::default();
-        let monitor = Monitor { cluster, node, roster, probe, last_status, last_health };
+        let monitor = Monitor { cluster, node, roster, last_status, last_health };
         runtime.spawn(accept(listener, Arc::new(monitor)));
     }
     let serve = move || runtime.block_on(std::future::pending::<()>());
@@ -157,10 +153,9 @@ impl Monitor {
     /// Only the leader's node speaks for the shards, so each has one series however many nodes
     /// there are.
     fn metrics(&self) -> String {
-        self.probe.keep_going();
         let may_lead = self.cluster.machines[&self.node].runs_coordinator;
         let status = may_lead.then(|| self.status().ok()).flatten();
         let status = status.filter(|status| status.leader == self.node);
-        metrics::render(&self.processes(), &self.probe.readings, status.as_ref())
+        metrics::render(&self.processes(), status.as_ref())
     }
 }
