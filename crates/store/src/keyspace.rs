@@ -6,8 +6,8 @@
 //! the collection may only look empty; a command that really empties one says `Delete` as well.
 
 use crate::data::{
-    Collection, Deadline, Entry, FieldTable, Key, Kind, Leads, Packed, Place, Scalar, Score,
-    Spares, Table, Timers, Value,
+    Collection, Deadline, Entries, Entry, EntryMut, FieldTable, Key, Kind, Leads, Packed, Place,
+    Scalar, Score, Table, Timers, Value,
 };
 use crate::effect::Effect;
 
@@ -38,27 +38,19 @@ impl Displaced {
 }
 
 pub struct Keyspace {
-    table: Table<Entry>,
+    entries: Entries,
     timers: Timers,
-    spares: Spares,
     leads: Leads,
-    entry_bytes: usize,
 }
 
 impl Keyspace {
     pub fn new(seed: u64) -> Self {
-        Keyspace {
-            table: Table::new(seed),
-            timers: Timers::default(),
-            spares: Spares::default(),
-            leads: Leads::default(),
-            entry_bytes: 0,
-        }
+        Keyspace { entries: Entries::new(seed), timers: Timers::default(), leads: Leads::default() }
     }
 
     #[inline]
     pub fn table(&self) -> &Table<Entry> {
-        &self.table
+        self.entries.table()
     }
 
     #[inline]
@@ -72,7 +64,7 @@ impl Keyspace {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.entry_bytes + self.table.memory_bytes() + self.timers.memory_bytes()
+        self.entries.memory_bytes() + self.timers.memory_bytes()
     }
 
     /// Inlined, so that a command, whose effect is known, goes straight to the right arm.
@@ -98,7 +90,7 @@ impl Keyspace {
                     }
                 });
             }
-            Effect::Clear => self.restore_all(Keyspace::new(self.table.seed()), past),
+            Effect::Clear => self.restore_all(Keyspace::new(self.table().seed()), past),
             Effect::Restore => panic!("only an undo restores, and it does so itself"),
         }
     }
@@ -107,12 +99,13 @@ impl Keyspace {
     pub fn restore(&mut self, displaced: Displaced, past: &mut impl Past) {
         match displaced {
             Displaced::Everything(keyspace) => self.restore_all(*keyspace, past),
-            Displaced::Entry(mut entry) => {
-                let key = self.table.key(entry.key());
+            Displaced::Entry(entry) => {
+                let key = self.table().key(entry.key());
                 self.delete(key, past);
                 let hash = key.hash;
-                entry.set_timer(self.timers.change(hash, None, entry.deadline()));
-                self.insert(hash, entry);
+                let timer = self.timers.change(hash, None, entry.deadline());
+                let place = self.entries.adopt(hash, entry);
+                self.entries.edit(place, |entry| entry.set_timer(timer));
             }
         }
     }
@@ -123,52 +116,46 @@ impl Keyspace {
 
     /// Moves an alarm that rang early to its key's deadline. The data does not change.
     pub fn reset_alarm(&mut self, hash: u64, place: Place) {
-        let entry = self.table.at(place);
-        entry.set_timer(self.timers.reset(hash, entry.timer(), entry.deadline()));
-    }
-
-    fn insert(&mut self, hash: u64, entry: Entry) -> Place {
-        self.entry_bytes += entry.memory_bytes();
-        self.table.insert(hash, entry)
+        self.entries.edit(place, |entry| {
+            entry.set_timer(self.timers.reset(hash, entry.timer(), entry.deadline()));
+        });
     }
 
     #[inline(always)]
     fn put(&mut self, key: Key, value: Value, deadline: Option<Deadline>, past: &mut impl Past) {
-        let Some(place) = self.table.place(key) else {
+        let Some(place) = self.table().place(key) else {
             past.record(key.name, Effect::Delete);
-            let timer = self.timers.change(key.hash, None, deadline);
-            self.insert(key.hash, Entry::holding(key.tag(), key.name, timer, value));
+            self.entries.insert(key, self.timers.change(key.hash, None, deadline), value);
             return;
         };
-        let entry = self.table.at(place);
-        let timer = self.timers.change(key.hash, entry.timer(), deadline);
-        self.entry_bytes -= entry.memory_bytes();
-        if copy_to_past(entry, past) {
-            entry.overwrite(timer, value, &mut self.spares);
-        } else {
-            let new = Entry::holding(key.tag(), key.name, timer, value);
-            past.keep(Displaced::Entry(std::mem::replace(entry, new)));
-        }
-        self.entry_bytes += entry.memory_bytes();
+        self.entries.edit(
+            place,
+            #[inline(always)]
+            |entry| {
+                let timer = self.timers.change(key.hash, entry.timer(), deadline);
+                let is_copied = copy_to_past(entry, past);
+                if let Some(old) = entry.overwrite(timer, value).filter(|_| !is_copied) {
+                    past.keep(Displaced::Entry(old));
+                }
+            },
+        );
     }
 
     fn delete(&mut self, key: Key, past: &mut impl Past) {
-        let Some(place) = self.table.place(key) else { return };
-        let entry = self.table.remove(place);
-        self.entry_bytes -= entry.memory_bytes();
+        let Some((place, entry)) = self.entries.table().find(key) else { return };
         self.timers.change(key.hash, entry.timer(), None);
-        if !copy_to_past(&entry, past) {
+        let is_copied = copy_to_past(entry, past);
+        if let Some(entry) = self.entries.remove(place).filter(|_| !is_copied) {
             past.keep(Displaced::Entry(entry));
         }
     }
 
     fn expire(&mut self, key: Key, deadline: Option<Deadline>, past: &mut impl Past) {
-        let Some(place) = self.table.place(key) else { return };
-        let entry = self.table.at(place);
-        past.record(key.name, Effect::Expire(entry.deadline()));
-        self.entry_bytes -= entry.memory_bytes();
-        entry.set_timer(self.timers.change(key.hash, entry.timer(), deadline));
-        self.entry_bytes += entry.memory_bytes();
+        let Some(place) = self.table().place(key) else { return };
+        self.entries.edit(place, |entry| {
+            past.record(key.name, Effect::Expire(entry.deadline()));
+            entry.set_timer(self.timers.change(key.hash, entry.timer(), deadline));
+        });
     }
 
     /// Changes the key's entry if it is of this kind, or else if `create`, a new and empty one.
@@ -179,18 +166,15 @@ impl Keyspace {
         kind: Kind,
         create: bool,
         past: &mut P,
-        change: impl FnOnce(&mut Entry, &mut P),
+        change: impl FnOnce(&mut EntryMut, &mut P),
     ) {
         let Some(place) = self.open(key, kind, create, past) else { return };
-        let entry = self.table.at(place);
-        self.entry_bytes -= entry.memory_bytes();
-        change(entry, past);
-        self.entry_bytes += entry.memory_bytes();
+        self.entries.edit(place, |entry| change(entry, past));
     }
 
     #[inline(always)]
     fn open(&mut self, key: Key, kind: Kind, create: bool, past: &mut impl Past) -> Option<Place> {
-        match self.table.find(key) {
+        match self.table().find(key) {
             Some((place, entry)) if entry.kind() == kind => Some(place),
             _ => create.then(|| self.create(key, kind, past)),
         }
@@ -199,25 +183,28 @@ impl Keyspace {
     #[inline(always)]
     fn score(&mut self, key: Key, member: &[u8], score: Option<Score>, past: &mut impl Past) {
         let Some(place) = self.open(key, Kind::Zset, score.is_some(), past) else { return };
-        if let Some(Collection::Zset(zset)) = self.table.at(place).collection_mut() {
-            self.entry_bytes -= zset.memory_bytes();
-            past.record(key.name, Effect::Score(member, zset.assign(member, score, &self.leads)));
-            self.entry_bytes += zset.memory_bytes();
-        }
+        self.entries.edit(place, |entry| {
+            if let Some(Collection::Zset(zset)) = entry.collection_mut() {
+                let old = zset.assign(member, score, &self.leads);
+                past.record(key.name, Effect::Score(member, old));
+            }
+        });
     }
 
     #[inline(never)]
     fn create(&mut self, key: Key, kind: Kind, past: &mut impl Past) -> Place {
         self.delete(key, past);
         past.record(key.name, Effect::Delete);
-        let entry = match kind {
-            Kind::String => Entry::new(key.tag(), key.name),
-            Kind::Hash | Kind::Set => {
-                Entry::holding(key.tag(), key.name, None, Value::Packed(kind, Packed::EMPTY))
+        let empty = match kind {
+            Kind::String => Value::String(Scalar::Bytes(&[])),
+            Kind::Hash | Kind::Set => Value::Packed(kind, Packed::EMPTY),
+            Kind::List | Kind::Zset => {
+                let collection = Collection::new(kind, self.table().seed());
+                let entry = Entry::boxed(key.tag(), key.name, None, collection);
+                return self.entries.adopt(key.hash, entry);
             }
-            _ => Entry::boxed(key.tag(), key.name, None, Collection::new(kind, self.table.seed())),
         };
-        self.insert(key.hash, entry)
+        self.entries.insert(key, None, empty)
     }
 
     fn splice(&mut self, key: Key, len: usize, offset: usize, bytes: &[u8], past: &mut impl Past) {
@@ -225,7 +212,7 @@ impl Keyspace {
             if let Value::String(Scalar::Int(n)) = entry.value() {
                 Scalar::Int(n).with_bytes(|digits| {
                     let text = Value::String(Scalar::Bytes(digits));
-                    *entry = Entry::holding(key.tag(), key.name, entry.timer(), text);
+                    entry.overwrite(entry.timer(), text);
                 });
             }
             if let Value::String(Scalar::Bytes(old)) = entry.value() {
@@ -248,7 +235,7 @@ impl Keyspace {
         new: Option<Scalar>,
         past: &mut impl Past,
     ) {
-        let seed = self.table.seed();
+        let seed = self.table().seed();
         self.edit(key, kind, new.is_some(), past, |entry, past| {
             let mut replacing =
                 |old: Option<Scalar>| past.record(key.name, Effect::Field(kind, name, old));
@@ -256,8 +243,8 @@ impl Keyspace {
                 return;
             }
             if let Value::Packed(_, packed) = entry.value() {
-                *entry =
-                    Entry::boxed(key.tag(), key.name, entry.timer(), unpack(kind, packed, seed));
+                let fields = unpack(kind, packed, seed);
+                entry.replace(Entry::boxed(key.tag(), key.name, entry.timer(), fields));
             }
             if let Some(Collection::Fields(_, fields)) = entry.collection_mut() {
                 fields.assign(name, new, replacing);
@@ -270,7 +257,7 @@ impl Keyspace {
 #[inline(always)]
 fn copy_to_past(entry: &Entry, past: &mut impl Past) -> bool {
     match Effect::recreating(entry) {
-        Some(inverse) if entry.memory_bytes() <= COPIED_ENTRY_BYTES => {
+        Some(inverse) if entry.is_pooled() || entry.memory_bytes() <= COPIED_ENTRY_BYTES => {
             past.record(entry.key(), inverse)
         }
         _ => return false,

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use super::scalar::encode_int;
 use super::table::same;
-use super::{Entry, Scalar, Value};
+use super::{EntryMut, Scalar, Value};
 
 const MAX_FIELDS: usize = if cfg!(test) { 4 } else { 128 };
 const MAX_BYTES: usize = 2048;
@@ -73,7 +73,7 @@ impl<'a> Packed<'a> {
     /// was. Returns false, having done neither, if the result would be too large to stay packed.
     #[inline(always)]
     pub fn assign(
-        entry: &mut Entry,
+        entry: &mut EntryMut,
         name: &[u8],
         value: Option<Scalar>,
         replacing: impl FnOnce(Option<Scalar>),
@@ -109,7 +109,7 @@ impl<'a> Packed<'a> {
 }
 
 #[inline]
-fn put(entry: &mut Entry, part: Range<usize>, value: Scalar) {
+fn put(entry: &mut EntryMut, part: Range<usize>, value: Scalar) {
     if let Scalar::Int(n) = value {
         let (bytes, width) = encode_int(n);
         return entry.splice(part, &bytes[..width]);

@@ -112,7 +112,7 @@ impl<T: Slot> Table<T> {
         let segment = &self.segments[self.segment_of(hash)];
         let home = segment.slots.as_ptr().wrapping_add(segment.home(hash as u16));
         prefetch(home, 1);
-        prefetch(home.wrapping_add(2), 1);
+        prefetch(home.wrapping_add(6), 1);
     }
 
     /// The first item that has this hash's tag and that `matches`.
@@ -288,10 +288,13 @@ impl Table<Entry> {
 }
 
 impl<T: Slot> Segment<T> {
-    /// A segment five-eighths full of `items`, which are in order of tag.
+    /// A segment at most about three-quarters full of `items`, which are in order of tag.
     fn of(items: impl Iterator<Item = T>, len: usize, depth: u8) -> Self {
-        let homes = len * 8 / 5 + 2;
-        let spare = homes / 128 + 1;
+        // The allocator has four sizes to a doubling, and would waste what is left of one.
+        let least = len * 9 / 7 + 3;
+        let count = least.next_multiple_of(1 << ((least | 4).ilog2() - 2));
+        let spare = count / 64 + 1;
+        let homes = count - spare;
         let mut slots = Vec::with_capacity(homes + spare);
         for item in items {
             slots.resize_with(home(item.tag(), homes).max(slots.len()), || None);
@@ -306,11 +309,11 @@ impl<T: Slot> Segment<T> {
         home(tag, self.homes as usize)
     }
 
-    /// Empties the slot where `tag` belongs, unless the segment is four-fifths full or has no
+    /// Empties the slot where `tag` belongs, unless the segment is seven-eighths full or has no
     /// room after that slot.
     #[inline]
     fn open_slot(&mut self, tag: u16) -> Option<usize> {
-        if self.len * 5 >= self.homes * 4 {
+        if self.len * 8 >= self.homes * 7 {
             return None;
         }
         let home = self.home(tag);

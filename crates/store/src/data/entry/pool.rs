@@ -1,0 +1,135 @@
+//! Room for a shard's small entries: a dense array for each size, in pages.
+//!
+//! A general allocator rounds a size up by a tenth on average, and cannot close the gaps that
+//! deletions leave. Here sizes are eight bytes apart, and an entry holds its own key, so it can be
+//! moved. A few gaps of each size are kept, still cached, for the next entries. When there are
+//! more, the array's last entries move into them and its empty pages are freed.
+
+use std::alloc::{self, Layout};
+use std::ptr::NonNull;
+
+/// Sizes are multiples of this.
+pub const STEP_BYTES: usize = 8;
+pub const MAX_POOLED_BYTES: usize = if cfg!(test) { 88 } else { 1024 };
+const PAGE_BYTES: usize = if cfg!(test) { 256 } else { 8 << 10 };
+const PAGE: Layout = Layout::new::<[u64; PAGE_BYTES / 8]>();
+/// Of one size.
+const MAX_GAPS: usize = if cfg!(test) { 3 } else { 48 };
+/// How many gaps are closed together, so that the cache misses of doing so overlap.
+pub const CLOSED_AT_ONCE: usize = if cfg!(test) { 2 } else { 16 };
+
+pub type Block = NonNull<u8>;
+
+#[derive(Default)]
+pub struct Pool {
+    /// By size, in steps.
+    arrays: Vec<Array>,
+    /// Sizes that may have too many gaps.
+    loose: Vec<usize>,
+}
+
+// SAFETY: a pool owns its pages alone.
+unsafe impl Send for Pool {}
+
+#[derive(Default)]
+struct Array {
+    gaps: Vec<Block>,
+    pages: Vec<Block>,
+    /// How much of the last page has been handed out. All the others are full.
+    end: usize,
+}
+
+impl Pool {
+    /// A block of `bytes`, aligned to a step, which lasts until it is given back or moved.
+    #[inline(always)]
+    pub fn take(&mut self, bytes: usize) -> Block {
+        let gap = self.arrays.get_mut(bytes / STEP_BYTES).and_then(|array| array.gaps.pop());
+        gap.unwrap_or_else(|| self.extend(bytes))
+    }
+
+    #[inline(never)]
+    fn extend(&mut self, bytes: usize) -> Block {
+        assert!(bytes <= MAX_POOLED_BYTES && bytes.is_multiple_of(STEP_BYTES));
+        if bytes / STEP_BYTES >= self.arrays.len() {
+            self.arrays.resize_with(bytes / STEP_BYTES + 1, Array::default);
+        }
+        let array = &mut self.arrays[bytes / STEP_BYTES];
+        if array.pages.is_empty() || array.end + bytes > PAGE_BYTES {
+            // SAFETY: the layout is not empty.
+            let page = NonNull::new(unsafe { alloc::alloc(PAGE) });
+            array.pages.push(page.unwrap_or_else(|| alloc::handle_alloc_error(PAGE)));
+            array.end = 0;
+        }
+        array.end += bytes;
+        // SAFETY: the block ends at `end`, which is within the page.
+        unsafe { array.pages[array.pages.len() - 1].add(array.end - bytes) }
+    }
+
+    /// # Safety
+    /// The block must be one of this pool's, of this size, and must not be used again.
+    #[inline(always)]
+    pub unsafe fn give(&mut self, block: Block, bytes: usize) {
+        let gaps = &mut self.arrays[bytes / STEP_BYTES].gaps;
+        gaps.push(block);
+        if gaps.len() > MAX_GAPS {
+            self.loose.push(bytes);
+        }
+    }
+
+    #[inline(always)]
+    pub fn is_loose(&self) -> bool {
+        !self.loose.is_empty()
+    }
+
+    /// Closes a few gaps of one size that has too many. The blocks that are in the way are copied,
+    /// and `repoint` is given the old address and the new one of each.
+    ///
+    /// # Safety
+    /// Once `repoint` returns, nothing may use the old addresses.
+    pub unsafe fn tighten(&mut self, repoint: impl FnOnce(&[(Block, Block)])) {
+        let Some(&bytes) = self.loose.last() else { return };
+        let array = &mut self.arrays[bytes / STEP_BYTES];
+        if array.gaps.len() <= MAX_GAPS {
+            self.loose.pop();
+            return;
+        }
+        let page = array.pages[array.pages.len() - 1];
+        let start = array.end.saturating_sub(CLOSED_AT_ONCE * bytes);
+        crate::data::prefetch(page.as_ptr().wrapping_add(start), array.end - start);
+        // SAFETY: these offsets are below `end`, which is within the page.
+        let last = (start..array.end).step_by(bytes).map(|offset| unsafe { page.add(offset) });
+        let mut used = Vec::with_capacity(CLOSED_AT_ONCE);
+        for block in last {
+            match array.gaps.iter().position(|&gap| gap == block) {
+                Some(at) => _ = array.gaps.swap_remove(at),
+                None => used.push(block),
+            }
+        }
+        let gaps = array.gaps.drain(..used.len());
+        let moves: Vec<_> = used.into_iter().zip(gaps).collect();
+        // SAFETY: both are blocks of this size, and a gap is no block that is in use.
+        moves.iter().for_each(|&(from, to)| unsafe { to.copy_from_nonoverlapping(from, bytes) });
+        repoint(&moves);
+        array.end = start;
+        if start == 0 {
+            array.pages.pop();
+            array.end = PAGE_BYTES - PAGE_BYTES % bytes;
+            // SAFETY: the page has no gaps left on the list, and no blocks in use.
+            unsafe { alloc::dealloc(page.as_ptr(), PAGE) };
+        }
+    }
+
+    #[cfg(test)]
+    pub fn page_bytes(&self) -> usize {
+        self.arrays.iter().map(|array| array.pages.len() * PAGE_BYTES).sum()
+    }
+}
+
+impl Drop for Pool {
+    fn drop(&mut self) {
+        for page in self.arrays.iter().flat_map(|array| &array.pages) {
+            // SAFETY: each page was allocated with this layout, and is listed once.
+            unsafe { alloc::dealloc(page.as_ptr(), PAGE) };
+        }
+    }
+}
