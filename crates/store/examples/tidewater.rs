@@ -14,8 +14,8 @@ use rand::{Rng, SeedableRng};
 use tidemark_dpr::WallTime;
 use tidemark_store::{Changes, Command, SnapshotCursor, Store, encode_command};
 
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+#[path = "../../cli/src/heap/allocator.rs"]
+mod allocator;
 
 const SHARDS: usize = 8;
 const WORKERS: usize = 16;

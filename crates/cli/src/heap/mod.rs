@@ -5,6 +5,8 @@
 //! freed, and a thread touches the memory that will be handed out next. It all goes back to the
 //! system once the process falls idle.
 
+mod allocator;
+
 use std::thread;
 use std::time::Duration;
 
@@ -12,9 +14,6 @@ use libmimalloc_sys::{mi_collect, mi_option_set, mi_option_t};
 use rustix::mm::{Advice, madvise};
 use rustix::param::page_size;
 use rustix::time::{ClockId, clock_gettime};
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// `mi_option_purge_delay`, which the bindings do not name.
 const PURGE_DELAY_OPTION: mi_option_t = 15;

@@ -1,0 +1,73 @@
+//! mimalloc, asked for alignment only when a layout needs more than every block has.
+//!
+//! The `mimalloc` crate always asks. Unless the size is a small power of two, mimalloc then adds
+//! the alignment to it, and a block of exactly one size class takes the next: a fifth more.
+
+use std::alloc::{GlobalAlloc, Layout};
+
+use libmimalloc_sys::{
+    mi_free, mi_malloc, mi_malloc_aligned, mi_realloc, mi_realloc_aligned, mi_zalloc,
+    mi_zalloc_aligned,
+};
+
+/// Every block is aligned to a word.
+const NATURAL_ALIGN: usize = size_of::<usize>();
+
+#[global_allocator]
+static ALLOCATOR: Allocator = Allocator;
+
+struct Allocator;
+
+// SAFETY: each call passes its caller's contract to mimalloc, with the alignment if it is needed.
+unsafe impl GlobalAlloc for Allocator {
+    #[inline]
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        // SAFETY: any size, and any power of two, may be asked for.
+        unsafe {
+            match layout.align() {
+                ..=NATURAL_ALIGN => mi_malloc(layout.size()).cast(),
+                align => mi_malloc_aligned(layout.size(), align).cast(),
+            }
+        }
+    }
+
+    #[inline]
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        // SAFETY: as in `alloc`.
+        unsafe {
+            match layout.align() {
+                ..=NATURAL_ALIGN => mi_zalloc(layout.size()).cast(),
+                align => mi_zalloc_aligned(layout.size(), align).cast(),
+            }
+        }
+    }
+
+    #[inline]
+    unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
+        // SAFETY: the caller's block came from this allocator, with this layout.
+        unsafe {
+            match layout.align() {
+                ..=NATURAL_ALIGN => mi_realloc(block.cast(), size).cast(),
+                align => mi_realloc_aligned(block.cast(), size, align).cast(),
+            }
+        }
+    }
+
+    #[inline]
+    unsafe fn dealloc(&self, block: *mut u8, _: Layout) {
+        // SAFETY: the caller's block came from this allocator.
+        unsafe { mi_free(block.cast()) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_block_of_exactly_a_size_class_takes_no_more() {
+        for bytes in [80, 1536, 8 << 10, 10 << 10, 24 << 10] {
+            let block = Vec::<u64>::with_capacity(bytes / 8);
+            // SAFETY: the block is mimalloc's, and is alive.
+            assert_eq!(unsafe { libmimalloc_sys::mi_usable_size(block.as_ptr().cast()) }, bytes);
+        }
+    }
+}
