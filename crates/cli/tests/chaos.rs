@@ -2,7 +2,9 @@
 
 mod common;
 
-use common::{Cluster, Load, Signal, signal, tidemark};
+use std::process::Command;
+
+use common::{Cluster, Load, Signal, signal, skip, tidemark};
 
 /// Returns what it printed, having found no violation.
 #[track_caller]
@@ -23,6 +25,23 @@ fn chaos(flags: &str) -> String {
 fn sessions_that_lose_operations_to_crashes_are_told_exactly() {
     let said = chaos("--seconds 6 --faults kill-worker,kill-all --shards 4 --nodes 2 --workers 2");
     assert!(!said.contains("\n0 rollbacks told"), "{said}");
+}
+
+#[test]
+fn a_worker_whose_event_loop_is_held_up_costs_no_rollback() {
+    let said = chaos("--seconds 1 --faults hold --shards 4 --nodes 2 --workers 2");
+    if said.contains("cannot trace") {
+        skip("this machine lets no process trace another");
+    }
+}
+
+#[test]
+fn one_stalled_connection_to_the_leader_costs_no_rollback() {
+    let firewall = Command::new("unshare").args(["--net", "nft", "add table ip probe"]).output();
+    if !firewall.is_ok_and(|output| output.status.success()) {
+        return skip("a firewall needs root and nftables");
+    }
+    chaos("--seconds 1 --faults stall-link --shards 4 --nodes 2 --workers 2");
 }
 
 #[test]

@@ -83,6 +83,8 @@ impl Endpoint {
             socket.bind(SocketAddr::new(ip, 0))?;
         }
         socket.set_nodelay(true)?;
+        // Every commit waits for etcd.
+        tidemark_wire::net::resend_early(&socket);
         socket.connect(to).await
     }
 }

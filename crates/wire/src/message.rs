@@ -80,6 +80,11 @@ pub enum Message {
     Restore(RestoreId, RestoreStep),
     /// A restore to a worker, after `Hello`: run its requests only while the view names it.
     Restoring(RestoreId),
+
+    /// A worker's lifeline to every coordinator: its process runs, though its event loop may not.
+    Alive(WorkerId),
+    /// The leader to a worker: a beat has arrived, but its grant will be late or will not come.
+    Noted,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -20,7 +20,7 @@ use super::delays::Delays;
 use super::placement::Plans;
 use super::record::{self, Record};
 use super::rollback::Failure;
-use super::roster::Roster;
+use super::roster::{Roster, SignsOfLife, Vigil};
 use super::{CoordinatorConfig, Swap};
 
 const REVIEW_EVERY: Duration = Duration::from_millis(25);
@@ -106,6 +106,7 @@ impl Leader {
     pub fn new(
         config: CoordinatorConfig,
         Record { view, positions, .. }: Record,
+        vigil: Vigil,
         now: Now,
     ) -> Leader {
         let (wall_clock, now) = (WallWatch::new(now), now.time);
@@ -115,7 +116,7 @@ impl Leader {
         }
         Leader {
             finder,
-            roster: Roster::new(&view, now),
+            roster: Roster::new(&view, vigil, now),
             heard: vec![Heard::default(); view.settings.shards],
             failure: None,
             balance: Balance::default(),
@@ -229,14 +230,14 @@ impl Leader {
         }
         self.roster.note_worldline(member.incarnation, pulse.worldline);
         if self.view.layout.member(worker) != Some(member) {
-            return;
+            return pulse.beat.into_iter().for_each(|_| links.send(link, &Message::Noted));
         }
         if let Some(beat) = pulse.beat {
             let request = LeaseRequest { link, holder: member.incarnation, beat, arrived: now };
             self.next.leases.insert(worker, request);
             if self.writing.is_some() && now - self.wrote_at > SLOW_WRITE {
                 // The store may be slow. The worker must not conclude that its link is dead.
-                links.send(link, &Message::Highest(self.view.frontier.worldline, self.highest));
+                links.send(link, &Message::Noted);
             }
             let is_free =
                 beat.is_urgent || !self.config.is_store_shared || pulse.revision <= self.term;
@@ -364,10 +365,10 @@ impl Leader {
         Revision(self.writing.as_ref().map_or(self.announced.revision, |(next, _)| *next).0 + 1)
     }
 
-    pub fn tick(&mut self, now: Now, links: &mut Links) {
+    pub fn tick(&mut self, now: Now, signs: &SignsOfLife, links: &mut Links) {
         if now.time >= self.review_at {
             (self.reviewed_at, self.review_at) = (now.time, now.time + REVIEW_EVERY);
-            self.roster.look(now.time, &self.view.layout);
+            self.roster.look(now.time, &self.view.layout, signs);
             self.allowance.renew(now.time);
             self.send_views(links);
             self.review_failures(now, links);
@@ -450,6 +451,7 @@ impl Leader {
         if frontier.fenced < frontier.worldline {
             let fenced = self.roster.fenced(now, frontier.worldline);
             if fenced > frontier.fenced {
+                reached("coordinator: fences a world-line");
                 self.view.frontier.fenced = fenced;
                 self.announce(Step { revision, changes: Vec::new(), fenced }, links);
             }

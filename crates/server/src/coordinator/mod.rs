@@ -30,6 +30,7 @@ use tidemark_dpr::{NodeId, Now, Time};
 use tidemark_wire::{Event, Frame, Frames, Join, Link, Links, Message, Settings, Trust};
 
 use self::leader::Leader;
+use self::roster::SignsOfLife;
 pub use self::run::{CoordinatorError, CoordinatorOptions, run};
 use self::standby::{Progress, Standby};
 pub use self::store::{Contents, CoordinatorStore, StoreReply, StoreRequest, Swap};
@@ -67,6 +68,7 @@ pub struct Coordinator {
     links: Links,
     /// Every accepted link, with its `Join` if it is a worker's.
     visitors: BTreeMap<Link, Option<Join>>,
+    signs: SignsOfLife,
     role: Role,
     request: Option<StoreRequest>,
     /// Whether the store has a request of ours. It is given one at a time.
@@ -81,6 +83,7 @@ impl Coordinator {
             config,
             links: Links::default(),
             visitors: BTreeMap::new(),
+            signs: SignsOfLife::new(),
             role: Role::Standby(Box::new(Standby::new(now.time))),
             request: None,
             is_store_busy: false,
@@ -137,10 +140,10 @@ impl Coordinator {
             {
                 Progress::None => {}
                 Progress::Refuse(reason) => self.refusal = Some(reason),
-                Progress::Lead(record) => {
+                Progress::Lead(record, vigil) => {
                     reached("coordinator: takes the lead");
                     tracing::info!(revision = record.view.revision.0, "leading");
-                    let leader = Leader::new(self.config.clone(), *record, now);
+                    let leader = Leader::new(self.config.clone(), *record, vigil, now);
                     self.role = Role::Leader(Box::new(leader));
                     for (link, join) in self.visitors.clone() {
                         join.into_iter().for_each(|join| self.welcome(now.time, link, join));
@@ -168,7 +171,7 @@ impl Coordinator {
                 None
             }
             Role::Leader(leader) => {
-                leader.tick(now, &mut self.links);
+                leader.tick(now, &self.signs, &mut self.links);
                 let swap = may_ask.then(|| leader.poll_swap(now.time)).flatten();
                 if swap.is_some() && planted("announce before the store has it") {
                     leader.handle_swapped(now.time, &mut self.links);
@@ -196,12 +199,16 @@ impl Coordinator {
 
     fn handle_message(&mut self, now: Time, link: Link, message: Message) {
         match (message, &mut self.role) {
+            (Message::Alive(_), _) if planted("ignore the lifeline") => {}
+            (Message::Alive(worker), _) => drop(self.signs.insert(worker, now)),
             (Message::Join(join), _) => {
+                self.signs.insert(join.worker, now);
                 self.visitors.insert(link, Some(join.clone()));
                 self.welcome(now, link, join);
             }
             (Message::Pulse(pulse), Role::Leader(leader)) => {
                 if let Some(Some(join)) = self.visitors.get(&link) {
+                    self.signs.insert(join.worker, now);
                     leader.handle_pulse(now, link, join.worker, pulse, &mut self.links);
                 }
             }

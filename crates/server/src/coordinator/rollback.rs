@@ -112,8 +112,9 @@ impl Leader {
     /// rollback and not one for each worker.
     fn is_gathering(&self, now: Time) -> bool {
         let has_joined = |worker| self.roster.workers.get(&worker).is_some_and(|p| p.has_answered);
+        let is_known = |worker| has_joined(worker) || self.roster.is_lost(now, worker);
         now - self.since < self.view.settings.lease
-            && !self.view.layout.members().all(|(worker, _)| has_joined(worker))
+            && !self.view.layout.members().all(|(worker, _)| is_known(worker))
     }
 
     fn begin_failure(&self, now: Time, failed: &[(ShardId, &str)], links: &mut Links) -> Failure {

@@ -1,4 +1,8 @@
 //! Who is alive, who may still be answering, and who has been failing too often.
+//!
+//! Two questions are kept apart. Whether a worker may still be answering is one of safety, and its
+//! lease settles it. Whether to give up on it is one of policy: that costs players their last
+//! actions, so the more evidence there is of life, the longer the leader waits.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -14,12 +18,29 @@ const ISOLATION_PATIENCE: Duration = Duration::from_secs(10);
 const RECONNECT_GRACE: Duration = Duration::from_secs(1);
 /// How many leases a worker may be silent while its machine is known to be up.
 const LEASES_FOR_A_LIVE_NODE: u32 = 3;
+/// And while its process is known to run. A long command ends by then; a wedged loop does not.
+const LEASES_FOR_A_LIVE_PROCESS: u32 = 15;
+/// However long a worker has been silent, it gets this part of a lease to answer a new leader.
+const WELCOME_SHARE_OF_LEASE: u32 = 4;
 /// A worker that has not failed for this long starts with a clean sheet.
 const STRIKES_LAST: Duration = Duration::from_secs(30);
 /// Failures that cost a worker nothing. Each after them doubles its wait, up to the most.
 const FREE_STRIKES: u32 = 2;
 const FIRST_PENALTY: Duration = Duration::from_millis(250);
 const MAX_PENALTY: Duration = Duration::from_secs(4);
+
+/// When a coordinator, leading or not, last heard from each worker by any link.
+pub(super) type SignsOfLife = BTreeMap<WorkerId, Time>;
+
+/// What a new leader learned as a standby, and need not wait to learn again.
+#[derive(Clone, Copy)]
+pub(super) struct Vigil {
+    /// Since when it has listened for signs of life.
+    pub began: Time,
+    /// When it first saw the revision that it claimed. Every lease of an earlier leader's was asked
+    /// for before some swap began, and each swap moves the revision, so all were asked for by then.
+    pub leases_asked_by: Time,
+}
 
 #[derive(Default)]
 pub(super) struct Presence {
@@ -28,7 +49,10 @@ pub(super) struct Presence {
     pub join: Option<Join>,
     /// Whether that process has answered its welcome. A join alone may be a dead one's, come late.
     pub has_answered: bool,
+    /// When its event loop last spoke.
     pub heard: Time,
+    /// Its latest sign of life, as of the last look.
+    alive: Time,
     pub is_stopping: bool,
     /// The first revision that records that process.
     pub admitted: Revision,
@@ -51,15 +75,16 @@ pub(super) struct Roster {
     lease: Duration,
     /// Silence before this is not held against anyone.
     amnesty: Time,
+    began: Time,
     looked_at: Time,
     isolated_since: Option<Time>,
 }
 
 impl Roster {
-    /// Any lease of an earlier leader's was asked for before this leader's first swap.
-    pub fn new(view: &View, now: Time) -> Roster {
+    pub fn new(view: &View, vigil: Vigil, now: Time) -> Roster {
         let lease = view.settings.lease + view.settings.lease / 8;
-        let inherited = Lease { until: now + lease, worldline: view.frontier.fenced };
+        let inherited =
+            Lease { until: vigil.leases_asked_by + lease, worldline: view.frontier.fenced };
         let members = view.layout.members().map(|(_, member)| Some(member.incarnation));
         let unknown = (view.frontier.fenced < view.frontier.worldline).then_some(None);
         let leases = members.chain(unknown).map(|holder| (holder, inherited)).collect();
@@ -67,7 +92,8 @@ impl Roster {
             workers: BTreeMap::new(),
             leases,
             lease,
-            amnesty: now,
+            amnesty: vigil.began,
+            began: now,
             looked_at: now,
             isolated_since: None,
         }
@@ -108,12 +134,15 @@ impl Roster {
     }
 
     /// Works out whether silence is the workers' fault or the leader's. Call it often.
-    pub fn look(&mut self, now: Time, layout: &Layout) {
+    pub fn look(&mut self, now: Time, layout: &Layout, signs: &SignsOfLife) {
+        for (&worker, &at) in signs {
+            self.workers.entry(worker).or_default().alive = at;
+        }
         if now - std::mem::replace(&mut self.looked_at, now) > OWN_PAUSE.min(self.lease / 2) {
             self.amnesty = self.amnesty.max(now);
         }
         let recent =
-            self.workers.iter().filter(|(_, p)| p.join.is_some() && now - p.heard < self.lease / 2);
+            self.workers.iter().filter(|(_, p)| p.join.is_some() && now - p.alive < self.lease / 2);
         let heard: BTreeSet<NodeId> = recent.map(|(worker, _)| worker.node).collect();
         if heard.len() * 2 >= layout.nodes.values().filter(|node| !node.is_draining).count() {
             self.isolated_since = None;
@@ -128,20 +157,27 @@ impl Roster {
 
     pub fn silent_for(&self, now: Time, worker: WorkerId) -> Duration {
         let heard = self.workers.get(&worker).map_or(Time::default(), |presence| presence.heard);
-        now - heard.max(self.amnesty)
+        now - heard.max(self.amnesty).max(self.began)
     }
 
     /// Whether it has been silent for so long that it is not worth waiting for.
     ///
-    /// If its node's other workers are talking, it is not dead, or its supervisor would have
-    /// replaced it. It is starved or paused, and patience may save players their last actions.
+    /// While its lifeline is heard, only a connection or its event loop is held up. Failing that,
+    /// if its node's other workers are heard, it is paused: its supervisor would have replaced a
+    /// dead one. With no sign from the whole machine, there is nothing to wait for but the lease.
     pub fn is_lost(&self, now: Time, worker: WorkerId) -> bool {
-        let silence = self.silent_for(now, worker);
+        let alive = self.workers.get(&worker).map_or(Time::default(), |presence| presence.alive);
+        let lifeless = now - alive.max(self.amnesty);
         let siblings = WorkerId { index: 0, ..worker }..=WorkerId { index: u16::MAX, ..worker };
-        let is_talking = |(_, sibling): (_, &Presence)| now - sibling.heard < self.lease / 2;
-        silence > self.lease
-            && (silence > self.lease * LEASES_FOR_A_LIVE_NODE
-                || !self.workers.range(siblings).any(is_talking))
+        let is_talking = |(_, sibling): (_, &Presence)| now - sibling.alive < self.lease / 2;
+        if now - self.began < self.lease / WELCOME_SHARE_OF_LEASE {
+            false
+        } else if lifeless <= self.lease {
+            self.silent_for(now, worker) > self.lease * LEASES_FOR_A_LIVE_PROCESS
+        } else {
+            lifeless > self.lease * LEASES_FOR_A_LIVE_NODE
+                || !self.workers.range(siblings).any(is_talking)
+        }
     }
 
     /// The presence of the process that `layout` records as this worker, if that one has joined.

@@ -10,6 +10,7 @@ use tidemark_dpr::{NodeId, Now, Time};
 use tidemark_wire::{Join, Revision, WorkerId};
 
 use super::record::Record;
+use super::roster::Vigil;
 use super::{Contents, CoordinatorConfig, StoreReply, StoreRequest};
 
 const WATCH_EVERY: Duration = Duration::from_millis(50);
@@ -22,7 +23,7 @@ const ABDICATION: Duration = Duration::from_secs(2);
 
 pub(super) enum Progress {
     None,
-    Lead(Box<Record>),
+    Lead(Box<Record>, Vigil),
     Refuse(String),
 }
 
@@ -37,8 +38,7 @@ struct Evidence {
 
 enum Step {
     Read,
-    /// The store has been at this revision since then.
-    Watch(Revision, Time),
+    Watch,
     /// Read it again, and claim it if it is still at this revision.
     Check(Revision),
     Claim(Box<Record>),
@@ -47,6 +47,9 @@ enum Step {
 pub(super) struct Standby {
     step: Step,
     ask_at: Time,
+    began: Time,
+    /// The revision that the store last showed, and when it first did.
+    shown: Option<(Revision, Time)>,
     /// A reply that comes while this is false is to a request made as leader.
     has_asked: bool,
     evidence: Evidence,
@@ -59,6 +62,8 @@ impl Standby {
         Standby {
             step: Step::Read,
             ask_at: now,
+            began: now,
+            shown: None,
             has_asked: false,
             evidence: Evidence::default(),
             excuse,
@@ -101,7 +106,7 @@ impl Standby {
         self.has_asked = true;
         Some(match &self.step {
             Step::Read | Step::Check(_) => StoreRequest::Read,
-            Step::Watch(..) => StoreRequest::ReadRevision,
+            Step::Watch => StoreRequest::ReadRevision,
             Step::Claim(record) => StoreRequest::Swap(record.claim()),
         })
     }
@@ -119,36 +124,44 @@ impl Standby {
         self.ask_at = now + WATCH_EVERY;
         match (std::mem::replace(&mut self.step, Step::Read), reply) {
             (Step::Claim(mut record), StoreReply::Swapped) => {
+                // A leader that has the store to itself grants leases without moving its revision.
+                let shown_at = self.note_revision(now, record.view.revision);
+                let leases_asked_by = if config.is_store_shared { shown_at } else { now };
                 record.view.revision.0 += 1;
-                return Progress::Lead(record);
+                return Progress::Lead(record, Vigil { began: self.began, leases_asked_by });
             }
             (step, StoreReply::Contents(contents)) => {
+                self.note_revision(now, contents.revision);
                 let is_quiet = matches!(step, Step::Check(at) if at == contents.revision);
                 if let Err(reason) = self.consider(now, config, &contents, is_quiet) {
                     return Progress::Refuse(reason);
                 }
             }
-            (Step::Watch(seen, since), StoreReply::Revision(revision)) if revision == seen => {
-                if now - since < PATIENCE + PATIENCE_PER_RANK * config.rank as u32 {
-                    self.step = Step::Watch(seen, since);
-                } else {
-                    (self.step, self.ask_at) = (Step::Check(seen), now);
-                }
+            (_, StoreReply::Revision(revision)) => {
+                let patience = PATIENCE + PATIENCE_PER_RANK * config.rank as u32;
+                let due = self.note_revision(now, revision) + patience;
+                self.step = if now < due { Step::Watch } else { Step::Check(revision) };
+                self.ask_at = self.ask_at.min(due);
             }
-            (_, StoreReply::Revision(revision)) => self.step = Step::Watch(revision, now),
             (step, StoreReply::Failed(reason)) => {
                 let excuse = format!("the coordinator's store is not working: {reason}");
                 if self.excuse != excuse {
                     tracing::warn!("{excuse}");
                 }
                 self.excuse = excuse;
-                if let Step::Watch(..) | Step::Check(_) = step {
+                if let Step::Watch | Step::Check(_) = step {
                     self.step = step;
                 }
             }
             (_, StoreReply::Swapped | StoreReply::Conflict) => {}
         }
         Progress::None
+    }
+
+    /// Returns when the store first showed this revision.
+    fn note_revision(&mut self, now: Time, revision: Revision) -> Time {
+        self.shown.take_if(|(shown, _)| *shown != revision);
+        self.shown.get_or_insert((revision, now)).1
     }
 
     /// Decides what to do about the store's contents. An error is a reason never to lead.
@@ -168,7 +181,7 @@ impl Standby {
         self.check(config, &record)?;
         if config.is_store_shared && !is_quiet && record.leader != config.process_id() {
             self.excuse = "this coordinator is a standby".to_owned();
-            self.step = Step::Watch(contents.revision, now);
+            self.step = Step::Watch;
             return Ok(());
         }
         // A shorter lease would not cover those that are out, so it can only grow.

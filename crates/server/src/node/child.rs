@@ -104,6 +104,7 @@ fn serve_shards(cluster: &Cluster, orders: Orders, index: u16) -> Result<(), Fai
         advertise: machine.address(orders.role),
         source_ip: machine.source_ip(),
         coordinators: cluster.coordinators(),
+        lease: cluster.config.settings().lease,
         dir: machine.data_dir.clone(),
         security: cluster.security(),
         tuning,

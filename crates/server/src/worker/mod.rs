@@ -7,6 +7,7 @@
 mod compaction;
 mod copies;
 mod disk;
+mod lifeline;
 mod ownership;
 mod rehearsals;
 mod requests;
@@ -31,6 +32,7 @@ use tidemark_wire::{Event, Link, Links, Member, Message, RestoreId, Trust, View,
 use self::compaction::Compactor;
 use self::copies::Copies;
 pub use self::disk::{DiskDone, DiskTask, ShardDisk};
+pub use self::lifeline::Lifeline;
 use self::ownership::Load;
 use self::rehearsals::Rehearsals;
 pub use self::run::{WorkerError, WorkerOptions, run};

@@ -1,5 +1,5 @@
-//! The worker as a process: one thread for the event loop, one for each shard's directory, and
-//! one that frees large things.
+//! The worker as a process: one thread for the event loop, one for each shard's directory, one
+//! that frees large things, and the lifeline.
 
 use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
@@ -15,7 +15,7 @@ use tidemark_log::DiskFs;
 use tidemark_wire::net::{Clock, Hub, Security};
 use tidemark_wire::{Member, Trust, WorkerId};
 
-use super::{DiskDone, DiskTask, Exit, ShardDisk, Tuning, Worker, WorkerConfig};
+use super::{DiskDone, DiskTask, Exit, Lifeline, ShardDisk, Tuning, Worker, WorkerConfig};
 use crate::signals::StopSignal;
 
 const SHARD_DIR_PREFIX: &str = "shard-";
@@ -30,6 +30,7 @@ pub struct WorkerOptions {
     pub advertise: SocketAddr,
     pub source_ip: Option<IpAddr>,
     pub coordinators: Vec<SocketAddr>,
+    pub lease: Duration,
     /// The node's directory.
     pub dir: PathBuf,
     pub security: Security,
@@ -55,6 +56,8 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
     hub.listen(options.listen).map_err(|error| WorkerError::Listen(options.listen, error))?;
     let stop = StopSignal::watch(hub.waker())?;
     let on_disk = shards_in(&dir).map_err(|error| WorkerError::Directory(dir.clone(), error))?;
+    Lifeline::new(worker, &coordinators, options.lease)
+        .spawn(options.source_ip, &options.security)?;
     let member = Member { address: options.advertise, incarnation: options.incarnation };
     let config = WorkerConfig { worker, member, node_workers, dead, coordinators, on_disk, tuning };
 

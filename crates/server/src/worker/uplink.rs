@@ -18,6 +18,8 @@ const FIRST_REDIAL: Duration = Duration::from_millis(100);
 const MAX_REDIAL_DOUBLINGS: u32 = 6;
 /// Several beats in a row can be late before a lease lapses.
 const BEATS_PER_LEASE: u32 = 6;
+/// The event loop comes round at least every 100 ms, unless it is held up.
+const HELD_UP_AFTER: Duration = Duration::from_millis(250);
 const STATES_EVERY: Duration = Duration::from_millis(200);
 const KEEPALIVE_EVERY: Duration = Duration::from_millis(50);
 /// How long a report may wait for the worker's other shards, so that one message carries them all.
@@ -41,8 +43,12 @@ pub(super) struct Uplink {
     /// Whether the leader's whole view has come. Nothing is said to it before.
     is_in_step: bool,
     lease_until: Time,
-    /// When the oldest beat was sent that the leader has said nothing since.
+    /// When the oldest beat was sent that the leader has answered none since. Its other messages
+    /// do not count, for a link can stall one way only.
     unanswered_since: Option<Time>,
+    chores_done_at: Time,
+    /// When the event loop last came back from being held up.
+    resumed_at: Time,
     /// The term of a leader that has asked for a flush of this world-line.
     flush_for: Option<Revision>,
     has_said_flushed: bool,
@@ -106,6 +112,13 @@ impl Uplink {
         self.leader.take_if(|leader| *leader == link);
     }
 
+    /// Time in which this worker was not listening is held against neither the leader nor a disk.
+    fn note_hold_up(&mut self, now: Time) {
+        if now - std::mem::replace(&mut self.chores_done_at, now) > HELD_UP_AFTER {
+            (self.resumed_at, self.unanswered_since) = (now, None);
+        }
+    }
+
     fn start_afresh(&mut self) {
         self.reports.clear();
         (self.reports_by, self.said_highest) = (None, Version::default());
@@ -129,6 +142,7 @@ impl Uplink {
 
 impl Worker {
     pub(super) fn connect_to_coordinators(&mut self, now: Time) {
+        self.uplink.note_hold_up(now);
         self.leave_silent_leader(now);
         for index in 0..self.uplink.coordinators.len() {
             let coordinator = &mut self.uplink.coordinators[index];
@@ -159,8 +173,8 @@ impl Worker {
         }
     }
 
-    /// A link can die with no word to this end, and TCP takes longer than a lease to notice. So a
-    /// silent one is replaced while there is still time to be heard on the next.
+    /// A link can stall or die with no word to this end, and TCP takes longer than a lease to
+    /// notice. So one that brings no answers is replaced while there is still time to use the next.
     fn leave_silent_leader(&mut self, now: Time) {
         let Some((leader, view)) = self.uplink.leader.zip(self.view.as_ref()) else { return };
         if self.uplink.unanswered_since.is_some_and(|since| now - since > view.settings.lease / 2) {
@@ -176,12 +190,14 @@ impl Worker {
             Message::Refused(reason) => self.exit = Some(Exit::Refused(reason)),
             Message::Lead(term) if term >= uplink.term => {
                 (uplink.term, uplink.leader, uplink.is_in_step) = (term, Some(link), false);
+                uplink.unanswered_since = None;
             }
             _ if uplink.leader != Some(link) => {}
             Message::Outline(outline) => self.handle_outline(now.time, link, outline),
             Message::Feed(Feed::Step(_)) if !uplink.is_in_step => {}
             Message::Feed(feed) => self.handle_feed(now.time, feed),
             Message::Grant(beat) => self.handle_grant(now.time, beat),
+            Message::Noted => uplink.unanswered_since = None,
             Message::Highest(..) if planted("ignore the highest version") => {}
             Message::Highest(of, version) if Some(of) == worldline => {
                 self.highest = self.highest.max(version);
@@ -190,7 +206,6 @@ impl Worker {
             Message::Flush(of) if Some(of) == worldline => uplink.flush_for = Some(uplink.term),
             _ => {}
         }
-        self.uplink.unanswered_since.take_if(|_| self.uplink.leader == Some(link));
         self.tend_at = now.time;
     }
 
@@ -236,6 +251,7 @@ impl Worker {
     fn handle_grant(&mut self, now: Time, beat: Beat) {
         let (Some(view), uplink) = (&self.view, &mut self.uplink) else { return };
         uplink.lease_until = uplink.lease_until.max(beat.sent + view.settings.lease);
+        uplink.unanswered_since = None;
         uplink.is_urgent_beat_out &= beat.number + 1 < uplink.next_beat;
         let is_keepalive_due = now >= uplink.keepalive_at;
         if is_keepalive_due {
@@ -266,6 +282,9 @@ impl Worker {
             pulse.states.extend(self.shards.iter().map(|shard| shard.state(now, full_copies)));
             pulse.states.extend(self.loads.iter().map(|(&shard, load)| load.state(shard)));
             pulse.readings = self.subscribers.readings.take();
+            for state in &mut pulse.states {
+                state.stalled_for = state.stalled_for.min(now - uplink.resumed_at);
+            }
             uplink.states_at = now + STATES_EVERY;
         }
         if are_states_due

@@ -5,7 +5,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader};
-use std::net::Ipv4Addr;
+use std::net::{Ipv4Addr, SocketAddrV4};
 use std::os::fd::AsRawFd;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
@@ -103,6 +103,35 @@ pub fn halt(pids: &[Pid], with: Signal) -> Result<()> {
     })
 }
 
+/// Stops a process's first thread for a while, as a debugger would. Its other threads run on.
+pub fn hold_first_thread(pid: Pid, span: Duration) -> Result<()> {
+    let (tid, none) = (pid.as_raw_nonzero().get(), std::ptr::null_mut::<libc::c_void>());
+    let trace = |request| {
+        // SAFETY: none of these requests reads or writes memory.
+        let is_done = unsafe { libc::ptrace(request, tid, none, none) } == 0;
+        is_done.then_some(()).ok_or_else(io::Error::last_os_error).context("cannot trace a process")
+    };
+    trace(libc::PTRACE_SEIZE)?;
+    trace(libc::PTRACE_INTERRUPT)?;
+    sleep(span);
+    // It can be let go only once it has stopped, which a starved thread may not have yet.
+    persist(SHORT_PATIENCE, || trace(libc::PTRACE_DETACH))
+}
+
+/// The local ports of the established connections from one address to another's port.
+pub fn ports_between(from: Ipv4Addr, to: SocketAddrV4) -> Result<Vec<u16>> {
+    const ESTABLISHED: &str = "01";
+    let hex = |ip: Ipv4Addr| format!("{:08X}:", u32::from_ne_bytes(ip.octets()));
+    let (near, far) = (hex(from), format!("{}{:04X}", hex(*to.ip()), to.port()));
+    let port = |line: &str| match line.split_whitespace().collect::<Vec<_>>()[..] {
+        [_, local, remote, ESTABLISHED, ..] if remote == far => {
+            u16::from_str_radix(local.strip_prefix(&near)?, 16).ok()
+        }
+        _ => None,
+    };
+    Ok(fs::read_to_string("/proc/thread-self/net/tcp")?.lines().filter_map(port).collect())
+}
+
 /// Gives this thread, and all that it starts, a loopback network and mounts of their own.
 pub fn enter_namespaces() -> Result<()> {
     // SAFETY: it takes no pointers, and these flags leave memory and descriptors shared.
@@ -150,6 +179,15 @@ impl Firewall {
             "add chain ip chaos {name} {{ type filter hook input priority 0; }}; \
              add rule ip chaos {name} ip saddr {ip} {rule}; \
              add rule ip chaos {name} ip daddr {ip} {rule}"
+        )))
+    }
+
+    /// Drops the data that one connection sends, until the cut `name` is healed. It still
+    /// acknowledges what it is sent, as one that has backed off after lost packets does.
+    pub fn stall(&self, name: &str, ip: Ipv4Addr, port: u16) -> Result<()> {
+        run(Command::new("nft").arg(format!(
+            "add chain ip chaos {name} {{ type filter hook input priority 0; }}; \
+             add rule ip chaos {name} ip saddr {ip} tcp sport {port} tcp flags & psh != 0 drop"
         )))
     }
 

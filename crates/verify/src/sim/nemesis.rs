@@ -7,7 +7,7 @@ use tidemark_dpr::probe::{reached, times_reached};
 use tidemark_dpr::{NodeId, Time};
 use tidemark_log::DiskImage;
 
-use super::env::{MAX_NODES, OPERATOR_HOST, PLAYER_HOSTS, STORE_HOST};
+use super::env::{COORDINATOR_PORT, MAX_NODES, OPERATOR_HOST, PLAYER_HOSTS, STORE_HOST};
 use super::network::{Host, Pid};
 use super::shape::Weather;
 use super::world::{Role, World};
@@ -31,6 +31,10 @@ enum Fault {
     Delay,
     Sever,
     BlackHole,
+    /// One connection to a coordinator stalls, one way or both.
+    StallLink,
+    /// A worker's event loop is held up, by a long command or for want of a processor.
+    Starve,
     DiskStall,
     DiskFull,
     FailSyncs,
@@ -41,9 +45,20 @@ enum Fault {
     AddNode,
 }
 
-const GENTLE: [Fault; 8] = {
+const GENTLE: [Fault; 10] = {
     use Fault::*;
-    [CrashCoordinator, CrashGateway, StopWorker, StopAllWorkers, Sever, BlackHole, Drain, AddNode]
+    [
+        CrashCoordinator,
+        CrashGateway,
+        StopWorker,
+        StopAllWorkers,
+        Sever,
+        BlackHole,
+        StallLink,
+        Starve,
+        Drain,
+        AddNode,
+    ]
 };
 const HARSH: [Fault; 18] = {
     use Fault::*;
@@ -217,6 +232,16 @@ impl Nemesis {
             }
             Fault::Sever => (0..4).for_each(|_| env.network.sever(env.now, &mut env.dice)),
             Fault::BlackHole => env.network.black_hole(host, until),
+            Fault::StallLink => {
+                let near = env.dice.any(env.network.dialled(COORDINATOR_PORT))?;
+                let far = near.peer();
+                let ends = env.dice.pick(&[[near, near], [far, far], [near, far]]);
+                ends.into_iter().for_each(|end| env.network.hold(end, until));
+            }
+            Fault::Starve => {
+                let pid = victim(world, |role| matches!(role, Role::Worker(_)))?;
+                world.hold(pid, until);
+            }
             Fault::DiskStall => machine.disk_stalled_until = until.max(machine.disk_stalled_until),
             Fault::DiskFull => {
                 let room = env.dice.within(0..20_000) as u64;

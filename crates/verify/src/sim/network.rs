@@ -44,7 +44,7 @@ pub fn address(host: Host, port: u16) -> SocketAddr {
 pub struct Socket(usize);
 
 impl Socket {
-    fn peer(self) -> Socket {
+    pub fn peer(self) -> Socket {
         Socket(self.0 ^ 1)
     }
 }
@@ -70,6 +70,8 @@ struct End {
     /// What it has sent that has not arrived, each with when it was sent.
     outbound: VecDeque<(Time, Packet)>,
     held_until: Time,
+    /// Where it was dialled to, if this end dialled.
+    dialled: Option<SocketAddr>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -105,8 +107,10 @@ impl Network {
     pub fn connect(&mut self, me: Me, to: SocketAddr, now: Time, dice: &mut Dice) -> Socket {
         let IpAddr::V4(ip) = to.ip() else { unreachable!("no such address is given out") };
         let socket = Socket(self.ends.len());
-        for (host, owner) in [(me.host, Some(me.pid)), (ip.octets()[3].into(), None)] {
-            self.ends.push(End { host, owner, outbound: VecDeque::new(), held_until: now });
+        let far = (ip.octets()[3].into(), None, None);
+        for (host, owner, dialled) in [(me.host, Some(me.pid), Some(to)), far] {
+            let outbound = VecDeque::new();
+            self.ends.push(End { host, owner, outbound, held_until: now, dialled });
         }
         self.open.insert(socket);
         self.push(socket, Packet::Open(to, me.trust), now, dice);
@@ -157,6 +161,12 @@ impl Network {
             self.hold(socket, breaks_at + dice.millis(1..1500));
             self.alarms.push(Reverse((breaks_at, socket, Alarm::Break)));
         }
+    }
+
+    /// The open sockets that were dialled to a port.
+    pub fn dialled(&self, port: u16) -> impl Iterator<Item = Socket> + '_ {
+        let is_to_port = move |to: SocketAddr| to.port() == port;
+        self.open.iter().copied().filter(move |it| self.ends[it.0].dialled.is_some_and(is_to_port))
     }
 
     /// Holds up every connection that a host has now, as a firewall that forgot them would. New

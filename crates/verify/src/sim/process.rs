@@ -23,6 +23,9 @@ pub trait Program {
     /// SIGTERM.
     fn stop(&mut self, _: &mut Env, _: Me) {}
 
+    /// Its event loop gets no turn before `until`, but its other threads do.
+    fn hold(&mut self, _until: Time) {}
+
     /// Its other threads are killed in the middle of whatever they were doing.
     fn die(&mut self, _: &mut Env, _: Me) {}
 }
@@ -35,6 +38,10 @@ pub struct Wires {
 }
 
 impl Wires {
+    pub fn has(&self, socket: Socket) -> bool {
+        self.links.contains_key(&socket)
+    }
+
     pub fn events(
         &mut self,
         links: &mut Links,

@@ -1,10 +1,11 @@
 use std::time::Duration;
 
 use tidemark_dpr::{NodeId, Time, probe};
-use tidemark_wire::Settings;
+use tidemark_wire::{ClusterStatus, Settings};
 
 use super::dice::Dice;
-use super::env::Env;
+use super::env::{COORDINATOR_PORT, Env};
+use super::network::{Host, Pid};
 use super::run::{add_players, await_health, finish, found};
 use super::shape::{Shape, Weather};
 use super::world::{Role, World};
@@ -70,6 +71,7 @@ mod planted {
         work_during_a_flush_is_caught: "work through a flush",
         one_copy_counted_as_two_is_caught: "count one copy as enough",
         a_snapshot_that_ends_before_its_writes_is_caught: "end a snapshot before its writes",
+        a_live_worker_given_up_on_is_caught: "ignore the lifeline",
         info_from_a_stale_view_is_caught: "answer INFO from a stale view",
     }
 }
@@ -135,6 +137,107 @@ fn a_link_to_the_leader_that_dies_in_silence_costs_no_rollback() {
     let world = &mut cluster(0, 2, 1, 1);
     world.env.network.black_hole(1, world.env.now + Duration::from_secs(3));
     play(world, 3000);
+    finish(world).unwrap();
+}
+
+fn worker_on(world: &World, host: Host) -> Pid {
+    let worker = world.processes().find(|it| (it.me.host, it.role) == (host, Role::Worker(0)));
+    worker.unwrap().me.pid
+}
+
+fn status(world: &World) -> &ClusterStatus {
+    &world.env.status.as_ref().unwrap().1
+}
+
+/// How long it takes, to within 10 ms, for the operator to hear of a rollback.
+fn time_to_rollback(world: &mut World) -> Duration {
+    let (since, before) = (world.env.now, status(world).worldline);
+    while status(world).worldline == before {
+        assert!(world.env.now - since < Duration::from_secs(60), "there is no rollback");
+        play(world, 10);
+    }
+    world.env.history.faults[0].ended = world.env.now;
+    world.env.now - since
+}
+
+#[test]
+fn a_link_to_the_leader_that_stalls_one_way_is_replaced_and_commits_go_on() {
+    for nth in 0..4 {
+        let world = &mut cluster(0, 2, 1, 1);
+        let socket = world.env.network.dialled(COORDINATOR_PORT).nth(nth).unwrap();
+        world.env.network.hold(socket, world.env.now + Duration::from_millis(1900));
+        play(world, 1000);
+        let committed = status(world).shards[0].committed;
+        play(world, 800);
+        assert!(status(world).shards[0].committed > committed, "link {nth}");
+        finish(world).unwrap();
+    }
+}
+
+#[test]
+fn an_event_loop_held_up_for_seconds_is_taken_for_neither_a_death_nor_a_stalled_disk() {
+    for seed in 0..10 {
+        let world = &mut cluster_with(seed, 3, 2, 1, |shape| {
+            (shape.evict_stalled_after, shape.max_disk_us) = (Some(Duration::from_secs(4)), 30_000);
+        });
+        world.hold(worker_on(world, 1), world.env.now + Duration::from_secs(8));
+        play(world, 8000);
+        world.env.history.faults[0].ended = world.env.now;
+        finish(world).unwrap();
+    }
+}
+
+#[test]
+fn a_wedged_worker_is_given_up_on_in_the_end_and_a_stopped_one_at_once() {
+    let is_given_up_within = |stop: fn(&mut World, Pid, Time), limit: Duration| {
+        let world = &mut cluster(0, 3, 2, 1);
+        allow_rollbacks(world);
+        stop(world, worker_on(world, 1), world.env.now + limit * 2);
+        let took = time_to_rollback(world);
+        assert!(took < limit, "{took:?}");
+        world.run_for(limit * 2 - took);
+        finish(world).unwrap();
+    };
+    is_given_up_within(World::hold, Duration::from_secs(11));
+    is_given_up_within(World::pause, Duration::from_millis(1100));
+}
+
+#[test]
+fn losing_the_leaders_machine_costs_one_wait_and_not_two() {
+    for seed in 0..20 {
+        let world = &mut cluster_with(seed, 3, 2, 3, |shape| {
+            (shape.settings.shards, shape.roaming) = (3, 3);
+            (shape.max_latency_us, shape.max_disk_us, shape.max_store_us) = (1000, 4000, 4000);
+        });
+        allow_rollbacks(world);
+        play(world, 1000);
+        let host = usize::from(status(world).leader.0);
+        world.power_off(host);
+        let (_, reached) = probe::observe(None, || play(world, 900));
+        assert!(reached.contains_key("coordinator: fences a world-line"), "seed {seed}");
+        world.boot(host);
+        finish(world).unwrap();
+    }
+}
+
+#[test]
+fn a_new_leader_waits_out_the_lease_of_a_worker_that_only_the_old_one_could_hear() {
+    let world =
+        &mut cluster_with(0, 5, 2, 3, |shape| shape.settings.lease = Duration::from_secs(3));
+    allow_rollbacks(world);
+    let leader = usize::from(status(world).leader.0);
+    let standbys = (0..3).filter(|&host| host != leader);
+    world.env.network.cuts.extend(standbys.map(|host| (4, host)));
+    play(world, 4000);
+    world.power_off(leader);
+    world.kill(worker_on(world, 3), true, Duration::from_millis(1));
+    // The worker on node 4 asked for its lease at most half a second ago.
+    let (_, reached) = probe::observe(None, || play(world, 2400));
+    assert!(reached.contains_key("coordinator: takes the lead"));
+    assert!(!reached.contains_key("coordinator: fences a world-line"));
+    world.env.network.cuts.clear();
+    world.boot(leader);
+    world.env.history.faults[0].ended = world.env.now;
     finish(world).unwrap();
 }
 

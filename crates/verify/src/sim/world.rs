@@ -149,6 +149,11 @@ impl World {
         process.paused_until = until.max(process.paused_until);
     }
 
+    /// Holds up only its event loop, as a long command or a crowded processor would.
+    pub fn hold(&mut self, pid: Pid, until: Time) {
+        self.processes[pid.0].as_mut().expect("it is alive").program.hold(until);
+    }
+
     pub fn run_for(&mut self, span: Duration) {
         let end = self.env.now + span;
         while let Some((&(host, role), &at)) = self.restarts.iter().min_by_key(|(_, at)| **at)

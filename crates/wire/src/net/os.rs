@@ -70,9 +70,14 @@ fn try_option(socket: &impl AsRawFd, level: libc::c_int, name: libc::c_int, valu
     unsafe { libc::setsockopt(socket.as_raw_fd(), level, name, (&raw const value).cast(), size) };
 }
 
+/// Makes a TCP socket resend a lost packet ten times sooner, on a kernel that allows it.
+pub fn resend_early(socket: &impl AsRawFd) {
+    try_option(socket, libc::IPPROTO_TCP, TCP_RTO_MIN_US, MIN_RETRANSMIT.as_micros() as _);
+}
+
 pub(super) fn tune(socket: &TcpStream) -> io::Result<()> {
     socket.set_nodelay(true)?;
-    try_option(socket, libc::IPPROTO_TCP, TCP_RTO_MIN_US, MIN_RETRANSMIT.as_micros() as _);
+    resend_early(socket);
     let keepalive = TcpKeepalive::new().with_time(KEEPALIVE_INTERVAL);
     let socket = SockRef::from(socket);
     socket.set_tcp_keepalive(&keepalive.with_interval(KEEPALIVE_INTERVAL))?;

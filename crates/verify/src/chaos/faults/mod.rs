@@ -44,6 +44,8 @@ pub enum FaultKind {
     PauseWorker,
     /// SIGSTOP every process of a node
     PauseNode,
+    /// Hold up a worker's event loop for seconds, but not its other threads. No rollback
+    Hold,
     /// Kill or pause a gateway. No rollback
     Gateway,
     /// Kill or pause the leading coordinator. No rollback
@@ -58,6 +60,8 @@ pub enum FaultKind {
     Cut,
     /// Reset a node's connections. No rollback
     Reset,
+    /// Stall a node's connections to the leader, one at a time. No rollback
+    StallLink,
     /// Drop some of a node's packets
     Flaky,
     /// Freeze a disk for 3 s. No rollback with two copies
@@ -95,7 +99,7 @@ impl FaultKind {
         use FaultKind::*;
         let shape = &cluster.shape;
         match self {
-            Cut | Reset | Flaky => cluster.firewall.is_some(),
+            Cut | Reset | StallLink | Flaky => cluster.firewall.is_some(),
             Stall | LongStall | DiskFull | PowerLoss | Blackout | DiskError => {
                 !cluster.disks.is_empty()
             }
@@ -159,6 +163,8 @@ impl Injector<'_> {
             FaultKind::DiskFull => self.fill_disk(node)?,
             FaultKind::Flaky => self.lose_packets(node)?,
             FaultKind::Reset => return self.without_rollback(|this| this.reset_links(node)),
+            FaultKind::StallLink => return self.without_rollback(|this| this.stall_links(node)),
+            FaultKind::Hold => return self.without_rollback(Self::hold_event_loop),
             FaultKind::WipeInTurn => return self.wipe_in_turn(),
             FaultKind::PowerLoss => self.lose_power(node)?,
             FaultKind::DiskError => self.fail_disk(node)?,

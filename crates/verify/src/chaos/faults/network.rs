@@ -1,13 +1,13 @@
 //! Faults of the network, made with the firewall.
 
-use std::net::Ipv4Addr;
+use std::net::{Ipv4Addr, SocketAddrV4};
 
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
 use rand::Rng;
 
 use super::Injector;
 use crate::chaos::cluster::{CLIENTS, ETCD_MEMBERS, etcd_ip, node_ip};
-use crate::chaos::host::Firewall;
+use crate::chaos::host::{self, Firewall};
 
 impl Injector<'_> {
     pub(super) fn cut(&mut self, node: usize) -> Result<()> {
@@ -55,6 +55,23 @@ impl Injector<'_> {
                 firewall.harass(node_ip(node), 20, "reject with tcp reset")?;
                 firewall.heal(Firewall::HARASSMENT)?;
                 this.sleep(200..400);
+            }
+            Ok(())
+        })
+    }
+
+    /// A node's connections to the leader stall, one at a time, each for longer than a lease.
+    pub(super) fn stall_links(&mut self, node: usize) -> Result<()> {
+        const MAX_LINKS: usize = 4;
+        let leader = self.cluster.status()?.leader.context("no coordinator leads")?;
+        let to = SocketAddrV4::new(node_ip(leader), self.cluster.shape.port + 1);
+        let ports = host::ports_between(node_ip(node), to)?;
+        ensure!(!ports.is_empty(), "node {node} has no connection to {to}");
+        self.fault(format!("stall the links of node {node} to the leader in turn"), false, |this| {
+            for &port in ports.iter().take(MAX_LINKS) {
+                this.cluster.firewall()?.stall("stall", node_ip(node), port)?;
+                this.sleep(1000..1500);
+                this.cluster.firewall()?.heal("stall")?;
             }
             Ok(())
         })

@@ -47,6 +47,18 @@ impl Injector<'_> {
         self.pause(&name(&process), &[process], may_roll_back)
     }
 
+    /// To the rest of the cluster this is a long command, or a loop starved of the processor.
+    pub(super) fn hold_event_loop(&mut self) -> Result<()> {
+        let worker = self.any_process("worker")?;
+        let span = Duration::from_millis(self.rng.random_range(2200..3500));
+        self.fault(format!("hold the event loop of {}", name(&worker)), false, |_| {
+            if let Err(why) = host::hold_first_thread(worker.pid(), span) {
+                println!("skipping that: {why:#}");
+            }
+            Ok(())
+        })
+    }
+
     pub(super) fn disturb(&mut self, role: &str) -> Result<()> {
         if self.rng.random_bool(0.5) { self.kill(role, false) } else { self.pause_any(role, false) }
     }

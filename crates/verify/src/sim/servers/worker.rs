@@ -1,20 +1,27 @@
-//! A [`Worker`], and a disk thread for each of its shards.
+//! A [`Worker`], its [`Lifeline`], and a disk thread for each of its shards.
 
 use std::collections::BTreeMap;
 
 use tidemark_dpr::probe::reached;
 use tidemark_dpr::{Incarnation, ShardId, Time};
-use tidemark_server::worker::{DiskDone, DiskTask, Exit, ShardDisk, Worker, WorkerConfig};
+use tidemark_server::worker::{
+    DiskDone, DiskTask, Exit, Lifeline, ShardDisk, Worker, WorkerConfig,
+};
 use tidemark_wire::{Member, WorkerId};
 
 use crate::sim::env::{Env, worker_address};
-use crate::sim::network::Me;
+use crate::sim::network::{Arrival, Me, Socket};
 use crate::sim::process::{Inbox, Program, Wires};
 use crate::sim::shape::draw_tuning;
 
 pub struct WorkerProcess {
     worker: Worker,
     wires: Wires,
+    /// What has arrived for the event loop, which is held up until then.
+    unread: Vec<(Socket, Arrival)>,
+    held_until: Time,
+    lifeline: Lifeline,
+    lifeline_wires: Wires,
     threads: BTreeMap<ShardId, DiskThread>,
 }
 
@@ -47,8 +54,25 @@ impl WorkerProcess {
             tuning: draw_tuning(&mut env.dice),
         };
         env.network.listen(address, me.pid);
-        let worker = Worker::new(config, env.clock(me));
-        WorkerProcess { worker, wires: Wires::default(), threads: BTreeMap::new() }
+        WorkerProcess {
+            lifeline: Lifeline::new(worker, &config.coordinators, env.shape.settings.lease),
+            lifeline_wires: Wires::default(),
+            worker: Worker::new(config, env.clock(me)),
+            wires: Wires::default(),
+            unread: Vec::new(),
+            held_until: env.now,
+            threads: BTreeMap::new(),
+        }
+    }
+
+    fn run_lifeline(&mut self, env: &mut Env, me: Me) -> Option<Time> {
+        let (lifeline, wires) = (&mut self.lifeline, &mut self.lifeline_wires);
+        let own: Vec<_> = self.unread.extract_if(.., |(socket, _)| wires.has(*socket)).collect();
+        let events = wires.events(lifeline.links(), own.into_iter());
+        events.iter().for_each(|event| lifeline.handle_event(event));
+        lifeline.tick(env.clock(me).time);
+        wires.flush(lifeline.links(), env, me);
+        env.true_time(me, Some(lifeline.next_deadline()))
     }
 
     fn run_disks(&mut self, env: &mut Env, me: Me) {
@@ -85,8 +109,13 @@ impl WorkerProcess {
 
 impl Program for WorkerProcess {
     fn run(&mut self, env: &mut Env, me: Me, inbox: Inbox) -> Option<Time> {
+        self.unread.extend(inbox);
+        let sign_at = self.run_lifeline(env, me);
+        if env.now < self.held_until {
+            return sign_at.min(Some(self.held_until));
+        }
         let now = env.clock(me);
-        let events = self.wires.events(self.worker.links(), inbox);
+        let events = self.wires.events(self.worker.links(), self.unread.drain(..));
         self.worker.handle_events(now, &events);
         self.wires.flush(self.worker.links(), env, me);
         self.run_disks(env, me);
@@ -99,7 +128,7 @@ impl Program for WorkerProcess {
             Some(Exit::Stopped) => {}
         }
         let disks = self.threads.values().filter_map(|thread| thread.due);
-        disks.chain(env.true_time(me, self.worker.next_deadline())).min()
+        disks.chain(sign_at).chain(env.true_time(me, self.worker.next_deadline())).min()
     }
 
     fn is_done(&self) -> bool {
@@ -108,6 +137,10 @@ impl Program for WorkerProcess {
 
     fn stop(&mut self, env: &mut Env, me: Me) {
         self.worker.stop(env.clock(me));
+    }
+
+    fn hold(&mut self, until: Time) {
+        self.held_until = self.held_until.max(until);
     }
 
     fn die(&mut self, env: &mut Env, me: Me) {

@@ -1,0 +1,85 @@
+//! A second way to tell the coordinators that a worker lives.
+//!
+//! A worker's own word needs its event loop and one connection, and either can be held up with
+//! nothing broken. The lifeline has a thread and connections of its own, and so falls silent only
+//! if the whole process is dead, stopped or cut off. It earns no lease, and safety never rests on
+//! it: it only persuades the leader to wait. Standbys hear it too, so that one which takes over
+//! already knows who is gone.
+
+use std::net::{IpAddr, SocketAddr};
+use std::time::Duration;
+use std::{io, thread};
+
+use tidemark_dpr::Time;
+use tidemark_wire::net::{Clock, Hub, Security};
+use tidemark_wire::{Event, Link, Links, Message, Trust, WorkerId};
+
+const SIGNS_PER_LEASE: u32 = 4;
+
+pub struct Lifeline {
+    worker: WorkerId,
+    links: Links,
+    coordinators: Vec<(SocketAddr, Option<Link>)>,
+    interval: Duration,
+    sign_at: Time,
+}
+
+impl Lifeline {
+    pub fn new(worker: WorkerId, coordinators: &[SocketAddr], lease: Duration) -> Lifeline {
+        Lifeline {
+            worker,
+            links: Links::default(),
+            coordinators: coordinators.iter().map(|&address| (address, None)).collect(),
+            interval: lease / SIGNS_PER_LEASE,
+            sign_at: Time::default(),
+        }
+    }
+
+    pub fn links(&mut self) -> &mut Links {
+        &mut self.links
+    }
+
+    pub fn handle_event(&mut self, event: &Event) {
+        for (_, link) in &mut self.coordinators {
+            link.take_if(|link| matches!(event, Event::Closed(closed) if closed == link));
+        }
+    }
+
+    pub fn tick(&mut self, now: Time) {
+        if now < self.sign_at {
+            return;
+        }
+        self.sign_at = now + self.interval;
+        for (address, link) in &mut self.coordinators {
+            let link = *link.get_or_insert_with(|| self.links.connect(*address));
+            self.links.send(link, &Message::Alive(self.worker));
+        }
+    }
+
+    pub fn next_deadline(&self) -> Time {
+        self.sign_at
+    }
+
+    /// Runs it on a thread of its own, for as long as the process lives. That thread mostly
+    /// sleeps, so a crowded machine's scheduler serves it long before a busy event loop.
+    pub(super) fn spawn(
+        mut self,
+        source_ip: Option<IpAddr>,
+        security: &Security,
+    ) -> io::Result<()> {
+        let mut hub = Hub::new(source_ip, security, Trust::Peer)?;
+        let (clock, mut events) = (Clock::new(), Vec::new());
+        let run = move || loop {
+            let now = clock.now().time;
+            self.tick(now);
+            hub.flush(&mut self.links);
+            if let Err(error) = hub.poll(&mut self.links, Some(self.sign_at - now), &mut events) {
+                return tracing::error!(
+                    "only the event loop now shows that this worker lives: {error}"
+                );
+            }
+            events.drain(..).for_each(|event| self.handle_event(&event));
+        };
+        thread::Builder::new().name("lifeline".to_owned()).spawn(run).map(drop)
+    }
+}
