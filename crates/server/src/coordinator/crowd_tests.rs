@@ -12,6 +12,7 @@ use tidemark_wire::{
 use super::CoordinatorConfig;
 use super::leader::Leader;
 use super::record::Record;
+use super::roster::Vigil;
 
 const WORKERS: u16 = 1000;
 const SHARDS: usize = 8192;
@@ -48,7 +49,8 @@ impl Rig {
 
     fn leading(config: CoordinatorConfig, record: Record) -> Rig {
         let (mut links, now) = (Links::default(), Now::default());
-        let mut leader = Leader::new(config, record, now);
+        let vigil = Vigil { began: now.time, leases_asked_by: now.time };
+        let mut leader = Leader::new(config, record, vigil, now);
         let join = |node: u16| {
             let (link, worker) = (links.accept(), WorkerId { node: NodeId(node), index: 0 });
             let address = ([10, 0, 0, 1], node).into();
@@ -74,7 +76,8 @@ impl Rig {
         for (&(link, worker), pulse) in self.workers.iter().zip(pulses) {
             self.leader.handle_pulse(self.now.time, link, worker, pulse, &mut self.links);
         }
-        self.leader.tick(self.now, &mut self.links);
+        let signs = self.workers.iter().map(|&(_, worker)| (worker, self.now.time)).collect();
+        self.leader.tick(self.now, &signs, &mut self.links);
         if self.leader.poll_swap(self.now.time).is_some() {
             self.leader.handle_swapped(self.now.time, &mut self.links);
         }

@@ -189,7 +189,9 @@ impl Roster {
     /// Whether it is connected, talking, and willing to take shards.
     pub fn is_up(&self, now: Time, layout: &Layout, worker: WorkerId) -> bool {
         self.admitted(layout, worker).is_some_and(|presence| {
-            presence.link.is_some() && !presence.is_stopping && now - presence.heard < self.lease
+            // A join that a standby kept counts as heard when it takes over, however old it is.
+            let is_talking = now - presence.heard.min(presence.alive) < self.lease;
+            presence.link.is_some() && !presence.is_stopping && is_talking
         })
     }
 

@@ -215,6 +215,9 @@ fn losing_the_leaders_machine_costs_one_wait_and_not_two() {
         world.power_off(host);
         let (_, reached) = probe::observe(None, || play(world, 900));
         assert!(reached.contains_key("coordinator: fences a world-line"), "seed {seed}");
+        // No shard may have been stopped in order to move it to the dead machine.
+        let (_, reached) = probe::observe(None, || play(world, 1000));
+        assert!(!reached.contains_key("coordinator: calls off a move"), "seed {seed}");
         world.boot(host);
         finish(world).unwrap();
     }
