@@ -150,12 +150,26 @@ impl Salt {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Kind {
     /// The position is the block's `prev`.
-    Block = 1,
+    Block,
     /// The position is the snapshot's begin.
-    Begin = 2,
-    Chunk = 3,
+    Begin,
+    Chunk,
     /// The position is the snapshot's end, and the payload is the [`digest`] of its chunks.
-    End = 4,
+    End,
+    /// A block of this shard, in a spool.
+    Spooled(ShardId),
+}
+
+impl Kind {
+    fn code(self) -> u32 {
+        match self {
+            Kind::Block => 1,
+            Kind::Begin => 2,
+            Kind::Chunk => 3,
+            Kind::End => 4,
+            Kind::Spooled(shard) => u32::from(shard.0) << 16 | 5,
+        }
+    }
 }
 
 /// Names the chunks of a snapshot, which are chained like blocks from the default position.
@@ -185,7 +199,7 @@ impl Record {
     pub fn encode(&self, salt: Salt, at: u64) -> Header {
         let mut header = [0; HEADER_BYTES];
         let mut out = &mut header[..];
-        out.put_u32_le(self.kind as u32);
+        out.put_u32_le(self.kind.code());
         out.put_u32_le(self.tenure.0);
         out.put_u64_le(self.len);
         out.put_u64_le(self.position.offset);
@@ -197,9 +211,10 @@ impl Record {
     fn decode(header: Header, salt: Salt, at: u64) -> Option<Self> {
         let mut fields = &header[..];
         let kind = fields.get_u32_le();
-        let kinds = [Kind::Block, Kind::Begin, Kind::Chunk, Kind::End];
+        let spooled = Kind::Spooled(ShardId((kind >> 16) as u16));
+        let kinds = [Kind::Block, Kind::Begin, Kind::Chunk, Kind::End, spooled];
         let record = Self {
-            kind: kinds.into_iter().find(|&known| known as u32 == kind)?,
+            kind: kinds.into_iter().find(|&known| known.code() == kind)?,
             tenure: Tenure(fields.get_u32_le()),
             len: fields.get_u64_le(),
             position: Position { offset: fields.get_u64_le(), checksum: fields.get_u64_le() },

@@ -67,6 +67,11 @@ impl Job {
     pub fn tenure(&self) -> Tenure {
         self.stream.tenure
     }
+
+    /// Whether it opens a stream, for which a copy may have to read all its files.
+    pub fn is_open(&self) -> bool {
+        matches!(self.work, Work::Open { .. })
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

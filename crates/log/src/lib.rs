@@ -12,16 +12,21 @@
 //! There are two halves. The [`Writer`] lives with the shard's owner and does no I/O. It streams
 //! [`Job`]s to a [`Replica`] on each node that keeps a copy, and learns from their [`Ack`]s which
 //! positions would survive. A replica blocks on an [`Fs`]: [`DiskFs`] in production, [`MemDisk`]
-//! in simulation. Nothing here reads a clock or draws an unseeded random number.
+//! in simulation. Small blocks of many shards share one sync by going through a [`Spool`] first.
+//! Nothing here reads a clock or draws an unseeded random number.
 
 mod format;
 mod fs;
 mod job;
 mod replica;
+mod spool;
 mod writer;
 
 pub use format::Footprint;
-pub use fs::{DiskFs, DiskImage, Fs, MemDisk, ReadFile, SECTOR_BYTES, WriteFile};
+pub use fs::{
+    DiskFs, DiskImage, DiskVolume, Fs, MemDisk, ReadFile, SECTOR_BYTES, Volume, WriteFile,
+};
 pub use job::{Ack, Job};
 pub use replica::{LoadError, Replica};
+pub use spool::{Shelf, Spool, SpoolId, SpoolLimits, Tidying};
 pub use writer::{CopyState, CopyStatus, Limits, SnapshotPhase, Writer};

@@ -1,18 +1,52 @@
 //! Real files. They bypass the page cache where the file system allows it: the log is written once
 //! and hardly ever read, so caching it only costs CPU and memory (journal 17).
 
+use std::cell::RefCell;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
 
-use super::{Fs, ReadFile, SECTOR_BYTES, WriteFile};
+use memmap2::MmapMut;
+use tidemark_dpr::ShardId;
 
-/// The most that one system call moves, and the memory that an open file may hold.
-const TRANSFER_BYTES: usize = 1 << 20;
+use super::{Fs, ReadFile, SECTOR_BYTES, SHARD_DIR_PREFIX, Volume, WriteFile};
 
-/// A shard's directory on a real disk.
+/// The most that one system call moves. Direct I/O needs aligned memory, so it is all copied through
+/// a mapping, which costs only the pages that are touched.
+const READ_BYTES: usize = 1 << 20;
+const WRITE_BYTES: usize = 256 << 10;
+
+thread_local! {
+    /// A thread writes one file at a time, so a file that is open for writing holds no memory.
+    static WRITE_BUFFER: RefCell<Option<MmapMut>> = const { RefCell::new(None) };
+}
+
+/// A node's directory on a real disk.
+pub struct DiskVolume(pub PathBuf);
+
+impl DiskVolume {
+    /// The shards that have a directory.
+    pub fn shards(&self) -> io::Result<Vec<ShardId>> {
+        let entries = match fs::read_dir(&self.0) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
+            entries => entries?.collect::<io::Result<Vec<_>>>()?,
+        };
+        let shard_of = |entry: fs::DirEntry| {
+            entry.file_name().to_str()?.strip_prefix(SHARD_DIR_PREFIX)?.parse().ok().map(ShardId)
+        };
+        Ok(entries.into_iter().filter_map(shard_of).collect())
+    }
+}
+
+impl Volume for DiskVolume {
+    fn dir(&self, name: &str) -> Box<dyn Fs> {
+        Box::new(DiskFs::new(self.0.join(name)))
+    }
+}
+
+/// A directory on a real disk.
 pub struct DiskFs {
     dir: PathBuf,
     /// Whether the directories above are known to be durable.
@@ -55,8 +89,11 @@ impl Fs for DiskFs {
         let mut files = Vec::new();
         for entry in entries {
             let entry = entry?;
-            if let Ok(name) = entry.file_name().into_string() {
-                files.push((name, entry.metadata()?.len()));
+            match (entry.file_name().into_string(), entry.metadata()) {
+                (Ok(name), Ok(metadata)) => files.push((name, metadata.len())),
+                // Workers share the directory of spools, so a file may go while it is being listed.
+                (_, Err(error)) if error.kind() != ErrorKind::NotFound => return Err(error),
+                _ => {}
             }
         }
         Ok(files)
@@ -75,7 +112,8 @@ impl Fs for DiskFs {
         file.sync_data()?;
         cache::evict(&file)?;
         let size = file.metadata()?.len();
-        Ok(Box::new(DirectFile::new(file, size)))
+        let buffer = map(size.clamp(1, READ_BYTES as u64) as usize)?;
+        Ok(Box::new(DirectReader { file: DirectFile::new(file, size), buffer, buffered: 0..0 }))
     }
 
     fn remove(&mut self, name: &str) -> io::Result<()> {
@@ -101,83 +139,77 @@ fn tolerate(result: io::Result<()>, harmless: &[ErrorKind]) -> io::Result<()> {
     result.or_else(|error| if harmless.contains(&error.kind()) { Ok(()) } else { Err(error) })
 }
 
-/// A file with the aligned buffer that direct I/O demands.
+fn map(bytes: usize) -> io::Result<MmapMut> {
+    let buffer = MmapMut::map_anon(bytes.next_multiple_of(SECTOR_BYTES))?;
+    // Neighbouring mappings merge, and would then be given huge pages.
+    #[cfg(target_os = "linux")]
+    let _ = buffer.advise(memmap2::Advice::NoHugePage);
+    Ok(buffer)
+}
+
 struct DirectFile {
     file: File,
     size: u64,
-    memory: Vec<u8>,
-    /// The part of the file that the buffer holds, when reading.
-    buffered: Range<u64>,
 }
 
 impl DirectFile {
     fn new(file: File, size: u64) -> Self {
         // A file system without direct I/O refuses, and the file stays buffered.
         let _ = cache::bypass(&file, true);
-        Self { file, size, memory: vec![0; TRANSFER_BYTES + SECTOR_BYTES], buffered: 0..0 }
-    }
-
-    fn buffer(&mut self) -> &mut [u8] {
-        aligned(&mut self.memory)
+        Self { file, size }
     }
 
     /// Runs `transfer`, and again through the cache if the file system accepted direct I/O but
     /// rejects our alignment. Such a rejection moves no bytes.
-    fn transfer<T>(
-        &mut self,
-        transfer: impl Fn(&File, &mut [u8]) -> io::Result<T>,
-    ) -> io::Result<T> {
-        let buffer = aligned(&mut self.memory);
-        match transfer(&self.file, buffer) {
+    fn transfer<T>(&self, mut transfer: impl FnMut(&File) -> io::Result<T>) -> io::Result<T> {
+        match transfer(&self.file) {
             Err(error) if error.kind() == ErrorKind::InvalidInput => {
                 cache::bypass(&self.file, false)?;
-                transfer(&self.file, buffer)
+                transfer(&self.file)
             }
             result => result,
         }
     }
 
-    fn write_buffer(&mut self, len: usize) -> io::Result<()> {
-        assert!(len.is_multiple_of(SECTOR_BYTES), "appends are whole sectors");
-        let at = self.size;
-        self.transfer(|file, buffer| file.write_all_at(&buffer[..len], at))?;
-        self.size += len as u64;
+    fn write(&mut self, sectors: &[u8]) -> io::Result<()> {
+        assert!(sectors.len().is_multiple_of(SECTOR_BYTES), "appends are whole sectors");
+        self.transfer(|file| file.write_all_at(sectors, self.size))?;
+        self.size += sectors.len() as u64;
         Ok(())
     }
 
-    fn fill_buffer(&mut self, wanted: u64) -> io::Result<()> {
-        let at = wanted - wanted % SECTOR_BYTES as u64;
-        self.buffered = 0..0;
-        let len = self.transfer(|file, buffer| file.read_at(buffer, at))?;
-        self.buffered = at..at + len as u64;
-        if self.buffered.contains(&wanted) { Ok(()) } else { Err(ErrorKind::UnexpectedEof.into()) }
+    fn write_through(&mut self, buffer: &mut [u8], parts: &[&[u8]]) -> io::Result<()> {
+        let mut filled = 0;
+        for &(mut part) in parts {
+            while !part.is_empty() {
+                let (now, later) = part.split_at(part.len().min(buffer.len() - filled));
+                buffer[filled..][..now.len()].copy_from_slice(now);
+                (filled, part) = (filled + now.len(), later);
+                if filled == buffer.len() {
+                    self.write(buffer)?;
+                    filled = 0;
+                }
+            }
+        }
+        self.write(&buffer[..filled])
     }
-}
-
-fn aligned(memory: &mut [u8]) -> &mut [u8] {
-    let address = memory.as_ptr().addr();
-    &mut memory[address.next_multiple_of(SECTOR_BYTES) - address..][..TRANSFER_BYTES]
 }
 
 impl WriteFile for DirectFile {
     fn append(&mut self, parts: &[&[u8]]) -> io::Result<()> {
-        let mut filled = 0;
-        for &(mut part) in parts {
-            while !part.is_empty() {
-                let (now, later) = part.split_at(part.len().min(TRANSFER_BYTES - filled));
-                self.buffer()[filled..][..now.len()].copy_from_slice(now);
-                (filled, part) = (filled + now.len(), later);
-                if filled == TRANSFER_BYTES {
-                    self.write_buffer(std::mem::take(&mut filled))?;
-                }
-            }
-        }
-        self.write_buffer(filled)
+        WRITE_BUFFER.with_borrow_mut(|kept| {
+            let buffer = kept.take().map_or_else(|| map(WRITE_BYTES), Ok)?;
+            self.write_through(kept.insert(buffer), parts)
+        })
     }
 
     fn sync(&mut self) -> io::Result<()> {
         self.file.sync_data()?;
         // Writes to a deleted file succeed, and are lost.
+        self.check_exists()
+    }
+
+    fn check_exists(&mut self) -> io::Result<()> {
         if self.file.metadata()?.nlink() == 0 {
             return Err(io::Error::new(ErrorKind::NotFound, "it was deleted while in use"));
         }
@@ -185,9 +217,26 @@ impl WriteFile for DirectFile {
     }
 }
 
-impl ReadFile for DirectFile {
+struct DirectReader {
+    file: DirectFile,
+    buffer: MmapMut,
+    /// The part of the file that the buffer holds.
+    buffered: Range<u64>,
+}
+
+impl DirectReader {
+    fn fill_buffer(&mut self, wanted: u64) -> io::Result<()> {
+        let at = wanted - wanted % SECTOR_BYTES as u64;
+        self.buffered = 0..0;
+        let len = self.file.transfer(|file| file.read_at(&mut self.buffer, at))?;
+        self.buffered = at..at + len as u64;
+        if self.buffered.contains(&wanted) { Ok(()) } else { Err(ErrorKind::UnexpectedEof.into()) }
+    }
+}
+
+impl ReadFile for DirectReader {
     fn size(&self) -> u64 {
-        self.size
+        self.file.size
     }
 
     fn read_at(&mut self, mut offset: u64, mut out: &mut [u8]) -> io::Result<()> {
@@ -198,7 +247,7 @@ impl ReadFile for DirectFile {
             let from = (offset - self.buffered.start) as usize;
             let len = out.len().min((self.buffered.end - offset) as usize);
             let (now, later) = out.split_at_mut(len);
-            now.copy_from_slice(&self.buffer()[from..][..len]);
+            now.copy_from_slice(&self.buffer[from..][..len]);
             (offset, out) = (offset + len as u64, later);
         }
         Ok(())

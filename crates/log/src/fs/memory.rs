@@ -10,7 +10,7 @@ use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 
-use super::{Fs, ReadFile, SECTOR_BYTES, WriteFile};
+use super::{Fs, ReadFile, SECTOR_BYTES, Volume, WriteFile};
 
 /// The unit in which an unsynced write survives a power cut, or does not.
 const TEAR_BYTES: usize = 512;
@@ -38,6 +38,7 @@ struct State {
     operations_left: Option<u64>,
     capacity: Option<u64>,
     syncs_fail: bool,
+    syncs: u64,
 }
 
 #[derive(Clone, Default)]
@@ -191,6 +192,11 @@ impl MemDisk {
         self.state().bytes_used()
     }
 
+    /// How many times a file that was being written has been synced.
+    pub fn syncs(&self) -> u64 {
+        self.state().syncs
+    }
+
     pub fn file_count(&self) -> usize {
         self.state().image.files.len()
     }
@@ -206,6 +212,12 @@ impl MemDisk {
             *left = left.checked_sub(1).ok_or_else(|| io::Error::other("simulated I/O error"))?;
         }
         Ok(state)
+    }
+}
+
+impl Volume for MemDisk {
+    fn dir(&self, name: &str) -> Box<dyn Fs> {
+        self.fs(name)
     }
 }
 
@@ -306,7 +318,12 @@ impl WriteFile for MemWriter {
     fn sync(&mut self) -> io::Result<()> {
         let mut state = self.operate()?;
         let fails = state.syncs_fail;
+        state.syncs += 1;
         state.file(&self.path)?.sync(fails)
+    }
+
+    fn check_exists(&mut self) -> io::Result<()> {
+        self.operate()?.file(&self.path).map(drop)
     }
 }
 

@@ -5,14 +5,28 @@ mod memory;
 
 use std::io;
 
-pub use disk::DiskFs;
+use tidemark_dpr::ShardId;
+
+pub use disk::{DiskFs, DiskVolume};
 pub use memory::{DiskImage, MemDisk};
 
 /// Every write is a multiple of this. So no sector is written twice, and a torn write cannot
 /// damage what an earlier sync made safe.
 pub const SECTOR_BYTES: usize = 4096;
 
-/// One shard's directory. Creations and removals are durable only after [`Fs::sync_dir`].
+const SHARD_DIR_PREFIX: &str = "shard-";
+
+/// A node's directories.
+pub trait Volume: Send + Sync {
+    /// Does no I/O.
+    fn dir(&self, name: &str) -> Box<dyn Fs>;
+
+    fn shard(&self, shard: ShardId) -> Box<dyn Fs> {
+        self.dir(&format!("{SHARD_DIR_PREFIX}{shard}"))
+    }
+}
+
+/// One directory. Creations and removals are durable only after [`Fs::sync_dir`].
 pub trait Fs: Send {
     /// Where this is, for error messages.
     fn location(&self) -> String;
@@ -42,6 +56,9 @@ pub trait WriteFile: Send {
     fn append(&mut self, parts: &[&[u8]]) -> io::Result<()>;
 
     fn sync(&mut self) -> io::Result<()>;
+
+    /// Fails if the file has been deleted. It does not wait for the disk.
+    fn check_exists(&mut self) -> io::Result<()>;
 }
 
 /// A file being read.

@@ -1,7 +1,7 @@
 //! A copy's files, and an index that never runs ahead of them: a block or snapshot enters the
 //! index only after its bytes and its file's name are synced.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use tidemark_dpr::probe::{planted, reached};
@@ -9,13 +9,15 @@ use tidemark_dpr::{Position, Tenure};
 
 use super::LoadError;
 use super::files::{Appender, SnapshotCheck, survey};
-use super::index::{Contents, Index, Route, Span};
+use super::index::{Contents, IN_SPOOL, Index, Route, Span};
+use super::spooling::Markers;
 use crate::format::{
     FORMAT_VERSION, FileHeader, FileKind, FileName, Footprint, Identity, Kind, Record, Records,
     Salt,
 };
 use crate::fs::Fs;
 use crate::job::Payload;
+use crate::spool::SpoolId;
 
 type Result<T> = std::result::Result<T, LoadError>;
 pub(super) type Apply<'a> = &'a mut dyn FnMut(&[u8]) -> std::result::Result<(), String>;
@@ -24,9 +26,10 @@ pub(super) type Apply<'a> = &'a mut dyn FnMut(&[u8]) -> std::result::Result<(), 
 const SEGMENT_BYTES: u64 = 64 << 20;
 
 pub(super) struct Directory {
-    fs: Box<dyn Fs>,
+    pub fs: Box<dyn Fs>,
     pub identity: Identity,
     pub index: Index,
+    pub markers: Markers,
     /// The highest tenure found in the files.
     pub tenure_on_disk: Tenure,
     pub segment_bytes: u64,
@@ -37,12 +40,18 @@ pub(super) struct Directory {
     failed: BTreeMap<FileName, u64>,
 }
 
+pub(super) struct Listing {
+    files: BTreeMap<FileName, u64>,
+    pub markers: BTreeSet<SpoolId>,
+}
+
 impl Directory {
     pub fn new(fs: Box<dyn Fs>, identity: Identity) -> Self {
         Self {
             fs,
             identity,
             index: Index::default(),
+            markers: Markers::default(),
             tenure_on_disk: Tenure::default(),
             segment_bytes: SEGMENT_BYTES,
             last_number: 0,
@@ -55,6 +64,7 @@ impl Directory {
     /// Makes the index true of the disk. Files are read only if they are not the ones it knows.
     pub fn refresh(&mut self) -> Result<()> {
         let listing = self.list()?;
+        self.notice_lost_marker(&listing.markers);
         if self.matches(&listing) {
             return Ok(());
         }
@@ -63,9 +73,11 @@ impl Directory {
     }
 
     /// Indexes the listed files, reading those that are not in `index` at their present size.
-    fn survey(&mut self, listing: &BTreeMap<FileName, u64>, mut index: Index) -> Result<()> {
-        index.files.retain(|name, file| listing.get(name) == Some(&file.size));
-        for (&name, &size) in listing {
+    fn survey(&mut self, listing: &Listing, mut index: Index) -> Result<()> {
+        self.notice_lost_marker(&listing.markers);
+        index.spooled.clear();
+        index.files.retain(|name, file| listing.files.get(name) == Some(&file.size));
+        for (&name, &size) in &listing.files {
             self.last_number = self.last_number.max(name.number);
             if index.files.contains_key(&name) {
                 continue;
@@ -74,9 +86,10 @@ impl Directory {
             let contents = survey(self.read(name)?, size, &mut self.tenure_on_disk);
             index.files.insert(name, contents.map_err(|error| self.unreadable(name, error))?);
         }
-        if !listing.is_empty() {
+        if !listing.files.is_empty() || !listing.markers.is_empty() {
             self.sync_dir()?;
         }
+        self.survey_spools(&listing.markers, &mut index)?;
         self.index = index;
         Ok(())
     }
@@ -96,23 +109,26 @@ impl Directory {
         useless.into_iter().try_for_each(|name| self.remove(name))
     }
 
-    /// Appends blocks with one write and one sync.
+    /// Appends blocks, after any that were spooled, with one write and one sync.
     pub fn append_blocks(&mut self, blocks: &[(Record, Payload)]) -> Result<()> {
         let mut segment = match self.segment.take() {
             Some(segment) if segment.size < self.segment_bytes => segment,
             _ => self.create(FileKind::Segment)?,
         };
         let is_new = segment.size == 0;
-        let placed = segment.append(blocks).and_then(|placed| {
+        let written = segment.append(&[&self.index.spooled, blocks].concat()).and_then(|placed| {
+            let mut marker = self.create_marker()?;
             if !planted("skip an fsync") {
                 segment.sync()?;
             }
-            if is_new && !planted("skip a directory's fsync") {
+            marker.iter_mut().try_for_each(|marker| marker.sync())?;
+            if (is_new || marker.is_some()) && !planted("skip a directory's fsync") {
                 self.fs.sync_dir()?;
             }
-            Ok(placed)
+            Ok((placed, marker))
         });
-        let placed = placed.map_err(|error| self.give_up(segment.name, error))?;
+        let (placed, marker) = written.map_err(|error| self.give_up(segment.name, error))?;
+        self.note_filed(marker);
         let contents = self.index.files.entry(segment.name).or_default();
         contents.blocks.extend(placed);
         contents.size = segment.size;
@@ -127,6 +143,7 @@ impl Directory {
 
     /// Starts a snapshot's file. Later blocks go to later files, so that the earlier ones can go.
     pub fn begin_snapshot(&mut self) -> Result<()> {
+        self.file_spooled()?;
         self.segment = None;
         self.snapshot = Some(self.create(FileKind::Snapshot)?);
         Ok(())
@@ -221,7 +238,9 @@ impl Directory {
 
     pub fn discard(&mut self) -> Result<()> {
         self.forget();
-        let names: Vec<_> = self.list()?.into_keys().collect();
+        let Listing { files, markers } = self.list()?;
+        self.check_markers(&markers)?;
+        let names: Vec<_> = files.into_keys().collect();
         for &name in &names {
             // A file too broken to read may go, but another cluster's is not ours to delete.
             if let Err(error @ LoadError::Foreign { .. }) = self.read(name) {
@@ -229,7 +248,9 @@ impl Directory {
             }
         }
         names.iter().try_for_each(|&name| self.remove(name))?;
-        if !names.is_empty() {
+        markers.iter().try_for_each(|&id| self.remove_marker(id))?;
+        self.disown_spool();
+        if !names.is_empty() || !markers.is_empty() {
             self.sync_dir()?;
         }
         self.fs.remove_dir().map_err(|error| self.unwritable("", error))
@@ -242,6 +263,12 @@ impl Directory {
         }
         for run in route.blocks.chunk_by(|a, b| a.file == b.file) {
             let name = run[0].file;
+            if name == IN_SPOOL {
+                let mut blocks = run.iter().map(|place| &self.index.spooled[place.at as usize].1);
+                let applied = blocks.try_for_each(|payload| apply(&payload.bytes));
+                applied.map_err(|reason| self.rejected(name, reason))?;
+                continue;
+            }
             let mut records = self.read(name)?;
             for place in run {
                 let intact = records.revisit(place.at, &place.block);
@@ -270,18 +297,22 @@ impl Directory {
         Ok(())
     }
 
-    fn list(&mut self) -> Result<BTreeMap<FileName, u64>> {
-        let files = self.fs.list().map_err(|error| self.unreadable("", error))?;
-        Ok(files.iter().filter_map(|(name, size)| Some((FileName::parse(name)?, *size))).collect())
+    pub fn list(&mut self) -> Result<Listing> {
+        let all = self.fs.list().map_err(|error| self.unreadable("", error))?;
+        let files = all.iter().filter_map(|(name, size)| Some((FileName::parse(name)?, *size)));
+        let markers = all.iter().filter_map(|(name, _)| SpoolId::parse_marker(name));
+        Ok(Listing { files: files.collect(), markers: markers.collect() })
     }
 
-    fn matches(&self, listing: &BTreeMap<FileName, u64>) -> bool {
+    fn matches(&self, Listing { files, markers }: &Listing) -> bool {
         let known = &self.index.files;
-        listing.keys().eq(known.keys())
-            && listing.values().zip(known.values()).all(|(&size, file)| size >= file.size)
+        files.keys().eq(known.keys())
+            && files.values().zip(known.values()).all(|(&size, file)| size >= file.size)
+            && *markers == self.markers.known
     }
 
     pub fn forget(&mut self) {
+        self.markers.known.clear();
         (self.index, self.segment, self.snapshot) = (Index::default(), None, None);
     }
 
@@ -359,11 +390,11 @@ impl Directory {
         }
     }
 
-    fn unreadable(&self, name: impl ToString, error: io::Error) -> LoadError {
+    pub fn unreadable(&self, name: impl ToString, error: io::Error) -> LoadError {
         LoadError::Unreadable { shard: self.identity.shard, path: self.path(name), error }
     }
 
-    fn unwritable(&self, name: impl ToString, error: io::Error) -> LoadError {
+    pub fn unwritable(&self, name: impl ToString, error: io::Error) -> LoadError {
         LoadError::Unwritable { shard: self.identity.shard, path: self.path(name), error }
     }
 

@@ -15,7 +15,7 @@ use crate::job::Payload;
 static PADDING: [u8; SECTOR_BYTES] = [0; SECTOR_BYTES];
 
 /// A file that this process created and may append to. No other file is ever written.
-pub(super) struct Appender {
+pub(crate) struct Appender {
     pub name: FileName,
     pub size: u64,
     file: Box<dyn WriteFile>,

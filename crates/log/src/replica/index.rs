@@ -8,11 +8,17 @@ use tidemark_dpr::Position;
 use super::scrub::Scrub;
 use crate::format::{FileKind, FileName, Footprint, Record};
 use crate::job::Reach;
+use crate::spool::Spooled;
+
+/// Stands for the spool in a [`Place`], whose `at` then indexes [`Index::spooled`].
+pub(super) const IN_SPOOL: FileName = FileName { number: u64::MAX, kind: FileKind::Segment };
 
 #[derive(Default)]
 pub(super) struct Index {
     pub files: BTreeMap<FileName, Contents>,
     pub scrub: Scrub,
+    /// Blocks that are synced in a spool, and not yet in any of the files.
+    pub spooled: Vec<Spooled>,
 }
 
 #[derive(Default)]
@@ -109,7 +115,8 @@ impl Index {
     }
 
     pub fn extent(&self) -> u64 {
-        self.files.values().filter_map(Contents::extent).max().unwrap_or(0)
+        let spooled = self.spooled.iter().map(|(block, _)| block.end().offset);
+        self.files.values().filter_map(Contents::extent).chain(spooled).max().unwrap_or(0)
     }
 
     pub fn footprint(&self, route: &Route) -> Footprint {
@@ -133,6 +140,9 @@ impl Index {
             for &(at, block) in &contents.blocks {
                 blocks.insert(block.end(), Place { file, at, block });
             }
+        }
+        for (at, &(block, _)) in (0..).zip(&self.spooled) {
+            blocks.insert(block.end(), Place { file: IN_SPOOL, at, block });
         }
         blocks
     }

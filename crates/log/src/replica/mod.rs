@@ -10,6 +10,7 @@ mod files;
 mod index;
 mod rehearsal;
 mod scrub;
+mod spooling;
 
 use std::{io, mem};
 
@@ -18,6 +19,7 @@ use tidemark_dpr::{Position, ShardId};
 
 use self::directory::Directory;
 pub use self::error::LoadError;
+pub(crate) use self::files::Appender;
 use self::index::Span;
 use crate::format::{Footprint, Identity, Kind, Record, digest};
 use crate::fs::Fs;
@@ -77,6 +79,13 @@ impl Replica {
     /// Does a batch of jobs, with one sync for all the blocks unless a snapshot divides them.
     /// One ack may answer many jobs.
     pub fn run(&mut self, jobs: Vec<Job>) -> Vec<Ack> {
+        let mut acks = self.stage(jobs);
+        self.finish_batch(&mut acks);
+        acks
+    }
+
+    /// Does the jobs, all but writing the last blocks and acknowledging them.
+    pub(crate) fn stage(&mut self, jobs: Vec<Job>) -> Vec<Ack> {
         let mut acks = Vec::new();
         // A garbled job cannot even be trusted for its tenure, so it is treated as lost.
         for job in jobs.into_iter().filter(|job| !job.is_garbled()) {
@@ -95,7 +104,6 @@ impl Replica {
                 }
             }
         }
-        self.finish_batch(&mut acks);
         acks
     }
 
@@ -153,6 +161,10 @@ impl Replica {
         self.directory.refresh()?;
         self.check_fence(id)?;
         self.directory.sweep()?;
+        if self.directory.has_inherited() {
+            // Only so that the spool can go. Its blocks count either way.
+            let _ = self.directory.append_blocks(&[]);
+        }
         let found = self.directory.index.best_of(offers);
         self.stream = Some(Stream {
             id,
@@ -223,7 +235,11 @@ impl Stream {
             }
             (Work::Piece(bytes), _) => self.pieces.extend_from_slice(&bytes),
             (Work::Scrub { .. }, _) if !directory.is_as_indexed()? => return Err(Reply::Reopen),
-            (Work::Scrub { bytes }, _) => directory.scrub(bytes)?,
+            (Work::Scrub { bytes }, _) => {
+                // Spools are not scrubbed, so nothing may stay in one for long.
+                directory.file_spooled()?;
+                directory.scrub(bytes)?;
+            }
             (Work::Prune { committed }, _) => {
                 self.flush(directory)?;
                 directory.prune(committed)?;

@@ -30,6 +30,7 @@ impl Replica {
     /// Closes the files and forgets what they hold, so that another process may take them over.
     pub fn let_go(&mut self) {
         self.close();
+        self.leave_spool();
         self.directory.forget();
     }
 }

@@ -2,6 +2,7 @@
 //! The owner's own disk is one of the copies, and differs only in needing no link.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use tidemark_dpr::probe::reached;
 use tidemark_dpr::{NodeId, ShardId, Time};
@@ -11,17 +12,24 @@ use tidemark_wire::{Link, Member, Message, Phase, Revision, WorkerId};
 use super::Worker;
 use super::disk::{DiskTask, Work};
 
+const TIDY_EVERY: Duration = Duration::from_secs(2);
+/// How long a stopping worker waits for its spool to be filed. Nothing is lost if it is not.
+const CLOSE_PATIENCE: Duration = Duration::from_millis(500);
+
 pub(super) struct Copies {
     /// The links that this worker has opened to keepers.
     keepers: BTreeMap<WorkerId, (Link, Member)>,
     /// The shards that may have files here, each with the newest revision known to want them.
     on_disk: BTreeMap<ShardId, Revision>,
+    tidy_at: Time,
+    /// Once the worker is stopping: how many directories are still open, and when to give up.
+    closing: Option<(usize, Time)>,
 }
 
 impl Copies {
     pub fn new(on_disk: &[ShardId]) -> Copies {
         let on_disk = on_disk.iter().map(|&shard| (shard, Revision::default())).collect();
-        Copies { keepers: BTreeMap::new(), on_disk }
+        Copies { keepers: BTreeMap::new(), on_disk, tidy_at: Time::default(), closing: None }
     }
 
     pub fn note_files(&mut self, shard: ShardId, wanted_at: Revision) {
@@ -145,6 +153,35 @@ impl Worker {
                 (None, Some(owned)) => owned.writer.handle_ack(self.config.worker.node, ack, now),
                 (None, None) => {}
             }
+        }
+    }
+
+    /// A dead worker's spool is evidence, like any file, until every shard is being served.
+    pub(super) fn tidy_spools(&mut self, now: Time) {
+        let Some(view) = self.admitted_view().filter(|_| now >= self.copies.tidy_at) else {
+            return;
+        };
+        let shards = &view.layout.shards;
+        let is_served = shards.iter().all(|placement| placement.phase == Phase::Serving);
+        let (shard, work) = (ShardId(0), Work::Tidy { collect: is_served.then_some(shards.len()) });
+        self.disk.push_back((shard, DiskTask { cluster: view.cluster, shard, work }));
+        self.copies.tidy_at = now + TIDY_EVERY;
+    }
+
+    /// Leaves each shard's directory complete in itself. Says whether the worker may now exit.
+    pub(super) fn close_copies(&mut self, now: Time) -> bool {
+        let Some(cluster) = self.view.as_ref().map(|view| view.cluster) else { return true };
+        let (open, give_up_at) = *self.copies.closing.get_or_insert_with(|| {
+            let close = |&shard| (shard, DiskTask { cluster, shard, work: Work::Close });
+            self.disk.extend(self.copies.on_disk.keys().map(close));
+            (self.copies.on_disk.len(), now + CLOSE_PATIENCE)
+        });
+        open == 0 || now >= give_up_at
+    }
+
+    pub(super) fn finish_close(&mut self, now: Time) {
+        if let Some((open, _)) = &mut self.copies.closing {
+            (*open, self.chores_at) = (open.saturating_sub(1), now);
         }
     }
 

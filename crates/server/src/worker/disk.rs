@@ -1,8 +1,8 @@
-//! The part of a worker that may block: one shard's directory, on a thread of its own.
+//! The part of a worker that may block: the work on one shard's directory.
 
 use tidemark_dpr::probe::reached;
 use tidemark_dpr::{Position, Receipts, ShardId, Tenure};
-use tidemark_log::{Ack, Footprint, Fs, Job, Replica};
+use tidemark_log::{Ack, Footprint, Fs, Job, Replica, Shelf, Spool};
 use tidemark_store::Store;
 use tidemark_wire::{Link, Revision};
 
@@ -33,6 +33,24 @@ pub(super) enum Work {
     /// Leaves the files to another process.
     LetGo(Revision),
     Discard,
+    /// Like `LetGo`, for a worker that is stopping.
+    Close,
+    /// Not about its shard, but about the spools. `collect` is the number of shards, if those of dead
+    /// workers may go.
+    Tidy {
+        collect: Option<usize>,
+    },
+}
+
+impl DiskTask {
+    /// Whether it may have to read all of a shard's files.
+    pub(super) fn may_read(&self) -> bool {
+        !matches!(&self.work, Work::Job { job, .. } if !job.is_open())
+    }
+
+    fn job(&self) -> Option<(Option<Link>, &Job)> {
+        if let Work::Job { origin, job } = &self.work { Some((*origin, job)) } else { None }
+    }
 }
 
 pub struct DiskDone(pub(super) Done);
@@ -42,6 +60,7 @@ pub(super) enum Done {
     Load { tenure: Tenure, result: Result<Box<Recovered>, String> },
     Rehearsal { position: Position, has_worked: bool },
     LetGo(Revision),
+    Close,
 }
 
 pub(super) struct Recovered {
@@ -53,13 +72,36 @@ pub(super) struct Recovered {
 pub struct ShardDisk {
     /// Until the first task says whose directory this is.
     fs: Option<Box<dyn Fs>>,
+    shelf: Option<Shelf>,
     replica: Option<Replica>,
     rehearsed: Option<(Position, Box<Recovered>)>,
 }
 
 impl ShardDisk {
     pub fn new(fs: Box<dyn Fs>) -> ShardDisk {
-        ShardDisk { fs: Some(fs), replica: None, rehearsed: None }
+        ShardDisk { fs: Some(fs), shelf: None, replica: None, rehearsed: None }
+    }
+
+    pub(super) fn with_shelf(self, shelf: Shelf) -> ShardDisk {
+        ShardDisk { shelf: Some(shelf), ..self }
+    }
+
+    /// Whether the tasks are all jobs from one owner that may go through the spool.
+    pub(super) fn can_spool(&self, tasks: &[DiskTask]) -> bool {
+        let origin = |task: &DiskTask| task.job().map(|(origin, _)| origin);
+        let jobs = tasks.iter().filter_map(|task| Some(task.job()?.1));
+        tasks.iter().all(|task| origin(task).is_some() && origin(task) == origin(&tasks[0]))
+            && self.rehearsed.is_none()
+            && self.replica.as_ref().is_some_and(|replica| replica.can_spool(jobs))
+    }
+
+    pub(super) fn pin(&self) -> Option<u64> {
+        self.replica.as_ref()?.pin()
+    }
+
+    pub(super) fn file_spooled(&mut self) {
+        // It stays pinned and is asked again. If the spool fills meanwhile, its owner hears why.
+        let _ = self.replica.as_mut().map(Replica::file_spooled);
     }
 
     /// Does the tasks in order. Neighbouring jobs share one sync.
@@ -68,7 +110,8 @@ impl ShardDisk {
         let mut tasks = tasks.into_iter().peekable();
         while let Some(DiskTask { cluster, shard, work }) = tasks.next() {
             let replica = self.replica.get_or_insert_with(|| {
-                Replica::new(self.fs.take().expect("taken once"), cluster, shard)
+                let replica = Replica::new(self.fs.take().expect("taken once"), cluster, shard);
+                self.shelf.take().into_iter().fold(replica, Replica::with_shelf)
             });
             let mut rehearsed = self.rehearsed.take();
             if !matches!(work, Work::Load { .. }) && rehearsed.take().is_some() {
@@ -104,6 +147,11 @@ impl ShardDisk {
                     replica.let_go();
                     done.push(DiskDone(Done::LetGo(revision)));
                 }
+                Work::Close => {
+                    replica.let_go();
+                    done.push(DiskDone(Done::Close));
+                }
+                Work::Tidy { .. } => {}
                 Work::Discard => {
                     if let Err(error) = replica.discard() {
                         tracing::warn!(%shard, %error, "could not delete a copy that has moved away");
@@ -113,6 +161,23 @@ impl ShardDisk {
         }
         done
     }
+}
+
+/// Does the tasks of shards that [can spool](ShardDisk::can_spool) them. Each gets one result.
+pub(super) fn run_spooled<'a>(
+    spool: &mut Spool,
+    work: impl Iterator<Item = (&'a mut ShardDisk, Vec<DiskTask>)>,
+) -> Vec<DiskDone> {
+    let (mut origins, mut batches) = (Vec::new(), Vec::new());
+    for (disk, tasks) in work {
+        origins.push(tasks[0].job().and_then(|(origin, _)| origin));
+        let job =
+            |task: DiskTask| if let Work::Job { job, .. } = task.work { Some(job) } else { None };
+        let replica = disk.replica.as_mut().expect("it has an open stream");
+        batches.push((replica, tasks.into_iter().filter_map(job).collect()));
+    }
+    let acks = origins.into_iter().zip(spool.run(batches));
+    acks.map(|(origin, acks)| DiskDone(Done::Acks { origin, acks })).collect()
 }
 
 impl Recovered {

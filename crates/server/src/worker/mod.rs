@@ -7,6 +7,7 @@
 mod compaction;
 mod copies;
 mod disk;
+mod errands;
 mod lifeline;
 mod ownership;
 mod rehearsals;
@@ -18,6 +19,7 @@ mod subscribers;
 mod taps;
 #[cfg(test)]
 mod tests;
+mod threads;
 mod uplink;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -26,12 +28,13 @@ use std::time::Duration;
 
 use tidemark_dpr::probe::planted;
 use tidemark_dpr::{Incarnation, Now, ShardId, Time, Version, WallWatch};
-use tidemark_log::Limits;
+use tidemark_log::{Limits, SpoolLimits};
 use tidemark_wire::{Event, Link, Links, Member, Message, RestoreId, Trust, View, WorkerId};
 
 use self::compaction::Compactor;
 use self::copies::Copies;
 pub use self::disk::{DiskDone, DiskTask, ShardDisk};
+pub use self::errands::{Disks, Errand, Finished};
 pub use self::lifeline::Lifeline;
 use self::ownership::Load;
 use self::rehearsals::Rehearsals;
@@ -67,6 +70,7 @@ pub struct Tuning {
     pub scrub_every: Duration,
     pub scrub_step_bytes: u64,
     pub log: Limits,
+    pub spool: SpoolLimits,
 }
 
 impl Default for Tuning {
@@ -81,6 +85,7 @@ impl Default for Tuning {
             scrub_every: Duration::from_secs(2),
             scrub_step_bytes: 1 << 20,
             log: Limits::default(),
+            spool: SpoolLimits::default(),
         }
     }
 }
@@ -199,6 +204,7 @@ impl Worker {
                 self.finish_rehearsal(shard, position, has_worked);
             }
             disk::Done::LetGo(revision) => self.finish_vacating(shard, revision),
+            disk::Done::Close => self.finish_close(now.time),
         }
         self.tend_at = now.time;
     }
@@ -352,6 +358,7 @@ impl Worker {
     fn do_chores(&mut self, now: Now) {
         self.connect_to_coordinators(now.time);
         self.retry_loads(now.time);
+        self.tidy_spools(now.time);
         let has_more_to_expire = self.expire(now);
         let mut memory_bytes = 0;
         for shard in self.shards.iter_mut() {
@@ -367,7 +374,9 @@ impl Worker {
             if self.shards.iter().all(|shard| shard.is_loaded_only()) {
                 *stop_at = (now.time + STOP_LINGER).min(*stop_at);
             }
-            self.exit = self.exit.take().or((now.time >= *stop_at).then_some(Exit::Stopped));
+            if now.time >= *stop_at && self.close_copies(now.time) {
+                self.exit.get_or_insert(Exit::Stopped);
+            }
         }
         let is_quiet = self.stop_at.is_none()
             && self.uplink.has_leader()

@@ -1,24 +1,21 @@
-//! The worker as a process: one thread for the event loop, one for each shard's directory, one
+//! The worker as a process: one thread for the event loop, a few for its disk, one
 //! that frees large things, and the lifeline.
 
-use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::mpsc::{Receiver, Sender, channel};
+use std::sync::mpsc::channel;
 use std::time::Duration;
-use std::{fs, io, thread};
+use std::{io, thread};
 
-use mio::Waker;
-use tidemark_dpr::{Incarnation, ShardId, Time};
-use tidemark_log::DiskFs;
+use tidemark_dpr::{Incarnation, Time};
+use tidemark_log::DiskVolume;
 use tidemark_wire::net::{Clock, Hub, Security};
 use tidemark_wire::{Member, Trust, WorkerId};
 
-use super::{DiskDone, DiskTask, Exit, Lifeline, ShardDisk, Tuning, Worker, WorkerConfig};
+use super::threads::DiskThreads;
+use super::{Disks, Exit, Lifeline, Tuning, Worker, WorkerConfig};
 use crate::signals::StopSignal;
-
-const SHARD_DIR_PREFIX: &str = "shard-";
 
 #[derive(Clone, Debug)]
 pub struct WorkerOptions {
@@ -55,31 +52,29 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
     let mut hub = Hub::new(options.source_ip, &options.security, Trust::Peer)?;
     hub.listen(options.listen).map_err(|error| WorkerError::Listen(options.listen, error))?;
     let stop = StopSignal::watch(hub.waker())?;
-    let on_disk = shards_in(&dir).map_err(|error| WorkerError::Directory(dir.clone(), error))?;
+    let volume = Arc::new(DiskVolume(dir.clone()));
+    let on_disk = volume.shards().map_err(|error| WorkerError::Directory(dir, error))?;
     Lifeline::new(worker, &coordinators, options.lease)
         .spawn(options.source_ip, &options.security)?;
     let member = Member { address: options.advertise, incarnation: options.incarnation };
     let config = WorkerConfig { worker, member, node_workers, dead, coordinators, on_disk, tuning };
 
     let clock = Clock::new();
+    let disks = DiskThreads::start(Disks::new(volume, &config), hub.waker())?;
     let mut worker = Worker::new(config, clock.now());
-    let (disks, disks_done) = Disks::start(dir, hub.waker())?;
     let (dustbin, garbage) = channel::<Box<dyn Send>>();
     thread::Builder::new().name("free".to_owned()).spawn(|| garbage.into_iter().for_each(drop))?;
     let (mut events, mut pace) = (Vec::new(), Pace::default());
     loop {
         let now = clock.now();
-        for (shard, done) in disks_done.try_iter() {
+        for (shard, done) in disks.finished() {
             worker.handle_disk(now, shard, done);
         }
         if stop.take() {
             worker.stop(now);
         }
         worker.tick(now);
-        let tasks: Tasks = std::iter::from_fn(|| worker.poll_disk()).collect();
-        if !tasks.is_empty() {
-            disks.send(tasks).map_err(|_| io::Error::other("cannot run a thread for a disk"))?;
-        }
+        disks.submit(std::iter::from_fn(|| worker.poll_disk()).collect())?;
         while let Some(thing) = worker.take_garbage() {
             dustbin.send(thing).expect("the freeing thread lives as long as the process");
         }
@@ -93,7 +88,7 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
             }
         }
         hub.flush(worker.links());
-        let timeout = match pace.is_rushed(now.time, worker.requests()) {
+        let timeout = match pace.is_rushed(now.time, worker.requests()) || !disks.may_sleep() {
             true => Some(Duration::ZERO),
             false => worker.next_deadline().map(|deadline| deadline - now.time),
         };
@@ -128,75 +123,4 @@ impl Pace {
         }
         self.is_rushed
     }
-}
-
-fn shards_in(dir: &Path) -> io::Result<Vec<ShardId>> {
-    let entries = match fs::read_dir(dir) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
-        entries => entries?.collect::<io::Result<Vec<_>>>()?,
-    };
-    let shard_of = |entry: fs::DirEntry| {
-        entry.file_name().to_str()?.strip_prefix(SHARD_DIR_PREFIX)?.parse().ok().map(ShardId)
-    };
-    Ok(entries.into_iter().filter_map(shard_of).collect())
-}
-
-type Tasks = Vec<(ShardId, DiskTask)>;
-type Finished = Receiver<(ShardId, DiskDone)>;
-
-/// The threads that do disk work. Their queues are bounded by the log's windows.
-struct Disks {
-    dir: PathBuf,
-    waker: Arc<Waker>,
-    threads: BTreeMap<ShardId, Sender<DiskTask>>,
-    report: Sender<(ShardId, DiskDone)>,
-}
-
-impl Disks {
-    /// All of a worker's shards seal together, and waking a thread takes tens of microseconds. So
-    /// the event loop wakes one, which wakes the rest.
-    fn start(dir: PathBuf, waker: Arc<Waker>) -> io::Result<(Sender<Tasks>, Finished)> {
-        let ((report, done), (submit, batches)) = (channel(), channel::<Tasks>());
-        let mut disks = Disks { dir, waker, threads: BTreeMap::new(), report };
-        thread::Builder::new().name("disks".to_owned()).spawn(move || {
-            yield_to_requests();
-            let mut tasks = batches.into_iter().flatten();
-            if let Err(error) = tasks.try_for_each(|(shard, task)| disks.submit(shard, task)) {
-                tracing::error!("cannot hand work to a disk: {error}");
-            }
-        })?;
-        Ok((submit, done))
-    }
-
-    fn submit(&mut self, shard: ShardId, task: DiskTask) -> io::Result<()> {
-        if !self.threads.contains_key(&shard) {
-            let thread = self.spawn(shard)?;
-            self.threads.insert(shard, thread);
-        }
-        self.threads[&shard].send(task).map_err(|_| io::Error::other("a disk thread has died"))
-    }
-
-    fn spawn(&self, shard: ShardId) -> io::Result<Sender<DiskTask>> {
-        let (submit, tasks) = channel();
-        let (report, waker) = (self.report.clone(), self.waker.clone());
-        let dir = self.dir.join(format!("{SHARD_DIR_PREFIX}{shard}"));
-        thread::Builder::new().name(format!("disk-{shard}")).spawn(move || {
-            let mut disk = ShardDisk::new(Box::new(DiskFs::new(dir)));
-            while let Ok(first) = tasks.recv() {
-                let batch = std::iter::once(first).chain(tasks.try_iter()).collect();
-                // Neither fails unless the event loop has ended.
-                let _ = disk.run(batch).into_iter().try_for_each(|done| report.send((shard, done)));
-                let _ = waker.wake();
-            }
-        })?;
-        Ok(submit)
-    }
-}
-
-/// This thread, and those that it starts, keep their share of the processor but do not push an
-/// event loop off its core when they wake.
-fn yield_to_requests() {
-    let priority = libc::sched_param { sched_priority: 0 };
-    // SAFETY: `priority` outlives the call. If it fails, scheduling is as it was.
-    unsafe { libc::sched_setscheduler(0, libc::SCHED_BATCH, &priority) };
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidemark_log::Limits;
+use tidemark_log::{Limits, SpoolLimits};
 use tidemark_server::worker::Tuning;
 use tidemark_wire::Settings;
 
@@ -108,6 +108,12 @@ pub fn draw_tuning(dice: &mut Dice) -> Tuning {
             log_window_bytes: dice.pick(&[8192, usual.log.log_window_bytes]),
             snapshot_window_bytes: dice.pick(&[4096, 16_384, usual.log.snapshot_window_bytes]),
             piece_bytes: dice.pick(&[200, usual.log.piece_bytes]),
+        },
+        spool: SpoolLimits {
+            direct_bytes: dice.pick(&[0, 300, usual.spool.direct_bytes, usual.spool.direct_bytes]),
+            held_bytes: dice.pick(&[2000, usual.spool.held_bytes]),
+            file_bytes: dice.pick(&[8192, 40_000, usual.spool.file_bytes]),
+            share_bytes: dice.pick(&[4096, usual.spool.share_bytes]),
         },
         ..usual
     };

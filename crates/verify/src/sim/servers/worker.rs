@@ -1,12 +1,11 @@
-//! A [`Worker`], its [`Lifeline`], and a disk thread for each of its shards.
+//! A [`Worker`], its [`Lifeline`], and the threads that run its disk errands.
 
-use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use tidemark_dpr::probe::reached;
 use tidemark_dpr::{Incarnation, ShardId, Time};
-use tidemark_server::worker::{
-    DiskDone, DiskTask, Exit, Lifeline, ShardDisk, Worker, WorkerConfig,
-};
+use tidemark_log::Volume;
+use tidemark_server::worker::{Disks, Errand, Exit, Finished, Lifeline, Worker, WorkerConfig};
 use tidemark_wire::{Member, WorkerId};
 
 use crate::sim::env::{Env, worker_address};
@@ -22,26 +21,22 @@ pub struct WorkerProcess {
     held_until: Time,
     lifeline: Lifeline,
     lifeline_wires: Wires,
-    threads: BTreeMap<ShardId, DiskThread>,
+    disks: Disks,
+    /// Each with the time of its next step.
+    threads: Vec<(Time, DiskThread)>,
 }
 
-/// A batch takes effect at one instant, and its results come back at a later one.
-struct DiskThread {
-    disk: ShardDisk,
-    tasks: Vec<DiskTask>,
-    done: Option<Vec<DiskDone>>,
-    due: Option<Time>,
-}
-
-fn directory(shard: ShardId) -> String {
-    format!("shard-{shard}")
+/// An errand takes effect at one instant, and its results come back at a later one.
+enum DiskThread {
+    Starting(Errand),
+    Returning(Finished),
 }
 
 impl WorkerProcess {
     pub fn new(env: &mut Env, me: Me, worker: WorkerId, incarnation: Incarnation) -> WorkerProcess {
         let (machine, address) = (&env.machines[me.host], worker_address(worker));
         let has_files = |shard: &ShardId| {
-            machine.disk.fs(&directory(*shard)).list().is_ok_and(|files| !files.is_empty())
+            machine.disk.shard(*shard).list().is_ok_and(|files| !files.is_empty())
         };
         let dead = machine.dead.iter().filter(|(id, _)| *id == worker);
         let config = WorkerConfig {
@@ -57,11 +52,12 @@ impl WorkerProcess {
         WorkerProcess {
             lifeline: Lifeline::new(worker, &config.coordinators, env.shape.settings.lease),
             lifeline_wires: Wires::default(),
+            disks: Disks::new(Arc::new(machine.disk.clone()), &config),
             worker: Worker::new(config, env.clock(me)),
             wires: Wires::default(),
             unread: Vec::new(),
             held_until: env.now,
-            threads: BTreeMap::new(),
+            threads: Vec::new(),
         }
     }
 
@@ -77,32 +73,29 @@ impl WorkerProcess {
 
     fn run_disks(&mut self, env: &mut Env, me: Me) {
         let stalled_until = env.machines[me.host].disk_stalled_until;
-        for (&shard, thread) in &mut self.threads {
-            if thread.due.take_if(|due| *due <= env.now).is_none() {
-                continue;
-            }
-            if env.now < stalled_until {
-                thread.due = Some(stalled_until);
-            } else if let Some(done) = thread.done.take() {
-                done.into_iter().for_each(|it| self.worker.handle_disk(env.clock(me), shard, it));
-            } else {
-                thread.done = Some(thread.disk.run(std::mem::take(&mut thread.tasks)));
+        let due: Vec<_> = self.threads.extract_if(.., |(due, _)| *due <= env.now).collect();
+        for (_, thread) in due {
+            match thread {
+                _ if env.now < stalled_until => self.threads.push((stalled_until, thread)),
+                DiskThread::Starting(errand) => {
+                    let thread = DiskThread::Returning(errand.run());
+                    self.threads.push((env.now + env.disk_time(), thread));
+                }
+                DiskThread::Returning(finished) => {
+                    for (shard, done) in self.disks.handle_finished(finished) {
+                        self.worker.handle_disk(env.clock(me), shard, done);
+                    }
+                }
             }
         }
     }
 
-    fn feed_disks(&mut self, env: &mut Env, me: Me) {
+    fn feed_disks(&mut self, env: &mut Env) {
         while let Some((shard, task)) = self.worker.poll_disk() {
-            let thread = self.threads.entry(shard).or_insert_with(|| {
-                let disk = ShardDisk::new(env.machines[me.host].disk.fs(&directory(shard)));
-                DiskThread { disk, tasks: Vec::new(), done: None, due: None }
-            });
-            thread.tasks.push(task);
+            self.disks.handle_task(shard, task);
         }
-        for thread in self.threads.values_mut() {
-            if thread.due.is_none() && (thread.done.is_some() || !thread.tasks.is_empty()) {
-                thread.due = Some(env.now + env.disk_time());
-            }
+        while let Some(errand) = self.disks.poll_errand() {
+            self.threads.push((env.now + env.disk_time(), DiskThread::Starting(errand)));
         }
     }
 }
@@ -120,14 +113,14 @@ impl Program for WorkerProcess {
         self.wires.flush(self.worker.links(), env, me);
         self.run_disks(env, me);
         self.worker.tick(now);
-        self.feed_disks(env, me);
+        self.feed_disks(env);
         while self.worker.take_garbage().is_some() {}
         match self.worker.exit() {
             None => self.wires.flush(self.worker.links(), env, me),
             Some(Exit::Refused(reason)) => panic!("a worker was refused: {reason}"),
             Some(Exit::Stopped) => {}
         }
-        let disks = self.threads.values().filter_map(|thread| thread.due);
+        let disks = self.threads.iter().map(|&(due, _)| due);
         disks.chain(sign_at).chain(env.true_time(me, self.worker.next_deadline())).min()
     }
 
@@ -145,10 +138,11 @@ impl Program for WorkerProcess {
 
     fn die(&mut self, env: &mut Env, me: Me) {
         let disk = &env.machines[me.host].disk;
-        for thread in self.threads.values_mut().filter(|thread| !thread.tasks.is_empty()) {
+        for (_, thread) in self.threads.drain(..) {
+            let DiskThread::Starting(errand) = thread else { continue };
             reached("disk: killed inside a batch of writes");
-            disk.fail_after(env.dice.within(0..6) as u64);
-            thread.disk.run(std::mem::take(&mut thread.tasks));
+            disk.fail_after(env.dice.within(0..10) as u64);
+            errand.run();
             disk.fail_after(u64::MAX);
         }
     }
