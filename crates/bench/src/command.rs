@@ -38,6 +38,10 @@ pub struct Args {
     /// Threads that generate load [default: three for every eight cores]
     #[arg(long, value_name = "T")]
     threads: Option<NonZero<u16>>,
+    /// Threads that carry the others' requests on shared connections; with 0 each has its own
+    /// [default: one for every four threads, if there are eight or more]
+    #[arg(long, value_name = "N")]
+    couriers: Option<usize>,
     /// Decides the data and the draws [default: random]
     #[arg(long, value_name = "N")]
     seed: Option<u64>,
@@ -126,7 +130,9 @@ pub fn run(args: &Args, security: Security) -> Result<()> {
         TargetArgs { cluster: Some(gateway), .. } => discover(gateway, &security)?,
         TargetArgs { dir, .. } => seeds_in(dir.as_deref().expect("one target is required"))?,
     };
-    let tidemark = Tidemark::new(Options { seeds, source_ip: None, security })?;
+    let usual = if settings.threads >= 8 { settings.threads.div_ceil(4) as usize } else { 0 };
+    let options = Options { seeds, source_ip: None, security };
+    let tidemark = Tidemark::new(options, args.couriers.unwrap_or(usual))?;
     print(crate::run::run(&tidemark, &settings)?, args.json)
 }
 

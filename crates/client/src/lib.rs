@@ -21,12 +21,14 @@
 //! [`Error::Rollback`]. `examples/trade.rs` shows how to finish the trade.
 //!
 //! There are two layers below. [`Reactor`] is for programs with an event loop of their own, such as
-//! the gateway. [`Core`] is the protocol alone, with no sockets, threads or clock.
+//! the gateway. [`Core`] is the protocol alone, with no sockets, threads or clock. A process with
+//! many busy reactors should have them share a [`Switchboard`].
 
 mod api;
 mod core;
 mod discover;
 mod reactor;
+mod switchboard;
 
 pub use tidemark_store::Reply;
 pub use tidemark_wire::net::{Security, TlsFiles};
@@ -35,3 +37,4 @@ pub use crate::core::{Answer, Call, Completion, Core, Failure, Mode, Replies};
 pub use api::{Client, Config, Error, Operation, Rollback, Session};
 pub use discover::{ConnectError, discover, seeds_in};
 pub use reactor::{Options, Reactor};
+pub use switchboard::Switchboard;

@@ -8,7 +8,8 @@ use tidemark_dpr::Now;
 use tidemark_wire::net::{Clock, Hub, Security};
 use tidemark_wire::{Event, Trust};
 
-use crate::{ConnectError, Core};
+use crate::switchboard::Line;
+use crate::{ConnectError, Core, Switchboard};
 
 #[derive(Clone, Debug, Default)]
 pub struct Options {
@@ -24,6 +25,7 @@ pub struct Options {
 pub struct Reactor<T> {
     core: Core<T>,
     hub: Hub,
+    line: Option<Line>,
     clock: Clock,
     events: Vec<Event>,
 }
@@ -43,9 +45,21 @@ impl<T> Reactor<T> {
         Ok(Reactor {
             core: Core::new(rand::random(), options.seeds.clone()),
             hub: Hub::new(options.source_ip, &options.security, trust)?,
+            line: None,
             clock: Clock::new(),
             events: Vec::new(),
         })
+    }
+
+    /// Like [`new`](Self::new), but its requests share the switchboard's connections.
+    pub fn sharing(
+        options: &Options,
+        switchboard: &Switchboard,
+    ) -> Result<Reactor<T>, ConnectError> {
+        let mut reactor = Reactor::connecting_as(switchboard.trust(), options)?;
+        reactor.core.links().carry_requests();
+        reactor.line = Some(Line::new(switchboard, reactor.hub.waker()));
+        Ok(reactor)
     }
 
     #[inline]
@@ -66,6 +80,9 @@ impl<T> Reactor<T> {
 
     /// Writes what has been submitted, without waiting for the next turn.
     pub fn flush(&mut self) {
+        if let Some(line) = &mut self.line {
+            line.flush(self.core.links());
+        }
         self.hub.flush(self.core.links());
     }
 
@@ -81,11 +98,17 @@ impl<T> Reactor<T> {
         if timeout != Some(Duration::ZERO) {
             let own = self.core.next_deadline().map(|deadline| deadline - self.now().time);
             timeout = [timeout, own].into_iter().flatten().min();
+            if let Some(line) = &self.line {
+                timeout = line.settle(timeout, self.core.pending() > 0);
+            }
         }
         self.hub.poll(self.core.links(), timeout, &mut self.events)?;
         let now = self.now();
         for event in self.events.drain(..) {
             self.core.handle_event(now, event);
+        }
+        if let Some(line) = &mut self.line {
+            line.deliver(now, &mut self.core);
         }
         self.core.tick(now);
         Ok(())

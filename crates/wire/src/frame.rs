@@ -18,6 +18,9 @@ const MESSAGE: u8 = 0;
 const REQUEST: u8 = 1;
 const TOKEN_REQUEST: u8 = 2;
 const REPLY: u8 = 3;
+/// Only on a trunk: the frames that follow belong to the channel that this one names.
+const CHANNEL: u8 = 4;
+const CHANNEL_HEAD: [u8; 5] = [3, 0, 0, 0, CHANNEL];
 
 #[derive(Debug, thiserror::Error)]
 pub enum FrameError {
@@ -225,6 +228,30 @@ impl Message {
         let length = length_since(start, out);
         out[start..start + LENGTH_BYTES].copy_from_slice(&length.to_le_bytes());
     }
+}
+
+#[inline]
+pub(crate) fn encode_channel(channel: u16, out: &mut Vec<u8>) {
+    out.extend_from_slice(&CHANNEL_HEAD);
+    out.extend_from_slice(&channel.to_le_bytes());
+}
+
+/// The channel that the first frame names, if it names one, and what follows it.
+#[inline]
+pub(crate) fn channel_at(bytes: &[u8]) -> Option<(u16, &[u8])> {
+    let (channel, rest) = bytes.strip_prefix(&CHANNEL_HEAD)?.split_first_chunk()?;
+    Some((u16::from_le_bytes(*channel), rest))
+}
+
+/// How many bytes of these whole frames come before one that names a channel, and how many replies.
+#[inline]
+pub(crate) fn until_channel(bytes: &[u8]) -> (usize, usize) {
+    let (mut rest, mut replies) = (bytes, 0);
+    while let Some(size) = frame_bytes(rest).filter(|_| !rest.starts_with(&CHANNEL_HEAD)) {
+        replies += usize::from(size > LENGTH_BYTES && rest.get(LENGTH_BYTES) == Some(&REPLY));
+        rest = rest.get(size..).unwrap_or_default();
+    }
+    (bytes.len() - rest.len(), replies)
 }
 
 /// A frame too long to say so is given a length that its receiver will refuse.

@@ -10,6 +10,7 @@ mod message;
 pub mod net;
 mod readings;
 mod token;
+pub mod trunk;
 mod view;
 
 pub use frame::{

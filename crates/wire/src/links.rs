@@ -59,6 +59,8 @@ struct Slot {
     generation: u32,
     is_open: bool,
     is_dirty: bool,
+    /// It has no socket of its own, but is a channel of a [trunk](crate::trunk).
+    is_carried: bool,
     out: Vec<u8>,
     /// Requests in `out`.
     unsent: usize,
@@ -74,6 +76,17 @@ pub struct Links {
     dirty: VecDeque<Link>,
     /// Takes what is written to a closed link.
     void: Vec<u8>,
+    carried: Carried,
+}
+
+/// What has been done to the links that are carried.
+#[derive(Default)]
+struct Carried {
+    /// Whether new links for requests are.
+    has_requests: bool,
+    connects: VecDeque<(Link, SocketAddr)>,
+    closes: VecDeque<Link>,
+    dirty: VecDeque<Link>,
 }
 
 /// For state machines.
@@ -85,9 +98,22 @@ impl Links {
         link
     }
 
+    /// Like [`connect`](Self::connect), for a link that only carries requests to a worker.
+    pub fn connect_for_requests(&mut self, to: SocketAddr) -> Link {
+        if !self.carried.has_requests {
+            return self.connect(to);
+        }
+        let link = self.carry();
+        self.carried.connects.push_back((link, to));
+        link
+    }
+
     /// Closes a link, and drops whatever has not been sent on it.
     pub fn close(&mut self, link: Link) {
-        if self.forget(link) {
+        if self.is_open(link) && self.slots[link.index()].is_carried {
+            self.retire(link);
+            self.carried.closes.push_back(link);
+        } else if self.forget(link) {
             self.actions.push_back(Action::Close(link));
         }
     }
@@ -116,7 +142,7 @@ impl Links {
             return &mut self.void;
         }
         if !std::mem::replace(&mut slot.is_dirty, true) {
-            self.dirty.push_back(link);
+            if slot.is_carried { &mut self.carried.dirty } else { &mut self.dirty }.push_back(link);
         }
         &mut slot.out
     }
@@ -124,7 +150,13 @@ impl Links {
     /// Like [`out`](Self::out), to append one request that will get exactly one reply.
     #[inline]
     pub fn request(&mut self, link: Link) -> &mut Vec<u8> {
-        self.slots[link.index()].unsent += usize::from(self.is_open(link));
+        self.requests(link, 1)
+    }
+
+    /// The same, for `count` of them.
+    #[inline]
+    pub fn requests(&mut self, link: Link, count: usize) -> &mut Vec<u8> {
+        self.slots[link.index()].unsent += if self.is_open(link) { count } else { 0 };
         self.out(link)
     }
 
@@ -186,7 +218,8 @@ impl Links {
         was_open
     }
 
-    pub(crate) fn recycle(&mut self, link: Link) {
+    /// The second half: the index may name a new link.
+    pub fn recycle(&mut self, link: Link) {
         self.free.push(link.index);
     }
 
@@ -216,5 +249,49 @@ impl Links {
                 return Some((link, &mut self.slots[link.index()].out));
             }
         }
+    }
+}
+
+/// For drivers that carry links on trunks. A hub never hears of those links.
+impl Links {
+    /// From now on, links for requests are carried.
+    pub fn carry_requests(&mut self) {
+        self.carried.has_requests = true;
+    }
+
+    /// Names a channel.
+    pub(crate) fn carry(&mut self) -> Link {
+        let link = self.accept();
+        self.slots[link.index()].is_carried = true;
+        link
+    }
+
+    /// Take these first, then the closes, and then the output.
+    pub fn poll_carried_connect(&mut self) -> Option<(Link, SocketAddr)> {
+        self.carried.connects.pop_front()
+    }
+
+    /// The driver must [`recycle`](Self::recycle) it.
+    pub fn poll_carried_close(&mut self) -> Option<Link> {
+        self.carried.closes.pop_front()
+    }
+
+    /// The next link with bytes to send, and how many requests they hold. The driver must take them
+    /// all. None are held back, since the trunk has its own limit on batches in flight.
+    #[inline]
+    pub fn poll_carried(&mut self) -> Option<(Link, &mut Vec<u8>, usize)> {
+        loop {
+            let link = self.carried.dirty.pop_front()?;
+            if self.is_open(link) {
+                let slot = &mut self.slots[link.index()];
+                slot.is_dirty = false;
+                return Some((link, &mut slot.out, std::mem::take(&mut slot.unsent)));
+            }
+        }
+    }
+
+    /// Returns the empty buffer of a link whose output was taken whole.
+    pub(crate) fn give_back(&mut self, link: Link, buffer: Vec<u8>) {
+        self.slots[link.index()].out = buffer;
     }
 }

@@ -1,11 +1,12 @@
 //! Tidemark, through the native client. No call has a deadline, so none is ever in doubt.
 
+use std::num::NonZero;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use tidemark_client::{Call, Completion, Mode, Options, Reactor};
+use tidemark_client::{Call, Completion, Mode, Options, Reactor, Switchboard};
 use tidemark_dpr::{Frontier, Now, Session, ShardId};
-use tidemark_wire::Revision;
+use tidemark_wire::{Revision, Trust};
 
 use super::{Link, Target};
 use crate::keys::Topology;
@@ -14,12 +15,16 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub struct Tidemark {
     options: Options,
+    switchboard: Option<Switchboard>,
     shards: usize,
 }
 
 impl Tidemark {
-    pub fn new(options: Options) -> Result<Tidemark> {
-        let mut tidemark = Tidemark { options, shards: 0 };
+    /// With no `couriers`, each thread has connections of its own.
+    pub fn new(options: Options, couriers: usize) -> Result<Tidemark> {
+        let start = |couriers| Switchboard::start(Trust::Client, &options, couriers);
+        let switchboard = NonZero::new(couriers).map(start).transpose()?;
+        let mut tidemark = Tidemark { options, switchboard, shards: 0 };
         let mut link = tidemark.connect::<()>()?;
         tidemark.shards = link.frontier().expect("connecting waits for it").1.cut.shards();
         Ok(tidemark)
@@ -35,7 +40,10 @@ impl Target for Tidemark {
     }
 
     fn connect<T: Send>(&self) -> Result<NativeLink<T>> {
-        let mut reactor = Reactor::new(&self.options)?;
+        let mut reactor = match &self.switchboard {
+            Some(switchboard) => Reactor::sharing(&self.options, switchboard)?,
+            None => Reactor::new(&self.options)?,
+        };
         reactor.wait_for_view(CONNECT_TIMEOUT).context("no worker answers; is the cluster up?")?;
         Ok(NativeLink { now: reactor.now(), reactor })
     }

@@ -222,22 +222,26 @@ impl<T> Core<T> {
     pub fn handle_event(&mut self, now: Now, event: Event) {
         self.latest = now.time;
         match event {
-            Event::Received(link, bytes) => {
-                let handled = if self.subscription.is_on(link) {
-                    self.handle_feed(now.time, &bytes)
-                } else {
-                    self.handle_replies(now.time, link, &bytes)
-                };
-                if let Err(why) = handled {
-                    if self.refusal.as_ref() != Some(&why) {
-                        tracing::warn!("leaving a worker: {why}");
-                    }
-                    self.refusal = Some(why);
-                    self.lose(now.time, link);
-                }
-            }
+            Event::Received(link, bytes) => self.handle_received(now, link, &bytes),
             Event::Closed(link) => self.lose(now.time, link),
             Event::Accepted(link, _) => self.links.close(link),
+        }
+    }
+
+    /// [`Event::Received`], for a driver that only lends the bytes.
+    pub fn handle_received(&mut self, now: Now, link: Link, bytes: &[u8]) {
+        self.latest = now.time;
+        let handled = if self.subscription.is_on(link) {
+            self.handle_feed(now.time, bytes)
+        } else {
+            self.handle_replies(now.time, link, bytes)
+        };
+        if let Err(why) = handled {
+            if self.refusal.as_ref() != Some(&why) {
+                tracing::warn!("leaving a worker: {why}");
+            }
+            self.refusal = Some(why);
+            self.lose(now.time, link);
         }
     }
 

@@ -109,7 +109,7 @@ impl Peers {
     #[cold]
     fn connect_and_release(&mut self, id: PeerId, links: &mut Links) -> Link {
         let link = self.peer(id).link.unwrap_or_else(|| {
-            let link = links.connect(self.peer(id).address);
+            let link = links.connect_for_requests(self.peer(id).address);
             links.send(link, &self.hello());
             if let Some(id) = self.restore {
                 links.send(link, &Message::Restoring(id));

@@ -11,6 +11,7 @@ use std::{io, thread};
 use tidemark_dpr::{Incarnation, Time};
 use tidemark_log::DiskVolume;
 use tidemark_wire::net::{Clock, Hub, Security};
+use tidemark_wire::trunk::Trunks;
 use tidemark_wire::{Member, Trust, WorkerId};
 
 use super::threads::DiskThreads;
@@ -65,6 +66,7 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
     let (dustbin, garbage) = channel::<Box<dyn Send>>();
     thread::Builder::new().name("free".to_owned()).spawn(|| garbage.into_iter().for_each(drop))?;
     let (mut events, mut pace) = (Vec::new(), Pace::default());
+    let mut trunks = Trunks::default();
     loop {
         let now = clock.now();
         for (shard, done) in disks.finished() {
@@ -87,14 +89,17 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
                 return Ok(());
             }
         }
+        trunks.send(worker.links());
         hub.flush(worker.links());
         let timeout = match pace.is_rushed(now.time, worker.requests()) || !disks.may_sleep() {
             true => Some(Duration::ZERO),
             false => worker.next_deadline().map(|deadline| deadline - now.time),
         };
         hub.poll(worker.links(), timeout, &mut events)?;
+        trunks.receive(worker.links(), &mut events);
         worker.handle_events(clock.now(), &events);
         // Replies leave before any checkpoint or snapshot step is made.
+        trunks.send(worker.links());
         hub.flush(worker.links());
         events.clear();
     }

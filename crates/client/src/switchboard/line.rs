@@ -1,0 +1,115 @@
+//! A thread's end of the switchboard.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use mio::Waker;
+use tidemark_dpr::Now;
+use tidemark_wire::trunk::entry;
+use tidemark_wire::{Event, Links};
+
+use super::Switchboard;
+use super::mail::{Bell, Jack, Mail, Mailbox, Note};
+use crate::Core;
+
+/// A thread that is owed replies waits this long for one before it sleeps. Waking it would cost an
+/// courier as much as a write to a worker.
+const SPIN: Duration = Duration::from_micros(30);
+
+pub(crate) struct Line {
+    switchboard: Switchboard,
+    bell: Arc<Bell>,
+    /// By desk.
+    cords: Vec<Cord>,
+    /// The desk of each link, by index.
+    desks: Vec<Option<usize>>,
+}
+
+struct Cord {
+    jack: Arc<Jack>,
+    outgoing: Mail,
+    incoming: Mail,
+}
+
+impl Line {
+    pub fn new(switchboard: &Switchboard, waker: Arc<Waker>) -> Line {
+        let bell = Arc::new(Bell::new(waker));
+        let plug_in = |desk: &super::Desk| {
+            let (requests, replies) = (Mailbox::default(), Mailbox::default());
+            let jack = Arc::new(Jack { requests, replies, bell: bell.clone() });
+            desk.tell(Some(jack.clone()));
+            Cord { jack, outgoing: Mail::default(), incoming: Mail::default() }
+        };
+        let cords = switchboard.0.desks.iter().map(plug_in).collect();
+        Line { switchboard: switchboard.clone(), bell, cords, desks: Vec::new() }
+    }
+
+    /// Hands the couriers all that has been done to the carried links.
+    #[inline]
+    pub fn flush(&mut self, links: &mut Links) {
+        while let Some((link, to)) = links.poll_carried_connect() {
+            let desk = *entry(&mut self.desks, link).insert(self.switchboard.desk_for(to));
+            self.cords[desk].outgoing.note(Note::Open(link, to));
+        }
+        while let Some(link) = links.poll_carried_close() {
+            let desk = self.desks[link.index()].expect("it was opened");
+            self.cords[desk].outgoing.note(Note::Close(link));
+            links.recycle(link);
+        }
+        while let Some((link, out, requests)) = links.poll_carried() {
+            let desk = self.desks[link.index()].expect("it was opened");
+            self.cords[desk].outgoing.frames(link, out, requests);
+            out.clear();
+        }
+        self.post();
+    }
+
+    #[inline]
+    fn post(&mut self) {
+        for (cord, desk) in self.cords.iter_mut().zip(&self.switchboard.0.desks) {
+            cord.jack.requests.post(&mut cord.outgoing, &desk.bell);
+        }
+    }
+
+    /// Gets ready to wait for at most `timeout`, and returns how long the hub may sleep.
+    pub fn settle(&self, timeout: Option<Duration>, is_owed: bool) -> Option<Duration> {
+        let has_mail = || self.cords.iter().any(|cord| cord.jack.replies.has_mail());
+        let spin = if is_owed { timeout.map_or(SPIN, |it| it.min(SPIN)) } else { Duration::ZERO };
+        let began = Instant::now();
+        while !has_mail() && began.elapsed() < spin {
+            std::hint::spin_loop();
+        }
+        let left = timeout.map(|timeout| timeout - spin);
+        if left != Some(Duration::ZERO) && !has_mail() {
+            self.bell.lie_down();
+        }
+        if has_mail() { Some(Duration::ZERO) } else { left }
+    }
+
+    /// Gives the core what the couriers have brought.
+    #[inline]
+    pub fn deliver<T>(&mut self, now: Now, core: &mut Core<T>) {
+        self.bell.get_up();
+        for Cord { jack, incoming, .. } in &mut self.cords {
+            jack.replies.collect(incoming);
+        }
+        for cord in &mut self.cords {
+            cord.incoming.read(|note, frames| match note {
+                Note::Frames { link, .. } if core.links().is_open(link) => {
+                    core.handle_received(now, link, frames);
+                }
+                Note::Close(link) if core.links().forget(link) => {
+                    core.handle_event(now, Event::Closed(link));
+                }
+                _ => {}
+            });
+        }
+    }
+}
+
+impl Drop for Line {
+    fn drop(&mut self) {
+        self.cords.iter_mut().for_each(|cord| cord.outgoing.note(Note::HangUp));
+        self.post();
+    }
+}
