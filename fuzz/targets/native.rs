@@ -6,12 +6,15 @@ use libfuzzer_sys::arbitrary::{self, Arbitrary};
 use libfuzzer_sys::fuzz_target;
 use tidemark_dpr::{Attempt, Edge, SessionId, ShardId, Stamp, Version, WorldLine};
 use tidemark_fuzz::{Cluster, command_from};
+use tidemark_wire::trunk::{Channel, Trunks, split};
 use tidemark_wire::{Event, Frames, Message, Request, TokenClaim, Trust};
 
 #[derive(Arbitrary, Debug)]
 enum Act<'a> {
     Reconnect,
     Wait(u8),
+    /// Makes the link a trunk, and says hello on a channel of it.
+    Channel(u8),
     Bytes(&'a [u8]),
     /// Bytes with the right length in front.
     Frame(&'a [u8]),
@@ -46,30 +49,46 @@ fn encode(fields: Fields, lines: &[u8], out: &mut Vec<u8>) {
     request.encode(out);
 }
 
+fn hear(cluster: &mut Cluster, trunks: &mut Trunks, event: Event) {
+    let mut events = vec![event];
+    trunks.receive(cluster.worker.links(), &mut events);
+    cluster.worker.handle_events(cluster.now, &events);
+    trunks.send(cluster.worker.links());
+}
+
 fuzz_target!(|acts: Vec<Act>| {
     let (mut cluster, mut open) = (Cluster::serving(), None);
+    let mut trunks = Trunks::default();
     for act in acts {
         let mut out = Vec::new();
         let link = *open.get_or_insert_with(|| {
             let link = cluster.worker.links().accept();
-            cluster.worker.handle_event(cluster.now, Event::Accepted(link, Trust::Client));
+            hear(&mut cluster, &mut trunks, Event::Accepted(link, Trust::Client));
             Message::Hello { client: 1, cluster: None }.encode(&mut out);
             link
         });
         match act {
             Act::Reconnect if cluster.worker.links().forget(link) => {
-                cluster.worker.handle_event(cluster.now, Event::Closed(link));
+                hear(&mut cluster, &mut trunks, Event::Closed(link));
             }
             Act::Reconnect => {}
             Act::Wait(ms) => cluster.wait_ms(ms.into()),
+            Act::Channel(number) => {
+                let mut hello = Vec::new();
+                Message::Hello { client: number.into(), cluster: None }.encode(&mut hello);
+                out.clear();
+                Channel((number % 4).into()).carry(&hello, &mut out);
+            }
             Act::Bytes(bytes) => out.extend(bytes),
             Act::Frame(body) => out.extend((body.len() as u32).to_le_bytes().iter().chain(body)),
             Act::Request(fields, lines) => encode(fields, lines, &mut out),
         }
-        cluster.worker.handle_event(cluster.now, Event::Received(link, out.into()));
+        hear(&mut cluster, &mut trunks, Event::Received(link, out.into()));
         cluster.settle();
         open.take_if(|link| !cluster.worker.links().is_open(*link));
     }
     cluster.assert_healthy();
-    assert!(Frames(&cluster.overheard).all(|frame| frame.is_ok()));
+    for carried in split(&cluster.overheard, &mut Channel::default()) {
+        assert!(Frames(carried.frames).all(|frame| frame.is_ok()));
+    }
 });

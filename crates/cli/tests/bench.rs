@@ -124,10 +124,19 @@ fn gold_from_nowhere_fails_the_run() {
 
 #[test]
 fn every_answer_is_right_through_the_death_of_a_worker_the_coordinator_and_everything() {
+    run_through_deaths("--seconds 15 --threads 2");
+}
+
+#[test]
+fn every_answer_is_right_through_those_deaths_when_threads_share_their_connections() {
+    run_through_deaths("--seconds 15 --threads 3 --couriers 2");
+}
+
+fn run_through_deaths(bench_flags: &str) {
     // Checkpoints this far apart leave work uncommitted whenever a process dies.
     const FLAGS: &str = "--shards 8 --workers 2 --checkpoint-ms 200";
     let mut cluster = Cluster::up(FLAGS);
-    let mut bench = Bench::start(&cluster, "run", "--seconds 15 --threads 2");
+    let mut bench = Bench::start(&cluster, "run", bench_flags);
     bench.wait_until_measuring();
     for role in ["worker", "coordinator"] {
         let_it_run(&cluster);

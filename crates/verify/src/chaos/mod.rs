@@ -72,6 +72,9 @@ pub struct Args {
     /// Sessions through the gateways, each on a thread
     #[arg(long, value_name = "N", default_value_t = 48)]
     gateway_sessions: usize,
+    /// Have the native clients share their connections, through this many couriers
+    #[arg(long, value_name = "N")]
+    couriers: Option<std::num::NonZero<usize>>,
     #[command(flatten)]
     shape: Shape,
 }
@@ -148,7 +151,14 @@ fn judge(history: &History, dir: &Path, objections: Vec<String>) -> Result<Repor
 fn mix(args: &Args) -> Mix {
     let (native_sessions, gateway_sessions, rate) =
         (args.sessions, args.gateway_sessions, args.rate);
-    let mix = Mix { native_clients: 2, native_sessions, gateway_sessions, rate, is_flood: false };
+    let mix = Mix {
+        native_clients: 2,
+        couriers: args.couriers,
+        native_sessions,
+        gateway_sessions,
+        rate,
+        is_flood: false,
+    };
     args.flood.map_or(mix, |requests| Mix {
         // A margin, for the sessions that are between requests at any instant.
         native_sessions: requests + requests / 4,

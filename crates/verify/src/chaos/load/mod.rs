@@ -8,6 +8,7 @@ mod resp;
 mod token;
 
 use std::net::SocketAddr;
+use std::num::NonZero;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicI64};
 use std::sync::{Arc, OnceLock};
@@ -17,8 +18,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use tidemark_client::{Options, Reactor};
+use tidemark_client::{Options, Reactor, Switchboard};
 use tidemark_dpr::{ShardId, Time};
+use tidemark_wire::Trust;
 use tidemark_wire::net::Security;
 
 use crate::history::{History, SessionLog, Workload};
@@ -35,9 +37,19 @@ pub struct Target {
 }
 
 impl Target {
+    fn options(&self) -> Options {
+        Options { seeds: self.seeds.clone(), source_ip: None, security: self.security.clone() }
+    }
+
     fn connect<T>(&self) -> Result<Reactor<T>> {
-        let (seeds, security) = (self.seeds.clone(), self.security.clone());
-        let mut reactor = Reactor::new(&Options { seeds, source_ip: None, security })?;
+        self.connect_through(None)
+    }
+
+    fn connect_through<T>(&self, switchboard: Option<&Switchboard>) -> Result<Reactor<T>> {
+        let mut reactor = match switchboard {
+            Some(switchboard) => Reactor::sharing(&self.options(), switchboard)?,
+            None => Reactor::new(&self.options())?,
+        };
         reactor.wait_for_view(SETTLE_TIMEOUT).context("no worker answered")?;
         Ok(reactor)
     }
@@ -46,6 +58,8 @@ impl Target {
 #[derive(Clone, Copy, Debug)]
 pub struct Mix {
     pub native_clients: usize,
+    /// With any, the native clients share their connections.
+    pub couriers: Option<NonZero<usize>>,
     /// In all.
     pub native_sessions: usize,
     /// Half hold tokens, and half are connections. Each has a thread.
@@ -59,6 +73,7 @@ pub struct Mix {
 /// What the load's threads share.
 struct Shared {
     target: Target,
+    switchboard: Option<Switchboard>,
     mix: Mix,
     workload: Workload,
     began: Instant,
@@ -122,7 +137,9 @@ impl Load {
     pub fn start(target: Target, mix: Mix, seed: u64) -> Result<Load> {
         let mut reactor = target.connect::<()>()?;
         let settings = reactor.core().view().context("the view was lost")?.settings.clone();
+        let start = |couriers| Switchboard::start(Trust::Client, &target.options(), couriers);
         let shared = Arc::new(Shared {
+            switchboard: mix.couriers.map(start).transpose()?,
             target,
             mix,
             workload: Workload::new(seed, settings.shards),
