@@ -23,6 +23,9 @@ const MAX_LOSS: Duration = Duration::from_secs(1);
 const LEASE: Duration = Duration::from_millis(600);
 const BEAT_EVERY: Duration = Duration::from_millis(100);
 const STATES_EVERY: Duration = Duration::from_millis(200);
+const EARLY_BEAT: Duration = Duration::from_millis(60);
+const HIGHEST_PATIENCE_PER_NODE: Duration = Duration::from_micros(20);
+const MAX_HIGHEST_PATIENCE: Duration = Duration::from_millis(15);
 const REPORT_PATIENCE: Duration = Duration::from_millis(3);
 /// A version takes this long to persist, and up to `DISK_SPREAD_US` more.
 const DISK_US: u32 = 1_000;
@@ -48,6 +51,7 @@ pub struct StandIn {
     is_admitted: bool,
     highest: Version,
     said_highest: Version,
+    highest_by: Option<Time>,
     next_beat: u64,
     beat_at: Time,
     states_at: Time,
@@ -111,7 +115,7 @@ impl StandIn {
                 self.revision = Some(step.revision);
                 step.changes.iter().try_for_each(|change| self.follow(change))?;
                 if step.changes_layout() {
-                    self.states_at = now;
+                    self.states_at = Time::default();
                 }
             }
             _ => bail!("the coordinator took a stand-in for dead; is the machine overloaded?"),
@@ -163,6 +167,9 @@ impl StandIn {
         if !self.reports.is_empty() {
             self.reports_by.get_or_insert(now + REPORT_PATIENCE);
         }
+        let patience = (HIGHEST_PATIENCE_PER_NODE * plan.workers as u32).min(MAX_HIGHEST_PATIENCE);
+        self.highest_by =
+            (self.highest > self.said_highest).then(|| self.highest_by.unwrap_or(now + patience));
         let pulse = self.poll_pulse(now, revision);
         for ShardReport { shard, report, .. } in pulse.iter().flat_map(|pulse| &pulse.reports) {
             let first = self.shards[0].id.index();
@@ -170,14 +177,22 @@ impl StandIn {
             sent.times.reach(report.through, plan.micros(now));
             sent.used.extend((report.needs > report.after).then_some(report.needs));
         }
-        self.tend_at = self.reports_by.into_iter().fold(self.tend_at.min(self.beat_at), Time::min);
+        let deadlines = self.reports_by.into_iter().chain(self.highest_by);
+        self.tend_at = deadlines.fold(self.tend_at.min(self.beat_at), Time::min);
         pulse
     }
 
     fn poll_pulse(&mut self, now: Time, revision: Revision) -> Option<Pulse> {
+        let is_all_reported = self.shards.iter().all(|shard| shard.writing.is_empty());
+        let has_news = self.highest_by.is_some_and(|by| now >= by)
+            || self.reports_by.is_some_and(|by| is_all_reported || now >= by)
+            || (self.is_admitted && self.states_at == Time::default());
+        if !has_news && now < self.beat_at {
+            return None;
+        }
         let (worldline, highest) = (WorldLine(1), self.highest);
         let mut pulse = Pulse { worldline, revision, highest, ..Pulse::default() };
-        if now >= self.beat_at {
+        if now + EARLY_BEAT >= self.beat_at {
             pulse.beat = Some(Beat { number: self.next_beat, sent: now, is_urgent: false });
             (self.next_beat, self.beat_at) = (self.next_beat + 1, now + BEAT_EVERY);
         }
@@ -185,15 +200,8 @@ impl StandIn {
             pulse.states = self.shards.iter().map(|shard| shard.state(now)).collect();
             self.states_at = now + STATES_EVERY;
         }
-        let is_all_reported = self.shards.iter().all(|shard| shard.writing.is_empty());
-        let is_due = pulse.beat.is_some()
-            || !pulse.states.is_empty()
-            || highest > self.said_highest
-            || self.reports_by.is_some_and(|by| is_all_reported || now >= by);
-        is_due.then(|| {
-            (self.said_highest, self.reports_by) = (highest, None);
-            Pulse { reports: std::mem::take(&mut self.reports), ..pulse }
-        })
+        (self.said_highest, self.reports_by, self.highest_by) = (highest, None, None);
+        Some(Pulse { reports: std::mem::take(&mut self.reports), ..pulse })
     }
 }
 

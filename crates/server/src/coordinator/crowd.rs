@@ -3,9 +3,9 @@
 //! The layout grows with the cluster, and so does its audience. Anything that sends the one to the
 //! other grows with the square, and grants queue behind it. So a worker that joins gets an outline,
 //! whole views and changes of layout go out at a bounded pace, and supervisors hear about health in
-//! turns.
+//! turns. And since its cost is in packets, a busy worker and it trade one each way for a version.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidemark_dpr::{NodeId, Time, WorldLine};
@@ -79,6 +79,36 @@ impl Allowance {
 
     pub fn is_spent(&self) -> bool {
         self.spent_bytes >= BYTES_PER_WINDOW
+    }
+}
+
+/// The workers that must be told of a new highest version. Busy ones reach it by themselves within
+/// moments, by their timers or their requests, so the leader waits to see who has not.
+#[derive(Default)]
+pub(super) struct Stragglers {
+    pub due: Option<Time>,
+    excused: BTreeSet<Link>,
+}
+
+impl Stragglers {
+    pub fn begin(&mut self, due: Time) {
+        self.excused.clear();
+        self.due.get_or_insert(due);
+    }
+
+    pub fn excuse(&mut self, link: Link) {
+        if self.due.is_some() {
+            self.excused.insert(link);
+        }
+    }
+
+    pub fn take_due(
+        &mut self,
+        now: Time,
+        all: impl Iterator<Item = Link>,
+    ) -> Option<impl Iterator<Item = Link>> {
+        self.due.take_if(|due| *due <= now)?;
+        Some(all.filter(|link| !self.excused.contains(link)))
     }
 }
 

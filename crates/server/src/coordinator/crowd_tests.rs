@@ -168,3 +168,17 @@ fn a_supervisor_hears_of_the_last_shard_to_serve_in_a_few_kilobytes() {
         }
     }
 }
+
+#[test]
+fn only_workers_that_have_not_reached_the_highest_version_are_told_of_it() {
+    let mut rig = Rig::founded();
+    (0..150).for_each(|_| drop(rig.turn()));
+    let (worldline, highest) = (rig.leader.view.frontier.worldline, rig.leader.highest.next());
+    for &(link, worker) in &rig.workers[2..] {
+        let pulse = Pulse { worldline, highest, ..Pulse::default() };
+        rig.leader.handle_pulse(rig.now.time, link, worker, pulse, &mut rig.links);
+    }
+    let is_news = |message| matches!(message, Message::Highest(_, version) if version == highest);
+    let told = rig.turn().into_iter().filter(|(_, bytes)| messages(bytes).any(is_news));
+    assert!(told.map(|(link, _)| link).eq(rig.workers[..2].iter().map(|&(link, _)| link)));
+}

@@ -15,7 +15,7 @@ use tidemark_wire::{
 };
 
 use super::balance::Balance;
-use super::crowd::{Allowance, Greetings, HealthAskers};
+use super::crowd::{Allowance, Greetings, HealthAskers, Stragglers};
 use super::delays::Delays;
 use super::placement::Plans;
 use super::record::{self, Record};
@@ -91,6 +91,7 @@ pub(super) struct Leader {
     /// When the oldest report that no search has seen arrived.
     unsearched_since: Option<Time>,
     delays: Delays,
+    stragglers: Stragglers,
     greetings: Greetings,
     /// Links that have asked for the whole view, and wait for the allowance.
     awaiting_view: BTreeSet<Link>,
@@ -131,6 +132,7 @@ impl Leader {
             wrote_at: now,
             unsearched_since: None,
             delays: Delays::default(),
+            stragglers: Stragglers::default(),
             greetings: Greetings::default(),
             awaiting_view: BTreeSet::new(),
             health_askers: HealthAskers::default(),
@@ -239,9 +241,8 @@ impl Leader {
                 // The store may be slow. The worker must not conclude that its link is dead.
                 links.send(link, &Message::Noted);
             }
-            let is_free =
-                beat.is_urgent || !self.config.is_store_shared || pulse.revision <= self.term;
-            self.write_within(now, if is_free { Duration::ZERO } else { BEAT_PATIENCE });
+            let is_urgent = beat.is_urgent || pulse.revision <= self.term;
+            self.write_within(now, if is_urgent { Duration::ZERO } else { self.beat_patience() });
         }
         pulse.readings.iter().for_each(|readings| self.readings.add(readings));
         pulse.states.into_iter().for_each(|state| self.handle_state(pulse.revision, state));
@@ -258,7 +259,10 @@ impl Leader {
         pulse.reports.into_iter().for_each(|report| self.handle_report(now, report));
         if pulse.highest > self.highest {
             self.highest = pulse.highest;
-            links.broadcast(self.roster.links(), &Message::Highest(pulse.worldline, self.highest));
+            self.stragglers.begin(now + self.gathering_time());
+        }
+        if pulse.highest == self.highest {
+            self.stragglers.excuse(link);
         }
         if let Some(failure) = self.failure.as_mut().filter(|_| pulse.is_flushed) {
             failure.note_flushed(worker);
@@ -366,6 +370,9 @@ impl Leader {
     }
 
     pub fn tick(&mut self, now: Now, signs: &SignsOfLife, links: &mut Links) {
+        if let Some(late) = self.stragglers.take_due(now.time, self.roster.links()) {
+            links.broadcast(late, &Message::Highest(self.view.frontier.worldline, self.highest));
+        }
         if now.time >= self.review_at {
             (self.reviewed_at, self.review_at) = (now.time, now.time + REVIEW_EVERY);
             self.roster.look(now.time, &self.view.layout, signs);
@@ -386,7 +393,7 @@ impl Leader {
     pub fn next_deadline(&self, is_store_busy: bool) -> Time {
         let search_at = self.unsearched_since.map(|_| self.search_at);
         let store_work = self.write_by.into_iter().chain(search_at).filter(|_| !is_store_busy);
-        store_work.fold(self.review_at, Time::min)
+        store_work.chain(self.stragglers.due).fold(self.review_at, Time::min)
     }
 
     /// The next swap, if one is due. The previous one must have succeeded.
@@ -477,6 +484,12 @@ impl Leader {
 
     pub fn gathering_time(&self) -> Duration {
         (GATHER_PER_WORKER * self.roster.workers.len() as u32).min(MAX_GATHER)
+    }
+
+    /// Beats come with reports. A grant that waits for their cut leaves in the same packet.
+    fn beat_patience(&self) -> Duration {
+        let for_store = if self.config.is_store_shared { BEAT_PATIENCE } else { Duration::ZERO };
+        for_store + self.gathering_time() * 2
     }
 
     fn write_within(&mut self, now: Time, patience: Duration) {

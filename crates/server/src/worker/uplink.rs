@@ -21,9 +21,17 @@ const BEATS_PER_LEASE: u32 = 6;
 /// The event loop comes round at least every 100 ms, unless it is held up.
 const HELD_UP_AFTER: Duration = Duration::from_millis(250);
 const STATES_EVERY: Duration = Duration::from_millis(200);
+/// How long they then wait for a message that is leaving anyway.
+const STATES_PATIENCE: Duration = Duration::from_millis(60);
 const KEEPALIVE_EVERY: Duration = Duration::from_millis(50);
 /// How long a report may wait for the worker's other shards, so that one message carries them all.
 const REPORT_PATIENCE: Duration = Duration::from_millis(3);
+/// How long word of a new version may wait for the reports that follow it. In a small cluster the
+/// word is cheap and idle shards are waiting for it; in a large one it is a thousand packets.
+const HIGHEST_PATIENCE_PER_NODE: Duration = Duration::from_micros(20);
+const MAX_HIGHEST_PATIENCE: Duration = Duration::from_millis(15);
+/// A message that is leaving anyway carries a beat that is due within this share of a lease.
+const EARLY_BEAT_SHARE_OF_LEASE: u32 = 10;
 
 struct Coordinator {
     address: SocketAddr,
@@ -59,6 +67,7 @@ pub(super) struct Uplink {
     keepalive_at: Time,
     states_at: Time,
     said_highest: Version,
+    highest_by: Option<Time>,
     reports: Vec<ShardReport>,
     reports_by: Option<Time>,
 }
@@ -126,9 +135,18 @@ impl Uplink {
         (self.beat_at, self.states_at) = (Time::default(), Time::default());
     }
 
-    fn poll_beat(&mut self, now: Time, lease: Duration) -> Option<Beat> {
+    /// Whether it is time to say that `highest` is open, even with nothing else to say.
+    fn is_highest_due(&mut self, now: Time, highest: Version, nodes: usize) -> bool {
+        let patience = (HIGHEST_PATIENCE_PER_NODE * nodes as u32).min(MAX_HIGHEST_PATIENCE);
+        self.highest_by =
+            (highest > self.said_highest).then(|| self.highest_by.unwrap_or(now + patience));
+        self.highest_by.is_some_and(|by| now >= by)
+    }
+
+    fn poll_beat(&mut self, now: Time, lease: Duration, has_news: bool) -> Option<Beat> {
         let is_urgent = self.is_beat_wanted;
-        if now < self.beat_at && (!is_urgent || self.is_urgent_beat_out) {
+        let early = if has_news { lease / EARLY_BEAT_SHARE_OF_LEASE } else { Duration::ZERO };
+        if now + early < self.beat_at && (!is_urgent || self.is_urgent_beat_out) {
             return None;
         }
         let beat = Beat { number: self.next_beat, sent: now, is_urgent };
@@ -265,17 +283,22 @@ impl Worker {
         let Some(leader) = self.uplink.leader.filter(|_| self.uplink.is_in_step) else { return };
         let is_all_reported = self.collect_reports(now);
         let (Some(view), uplink) = (&self.view, &mut self.uplink) else { return };
+        let is_flushed = uplink.is_flushing() && is_all_reported;
+        let has_news = uplink.is_highest_due(now, self.highest, view.layout.nodes.len())
+            || (is_flushed && !uplink.has_said_flushed)
+            || uplink.reports_by.is_some_and(|by| is_all_reported || now >= by)
+            || now >= uplink.states_at + STATES_PATIENCE;
         let mut pulse = Pulse {
             worldline: view.frontier.worldline,
             revision: view.revision,
-            beat: uplink.poll_beat(now, view.settings.lease),
+            beat: uplink.poll_beat(now, view.settings.lease, has_news),
             highest: self.highest,
-            is_flushed: uplink.is_flushing() && is_all_reported,
+            is_flushed,
             is_stopping: self.stop_at.is_some(),
             ..Pulse::default()
         };
-        let are_states_due = now >= uplink.states_at;
-        if are_states_due {
+        let is_leaving = has_news || pulse.beat.is_some();
+        if is_leaving && now >= uplink.states_at {
             let full_copies = view.settings.full_copies();
             self.shards.iter_mut().for_each(|shard| shard.effort.review(now, shard.is_serving()));
             pulse.rehearsed = Some(self.rehearsals.outcomes());
@@ -287,18 +310,14 @@ impl Worker {
             }
             uplink.states_at = now + STATES_EVERY;
         }
-        if are_states_due
-            || pulse.beat.is_some()
-            || pulse.highest > uplink.said_highest
-            || (pulse.is_flushed && !uplink.has_said_flushed)
-            || uplink.reports_by.is_some_and(|by| is_all_reported || now >= by)
-        {
+        if is_leaving {
+            uplink.highest_by = None;
             (pulse.reports, uplink.reports_by) = (std::mem::take(&mut uplink.reports), None);
             (uplink.said_highest, uplink.has_said_flushed) = (pulse.highest, pulse.is_flushed);
             self.links.send(leader, &Message::Pulse(pulse));
         }
-        self.tend_at =
-            self.tend_at.min(uplink.beat_at).min(uplink.reports_by.unwrap_or(uplink.beat_at));
+        let deadlines = [uplink.reports_by, uplink.highest_by].into_iter().flatten();
+        self.tend_at = deadlines.fold(self.tend_at.min(uplink.beat_at), Time::min);
     }
 
     /// Returns whether every sealed version has now been reported. During a flush, all are sealed.
