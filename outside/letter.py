@@ -23,9 +23,9 @@ def rule(**flags):
     return lambda body: RULES.append((body, dict(shards=4, workers=2) | flags))
 
 
-def check(binary, root):
-    failures = 0
-    for body, flags in RULES:
+def check(binary, root, pattern):
+    failures, rules = 0, [(body, flags) for body, flags in RULES if re.search(pattern, body.__name__)]
+    for body, flags in rules:
         cluster = Cluster(binary, f"{root}/{body.__name__}", **flags)
         try:
             body(cluster.start())
@@ -35,7 +35,7 @@ def check(binary, root):
         finally:
             drop()
             cluster.destroy()
-    print(f"rules: {len(RULES)}, broken: {failures}")
+    print(f"rules: {len(rules)}, broken: {failures}")
     return not failures
 
 
@@ -324,6 +324,33 @@ def an_idle_cluster_replaces_files_deleted_from_one_node_at_a_time(cluster):
     kill(cluster.pids(role="worker"))
     cluster.wait_healthy()
     same([cluster.connect().call("GET", key) for key in (A, B)], ["1", "2"])
+
+
+@rule(shards=64, nodes=3, copies=2, workers=3)
+def a_busy_copy_that_loses_all_but_its_newest_file_stops_counting(cluster):
+    """That is what is left when deleting a directory races with the restart of its node. `healthy` is believed."""
+    c, owner = cluster.connect(), cluster.status()["shards"][slot(A) * 64 // 16384]["node"]
+    same([c.call("INCR", A), c.call("SESSION", "WAIT", 5000)], [written := 1, 1])
+    for keeper in {0, 1, 2} - {owner}:
+        kill(cluster.pids(node=keeper))
+        cluster.wait_healthy()
+        c = cluster.connect()
+        for step in range(80):
+            same(c.call("INCR", A), written := written + 1)
+            time.sleep(0.05)
+            if step == 20:
+                for parent, _, names in os.walk(f"{cluster.dir}/node-{keeper}"):
+                    for path in sorted((f"{parent}/{name}" for name in names), key=os.path.getmtime)[:-1]:
+                        os.remove(path)
+        same(c.call("SESSION", "WAIT", 5000), 80)
+        cluster.wait_healthy()
+    victims = cluster.pids(node=owner)
+    pause([cluster.up.pid])
+    kill(victims)
+    shutil.rmtree(f"{cluster.dir}/node-{owner}")
+    send_signal([cluster.up.pid], signal.SIGCONT)
+    cluster.wait_healthy()
+    same(cluster.connect().call("GET", A), str(written))
 
 
 @rule()

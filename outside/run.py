@@ -101,7 +101,7 @@ def inside(shape, root, options):
         import guide  # It adds its rules to the letter's.
         import letter
 
-        return letter.check(options.binary, root)
+        return letter.check(options.binary, root, options.faults)
     return check_shape(shape, root, options)
 
 
@@ -127,7 +127,7 @@ def main():
     parser.add_argument("--dir", type=os.path.abspath, help="where the disks' images go")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--rounds", type=int, default=1, help="how often each shape meets each fault")
-    parser.add_argument("--faults", default="", help="only the faults whose names match this pattern")
+    parser.add_argument("--faults", default="", help="only the faults, or rules, whose names match this pattern")
     parser.add_argument("--jobs", type=int, default=2, help="shapes at once; each wants about two cores")
     parser.add_argument("--inside", help=argparse.SUPPRESS)
     options = parser.parse_args()
