@@ -428,3 +428,22 @@ fn a_passing_error_in_a_scrub_destroys_nothing() {
         assert_eq!(recover(&disk, a).unwrap(), ["a"]);
     }
 }
+
+#[test]
+fn a_copy_that_is_left_behind_again_and_again_is_called_slow_until_a_refill_works() {
+    let (mut rig, _) = Rig::in_memory::<3>(2);
+    rig.take_over(Tenure(2), Position::default(), SMALL);
+    let fall_behind = |rig: &mut Rig| {
+        rig.stalled = Some(2);
+        (0..100).for_each(|_| _ = rig.commit("x"));
+        rig.stalled = None;
+        rig.pump();
+    };
+    fall_behind(&mut rig);
+    assert_eq!(rig.state(2), CopyState::Refilling);
+    rig.writer.begin_snapshot(rig.now);
+    fall_behind(&mut rig);
+    assert!(matches!(rig.state(2), CopyState::Failed(why) if why.contains("slower than")));
+    rig.snapshot(&["all"]);
+    assert_eq!(rig.state(2), CopyState::Current);
+}

@@ -29,6 +29,8 @@ const RECONNECT_AFTER: Duration = Duration::from_millis(10);
 /// A silent or idle stream is probed at the upper one.
 const MIN_REPEAT: Duration = Duration::from_millis(100);
 const MAX_REPEAT: Duration = Duration::from_secs(1);
+/// A copy that has work and acknowledges none for this long is reported as failed.
+const FROZEN_AFTER: Duration = Duration::from_secs(3);
 
 /// How one copy is doing.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,6 +61,7 @@ pub(super) struct Follower {
     trouble: Option<String>,
     backoff: Duration,
     failed_at: Time,
+    left_behind_at: Option<Time>,
 }
 
 enum Link {
@@ -76,6 +79,7 @@ impl Follower {
             trouble: None,
             backoff: Duration::ZERO,
             failed_at: now,
+            left_behind_at: None,
         }
     }
 
@@ -91,11 +95,14 @@ impl Follower {
         self.stream().map_or(self.last_seen, |stream| stream.progress)
     }
 
-    pub fn status(&self, tail: &Tail) -> CopyStatus {
+    pub fn status(&self, tail: &Tail, now: Time) -> CopyStatus {
         let settled = |stream: &Stream| stream.floor.is_some_and(|floor| floor <= tail.committed());
         let state = match (self.stream(), &self.trouble) {
             (_, Some(reason)) => CopyState::Failed(reason.clone()),
             (None, _) => CopyState::Opening,
+            (Some(stream), _) if stream.is_waiting() && now - stream.heard_at > FROZEN_AFTER => {
+                CopyState::Failed("it has stopped acknowledging writes; check its disk".to_owned())
+            }
             (Some(stream), _) if settled(stream) => CopyState::Current,
             (Some(_), _) => CopyState::Refilling,
         };
@@ -109,6 +116,14 @@ impl Follower {
             self.last_seen = self.progress();
             self.link = Link::Closed { until };
         }
+    }
+
+    /// Ends a stream that has not kept up. Once may be a stall, but twice running is its pace.
+    pub fn leave_behind(&mut self, now: Time) {
+        if self.left_behind_at.replace(now).is_some_and(|last| now - last < FORGIVE_AFTER) {
+            self.trouble = Some("its disk or link is slower than the shard's writes".to_owned());
+        }
+        self.close(now);
     }
 
     pub fn handle_link_down(&mut self, now: Time) {

@@ -227,7 +227,7 @@ impl Writer {
         for copy in &mut self.copies {
             if copy.stream().is_some_and(stalled) {
                 reached("log: a stalled copy is left out of a snapshot");
-                copy.close(now);
+                copy.leave_behind(now);
             }
         }
         self.settle();
@@ -242,7 +242,7 @@ impl Writer {
     }
 
     pub fn copies(&self) -> impl Iterator<Item = CopyStatus> {
-        self.copies.iter().map(|copy| copy.status(&self.tail))
+        self.copies.iter().map(|copy| copy.status(&self.tail, self.now))
     }
 
     /// What a copy takes on disk, if each block is padded alone. It shrinks when the end of a
@@ -349,7 +349,7 @@ impl Writer {
             let progress = copy.stream().and_then(|stream| stream.progress);
             if progress.is_some_and(|at| at.sent < self.tail.base()) {
                 reached("log: a copy falls too far behind");
-                copy.close(self.now);
+                copy.leave_behind(self.now);
             }
         }
     }

@@ -14,6 +14,7 @@ use tidemark_wire::{
     RestoreId, RestoreStep, Revision, ShardReport, ShardState, Step, View, WorkerId,
 };
 
+use super::ailing::Ailments;
 use super::balance::Balance;
 use super::crowd::{Allowance, Greetings, HealthAskers, Stragglers};
 use super::delays::Delays;
@@ -75,6 +76,7 @@ pub(super) struct Leader {
     pub finder: CutFinder,
     pub roster: Roster,
     pub heard: Vec<Heard>,
+    pub ailments: Ailments,
     pub failure: Option<Failure>,
     pub plans: Plans,
     pub balance: Balance,
@@ -118,6 +120,7 @@ impl Leader {
         Leader {
             finder,
             roster: Roster::new(&view, vigil, now),
+            ailments: Ailments::default(),
             heard: vec![Heard::default(); view.settings.shards],
             failure: None,
             balance: Balance::default(),

@@ -5,6 +5,7 @@
 //! has it, so a leader can be dropped at any moment: workers resend whatever the next one lacks.
 //! [`run`] drives it with real sockets and a real store.
 
+mod ailing;
 mod balance;
 mod crowd;
 #[cfg(test)]

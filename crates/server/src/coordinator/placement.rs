@@ -64,6 +64,8 @@ struct Tally {
     is_willing: bool,
     /// It is draining, or has been away for long.
     is_going: bool,
+    /// Its disk has lately failed a copy, and there are nodes whose disks have not.
+    is_shunned: bool,
 }
 
 /// By node id.
@@ -77,11 +79,17 @@ impl Census {
     fn willing(&self) -> impl Iterator<Item = (NodeId, Tally)> + '_ {
         (0..=u16::MAX).map(NodeId).zip(self.0.iter().copied()).filter(|(_, tally)| tally.is_willing)
     }
+
+    /// The nodes that shards may move to.
+    fn takers(&self) -> impl Iterator<Item = (NodeId, Tally)> + '_ {
+        self.willing().filter(|(_, tally)| !tally.is_shunned)
+    }
 }
 
 impl Leader {
     pub(super) fn review_placement(&mut self, now: Time) {
         self.admit(now);
+        self.review_ailments(now);
         let mut census = self.census(now);
         self.plan_moves(&mut census);
         for shard in ShardId::all(self.view.settings.shards) {
@@ -179,6 +187,11 @@ impl Leader {
                         && self.roster.has_sat_out(now, worker, penalty_times)
                 });
         }
+        if census.willing().any(|(node, _)| !self.ailments.is_shunned(now, node)) {
+            for &node in layout.nodes.keys() {
+                census.of(node).is_shunned = self.ailments.is_shunned(now, node);
+            }
+        }
         for placement in &layout.shards {
             census.of(placement.owner).owned += 1;
             placement.copies.iter().for_each(|&node| census.of(node).copies += 1);
@@ -254,9 +267,9 @@ impl Leader {
     fn plan_moves(&mut self, census: &mut Census) {
         let layout = &self.view.layout;
         loop {
-            let takers = census.willing().filter(|(_, tally)| tally.incoming < MAX_MOVES_TO_A_NODE);
+            let takers = census.takers().filter(|(_, tally)| tally.incoming < MAX_MOVES_TO_A_NODE);
             let Some((to, emptiest)) = takers.min_by_key(|(_, tally)| tally.owned) else { return };
-            if census.willing().any(|(_, tally)| tally.owned < emptiest.owned) {
+            if census.takers().any(|(_, tally)| tally.owned < emptiest.owned) {
                 return;
             }
             let is_draining = |node: NodeId| layout.nodes[&node].is_draining;
@@ -309,8 +322,8 @@ impl Leader {
             }
             return;
         }
-        let Some(to) = self.plans.move_of(shard) else { return };
-        if !census.of(to).is_willing {
+        let Some(to) = self.plans.move_of(shard) else { return self.plan_escape(shard, census) };
+        if !census.of(to).is_willing || census.of(to).is_shunned {
             self.plans.moves.remove(&shard);
         } else if !placement.copies.contains(&to) {
             self.update(shard, |placement| placement.copies.push(to));
@@ -319,14 +332,37 @@ impl Leader {
         }
     }
 
-    /// Replaces copies on nodes that are going, and removes those that are no longer needed.
+    /// An owner's own copy cannot be removed. So once a condemned one has its replacement, the
+    /// shard moves to one of the others.
+    fn plan_escape(&mut self, shard: ShardId, census: &mut Census) {
+        let placement = self.placement(shard);
+        if !self.ailments.is_condemned(shard, placement.owner) || placement.retiring.is_some() {
+            return;
+        }
+        let sound = || census.takers().filter(|(node, _)| placement.copies.contains(node));
+        if sound().count() >= self.view.settings.full_copies()
+            && let Some((to, _)) = sound().min_by_key(|(_, tally)| tally.owned)
+            && to != placement.owner
+        {
+            reached("coordinator: moves a shard off a bad disk");
+            census.of(placement.owner).owned -= 1;
+            census.of(to).owned += 1;
+            self.plans.moves.insert(shard, to);
+        }
+    }
+
+    /// Replaces copies that are condemned or on nodes that are going, and removes those that are
+    /// no longer needed.
     fn review_copies(&mut self, now: Time, shard: ShardId, census: &mut Census) {
         let (placement, full) = (self.placement(shard), self.view.settings.full_copies());
-        let is_staying = |node: &&NodeId| {
-            !census.0[usize::from(node.0)].is_going && Some(**node) != placement.retiring
+        let is_going = |node: &NodeId| {
+            census.0[usize::from(node.0)].is_going || self.ailments.is_condemned(shard, *node)
         };
+        let going: Copies = placement.copies.iter().copied().filter(is_going).collect();
+        let is_staying =
+            |node: &&NodeId| !going.contains(node) && Some(**node) != placement.retiring;
         let staying = placement.copies.iter().filter(is_staying).count();
-        if staying < full && placement.retiring.is_some_and(|node| !census.of(node).is_going) {
+        if staying < full && placement.retiring.is_some_and(|node| !going.contains(&node)) {
             // It was spare, but another has been lost since, and it may be the only one left.
             reached("coordinator: calls off a copy's retirement");
             return self.update(shard, |placement| placement.retiring = None);
@@ -334,8 +370,11 @@ impl Leader {
         if staying < full && full > 1 && placement.copies.len() < MAX_COPIES {
             // Only a live owner can fill a new copy.
             let others = census.willing().filter(|(node, _)| !placement.copies.contains(node));
+            // One bad disk is not traded for another, but it may stand in for a lost node.
+            let is_node_going = going.iter().any(|node| census.0[usize::from(node.0)].is_going);
+            let others = others.filter(|(_, tally)| !tally.is_shunned || is_node_going);
             if self.roster.is_up(now, &self.view.layout, self.view.layout.owner(shard))
-                && let Some((node, _)) = others.min_by_key(|(_, tally)| tally.copies)
+                && let Some((node, _)) = others.min_by_key(|(_, it)| (it.is_shunned, it.copies))
             {
                 census.of(node).copies += 1;
                 return self.update(shard, |placement| placement.copies.push(node));
@@ -363,11 +402,11 @@ impl Leader {
             };
             let urgency = |node: &NodeId| {
                 let tally = census.0[usize::from(node.0)];
-                (tally.is_going, tally.copies)
+                (going.contains(node), tally.copies)
             };
             // A copy that is staying is not let go while one that is going must be replaced.
             let spare = placement.copies.iter().copied().filter(is_spare).max_by_key(urgency);
-            if let Some(node) = spare.filter(|node| census.of(*node).is_going || staying > full) {
+            if let Some(node) = spare.filter(|node| going.contains(node) || staying > full) {
                 census.of(node).copies -= 1;
                 self.plans.retiring_since.insert(shard, self.next_revision());
                 self.update(shard, |placement| placement.retiring = Some(node));

@@ -13,7 +13,7 @@ use crate::admin::serves;
 /// A disk slower than this is worth an operator's attention.
 const NOTABLE_STALL: Duration = Duration::from_secs(1);
 /// A copy further behind than this is not counted as a full one.
-const NOTABLE_LAG_BYTES: u64 = 16 << 20;
+pub(super) const NOTABLE_LAG_BYTES: u64 = 16 << 20;
 /// How many shards an answer to `GetHealth` describes.
 const MAX_TROUBLED_SHARDS: usize = 16;
 
@@ -105,7 +105,7 @@ impl Leader {
         if let Some(to) = self.plans.move_of(shard) {
             return Some(format!("about to move to node {to}"));
         }
-        let trouble = || state.copies.iter().find_map(copy_problem);
+        let trouble = || self.copy_problems(shard, &state.copies);
         if state.stalled_for > NOTABLE_STALL {
             let why = trouble()
                 .unwrap_or_else(|| format!("the disk of node {} is slow", placement.owner));
@@ -132,9 +132,21 @@ impl Leader {
         let (good, full) =
             (state.copies.iter().filter(is_good).count(), self.view.settings.full_copies());
         (good < full).then(|| {
-            let why = trouble().unwrap_or_else(|| "a node is down".to_owned());
-            format!("{good} of {full} copies: {why}")
+            let down = placement.copies.iter().find(|&&node| !is_up(node));
+            let why = down.map(|node| format!("node {node} is down")).or_else(trouble);
+            format!("{good} of {full} copies: {}", why.unwrap_or("one is being added".to_owned()))
         })
+    }
+
+    /// What is wrong with each copy, and whether the operator has to do something about it.
+    fn copy_problems(&self, shard: ShardId, copies: &[CopyStatus]) -> Option<String> {
+        let mut problems: Vec<_> = copies.iter().filter_map(copy_problem).collect();
+        let placed = &self.view.layout.shards[shard.index()].copies;
+        let sound = placed.iter().filter(|&&node| !self.ailments.is_condemned(shard, node)).count();
+        if !problems.is_empty() && sound < placed.len().min(self.view.settings.full_copies()) {
+            problems.push("no other node can take the copy, so mend the disk or add a node".into());
+        }
+        (!problems.is_empty()).then(|| problems.join("; "))
     }
 }
 

@@ -1,9 +1,13 @@
 //! Disks that go bad under a running node, and stay bad for longer than a random run lasts.
 
-use tidemark_dpr::probe;
+use std::time::Duration;
 
-use super::{cluster, play};
-use crate::sim::run::{finish, settle};
+use tidemark_dpr::{NodeId, probe};
+use tidemark_wire::ClusterStatus;
+
+use super::{cluster, cluster_with, play};
+use crate::sim::run::{await_health, finish, settle};
+use crate::sim::world::World;
 
 /// An idle cluster's disks are harmed one after another, and at last it loses power.
 fn rot(seed: u64, nodes: usize, copies: usize) -> Result<(), String> {
@@ -26,4 +30,72 @@ fn files_that_rot_under_an_idle_cluster_are_replaced_before_they_are_needed() {
             |seed| probe::observe(Some("never scrub"), || rot(seed, nodes, copies).is_err()).0;
         assert!(!cfg!(debug_assertions) || (0..500).any(is_lost), "the story needs no scrub");
     }
+}
+
+fn status(world: &World) -> &ClusterStatus {
+    &world.env.status.as_ref().unwrap().1
+}
+
+fn copies_on(world: &World, host: usize) -> usize {
+    let copies = status(world).shards.iter().flat_map(|shard| &shard.placement.copies);
+    copies.filter(|&&node| node == NodeId(host as u16)).count()
+}
+
+#[test]
+fn a_disk_that_stays_full_or_frozen_loses_its_copies_and_shards_with_no_rollback() {
+    for seed in 0..8 {
+        let (world, host) = (&mut cluster(seed, 4, 2, 1), seed as usize / 2);
+        assert!(copies_on(world, host) > 0);
+        let machine = &mut world.env.machines[host];
+        match seed % 2 {
+            0 => machine.disk.set_full(true),
+            _ => machine.disk_stalled_until = world.env.now + Duration::from_secs(25),
+        }
+        play(world, 20_000);
+        assert!(status(world).healthy && copies_on(world, host) == 0, "seed {seed}");
+        world.env.machines[host].disk.heal();
+        finish(world).unwrap();
+    }
+}
+
+#[test]
+fn a_node_whose_disk_stays_full_is_tried_ever_less_often_and_is_used_again_once_mended() {
+    let world = &mut cluster_with(0, 4, 2, 1, |shape| {
+        (shape.settings.shards, shape.settings.lease) = (8, Duration::from_millis(200));
+        (shape.max_think_us, shape.roaming) = (400_000, 8);
+        (shape.max_latency_us, shape.max_store_us) = (1000, 400);
+    });
+    world.env.machines[1].disk.set_full(true);
+    let (mut tried_at_s, mut had_copies) = (Vec::new(), true);
+    for second in 0..100 {
+        play(world, 1000);
+        let has_copies = copies_on(world, 1) > 0;
+        tried_at_s.extend((has_copies && !had_copies).then_some(second));
+        had_copies = has_copies;
+    }
+    let [first, second, third] = tried_at_s[..] else { panic!("tried at {tried_at_s:?}") };
+    assert!(third - second > (second - first) * 3 / 2, "tried at {tried_at_s:?}");
+
+    world.env.machines[1].disk.heal();
+    settle(world).unwrap();
+    play(world, 90_000);
+    assert!(status(world).shards.iter().any(|shard| shard.placement.owner == NodeId(1)));
+    finish(world).unwrap();
+}
+
+#[test]
+fn with_no_node_to_spare_the_status_says_why_a_copy_is_missing_and_a_new_node_takes_it() {
+    let world = &mut cluster(0, 3, 2, 1);
+    world.env.machines[2].disk.set_full(true);
+    play(world, 12_000);
+    for shard in &status(world).shards {
+        let problem = shard.problem.as_ref().unwrap();
+        let parts = ["2 of 3 copies: node 2 failed", "free some space", "add a node"];
+        assert!(parts.iter().all(|part| problem.contains(part)), "{problem}");
+    }
+    world.env.nodes += 1;
+    world.boot(3);
+    await_health(world).unwrap();
+    world.env.machines[2].disk.heal();
+    finish(world).unwrap();
 }
