@@ -123,6 +123,13 @@ impl Work {
     }
 }
 
+/// The last blocks before a position, oldest first, for a new owner to give to copies that lack them.
+#[derive(Default)]
+pub struct Recent {
+    pub(crate) base: Position,
+    pub(crate) blocks: Vec<Vec<u8>>,
+}
+
 /// Bytes with the hash that the owner took of them. It goes with them to the disk and back.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Payload {

@@ -26,7 +26,7 @@ pub use format::Footprint;
 pub use fs::{
     DiskFs, DiskImage, DiskVolume, Fs, MemDisk, ReadFile, SECTOR_BYTES, Volume, WriteFile,
 };
-pub use job::{Ack, Job};
+pub use job::{Ack, Job, Recent};
 pub use replica::{LoadError, Replica};
 pub use spool::{Shelf, Spool, SpoolId, SpoolLimits, Tidying};
 pub use writer::{CopyState, CopyStatus, Limits, SnapshotPhase, Writer};

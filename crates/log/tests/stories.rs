@@ -4,7 +4,7 @@ mod common;
 
 use common::{DIR, Rig, load, recover, replica};
 use tidemark_dpr::{NodeId, Position, Tenure};
-use tidemark_log::{CopyState, Job, Limits, LoadError, MemDisk, SnapshotPhase};
+use tidemark_log::{CopyState, Job, Limits, LoadError, MemDisk, SnapshotPhase, Writer};
 
 const SMALL: Limits = Limits {
     retained_bytes: 64 << 10,
@@ -446,4 +446,26 @@ fn a_copy_that_is_left_behind_again_and_again_is_called_slow_until_a_refill_work
     assert!(matches!(rig.state(2), CopyState::Failed(why) if why.contains("slower than")));
     rig.snapshot(&["all"]);
     assert_eq!(rig.state(2), CopyState::Current);
+}
+
+#[test]
+fn a_new_owner_sends_a_copy_the_recent_blocks_that_it_lacks_and_refills_one_further_behind() {
+    for (recent_blocks, is_refilled) in [(3, false), (2, false), (1, true)] {
+        let (mut rig, [_, _, disk]) = Rig::in_memory(2);
+        rig.commit("a");
+        rig.stalled = Some(2);
+        let [_, c] = ["b", "c"].map(|text| rig.commit(text));
+        rig.write("undone");
+        rig.inboxes[2].clear();
+        rig.stalled = None;
+
+        let footprint = rig.replicas[0].load(c, &mut |_| Ok(())).unwrap();
+        let recent = rig.replicas[0].recent(c, recent_blocks * 4096);
+        rig.writer = Writer::new(Tenure(2), c, footprint, 2).with_recent(recent);
+        rig.writer.set_copies(&[0, 1, 2].map(NodeId), rig.now);
+        rig.pump();
+        let d = rig.commit("d");
+        assert_eq!(rig.writer.needs_refill(), is_refilled);
+        assert!(is_refilled || recover(&disk, d).unwrap() == ["a", "b", "c", "d"]);
+    }
 }

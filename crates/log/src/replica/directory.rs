@@ -13,10 +13,10 @@ use super::index::{Contents, IN_SPOOL, Index, Route, Span};
 use super::spooling::Markers;
 use crate::format::{
     FORMAT_VERSION, FileHeader, FileKind, FileName, Footprint, Identity, Kind, Record, Records,
-    Salt,
+    Salt, padded,
 };
 use crate::fs::Fs;
-use crate::job::Payload;
+use crate::job::{Payload, Recent};
 use crate::spool::SpoolId;
 
 type Result<T> = std::result::Result<T, LoadError>;
@@ -234,6 +234,22 @@ impl Directory {
         self.sweep()?;
         self.append_blocks(&[])?;
         Ok(self.index.footprint(route))
+    }
+
+    pub fn recent(&mut self, target: Position, mut bytes: u64) -> Option<Recent> {
+        let mut blocks = self.index.route(target).ok()?.blocks;
+        let fitting = blocks
+            .iter()
+            .rev()
+            .map_while(|place| bytes.checked_sub(padded(place.block.len)).map(|left| bytes = left));
+        blocks.drain(..blocks.len() - fitting.count());
+        let mut recent = Recent { base: blocks.first()?.block.position, blocks: Vec::new() };
+        let route = Route { snapshot: None, blocks, floor: recent.base };
+        let mut keep = |block: &[u8]| {
+            recent.blocks.push(block.to_vec());
+            Ok(())
+        };
+        self.replay(&route, &mut keep).ok().map(|()| recent)
     }
 
     pub fn discard(&mut self) -> Result<()> {

@@ -23,7 +23,7 @@ pub(crate) use self::files::Appender;
 use self::index::Span;
 use crate::format::{Footprint, Identity, Kind, Record, digest};
 use crate::fs::Fs;
-use crate::job::{Ack, Job, Payload, Reach, Reply, StreamId, Work};
+use crate::job::{Ack, Job, Payload, Reach, Recent, Reply, StreamId, Work};
 
 /// One copy of a shard's log and snapshots. Only one may use a directory at a time.
 pub struct Replica {
@@ -116,6 +116,12 @@ impl Replica {
     ) -> Result<Footprint, LoadError> {
         self.close();
         self.directory.load(target, apply)
+    }
+
+    /// Reads the blocks that end at `loaded`, as many as fit in `bytes`. They only save a refill,
+    /// so after an error there are none.
+    pub fn recent(&mut self, loaded: Position, bytes: u64) -> Recent {
+        self.directory.recent(loaded, bytes).unwrap_or_default()
     }
 
     /// Deletes the copy, unless its files are another cluster's.

@@ -19,7 +19,7 @@ pub use self::copy::{CopyState, CopyStatus};
 use self::stream::Stream;
 use self::tail::Tail;
 use crate::format::{Footprint, padded};
-use crate::job::{Ack, Job, Payload, StreamId};
+use crate::job::{Ack, Job, Payload, Recent, StreamId};
 
 /// A copy that holds up a snapshot, and acknowledges nothing for this long, is left out of it.
 const SNAPSHOT_PATIENCE: Duration = Duration::from_secs(1);
@@ -111,6 +111,19 @@ impl Writer {
     #[must_use]
     pub fn with_limits(self, limits: Limits) -> Self {
         Self { limits, ..self }
+    }
+
+    /// Starts with the blocks before the committed position in hand, just as if this writer had
+    /// made and committed them. A copy that lacks only some of these then needs no refill.
+    #[must_use]
+    pub fn with_recent(mut self, recent: Recent) -> Self {
+        let mut tail = Tail::new(recent.base);
+        recent.blocks.into_iter().for_each(|block| tail.push(block));
+        if tail.tip() == self.committed() {
+            tail.commit(tail.tip());
+            self.tail = tail;
+        }
+        self
     }
 
     /// Sets the nodes that keep a copy. Those that already did are not disturbed.

@@ -291,7 +291,9 @@ impl World {
             return self.count("failed load");
         };
         self.tenure = self.tenure.next();
-        let mut writer = Writer::new(self.tenure, self.committed, footprint, self.needed);
+        let recent = self.nodes[index].replica.recent(self.committed, index as u64 * 20_000);
+        let mut writer =
+            Writer::new(self.tenure, self.committed, footprint, self.needed).with_recent(recent);
         writer.set_copies(&self.copies, self.now);
         let owner = Owner::new(writer.with_limits(LIMITS), history);
         self.deposed = Some(std::mem::replace(&mut self.owner, owner));

@@ -2,7 +2,7 @@
 
 use tidemark_dpr::probe::reached;
 use tidemark_dpr::{Position, Receipts, ShardId, Tenure};
-use tidemark_log::{Ack, Footprint, Fs, Job, Replica, Shelf, Spool};
+use tidemark_log::{Ack, Footprint, Fs, Job, Recent, Replica, Shelf, Spool};
 use tidemark_store::Store;
 use tidemark_wire::{Link, Revision};
 
@@ -22,6 +22,8 @@ pub(super) enum Work {
         tenure: Tenure,
         position: Position,
         seed: u64,
+        /// How much of the end of the log to hand over as well.
+        recent_bytes: u64,
     },
     /// Loads a committed position from files that another worker owns, ready for a `Load`.
     Rehearse {
@@ -67,6 +69,7 @@ pub(super) struct Recovered {
     pub store: Store,
     pub receipts: Receipts,
     pub footprint: Footprint,
+    pub recent: Recent,
 }
 
 pub struct ShardDisk {
@@ -127,10 +130,13 @@ impl ShardDisk {
                     }
                     done.push(DiskDone(Done::Acks { origin, acks: replica.run(jobs) }));
                 }
-                Work::Load { tenure, position, seed } => {
+                Work::Load { tenure, position, seed, recent_bytes } => {
                     let finished =
                         rehearsed.and_then(|(base, it)| it.finish(replica, base, position));
-                    let result = finished.map_or_else(|| recover(replica, position, seed), Ok);
+                    let mut result = finished.map_or_else(|| recover(replica, position, seed), Ok);
+                    if let Ok(recovered) = &mut result {
+                        recovered.recent = replica.recent(position, recent_bytes);
+                    }
                     done.push(DiskDone(Done::Load { tenure, result }));
                 }
                 Work::Rehearse { position, seed } => {
@@ -184,7 +190,7 @@ impl Recovered {
     fn new(seed: u64) -> Box<Recovered> {
         let (store, receipts, footprint) =
             (Store::new(seed), Receipts::default(), Footprint::default());
-        Box::new(Recovered { store, receipts, footprint })
+        Box::new(Recovered { store, receipts, footprint, recent: Recent::default() })
     }
 
     fn apply(&mut self, payload: &[u8]) -> Result<(), String> {

@@ -13,6 +13,8 @@ use super::shard::{Duty, Retiring, Shard};
 
 /// How long to wait before trying an unloadable shard again. Its disk may have been put right.
 const RELOAD_AFTER: Duration = Duration::from_secs(1);
+/// A copy that lacks no more than this of what a new owner has loaded is sent only what it lacks.
+const RECENT_BYTES: u64 = 4 << 20;
 
 /// A shard that this worker has been given, and does not have in memory.
 pub(super) struct Load {
@@ -121,7 +123,10 @@ impl Worker {
         for (&shard, load) in &mut self.loads {
             if load.start_at.take_if(|at| *at <= now).is_some() {
                 let seed = self.config.seed_for(shard);
-                let work = Work::Load { tenure: load.tenure, position: load.position, seed };
+                let has_peers = view.layout.shards[shard.index()].copies.len() > 1;
+                let recent_bytes = if has_peers { RECENT_BYTES } else { 0 };
+                let Load { tenure, position, .. } = *load;
+                let work = Work::Load { tenure, position, seed, recent_bytes };
                 self.disk.push_back((shard, DiskTask { cluster: view.cluster, shard, work }));
                 self.copies.note_files(shard, view.revision);
             }
@@ -140,12 +145,13 @@ impl Worker {
             return self.garbage.push(Box::new(result));
         };
         match result {
-            Ok(recovered) => {
+            Ok(mut recovered) => {
                 let versions =
                     Versions::new(id, view.settings.shards, view.frontier.cut[id], load.position);
                 let writer =
                     Writer::new(tenure, load.position, recovered.footprint, view.settings.copies)
-                        .with_limits(self.config.tuning.log);
+                        .with_limits(self.config.tuning.log)
+                        .with_recent(std::mem::take(&mut recovered.recent));
                 let mut shard = Shard::new(id, tenure, *recovered, versions, writer);
                 place(&mut shard, &view.layout.shards[id.index()], now.time);
                 self.loads.remove(&id);
