@@ -26,10 +26,12 @@ const MAX_DOUBLINGS: u32 = 6;
 pub(super) struct Ailments {
     copies: BTreeMap<(ShardId, NodeId), Ailment>,
     nodes: BTreeMap<NodeId, Shunning>,
+    reviewed_at: Time,
 }
 
 struct Ailment {
-    since: Time,
+    /// Added up, since every change of owner shows a sound copy as unanswered for a moment.
+    failed_for: Duration,
     seen_at: Time,
     is_condemned: bool,
 }
@@ -49,10 +51,11 @@ impl Ailments {
     }
 
     fn note(&mut self, now: Time, lease: Duration, shard: ShardId, node: NodeId) {
-        let fresh = Ailment { since: now, seen_at: now, is_condemned: false };
+        let fresh = Ailment { failed_for: Duration::ZERO, seen_at: now, is_condemned: false };
         let ailment = self.copies.entry((shard, node)).or_insert(fresh);
         ailment.seen_at = now;
-        if now - ailment.since < lease * PATIENCE {
+        ailment.failed_for += (now - self.reviewed_at).min(lease);
+        if ailment.failed_for < lease * PATIENCE {
             return;
         }
         if !std::mem::replace(&mut ailment.is_condemned, true) {
@@ -98,5 +101,6 @@ impl Leader {
                 }
             }
         }
+        self.ailments.reviewed_at = now;
     }
 }

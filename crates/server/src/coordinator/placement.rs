@@ -64,7 +64,7 @@ struct Tally {
     is_willing: bool,
     /// It is draining, or has been away for long.
     is_going: bool,
-    /// Its disk has lately failed a copy, and there are nodes whose disks have not.
+    /// Its disk has lately failed a copy, and no drain has to make do with it.
     is_shunned: bool,
 }
 
@@ -187,7 +187,7 @@ impl Leader {
                         && self.roster.has_sat_out(now, worker, penalty_times)
                 });
         }
-        if census.willing().any(|(node, _)| !self.ailments.is_shunned(now, node)) {
+        if !is_draining || census.willing().any(|(node, _)| !self.ailments.is_shunned(now, node)) {
             for &node in layout.nodes.keys() {
                 census.of(node).is_shunned = self.ailments.is_shunned(now, node);
             }
@@ -339,10 +339,11 @@ impl Leader {
         if !self.ailments.is_condemned(shard, placement.owner) || placement.retiring.is_some() {
             return;
         }
-        let sound = || census.takers().filter(|(node, _)| placement.copies.contains(node));
+        let is_sound =
+            |node| placement.copies.contains(&node) && !self.ailments.is_condemned(shard, node);
+        let sound = || census.takers().filter(|&(node, _)| is_sound(node));
         if sound().count() >= self.view.settings.full_copies()
             && let Some((to, _)) = sound().min_by_key(|(_, tally)| tally.owned)
-            && to != placement.owner
         {
             reached("coordinator: moves a shard off a bad disk");
             census.of(placement.owner).owned -= 1;
@@ -372,7 +373,9 @@ impl Leader {
             let others = census.willing().filter(|(node, _)| !placement.copies.contains(node));
             // One bad disk is not traded for another, but it may stand in for a lost node.
             let is_node_going = going.iter().any(|node| census.0[usize::from(node.0)].is_going);
-            let others = others.filter(|(_, tally)| !tally.is_shunned || is_node_going);
+            let others = others.filter(|&(node, tally)| {
+                (!tally.is_shunned || is_node_going) && !self.ailments.is_condemned(shard, node)
+            });
             if self.roster.is_up(now, &self.view.layout, self.view.layout.owner(shard))
                 && let Some((node, _)) = others.min_by_key(|(_, it)| (it.is_shunned, it.copies))
             {

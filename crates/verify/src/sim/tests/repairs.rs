@@ -44,7 +44,8 @@ fn copies_on(world: &World, host: usize) -> usize {
 #[test]
 fn a_disk_that_stays_full_or_frozen_loses_its_copies_and_shards_with_no_rollback() {
     for seed in 0..8 {
-        let (world, host) = (&mut cluster(seed, 4, 2, 1), seed as usize / 2);
+        // The coordinators share a store, since an embedded one would freeze with node 0's disk.
+        let (world, host) = (&mut cluster(seed, 4, 2, 3), seed as usize / 2);
         assert!(copies_on(world, host) > 0);
         let machine = &mut world.env.machines[host];
         match seed % 2 {
@@ -52,7 +53,7 @@ fn a_disk_that_stays_full_or_frozen_loses_its_copies_and_shards_with_no_rollback
             _ => machine.disk_stalled_until = world.env.now + Duration::from_secs(25),
         }
         play(world, 20_000);
-        assert!(status(world).healthy && copies_on(world, host) == 0, "seed {seed}");
+        assert!(status(world).healthy && copies_on(world, host) == 0, "{:?}", status(world));
         world.env.machines[host].disk.heal();
         finish(world).unwrap();
     }
