@@ -40,8 +40,8 @@ fn main() -> Result<(), Box<dyn Error>> {
     }
 
     let start = Instant::now();
-    let load = |shard| open(&dir, shard).load(tips[shard as usize], &mut |_| Ok(())).map(drop);
-    in_parallel(replicas, load).into_iter().collect::<Result<(), _>>()?;
+    let load = |shard| open(&dir, shard).load_in_one_pass(tips[shard as usize], &mut |_| Ok(()));
+    in_parallel(replicas, load).into_iter().collect::<Option<Vec<_>>>().ok_or("a load failed")?;
     println!("cold load {:.0} MB/s", megabytes / start.elapsed().as_secs_f64());
     Ok((0..replicas).try_for_each(|shard| open(&dir, shard).discard())?)
 }

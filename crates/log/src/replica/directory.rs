@@ -21,6 +21,7 @@ use crate::spool::SpoolId;
 
 type Result<T> = std::result::Result<T, LoadError>;
 pub(super) type Apply<'a> = &'a mut dyn FnMut(&[u8]) -> std::result::Result<(), String>;
+type See<'a> = &'a mut dyn FnMut(FileName, &Record, &[u8]);
 
 /// A segment this large is followed by a new one.
 const SEGMENT_BYTES: u64 = 64 << 20;
@@ -63,17 +64,22 @@ impl Directory {
 
     /// Makes the index true of the disk. Files are read only if they are not the ones it knows.
     pub fn refresh(&mut self) -> Result<()> {
+        self.refresh_with(&mut |_, _, _| {})
+    }
+
+    /// The same, showing `see` each intact record of the files, if they have to be read.
+    pub fn refresh_with(&mut self, see: See<'_>) -> Result<()> {
         let listing = self.list()?;
         self.notice_lost_marker(&listing.markers);
         if self.matches(&listing) {
             return Ok(());
         }
         self.forget();
-        self.survey(&listing, Index::default())
+        self.survey(&listing, Index::default(), see)
     }
 
     /// Indexes the listed files, reading those that are not in `index` at their present size.
-    fn survey(&mut self, listing: &Listing, mut index: Index) -> Result<()> {
+    fn survey(&mut self, listing: &Listing, mut index: Index, see: See<'_>) -> Result<()> {
         self.notice_lost_marker(&listing.markers);
         index.spooled.clear();
         index.files.retain(|name, file| listing.files.get(name) == Some(&file.size));
@@ -83,7 +89,8 @@ impl Directory {
                 continue;
             }
             // An I/O error is never taken for damage: it may pass, and the file may be needed.
-            let contents = survey(self.read(name)?, size, &mut self.tenure_on_disk);
+            let see = |record: &Record, payload: &[u8]| see(name, record, payload);
+            let contents = survey(self.read(name)?, size, &mut self.tenure_on_disk, see);
             index.files.insert(name, contents.map_err(|error| self.unreadable(name, error))?);
         }
         if !listing.files.is_empty() || !listing.markers.is_empty() {
@@ -207,7 +214,7 @@ impl Directory {
         // The files that were being written may have been read in the middle of a write.
         let newest = known.files.keys().rfind(|name| name.kind == FileKind::Segment).copied();
         known.files.retain(|&name, file| Some(name) != newest && file.extent().is_some());
-        self.survey(&listing, known)?;
+        self.survey(&listing, known, &mut |_, _, _| {})?;
         let no_route = |stranded| self.no_route(target, stranded);
         let whole = self.index.route(target).map_err(no_route)?;
         let blocks = self.index.path(base, target).map_err(no_route)?;
@@ -229,7 +236,7 @@ impl Directory {
         Ok(route)
     }
 
-    fn take_over(&mut self, route: &Route) -> Result<Footprint> {
+    pub fn take_over(&mut self, route: &Route) -> Result<Footprint> {
         self.segment = None;
         self.sweep()?;
         self.append_blocks(&[])?;
@@ -272,7 +279,7 @@ impl Directory {
         self.fs.remove_dir().map_err(|error| self.unwritable("", error))
     }
 
-    fn replay(&mut self, route: &Route, apply: Apply<'_>) -> Result<()> {
+    pub fn replay(&mut self, route: &Route, apply: Apply<'_>) -> Result<()> {
         if let Some((name, span)) = route.snapshot {
             reached("log: a shard loads from a snapshot");
             self.replay_snapshot(name, span, apply)?;

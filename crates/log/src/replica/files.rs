@@ -88,12 +88,19 @@ impl SnapshotCheck {
     }
 }
 
-/// Verifies a whole file, and raises `tenure` to the highest that wrote to it.
-pub(super) fn survey(mut records: Records, size: u64, tenure: &mut Tenure) -> io::Result<Contents> {
+/// Verifies a whole file, and raises `tenure` to the highest that wrote to it. Each intact record
+/// is shown to `see`.
+pub(super) fn survey(
+    mut records: Records,
+    size: u64,
+    tenure: &mut Tenure,
+    mut see: impl FnMut(&Record, &[u8]),
+) -> io::Result<Contents> {
     let mut blocks = Vec::new();
     let mut snapshot = SnapshotCheck::default();
     while let Some((at, record)) = records.next()? {
         *tenure = record.tenure.max(*tenure);
+        see(&record, records.payload());
         if record.kind != Kind::Block {
             snapshot.accept(&record, records.payload());
         } else if record.position.offset.checked_add(record.len) > Some(record.position.offset) {

@@ -8,6 +8,7 @@ mod directory;
 mod error;
 mod files;
 mod index;
+mod one_pass;
 mod rehearsal;
 mod scrub;
 mod spooling;

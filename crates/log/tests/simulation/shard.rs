@@ -21,10 +21,9 @@ impl History {
     /// Loads `target`, and panics unless what comes is exactly this history's state there.
     pub fn load(&self, replica: &mut Replica, target: Position) -> Result<Footprint, LoadError> {
         let mut payloads = Vec::new();
-        let footprint = replica.load(target, &mut |payload| {
-            payloads.push(payload.to_vec());
-            Ok(())
-        })?;
+        let attempt = replica.load_in_one_pass(target, &mut keep(&mut payloads));
+        let footprint =
+            attempt.map_or_else(|| replica.load(target, &mut keep(&mut payloads)), Ok)?;
         let expected: Vec<_> = self.up_to(target).iter().map(|(_, block)| block.clone()).collect();
         let chunks = payloads.iter().take_while(|payload| payload[0] == CHUNK).count();
         assert!(chunks == 0 || chunks == KEYS, "loaded part of a snapshot");
@@ -32,6 +31,15 @@ impl History {
         assert!(chunks > 0 || payloads.len() == expected.len(), "skipped blocks");
         assert!(state(payloads.iter()) == state(expected.iter()), "loaded the wrong state");
         Ok(footprint)
+    }
+}
+
+/// Starts `payloads` afresh.
+fn keep(payloads: &mut Vec<Vec<u8>>) -> impl FnMut(&[u8]) -> Result<(), String> {
+    payloads.clear();
+    |payload| {
+        payloads.push(payload.to_vec());
+        Ok(())
     }
 }
 

@@ -215,6 +215,11 @@ impl Recovered {
 
 fn recover(replica: &mut Replica, position: Position, seed: u64) -> Result<Box<Recovered>, String> {
     let mut recovered = Recovered::new(seed);
+    if let Some(footprint) = replica.load_in_one_pass(position, &mut |it| recovered.apply(it)) {
+        recovered.footprint = footprint;
+        return Ok(recovered);
+    }
+    recovered = Recovered::new(seed);
     let footprint = replica.load(position, &mut |payload| recovered.apply(payload));
     recovered.footprint = footprint.map_err(|error| error.to_string())?;
     Ok(recovered)
