@@ -5,9 +5,9 @@ contract would be in all three. So someone who had read only the documents wrote
 
 **Options** (argued). Registers with a search for a linearization would have repeated [27](27-the-history-checker.md). Lists
 that only grow need no search: the final list is the order, and each reply says how much of it was seen. That is exact and
-short enough to audit. It cannot test the undo of an overwrite, which the other checker does.
+short enough to audit. It cannot test the undo of an overwrite, so each transaction now also swaps its name into a string.
 
-**Result.** No history broke one of the six promises. [guarantees.md](../docs/guarantees.md) has the figures. Both bugs were
+**Result, on one machine.** No history broke one of the six promises. [guarantees.md](../docs/guarantees.md) has the figures. Both bugs were
 found on idle clusters, where the checks under load had not looked.
 
 1. **An idle copy never noticed that its files were deleted.** Kill a node, let the supervisor restart it, delete its
@@ -31,6 +31,27 @@ workers than nodes, which `up` refuses. The last two are safe, and are now in th
 the cut brought it back: the saved image held the 994 MB file and no free block. The fault had never ended, and the status
 was right. That run's history was not checked. The deletion is now synced, and the whole check was repeated with the same
 seed and limits. It did show that a node whose disk stays full leaves the cluster unhealthy, even with a fourth node to spare.
+
+## On several machines
+
+**Options** (argued). A runner that logs in to each machine would tie the check to one way of cutting power and networks. So
+`machines.py` only records, and is told by two signals when faults begin and end. All its clients are on one machine, so that
+real-time order needs only one clock, and the servers' clocks are free to be wrong.
+
+Listing the promises again showed what had no check: clocks that disagree, service while a machine is away, drains and new nodes
+without a rollback, a backup as a cut, a `WAIT` that returns early, a loss told twice, secrets, and a restart on a disk that is
+still full. All now have one, and all held. One new rule was wrong: it paused the coordinator and wanted `/live` to stay 200 on
+that same node, whose processes were then not all running. It now wants a failure there, and 200 on the other nodes.
+
+**A third bug, on one machine.** The fault that kills a node and then deletes its directory, which had passed many times, lost
+committed data in the shape with five nodes (commit 7c053c5). The deletion raced with the restart, on two nodes in turn. Each copy
+of shard 9 had already been opened and found good, and was left with only its newest log file. Syncs to that file went on working,
+and only an *idle* copy lists its directory, so the status was `healthy` each time. When the owner's disk went, no copy could be read.
+The scrub is too slow to be a defence: it visits one shard of a worker every two seconds.
+
+My first two attempts to repeat it passed, because they left the owner's files whole until it had restarted. With the owner last, and
+emptied while it is down, it failed on each build tried, fab54e7 too:
+`outside/run.py letter --faults a_busy_copy`.
 
 ## Three fault tests that their authors had changed
 
