@@ -3,6 +3,7 @@
 use std::cell::Cell;
 
 use tidemark_dpr::WallTime;
+use tidemark_dpr::probe::planted;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::changes::Changes;
@@ -58,7 +59,7 @@ impl<'s> Db<'s> {
     #[inline(always)]
     pub fn key<'k>(&mut self, name: &'k [u8]) -> Key<'k> {
         let key = self.table().key(name);
-        if self.alarm_is_due() {
+        if self.alarm_is_due() && !planted("read a key past its deadline") {
             self.delete_if_expired(key);
         }
         key
@@ -209,7 +210,10 @@ impl<'s> Db<'s> {
                 self.keyspace.reset_alarm(hash, place);
             } else {
                 entry.key().clone_into(&mut name);
-                self.write(Key { name: &name, hash }, Effect::Delete);
+                let mut unlogged =
+                    planted("expire a key without logging it").then(Changes::default);
+                let changes = unlogged.as_mut().unwrap_or(self.changes);
+                changes.make(self.keyspace, Key { name: &name, hash }, Effect::Delete);
             }
         }
     }

@@ -140,7 +140,9 @@ impl<T> Core<T> {
         }
         lane.in_flight -= 1;
         // A full shard says nothing of an earlier attempt, which may have run or may yet.
-        if outcome == Outcome::Busy || (outcome == Outcome::OutOfMemory && run.is_doubtful()) {
+        let is_full =
+            outcome == Outcome::OutOfMemory && !planted("believe OOM of a doubtful request");
+        if outcome == Outcome::Busy || (is_full && run.is_doubtful()) {
             *place = Place::InLane;
             self.lane_chains.push(lane.queue(true), key);
             if let Some(pause) = lane.refused() {

@@ -1,6 +1,7 @@
 //! Data commands on a connection's own session, alone, pipelined, or in a transaction.
 
 use tidemark_client::{Answer, Call, Failure, Mode};
+use tidemark_dpr::probe::planted;
 use tidemark_dpr::{Session, ShardId};
 use tidemark_store::{Command, Route, encode_command, shard_of};
 use tidemark_wire::{MAX_REQUEST_BYTES, View};
@@ -206,6 +207,7 @@ impl Conversation {
         let command = transaction.encode(turn.scratch)?;
         let (route, may_grow) = (command.route()?, command.may_grow());
         let shard = shard_for(route, turn.view()).expect("checked as each was queued");
-        Ok(Step::Run(Run { shard, operations: 1, limit: 1, may_grow }))
+        let operations = if planted("count a transaction twice") { 2 } else { 1 };
+        Ok(Step::Run(Run { shard, operations, limit: 1, may_grow }))
     }
 }

@@ -165,6 +165,8 @@ impl Conversation {
     ) -> Result<Step, Refusal> {
         let too_late = if is_retry { Refusal::InDoubt } else { Refusal::NotRun };
         if let Some(outcome) = turn.without_view(too_late) {
+            // A refusal ends the transaction too, or the connection's next user would be inside it.
+            self.transaction.take_if(|_| outcome.is_err());
             return outcome;
         }
         let transaction = self.transaction.take();

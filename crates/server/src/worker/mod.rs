@@ -235,6 +235,11 @@ impl Worker {
         self.requests
     }
 
+    /// Replaces [`Tuning::max_memory_bytes`], from the next chores on.
+    pub fn limit_memory(&mut self, bytes: Option<usize>) {
+        self.config.tuning.max_memory_bytes = bytes;
+    }
+
     /// Something to drop on another thread.
     pub fn take_garbage(&mut self) -> Option<Box<dyn Send>> {
         self.garbage.pop()

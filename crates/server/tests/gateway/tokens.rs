@@ -159,3 +159,15 @@ fn a_token_idle_past_the_ttl_is_refused() {
         assert_starts(rig.say(id, &format!("SESSION {command}")), "-BADTOKEN");
     }
 }
+
+#[test]
+fn a_tokens_transaction_ends_even_if_the_gateway_has_no_view_to_run_it_by() {
+    for (verb, error) in [("DO", "-TRYAGAIN"), ("RETRY", "-INDOUBT")] {
+        let mut rig = Rig::without_view(None);
+        let id = rig.connect();
+        rig.say(id, &format!("MULTI; INCR a; SESSION {verb} token EXEC"));
+        rig.pass_ms(OP_TIMEOUT_MS);
+        assert_starts(rig.hear(id), error);
+        assert_eq!(rig.say(id, "MULTI"), "+OK");
+    }
+}

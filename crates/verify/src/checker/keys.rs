@@ -3,8 +3,14 @@
 //!
 //! It is Wing and Gong's search, remembering dead ends as Lowe does. A key has at most 32
 //! operations, so a set of them is one word, and their replies leave few choices.
+//!
+//! An expiry is a write that nobody sent. It is put just before the first reply that shows it, so a
+//! key that has been seen gone can never be seen again, whatever the clocks do.
+
+use std::time::Duration;
 
 use hashbrown::HashSet;
+use tidemark_dpr::Time;
 
 use super::survival::times_applied;
 use super::{Checker, Fate, KeyOps, Op, OpIndex, Proof, Rule};
@@ -18,7 +24,13 @@ impl Checker<'_> {
         let matters = |op: &Op| op.action.is_write() || op.answer.is_some();
         let ops = key.ops.iter().map(|&index| self.op(index));
         let ops = ops.filter(|op| matches!(op.fate, Fate::Survived(_)) && matters(op)).collect();
-        let mut search = Search::new(ops, self.history.workload.kind(key.key), key.last);
+        let history = self.history;
+        let mut search = Search::new(ops, history.workload.kind(key.key), key.last);
+        search.lifetime = history.workload.ttl(key.key).map(|ttl| Lifetime {
+            shortest: ttl.saturating_sub(history.clock_error),
+            longest: ttl.saturating_add(history.clock_error),
+            read_between: history.read_between,
+        });
         if search.extend(0, 0, None) {
             return;
         }
@@ -80,6 +92,14 @@ fn marks_seen_by(op: Op) -> Option<i64> {
 /// A list's length, a wallet's balance, or a register's value. A missing key is zero.
 type State = i64;
 
+/// How long after a write its key may go, and must have gone.
+#[derive(Clone, Copy)]
+struct Lifetime {
+    shortest: Duration,
+    longest: Duration,
+    read_between: (Time, Time),
+}
+
 struct Search<'a> {
     /// In the order of their indices, which is each session's own.
     ops: Vec<Op>,
@@ -87,6 +107,7 @@ struct Search<'a> {
     before: Vec<u32>,
     kind: Kind,
     last: &'a [Value],
+    lifetime: Option<Lifetime>,
     dead_ends: HashSet<(u32, State)>,
     /// The largest set that could be ordered, and its last write.
     furthest: (u32, Option<usize>),
@@ -109,7 +130,8 @@ impl<'a> Search<'a> {
         let before = |b| all.clone().fold(0, |set, a| set | u32::from(must_precede(a, b)) << a);
         let before = all.clone().map(before).collect();
         let dead_ends = HashSet::new();
-        Search { ops, before, kind, last, dead_ends, furthest: (0, None), furthest_state: 0 }
+        let (lifetime, furthest) = (None, (0, None));
+        Search { ops, before, kind, last, lifetime, dead_ends, furthest, furthest_state: 0 }
     }
 
     fn ready(&self, done: u32) -> impl Iterator<Item = usize> + '_ {
@@ -146,7 +168,19 @@ impl<'a> Search<'a> {
         false
     }
 
+    /// The state as a reader found it, who asked and was answered at these times. It has expired
+    /// if it must have, or if it may have and the reader saw nothing.
+    fn aged(&self, state: State, (sent, replied): (Time, Time), saw_nothing: bool) -> State {
+        let Some(lifetime) = self.lifetime else { return state };
+        let Some(write) = self.ops.iter().find(|op| op.id.value() == state) else { return state };
+        let may_be_gone = replied >= write.sent + lifetime.shortest;
+        let must_be_gone = write.answer.is_some_and(|(at, _)| sent > at + lifetime.longest);
+        if must_be_gone || (may_be_gone && saw_nothing) { 0 } else { state }
+    }
+
     fn is_final(&self, state: State) -> bool {
+        let aged = |it: Lifetime| self.aged(state, it.read_between, self.last.is_empty());
+        let state = self.lifetime.map_or(state, aged);
         match (self.kind, self.last) {
             (Kind::List, list) => list.len() as State == state,
             (_, []) => state == 0,
@@ -157,6 +191,8 @@ impl<'a> Search<'a> {
     /// The state after operation `n`, if from `state` it would have done what it did.
     fn apply(&self, n: usize, state: State) -> Option<State> {
         let op = self.ops[n];
+        let aged = |(replied, seen)| self.aged(state, (op.sent, replied), seen == Value::Nil);
+        let state = op.answer.map_or(state, aged);
         let current = if state == 0 { Value::Nil } else { Value::Int(state) };
         let element = |at: State| self.last.get(usize::try_from(at).ok()?).copied();
         let (next, reply) = match op.action {

@@ -387,3 +387,44 @@ fn every_shard_commits_after_the_last_fault() {
         s.history.faults[0].ended = Time(u64::from(broken) << 40)
     });
 }
+
+/// Operations on a register that lives for 400 ms.
+fn on_an_expiring_key<const N: usize>(story: &mut Story, actions: [Action; N]) -> [OpId; N] {
+    story.history.workload =
+        Workload::new(1, 1).with(Extras { has_expiry: true, ..Extras::default() });
+    story.unused = (0..20_000).map(|_| story.history.workload.draw(ShardId(0))).collect();
+    loop {
+        let ops = story.on_one_key(actions);
+        let workload = &story.history.workload;
+        if workload.ttl(workload.key(ops[0])) == Some(Duration::from_millis(400)) {
+            return ops;
+        }
+    }
+}
+
+#[test]
+fn a_key_expires_neither_early_nor_late() {
+    for (seen_after_ms, is_seen) in [([390, 410], true), ([410, 390], false)] {
+        guards(Rule::LinearizableKeys, &[Token], |s, broken| {
+            let [set, get] = on_an_expiring_key(s, [Set, Get]);
+            s.run(0, set, Value::Ok);
+            s.sleep(seen_after_ms[usize::from(broken)]);
+            s.run(0, get, if is_seen { Int(set.value()) } else { Nil });
+            s.commit(0, 2);
+            s.ends_with(set, &[]);
+        });
+    }
+}
+
+#[test]
+fn a_key_once_seen_gone_stays_gone_however_wrong_the_clocks() {
+    guards(Rule::LinearizableKeys, &[Token], |s, broken| {
+        let [set, first, second] = on_an_expiring_key(s, [Set, Get, Get]);
+        s.history.clock_error = Duration::MAX;
+        s.run(0, set, Value::Ok);
+        s.run(0, first, Nil);
+        s.run(0, second, if broken { Int(set.value()) } else { Nil });
+        s.commit(0, 3);
+        s.ends_with(set, &[]);
+    });
+}

@@ -40,7 +40,7 @@ use tidemark_dpr::{Rollback, Time, WorldLine};
 use tidemark_store::Reply;
 
 pub(crate) use workload::marks_in;
-pub use workload::{Action, Key, Kind, OPS_PER_KEY, OpId, Value, Words, Workload};
+pub use workload::{Action, Extras, Key, Kind, OPS_PER_KEY, OpId, Value, Words, Workload};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct History {
@@ -52,8 +52,12 @@ pub struct History {
     pub recovery: Duration,
     /// Whether sessions may have been idle, or clocks wrong, by more than the session TTL.
     pub may_expire: bool,
+    /// The most by which workers' wall clocks differ, from each other or in the course of the run.
+    pub clock_error: Duration,
     pub sessions: Vec<SessionLog>,
     pub final_reads: Vec<FinalRead>,
+    /// When the first final read was sent, and the last answered. Only keys that expire need it.
+    pub read_between: (Time, Time),
 }
 
 impl History {
@@ -64,8 +68,10 @@ impl History {
             faults: Vec::new(),
             recovery: Duration::from_secs(5),
             may_expire: false,
+            clock_error: Duration::ZERO,
             sessions: Vec::new(),
             final_reads: Vec::new(),
+            read_between: (Time(0), Time(u64::MAX)),
         }
     }
 }

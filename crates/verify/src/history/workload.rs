@@ -8,9 +8,13 @@
 //! - A **wallet** is credited and debited. Coins are its top bits. Below them each write adds one
 //!   to two bits of its own, so a balance names the writes in it, and shows one applied twice.
 //! - A **register** is overwritten with the writer's id.
+//!
+//! With [`Extras`], some registers expire, and some keys have a *twin*. Every operation on such
+//! a key is a transaction that does the same to both, so the two replies must always agree.
 
 use std::fmt;
 use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidemark_dpr::ShardId;
@@ -25,6 +29,8 @@ const COIN: i64 = 1 << (2 * WRITES_PER_KEY);
 const HOT_KEYS: u32 = 4;
 /// The fourth goes to keys that live long enough to be in snapshots and change afterwards.
 const COLD_KEYS: u32 = 256;
+/// From less than a commit takes, to longer than any run.
+const TTLS_MS: [u64; 5] = [8, 60, 400, 2500, 30 * 86_400_000];
 
 /// The `serial`th operation drawn for a shard. No two operations of a run share one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -132,14 +138,26 @@ impl fmt::Display for Value {
     }
 }
 
-/// A command's name and arguments.
+/// A command's name and arguments. A transaction's commands follow one another, with `;` between.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Words(pub Vec<String>);
 
 impl Words {
+    /// Its commands, if it is a transaction.
+    pub fn transaction(&self) -> Option<Vec<Words>> {
+        let commands = self.0.split(|word| word == ";").map(|words| Words(words.into()));
+        Some(commands.collect::<Vec<_>>()).filter(|commands| commands.len() > 1)
+    }
+
     /// Appends the command as the native protocol carries it.
     pub fn encode(&self, out: &mut Vec<u8>) {
-        encode_command(out, &self.0.iter().map(|word| word.as_bytes()).collect::<Vec<_>>());
+        let Some(commands) = self.transaction() else {
+            return encode_command(out, &self.0.iter().map(String::as_bytes).collect::<Vec<_>>());
+        };
+        let mut encoded = vec![Vec::new(); commands.len()];
+        commands.iter().zip(&mut encoded).for_each(|(command, out)| command.encode(out));
+        let args = [&b"EXEC"[..]].into_iter().chain(encoded.iter().map(Vec::as_slice));
+        encode_command(out, &args.collect::<Vec<_>>());
     }
 }
 
@@ -149,10 +167,18 @@ impl fmt::Display for Words {
     }
 }
 
+/// What a workload has beyond single commands on keys that last.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Extras {
+    pub has_expiry: bool,
+    pub has_transactions: bool,
+}
+
 /// One run's operations. Threads may share it.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Workload {
     seed: u64,
+    extras: Extras,
     /// For each shard, a hash tag that it owns.
     tags: Vec<u32>,
     drawn: Vec<AtomicU32>,
@@ -170,7 +196,12 @@ impl Workload {
                 (tags[shard.index()], missing) = (tag, missing - 1);
             }
         }
-        Workload { seed, tags, drawn: (0..shards).map(|_| AtomicU32::new(0)).collect() }
+        let drawn = (0..shards).map(|_| AtomicU32::new(0)).collect();
+        Workload { seed, extras: Extras::default(), tags, drawn }
+    }
+
+    pub fn with(self, extras: Extras) -> Workload {
+        Workload { extras, ..self }
     }
 
     pub fn shards(&self) -> usize {
@@ -197,7 +228,31 @@ impl Workload {
     }
 
     pub fn kind(&self, key: Key) -> Kind {
-        [Kind::List, Kind::List, Kind::Wallet, Kind::Wallet, Kind::Register][self.form(key)]
+        let kinds = [Kind::List, Kind::List, Kind::Wallet, Kind::Wallet];
+        kinds.get(self.form(key)).copied().unwrap_or(Kind::Register)
+    }
+
+    /// What every write gives the key to live, if it is a register that expires.
+    pub fn ttl(&self, key: Key) -> Option<Duration> {
+        let choice = self.hash(3, key.shard, key.index) as usize % TTLS_MS.len();
+        (self.form(key) > 4).then(|| Duration::from_millis(TTLS_MS[choice]))
+    }
+
+    fn has_twin(&self, key: Key) -> bool {
+        self.extras.has_transactions && self.hash(4, key.shard, key.index).is_multiple_of(3)
+    }
+
+    /// The reply for the key itself. `None` if it has a twin, and their replies disagree.
+    pub fn untwin<'a>(&self, key: Key, reply: &'a Reply) -> Option<&'a Reply> {
+        match reply {
+            _ if !self.has_twin(key) => Some(reply),
+            Reply::Array(both) if both.len() == 2 && both[0] == both[1] => both.first(),
+            _ => None,
+        }
+    }
+
+    pub fn value(&self, op: OpId, reply: &Reply) -> Value {
+        self.untwin(self.key(op), reply).map_or(Value::Garbled, Value::from)
     }
 
     pub fn action(&self, op: OpId) -> Action {
@@ -220,6 +275,8 @@ impl Workload {
 
     pub fn command(&self, op: OpId) -> Words {
         let (key, value) = (self.key(op), op.value().to_string());
+        let ttl_ms = self.ttl(key).map(|ttl| ttl.as_millis().to_string());
+        let set: Vec<_> = ttl_ms.iter().flat_map(|ms| ["PX", ms]).collect();
         match self.action(op) {
             Action::Push => self.words("RPUSH", key, &[&value]),
             Action::Length => self.words("LLEN", key, &[]),
@@ -227,8 +284,8 @@ impl Workload {
             Action::Credit(amount) => self.words("INCRBY", key, &[&amount.to_string()]),
             Action::Debit(amount) => self.words("DEBIT", key, &[&amount.to_string()]),
             Action::Balance | Action::Get => self.words("GET", key, &[]),
-            Action::Set => self.words("SET", key, &[&value]),
-            Action::Swap => self.words("SET", key, &[&value, "GET"]),
+            Action::Set => self.words("SET", key, &[&[&value[..]], &set[..]].concat()),
+            Action::Swap => self.words("SET", key, &[&[&value, "GET"], &set[..]].concat()),
         }
     }
 
@@ -260,12 +317,19 @@ impl Workload {
             vec![name.into(), key_name]
         };
         words.extend(rest.iter().map(|&word| word.into()));
+        if self.has_twin(key) {
+            let mut twin = words.clone();
+            twin[1] += ":twin";
+            words.extend([";".into()].into_iter().chain(twin));
+        }
         Words(words)
     }
 
-    /// Two forms of key in five are lists, and the second form of wallet is in a hash.
+    /// Two forms of key are lists, and the second form of wallet is in a hash. The fifth is a
+    /// register, and any after it expire.
     fn form(&self, key: Key) -> usize {
-        (self.hash(1, key.shard, key.index) % 5) as usize
+        let forms = if self.extras.has_expiry { 7 } else { 5 };
+        (self.hash(1, key.shard, key.index) % forms) as usize
     }
 
     /// The key, and which of its operations this is. A run of serials is shuffled over a set of

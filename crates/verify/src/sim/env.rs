@@ -36,6 +36,8 @@ pub struct Machine {
     pub workers: u16,
     pub disk: MemDisk,
     pub disk_stalled_until: Time,
+    /// Until then, its workers have more data than their memory limit allows.
+    pub memory_full_until: Time,
     pub wall_offset_ms: i64,
     /// The workers that its supervisor has seen exit.
     pub dead: Vec<(WorkerId, Incarnation)>,
@@ -86,15 +88,17 @@ pub struct Env {
 impl Env {
     pub fn new(shape: Shape, mut dice: Dice) -> Env {
         let settings = &shape.settings;
-        let mut history =
-            History::new(Workload::new(dice.bits() >> 56, settings.shards), settings.max_loss);
+        let workload = Workload::new(dice.bits() >> 56, settings.shards).with(shape.extras);
+        let mut history = History::new(workload, settings.max_loss);
         history.may_expire =
             shape.has_wild_clocks || settings.session_ttl < Duration::from_secs(60);
-        if shape.has_wild_clocks {
-            history.max_loss = Duration::MAX;
-        }
         // The promise allows clocks to differ by a tenth of the most that may be lost.
         let skew_ms = settings.max_loss.as_millis() as usize / 12;
+        // The offsets are less than that, and a wall clock is rounded to a millisecond.
+        history.clock_error = Duration::from_millis(skew_ms as u64);
+        if shape.has_wild_clocks {
+            (history.max_loss, history.clock_error) = (Duration::MAX, Duration::MAX);
+        }
         let machine = |host: Host| Machine {
             workers: shape.founders.get(host).copied().unwrap_or(1),
             wall_offset_ms: dice.within(0..skew_ms) as i64,

@@ -43,6 +43,7 @@ enum Fault {
     ClockJump,
     Drain,
     AddNode,
+    MemoryFull,
 }
 
 const GENTLE: [Fault; 10] = {
@@ -170,6 +171,14 @@ impl Nemesis {
         let env = &mut world.env;
         let Some(fault) = env.dice.any(self.faults.iter().copied()) else { return };
         let fault = if is_recovered && env.dice.chance(0.5) { Fault::BadDisk } else { fault };
+        if env.shape.has_memory_limits && env.dice.chance(0.5) {
+            self.inflict(world, Fault::MemoryFull);
+        }
+        self.inflict(world, fault);
+    }
+
+    fn inflict(&mut self, world: &mut World, fault: Fault) {
+        let env = &mut world.env;
         let (host, until) = (env.dice.within(0..env.nodes), env.now + env.dice.millis(8..4000));
         if env.dice.chance(0.3) {
             self.backups.insert(host, env.machines[host].disk.image());
@@ -252,6 +261,7 @@ impl Nemesis {
                 machine.disk.fail_syncs(true);
                 return Some(Cure::HealDisk(host));
             }
+            Fault::MemoryFull => machine.memory_full_until = until.max(machine.memory_full_until),
             Fault::StoreStall => env.store.stalled_until = until.max(env.store.stalled_until),
             Fault::StoreFailure => env.store.failing_until = until.max(env.store.failing_until),
             Fault::ClockJump => return jump_clock(world, host),

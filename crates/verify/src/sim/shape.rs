@@ -7,6 +7,7 @@ use tidemark_server::worker::Tuning;
 use tidemark_wire::Settings;
 
 use super::dice::Dice;
+use crate::history::Extras;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Weather {
@@ -44,6 +45,9 @@ pub struct Shape {
     pub max_think_us: u64,
     /// How often a token player gives up on an attempt for no reason.
     pub impatience: f64,
+    pub extras: Extras,
+    /// Whether nodes now and then reach their memory limit, on top of a storm's other faults.
+    pub has_memory_limits: bool,
 }
 
 impl Shape {
@@ -88,6 +92,8 @@ impl Shape {
             roaming: dice.pick(&[1, shards, shards, shards]),
             max_think_us: dice.pick(&[50_000, 200_000, 400_000]),
             impatience: dice.pick(&[0.0, 0.05, 0.3]),
+            extras: Extras { has_expiry: dice.chance(0.5), has_transactions: dice.chance(0.5) },
+            has_memory_limits: is_storm && dice.chance(0.25),
         }
     }
 }

@@ -75,6 +75,10 @@ mod planted {
         one_copy_counted_as_two_is_caught: "count one copy as enough",
         a_snapshot_that_ends_before_its_writes_is_caught: "end a snapshot before its writes",
         a_live_worker_given_up_on_is_caught: "ignore the lifeline",
+        an_expiry_that_is_not_logged_is_caught: "expire a key without logging it",
+        a_key_read_past_its_deadline_is_caught: "read a key past its deadline",
+        a_transaction_counted_twice_is_caught: "count a transaction twice",
+        a_doubtful_request_called_not_run_is_caught: "believe OOM of a doubtful request",
         info_from_a_stale_view_is_caught: "answer INFO from a stale view",
     }
 }
@@ -292,6 +296,7 @@ fn a_retiring_copy_is_kept_after_all_if_another_is_lost() {
 fn clocks_that_jump_ahead_and_back_expire_no_receipts() {
     let world = &mut cluster(0, 1, 1, 1);
     (world.env.history.may_expire, world.env.history.max_loss) = (true, Duration::MAX);
+    world.env.history.clock_error = Duration::MAX;
     for offset_days in [1, 3, 0] {
         let machines = world.env.machines.iter_mut();
         machines.for_each(|machine| machine.wall_offset_ms = offset_days * 86_400_000);

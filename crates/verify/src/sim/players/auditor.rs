@@ -32,6 +32,7 @@ impl Auditor {
         let mut tasks: VecDeque<_> = writes.chain([Task::Commit]).collect();
         let keys = if reads { workload.keys() } else { Vec::new() };
         tasks.extend(keys.chunk_by(|a, b| a.shard == b.shard).map(|keys| Task::Read(keys.into())));
+        env.history.read_between = (env.now, env.now);
         env.history.sessions.push(SessionLog::new(SessionKind::Native));
         let (core, log) =
             (Core::new(env.dice.wide_bits(), env.seeds()), env.history.sessions.len());
@@ -78,10 +79,11 @@ impl Program for Auditor {
             let answer = result.unwrap_or_else(|failure: Failure| {
                 panic!("a healthy cluster with no faults failed a request: {failure}")
             });
+            let workload = &env.history.workload;
             let (log, replies) = (&mut env.history.sessions[self.log], &mut &answer.replies[..]);
             match task {
                 Task::Write(op) => {
-                    let outcome = Outcome::Value((&next_reply(replies)).into());
+                    let outcome = Outcome::Value(workload.value(op, &next_reply(replies)));
                     log.record(sent, env.now, Ask::Do(op), outcome);
                 }
                 Task::Commit => {
@@ -90,8 +92,14 @@ impl Program for Auditor {
                     log.record(sent, env.now, Ask::Info, outcome);
                 }
                 Task::Read(keys) => {
-                    let reads = keys.iter().map(|&key| FinalRead::new(key, &next_reply(replies)));
-                    env.history.final_reads.extend(reads);
+                    for key in keys {
+                        let reply = next_reply(replies);
+                        let reply = workload.untwin(key, &reply).unwrap_or_else(|| {
+                            panic!("twins differ: {} -> {reply:?}", workload.final_read(key))
+                        });
+                        env.history.final_reads.push(FinalRead::new(key, reply));
+                    }
+                    env.history.read_between.1 = env.now;
                 }
             }
             self.submit(env, me, session);

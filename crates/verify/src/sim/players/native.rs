@@ -69,7 +69,9 @@ impl GameServer {
             let outcome = match (ask, &result) {
                 (Ask::Info, Ok(_)) => Outcome::Progress { committed, issued },
                 (Ask::Ack(_), Ok(_)) => Outcome::Acked,
-                (_, Ok(_)) => Outcome::Value((&next_reply(&mut replies)).into()),
+                (Ask::Do(op) | Ask::Retry(op) | Ask::Stray(op), Ok(_)) => {
+                    Outcome::Value(env.history.workload.value(op, &next_reply(&mut replies)))
+                }
                 (_, Err(Failure::NotRun)) if matches!(tag.what, Move::Wait(_)) => {
                     Outcome::Progress { committed, issued }
                 }

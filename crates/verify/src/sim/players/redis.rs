@@ -10,7 +10,7 @@ use tidemark_dpr::{Rollback, ShardId, Time, WorldLine};
 use tidemark_store::Reply;
 
 use super::{Move, Player};
-use crate::history::{Ask, Outcome, SessionKind};
+use crate::history::{Ask, Outcome, SessionKind, Words, Workload};
 use crate::sim::env::Env;
 use crate::sim::network::{Arrival, Me, Socket};
 use crate::sim::process::{Inbox, Program};
@@ -43,21 +43,20 @@ impl RedisClient {
     fn play(&mut self, env: &mut Env, me: Me) {
         if self.has_token() && self.token.is_none() {
             if self.player.due.take_if(|due| *due <= env.now).is_some() && !env.is_settling {
-                self.send(env, me, vec![(None, "SESSION NEW".into())]);
+                self.send(env, me, vec![(None, render("SESSION NEW"))]);
             }
             return;
         }
         let Some(what) = self.player.next(env) else { return };
         let token = self.token.as_deref().unwrap_or_default();
+        let command = |op| env.history.workload.command(op);
         let line = |ask| match (ask, &what) {
-            (Ask::Do(op), _) if token.is_empty() => env.history.workload.command(op).to_string(),
-            (Ask::Do(op), _) => format!("SESSION DO {token} {}", env.history.workload.command(op)),
-            (Ask::Retry(op), _) => {
-                format!("SESSION RETRY {token} {}", env.history.workload.command(op))
-            }
-            (Ask::Ack(worldline), _) => format!("SESSION ACK {worldline} {token}"),
-            (_, Move::Wait(limit)) => format!("SESSION WAIT {} {token}", limit.as_millis()),
-            _ => format!("SESSION INFO {token}"),
+            (Ask::Do(op), _) if token.is_empty() => render_as("", &command(op)),
+            (Ask::Do(op), _) => render_as(&format!("SESSION DO {token}"), &command(op)),
+            (Ask::Retry(op), _) => render_as(&format!("SESSION RETRY {token}"), &command(op)),
+            (Ask::Ack(worldline), _) => render(&format!("SESSION ACK {worldline} {token}")),
+            (_, Move::Wait(wait)) => render(&format!("SESSION WAIT {} {token}", wait.as_millis())),
+            _ => render(&format!("SESSION INFO {token}")),
         };
         let lines = what.asks().into_iter().map(|ask| (Some(ask), line(ask))).collect();
         let socket = self.send(env, me, lines);
@@ -77,8 +76,8 @@ impl RedisClient {
         for gateway in env.gateways() {
             for shard in ShardId::all(env.shape.settings.shards) {
                 let (op, socket) = (env.history.workload.draw(shard), env.connect(me, gateway));
-                let line = format!("SESSION DO {token} {}", env.history.workload.command(op));
-                env.send(socket, render(&line).into());
+                let command = env.history.workload.command(op);
+                env.send(socket, render_as(&format!("SESSION DO {token}"), &command).into());
                 self.strays.insert(socket, (env.now, Ask::Do(op)));
             }
         }
@@ -94,7 +93,7 @@ impl RedisClient {
         });
         let (mut bytes, timeouts) = (String::new(), lines.len() as u32);
         for (ask, line) in lines {
-            bytes += &render(&line);
+            bytes += &line;
             self.asked.push_back((env.now, ask));
         }
         env.send(socket, bytes.into());
@@ -103,8 +102,18 @@ impl RedisClient {
     }
 
     fn receive(&mut self, env: &mut Env, socket: Socket, reply: Reply) {
+        let waiting = self.asked.front().filter(|_| self.socket == Some(socket));
+        let ask = self.strays.get(&socket).map(|it| it.1).or(waiting.and_then(|it| it.1));
+        if let (Some(Ask::Do(op) | Ask::Retry(op) | Ask::Stray(op)), Reply::Status(_)) =
+            (ask, &reply)
+            && env.history.workload.command(op).transaction().is_some()
+        {
+            // `MULTI`'s, or a queued command's. `EXEC` never gives a status.
+            return;
+        }
+        let workload = &env.history.workload;
         if let Some((sent, ask)) = self.strays.remove(&socket) {
-            if let (outcome @ Outcome::Value(_), _) = self.interpret(ask, reply) {
+            if let (outcome @ Outcome::Value(_), _) = self.interpret(workload, ask, reply) {
                 self.player.record(env, sent, ask, outcome);
             }
             return env.close(socket);
@@ -113,7 +122,8 @@ impl RedisClient {
             return;
         }
         let (sent, ask) = self.asked.pop_front().expect("a gateway answers only what it is asked");
-        let (outcome, token) = self.interpret(ask.unwrap_or(Ask::Ack(WorldLine(0))), reply);
+        let (outcome, token) =
+            self.interpret(workload, ask.unwrap_or(Ask::Ack(WorldLine(0))), reply);
         self.token = token.or(self.token.take());
         let closes = !self.has_token() && matches!(ask, Some(Ask::Do(_)));
         let is_over = match outcome {
@@ -160,7 +170,11 @@ impl RedisClient {
     }
 
     /// What a reply means, and the next token if it has one.
-    fn interpret(&self, ask: Ask, reply: Reply) -> (Outcome, Option<String>) {
+    fn interpret(&self, workload: &Workload, ask: Ask, reply: Reply) -> (Outcome, Option<String>) {
+        let value_of = |reply: &Reply| match ask {
+            Ask::Do(op) | Ask::Retry(op) | Ask::Stray(op) => workload.value(op, reply),
+            Ask::Info | Ask::Ack(_) => reply.into(),
+        };
         let text = |bytes: &[u8]| Some(String::from_utf8_lossy(bytes).into_owned());
         let items = if let Reply::Array(items) = &reply { &items[..] } else { &[] };
         match (ask, &reply, items) {
@@ -177,9 +191,9 @@ impl RedisClient {
                 (Outcome::Progress { committed, issued }, None)
             }
             (_, _, [Reply::Bulk(token), value]) if self.has_token() => {
-                (Outcome::Value(value.into()), text(token))
+                (Outcome::Value(value_of(value)), text(token))
             }
-            _ => (Outcome::Value((&reply).into()), None),
+            _ => (Outcome::Value(value_of(&reply)), None),
         }
     }
 }
@@ -228,6 +242,13 @@ fn refusal(error: &str) -> Outcome {
         ["BADTOKEN", ..] | ["ERR", "this", "connection's", "session", ..] => Outcome::Expired,
         _ => Outcome::Error(error.into()),
     }
+}
+
+/// A command after `prefix`. For a transaction, it is the `EXEC` that takes the prefix.
+fn render_as(prefix: &str, words: &Words) -> String {
+    let Some(commands) = words.transaction() else { return render(&format!("{prefix} {words}")) };
+    let queued: String = commands.iter().map(|command| render(&command.to_string())).collect();
+    render("MULTI") + &queued + &render(&format!("{prefix} EXEC"))
 }
 
 fn render(line: &str) -> String {

@@ -108,6 +108,8 @@ impl Program for WorkerProcess {
             return sign_at.min(Some(self.held_until));
         }
         let now = env.clock(me);
+        let is_full = env.now < env.machines[me.host].memory_full_until;
+        self.worker.limit_memory(is_full.then_some(0));
         let events = self.wires.events(self.worker.links(), self.unread.drain(..));
         self.worker.handle_events(now, &events);
         self.wires.flush(self.worker.links(), env, me);
