@@ -2,7 +2,7 @@
 
 **Problem.** Operators need reply and commit latency, lost operations, and an answer to "which shard is holding the commit
 point back". At millions of operations a second, a clock read and a histogram for each are not free. The options below were
-argued, not measured.
+argued, not measured. [50](50-adoption-gaps.md) has since replaced the probe, and counts what dies with a worker.
 
 **Latency.** Workers could time requests, but a worker queues nothing: a request that is held back waits in the client, so a
 worker's histogram would look best exactly when things are worst. Gateways see only Redis clients. So each node's supervisor

@@ -36,7 +36,7 @@ pub struct Machine {
     pub workers: u16,
     pub disk: MemDisk,
     pub disk_stalled_until: Time,
-    /// Until then, its workers have more data than their memory limit allows.
+    /// Until then, its workers are at their memory limit.
     pub memory_full_until: Time,
     pub wall_offset_ms: i64,
     /// The workers that its supervisor has seen exit.

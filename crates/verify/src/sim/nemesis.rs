@@ -173,6 +173,8 @@ impl Nemesis {
         let fault = if is_recovered && env.dice.chance(0.5) { Fault::BadDisk } else { fault };
         if env.shape.has_memory_limits && env.dice.chance(0.5) {
             self.inflict(world, Fault::MemoryFull);
+            // `OOM` is hardest to get right for a request whose first attempt may yet arrive.
+            self.inflict(world, Fault::Sever);
         }
         self.inflict(world, fault);
     }

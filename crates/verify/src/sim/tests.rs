@@ -35,7 +35,7 @@ fn every_promise_holds_through_random_faults() {
 mod planted {
     use super::Campaign;
 
-    /// The rarest shows in about one seed of 400. A run stops at the first that shows it.
+    /// The rarest shows in about one seed of 1,100. A run stops at the first that shows it.
     const MAX_SEEDS: u64 = 10_000;
 
     macro_rules! are_caught {

@@ -108,7 +108,8 @@ impl Program for WorkerProcess {
             return sign_at.min(Some(self.held_until));
         }
         let now = env.clock(me);
-        let is_full = env.now < env.machines[me.host].memory_full_until;
+        // At the limit, deletions and expiries keep making a little room.
+        let is_full = env.now < env.machines[me.host].memory_full_until && env.dice.chance(0.6);
         self.worker.limit_memory(is_full.then_some(0));
         let events = self.wires.events(self.worker.links(), self.unread.drain(..));
         self.worker.handle_events(now, &events);
