@@ -36,6 +36,7 @@ pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     let bind = || {
         let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
         socket.set_reuse_address(true)?;
+        spare_loopback_pacing(&socket, address.ip());
         socket.bind(&address.into())?;
         socket.listen(LISTEN_BACKLOG)?;
         Ok(TcpListener::from_std(socket.into()))
@@ -48,6 +49,7 @@ pub(super) fn connect(source_ip: Option<IpAddr>, to: SocketAddr) -> io::Result<T
     let socket = Socket::new(Domain::for_address(to), Type::STREAM.nonblocking(), None)?;
     // Or the port that this socket happens to get could keep a restarted process from listening.
     socket.set_reuse_address(true)?;
+    spare_loopback_pacing(&socket, to.ip());
     if let Some(ip) = source_ip.filter(|ip| ip.is_ipv4() == to.is_ipv4()) {
         choose_port_at_connect(&socket);
         socket.bind(&SocketAddr::new(ip, 0).into())?;
@@ -55,6 +57,14 @@ pub(super) fn connect(source_ip: Option<IpAddr>, to: SocketAddr) -> io::Result<T
     match socket.connect(&to.into()) {
         Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => Err(error),
         _ => Ok(TcpStream::from_std(socket.into())),
+    }
+}
+
+/// Loopback has no path to model, yet BBR would model one at every packet, and pace by it. Reno is
+/// the cheapest choice, and the one that needs no privilege. Other links keep the system's.
+fn spare_loopback_pacing(socket: &Socket, ip: IpAddr) {
+    if ip.is_loopback() {
+        let _ = socket.set_tcp_congestion(b"reno");
     }
 }
 
@@ -161,5 +171,23 @@ impl Poller {
                 unsafe { libc::epoll_wait(fd, events, room, ms).into() }
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn is_reno(socket: SockRef<'_>) -> bool {
+        socket.tcp_congestion().unwrap().starts_with(b"reno")
+    }
+
+    #[test]
+    fn both_ends_of_a_loopback_link_use_reno() {
+        let listener = std::net::TcpListener::from(listen(([127, 0, 0, 1], 0).into()).unwrap());
+        listener.set_nonblocking(false).unwrap();
+        let dialled = connect(None, listener.local_addr().unwrap()).unwrap();
+        let (accepted, _) = listener.accept().unwrap();
+        assert!(is_reno((&dialled).into()) && is_reno((&accepted).into()));
     }
 }
