@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use tidemark_dpr::{NodeId, Time, probe};
+use tidemark_dpr::{NodeId, Time, WorldLine, probe};
 use tidemark_wire::{ClusterStatus, Settings};
 
 use super::dice::Dice;
@@ -168,25 +168,29 @@ fn time_to_rollback(world: &mut World) -> Duration {
 }
 
 #[test]
-fn a_link_to_the_leader_that_stalls_one_way_is_replaced_and_commits_go_on() {
-    for nth in 0..4 {
+fn a_link_to_the_leader_that_stalls_one_way_is_replaced_before_the_lease_lapses() {
+    let is_replaced = |nth: &usize| {
         let world = &mut cluster(0, 2, 1, 1);
-        let socket = world.env.network.dialled(COORDINATOR_PORT).nth(nth).unwrap();
+        let socket = world.env.network.dialled(COORDINATOR_PORT).nth(*nth).unwrap();
         world.env.network.hold(socket, world.env.now + Duration::from_millis(1900));
-        play(world, 1000);
-        let committed = status(world).shards[0].committed;
-        play(world, 800);
-        assert!(status(world).shards[0].committed > committed, "link {nth}");
+        let (_, reached) = probe::observe(None, || play(world, 450));
+        play(world, 1500);
         finish(world).unwrap();
-    }
+        reached.contains_key("worker: replaces a silent link to the leader")
+    };
+    // The other two are lifelines.
+    assert_eq!((0..4).filter(is_replaced).count(), 2);
 }
 
 #[test]
 fn an_event_loop_held_up_for_seconds_is_taken_for_neither_a_death_nor_a_stalled_disk() {
     for seed in 0..10 {
-        let world = &mut cluster_with(seed, 3, 2, 1, |shape| {
-            (shape.evict_stalled_after, shape.max_disk_us) = (Some(Duration::from_secs(4)), 30_000);
+        let world = &mut cluster_with(seed, 2, 1, 1, |shape| {
+            shape.evict_stalled_after = Some(Duration::from_secs(4));
         });
+        // It is held while a version waits for the disk.
+        world.env.machines[1].disk_stalled_until = world.env.now + Duration::from_millis(310);
+        play(world, 300);
         world.hold(worker_on(world, 1), world.env.now + Duration::from_secs(8));
         play(world, 8000);
         world.env.history.faults[0].ended = world.env.now;
@@ -213,7 +217,7 @@ fn a_wedged_worker_is_given_up_on_in_the_end_and_a_stopped_one_at_once() {
 fn losing_the_leaders_machine_costs_one_wait_and_not_two() {
     for seed in 0..20 {
         let world = &mut cluster_with(seed, 3, 2, 3, |shape| {
-            (shape.settings.shards, shape.roaming) = (3, 3);
+            (shape.settings.shards, shape.roaming) = if seed % 2 == 0 { (3, 3) } else { (24, 1) };
             (shape.max_latency_us, shape.max_disk_us, shape.max_store_us) = (1000, 4000, 4000);
         });
         allow_rollbacks(world);
@@ -232,21 +236,21 @@ fn losing_the_leaders_machine_costs_one_wait_and_not_two() {
 
 #[test]
 fn a_new_leader_waits_out_the_lease_of_a_worker_that_only_the_old_one_could_hear() {
-    let world =
-        &mut cluster_with(0, 5, 2, 3, |shape| shape.settings.lease = Duration::from_secs(3));
+    let world = &mut cluster_with(0, 5, 2, 3, |shape| {
+        (shape.settings.shards, shape.settings.lease) = (5, Duration::from_secs(3));
+    });
     allow_rollbacks(world);
     let leader = usize::from(status(world).leader.0);
     let standbys = (0..3).filter(|&host| host != leader);
     world.env.network.cuts.extend(standbys.map(|host| (4, host)));
     play(world, 4000);
-    world.power_off(leader);
-    world.kill(worker_on(world, 3), true, Duration::from_millis(1));
+    let old = world.processes().find(|it| (it.me.host, it.role) == (leader, Role::Coordinator));
+    world.kill(old.unwrap().me.pid, true, Duration::from_secs(3));
     // The worker on node 4 asked for its lease at most half a second ago.
     let (_, reached) = probe::observe(None, || play(world, 2400));
-    assert!(reached.contains_key("coordinator: takes the lead"));
+    assert_eq!(status(world).worldline, WorldLine(2));
     assert!(!reached.contains_key("coordinator: fences a world-line"));
     world.env.network.cuts.clear();
-    world.boot(leader);
     world.env.history.faults[0].ended = world.env.now;
     finish(world).unwrap();
 }
