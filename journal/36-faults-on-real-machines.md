@@ -25,5 +25,5 @@ but did not repeat the test.
   losses in a row at Linux's 200 ms outlast the lease. Links now resend sooner ([37](37-a-real-network.md)), and a worker whose sibling
   is talking gets three leases. It did not happen again with two workers a machine, in about six minutes of load.
 - Once, on 32 machines of one worker each, after both changes. Clients' single connections stalled for up to a second in most runs while
-  others on the same machine did not, so we suspect the same of this link. **This is not fixed.** A worker has one path to the leader,
-  and the lease trades false alarms against the one-second target for failover.
+  others on the same machine did not, so we suspect the same of this link. A worker had only one path to the leader.
+  [43](43-no-rollback-without-a-fault.md) reproduces this and gives it two.
