@@ -7,6 +7,9 @@ use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
+use std::sync::LazyLock;
+use std::sync::mpsc::{SyncSender, sync_channel};
+use std::thread;
 
 use memmap2::MmapMut;
 use tidemark_dpr::ShardId;
@@ -17,6 +20,9 @@ use super::{Fs, ReadFile, SECTOR_BYTES, SHARD_DIR_PREFIX, Volume, WriteFile};
 /// a mapping, which costs only the pages that are touched.
 const READ_BYTES: usize = 1 << 20;
 const WRITE_BYTES: usize = 256 << 10;
+
+/// Removed files whose space is yet to be freed. Beyond this, whoever removes one frees it.
+const MAX_UNFREED_FILES: usize = 16;
 
 thread_local! {
     /// A thread writes one file at a time, so a file that is open for writing holds no memory.
@@ -117,7 +123,12 @@ impl Fs for DiskFs {
     }
 
     fn remove(&mut self, name: &str) -> io::Result<()> {
-        tolerate(fs::remove_file(self.dir.join(name)), &[ErrorKind::NotFound])
+        let path = self.dir.join(name);
+        let is_large = |file: &File| file.metadata().is_ok_and(|it| it.len() > READ_BYTES as u64);
+        let held = File::open(&path).ok().filter(is_large);
+        tolerate(fs::remove_file(path), &[ErrorKind::NotFound])?;
+        held.into_iter().for_each(free_later);
+        Ok(())
     }
 
     fn sync_dir(&mut self) -> io::Result<()> {
@@ -133,6 +144,20 @@ impl Fs for DiskFs {
         self.rooted = false;
         tolerate(fs::remove_dir(&self.dir), &[ErrorKind::NotFound, ErrorKind::DirectoryNotEmpty])
     }
+}
+
+/// A removed file is freed when it is closed, and a file system that discards takes some 10 ms over a
+/// segment. A shard's next block would wait for that, and every commit for that block (journal 44).
+fn free_later(file: File) {
+    static FREER: LazyLock<SyncSender<File>> = LazyLock::new(|| {
+        let (sender, files) = sync_channel(MAX_UNFREED_FILES);
+        // Without the thread nothing can be sent, so files are freed at once.
+        let _ = thread::Builder::new()
+            .name("disk-free".to_owned())
+            .spawn(|| files.into_iter().for_each(drop));
+        sender
+    });
+    drop(FREER.try_send(file));
 }
 
 fn tolerate(result: io::Result<()>, harmless: &[ErrorKind]) -> io::Result<()> {
