@@ -53,8 +53,9 @@ const MAX_INDEX: u64 = 1 << 62;
 mod op {
     pub const PUT: u8 = 1;
     pub const PUT_EXPIRING: u8 = 2;
-    pub const PUT_HASH: u8 = 3;
-    pub const PUT_SET: u8 = 4;
+    /// These two are from before a packed name could be a number, and are only read.
+    pub const OLD_PUT_HASH: u8 = 3;
+    pub const OLD_PUT_SET: u8 = 4;
     pub const SPLICE: u8 = 5;
     pub const DELETE: u8 = 6;
     pub const OPEN_HASH: u8 = 7;
@@ -73,6 +74,8 @@ mod op {
     pub const NO_ELEMENT: u8 = 20;
     pub const CLEAR: u8 = 21;
     pub const RESTORE: u8 = 22;
+    pub const PUT_HASH: u8 = 23;
+    pub const PUT_SET: u8 = 24;
     pub const SAME_KEY: u8 = 0x80;
 }
 
@@ -176,8 +179,12 @@ impl<'a> Effect<'a> {
         Some(match opcode {
             op::PUT => Effect::Put(take_scalar(input)?, None),
             op::PUT_EXPIRING => Effect::Put(take_scalar(input)?, take_deadline(input)?),
-            op::PUT_HASH => Effect::PutPacked(Kind::Hash, packed(input)?, take_deadline(input)?),
-            op::PUT_SET => Effect::PutPacked(Kind::Set, packed(input)?, take_deadline(input)?),
+            op::PUT_HASH | op::OLD_PUT_HASH => {
+                Effect::PutPacked(Kind::Hash, packed(input)?, take_deadline(input)?)
+            }
+            op::PUT_SET | op::OLD_PUT_SET => {
+                Effect::PutPacked(Kind::Set, packed(input)?, take_deadline(input)?)
+            }
             op::SPLICE => {
                 let len = varint::take(input).filter(|&len| len <= MAX_STRING_BYTES as u64)?;
                 let (offset, bytes) = (varint::take(input)?, take_string(input)?);

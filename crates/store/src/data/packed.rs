@@ -1,15 +1,35 @@
 //! A small hash or set, laid out inside its key's entry in the order that fields were added:
-//! a count, then for each field a length byte, the name, and an encoded [`Scalar`].
+//! a count, then for each field its name and an encoded [`Scalar`]. A name is a length byte and
+//! that many bytes or, if it is how a small number prints, that number in one byte or two.
 
+use std::borrow::Cow;
 use std::ops::Range;
 
-use super::scalar::encode_int;
+use super::scalar::{encode_int, parse_int};
 use super::table::same;
 use super::{EntryMut, Scalar, Value};
+use crate::varint;
 
 const MAX_FIELDS: usize = if cfg!(test) { 4 } else { 128 };
 const MAX_BYTES: usize = 2048;
 const MAX_NAME_BYTES: usize = 64;
+const NUMBERS: usize = 10_000;
+/// A name's first byte is a length below this, and from here on a number.
+const ONE_BYTE: u8 = MAX_NAME_BYTES as u8 + 1;
+/// From here on it is the high part of a number, whose low byte follows.
+const TWO_BYTES: u8 = u8::MAX - (NUMBERS >> 8) as u8;
+
+/// Numbers as they print, padded on the left, so that every name can be lent as bytes.
+static NUMERALS: [[u8; 4]; NUMBERS] = {
+    let (mut numerals, mut n) = ([[0; 4]; _], 0);
+    while n < numerals.len() {
+        let digits = [n / 1000, n / 100 % 10, n / 10 % 10, n % 10];
+        let digits = digits[0] << 24 | digits[1] << 16 | digits[2] << 8 | digits[3];
+        numerals[n] = (digits as u32 | u32::from_be_bytes(*b"0000")).to_be_bytes();
+        n += 1;
+    }
+    numerals
+};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Packed<'a>(&'a [u8]);
@@ -58,12 +78,17 @@ impl<'a> Packed<'a> {
 
     #[inline]
     pub fn find(self, name: &[u8]) -> Option<Found<'a>> {
-        let mut rest = &self.0[1..];
+        let (mut rest, number) = (&self.0[1..], number_of(name));
         loop {
             let start = self.0.len() - rest.len();
-            let (found, value) = take_field(&mut rest)?;
-            if same(found, name) {
-                let value_bytes = start + 1 + name.len()..self.0.len() - rest.len();
+            let is_found = match take_name(&mut rest)? {
+                Name::Number(found) => Some(found) == number,
+                Name::Bytes(found) => same(found, name),
+            };
+            let value_at = self.0.len() - rest.len();
+            let value = Scalar::decode(&mut rest)?;
+            if is_found {
+                let value_bytes = value_at..self.0.len() - rest.len();
                 return Some(Found { value, start, value_bytes });
             }
         }
@@ -95,10 +120,11 @@ impl<'a> Packed<'a> {
                 entry.splice(0..1, &[count as u8 - 1]);
             }
             (None, Some(value)) => {
-                let value_at = end + 1 + name.len();
+                let (first, rest) = encode_name(name);
+                let value_at = end + 1 + rest.len();
                 entry.resize(value_at + 1);
-                entry.splice(end..end + 1, &[name.len() as u8]);
-                entry.splice(end + 1..value_at, name);
+                entry.splice(end..end + 1, &[first]);
+                entry.splice(end + 1..value_at, &rest);
                 put(entry, value_at..value_at + 1, value);
                 entry.splice(0..1, &[count as u8 + 1]);
             }
@@ -119,10 +145,42 @@ fn put(entry: &mut EntryMut, part: Range<usize>, value: Scalar) {
     entry.splice(part, &bytes);
 }
 
+enum Name<'a> {
+    Number(u16),
+    Bytes(&'a [u8]),
+}
+
+#[inline(always)]
+fn number_of(name: &[u8]) -> Option<u16> {
+    u16::try_from(parse_int(name)?).ok().filter(|&n| usize::from(n) < NUMBERS)
+}
+
+/// A name's first byte, and the rest.
+fn encode_name(name: &[u8]) -> (u8, Cow<'_, [u8]>) {
+    match number_of(name).map(u16::to_be_bytes) {
+        Some([0, low]) if low < TWO_BYTES - ONE_BYTE => (ONE_BYTE + low, Cow::Borrowed(&[])),
+        Some([high, low]) => (TWO_BYTES + high, vec![low].into()),
+        None => (name.len() as u8, name.into()),
+    }
+}
+
+#[inline(always)]
+fn take_name<'a>(input: &mut &'a [u8]) -> Option<Name<'a>> {
+    Some(match varint::take_byte(input)? {
+        len @ ..ONE_BYTE => Name::Bytes(input.split_off(..usize::from(len))?),
+        first @ ONE_BYTE..TWO_BYTES => Name::Number((first - ONE_BYTE).into()),
+        first => Name::Number(u16::from_be_bytes([first - TWO_BYTES, varint::take_byte(input)?])),
+    })
+}
+
 #[inline(always)]
 fn take_field<'a>(input: &mut &'a [u8]) -> Option<(&'a [u8], Scalar<'a>)> {
-    let (&len, rest) = input.split_first()?;
-    let (name, rest) = rest.split_at_checked(len.into())?;
-    *input = rest;
+    let name = match take_name(input)? {
+        Name::Bytes(bytes) => bytes,
+        Name::Number(n) => {
+            let padding = usize::from(n < 1000) + usize::from(n < 100) + usize::from(n < 10);
+            &NUMERALS.get(usize::from(n))?[padding..]
+        }
+    };
     Some((name, Scalar::decode(input)?))
 }

@@ -10,8 +10,9 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{Entry, prefetch};
 
-/// A segment splits rather than grow past this many items, which bounds the longest pause.
-const SEGMENT_ITEMS: usize = if cfg!(test) { 12 } else { 1024 };
+/// A segment that fills with this many items or more splits, which bounds the longest pause. The
+/// largest then has 1,024 slots.
+const SEGMENT_ITEMS: usize = if cfg!(test) { 12 } else { 790 };
 /// How many slots ahead a walk prefetches.
 const LOOK_AHEAD: usize = 16;
 
@@ -203,7 +204,7 @@ impl<T: Slot> Table<T> {
             self.depth = depth;
         }
         let mut old = std::mem::take(&mut self.segments[index].slots);
-        let mut halves = [(); 2].map(|()| Vec::with_capacity(SEGMENT_ITEMS));
+        let mut halves = [(); 2].map(|()| Vec::with_capacity(old.len() / 2));
         for slot in 0..old.len() {
             if let Some(Some(ahead)) = old.get(slot + LOOK_AHEAD) {
                 ahead.prefetch();

@@ -94,6 +94,26 @@ fn the_format_of_redo_does_not_change() {
     assert!(Store::new(0).apply(&redo[..4]).is_err());
 }
 
+#[test]
+fn a_name_that_is_a_number_comes_back_as_it_went() {
+    let names = (0..300).chain(9_900..10_100).chain([65_536, -1]).map(|n| n.to_string());
+    let mut shard = Shard::new(0);
+    for name in names.chain(["007", "-0", "1x"].map(String::from)) {
+        shard.say(&format!("hset h first 1 {name} v last 2"));
+        assert_eq!(shard.say(&format!("hget h {name}")), bulk("v"));
+        assert_eq!(shard.say("hkeys h"), Reply::Array(["first", &name, "last"].map(bulk).into()));
+        shard.say("del h");
+    }
+}
+
+#[test]
+fn a_hash_from_before_names_could_be_numbers_still_loads() {
+    let mut shard = Shard::new(0);
+    shard.store.apply(b"\x03\x01h\x04\x01\x017\x05\x00").unwrap();
+    assert_eq!(shard.say("hincrby h 7 1"), Reply::Int(6));
+    assert_eq!(shard.say("hgetall h"), Reply::Map(vec![(bulk("7"), bulk("6"))]));
+}
+
 proptest! {
     #[test]
     fn no_bytes_make_a_decoder_panic(noise in any::<Vec<u8>>(), at in 0..40usize, byte in any::<u8>()) {
