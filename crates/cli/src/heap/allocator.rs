@@ -4,6 +4,8 @@
 //! the alignment to it, and a block of exactly one size class takes the next: a fifth more.
 
 use std::alloc::{GlobalAlloc, Layout};
+use std::ffi::c_void;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use libmimalloc_sys::{
     mi_free, mi_malloc, mi_malloc_aligned, mi_realloc, mi_realloc_aligned, mi_zalloc,
@@ -13,44 +15,66 @@ use libmimalloc_sys::{
 /// Every block is aligned to a word.
 const NATURAL_ALIGN: usize = size_of::<usize>();
 
+pub const HUGE_PAGE_BYTES: usize = 2 << 20;
+/// The heap grows by blocks at least this large, or by so little that it does not matter.
+const NOTED_BYTES: usize = 4 << 10;
+
+/// The numbers of the huge pages that large blocks have ended in, each at its remainder.
+pub static REACHED: [AtomicUsize; 1024] = [const { AtomicUsize::new(0) }; _];
+
 #[global_allocator]
 static ALLOCATOR: Allocator = Allocator;
 
 struct Allocator;
+
+#[inline]
+fn noted(block: *mut c_void, bytes: usize) -> *mut u8 {
+    if bytes >= NOTED_BYTES && !block.is_null() {
+        let page = (block.addr() + bytes - 1) / HUGE_PAGE_BYTES;
+        let note = &REACHED[page % REACHED.len()];
+        if note.load(Relaxed) != page {
+            note.store(page, Relaxed);
+        }
+    }
+    block.cast()
+}
 
 // SAFETY: each call passes its caller's contract to mimalloc, with the alignment if it is needed.
 unsafe impl GlobalAlloc for Allocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         // SAFETY: any size, and any power of two, may be asked for.
-        unsafe {
+        let block = unsafe {
             match layout.align() {
-                ..=NATURAL_ALIGN => mi_malloc(layout.size()).cast(),
-                align => mi_malloc_aligned(layout.size(), align).cast(),
+                ..=NATURAL_ALIGN => mi_malloc(layout.size()),
+                align => mi_malloc_aligned(layout.size(), align),
             }
-        }
+        };
+        noted(block, layout.size())
     }
 
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         // SAFETY: as in `alloc`.
-        unsafe {
+        let block = unsafe {
             match layout.align() {
-                ..=NATURAL_ALIGN => mi_zalloc(layout.size()).cast(),
-                align => mi_zalloc_aligned(layout.size(), align).cast(),
+                ..=NATURAL_ALIGN => mi_zalloc(layout.size()),
+                align => mi_zalloc_aligned(layout.size(), align),
             }
-        }
+        };
+        noted(block, layout.size())
     }
 
     #[inline]
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
         // SAFETY: the caller's block came from this allocator, with this layout.
-        unsafe {
+        let block = unsafe {
             match layout.align() {
-                ..=NATURAL_ALIGN => mi_realloc(block.cast(), size).cast(),
-                align => mi_realloc_aligned(block.cast(), size, align).cast(),
+                ..=NATURAL_ALIGN => mi_realloc(block.cast(), size),
+                align => mi_realloc_aligned(block.cast(), size, align),
             }
-        }
+        };
+        noted(block, size)
     }
 
     #[inline]

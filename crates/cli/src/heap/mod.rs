@@ -2,27 +2,32 @@
 //!
 //! The first touch of a fresh huge page takes a millisecond, and in a virtual machine whose host
 //! must find the memory too, up to thirty. So while a process is busy its allocator keeps what is
-//! freed, and a thread touches the memory that will be handed out next. It all goes back to the
-//! system once the process falls idle.
+//! freed, and a thread touches the memory just beyond wherever the heap is growing. What is free
+//! goes back to the system once the process falls idle.
 
 mod allocator;
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 use std::time::Duration;
 
-use libmimalloc_sys::{mi_collect, mi_option_set, mi_option_t};
+use libmimalloc_sys::{mi_collect, mi_free, mi_malloc, mi_option_set, mi_option_t};
 use rustix::mm::{Advice, madvise};
 use rustix::param::page_size;
 use rustix::time::{ClockId, clock_gettime};
+
+use self::allocator::{HUGE_PAGE_BYTES, REACHED};
 
 /// `mi_option_purge_delay`, which the bindings do not name.
 const PURGE_DELAY_OPTION: mi_option_t = 15;
 /// Long, but not "never": then even an explicit request would give nothing back.
 const PURGE_DELAY_MS: std::ffi::c_long = 86_400_000;
-/// Memory kept ready, as a share of what is in use, and its bounds. A small process gets none.
-const HEADROOM_SHARE: usize = 16;
-const MIN_HEADROOM_BYTES: usize = 6 << 20;
-const MAX_HEADROOM_BYTES: usize = 32 << 20;
+/// A process smaller than this has no memory touched for it.
+const MIN_RESIDENT_BYTES: usize = 96 << 20;
+/// The most huge pages that are kept ready at one place, however fast the heap grows.
+const MAX_PAGES_AHEAD: usize = 4;
+/// mimalloc deals its address space out to kinds of block in chunks, a little larger than this.
+const NEARLY_A_CHUNK_BYTES: usize = 31 << 20;
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 const IDLE_LOOK_EVERY: Duration = Duration::from_millis(500);
 /// A process is busy if it uses more than one part in this many of a core.
@@ -38,12 +43,16 @@ pub fn keep_warm() {
 
 fn tend() {
     let (mut pause, mut idle_for) = (LOOK_EVERY, Duration::ZERO);
+    let mut seen = vec![0; REACHED.len()];
     loop {
         let before = cpu_time();
         thread::sleep(pause);
         if cpu_time() - before > pause / BUSY_SHARE {
             (pause, idle_for) = (LOOK_EVERY, Duration::ZERO);
-            touch_ahead();
+            let reached = newly_reached(&mut seen);
+            if !reached.is_empty() && resident_bytes() >= MIN_RESIDENT_BYTES {
+                touch_ahead(&reached);
+            }
         } else {
             idle_for += pause;
             pause = (2 * pause).min(IDLE_LOOK_EVERY);
@@ -52,21 +61,43 @@ fn tend() {
             idle_for = Duration::ZERO;
             // SAFETY: it may be called from any thread at any time.
             unsafe { mi_collect(true) };
+            REACHED.iter().for_each(|note| note.store(0, Relaxed));
+            seen.fill(0);
         }
     }
 }
 
-/// The allocator fills its lowest free addresses first, so a large block shows where it will go
-/// next. The block is given back at once, or it would push the event loop into colder memory.
-fn touch_ahead() {
-    let bytes = (resident_bytes() / HEADROOM_SHARE).min(MAX_HEADROOM_BYTES);
-    if bytes >= MIN_HEADROOM_BYTES {
-        let block = std::hint::black_box(Vec::<u8>::with_capacity(bytes));
-        let start = block.as_ptr().map_addr(|address| address.next_multiple_of(page_size()));
-        drop(block);
-        // SAFETY: this advice changes no contents, and fails harmlessly if nothing is mapped.
-        let _ = unsafe { madvise(start.cast_mut().cast(), bytes, Advice::LinuxPopulateWrite) };
+fn newly_reached(seen: &mut [usize]) -> Vec<usize> {
+    let notes = REACHED.iter().map(|note| note.load(Relaxed)).zip(seen);
+    notes
+        .filter_map(|(page, seen)| (std::mem::replace(seen, page) != page).then_some(page))
+        .collect()
+}
+
+/// The heap grows upward in a few places at once, one for each kind of block. Each place that has
+/// advanced gets as many huge pages more as it has just used.
+fn touch_ahead(reached: &[usize]) {
+    for &page in reached {
+        let run = (0..MAX_PAGES_AHEAD).take_while(|&n| reached.contains(&page.wrapping_sub(n)));
+        touch((page + 1) * HUGE_PAGE_BYTES, run.count() * HUGE_PAGE_BYTES);
     }
+    touch(next_chunk(), HUGE_PAGE_BYTES);
+}
+
+/// Where the heap will go on when one of those places has filled its chunk.
+fn next_chunk() -> usize {
+    // SAFETY: the block is freed at once, and only its address is kept.
+    unsafe {
+        let block = mi_malloc(NEARLY_A_CHUNK_BYTES);
+        mi_free(block);
+        block.addr().next_multiple_of(page_size())
+    }
+}
+
+fn touch(address: usize, bytes: usize) {
+    let start = std::ptr::without_provenance_mut(address);
+    // SAFETY: this advice changes no contents, and fails harmlessly if nothing is mapped.
+    let _ = unsafe { madvise(start, bytes, Advice::LinuxPopulateWrite) };
 }
 
 fn resident_bytes() -> usize {
