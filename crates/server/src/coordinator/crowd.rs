@@ -11,8 +11,8 @@ use std::time::Duration;
 use tidemark_dpr::{NodeId, Time, WorldLine};
 use tidemark_wire::{Change, Feed, Link, Message, Revision, View};
 
-/// A third of a gigabit link. A cluster of 32 workers can change every shard at once within it.
-const BYTES_PER_WINDOW: usize = 4_000_000;
+/// Two thirds of a gigabit link. A cluster of 32 workers can change every shard at once within it.
+const BYTES_PER_WINDOW: usize = 8_000_000;
 /// About what one node or one placement takes.
 const CHANGE_BYTES: usize = 25;
 const WINDOW: Duration = Duration::from_millis(100);

@@ -103,11 +103,11 @@ fn messages(bytes: &[u8]) -> impl Iterator<Item = Message> {
 }
 
 #[test]
-fn a_cold_start_sends_at_most_five_megabytes_in_a_tenth_of_a_second() {
+fn a_cold_start_sends_at_most_ten_megabytes_in_a_tenth_of_a_second() {
     let mut rig = Rig::founded();
     for _ in 0..150 {
         let bytes: usize = rig.turn().values().map(Vec::len).sum();
-        assert!(bytes < 5_000_000, "{bytes} bytes, with {} shards serving", rig.serving());
+        assert!(bytes < 10_000_000, "{bytes} bytes, with {} shards serving", rig.serving());
     }
     assert_eq!(rig.serving(), SHARDS);
 }
@@ -146,7 +146,7 @@ fn workers_that_all_ask_for_the_whole_view_get_it_a_few_at_a_time() {
     for _ in 0..60 {
         let sent = rig.turn();
         // The first turn also carries what was sent before it began.
-        assert!(sent.values().map(Vec::len).sum::<usize>() < 9_000_000);
+        assert!(sent.values().map(Vec::len).sum::<usize>() < 18_000_000);
         served += sent.values().filter(|bytes| messages(bytes).any(is_whole)).count();
     }
     assert_eq!(served, usize::from(WORKERS));
@@ -155,7 +155,7 @@ fn workers_that_all_ask_for_the_whole_view_get_it_a_few_at_a_time() {
 #[test]
 fn a_supervisor_hears_of_the_last_shard_to_serve_in_a_few_kilobytes() {
     let mut rig = Rig::founded();
-    (0..40).for_each(|_| drop(rig.turn()));
+    (0..20).for_each(|_| drop(rig.turn()));
     loop {
         let asker = rig.links.accept();
         rig.leader.handle_get_health(rig.now.time, asker, NodeId(3));
