@@ -49,8 +49,9 @@ of shard 9 had already been opened and found good, and was left with only its ne
 and only an *idle* copy lists its directory, so the status was `healthy` each time. When the owner's disk went, no copy could be read.
 The scrub is too slow to be a defence: it visits one shard of a worker every two seconds.
 
-My first two attempts to repeat it passed, because they left the owner's files whole until it had restarted. With the owner last, and
-emptied while it is down, it failed on each build tried, fab54e7 too:
+My first two attempts to repeat it passed, because they left the owner's files whole until it had restarted. A third deleted all but
+the newest file, and passed on a build with spools though the bug was still there. The rule now deletes whichever files hold an old
+value, and empties the owner last, while it is down. It failed seven times in seven, at fab54e7, 7c053c5 and 7436754:
 `outside/run.py letter --faults a_busy_copy`.
 
 ## Three fault tests that their authors had changed

@@ -1,5 +1,6 @@
 """The contract read to the letter: one small cluster for each rule, and no load."""
 
+import itertools
 import json
 import os
 import re
@@ -327,30 +328,35 @@ def an_idle_cluster_replaces_files_deleted_from_one_node_at_a_time(cluster):
 
 
 @rule(shards=64, nodes=3, copies=2, workers=3)
-def a_busy_copy_that_loses_all_but_its_newest_file_stops_counting(cluster):
-    """That is what is left when deleting a directory races with the restart of its node. `healthy` is believed."""
+def a_busy_copy_that_loses_an_old_file_stops_counting(cluster):
+    """As when deleting a directory races with the restart of its node. The next disk goes once `status` is `healthy`."""
     c, owner = cluster.connect(), cluster.status()["shards"][slot(A) * 64 // 16384]["node"]
-    same([c.call("INCR", A), c.call("SESSION", "WAIT", 5000)], [written := 1, 1])
-    for keeper in {0, 1, 2} - {owner}:
+    same([c.call("SET", f"{A}old", "x" * 100_000), c.call("SESSION", "WAIT", 5000)], ["OK", 1])
+    keepers = sorted({0, 1, 2} - {owner})
+    for keeper in keepers:
         kill(cluster.pids(node=keeper))
         cluster.wait_healthy()
-        c = cluster.connect()
-        for step in range(80):
-            same(c.call("INCR", A), written := written + 1)
+    c, counts = cluster.connect(), itertools.count(1)
+
+    def keep_busy(seconds):
+        for _ in range(20 * seconds):
+            same(c.call("INCR", A), next(counts))
             time.sleep(0.05)
-            if step == 20:
-                for parent, _, names in os.walk(f"{cluster.dir}/node-{keeper}"):
-                    for path in sorted((f"{parent}/{name}" for name in names), key=os.path.getmtime)[:-1]:
-                        os.remove(path)
-        same(c.call("SESSION", "WAIT", 5000), 80)
+
+    keep_busy(1)
+    for keeper in keepers:
+        files = [f"{parent}/{name}" for parent, _, names in os.walk(f"{cluster.dir}/node-{keeper}") for name in names]
+        sh("rm", *(path for path in files if b"x" * 1000 in open(path, "rb").read()))
+        keep_busy(3)
         cluster.wait_healthy()
+    same(c.call("SESSION", "WAIT", 5000), 140)
     victims = cluster.pids(node=owner)
     pause([cluster.up.pid])
     kill(victims)
     shutil.rmtree(f"{cluster.dir}/node-{owner}")
     send_signal([cluster.up.pid], signal.SIGCONT)
     cluster.wait_healthy()
-    same(cluster.connect().call("GET", A), str(written))
+    same([cluster.connect().call(*words) for words in [("GET", A), ("STRLEN", f"{A}old")]], ["140", 100_000])
 
 
 @rule()
