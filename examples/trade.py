@@ -1,6 +1,7 @@
 """Moves gold between two players, who may be on different shards.
 
     tidemark up
+    python3 -m venv .venv && . .venv/bin/activate
     pip install ./clients/python
     python examples/trade.py redis://127.0.0.1:6379
 

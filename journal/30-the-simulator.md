@@ -41,6 +41,6 @@ had been told seldom went to the one stale gateway in time. Now a told player at
 One plant was never caught in 2,500 seeds, and was removed: a release hint from an old world-line. Only the
 [model](29-model-checking.md) guards that rule, and it does not run the worker's check.
 
-**Not covered.** Sockets, TLS, threads, the supervisor and the real stores (see `tidemark chaos`); keys that expire,
-`MULTI`, and the memory limit; monotonic clocks that run at different rates. Seeds with wild wall clocks do not check
+**Not covered.** Sockets, TLS, threads, the supervisor and the real stores (see `tidemark chaos`); backups
+([50](50-adoption-gaps.md) added expiry, `MULTI` and the memory limit); monotonic clocks that run at different rates. Seeds with wild wall clocks do not check
 the one-second promise, which assumes that clocks agree.

@@ -12,6 +12,11 @@ session is told misses those that never ask, and counts others at every refusal.
 every answer. It adds them up, and the recovery cut says exactly which sums were lost. What remains unknowable is the count of
 a client that died too. Counts on their way through a worker or leader that dies are also lost; we did not make them durable.
 
+**Measured** on a busy 32-core Xeon VM. The client core alone, by `cargo run --release -p tidemark-client --example round_trip`,
+best of three with 256, 1,024 and 4,096 in flight: 105, 99 and 108 ns an operation before, and 106, 105 and 108 after, which is
+inside the noise. With a worker killed under `tidemark bench --sessions 3000 --rate 20000`, the bench and the metric each counted
+710 lost, of which living workers had undone 547. The median commit was 30.2 ms by the bench, and 30.0 ms by Prometheus.
+
 **Restore.** Writing nodes' files offline was rejected in [35](35-backups.md). A marker key would need every client to look at
 it. So the coordinator's record holds the restore's id, and workers serve a link only if it names the same restore, or both name
 none. That also shuts out a restore that was paused, replaced and woken. The record has two stages, since the next restore

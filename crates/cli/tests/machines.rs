@@ -228,3 +228,20 @@ fn a_node_open_to_the_network_needs_secrets_and_guards_its_metrics() {
     assert!(metrics("swordfish").contains("401 Unauthorized"));
     assert!(metrics(fleet.run("metrics-token").trim()).contains("tidemark_leader 1"));
 }
+
+#[test]
+fn only_a_native_client_with_the_peer_secret_can_make_a_token_that_gateways_accept() {
+    use tidemark_client::{Client, Config, Security};
+    let cluster = Cluster::up("--shards 2 --workers 1");
+    let secret = fs::read_to_string(cluster.dir().join("coordinator/peer-secret")).unwrap();
+    let export_with = |peer_secret: Option<&str>| {
+        let security = Security { peer_secret: peer_secret.map(Into::into), ..Security::default() };
+        let config = Config { security, connect_timeout: common::PATIENCE, ..Config::default() };
+        let client = pollster::block_on(Client::connect_with(&cluster.gateway(0), config)).unwrap();
+        let token = pollster::block_on(client.session().export()).unwrap();
+        pollster::block_on(client.import(&token)).expect("its own kind accept it");
+        cluster.connect().call::<()>(&format!("SESSION DO {token} INCR gold"))
+    };
+    assert_eq!(export_with(None).unwrap_err().code(), Some("BADTOKEN"));
+    export_with(Some(secret.trim())).unwrap();
+}

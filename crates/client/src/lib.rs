@@ -1,5 +1,7 @@
 //! The native client. It talks straight to the workers, and is where requests wait.
 //!
+//! Depend on it by `path`, or by this repository's `git` URL, as `tidemark-client`.
+//!
 //! A game server keeps one [`Client`], and one [`Session`] for each player. Any executor will do.
 //!
 //! ```no_run

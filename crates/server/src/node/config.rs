@@ -112,7 +112,7 @@ pub struct Knobs {
     #[arg(long, value_name = "SIZE")]
     #[serde(serialize_with = "exact_bytes", skip_serializing_if = "Option::is_none")]
     pub max_memory: Option<ByteSize>,
-    /// The uncommitted state that each shard may hold before requests wait
+    /// The uncommitted state that each shard may hold before requests wait [default: 32MiB]
     #[arg(long, value_name = "SIZE")]
     #[serde(serialize_with = "exact_bytes", skip_serializing_if = "Option::is_none")]
     pub max_uncommitted_bytes: Option<ByteSize>,

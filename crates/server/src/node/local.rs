@@ -53,6 +53,10 @@ pub fn up(options: &UpOptions) -> Result<(), NodeError> {
     plan(options, remembered(dir)?)?;
     let roster = Roster::claim(dir, ROSTER_NAME)?;
     let config = plan(options, remembered(dir)?)?;
+    let was_guarded = remembered(dir)?.is_some_and(|old| old.password_file.is_some());
+    if was_guarded && config.password_file.is_none() {
+        tracing::warn!("this cluster last ran with --password-file, and now asks for no password");
+    }
     let is_first_run = !dir.join(CONFIG_FILE).exists();
     check_store(dir, &config)?;
     let nodes: Vec<NodeId> = config.nodes.iter().map(|node| node.id).collect();

@@ -21,8 +21,8 @@ pub(super) struct Subscribers {
 impl Subscribers {
     /// Without a view yet, the subscriber's feed starts when the worker's own does.
     pub fn add(&mut self, link: Link, trust: Trust, view: Option<&View>, links: &mut Links) {
-        self.links.insert(link, trust);
-        if let Some(view) = view {
+        // A few bytes must not be able to ask for a whole view again and again.
+        if let (None, Some(view)) = (self.links.insert(link, trust), view) {
             links.send(link, &whole(view, trust));
         }
     }

@@ -234,3 +234,10 @@ fn a_restore_is_served_only_while_the_view_names_it_and_then_nobody_else_is() {
     assert!(is_served(None, None) && is_served(Some(1), Some(1)));
     assert!(!is_served(Some(1), None) && !is_served(Some(2), Some(1)) && !is_served(None, Some(1)));
 }
+
+#[test]
+fn subscribing_again_gets_no_second_view() {
+    let mut rig = Rig::serving(usize::MAX);
+    (0..3).for_each(|_| rig.tell(rig.visitor, Message::Subscribe));
+    assert_eq!(Frames(&rig.heard()).count(), 1);
+}
