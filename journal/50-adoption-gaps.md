@@ -29,6 +29,10 @@ Workers now refuse both. The price is that passing a session between a gateway a
 
 **The systemd unit** needed no change. `deploy/test.sh` boots three real systemds in namespaces, and follows the guide on them.
 
+**Hostile clients**, tried by hand. Three hundred that never read and forty with half a command stayed within the gateway's bounds,
+and commits went on. But a hundred silent connections held up `/live` for 3.9 s, so the oldest now makes way. By reading: each
+repeated `Subscribe` of a few bytes queued a whole view, and now gets nothing.
+
 ## Expiry, transactions and the memory limit in the simulator
 
 Half the seeds have registers that expire, and half have twin keys that only transactions touch. The checker treats an expiry

@@ -164,6 +164,15 @@ fn health_and_metrics_follow_the_cluster() {
 }
 
 #[test]
+fn silent_strangers_do_not_keep_out_a_health_check() {
+    let cluster = Cluster::up(SMALL);
+    let address = ("127.0.0.10", cluster.ports.first + 2);
+    // Served in turn, they would take longer than a request waits.
+    let _strangers: Vec<_> = (0..250).map(|_| std::net::TcpStream::connect(address)).collect();
+    assert!(get(&cluster, "/live").starts_with("HTTP/1.1 200"));
+}
+
+#[test]
 fn every_metric_in_the_alert_rules_is_exported() {
     let cluster = Cluster::up(SMALL);
     let words = include_str!("../../../deploy/alerts.yml").split(['(', ')', '[', ' ', '\n']);

@@ -11,6 +11,7 @@
 
 mod metrics;
 
+use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -24,6 +25,7 @@ use tidemark_dpr::NodeId;
 use tidemark_wire::ClusterStatus;
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
+use tokio::task::JoinHandle;
 
 use super::{Cluster, NodeError, Process, Role, Roster, State};
 use crate::admin::{Admin, AdminError, Report};
@@ -84,11 +86,20 @@ pub fn start(cluster: &Arc<Cluster>, nodes: &[NodeId], roster: &Roster) -> Resul
 
 async fn accept(listener: TcpListener, monitor: Arc<Monitor>) {
     let room = Arc::new(Semaphore::new(MAX_CONNECTIONS));
-    while let Ok(place) = room.clone().acquire_owned().await {
+    let mut visits = VecDeque::<JoinHandle<_>>::new();
+    loop {
         let Ok((socket, _)) = listener.accept().await else {
             tokio::time::sleep(Duration::from_millis(100)).await;
             continue;
         };
+        // Strangers who connect and say nothing must not keep out a load balancer's check.
+        visits.retain(|visit| !visit.is_finished());
+        if room.available_permits() == 0
+            && let Some(oldest) = visits.pop_front()
+        {
+            oldest.abort();
+        }
+        let place = room.clone().acquire_owned().await.expect("it is never closed");
         let (monitor, place) = (monitor.clone(), Arc::new(place));
         let service = hyper::service::service_fn(move |request: Request<_>| {
             // The place is held until the answer is made, even if the asker has left.
@@ -100,7 +111,7 @@ async fn accept(listener: TcpListener, monitor: Arc<Monitor>) {
             .keep_alive(false)
             .max_buf_size(MAX_REQUEST_BYTES)
             .serve_connection(TokioIo::new(socket), service);
-        tokio::spawn(tokio::time::timeout(CONNECTION_TIMEOUT, connection));
+        visits.push_back(tokio::spawn(tokio::time::timeout(CONNECTION_TIMEOUT, connection)));
     }
 }
 
