@@ -227,6 +227,19 @@ fn recover(worker: &mut Worker, players: &mut Players) {
     println!("load: {loading:.2?}; replay: {each} ns for each command of the mix");
 }
 
+/// The shard with the largest board, as after a kill: its snapshot, then two million moves.
+fn recover_big(worker: &mut Worker, players: &mut Players) {
+    let (mut cursor, mut snapshot) = (SnapshotCursor::default(), Vec::new());
+    worker.stores[0].0.snapshot_step(&mut cursor, &mut snapshot, usize::MAX);
+    measure(worker, players, "zincrby-big");
+    let (mut copy, started) = (Store::new(100), Instant::now());
+    copy.apply(&snapshot).unwrap();
+    let loading = started.elapsed();
+    worker.logs[0].iter().for_each(|redo| copy.apply(redo).unwrap());
+    println!("largest shard: load {loading:.2?}, replay {:.2?}", started.elapsed() - loading);
+    assert_eq!(copy.digest(), worker.stores[0].0.digest());
+}
+
 /// Lets the deadlines from `set-ex` pass.
 fn expire(worker: &mut Worker) {
     const KEYS: usize = 128;
@@ -250,12 +263,13 @@ fn main() {
     load(&mut worker, &mut players);
     let mut names: Vec<_> = std::env::args().skip(1).collect();
     if names.is_empty() {
-        let others = ["zincrby-big", "zrevrank-big", "recover", "set-ex", "expire"];
+        let others = ["zincrby-big", "zrevrank-big", "recover", "recover-big", "set-ex", "expire"];
         names = MIX.iter().map(|&(name, _)| name).chain(others).map(String::from).collect();
     }
     for name in names {
         match name.as_str() {
             "recover" => recover(&mut worker, &mut players),
+            "recover-big" => recover_big(&mut worker, &mut players),
             "expire" => expire(&mut worker),
             name => measure(&mut worker, &mut players, name),
         }

@@ -1,8 +1,7 @@
 //! What a run of commands changed, both ways: redo for the log, and undo for a rollback.
 
-use crate::data::Key;
 use crate::effect::{Effect, Reader, Writer};
-use crate::keyspace::{Displaced, Keyspace, Past};
+use crate::keyspace::{Displaced, Keyspace, Located, Past};
 
 /// Freeing more than this many bytes of moved values is work for another thread.
 const HEAVY_BYTES: usize = 32 << 10;
@@ -43,9 +42,9 @@ impl Changes {
 
     /// Applies an effect, and records it both ways.
     #[inline(always)]
-    pub(crate) fn make(&mut self, keyspace: &mut Keyspace, key: Key, effect: Effect) {
-        self.writer.write(&mut self.redo, key.name, effect);
-        keyspace.apply(key, effect, &mut self.undo);
+    pub(crate) fn make(&mut self, keyspace: &mut Keyspace, at: Located, effect: Effect) {
+        self.writer.write(&mut self.redo, at.key.name, effect);
+        keyspace.apply(at, effect, &mut self.undo);
     }
 }
 
@@ -78,7 +77,7 @@ impl Undo {
                 Effect::Restore => {
                     keyspace.restore(self.moved.pop().expect("one for each restore"), garbage);
                 }
-                _ => keyspace.apply(keyspace.table().key(name), inverse, garbage),
+                _ => keyspace.apply(keyspace.locate(keyspace.table().key(name)), inverse, garbage),
             }
         }
     }

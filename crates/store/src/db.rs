@@ -12,7 +12,7 @@ use crate::data::{
     Collection, Deadline, Entry, Fields, Key, Kind, List, Packed, Scalar, Table, Value, Zset,
 };
 use crate::effect::Effect;
-use crate::keyspace::Keyspace;
+use crate::keyspace::{Keyspace, Located};
 
 /// The randomness of commands such as `SPOP`. Only their outcomes are logged.
 pub struct Dice {
@@ -91,34 +91,27 @@ impl<'s> Db<'s> {
         self.entry(key)?.deadline()
     }
 
+    /// Looks a key up once, for a command that reads it and then makes one change.
+    #[inline(always)]
+    pub fn hold<'k>(&mut self, name: &'k [u8]) -> Held<'_, 's, 'k> {
+        let key = self.key(name);
+        Held { at: self.keyspace.locate(key), db: self }
+    }
+
     #[inline(always)]
     pub fn string(&self, key: Key) -> Result<Option<Scalar<'_>>, Fail> {
         Ok(self.string_and_deadline(key)?.0)
     }
 
     #[inline(always)]
-    pub fn string_and_deadline(
-        &self,
-        key: Key,
-    ) -> Result<(Option<Scalar<'_>>, Option<Deadline>), Fail> {
-        let Some(entry) = self.entry(key) else { return Ok((None, None)) };
-        match entry.value() {
-            Value::String(value) => Ok((Some(value), entry.deadline())),
-            _ => Err(WRONG_TYPE),
-        }
+    pub fn string_and_deadline(&self, key: Key) -> Result<StringAndDeadline<'_>, Fail> {
+        as_string(self.entry(key))
     }
 
     /// A hash or a set. A missing key reads as an empty one.
     #[inline(always)]
     pub fn fields(&self, key: Key, kind: Kind) -> Result<Fields<'_>, Fail> {
-        match self.entry(key).map(Entry::value) {
-            None => Ok(Fields::Small(Packed::EMPTY)),
-            Some(Value::Packed(found, packed)) if found == kind => Ok(Fields::Small(packed)),
-            Some(Value::Boxed(Collection::Fields(found, fields))) if *found == kind => {
-                Ok(Fields::Large(fields))
-            }
-            Some(_) => Err(WRONG_TYPE),
-        }
+        as_fields(self.entry(key), kind)
     }
 
     pub fn list(&self, key: Key) -> Result<Option<&List>, Fail> {
@@ -131,11 +124,7 @@ impl<'s> Db<'s> {
 
     #[inline]
     pub fn zset(&self, key: Key) -> Result<Option<&Zset>, Fail> {
-        match self.entry(key).map(Entry::collection) {
-            None => Ok(None),
-            Some(Some(Collection::Zset(zset))) => Ok(Some(zset)),
-            Some(_) => Err(WRONG_TYPE),
-        }
+        as_zset(self.entry(key))
     }
 
     /// Asks leave to copy so much. A short command could otherwise log any amount.
@@ -158,7 +147,8 @@ impl<'s> Db<'s> {
     /// [`write`](Self::write) for the busiest commands, compiled for the effect at hand.
     #[inline(always)]
     pub fn write_inline(&mut self, key: Key, effect: Effect) {
-        self.changes.make(self.keyspace, key, effect);
+        let at = self.keyspace.locate(key);
+        self.changes.make(self.keyspace, at, effect);
     }
 
     /// Returns whether there was a key to delete.
@@ -213,8 +203,74 @@ impl<'s> Db<'s> {
                 let mut unlogged =
                     planted("expire a key without logging it").then(Changes::default);
                 let changes = unlogged.as_mut().unwrap_or(self.changes);
-                changes.make(self.keyspace, Key { name: &name, hash }, Effect::Delete);
+                let at = Located { key: Key { name: &name, hash }, place: Some(place) };
+                changes.make(self.keyspace, at, Effect::Delete);
             }
         }
+    }
+}
+
+type StringAndDeadline<'a> = (Option<Scalar<'a>>, Option<Deadline>);
+
+/// One key of a [`Db`], which nothing else can change meanwhile.
+pub struct Held<'d, 's, 'k> {
+    db: &'d mut Db<'s>,
+    at: Located<'k>,
+}
+
+impl Held<'_, '_, '_> {
+    #[inline(always)]
+    fn entry(&self) -> Option<&Entry> {
+        Some(self.db.table().item(self.at.place?))
+    }
+
+    #[inline(always)]
+    pub fn string_and_deadline(&self) -> Result<StringAndDeadline<'_>, Fail> {
+        as_string(self.entry())
+    }
+
+    #[inline(always)]
+    pub fn fields(&self, kind: Kind) -> Result<Fields<'_>, Fail> {
+        as_fields(self.entry(), kind)
+    }
+
+    #[inline(always)]
+    pub fn zset(&self) -> Result<Option<&Zset>, Fail> {
+        as_zset(self.entry())
+    }
+
+    #[inline(always)]
+    pub fn write(self, effect: Effect) {
+        self.db.changes.make(self.db.keyspace, self.at, effect);
+    }
+}
+
+#[inline(always)]
+fn as_string(entry: Option<&Entry>) -> Result<StringAndDeadline<'_>, Fail> {
+    let Some(entry) = entry else { return Ok((None, None)) };
+    match entry.value() {
+        Value::String(value) => Ok((Some(value), entry.deadline())),
+        _ => Err(WRONG_TYPE),
+    }
+}
+
+#[inline(always)]
+fn as_fields(entry: Option<&Entry>, kind: Kind) -> Result<Fields<'_>, Fail> {
+    match entry.map(Entry::value) {
+        None => Ok(Fields::Small(Packed::EMPTY)),
+        Some(Value::Packed(found, packed)) if found == kind => Ok(Fields::Small(packed)),
+        Some(Value::Boxed(Collection::Fields(found, fields))) if *found == kind => {
+            Ok(Fields::Large(fields))
+        }
+        Some(_) => Err(WRONG_TYPE),
+    }
+}
+
+#[inline(always)]
+fn as_zset(entry: Option<&Entry>) -> Result<Option<&Zset>, Fail> {
+    match entry.map(Entry::collection) {
+        None => Ok(None),
+        Some(Some(Collection::Zset(zset))) => Ok(Some(zset)),
+        Some(_) => Err(WRONG_TYPE),
     }
 }

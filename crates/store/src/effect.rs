@@ -245,8 +245,7 @@ impl Writer {
         if self.last_key.clone().is_some_and(|last| same(&out[last], key)) {
             out.push(effect.opcode() | op::SAME_KEY);
         } else {
-            out.push(effect.opcode());
-            varint::put_bytes(out, key);
+            varint::put_tagged_bytes(out, effect.opcode(), key);
             self.last_key = Some(out.len() - key.len()..out.len());
         }
         effect.put_operands(out);

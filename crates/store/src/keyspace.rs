@@ -37,6 +37,13 @@ impl Displaced {
     }
 }
 
+/// A key, and where its entry is if it has one. It is good until the next effect.
+#[derive(Clone, Copy)]
+pub struct Located<'k> {
+    pub key: Key<'k>,
+    pub place: Option<Place>,
+}
+
 pub struct Keyspace {
     entries: Entries,
     timers: Timers,
@@ -67,26 +74,31 @@ impl Keyspace {
         self.entries.memory_bytes() + self.timers.memory_bytes()
     }
 
+    #[inline(always)]
+    pub fn locate<'k>(&self, key: Key<'k>) -> Located<'k> {
+        Located { key, place: self.table().place(key) }
+    }
+
     /// Inlined, so that a command, whose effect is known, goes straight to the right arm.
     #[inline(always)]
-    pub fn apply(&mut self, key: Key, effect: Effect, past: &mut impl Past) {
+    pub fn apply(&mut self, at: Located, effect: Effect, past: &mut impl Past) {
         match effect {
-            Effect::Put(value, deadline) => self.put(key, Value::String(value), deadline, past),
+            Effect::Put(value, deadline) => self.put(at, Value::String(value), deadline, past),
             Effect::PutPacked(kind, packed, deadline) => {
-                self.put(key, Value::Packed(kind, packed), deadline, past);
+                self.put(at, Value::Packed(kind, packed), deadline, past);
             }
-            Effect::Splice { len, offset, bytes } => self.splice(key, len, offset, bytes, past),
-            Effect::Delete => self.delete(key, past),
-            Effect::Open(kind) => self.edit(key, kind, true, past, |_, _| {}),
-            Effect::Expire(deadline) => self.expire(key, deadline, past),
-            Effect::Field(kind, name, value) => self.field(key, kind, name, value, past),
-            Effect::Score(member, score) => self.score(key, member, score, past),
+            Effect::Splice { len, offset, bytes } => self.splice(at, len, offset, bytes, past),
+            Effect::Delete => self.delete(at, past),
+            Effect::Open(kind) => _ = self.open(at, kind, true, past),
+            Effect::Expire(deadline) => self.expire(at, deadline, past),
+            Effect::Field(kind, name, value) => self.field(at, kind, name, value, past),
+            Effect::Score(member, score) => self.score(at, member, score, past),
             Effect::Element(index, element) => {
-                self.edit(key, Kind::List, element.is_some(), past, |entry, past| {
+                self.edit(at, Kind::List, element.is_some(), past, |entry, past| {
                     if let Some(Collection::List(list)) = entry.collection_mut() {
                         let old = list.assign(index, element);
                         let old = old.as_ref().map(|text| text.as_bytes());
-                        past.record(key.name, Effect::Element(index, old));
+                        past.record(at.key.name, Effect::Element(index, old));
                     }
                 });
             }
@@ -101,7 +113,7 @@ impl Keyspace {
             Displaced::Everything(keyspace) => self.restore_all(*keyspace, past),
             Displaced::Entry(entry) => {
                 let key = self.table().key(entry.key());
-                self.delete(key, past);
+                self.delete(self.locate(key), past);
                 let hash = key.hash;
                 let timer = self.timers.change(hash, None, entry.deadline());
                 let place = self.entries.adopt(hash, entry);
@@ -122,8 +134,9 @@ impl Keyspace {
     }
 
     #[inline(always)]
-    fn put(&mut self, key: Key, value: Value, deadline: Option<Deadline>, past: &mut impl Past) {
-        let Some(place) = self.table().place(key) else {
+    fn put(&mut self, at: Located, value: Value, deadline: Option<Deadline>, past: &mut impl Past) {
+        let key = at.key;
+        let Some(place) = at.place else {
             past.record(key.name, Effect::Delete);
             self.entries.insert(key, self.timers.change(key.hash, None, deadline), value);
             return;
@@ -141,8 +154,9 @@ impl Keyspace {
         );
     }
 
-    fn delete(&mut self, key: Key, past: &mut impl Past) {
-        let Some((place, entry)) = self.entries.table().find(key) else { return };
+    fn delete(&mut self, at: Located, past: &mut impl Past) {
+        let Located { key, place: Some(place) } = at else { return };
+        let entry = self.entries.table().item(place);
         self.timers.change(key.hash, entry.timer(), None);
         let is_copied = copy_to_past(entry, past);
         if let Some(entry) = self.entries.remove(place).filter(|_| !is_copied) {
@@ -150,8 +164,8 @@ impl Keyspace {
         }
     }
 
-    fn expire(&mut self, key: Key, deadline: Option<Deadline>, past: &mut impl Past) {
-        let Some(place) = self.table().place(key) else { return };
+    fn expire(&mut self, at: Located, deadline: Option<Deadline>, past: &mut impl Past) {
+        let Located { key, place: Some(place) } = at else { return };
         self.entries.edit(place, |entry| {
             past.record(key.name, Effect::Expire(entry.deadline()));
             entry.set_timer(self.timers.change(key.hash, entry.timer(), deadline));
@@ -162,38 +176,41 @@ impl Keyspace {
     #[inline(always)]
     fn edit<P: Past>(
         &mut self,
-        key: Key,
+        at: Located,
         kind: Kind,
         create: bool,
         past: &mut P,
         change: impl FnOnce(&mut EntryMut, &mut P),
     ) {
-        let Some(place) = self.open(key, kind, create, past) else { return };
+        let Some(place) = self.open(at, kind, create, past) else { return };
         self.entries.edit(place, |entry| change(entry, past));
     }
 
     #[inline(always)]
-    fn open(&mut self, key: Key, kind: Kind, create: bool, past: &mut impl Past) -> Option<Place> {
-        match self.table().find(key) {
-            Some((place, entry)) if entry.kind() == kind => Some(place),
-            _ => create.then(|| self.create(key, kind, past)),
+    fn open(
+        &mut self,
+        at: Located,
+        kind: Kind,
+        create: bool,
+        past: &mut impl Past,
+    ) -> Option<Place> {
+        match at.place {
+            Some(place) if self.table().item(place).kind() == kind => Some(place),
+            _ => create.then(|| self.create(at, kind, past)),
         }
     }
 
     #[inline(always)]
-    fn score(&mut self, key: Key, member: &[u8], score: Option<Score>, past: &mut impl Past) {
-        let Some(place) = self.open(key, Kind::Zset, score.is_some(), past) else { return };
-        self.entries.edit(place, |entry| {
-            if let Some(Collection::Zset(zset)) = entry.collection_mut() {
-                let old = zset.assign(member, score, &self.leads);
-                past.record(key.name, Effect::Score(member, old));
-            }
-        });
+    fn score(&mut self, at: Located, member: &[u8], score: Option<Score>, past: &mut impl Past) {
+        let Some(place) = self.open(at, Kind::Zset, score.is_some(), past) else { return };
+        let old = self.entries.edit_zset(place, |zset| zset.assign(member, score, &self.leads));
+        past.record(at.key.name, Effect::Score(member, old));
     }
 
     #[inline(never)]
-    fn create(&mut self, key: Key, kind: Kind, past: &mut impl Past) -> Place {
-        self.delete(key, past);
+    fn create(&mut self, at: Located, kind: Kind, past: &mut impl Past) -> Place {
+        let key = at.key;
+        self.delete(at, past);
         past.record(key.name, Effect::Delete);
         let empty = match kind {
             Kind::String => Value::String(Scalar::Bytes(&[])),
@@ -207,8 +224,15 @@ impl Keyspace {
         self.entries.insert(key, None, empty)
     }
 
-    fn splice(&mut self, key: Key, len: usize, offset: usize, bytes: &[u8], past: &mut impl Past) {
-        self.edit(key, Kind::String, true, past, |entry, past| {
+    fn splice(
+        &mut self,
+        at: Located,
+        len: usize,
+        offset: usize,
+        bytes: &[u8],
+        past: &mut impl Past,
+    ) {
+        self.edit(at, Kind::String, true, past, |entry, past| {
             if let Value::String(Scalar::Int(n)) = entry.value() {
                 Scalar::Int(n).with_bytes(|digits| {
                     let text = Value::String(Scalar::Bytes(digits));
@@ -220,7 +244,7 @@ impl Keyspace {
                 let lost = offset.min(old.len())..end.min(old.len());
                 let inverse =
                     Effect::Splice { len: old.len(), offset: lost.start, bytes: &old[lost] };
-                past.record(key.name, inverse);
+                past.record(at.key.name, inverse);
             }
             entry.resize(len);
             entry.splice(offset..offset + bytes.len(), bytes);
@@ -229,14 +253,14 @@ impl Keyspace {
 
     fn field(
         &mut self,
-        key: Key,
+        at: Located,
         kind: Kind,
         name: &[u8],
         new: Option<Scalar>,
         past: &mut impl Past,
     ) {
-        let seed = self.table().seed();
-        self.edit(key, kind, new.is_some(), past, |entry, past| {
+        let (key, seed) = (at.key, self.table().seed());
+        self.edit(at, kind, new.is_some(), past, |entry, past| {
             let mut replacing =
                 |old: Option<Scalar>| past.record(key.name, Effect::Field(kind, name, old));
             if Packed::assign(entry, name, new, &mut replacing) {

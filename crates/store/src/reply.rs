@@ -76,10 +76,7 @@ impl Item<'_> {
             out.push(tag);
             varint::put(out, n as u64);
         };
-        let text = |out: &mut Vec<u8>, tag, bytes| {
-            out.push(tag);
-            varint::put_bytes(out, bytes);
-        };
+        let text = varint::put_tagged_bytes;
         let signed = |out: &mut Vec<u8>, tag, n| {
             out.push(tag);
             varint::put_signed(out, n);

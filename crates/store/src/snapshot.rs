@@ -17,7 +17,7 @@ use crate::effect::{Effect, Writer};
 use crate::keyspace::Keyspace;
 
 /// How many members of a sorted set are written between looks at the budget.
-const MEMBERS_AT_ONCE: usize = if cfg!(test) { 2 } else { 64 };
+const MEMBERS_AT_ONCE: usize = if cfg!(test) { 2 } else { 256 };
 
 /// How far a snapshot has come. The default is the start.
 #[derive(Default)]

@@ -14,6 +14,9 @@ use crate::snapshot::SnapshotCursor;
 
 /// How many effects or expiring keys are prefetched together.
 const BATCH: usize = 32;
+/// After this many scores in order, they are taken for a snapshot's. Those all go to the end of
+/// their tree, which is cached, so the way there is not worth prefetching.
+const RISING_RUN: usize = 16;
 
 /// One shard's keys and values.
 pub struct Store {
@@ -85,6 +88,7 @@ impl Store {
     pub fn apply(&mut self, bytes: &[u8]) -> Result<(), Corrupt> {
         let mut reader = Reader::new(bytes);
         let (mut batch, mut hints) = (Vec::with_capacity(BATCH), Vec::with_capacity(BATCH));
+        let (mut last_score, mut rising) = (None, 0);
         loop {
             let table = self.keyspace.table();
             while batch.len() < BATCH {
@@ -94,7 +98,11 @@ impl Store {
                 hints.push(match effect {
                     Effect::Restore => return Err(Corrupt { offset }),
                     Effect::Score(member, Some(score)) => {
-                        Hint::of_member(table, key.hash, member, Reach::NewScore, score.get())
+                        rising = if last_score <= Some(score) { rising + 1 } else { 0 };
+                        last_score = Some(score);
+                        let reach =
+                            if rising < RISING_RUN { Reach::NewScore } else { Reach::Member };
+                        Hint::of_member(table, key.hash, member, reach, score.get())
                     }
                     Effect::Score(member, None) => {
                         Hint::of_member(table, key.hash, member, Reach::Member, 0.0)
@@ -110,7 +118,7 @@ impl Store {
                 hints.retain_mut(|hint| hint.advance(&self.keyspace));
             }
             for (key, effect) in batch.drain(..) {
-                self.keyspace.apply(key, effect, &mut self.garbage);
+                self.keyspace.apply(self.keyspace.locate(key), effect, &mut self.garbage);
             }
         }
     }

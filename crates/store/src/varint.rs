@@ -21,6 +21,26 @@ pub fn put_bytes(out: &mut Vec<u8>, bytes: &[u8]) {
     out.extend_from_slice(bytes);
 }
 
+/// A tag and then [`put_bytes`]. The shortest strings cost no call to `memcpy`.
+#[inline(always)]
+pub fn put_tagged_bytes(out: &mut Vec<u8>, tag: u8, bytes: &[u8]) {
+    match *bytes {
+        [first] | [first, _] => {
+            let end = out.len() + 2 + bytes.len();
+            out.extend_from_slice(&[tag, bytes.len() as u8, first, bytes[bytes.len() - 1]]);
+            out.truncate(end);
+        }
+        _ if bytes.len() < 0x80 => {
+            out.extend_from_slice(&[tag, bytes.len() as u8]);
+            out.extend_from_slice(bytes);
+        }
+        _ => {
+            out.push(tag);
+            put_bytes(out, bytes);
+        }
+    }
+}
+
 #[inline]
 pub fn take_byte(input: &mut &[u8]) -> Option<u8> {
     let (&byte, rest) = input.split_first()?;
@@ -28,12 +48,22 @@ pub fn take_byte(input: &mut &[u8]) -> Option<u8> {
     Some(byte)
 }
 
-#[inline]
+#[inline(always)]
 pub fn take(input: &mut &[u8]) -> Option<u64> {
-    let first = take_byte(input)?;
-    if first < 0x80 {
-        return Some(u64::from(first));
+    match take_byte(input)? {
+        first @ ..0x80 => Some(first.into()),
+        first => {
+            // A copy, so that the caller's slice need not leave its registers.
+            let mut rest = *input;
+            let n = take_more(first, &mut rest);
+            *input = rest;
+            n
+        }
     }
+}
+
+#[inline]
+fn take_more(first: u8, input: &mut &[u8]) -> Option<u64> {
     let mut n = u64::from(first & 0x7f);
     let mut shift = 7;
     while shift < 64 {
@@ -52,7 +82,7 @@ pub fn take_signed(input: &mut &[u8]) -> Option<i64> {
     take(input).map(|n| (n >> 1) as i64 ^ -((n & 1) as i64))
 }
 
-#[inline]
+#[inline(always)]
 pub fn take_bytes<'a>(input: &mut &'a [u8]) -> Option<&'a [u8]> {
     let len = usize::try_from(take(input)?).ok()?;
     input.split_off(..len)

@@ -4,8 +4,8 @@ use super::args::{self, Decimal, NOT_FLOAT, OVERFLOW};
 use super::strings::DECIMAL;
 use super::{Fail, Family, Out, Outcome, fail, grow, pick, read, scan, write, wrong_arity};
 use crate::command::Args;
-use crate::data::{Fields, Key, Kind, Scalar};
-use crate::db::Db;
+use crate::data::{Fields, Kind, Scalar};
+use crate::db::{Db, Held};
 use crate::effect::Effect;
 use crate::reply::Item;
 
@@ -127,23 +127,23 @@ pub fn remove_all(db: &mut Db, mut args: Args, out: &mut Out, kind: Kind) -> Out
 }
 
 #[inline(always)]
-fn counter(db: &Db, key: Key, name: &[u8]) -> Result<i64, Fail> {
-    let value = db.fields(key, Kind::Hash)?.get(name);
+fn counter(key: &Held, name: &[u8]) -> Result<i64, Fail> {
+    let value = key.fields(Kind::Hash)?.get(name);
     value.map_or(Some(0), Scalar::to_int).ok_or(fail("ERR hash value is not an integer"))
 }
 
 fn hincrby(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
-    let (key, name, amount) = (db.key(args.bytes()), args.bytes(), args.int()?);
-    let new = counter(db, key, name)?.checked_add(amount).ok_or(OVERFLOW)?;
-    db.write_inline(key, set(name, Scalar::Int(new)));
+    let (key, name, amount) = (db.hold(args.bytes()), args.bytes(), args.int()?);
+    let new = counter(&key, name)?.checked_add(amount).ok_or(OVERFLOW)?;
+    key.write(set(name, Scalar::Int(new)));
     Ok(out.int(new))
 }
 
 fn hdebit(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
-    let (key, name, amount) = (db.key(args.bytes()), args.bytes(), args::debit_amount(&mut args)?);
-    let new = args::after_debit(counter(db, key, name)?, amount)?;
+    let (key, name, amount) = (db.hold(args.bytes()), args.bytes(), args::debit_amount(&mut args)?);
+    let new = args::after_debit(counter(&key, name)?, amount)?;
     if amount > 0 {
-        db.write(key, set(name, Scalar::Int(new)));
+        key.write(set(name, Scalar::Int(new)));
     }
     Ok(out.int(new))
 }

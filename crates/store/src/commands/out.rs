@@ -46,7 +46,7 @@ impl Out<'_> {
         self.item(Item::Array(len))
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn bulk(&mut self, bytes: &[u8]) -> Done {
         if self.bytes.len() + bytes.len() > self.limit {
             self.is_cut_short = true;

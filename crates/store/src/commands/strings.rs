@@ -5,7 +5,7 @@ use super::expiry::{self, Clock};
 use super::{Fail, Family, Out, Outcome, SYNTAX, TOO_LONG, fail, grow, read, write, wrong_arity};
 use crate::command::{Args, Keys};
 use crate::data::{Deadline, Key, MAX_STRING_BYTES, Scalar};
-use crate::db::Db;
+use crate::db::{Db, Held};
 use crate::effect::Effect;
 
 pub const DECIMAL: &str = "Adds exactly, to 17 decimals, where Redis's long doubles can leave \
@@ -265,16 +265,16 @@ fn getrange(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
 }
 
 #[inline(always)]
-fn counter(db: &Db, key: Key) -> Result<(i64, Option<Deadline>), Fail> {
-    let (value, deadline) = db.string_and_deadline(key)?;
+fn counter(key: &Held) -> Result<(i64, Option<Deadline>), Fail> {
+    let (value, deadline) = key.string_and_deadline()?;
     Ok((value.map_or(Some(0), Scalar::to_int).ok_or(NOT_INTEGER)?, deadline))
 }
 
 fn add(db: &mut Db, name: &[u8], amount: i64, out: &mut Out) -> Outcome {
-    let key = db.key(name);
-    let (old, deadline) = counter(db, key)?;
+    let key = db.hold(name);
+    let (old, deadline) = counter(&key)?;
     let new = old.checked_add(amount).ok_or(OVERFLOW)?;
-    db.write_inline(key, Effect::Put(Scalar::Int(new), deadline));
+    key.write(Effect::Put(Scalar::Int(new), deadline));
     Ok(out.int(new))
 }
 
@@ -284,11 +284,11 @@ fn decrby(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
 }
 
 fn debit(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
-    let (key, amount) = (db.key(args.bytes()), args::debit_amount(&mut args)?);
-    let (old, deadline) = counter(db, key)?;
+    let (key, amount) = (db.hold(args.bytes()), args::debit_amount(&mut args)?);
+    let (old, deadline) = counter(&key)?;
     let new = args::after_debit(old, amount)?;
     if new != old {
-        db.write_inline(key, Effect::Put(Scalar::Int(new), deadline));
+        key.write(Effect::Put(Scalar::Int(new), deadline));
     }
     Ok(out.int(new))
 }

@@ -174,10 +174,10 @@ fn zadd(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
 }
 
 fn zincrby(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
-    let (key, amount, member) = (db.key(args.bytes()), parse_score(args.bytes())?, args.bytes());
-    let old = db.zset(key)?.and_then(|zset| zset.score(member));
+    let (key, amount, member) = (db.hold(args.bytes()), parse_score(args.bytes())?, args.bytes());
+    let old = key.zset()?.and_then(|zset| zset.score(member));
     let new = Score::new(old.map_or(0.0, Score::get) + amount.get()).ok_or(NAN)?;
-    db.write_inline(key, Effect::Score(member, Some(new)));
+    key.write(Effect::Score(member, Some(new)));
     Ok(out.score(Some(new)))
 }
 

@@ -5,7 +5,7 @@
 use std::borrow::Cow;
 use std::ops::Range;
 
-use super::scalar::{encode_int, parse_int};
+use super::scalar::{NUMBERS, SHORT, encode_int, numeral, parse_int};
 use super::table::same;
 use super::{EntryMut, Scalar, Value};
 use crate::varint;
@@ -13,23 +13,10 @@ use crate::varint;
 const MAX_FIELDS: usize = if cfg!(test) { 4 } else { 128 };
 const MAX_BYTES: usize = 2048;
 const MAX_NAME_BYTES: usize = 64;
-const NUMBERS: usize = 10_000;
 /// A name's first byte is a length below this, and from here on a number.
 const ONE_BYTE: u8 = MAX_NAME_BYTES as u8 + 1;
 /// From here on it is the high part of a number, whose low byte follows.
 const TWO_BYTES: u8 = u8::MAX - (NUMBERS >> 8) as u8;
-
-/// Numbers as they print, padded on the left, so that every name can be lent as bytes.
-static NUMERALS: [[u8; 4]; NUMBERS] = {
-    let (mut numerals, mut n) = ([[0; 4]; _], 0);
-    while n < numerals.len() {
-        let digits = [n / 1000, n / 100 % 10, n / 10 % 10, n % 10];
-        let digits = digits[0] << 24 | digits[1] << 16 | digits[2] << 8 | digits[3];
-        numerals[n] = (digits as u32 | u32::from_be_bytes(*b"0000")).to_be_bytes();
-        n += 1;
-    }
-    numerals
-};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Packed<'a>(&'a [u8]);
@@ -72,14 +59,20 @@ impl<'a> Packed<'a> {
 
     #[inline]
     pub fn iter(self) -> impl Iterator<Item = (&'a [u8], Scalar<'a>)> {
-        let mut rest = &self.0[1..];
-        std::iter::from_fn(move || take_field(&mut rest))
+        Iter(&self.0[1..])
     }
 
     #[inline]
     pub fn find(self, name: &[u8]) -> Option<Found<'a>> {
         let (mut rest, number) = (&self.0[1..], number_of(name));
+        let mark = number.and_then(one_byte_for).unwrap_or(0);
         loop {
+            // The commonest field is a byte of name and a byte of value.
+            while let [name @ ONE_BYTE..TWO_BYTES, ..SHORT, after @ ..] = rest
+                && *name != mark
+            {
+                rest = after;
+            }
             let start = self.0.len() - rest.len();
             let is_found = match take_name(&mut rest)? {
                 Name::Number(found) => Some(found) == number,
@@ -145,6 +138,17 @@ fn put(entry: &mut EntryMut, part: Range<usize>, value: Scalar) {
     entry.splice(part, &bytes);
 }
 
+struct Iter<'a>(&'a [u8]);
+
+impl<'a> Iterator for Iter<'a> {
+    type Item = (&'a [u8], Scalar<'a>);
+
+    #[inline(always)]
+    fn next(&mut self) -> Option<Self::Item> {
+        take_field(&mut self.0)
+    }
+}
+
 enum Name<'a> {
     Number(u16),
     Bytes(&'a [u8]),
@@ -157,11 +161,16 @@ fn number_of(name: &[u8]) -> Option<u16> {
 
 /// A name's first byte, and the rest.
 fn encode_name(name: &[u8]) -> (u8, Cow<'_, [u8]>) {
-    match number_of(name).map(u16::to_be_bytes) {
-        Some([0, low]) if low < TWO_BYTES - ONE_BYTE => (ONE_BYTE + low, Cow::Borrowed(&[])),
-        Some([high, low]) => (TWO_BYTES + high, vec![low].into()),
-        None => (name.len() as u8, name.into()),
+    let Some(number) = number_of(name) else { return (name.len() as u8, name.into()) };
+    match (one_byte_for(number), number.to_be_bytes()) {
+        (Some(byte), _) => (byte, Cow::Borrowed(&[])),
+        (None, [high, low]) => (TWO_BYTES + high, vec![low].into()),
     }
+}
+
+#[inline(always)]
+fn one_byte_for(number: u16) -> Option<u8> {
+    u8::try_from(number).ok()?.checked_add(ONE_BYTE).filter(|&byte| byte < TWO_BYTES)
 }
 
 #[inline(always)]
@@ -177,10 +186,7 @@ fn take_name<'a>(input: &mut &'a [u8]) -> Option<Name<'a>> {
 fn take_field<'a>(input: &mut &'a [u8]) -> Option<(&'a [u8], Scalar<'a>)> {
     let name = match take_name(input)? {
         Name::Bytes(bytes) => bytes,
-        Name::Number(n) => {
-            let padding = usize::from(n < 1000) + usize::from(n < 100) + usize::from(n < 10);
-            &NUMERALS.get(usize::from(n))?[padding..]
-        }
+        Name::Number(n) => numeral(n.into())?,
     };
     Some((name, Scalar::decode(input)?))
 }

@@ -5,8 +5,23 @@
 
 use crate::varint;
 
-const SHORT: u8 = 128;
+/// The first byte that is not a small integer itself.
+pub const SHORT: u8 = 128;
 const LONG: u8 = 247;
+
+/// How many numbers, from 0, have a [`numeral`].
+pub const NUMBERS: usize = 10_000;
+/// Numbers as they print, padded on the left.
+static NUMERALS: [[u8; 4]; NUMBERS] = {
+    let (mut numerals, mut n) = ([[0; 4]; _], 0);
+    while n < numerals.len() {
+        let digits = [n / 1000, n / 100 % 10, n / 10 % 10, n % 10];
+        let digits = digits[0] << 24 | digits[1] << 16 | digits[2] << 8 | digits[3];
+        numerals[n] = (digits as u32 | u32::from_be_bytes(*b"0000")).to_be_bytes();
+        n += 1;
+    }
+    numerals
+};
 
 #[derive(Clone, Copy, Debug)]
 pub enum Scalar<'a> {
@@ -32,7 +47,7 @@ impl<'a> Scalar<'a> {
     pub fn with_bytes<T>(self, f: impl FnOnce(&[u8]) -> T) -> T {
         let mut digits = itoa::Buffer::new();
         f(match self {
-            Scalar::Int(n) => digits.format(n).as_bytes(),
+            Scalar::Int(n) => numeral(n).unwrap_or_else(|| digits.format(n).as_bytes()),
             Scalar::Bytes(bytes) => bytes,
         })
     }
@@ -73,6 +88,14 @@ impl<'a> Scalar<'a> {
             }
         })
     }
+}
+
+/// How a small number prints.
+#[inline(always)]
+pub fn numeral(n: i64) -> Option<&'static [u8]> {
+    let padded = NUMERALS.get(usize::try_from(n).ok()?)?;
+    let zeros = (u32::from_le_bytes(*padded) ^ u32::from_le_bytes(*b"000\0")).trailing_zeros() / 8;
+    padded.get(zeros as usize..)
 }
 
 /// The encoding of an integer, and how many of the bytes it takes.

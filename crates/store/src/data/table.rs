@@ -142,7 +142,13 @@ impl<T: Slot> Table<T> {
         }
     }
 
-    #[inline]
+    #[inline(always)]
+    pub fn item(&self, place: Place) -> &T {
+        let slot = &self.segments[place.segment as usize].slots[place.slot as usize];
+        slot.as_ref().expect("a place holds an item")
+    }
+
+    #[inline(always)]
     pub fn at(&mut self, place: Place) -> &mut T {
         let slot = &mut self.segments[place.segment as usize].slots[place.slot as usize];
         slot.as_mut().expect("a place holds an item")

@@ -77,11 +77,15 @@ impl Zset {
 
     #[inline(always)]
     fn find(&self, key: Key) -> Option<(Place, Handle)> {
-        let named = |member: &Member| {
-            member.top == top_of(key.hash)
-                && same(self.order.get(member.handle).member.as_bytes(), key.name)
-        };
-        self.members.find_by(key.hash, named).map(|(place, member)| (place, member.handle))
+        let found = self.members.find_by(
+            key.hash,
+            #[inline(always)]
+            |member| {
+                member.top == top_of(key.hash)
+                    && same(self.order.get(member.handle).member.as_bytes(), key.name)
+            },
+        );
+        found.map(|(place, member)| (place, member.handle))
     }
 
     #[inline]

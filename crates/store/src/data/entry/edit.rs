@@ -10,7 +10,7 @@ use super::pool::{Block, Pool};
 use super::{BOXED, Entry, Header, INT, Value, flatten, handle};
 use crate::data::table::Slot;
 use crate::data::timers::Timer;
-use crate::data::{Collection, Key, Place, Table};
+use crate::data::{Collection, Key, Place, Table, Zset};
 
 pub struct Entries {
     table: Table<Entry>,
@@ -68,6 +68,17 @@ impl Entries {
         change(&mut entry);
         self.entry_bytes += entry.memory_bytes();
         self.tighten();
+    }
+
+    /// Like [`edit`](Self::edit), for an entry that is known to hold a sorted set.
+    #[inline(always)]
+    pub fn edit_zset<T>(&mut self, place: Place, change: impl FnOnce(&mut Zset) -> T) -> T {
+        let mut entry = EntryMut { entry: self.table.at(place), pool: &mut self.pool };
+        let Some(Collection::Zset(zset)) = entry.collection_mut() else { panic!("no sorted set") };
+        self.entry_bytes -= zset.memory_bytes();
+        let result = change(zset);
+        self.entry_bytes += zset.memory_bytes();
+        result
     }
 
     #[inline(always)]

@@ -2,6 +2,7 @@
 //! put. So adding or removing one flips a bit and touches one item, and compares nothing. Order
 //! within a leaf is worked out by whoever asks for it, from a few adjacent cache lines.
 
+use std::cell::Cell;
 use std::mem::replace;
 use std::num::NonZero;
 
@@ -56,10 +57,6 @@ impl Head {
         self.used == u32::MAX >> (32 - PLACES)
     }
 
-    pub fn len(self) -> usize {
-        self.used.count_ones() as usize
-    }
-
     #[inline(always)]
     fn places(self) -> impl Iterator<Item = u32> {
         let mut left = self.used;
@@ -77,14 +74,23 @@ pub struct Leaves {
     /// While there is only one leaf, it has no more places than it has needed.
     items: Arena<Scored, { LEAF_ITEMS * CHUNK_LEAVES }>,
     free: Vec<u32>,
+    /// The two leaves that were sorted last and have not changed since, newest first, and their
+    /// orders. The top of a leaderboard is read far more often than it changes.
+    known: Cell<[u32; 2]>,
+    orders: Box<[Cell<Order>; 2]>,
 }
+
+/// A leaf's places in the order of their items, and then anything.
+type Order = [u8; LEAF_ITEMS];
+const NO_LEAF: u32 = u32::MAX;
 
 impl Leaves {
     /// With one empty leaf, number 0.
     pub fn new() -> Leaves {
         let mut heads = Arena::EMPTY;
         heads.push(Head { link: Link::ROOT, used: 0 });
-        Leaves { heads, items: Arena::EMPTY, free: Vec::new() }
+        let (known, orders) = (Cell::new([NO_LEAF; 2]), Default::default());
+        Leaves { heads, items: Arena::EMPTY, free: Vec::new(), known, orders }
     }
 
     pub fn add(&mut self) -> u32 {
@@ -114,6 +120,7 @@ impl Leaves {
     /// The leaf must not be full.
     #[inline(always)]
     pub fn put(&mut self, leaf: u32, item: Scored) -> Handle {
+        self.forget_order(leaf);
         let head = &mut self.heads[leaf];
         let handle = Handle::new(leaf, head.used.trailing_ones());
         head.used |= head.used + 1;
@@ -128,8 +135,16 @@ impl Leaves {
 
     #[inline(always)]
     pub fn take(&mut self, handle: Handle) -> Scored {
+        self.forget_order(handle.leaf());
         self.heads[handle.leaf()].used &= !(1 << (handle.index() % PLACES));
         replace(&mut self.items[handle.index()], Scored::VACANT)
+    }
+
+    #[inline(always)]
+    fn forget_order(&mut self, leaf: u32) {
+        if self.known.get().contains(&leaf) {
+            self.known.set([NO_LEAF; 2]);
+        }
     }
 
     /// Moves an item to another leaf, and returns its old handle and its new one.
@@ -157,31 +172,46 @@ impl Leaves {
     #[inline]
     pub fn rank(&self, handle: Handle) -> usize {
         let item = self.item(handle);
-        let (digest, mut below, mut above) = (item.digest(), 0, 0);
+        let (digest, mut below, mut tied) = (item.digest(), 0, 0);
         for (_, other) in self.items_of(handle.leaf()) {
             below += usize::from(other.digest() < digest);
-            above += usize::from(other.digest() > digest);
+            tied += usize::from(other.digest() == digest);
         }
-        if below + above + 1 == self.heads[handle.leaf()].len() {
+        if tied == 1 {
             return below;
         }
         self.count(handle.leaf(), |other| other.precedes(item))
     }
 
-    /// The handles of a leaf's items in their order, and how many there are.
-    pub fn sorted(&self, leaf: u32) -> ([Handle; LEAF_ITEMS], usize) {
+    /// The handle of the item at each rank of a leaf.
+    #[inline]
+    pub fn sorted(&self, leaf: u32) -> impl Fn(usize) -> Handle + use<> {
+        let order = match self.known.get() {
+            [newest, _] if newest == leaf => self.orders[0].get(),
+            [_, older] if older == leaf => self.orders[1].get(),
+            [newest, _] => {
+                self.known.set([leaf, newest]);
+                self.orders[1].set(self.orders[0].replace(self.sort(leaf)));
+                self.orders[0].get()
+            }
+        };
+        move |rank| Handle::new(leaf, order[rank].into())
+    }
+
+    fn sort(&self, leaf: u32) -> Order {
         // A digest leaves its lowest byte free, and numbers sort much faster than items.
         let (mut keys, mut len) = ([0; LEAF_ITEMS], 0);
         for (place, item) in self.items_of(leaf) {
             keys[len] = item.digest() | u128::from(place);
             len += 1;
         }
-        let handle = |key: u128| Handle::new(leaf, u32::from(key as u8));
-        let name = |key: u128| self.item(handle(key)).member.as_bytes();
+        let name = |key: u128| self.item(Handle::new(leaf, (key as u8).into())).member.as_bytes();
         keys[..len].sort_unstable();
-        let ties = keys[..len].chunk_by_mut(|a, b| a >> 8 == b >> 8).filter(|tied| tied.len() > 1);
-        ties.for_each(|tied| tied.sort_unstable_by_key(|&key| name(key)));
-        (keys.map(handle), len)
+        if !keys[..len].is_sorted_by(|a, b| a >> 8 != b >> 8) {
+            let ties = keys[..len].chunk_by_mut(|a, b| a >> 8 == b >> 8);
+            ties.for_each(|tied| tied.sort_unstable_by_key(|&key| name(key)));
+        }
+        keys.map(|key| key as u8)
     }
 }
 

@@ -174,8 +174,7 @@ impl Tree {
         visit: &mut impl FnMut(&'a Scored),
     ) {
         if node.height == 0 {
-            let (handles, _) = self.leaves.sorted(node.id);
-            let items = handles[ranks].iter().map(|&handle| self.get(handle));
+            let items = ranks.map(self.leaves.sorted(node.id)).map(|handle| self.get(handle));
             return if down { items.rev().for_each(visit) } else { items.for_each(visit) };
         }
         let inner = &self.inners[node.id as usize];

@@ -19,12 +19,12 @@ impl Tree {
         }
         let upper = self.leaves.add();
         self.leaves.prefetch_items(upper);
-        let (handles, len) = self.leaves.sorted(leaf);
-        let is_append = self.get(handles[len - 1]).precedes(item);
+        let (at, len) = (self.leaves.sorted(leaf), LEAF_ITEMS);
+        let is_append = self.get(at(len - 1)).precedes(item);
         let kept = if is_append { ROOMY_ITEMS } else { len / 2 };
-        let floor = self.get(handles[kept]).clone();
+        let floor = self.get(at(kept)).clone();
         let half = if item.precedes(&floor) { leaf } else { upper };
-        moved.extend(handles[kept..].iter().map(|&from| self.leaves.transfer(from, upper)));
+        moved.extend((kept..len).map(|rank| self.leaves.transfer(at(rank), upper)));
         let branch = Branch { floor, child: upper, count: (len - kept) as u32 };
         self.add_sibling(Node { id: leaf, height: 0 }, kept as u32, branch);
         half
