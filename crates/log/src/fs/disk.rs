@@ -14,12 +14,17 @@ use std::thread;
 use memmap2::MmapMut;
 use tidemark_dpr::ShardId;
 
+use super::ahead::ReadAhead;
 use super::{Fs, ReadFile, SECTOR_BYTES, SHARD_DIR_PREFIX, Volume, WriteFile};
 
 /// The most that one system call moves. Direct I/O needs aligned memory, so it is all copied through
 /// a mapping, which costs only the pages that are touched.
 const READ_BYTES: usize = 1 << 20;
 const WRITE_BYTES: usize = 256 << 10;
+/// A reader that has gone straight through this many buffers has so many more read for it. A step of
+/// a scrub stops short of that.
+const READ_AHEAD_AFTER: u32 = 4;
+const READ_AHEAD_BUFFERS: usize = 2;
 
 /// Removed files whose space is yet to be freed. Beyond this, whoever removes one frees it.
 const MAX_UNFREED_FILES: usize = 16;
@@ -119,7 +124,8 @@ impl Fs for DiskFs {
         cache::evict(&file)?;
         let size = file.metadata()?.len();
         let buffer = map(size.clamp(1, READ_BYTES as u64) as usize)?;
-        Ok(Box::new(DirectReader { file: DirectFile::new(file, size), buffer, buffered: 0..0 }))
+        let file = DirectFile::new(file, size);
+        Ok(Box::new(DirectReader { file, buffer, buffered: 0..0, in_a_row: 0, ahead: None }))
     }
 
     fn remove(&mut self, name: &str) -> io::Result<()> {
@@ -247,14 +253,33 @@ struct DirectReader {
     buffer: MmapMut,
     /// The part of the file that the buffer holds.
     buffered: Range<u64>,
+    /// How many buffers have each begun where the last ended.
+    in_a_row: u32,
+    ahead: Option<ReadAhead>,
 }
 
 impl DirectReader {
+    fn read_ahead(&self) -> io::Result<ReadAhead> {
+        let buffers = (0..READ_AHEAD_BUFFERS).map(|_| map(READ_BYTES));
+        ReadAhead::start(&self.file.file, self.buffered.end, buffers.collect::<Result<_, _>>()?)
+    }
+
     fn fill_buffer(&mut self, wanted: u64) -> io::Result<()> {
         let at = wanted - wanted % SECTOR_BYTES as u64;
+        self.in_a_row = if at == self.buffered.end { self.in_a_row + 1 } else { 0 };
         self.buffered = 0..0;
-        let len = self.file.transfer(|file| file.read_at(&mut self.buffer, at))?;
+        let len = match self.ahead.as_mut().and_then(|ahead| ahead.take(at, &mut self.buffer)) {
+            Some(len) => len,
+            None => {
+                self.ahead = None;
+                self.file.transfer(|file| file.read_at(&mut self.buffer, at))?
+            }
+        };
         self.buffered = at..at + len as u64;
+        if self.in_a_row == READ_AHEAD_AFTER && self.buffered.end < self.file.size {
+            // It is only for speed, so it may fail.
+            self.ahead = self.read_ahead().ok();
+        }
         if self.buffered.contains(&wanted) { Ok(()) } else { Err(ErrorKind::UnexpectedEof.into()) }
     }
 }

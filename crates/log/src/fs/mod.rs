@@ -1,5 +1,6 @@
 //! All that a copy needs of a file system: one flat directory of append-only files.
 
+mod ahead;
 mod disk;
 mod memory;
 
