@@ -15,7 +15,7 @@ become whole again, without ever counting for a position that it cannot recover.
 **Cost.** A copy that is one block behind a new owner is refilled whole, since that owner has no earlier blocks in
 memory. A refill needs room beside the old files. A prune trusts the index of what was verified and synced, plus a
 listing of the directory; it does not read the snapshot back, which would stall all copies' commits at the same
-moment. Nothing scrubs files under a running copy.
+moment. Nothing scrubs files under a running copy. (Journal 45 has since added a scrub, and catching up without a refill.)
 
 **Evidence.** `cargo test -p tidemark-log --test simulation` runs an owner, its deposed predecessor and up to four
 copies through crashes inside batches, power cuts, failed syncs, full, wiped, old and damaged disks, lost links,

@@ -104,3 +104,28 @@ impl Leader {
         self.ailments.reviewed_at = now;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether a copy that fails for so many leases in every `period` is ever condemned.
+    fn is_condemned(failing: u32, period: u32) -> bool {
+        let (lease, mut ailments) = (Duration::from_secs(1), Ailments::default());
+        (1..1000).any(|leases| {
+            let now = Time(0) + lease * leases;
+            ailments.forgive(now, lease);
+            if leases % period < failing {
+                ailments.note(now, lease, ShardId(0), NodeId(0));
+            }
+            ailments.reviewed_at = now;
+            ailments.is_condemned(ShardId(0), NodeId(0))
+        })
+    }
+
+    #[test]
+    fn a_copy_that_looks_well_after_each_refill_is_condemned_and_one_that_stalls_at_times_is_not() {
+        assert!(is_condemned(4, 8));
+        assert!(!is_condemned(10, 30));
+    }
+}

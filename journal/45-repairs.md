@@ -1,0 +1,43 @@
+# 45. Five holes in keeping copies whole
+
+All five were known from reading the code (journals 16 and 41). Figures are from a 32-core Xeon VM that was busy with other work,
+so the bytes mean more than the seconds. Options with no figure were only argued.
+
+**A block too large to send.** One short command can log any amount, and a block travelled as one frame of at most 512 MiB.
+Refusing in the store cannot be complete: a long key, `SETRANGE`s in a `MULTI`, receipts and snapshot chunks all add up. Splitting
+a version into several blocks would put positions in the chain that are no version's. So the *stream* splits: a payload over 4 MiB
+goes in pieces, and the copy joins them and checks the hash of the whole. The files are unchanged. We thought that was enough, but
+a `COPY` of 560 MiB then held its worker past the lease and cost a rollback. So an operation also may copy only 128 MiB. That is
+a bound on bytes, not on time: the largest leaderboard may still take its worker a long while.
+
+**Rot.** The owner paces a scrub, as one more job in the stream, so it costs the same with 8 shards or 8,000. On finding damage,
+the obvious answer was to forget the index and survey again. But a survey takes a bad sector for a passing error and fails for
+ever, which with one copy would stop commits for the sake of a file that nobody needed. Deleting the file at once would turn a
+misread into a loss. So it is only *suspect*: unused, and pruned once replaced. Under the main job a worker read 1 MB/s (163 MB
+for four in 41 s, beside 2,744 MB written). That is twice what it verifies, since a step ends inside a buffer. Three bytes changed
+in a snapshot of 150 MB were found after 41 s with one copy, and in one of 130 MB after 33 s with two.
+
+**A disk that stays full, frozen or slow.** Draining the node would be simplest, but one hot shard could then empty each node in
+turn. So a *copy* is condemned, and its node only gets nothing new, for twice as long each time. The simulator found two faults in
+the first version. We timed from the first sign of trouble, and every new owner shows its copies as unanswered for a moment, so
+sound ones were condemned; now the time is added up. And a shard could flee to a condemned copy, and a drain add one back: one run
+changed owner 130 times. Nothing is done with one copy, where a stalled shard is evicted.
+
+**A copy one block behind.** A new owner reads the last 4 MiB of its log back, and starts as if it had written and committed them.
+The protocol is untouched, since a copy that lags has always been served from there.
+
+**Reading twice.** The route is found backward, so all files were verified before any was applied. Keeping them in memory needs
+more than the data does; reading only headers saves nothing where blocks are small. Instead the survey applies the obvious route,
+32 blocks late in case of a rollback, and the index judges it afterwards. A wrong guess costs an ordinary load. None of the 16
+restarts below that guessed had a wrong one, but their logs held no rollback. A thread also reads 2 MiB ahead.
+
+Seconds from `tidemark up` to `ready`, with four workers and one copy, the three taking turns on the same files:
+
+| After `tidemark bench` of | | Twice | Once | Once, reading ahead |
+| --- | --- | --- | --- | --- |
+| `tidewater.toml --sessions 750000`, 32 shards | MB read | 3,074 | 1,533 | 1,533 |
+| | Seconds | 2.11, 2.12, 2.21, 2.00 | 1.18, 1.25, 1.18, 1.25 | 1.24, 1.33, 1.19, 1.38 |
+| `one-board.toml --sessions 400000`, 4 shards | MB read | 1,620 | 810 | 810 |
+| | Seconds | 2.17, 2.50, 2.86, 3.38 | 1.80, 2.20, 2.33, 1.98 | 1.49, 1.55, 1.70, 2.06 |
+
+Reading ahead costs a little where the disk is the limit, and pays where one shard's processor is. It stays for the second.
