@@ -61,6 +61,7 @@ fn coordinator() -> Coordinator {
         founders: vec![1],
         is_store_shared: false,
         evict_stalled_after: None,
+        balance_above: None,
         entropy: ENTROPY,
     };
     Coordinator::new(config, START)

@@ -7,19 +7,19 @@ use std::os::unix::fs::FileExt;
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::thread;
 
-use memmap2::MmapMut;
+use super::buffers::Mapping;
 
 /// A thread that fills buffers with consecutive parts of a file, until this is dropped.
 pub(super) struct ReadAhead {
     /// Where the next buffer starts.
     at: u64,
-    filled: Receiver<io::Result<(MmapMut, usize)>>,
+    filled: Receiver<io::Result<(Mapping, usize)>>,
     /// Both queues are bounded by the spare buffers that it started with.
-    spare: Sender<MmapMut>,
+    spare: Sender<Mapping>,
 }
 
 impl ReadAhead {
-    pub fn start(file: &File, at: u64, buffers: Vec<MmapMut>) -> io::Result<Self> {
+    pub fn start(file: &File, at: u64, buffers: Vec<Mapping>) -> io::Result<Self> {
         let ((spare, spares), (fill, filled)) = (channel(), channel());
         let (file, mut next) = (file.try_clone()?, at);
         thread::Builder::new().name("read-ahead".to_owned()).spawn(move || {
@@ -34,7 +34,7 @@ impl ReadAhead {
 
     /// Swaps `buffer` for one filled from `at`, and returns how far. `None` if the reader has gone
     /// elsewhere or the read failed: it should then read for itself, and drop this.
-    pub fn take(&mut self, at: u64, buffer: &mut MmapMut) -> Option<usize> {
+    pub fn take(&mut self, at: u64, buffer: &mut Mapping) -> Option<usize> {
         let (next, len) = (at == self.at).then(|| self.filled.recv())?.ok()?.ok()?;
         self.at += len as u64;
         // The thread outlives this.

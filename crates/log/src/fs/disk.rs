@@ -1,7 +1,6 @@
 //! Real files. They bypass the page cache where the file system allows it: the log is written once
 //! and hardly ever read, so caching it only costs CPU and memory (journal 17).
 
-use std::cell::RefCell;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::ops::Range;
@@ -11,16 +10,12 @@ use std::sync::LazyLock;
 use std::sync::mpsc::{SyncSender, sync_channel};
 use std::thread;
 
-use memmap2::MmapMut;
 use tidemark_dpr::ShardId;
 
 use super::ahead::ReadAhead;
+use super::buffers::{LARGE_BYTES, Mapping, lend};
 use super::{Fs, ReadFile, SECTOR_BYTES, SHARD_DIR_PREFIX, Volume, WriteFile};
 
-/// The most that one system call moves. Direct I/O needs aligned memory, so it is all copied through
-/// a mapping, which costs only the pages that are touched.
-const READ_BYTES: usize = 1 << 20;
-const WRITE_BYTES: usize = 256 << 10;
 /// A reader that has gone straight through this many buffers has so many more read for it. A step of
 /// a scrub stops short of that.
 const READ_AHEAD_AFTER: u32 = 4;
@@ -28,11 +23,6 @@ const READ_AHEAD_BUFFERS: usize = 2;
 
 /// Removed files whose space is yet to be freed. Beyond this, whoever removes one frees it.
 const MAX_UNFREED_FILES: usize = 16;
-
-thread_local! {
-    /// A thread writes one file at a time, so a file that is open for writing holds no memory.
-    static WRITE_BUFFER: RefCell<Option<MmapMut>> = const { RefCell::new(None) };
-}
 
 /// A node's directory on a real disk.
 pub struct DiskVolume(pub PathBuf);
@@ -123,14 +113,14 @@ impl Fs for DiskFs {
         file.sync_data()?;
         cache::evict(&file)?;
         let size = file.metadata()?.len();
-        let buffer = map(size.clamp(1, READ_BYTES as u64) as usize)?;
+        let buffer = Mapping::for_reading(size)?;
         let file = DirectFile::new(file, size);
         Ok(Box::new(DirectReader { file, buffer, buffered: 0..0, in_a_row: 0, ahead: None }))
     }
 
     fn remove(&mut self, name: &str) -> io::Result<()> {
         let path = self.dir.join(name);
-        let is_large = |file: &File| file.metadata().is_ok_and(|it| it.len() > READ_BYTES as u64);
+        let is_large = |file: &File| file.metadata().is_ok_and(|it| it.len() > LARGE_BYTES as u64);
         let held = File::open(&path).ok().filter(is_large);
         tolerate(fs::remove_file(path), &[ErrorKind::NotFound])?;
         held.into_iter().for_each(free_later);
@@ -168,14 +158,6 @@ fn free_later(file: File) {
 
 fn tolerate(result: io::Result<()>, harmless: &[ErrorKind]) -> io::Result<()> {
     result.or_else(|error| if harmless.contains(&error.kind()) { Ok(()) } else { Err(error) })
-}
-
-fn map(bytes: usize) -> io::Result<MmapMut> {
-    let buffer = MmapMut::map_anon(bytes.next_multiple_of(SECTOR_BYTES))?;
-    // Neighbouring mappings merge, and would then be given huge pages.
-    #[cfg(target_os = "linux")]
-    let _ = buffer.advise(memmap2::Advice::NoHugePage);
-    Ok(buffer)
 }
 
 struct DirectFile {
@@ -228,10 +210,8 @@ impl DirectFile {
 
 impl WriteFile for DirectFile {
     fn append(&mut self, parts: &[&[u8]]) -> io::Result<()> {
-        WRITE_BUFFER.with_borrow_mut(|kept| {
-            let buffer = kept.take().map_or_else(|| map(WRITE_BYTES), Ok)?;
-            self.write_through(kept.insert(buffer), parts)
-        })
+        let bytes = parts.iter().map(|part| part.len()).sum();
+        lend(bytes, |buffer| self.write_through(buffer, parts))
     }
 
     fn sync(&mut self) -> io::Result<()> {
@@ -250,7 +230,7 @@ impl WriteFile for DirectFile {
 
 struct DirectReader {
     file: DirectFile,
-    buffer: MmapMut,
+    buffer: Mapping,
     /// The part of the file that the buffer holds.
     buffered: Range<u64>,
     /// How many buffers have each begun where the last ended.
@@ -260,7 +240,7 @@ struct DirectReader {
 
 impl DirectReader {
     fn read_ahead(&self) -> io::Result<ReadAhead> {
-        let buffers = (0..READ_AHEAD_BUFFERS).map(|_| map(READ_BYTES));
+        let buffers = (0..READ_AHEAD_BUFFERS).map(|_| Mapping::for_reading(self.file.size));
         ReadAhead::start(&self.file.file, self.buffered.end, buffers.collect::<Result<_, _>>()?)
     }
 

@@ -1,6 +1,7 @@
 //! All that a copy needs of a file system: one flat directory of append-only files.
 
 mod ahead;
+mod buffers;
 mod disk;
 mod memory;
 
