@@ -80,7 +80,7 @@ pub(crate) enum Work {
     Open {
         offers: Vec<Position>,
     },
-    /// Asks a quiet copy whether it has had every job, and still has its files.
+    /// Asks a copy whether it has had every job, and still has its files.
     Probe,
     Block {
         prev: Position,

@@ -24,7 +24,8 @@ mod writer;
 
 pub use format::Footprint;
 pub use fs::{
-    DiskFs, DiskImage, DiskVolume, Fs, MemDisk, ReadFile, SECTOR_BYTES, Volume, WriteFile,
+    DiskFs, DiskImage, DiskVolume, Fs, MemDisk, ReadFile, SECTOR_BYTES, Stamp, Stat, Volume,
+    WriteFile,
 };
 pub use job::{Ack, Job, Recent};
 pub use replica::{LoadError, Replica};

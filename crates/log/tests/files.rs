@@ -46,11 +46,14 @@ impl Dir {
         files
     }
 
+    /// Like rot, it leaves the file's time alone, so only reading can find it.
     fn edit(&self, file: usize, edit: impl FnOnce(&mut Vec<u8>)) {
         let path = &self.files()[file];
+        let modified = path.metadata().unwrap().modified().unwrap();
         let mut bytes = fs::read(path).unwrap();
         edit(&mut bytes);
         fs::write(path, bytes).unwrap();
+        fs::File::open(path).unwrap().set_modified(modified).unwrap();
     }
 }
 

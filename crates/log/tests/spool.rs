@@ -229,3 +229,41 @@ fn a_spool_file_that_is_deleted_behind_its_back_is_noticed() {
     disk.dir("spool").remove(&spool_files(&disk)[0]).unwrap();
     assert!(!process.tidy());
 }
+
+#[test]
+fn a_spool_file_that_is_replaced_by_one_as_large_is_noticed() {
+    for victim in 0..2 {
+        let disk = MemDisk::new();
+        let mut process = Process::founding(&disk);
+        let _ = ["a", "b", "c"].map(|text| process.checkpoint(text));
+        assert!(process.tidy());
+        let (mut intruder, name) = (disk.dir("spool"), &spool_files(&disk)[victim]);
+        intruder.remove(name).unwrap();
+        intruder.create(name).unwrap().append(&[&[0; 8192]]).unwrap();
+        assert!(!process.tidy());
+    }
+}
+
+#[test]
+fn blocks_stop_counting_if_their_marker_goes_or_their_spool_goes_and_they_cannot_be_filed() {
+    for (dir, is_lost) in [("shard-4", true), ("spool", true), ("shard-5", false)] {
+        let disk = MemDisk::new();
+        let mut process = Process::founding(&disk);
+        let tip = process.checkpoint("a")[4];
+        let mut intruder = disk.dir(dir);
+        for (name, _) in intruder.list().unwrap() {
+            if dir == "spool" || name.ends_with(".spool") {
+                intruder.remove(&name).unwrap();
+            }
+        }
+        if dir != "shard-4" {
+            disk.set_full(true);
+            process.shards[4].1.file_spooled().unwrap_err();
+        }
+        process.now = Time(1_100_000_000);
+        process.shards[4].0.tick(process.now);
+        process.pump();
+        process.pump();
+        assert_eq!(process.shards[4].0.is_persisted(tip), !is_lost, "{dir}");
+    }
+}

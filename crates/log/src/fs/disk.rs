@@ -14,7 +14,9 @@ use tidemark_dpr::ShardId;
 
 use super::ahead::ReadAhead;
 use super::buffers::{LARGE_BYTES, Mapping, lend};
-use super::{Fs, ReadFile, SECTOR_BYTES, SHARD_DIR_PREFIX, Volume, WriteFile};
+use super::{
+    Fs, ReadFile, SECTOR_BYTES, SHARD_DIR_PREFIX, Stamp, Stat, Volume, WriteFile, check_size,
+};
 
 /// A reader that has gone straight through this many buffers has so many more read for it. A step of
 /// a scrub stops short of that.
@@ -82,7 +84,7 @@ impl Fs for DiskFs {
         self.dir.display().to_string()
     }
 
-    fn list(&mut self) -> io::Result<Vec<(String, u64)>> {
+    fn list(&mut self) -> io::Result<Vec<(String, Stat)>> {
         let entries = match fs::read_dir(&self.dir) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
             entries => entries?,
@@ -91,7 +93,7 @@ impl Fs for DiskFs {
         for entry in entries {
             let entry = entry?;
             match (entry.file_name().into_string(), entry.metadata()) {
-                (Ok(name), Ok(metadata)) => files.push((name, metadata.len())),
+                (Ok(name), Ok(metadata)) => files.push((name, stat(&metadata))),
                 // Workers share the directory of spools, so a file may go while it is being listed.
                 (_, Err(error)) if error.kind() != ErrorKind::NotFound => return Err(error),
                 _ => {}
@@ -156,6 +158,12 @@ fn free_later(file: File) {
     drop(FREER.try_send(file));
 }
 
+fn stat(metadata: &fs::Metadata) -> Stat {
+    let modified_ns =
+        metadata.mtime().wrapping_mul(1_000_000_000).wrapping_add(metadata.mtime_nsec());
+    Stat { size: metadata.len(), stamp: Stamp { inode: metadata.ino(), modified_ns } }
+}
+
 fn tolerate(result: io::Result<()>, harmless: &[ErrorKind]) -> io::Result<()> {
     result.or_else(|error| if harmless.contains(&error.kind()) { Ok(()) } else { Err(error) })
 }
@@ -210,6 +218,7 @@ impl DirectFile {
 
 impl WriteFile for DirectFile {
     fn append(&mut self, parts: &[&[u8]]) -> io::Result<()> {
+        check_size(self.file.metadata()?.len(), self.size)?;
         let bytes = parts.iter().map(|part| part.len()).sum();
         lend(bytes, |buffer| self.write_through(buffer, parts))
     }
@@ -225,6 +234,10 @@ impl WriteFile for DirectFile {
             return Err(io::Error::new(ErrorKind::NotFound, "it was deleted while in use"));
         }
         Ok(())
+    }
+
+    fn stamp(&self) -> Option<Stamp> {
+        self.file.metadata().ok().map(|metadata| stat(&metadata).stamp)
     }
 }
 

@@ -10,7 +10,7 @@ use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 
-use super::{Fs, ReadFile, SECTOR_BYTES, Volume, WriteFile};
+use super::{Fs, ReadFile, SECTOR_BYTES, Stamp, Stat, Volume, WriteFile, check_size};
 
 /// The unit in which an unsynced write survives a power cut, or does not.
 const TEAR_BYTES: usize = 512;
@@ -39,6 +39,7 @@ struct State {
     capacity: Option<u64>,
     syncs_fail: bool,
     syncs: u64,
+    last_inode: u64,
 }
 
 #[derive(Clone, Default)]
@@ -49,6 +50,8 @@ struct File {
     /// Clean, but never written, because a sync failed.
     unwritten: Vec<Range<usize>>,
     name_is_durable: bool,
+    /// Its clock counts writes.
+    stamp: Stamp,
 }
 
 impl File {
@@ -91,6 +94,11 @@ impl File {
 impl State {
     fn bytes_used(&self) -> u64 {
         self.image.files.values().map(|file| file.bytes.len() as u64).sum()
+    }
+
+    fn new_stamp(&mut self) -> Stamp {
+        self.last_inode += 1;
+        Stamp { inode: self.last_inode, modified_ns: 0 }
     }
 
     fn file(&mut self, path: &Path) -> io::Result<&mut File> {
@@ -188,6 +196,29 @@ impl MemDisk {
         }
     }
 
+    /// Does to one file what a careless person might: deletes it, cuts it short, or puts another of
+    /// the same size in its place.
+    pub fn meddle(&self, seed: u64) {
+        let (rng, mut state) = (&mut StdRng::seed_from_u64(seed), self.state());
+        let (stamp, files) = (state.new_stamp(), &mut state.image.files);
+        let Some(path) = files.keys().choose(rng).cloned() else { return };
+        let file = files.remove(&path).expect("it was just chosen");
+        let mut bytes = file.bytes;
+        let stamp = match rng.random_range(0..3) {
+            0 if !bytes.is_empty() => {
+                bytes.truncate(rng.random_range(0..bytes.len()));
+                file.stamp
+            }
+            1 => {
+                bytes.fill(0);
+                stamp
+            }
+            _ => return,
+        };
+        let (clean, unwritten) = (bytes.len(), Vec::new());
+        files.insert(path, File { bytes, clean, unwritten, name_is_durable: true, stamp });
+    }
+
     pub fn bytes_used(&self) -> u64 {
         self.state().bytes_used()
     }
@@ -237,10 +268,11 @@ impl Fs for MemFs {
         self.dir.clone()
     }
 
-    fn list(&mut self) -> io::Result<Vec<(String, u64)>> {
+    fn list(&mut self) -> io::Result<Vec<(String, Stat)>> {
         let state = self.disk.operate()?;
         let ours = state.image.files.iter().filter(|((dir, _), _)| *dir == self.dir);
-        Ok(ours.map(|((_, name), file)| (name.clone(), file.bytes.len() as u64)).collect())
+        let stat = |file: &File| Stat { size: file.bytes.len() as u64, stamp: file.stamp };
+        Ok(ours.map(|((_, name), file)| (name.clone(), stat(file))).collect())
     }
 
     fn create(&mut self, name: &str) -> io::Result<Box<dyn WriteFile>> {
@@ -249,8 +281,9 @@ impl Fs for MemFs {
         if state.image.files.contains_key(&path) {
             return Err(ErrorKind::AlreadyExists.into());
         }
-        state.image.files.insert(path.clone(), File::default());
-        Ok(Box::new(MemWriter { disk: self.disk.clone(), path, boot: state.boots }))
+        let stamp = state.new_stamp();
+        state.image.files.insert(path.clone(), File { stamp, ..File::default() });
+        Ok(Box::new(MemWriter { disk: self.disk.clone(), path, boot: state.boots, stamp, size: 0 }))
     }
 
     fn open(&mut self, name: &str) -> io::Result<Box<dyn ReadFile>> {
@@ -290,12 +323,16 @@ struct MemWriter {
     disk: MemDisk,
     path: Path,
     boot: u64,
+    stamp: Stamp,
+    size: u64,
 }
 
 impl MemWriter {
     fn operate(&self) -> io::Result<MutexGuard<'_, State>> {
-        let state = self.disk.operate()?;
-        if state.boots == self.boot { Ok(state) } else { Err(ErrorKind::NotFound.into()) }
+        let mut state = self.disk.operate()?;
+        let is_ours =
+            state.boots == self.boot && state.file(&self.path)?.stamp.inode == self.stamp.inode;
+        if is_ours { Ok(state) } else { Err(ErrorKind::NotFound.into()) }
     }
 }
 
@@ -303,16 +340,22 @@ impl WriteFile for MemWriter {
     fn append(&mut self, parts: &[&[u8]]) -> io::Result<()> {
         let mut state = self.operate()?;
         let room = state.capacity.map(|capacity| capacity.saturating_sub(state.bytes_used()));
-        let bytes = &mut state.file(&self.path)?.bytes;
+        let File { bytes, stamp, .. } = state.file(&self.path)?;
         let start = bytes.len();
+        check_size(start as u64, self.size)?;
+        stamp.modified_ns += 1;
         parts.iter().for_each(|part| bytes.extend_from_slice(part));
-        match room {
+        let written = match room {
             Some(room) if room < (bytes.len() - start) as u64 => {
                 bytes.truncate(start + room as usize);
                 Err(ErrorKind::StorageFull.into())
             }
             _ => Ok(()),
-        }
+        };
+        let now = (*stamp, bytes.len() as u64);
+        drop(state);
+        (self.stamp, self.size) = now;
+        written
     }
 
     fn sync(&mut self) -> io::Result<()> {
@@ -323,7 +366,11 @@ impl WriteFile for MemWriter {
     }
 
     fn check_exists(&mut self) -> io::Result<()> {
-        self.operate()?.file(&self.path).map(drop)
+        self.operate().map(drop)
+    }
+
+    fn stamp(&self) -> Option<Stamp> {
+        Some(self.stamp)
     }
 }
 

@@ -18,6 +18,20 @@ pub const SECTOR_BYTES: usize = 4096;
 
 const SHARD_DIR_PREFIX: &str = "shard-";
 
+/// What can be known of a file without reading it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Stat {
+    pub size: u64,
+    pub stamp: Stamp,
+}
+
+/// Changes when a file is written, or when another takes its name.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Stamp {
+    pub inode: u64,
+    pub modified_ns: i64,
+}
+
 /// A node's directories.
 pub trait Volume: Send + Sync {
     /// Does no I/O.
@@ -33,8 +47,8 @@ pub trait Fs: Send {
     /// Where this is, for error messages.
     fn location(&self) -> String;
 
-    /// Each file's name and size, in any order. A directory that does not exist is empty.
-    fn list(&mut self) -> io::Result<Vec<(String, u64)>>;
+    /// The files, in any order. A directory that does not exist is empty.
+    fn list(&mut self) -> io::Result<Vec<(String, Stat)>>;
 
     /// Makes a new file, and the directory if need be. Fails if the file exists.
     fn create(&mut self, name: &str) -> io::Result<Box<dyn WriteFile>>;
@@ -54,13 +68,21 @@ pub trait Fs: Send {
 
 /// A file being written. After any error it must be dropped.
 pub trait WriteFile: Send {
-    /// Appends `parts`, which together are a multiple of [`SECTOR_BYTES`].
+    /// Appends `parts`, which together are a multiple of [`SECTOR_BYTES`]. Fails if the file has been
+    /// cut short, since the write would hide that.
     fn append(&mut self, parts: &[&[u8]]) -> io::Result<()>;
 
     fn sync(&mut self) -> io::Result<()>;
 
     /// Fails if the file has been deleted. It does not wait for the disk.
     fn check_exists(&mut self) -> io::Result<()>;
+
+    /// What a listing should show for this file until it is next written, if that can be told.
+    fn stamp(&self) -> Option<Stamp>;
+}
+
+fn check_size(found: u64, written: u64) -> io::Result<()> {
+    if found < written { Err(io::Error::other("it was cut short while in use")) } else { Ok(()) }
 }
 
 /// A file being read.

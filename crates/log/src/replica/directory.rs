@@ -15,7 +15,7 @@ use crate::format::{
     FORMAT_VERSION, FileHeader, FileKind, FileName, Footprint, Identity, Kind, Record, Records,
     Salt, padded,
 };
-use crate::fs::Fs;
+use crate::fs::{Fs, Stat};
 use crate::job::{Payload, Recent};
 use crate::spool::SpoolId;
 
@@ -42,7 +42,7 @@ pub(super) struct Directory {
 }
 
 pub(super) struct Listing {
-    files: BTreeMap<FileName, u64>,
+    files: BTreeMap<FileName, Stat>,
     pub markers: BTreeSet<SpoolId>,
 }
 
@@ -78,19 +78,21 @@ impl Directory {
         self.survey(&listing, Index::default(), see)
     }
 
-    /// Indexes the listed files, reading those that are not in `index` at their present size.
+    /// Indexes the listed files, reading those that are not in `index` as they now are.
     fn survey(&mut self, listing: &Listing, mut index: Index, see: See<'_>) -> Result<()> {
         self.notice_lost_marker(&listing.markers);
         index.spooled.clear();
-        index.files.retain(|name, file| listing.files.get(name) == Some(&file.size));
-        for (&name, &size) in &listing.files {
+        index.files.retain(|name, file| {
+            listing.files.get(name).is_some_and(|stat| stat.size == file.size && file.is_in(stat))
+        });
+        for (&name, &stat) in &listing.files {
             self.last_number = self.last_number.max(name.number);
             if index.files.contains_key(&name) {
                 continue;
             }
             // An I/O error is never taken for damage: it may pass, and the file may be needed.
             let see = |record: &Record, payload: &[u8]| see(name, record, payload);
-            let contents = survey(self.read(name)?, size, &mut self.tenure_on_disk, see);
+            let contents = survey(self.read(name)?, stat, &mut self.tenure_on_disk, see);
             index.files.insert(name, contents.map_err(|error| self.unreadable(name, error))?);
         }
         if !listing.files.is_empty() || !listing.markers.is_empty() {
@@ -101,7 +103,7 @@ impl Directory {
         Ok(())
     }
 
-    /// Whether no file has been added, deleted or shortened behind our back. None is read.
+    /// Whether no file has been added, deleted, shortened or replaced behind our back. None is read.
     pub fn is_as_indexed(&mut self) -> Result<bool> {
         let listing = self.list()?;
         Ok(self.matches(&listing))
@@ -134,11 +136,11 @@ impl Directory {
             }
             Ok((placed, marker))
         });
-        let (placed, marker) = written.map_err(|error| self.give_up(segment.name, error))?;
+        let (placed, marker) = written.map_err(|error| self.give_up(&segment, error))?;
         self.note_filed(marker);
         let contents = self.index.files.entry(segment.name).or_default();
         contents.blocks.extend(placed);
-        contents.size = segment.size;
+        (contents.size, contents.stamp) = (segment.size, segment.stamp());
         self.segment = Some(segment);
         Ok(())
     }
@@ -167,9 +169,10 @@ impl Directory {
         if whole.is_some() {
             written = written.and_then(|()| snapshot.sync()).and_then(|()| self.fs.sync_dir());
         }
-        written.map_err(|error| self.give_up(snapshot.name, error))?;
+        written.map_err(|error| self.give_up(&snapshot, error))?;
         if whole.is_some() {
-            let contents = Contents { size: snapshot.size, span: whole, ..Contents::default() };
+            let (size, stamp) = (snapshot.size, snapshot.stamp());
+            let contents = Contents { size, stamp, span: whole, ..Contents::default() };
             self.index.files.insert(snapshot.name, contents);
         } else {
             self.snapshot = Some(snapshot);
@@ -322,7 +325,7 @@ impl Directory {
 
     pub fn list(&mut self) -> Result<Listing> {
         let all = self.fs.list().map_err(|error| self.unreadable("", error))?;
-        let files = all.iter().filter_map(|(name, size)| Some((FileName::parse(name)?, *size)));
+        let files = all.iter().filter_map(|(name, stat)| Some((FileName::parse(name)?, *stat)));
         let markers = all.iter().filter_map(|(name, _)| SpoolId::parse_marker(name));
         Ok(Listing { files: files.collect(), markers: markers.collect() })
     }
@@ -330,7 +333,7 @@ impl Directory {
     fn matches(&self, Listing { files, markers }: &Listing) -> bool {
         let known = &self.index.files;
         files.keys().eq(known.keys())
-            && files.values().zip(known.values()).all(|(&size, file)| size >= file.size)
+            && files.values().zip(known.values()).all(|(stat, file)| file.is_in(stat))
             && *markers == self.markers.known
     }
 
@@ -378,9 +381,11 @@ impl Directory {
 
     /// After a failed write or sync, nothing more of the file is believed. If it holds nothing from
     /// before, it goes, so that retries on a full disk leave no trail.
-    fn give_up(&mut self, name: FileName, error: io::Error) -> LoadError {
+    fn give_up(&mut self, file: &Appender, error: io::Error) -> LoadError {
         reached("log: a write or sync fails");
-        let contents = &self.index.files[&name];
+        let name = file.name;
+        let contents = self.index.files.get_mut(&name).expect("a file is indexed when it is made");
+        contents.stamp = file.stamp();
         self.failed.insert(name, contents.size);
         if contents.extent().is_none() {
             // If this fails too, the next sweep tries again.

@@ -9,7 +9,7 @@ use crate::format::{
     FileHeader, FileName, HEADER_BYTES, Header, Identity, Kind, Record, Records, Salt, chain,
     digest,
 };
-use crate::fs::{SECTOR_BYTES, WriteFile};
+use crate::fs::{SECTOR_BYTES, Stamp, Stat, WriteFile};
 use crate::job::Payload;
 
 static PADDING: [u8; SECTOR_BYTES] = [0; SECTOR_BYTES];
@@ -59,6 +59,10 @@ impl Appender {
     pub fn sync(&mut self) -> io::Result<()> {
         self.file.sync()
     }
+
+    pub fn stamp(&self) -> Option<Stamp> {
+        self.file.stamp()
+    }
 }
 
 /// Follows a snapshot's records, to tell whether it is whole.
@@ -92,7 +96,7 @@ impl SnapshotCheck {
 /// is shown to `see`.
 pub(super) fn survey(
     mut records: Records,
-    size: u64,
+    Stat { size, stamp }: Stat,
     tenure: &mut Tenure,
     mut see: impl FnMut(&Record, &[u8]),
 ) -> io::Result<Contents> {
@@ -107,5 +111,5 @@ pub(super) fn survey(
             blocks.push((at, record));
         }
     }
-    Ok(Contents { size, blocks, span: snapshot.span, is_suspect: false })
+    Ok(Contents { size, stamp: Some(stamp), blocks, span: snapshot.span, is_suspect: false })
 }

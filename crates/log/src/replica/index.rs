@@ -7,6 +7,7 @@ use tidemark_dpr::Position;
 
 use super::scrub::Scrub;
 use crate::format::{FileKind, FileName, Footprint, Record};
+use crate::fs::{Stamp, Stat};
 use crate::job::Reach;
 use crate::spool::Spooled;
 
@@ -24,6 +25,8 @@ pub(super) struct Index {
 #[derive(Default)]
 pub(super) struct Contents {
     pub size: u64,
+    /// As it was when last read or written. `None` for a snapshot that is being written.
+    pub stamp: Option<Stamp>,
     /// A segment's blocks, each with its offset in the file.
     pub blocks: Vec<(u64, Record)>,
     /// Set for a snapshot that is whole.
@@ -39,6 +42,11 @@ pub(super) struct Span {
 }
 
 impl Contents {
+    /// Whether the file listed as `stat` is the one described here. A failed write may leave more.
+    pub fn is_in(&self, stat: &Stat) -> bool {
+        stat.size >= self.size && self.stamp.is_none_or(|stamp| stamp == stat.stamp)
+    }
+
     /// The highest offset that the file says anything about, or `None` if it is of no use.
     pub fn extent(&self) -> Option<u64> {
         let ends = self.blocks.iter().map(|(_, block)| block.position.offset + block.len);

@@ -141,7 +141,11 @@ impl Replica {
         match job.work {
             Work::Open { .. } => Ok(()),
             Work::Probe if job.sequence == stream.sequence => {
-                self.directory.is_as_indexed()?.then_some(()).ok_or(Reply::Reopen)
+                if self.directory.is_as_indexed()? && self.directory.confirm_spooled()? {
+                    return Ok(());
+                }
+                reached("log: a probe finds that files have changed");
+                Err(Reply::Reopen)
             }
             work if job.sequence == stream.sequence + 1 => {
                 stream.sequence += 1;

@@ -30,6 +30,8 @@ pub(super) struct Markers {
     pin: Option<u64>,
     /// The directory was let go before those blocks could be filed. Whoever has it now files them.
     is_bequeathed: bool,
+    /// It was asked to file its blocks, perhaps because their spool is gone, and could not.
+    is_overdue: bool,
 }
 
 impl Directory {
@@ -59,6 +61,24 @@ impl Directory {
         }
         self.markers.known.clone_from(markers);
         Ok(())
+    }
+
+    /// Whether the spools still hold the blocks that are indexed as in them. If not, all is forgotten.
+    ///
+    /// The worker watches its own spool, and has the blocks filed if it is harmed. So this reads only
+    /// when they are stuck there, or in a dead worker's, because the disk takes no writes.
+    pub(super) fn confirm_spooled(&mut self) -> Result<bool, LoadError> {
+        if self.index.spooled.is_empty() || !(self.markers.is_overdue || self.has_inherited()) {
+            return Ok(true);
+        }
+        let mut found = Index::default();
+        self.survey_spools(&self.markers.known.clone(), &mut found)?;
+        let found: BTreeSet<_> = found.spooled.iter().map(|(block, _)| block.end()).collect();
+        let is_whole = self.index.spooled.iter().all(|(block, _)| found.contains(&block.end()));
+        if !is_whole {
+            self.forget();
+        }
+        Ok(is_whole)
     }
 
     /// Without its marker, nobody would find what this process has spooled.
@@ -102,7 +122,7 @@ impl Directory {
     /// Every spooled block is now synced in a segment, and so is `marker` if there is one.
     pub(super) fn note_filed(&mut self, marker: Option<Box<dyn WriteFile>>) {
         (self.index.spooled, self.markers.pin) = (Vec::new(), None);
-        self.markers.is_bequeathed = false;
+        (self.markers.is_bequeathed, self.markers.is_overdue) = (false, false);
         self.markers.own = marker.or(self.markers.own.take());
         let in_use = self.markers.own.as_ref().and(self.markers.shelf.as_ref()).map(|s| s.id);
         for id in self.markers.known.clone().into_iter().filter(|&id| Some(id) != in_use) {
@@ -187,7 +207,7 @@ impl Replica {
         if self.stream.is_none() {
             self.directory.refresh()?;
         }
-        self.directory.append_blocks(&[])
+        self.directory.append_blocks(&[]).inspect_err(|_| self.directory.markers.is_overdue = true)
     }
 
     /// Leaves the directory whole in itself. If the disk will not have that, the marker and the pin

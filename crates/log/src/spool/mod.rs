@@ -20,6 +20,7 @@ use tidemark_dpr::probe::{planted, reached};
 
 pub use self::names::SpoolId;
 pub(crate) use self::shelf::Spooled;
+use self::shelf::Written;
 pub use self::shelf::{Shelf, Tidying};
 use crate::format::{Kind, Record};
 use crate::job::{Ack, Job, Payload};
@@ -55,19 +56,19 @@ impl Default for SpoolLimits {
 pub struct Spool {
     shelf: Shelf,
     file: Option<Appender>,
-    /// How much has been synced in each file that may still be needed, by number.
-    sizes: BTreeMap<u64, u64>,
+    /// The files that may still be needed, by number.
+    files: BTreeMap<u64, Written>,
     last_number: u64,
 }
 
 impl Spool {
     /// Does no I/O.
     pub fn new(shelf: Shelf) -> Self {
-        Self { shelf, file: None, sizes: BTreeMap::new(), last_number: 0 }
+        Self { shelf, file: None, files: BTreeMap::new(), last_number: 0 }
     }
 
     pub fn bytes(&self) -> u64 {
-        self.sizes.values().sum()
+        self.files.values().map(|file| file.synced_bytes).sum()
     }
 
     /// Does for each replica what [`Replica::run`] would, with one write and one sync for all.
@@ -96,9 +97,9 @@ impl Spool {
         let open = self.file.as_ref().map(|file| file.name.number);
         let oldest_needed = oldest_needed.filter(|_| !planted("drop the spool before it is filed"));
         let first = oldest_needed.or(open).unwrap_or(u64::MAX);
-        let before = self.sizes.len();
-        self.sizes.retain(|&number, _| number >= first);
-        self.sizes.len() < before
+        let before = self.files.len();
+        self.files.retain(|&number, _| number >= first);
+        self.files.len() < before
     }
 
     /// Makes the next write begin a new file.
@@ -108,7 +109,13 @@ impl Spool {
 
     /// Work for another thread, which may run while the spool is being written.
     pub fn tidying(&self) -> Tidying {
-        Tidying { shelf: self.shelf.clone(), needed: self.sizes.clone(), last: self.last_number }
+        let open = self.file.as_ref().map(|file| file.name.number);
+        Tidying {
+            shelf: self.shelf.clone(),
+            needed: self.files.clone(),
+            open,
+            last: self.last_number,
+        }
     }
 
     /// Returns the number of the file. After a failure that file is never written again.
@@ -126,11 +133,13 @@ impl Spool {
         });
         if written.is_ok() {
             reached("spool: blocks share a sync");
-            self.sizes.insert(number, file.size);
+            self.files.insert(number, Written { synced_bytes: file.size, stamp: file.stamp() });
             self.file = Some(file);
+        } else if let Some(before) = self.files.get_mut(&number) {
+            before.stamp = file.stamp();
         } else if is_new && self.shelf.fs().remove(&self.shelf.id.file(number)).is_err() {
             // Retries on a full disk should leave no trail. What does stay may be found, and pinned.
-            self.sizes.insert(number, 0);
+            self.files.insert(number, Written::default());
         }
         written.map(|()| number)
     }

@@ -9,7 +9,7 @@ use tidemark_dpr::probe::{planted, reached};
 
 use super::{SpoolId, SpoolLimits};
 use crate::format::{Kind, Record, Records, Salt};
-use crate::fs::{Fs, Volume};
+use crate::fs::{Fs, Stamp, Stat, Volume};
 use crate::job::Payload;
 
 const DIR: &str = "spool";
@@ -26,7 +26,7 @@ pub struct Shelf {
 }
 
 struct Contents {
-    size: u64,
+    stat: Stat,
     blocks: BTreeMap<ShardId, Vec<Spooled>>,
 }
 
@@ -45,10 +45,10 @@ impl Shelf {
     pub(crate) fn read(&self, id: SpoolId, first: u64, shard: ShardId) -> io::Result<Vec<Spooled>> {
         let mut cache = self.cache.lock().expect("no thread panics while it reads a spool");
         let mut found = Vec::new();
-        for (&file, &size) in self.list()?.range((id, first)..=(id, u64::MAX)) {
-            if cache.get(&file).is_none_or(|contents| contents.size != size) {
+        for (&file, &stat) in self.list()?.range((id, first)..=(id, u64::MAX)) {
+            if cache.get(&file).is_none_or(|contents| contents.stat != stat) {
                 match self.survey(file) {
-                    Ok(blocks) => cache.insert(file, Contents { size, blocks }),
+                    Ok(blocks) => cache.insert(file, Contents { stat, blocks }),
                     // Its owner is alive, and has filed all of it.
                     Err(error) if error.kind() == ErrorKind::NotFound => continue,
                     Err(error) => return Err(error),
@@ -81,23 +81,32 @@ impl Shelf {
         Ok(blocks)
     }
 
-    fn list(&self) -> io::Result<BTreeMap<(SpoolId, u64), u64>> {
+    fn list(&self) -> io::Result<BTreeMap<(SpoolId, u64), Stat>> {
         let files = self.fs().list()?.into_iter();
-        Ok(files.filter_map(|(name, size)| Some((SpoolId::parse_file(&name)?, size))).collect())
+        Ok(files.filter_map(|(name, stat)| Some((SpoolId::parse_file(&name)?, stat))).collect())
     }
+}
+
+/// One of this process's spool files, as it was left.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Written {
+    pub synced_bytes: u64,
+    pub stamp: Option<Stamp>,
 }
 
 /// A spool's files as they were at one moment. A crash may bring back what is deleted, harmlessly.
 pub struct Tidying {
     pub(super) shelf: Shelf,
-    /// The files that must still be there, with their sizes.
-    pub(super) needed: BTreeMap<u64, u64>,
+    /// The files that must still be there.
+    pub(super) needed: BTreeMap<u64, Written>,
+    /// The one that may have been written since.
+    pub(super) open: Option<u64>,
     pub(super) last: u64,
 }
 
 impl Tidying {
-    /// Deletes this process's released files, and says whether the others are all there. If they are
-    /// not, every spooled block must be filed from memory.
+    /// Deletes this process's released files, and says whether the others are as they were left.
+    /// If not, every spooled block must be filed from memory.
     pub fn tidy_own(&self) -> io::Result<bool> {
         let (id, files) = (self.shelf.id, self.shelf.list()?);
         for (&(_, number), _) in files.range((id, 0)..=(id, self.last)) {
@@ -106,7 +115,15 @@ impl Tidying {
                 self.shelf.fs().remove(&id.file(number))?;
             }
         }
-        Ok(self.needed.iter().all(|(&number, size)| files.get(&(id, number)) >= Some(size)))
+        Ok(self.needed.iter().all(|(&number, written)| {
+            files.get(&(id, number)).is_some_and(|found| {
+                let is_same = |stamp: Stamp| match self.open == Some(number) {
+                    true => stamp.inode == found.stamp.inode,
+                    false => stamp == found.stamp,
+                };
+                found.size >= written.synced_bytes && written.stamp.is_none_or(is_same)
+            })
+        }))
     }
 
     /// Frees the memory of the spools that have been read, unless one is being read now.

@@ -11,6 +11,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use tidemark_dpr::probe::planted;
 use tidemark_dpr::{NodeId, Time};
 
 use super::Limits;
@@ -26,9 +27,10 @@ const FORGIVE_AFTER: Duration = Duration::from_secs(30);
 /// The wait after a lost link, so that a driver that cannot connect does not spin.
 const RECONNECT_AFTER: Duration = Duration::from_millis(10);
 /// An unanswered `Open` is repeated after as long as it has waited already, within these bounds.
-/// A silent or idle stream is probed at the upper one.
 const MIN_REPEAT: Duration = Duration::from_millis(100);
 const MAX_REPEAT: Duration = Duration::from_secs(1);
+/// Busy or not: a write that succeeds says nothing about the files that came before it.
+const PROBE_EVERY: Duration = Duration::from_secs(1);
 /// A copy that has work and acknowledges none for this long is reported as failed.
 const FROZEN_AFTER: Duration = Duration::from_secs(3);
 
@@ -196,13 +198,14 @@ impl Follower {
                 Some(Job::new(*id, 0, Work::Open { offers }))
             }
             Link::Open { id, stream, probed_at } => {
-                let work = stream.poll(tail, limits, now).or_else(|| {
-                    let quiet_for = now - stream.heard_at.max(*probed_at);
-                    (quiet_for > MAX_REPEAT).then(|| {
-                        *probed_at = now;
-                        Work::Probe
-                    })
-                })?;
+                let is_due = now - *probed_at > PROBE_EVERY
+                    && !(now - stream.heard_at <= PROBE_EVERY && planted("probe only idle copies"));
+                let work = if is_due {
+                    *probed_at = now;
+                    Work::Probe
+                } else {
+                    stream.poll(tail, limits, now)?
+                };
                 Some(Job::new(*id, stream.sequence, work))
             }
             _ => None,

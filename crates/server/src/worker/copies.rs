@@ -12,7 +12,8 @@ use tidemark_wire::{Link, Member, Message, Phase, Revision, WorkerId};
 use super::Worker;
 use super::disk::{DiskTask, Work};
 
-const TIDY_EVERY: Duration = Duration::from_secs(2);
+/// A tidying is also what notices that the spool's files have been meddled with.
+const TIDY_EVERY: Duration = Duration::from_secs(1);
 /// How long a stopping worker waits for its spool to be filed. Nothing is lost if it is not.
 const CLOSE_PATIENCE: Duration = Duration::from_millis(500);
 

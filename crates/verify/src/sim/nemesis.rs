@@ -24,6 +24,8 @@ enum Fault {
     PowerLoss,
     Blackout,
     BadDisk,
+    /// Files are deleted, cut short or replaced under a running node.
+    Meddle,
     Isolate,
     /// A rollback that one node does not hear of, while its lease still runs.
     Ambush,
@@ -61,7 +63,7 @@ const GENTLE: [Fault; 10] = {
         AddNode,
     ]
 };
-const HARSH: [Fault; 18] = {
+const HARSH: [Fault; 19] = {
     use Fault::*;
     [
         CrashWorker,
@@ -72,6 +74,7 @@ const HARSH: [Fault; 18] = {
         Blackout,
         BadDisk,
         BadDisk,
+        Meddle,
         Isolate,
         Ambush,
         Cut,
@@ -98,6 +101,9 @@ const DELICATE: [&str; 9] = [
     "log: old files are pruned",
 ];
 
+/// With no other fault in the way, the status shows meddling after this long.
+const NOTICED_WITHIN: Duration = Duration::from_secs(3);
+
 /// What ends a fault.
 #[derive(Debug)]
 enum Cure {
@@ -117,6 +123,10 @@ pub struct Nemesis {
     cures: Vec<(Time, Cure)>,
     /// The node whose disk was last harmed, until the cluster has been seen healthy with it since.
     harmed: Option<Host>,
+    /// Whether that node was left running, so that no restart shows when the harm has been seen.
+    is_harm_silent: bool,
+    /// When the last of the faults so far ends.
+    calm_at: Time,
     /// Disks as they once were.
     backups: BTreeMap<Host, DiskImage>,
 }
@@ -195,6 +205,7 @@ impl Nemesis {
             may_roll_back: env.shape.weather == Weather::Storm,
         });
         env.is_storming = env.shape.weather == Weather::Storm;
+        self.calm_at = until.max(self.calm_at);
         self.cures.insert(self.cures.partition_point(|(at, _)| *at <= until), (until, cure));
     }
 
@@ -232,6 +243,11 @@ impl Nemesis {
             }
             Fault::Blackout => return Some(power_off(world, 0..world.env.nodes)),
             Fault::BadDisk => return self.harm_disk(world, host),
+            Fault::Meddle => {
+                (env.shape.settings.copies > 1 && self.harmed.is_none()).then_some(())?;
+                (self.harmed, self.is_harm_silent) = (Some(host), true);
+                (0..env.dice.within(1..6)).for_each(|_| machine.disk.meddle(env.dice.bits()));
+            }
             Fault::Isolate | Fault::Cut => return Some(cut(world, host, fault == Fault::Isolate)),
             Fault::Ambush => {
                 crash(world, |role| matches!(role, Role::Worker(_)), span / 50)?;
@@ -320,16 +336,19 @@ impl Nemesis {
 
     /// An operator would go by `healthy`, once the status shows that the node has come back.
     fn note_recovery(&mut self, world: &World) -> bool {
-        let Some((host, (_, status))) = self.harmed.zip(world.env.status.as_ref()) else {
+        let Some((host, (asked, status))) = self.harmed.zip(world.env.status.as_ref()) else {
             return false;
         };
+        if self.is_harm_silent && *asked < self.calm_at + NOTICED_WITHIN {
+            return false;
+        }
         let on_host = world.processes().filter(|process| process.me.host == host);
         let known = on_host.filter(|process| {
             status.workers.iter().any(|worker| worker.member.incarnation == process.incarnation)
         });
         if status.healthy && known.count() == usize::from(world.env.machines[host].workers) {
             reached("disk: healthy again after a bad one, while faults go on");
-            self.harmed = None;
+            (self.harmed, self.is_harm_silent) = (None, false);
         }
         self.harmed.is_none()
     }

@@ -39,6 +39,8 @@ pub struct Shape {
     pub max_store_us: u64,
     /// Whether the cluster is left idle, at the end, until all that it retains has expired.
     pub has_night: bool,
+    /// Changes what each worker has drawn, for a story that needs a setting just so.
+    pub retune: fn(Tuning) -> Tuning,
     pub op_timeout: Duration,
     /// How many shards a player that roams may use.
     pub roaming: usize,
@@ -88,6 +90,7 @@ impl Shape {
             max_disk_us: dice.pick(&[400, 4000, 30_000]),
             max_store_us: dice.pick(&[400, 4000, 20_000]),
             has_night: is_forgetful && dice.chance(0.02),
+            retune: |tuning| tuning,
             op_timeout,
             roaming: dice.pick(&[1, shards, shards, shards]),
             max_think_us: dice.pick(&[50_000, 200_000, 400_000]),

@@ -201,9 +201,7 @@ impl Disks {
             Outcome::Tidy { is_whole } => {
                 self.is_tidying = false;
                 if !is_whole {
-                    tracing::warn!(
-                        "spool files have been deleted or cut short; saving from memory"
-                    );
+                    tracing::warn!("spool files have been deleted or changed; saving from memory");
                     self.is_spool_damaged = true;
                     self.file_oldest(usize::MAX);
                 } else if self.spool_bytes > self.spool_budget_bytes() {

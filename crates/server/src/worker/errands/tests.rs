@@ -72,7 +72,7 @@ impl Rig {
     }
 
     fn spool_bytes(&self) -> u64 {
-        self.disk.dir("spool").list().unwrap().iter().map(|(_, size)| size).sum()
+        self.disk.dir("spool").list().unwrap().iter().map(|(_, stat)| stat.size).sum()
     }
 }
 

@@ -46,7 +46,7 @@ impl WorkerProcess {
             dead: dead.map(|&(_, incarnation)| incarnation).collect(),
             coordinators: env.coordinators(),
             on_disk: ShardId::all(env.shape.settings.shards).filter(has_files).collect(),
-            tuning: draw_tuning(&mut env.dice),
+            tuning: (env.shape.retune)(draw_tuning(&mut env.dice)),
         };
         env.network.listen(address, me.pid);
         WorkerProcess {

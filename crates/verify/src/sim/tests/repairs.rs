@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use tidemark_dpr::{NodeId, probe};
+use tidemark_server::worker::Tuning;
 use tidemark_wire::ClusterStatus;
 
-use super::{cluster, cluster_with, play};
-use crate::sim::run::{await_health, finish, settle};
+use super::{allow_rollbacks, cluster, cluster_with, play};
+use crate::sim::run::{await_health, finish, note_fault, settle};
 use crate::sim::world::World;
 
 /// An idle cluster's disks are harmed one after another, and at last it loses power.
@@ -30,6 +31,44 @@ fn files_that_rot_under_an_idle_cluster_are_replaced_before_they_are_needed() {
             |seed| probe::observe(Some("never scrub"), || rot(seed, nodes, copies).is_err()).0;
         assert!(!cfg!(debug_assertions) || (0..500).any(is_lost), "the story needs no scrub");
     }
+}
+
+fn black_out(world: &mut World) {
+    note_fault(world, "a loss of power");
+    (0..world.env.nodes).for_each(|host| world.power_off(host));
+    (0..world.env.nodes).for_each(|host| world.boot(host));
+}
+
+/// Each node's files are meddled with in turn, under load, and no scrub or snapshot comes by to help.
+fn meddle(seed: u64) -> Result<(), String> {
+    let world = &mut cluster_with(seed, 3, 2, 1, |shape| {
+        shape.retune = |drawn| Tuning {
+            scrub_every: Duration::from_secs(3600),
+            min_log_bytes: 1 << 30,
+            ..drawn
+        };
+    });
+    // A restart leaves older files behind it, which no write touches.
+    allow_rollbacks(world);
+    black_out(world);
+    await_health(world)?;
+    for host in 0..3 {
+        (0..4).for_each(|_| world.env.machines[host].disk.meddle(world.env.dice.bits()));
+        play(world, 1500);
+        await_health(world)?;
+    }
+    // Before the load ends, since an idle copy is the easy case.
+    black_out(world);
+    finish(world).map(drop)
+}
+
+#[test]
+fn files_that_are_meddled_with_under_a_busy_cluster_are_replaced_before_they_are_needed() {
+    for seed in 0..10 {
+        meddle(seed).unwrap();
+    }
+    let is_lost = |seed| probe::observe(Some("probe only idle copies"), || meddle(seed).is_err()).0;
+    assert!(!cfg!(debug_assertions) || (0..200).any(is_lost), "the story needs no probe");
 }
 
 fn status(world: &World) -> &ClusterStatus {
