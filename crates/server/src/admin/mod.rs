@@ -3,6 +3,7 @@
 pub mod holdup;
 mod report;
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 use std::{io, thread};
@@ -136,10 +137,14 @@ fn first_message(bytes: &[u8]) -> Option<Message> {
 /// Whether the copy on `node` has nowhere to go, and the shard serves and commits without it.
 fn is_spare_copy(status: &ClusterStatus, shard: &ShardStatus, node: NodeId) -> bool {
     let is_staying = |other: &NodeId| !status.draining.contains(other);
-    let mut staying = status.workers.iter().map(|status| status.worker.node).filter(is_staying);
+    let staying = || status.workers.iter().filter(|it| is_staying(&it.worker.node));
+    let up: BTreeSet<_> = staying().filter(|it| it.is_up).map(|it| it.worker.node).collect();
+    // A replacement that is still being filled is among the copies too, so that alone says nothing.
+    let has_nowhere_to_go = up.len() < status.settings.full_copies()
+        && staying().all(|it| shard.placement.copies.contains(&it.worker.node));
     let holders = shard.state.iter().flat_map(|state| &state.holders);
     shard.placement.owner != node
         && serves(shard)
-        && staying.all(|other| shard.placement.copies.contains(&other))
+        && has_nowhere_to_go
         && holders.filter(|holder| is_staying(holder)).count() >= status.settings.copies
 }
