@@ -17,3 +17,11 @@ pub fn on_huge_pages<T>(count: usize, values: impl Iterator<Item = T>) -> Vec<T>
     table.extend(values);
     table
 }
+
+/// Touches memory and frees it, for an allocator that keeps it. A fresh page can stop a thread for
+/// milliseconds, which would be blamed on the cluster, and the backlog would need more fresh pages.
+pub fn touch_heap(bytes: usize) {
+    const BLOCK_BYTES: usize = 8 << 20;
+    let blocks: Vec<_> = (0..bytes / BLOCK_BYTES).map(|_| vec![1u8; BLOCK_BYTES]).collect();
+    drop(std::hint::black_box(blocks));
+}

@@ -78,7 +78,7 @@ fn write(
     let mut latencies = Vec::new();
     for block in 0..blocks {
         thread::sleep((first + PERIOD * block).saturating_duration_since(Instant::now()));
-        let end = writer.append(vec![block as u8 | 1; size]);
+        let end = writer.append(vec![block as u8 | 1; size].into());
         let start = Instant::now();
         while let Some((_, job)) = writer.poll_job() {
             replica

@@ -10,7 +10,7 @@ use std::slice;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_dpr::{Position, Tenure};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use xxhash_rust::xxh3::{Xxh3Default, xxh3_64, xxh3_64_with_seed};
 
 /// Names a stream. Later streams compare greater.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -149,6 +149,56 @@ impl Payload {
 
     pub fn len(&self) -> u64 {
         self.bytes.len() as u64
+    }
+}
+
+/// Hashes a block or a chunk while it grows. Its newest bytes are in the cache then, whereas at a
+/// seal the event loop would have to stop and fetch them all again.
+#[derive(Default)]
+pub struct RunningHash {
+    state: Xxh3Default,
+    bytes: usize,
+}
+
+impl RunningHash {
+    const STEP_BYTES: usize = 4 << 10;
+
+    /// `so_far` must begin with whatever was given before.
+    #[inline]
+    pub fn follow(&mut self, so_far: &[u8]) {
+        if so_far.len() >= self.bytes + Self::STEP_BYTES {
+            self.state.update(&so_far[self.bytes..]);
+            self.bytes = so_far.len();
+        }
+    }
+
+    /// Also starts again, for the next.
+    pub fn finish(&mut self, whole: Vec<u8>) -> Hashed {
+        if self.bytes == 0 {
+            return whole.into();
+        }
+        let RunningHash { mut state, bytes } = std::mem::take(self);
+        state.update(&whole[bytes..]);
+        Hashed { hash: state.digest(), bytes: whole }
+    }
+}
+
+/// A block or a chunk, ready for a [`Writer`](crate::Writer).
+pub struct Hashed {
+    hash: u64,
+    pub(crate) bytes: Vec<u8>,
+}
+
+impl<T: Into<Vec<u8>>> From<T> for Hashed {
+    fn from(bytes: T) -> Hashed {
+        let bytes = bytes.into();
+        Hashed { hash: xxh3_64(&bytes), bytes }
+    }
+}
+
+impl From<Hashed> for Payload {
+    fn from(Hashed { hash, bytes }: Hashed) -> Payload {
+        Payload { hash, bytes: bytes.into() }
     }
 }
 

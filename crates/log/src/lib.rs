@@ -27,7 +27,7 @@ pub use fs::{
     DiskFs, DiskImage, DiskVolume, Fs, MemDisk, ReadFile, SECTOR_BYTES, Stamp, Stat, Volume,
     WriteFile,
 };
-pub use job::{Ack, Job, Recent};
+pub use job::{Ack, Hashed, Job, Recent, RunningHash};
 pub use replica::{LoadError, Replica};
 pub use spool::{Shelf, Spool, SpoolId, SpoolLimits, Tidying};
 pub use writer::{CopyState, CopyStatus, Limits, SnapshotPhase, Writer};

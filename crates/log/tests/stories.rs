@@ -202,7 +202,7 @@ fn a_copy_that_blocks_a_snapshot_for_a_second_is_left_out_of_it() {
     let a = rig.commit("a");
     rig.stalled = Some(1);
     rig.writer.begin_snapshot(rig.now);
-    rig.writer.snapshot_chunk(vec![0; 16 << 10], rig.now);
+    rig.writer.snapshot_chunk(vec![0; 16 << 10].into(), rig.now);
     rig.wait_ms(900);
     assert_eq!(rig.writer.snapshot_phase(), SnapshotPhase::Blocked);
     rig.wait_ms(200);

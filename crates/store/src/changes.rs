@@ -1,5 +1,7 @@
 //! What a run of commands changed, both ways: redo for the log, and undo for a rollback.
 
+use tidemark_dpr::cache::prefetch_bytes;
+
 use crate::effect::{Effect, Reader, Writer};
 use crate::keyspace::{Displaced, Keyspace, Located, Past};
 
@@ -9,6 +11,8 @@ const HEAVY_BYTES: usize = 32 << 10;
 const MAX_RESERVED_BYTES: usize = 4 << 20;
 /// With this many heavy values waiting for a caller that does not take them, more are freed inline.
 const MAX_GARBAGE: usize = 1024;
+
+const AHEAD_BYTES: usize = 128;
 
 /// The changes made since the last [`seal`](Changes::seal).
 #[derive(Default)]
@@ -22,6 +26,12 @@ impl Changes {
     #[inline]
     pub fn redo_len(&self) -> usize {
         self.redo.len()
+    }
+
+    /// So far. It only grows until it is sealed.
+    #[inline]
+    pub fn redo(&self) -> &[u8] {
+        &self.redo
     }
 
     /// The memory that the redo and the undo hold.
@@ -45,6 +55,10 @@ impl Changes {
     pub(crate) fn make(&mut self, keyspace: &mut Keyspace, at: Located, effect: Effect) {
         self.writer.write(&mut self.redo, at.key.name, effect);
         keyspace.apply(at, effect, &mut self.undo);
+        // Both buffers are new with each version, so every line of them is a miss.
+        for buffer in [&self.redo, &self.undo.inverses] {
+            prefetch_bytes(buffer.as_ptr_range().end.wrapping_add(AHEAD_BYTES), AHEAD_BYTES);
+        }
     }
 }
 

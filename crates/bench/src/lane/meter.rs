@@ -24,6 +24,12 @@ impl Window {
         Time(self.zero.elapsed().as_nanos() as u64)
     }
 
+    /// The share of the rate that is offered. It climbs through the first half of the warm-up, as
+    /// an evening's does, so that the cluster has met the load before it is measured under it.
+    pub fn ramp(&self, time: Time) -> f64 {
+        if 2 * time.0 >= self.start.0 { 1.0 } else { 0.5 + time.0 as f64 / self.start.0 as f64 }
+    }
+
     #[inline]
     pub fn holds(&self, time: Time) -> bool {
         self.start <= time && time < self.end

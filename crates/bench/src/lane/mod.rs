@@ -21,6 +21,7 @@ use self::fate::Fates;
 use self::meter::Meter;
 pub use self::meter::Window;
 use self::seats::Seats;
+use crate::memory::touch_heap;
 use crate::model::Model;
 use crate::operation::{Encoder, Operation};
 use crate::progress::Counter;
@@ -39,6 +40,8 @@ const GRACE: Duration = Duration::from_secs(1);
 const SPIN: Duration = Duration::from_micros(10);
 const LONGEST_SLEEP: Duration = Duration::from_millis(5);
 const REVIEW_EVERY: Duration = Duration::from_millis(100);
+/// What the client would take if every session were waiting for the cluster.
+const BACKLOG_BYTES_A_SEAT: usize = 512;
 
 /// Travels with a session while it is away from its seat.
 #[derive(Clone, Copy, Debug)]
@@ -95,6 +98,7 @@ impl<L: Link<Job>> Ready<L> {
         let law = Zipf::over(stripe, workload.sessions, workload.skew.actor);
         let (count, players) = (stripe.len(workload.sessions), (stripe, workload.players));
         let seats = Seats::new(law, count, players, &mut rng, || link.new_session());
+        touch_heap(count as usize * BACKLOG_BYTES_A_SEAT);
         Ready { link, rng, seats }
     }
 }
@@ -163,7 +167,7 @@ impl<'a, 'm, L: Link<Job>> Lane<'a, 'm, L> {
             }
             if now >= review {
                 review = now + REVIEW_EVERY;
-                self.review_pace();
+                self.review_pace(now);
                 let checked = self.meter.tally.answers_checked;
                 progress.add(checked - std::mem::replace(&mut reported, checked));
             }
@@ -181,11 +185,12 @@ impl<'a, 'm, L: Link<Job>> Lane<'a, 'm, L> {
 
     /// A failed debit cuts a trade short, so the pace follows the share that fail. It never
     /// follows how fast the cluster answers.
-    fn review_pace(&mut self) {
+    fn review_pace(&mut self, now: Time) {
         let Tally { debits, debits_worked, .. } = self.meter.tally;
         let working = (debits_worked + 99) as f64 / (debits + 100) as f64;
+        let ramp = self.meter.window.ramp(now);
         self.ops_per_action = self.model.world.workload.operations_per_action(working);
-        self.agenda.schedule.set_rate(self.ops_per_s / self.ops_per_action);
+        self.agenda.schedule.set_rate(self.ops_per_s / self.ops_per_action * ramp);
     }
 
     /// When the next action is due, if there is a session for it.

@@ -22,6 +22,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use tidemark_dpr::cache::prefetch_bytes;
 use tidemark_dpr::{Now, Session, SessionId, ShardId, Stamp, Time};
 use tidemark_wire::{
     Event, Frame, Frames, Link, Links, MAX_REQUEST_BYTES, Message, Release, RestoreId, View,
@@ -277,6 +278,8 @@ impl<T> Core<T> {
             match frame.map_err(|error| error.to_string())? {
                 Frame::Reply(reply) => {
                     replies += 1;
+                    // A courier wrote these bytes on another core, and each frame leads to the next.
+                    prefetch_bytes(reply.body.as_ptr().wrapping_add(512), 128);
                     self.handle_reply(now, link, &reply);
                 }
                 Frame::Message(message) => check_not_refused(*message)?,

@@ -38,7 +38,28 @@ pub(super) struct Slots {
     pub clients: Table<Client>,
     /// The clients that the open version has changed or dropped.
     pub changed: Vec<u128>,
+    guesses: Guesses,
 }
+
+/// Where clients last were in the table, by a byte of their ids. A write looks its client up three
+/// times, and a right guess saves two cache misses on each.
+#[derive(Clone, Debug)]
+struct Guesses([u16; 256]);
+
+impl Default for Guesses {
+    fn default() -> Guesses {
+        Guesses([0; _])
+    }
+}
+
+/// They are no part of the state.
+impl PartialEq for Guesses {
+    fn eq(&self, _: &Guesses) -> bool {
+        true
+    }
+}
+
+impl Eq for Guesses {}
 
 impl Client {
     #[inline]
@@ -64,8 +85,15 @@ impl Client {
 
 impl Slots {
     #[inline]
+    fn guess(&self, id: u128) -> Option<usize> {
+        let index = usize::from(self.guesses.0[usize::from(id as u8)]);
+        (*self.clients.get_index(index)?.0 == id).then_some(index)
+    }
+
+    #[inline]
     fn get(&self, client: u128, slot: u16) -> Option<&Slot> {
-        self.clients.get(&client)?.slots.get(usize::from(slot))
+        let index = self.guess(client).or_else(|| self.clients.get_index_of(&client))?;
+        self.clients[index].slots.get(usize::from(slot))
     }
 
     #[inline]
@@ -90,7 +118,9 @@ impl Slots {
 
     #[inline]
     pub fn record(&mut self, id: u128, slot: u16, claim: &Claim, open: Version, replies: &[u8]) {
-        let client = self.clients.entry(id).or_default();
+        let index = self.guess(id).unwrap_or_else(|| self.put_client(id, claim.stamp));
+        self.guesses.0[usize::from(id as u8)] = index as u16;
+        let client = &mut self.clients[index];
         client.stamp = client.stamp.max(claim.stamp);
         let held = client.slot_mut(slot);
         held.serial = claim.number;
@@ -116,6 +146,7 @@ impl Slots {
             };
             let next = Vec::with_capacity(client.filled.len());
             let filled = std::mem::replace(&mut client.filled, next);
+            filled.iter().for_each(|&slot| prefetch(&client.slots[usize::from(slot)]));
             client.write(id, Some(&filled), journal);
             undo.push((id, filled));
         }
@@ -130,7 +161,7 @@ impl Slots {
         }
     }
 
-    /// Replays a client's heading, and returns its index for the slots that follow.
+    /// Makes sure that a client is known, and returns its index.
     pub fn put_client(&mut self, id: u128, stamp: Stamp) -> usize {
         let entry = self.clients.entry(id);
         let index = entry.index();

@@ -19,7 +19,7 @@ pub use self::copy::{CopyState, CopyStatus};
 use self::stream::Stream;
 use self::tail::Tail;
 use crate::format::{Footprint, padded};
-use crate::job::{Ack, Job, Payload, Recent, StreamId};
+use crate::job::{Ack, Hashed, Job, Payload, Recent, StreamId};
 
 /// A copy that holds up a snapshot, and acknowledges nothing for this long, is left out of it.
 const SNAPSHOT_PATIENCE: Duration = Duration::from_secs(1);
@@ -118,7 +118,7 @@ impl Writer {
     #[must_use]
     pub fn with_recent(mut self, recent: Recent) -> Self {
         let mut tail = Tail::new(recent.base);
-        recent.blocks.into_iter().for_each(|block| tail.push(block));
+        recent.blocks.into_iter().for_each(|block| tail.push(block.into()));
         if tail.tip() == self.committed() {
             tail.commit(tail.tip());
             self.tail = tail;
@@ -139,9 +139,9 @@ impl Writer {
     }
 
     /// Adds a block and returns its end. An empty payload adds nothing.
-    pub fn append(&mut self, payload: Vec<u8>) -> Position {
-        if !payload.is_empty() {
-            let bytes = padded(payload.len() as u64);
+    pub fn append(&mut self, payload: Hashed) -> Position {
+        if !payload.bytes.is_empty() {
+            let bytes = padded(payload.bytes.len() as u64);
             self.footprint.log_bytes += bytes;
             let finishing = self.finishing.as_mut().map(|finishing| &mut finishing.compaction);
             for compaction in self.producing.iter_mut().chain(finishing) {
@@ -311,10 +311,10 @@ impl Writer {
     }
 
     /// Adds a chunk, unless the snapshot has been aborted.
-    pub fn snapshot_chunk(&mut self, chunk: Vec<u8>, now: Time) {
+    pub fn snapshot_chunk(&mut self, chunk: Hashed, now: Time) {
         self.now = now;
         let Some(compaction) = &mut self.producing else { return };
-        let chunk = Payload::new(chunk);
+        let chunk = Payload::from(chunk);
         compaction.snapshot_bytes += padded(chunk.len());
         self.snapshot_streams().for_each(|stream| stream.snapshot_chunk(chunk.clone()));
     }

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use tidemark_dpr::Position;
 
 use crate::format::{chain, padded};
-use crate::job::Payload;
+use crate::job::{Hashed, Payload};
 
 /// About the most positions that a copy is asked to choose from.
 const MAX_OFFERS: usize = 32;
@@ -42,10 +42,10 @@ impl Tail {
         self.blocks.back().map_or(self.base, |block| block.end)
     }
 
-    pub fn push(&mut self, bytes: Vec<u8>) {
+    pub fn push(&mut self, block: Hashed) {
         // Rounding up bounds the number of blocks as well as their size.
-        let memory = padded(bytes.capacity() as u64);
-        let payload = Payload::new(bytes);
+        let memory = padded(block.bytes.capacity() as u64);
+        let payload = Payload::from(block);
         let end = chain(self.tip(), payload.len(), payload.hash);
         self.blocks.push_back(Block { end, payload, memory });
     }

@@ -70,7 +70,7 @@ impl Owner {
             block.resize(rng.random_range(3..most), 0);
             rng.fill(&mut block[2..]);
         }
-        self.history.0.push((self.writer.append(block.clone()), block));
+        self.history.0.push((self.writer.append(block.clone().into()), block));
     }
 
     pub fn roll_back(&mut self, committed: Position) {
@@ -90,7 +90,8 @@ impl Owner {
             SnapshotPhase::WantsChunk if self.next_key == KEYS => self.writer.end_snapshot(now),
             SnapshotPhase::WantsChunk => {
                 let value = state(self.history.0.iter().map(|(_, block)| block))[self.next_key];
-                self.writer.snapshot_chunk([&[CHUNK, self.next_key as u8], value].concat(), now);
+                self.writer
+                    .snapshot_chunk([&[CHUNK, self.next_key as u8], value].concat().into(), now);
                 self.next_key += 1;
             }
             _ => {}

@@ -16,7 +16,7 @@ use super::leader::Leader;
 
 const PLAN_EVERY: Duration = Duration::from_millis(200);
 /// A worker is relieved if it is this much busier than its node's average,
-const TOLERANCE: f64 = 1.12;
+const TOLERANCE: f64 = 1.08;
 /// and if that would take at least this share off it.
 const MIN_RELIEF: f64 = 0.03;
 /// Each rehearsal takes a core.

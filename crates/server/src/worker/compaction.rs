@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{ReceiptsCursor, ShardId, Tenure, Time, Version};
-use tidemark_log::SnapshotPhase;
+use tidemark_log::{RunningHash, SnapshotPhase};
 use tidemark_store::SnapshotCursor;
 
 use super::disk::pack;
@@ -42,6 +42,7 @@ struct Snapshot {
     /// Set once the keys are done.
     receipts: Option<ReceiptsCursor>,
     chunk: Vec<u8>,
+    hash: RunningHash,
     /// Set once all has been read: the version that was open then.
     read_in: Option<Version>,
     pace: Pace,
@@ -94,12 +95,13 @@ impl Snapshot {
             if shard.store.snapshot_step(&mut self.keys, &mut self.chunk, budget) {
                 self.receipts = Some(ReceiptsCursor::default());
             } else if self.chunk.len() < tuning.snapshot_chunk_bytes {
+                self.hash.follow(&self.chunk);
                 return false;
             }
             pack(std::mem::take(&mut self.chunk), |_| false)
         };
         if !chunk.is_empty() {
-            shard.writer.snapshot_chunk(chunk, now);
+            shard.writer.snapshot_chunk(self.hash.finish(chunk), now);
         }
         is_done
     }
@@ -150,6 +152,7 @@ impl Worker {
             keys: SnapshotCursor::default(),
             receipts: None,
             chunk: Vec::new(),
+            hash: RunningHash::default(),
             read_in: None,
             pace: Pace { bytes_per_s, stepped_at: now, step_at: now + BLOCKED_RETRY, logged },
         });

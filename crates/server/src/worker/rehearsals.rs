@@ -34,6 +34,12 @@ impl Effort {
             Self::OF_A_REQUEST + u64::from(prefetches) + (bytes / Self::BYTES_A_UNIT) as u64;
     }
 
+    /// Counts a later command of a request, which has to wait for its own misses.
+    #[inline]
+    pub fn add_unprefetched(&mut self) {
+        self.units += 2 * Self::OF_A_REQUEST;
+    }
+
     /// Brings the average up to date. Time out of service does not count.
     pub fn review(&mut self, now: Time, is_serving: bool) {
         let since = std::mem::replace(&mut self.since, is_serving.then_some(now));

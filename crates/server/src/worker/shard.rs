@@ -7,7 +7,7 @@ use tidemark_dpr::{
     Caller, Checkpoint, Claim, NodeId, Now, Position, Receipts, ReceiptsUndo, ShardId, Tenure,
     Time, Verdict, Version, Versions, WallTime,
 };
-use tidemark_log::{CopyState, Writer};
+use tidemark_log::{CopyState, RunningHash, Writer};
 use tidemark_store::{Changes, Command, Reply, Store, Undo};
 use tidemark_wire::{MAX_FRAME_BYTES, Outcome, Request, Revision, ShardState, Stage};
 use xxhash_rust::xxh3::xxh3_64;
@@ -63,6 +63,7 @@ pub(super) struct Shard {
     pub effort: Effort,
     /// What the open version has done to the store.
     changes: Changes,
+    hash: RunningHash,
     /// The replies that the open version has put in receipts, which are logged too.
     receipt_bytes: usize,
     operations: u64,
@@ -91,6 +92,7 @@ impl Shard {
             tap: None,
             effort: Effort::default(),
             changes,
+            hash: RunningHash::default(),
             receipt_bytes: 0,
             operations: 0,
             sealed_operations: 0,
@@ -175,6 +177,7 @@ impl Shard {
             let (command, after) = Command::parse(rest).expect("the whole run has been checked");
             self.store.execute_within(command, now.wall, &mut self.changes, out, limit);
             self.operations += 1;
+            self.effort.add_unprefetched();
             rest = after;
         }
         let is_failure = || matches!(Reply::decode(&out[start..]), Ok((Reply::Error(_), _)));
@@ -183,6 +186,7 @@ impl Shard {
         {
             self.receipts.record(&claim, open, &out[start..]);
             self.receipt_bytes += out.len() - start;
+            self.hash.follow(self.changes.redo());
         }
         Outcome::Ran(open)
     }
@@ -217,7 +221,11 @@ impl Shard {
             self.receipt_bytes = 0;
             let bytes = block.len() + undo.bytes();
             let count = *operations - std::mem::replace(sealed_operations, *operations);
-            Checkpoint { position: writer.append(block), bytes, undo: (undo, receipts_undo, count) }
+            Checkpoint {
+                position: writer.append(self.hash.finish(block)),
+                bytes,
+                undo: (undo, receipts_undo, count),
+            }
         });
     }
 

@@ -41,7 +41,7 @@ impl Rig {
 
     /// The first `busy` shards each persist a small block.
     fn checkpoint(&mut self, busy: usize) {
-        self.writers[..busy].iter_mut().for_each(|writer| _ = writer.append(vec![7; 100]));
+        self.writers[..busy].iter_mut().for_each(|writer| _ = writer.append(vec![7; 100].into()));
         while self.turn() {}
         for writer in &mut self.writers {
             assert!(writer.is_persisted(writer.tip()));
