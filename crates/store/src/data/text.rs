@@ -46,11 +46,9 @@ impl Text {
     /// The first seven bytes and then a zero, padded with zeros, as a number that sorts as they do.
     #[inline(always)]
     pub fn prefix(&self) -> u64 {
-        match *self {
-            Text::Short([a, b, c, d, e, f, g, h, ..]) => {
-                u64::from_be_bytes([a, b, c, d, e, f, g, h]) & !0xff
-            }
-            Text::Long([a, b, c, d, e, f, g], _) => u64::from_be_bytes([a, b, c, d, e, f, g, 0]),
+        match self {
+            Text::Short(short) => Self::prefix_of(short),
+            Text::Long(prefix, _) => Self::prefix_of(prefix),
         }
     }
 

@@ -15,12 +15,13 @@ use crate::data::{Collection, Key, Place, Table, Zset};
 pub struct Entries {
     table: Table<Entry>,
     pool: Pool,
-    entry_bytes: usize,
+    /// Of the entries that are not pooled.
+    owned_bytes: usize,
 }
 
 impl Entries {
     pub fn new(seed: u64) -> Entries {
-        Entries { table: Table::new(seed), pool: Pool::default(), entry_bytes: 0 }
+        Entries { table: Table::new(seed), pool: Pool::default(), owned_bytes: 0 }
     }
 
     #[inline(always)]
@@ -29,7 +30,7 @@ impl Entries {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.entry_bytes + self.table.memory_bytes()
+        self.pool.used_bytes() + self.owned_bytes + self.table.memory_bytes()
     }
 
     /// Adds a key that is absent, with a copy of a string or of a packed value.
@@ -48,14 +49,14 @@ impl Entries {
 
     /// Adds an entry whose key is absent.
     pub fn adopt(&mut self, hash: u64, entry: Entry) -> Place {
-        self.entry_bytes += entry.memory_bytes();
+        self.owned_bytes += entry.owned_bytes();
         self.table.insert(hash, entry)
     }
 
     /// Returns the entry, unless it was pooled.
     pub fn remove(&mut self, place: Place) -> Option<Entry> {
         let entry = self.table.remove(place);
-        self.entry_bytes -= entry.memory_bytes();
+        self.owned_bytes -= entry.owned_bytes();
         let entry = self.pool.retire(entry);
         self.tighten();
         entry
@@ -64,9 +65,9 @@ impl Entries {
     #[inline(always)]
     pub fn edit(&mut self, place: Place, change: impl FnOnce(&mut EntryMut)) {
         let mut entry = EntryMut { entry: self.table.at(place), pool: &mut self.pool };
-        self.entry_bytes -= entry.memory_bytes();
+        self.owned_bytes -= entry.owned_bytes();
         change(&mut entry);
-        self.entry_bytes += entry.memory_bytes();
+        self.owned_bytes += entry.owned_bytes();
         self.tighten();
     }
 
@@ -75,9 +76,9 @@ impl Entries {
     pub fn edit_zset<T>(&mut self, place: Place, change: impl FnOnce(&mut Zset) -> T) -> T {
         let mut entry = EntryMut { entry: self.table.at(place), pool: &mut self.pool };
         let Some(Collection::Zset(zset)) = entry.collection_mut() else { panic!("no sorted set") };
-        self.entry_bytes -= zset.memory_bytes();
+        self.owned_bytes -= zset.memory_bytes();
         let result = change(zset);
-        self.entry_bytes += zset.memory_bytes();
+        self.owned_bytes += zset.memory_bytes();
         result
     }
 
@@ -293,7 +294,7 @@ mod tests {
                 }
                 values[n] = stays.then_some(bytes);
             }
-            assert!(entries.pool.page_bytes() <= entries.entry_bytes * 5 / 4 + SLACK_BYTES);
+            assert!(entries.pool.page_bytes() <= entries.pool.used_bytes() * 5 / 4 + SLACK_BYTES);
             for (n, bytes) in values.iter().enumerate() {
                 let held = entries.table.get(entries.table.key(n.to_string().as_bytes()));
                 assert_eq!(held.map(|e| &e.body()[e.key().len()..]), bytes.as_deref());

@@ -315,8 +315,12 @@ impl Entry {
         if self.is_pooled() { self.header().capacity() } else { self.owned_bytes() }
     }
 
-    #[inline]
+    /// Does not read a pooled entry: one that was just written may still be waiting for its line.
+    #[inline(always)]
     fn owned_bytes(&self) -> usize {
+        if self.is_pooled() {
+            return 0;
+        }
         self.header().capacity() + self.collection().map_or(0, Collection::memory_bytes)
     }
 }

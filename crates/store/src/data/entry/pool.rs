@@ -8,6 +8,8 @@
 use std::alloc::{self, Layout};
 use std::ptr::NonNull;
 
+use crate::data::prefetch;
+
 /// Sizes are multiples of this.
 pub const STEP_BYTES: usize = 8;
 pub const MAX_POOLED_BYTES: usize = if cfg!(test) { 88 } else { 1024 };
@@ -26,6 +28,7 @@ pub struct Pool {
     arrays: Vec<Array>,
     /// Sizes that may have too many gaps.
     loose: Vec<usize>,
+    used_bytes: usize,
 }
 
 // SAFETY: a pool owns its pages alone.
@@ -43,8 +46,14 @@ impl Pool {
     /// A block of `bytes`, aligned to a step, which lasts until it is given back or moved.
     #[inline(always)]
     pub fn take(&mut self, bytes: usize) -> Block {
-        let gap = self.arrays.get_mut(bytes / STEP_BYTES).and_then(|array| array.gaps.pop());
-        gap.unwrap_or_else(|| self.extend(bytes))
+        self.used_bytes += bytes;
+        if let Some(array) = self.arrays.get_mut(bytes / STEP_BYTES)
+            && let Some(gap) = array.gaps.pop()
+        {
+            array.gaps.last().inspect(|next| prefetch(next.as_ptr(), bytes));
+            return gap;
+        }
+        self.extend(bytes)
     }
 
     #[inline(never)]
@@ -69,6 +78,7 @@ impl Pool {
     /// The block must be one of this pool's, of this size, and must not be used again.
     #[inline(always)]
     pub unsafe fn give(&mut self, block: Block, bytes: usize) {
+        self.used_bytes -= bytes;
         let gaps = &mut self.arrays[bytes / STEP_BYTES].gaps;
         gaps.push(block);
         if gaps.len() > MAX_GAPS {
@@ -95,7 +105,7 @@ impl Pool {
         }
         let page = array.pages[array.pages.len() - 1];
         let start = array.end.saturating_sub(CLOSED_AT_ONCE * bytes);
-        crate::data::prefetch(page.as_ptr().wrapping_add(start), array.end - start);
+        prefetch(page.as_ptr().wrapping_add(start), array.end - start);
         // SAFETY: these offsets are below `end`, which is within the page.
         let last = (start..array.end).step_by(bytes).map(|offset| unsafe { page.add(offset) });
         let mut used = Vec::with_capacity(CLOSED_AT_ONCE);
@@ -117,6 +127,10 @@ impl Pool {
             // SAFETY: the page has no gaps left on the list, and no blocks in use.
             unsafe { alloc::dealloc(page.as_ptr(), PAGE) };
         }
+    }
+
+    pub fn used_bytes(&self) -> usize {
+        self.used_bytes
     }
 
     #[cfg(test)]
