@@ -46,13 +46,16 @@ that same node, whose processes were then not all running. It now wants a failur
 **A third bug, on one machine.** The fault that kills a node and then deletes its directory, which had passed many times, lost
 committed data in the shape with five nodes (commit 7c053c5). The deletion raced with the restart, on two nodes in turn. Each copy
 of shard 9 had already been opened and found good, and was left with only its newest log file. Syncs to that file went on working,
-and only an *idle* copy lists its directory, so the status was `healthy` each time. When the owner's disk went, no copy could be read.
+and only an *idle* copy listed its directory, so the status was `healthy` each time. When the owner's disk went, no copy could be read.
 The scrub is too slow to be a defence: it visits one shard of a worker every two seconds.
 
 My first two attempts to repeat it passed, because they left the owner's files whole until it had restarted. A third deleted all but
 the newest file, and passed on a build with spools though the bug was still there. The rule now deletes whichever files hold an old
 value, and empties the owner last, while it is down. It failed seven times in seven, at fab54e7, 7c053c5 and 7436754:
 `outside/run.py letter --faults a_busy_copy`.
+
+It is fixed: every copy is now probed each second, busy or not, and the rule passes unchanged. The first fix had assumed that a
+sync vouches for the whole copy, and it vouches for one file. [45](45-repairs.md) has the rest.
 
 ## Three fault tests that their authors had changed
 

@@ -41,3 +41,26 @@ Seconds from `tidemark up` to `ready`, with four workers and one copy, the three
 | | Seconds | 2.17, 2.50, 2.86, 3.38 | 1.80, 2.20, 2.33, 1.98 | 1.49, 1.55, 1.70, 2.06 |
 
 Reading ahead costs a little where the disk is the limit, and pays where one shard's processor is. It stays for the second.
+
+## Two more, found from outside
+
+**Files that go from under a busy copy** ([40](40-outside-check.md)). The options were only argued. `inotify` is prompt, but it has
+limits and overflows, and the simulator could not run it. Holding every file open takes a descriptor each. So the probe that idle
+copies had now goes to all, each second, ahead of any block: one listing a copy, on a disk thread, with no read or sync. That was
+the reported bug. Asking what else a listing would miss found three more.
+
+- *A file replaced by one as large.* The index now keeps each file's inode and time, taken from our own descriptor after a write.
+  A mere `touch` therefore makes the copy read its files again, which is safe.
+- *The open segment, cut short.* The next write, at its old offset, made it full length again, with a hole. Each write now checks
+  the size first. What is cut in the instant between the two, or overwritten in place in the open file, is left to the scrub.
+- *A spool deleted while the disk is full.* Its blocks are filed from memory, but if that failed they went on counting. A probe now
+  looks for such blocks in the spool. The spool's own check runs each second, not every two, and compares inodes and times too.
+
+The tests are in `crates/log/tests/meddling.rs`, on real files, and the simulator has the fault `Meddle`. Its story passed at first
+with the old behaviour planted, because each shard had only its open segment; it now restarts the nodes first. Three tests of rot
+failed, because they flipped a bit with an ordinary write, and the new time gave it away before the scrub did. Their helper now
+puts the time back, as rot would leave it. Their assertions are unchanged.
+
+**A drain that returned early.** `tidemark drain` leaves a copy that has nowhere to go, and judged that by every other node being
+among the shard's copies. On four nodes that is also so while the replacement is being filled. Stopping the node then would have left
+two copies, not three. It now also requires that fewer than three other nodes are up.
