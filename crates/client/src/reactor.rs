@@ -28,6 +28,7 @@ pub struct Reactor<T> {
     line: Option<Line>,
     clock: Clock,
     events: Vec<Event>,
+    pub is_corked: bool,
 }
 
 impl<T> Reactor<T> {
@@ -48,6 +49,7 @@ impl<T> Reactor<T> {
             line: None,
             clock: Clock::new(),
             events: Vec::new(),
+            is_corked: false,
         })
     }
 
@@ -94,7 +96,9 @@ impl<T> Reactor<T> {
     }
 
     fn turn_within(&mut self, mut timeout: Option<Duration>) -> io::Result<()> {
-        self.flush();
+        if !self.is_corked {
+            self.flush();
+        }
         if timeout != Some(Duration::ZERO) {
             let own = self.core.next_deadline().map(|deadline| deadline - self.now().time);
             timeout = [timeout, own].into_iter().flatten().min();

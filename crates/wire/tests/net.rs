@@ -18,7 +18,8 @@ struct End {
 
 impl End {
     fn new(security: &Security, connect_as: Trust) -> End {
-        let hub = Hub::new(Some([127, 0, 0, 9].into()), security, connect_as).unwrap();
+        let mut hub = Hub::new(Some([127, 0, 0, 9].into()), security, connect_as).unwrap();
+        hub.try_ring();
         End { hub, links: Links::default(), accepted: vec![], closed: vec![], received: vec![] }
     }
 

@@ -8,6 +8,7 @@ mod connection;
 mod handshake;
 mod hub;
 mod os;
+mod ring;
 mod security;
 mod stream;
 
