@@ -28,7 +28,6 @@ pub struct Reactor<T> {
     line: Option<Line>,
     clock: Clock,
     events: Vec<Event>,
-    pub is_corked: bool,
 }
 
 impl<T> Reactor<T> {
@@ -49,7 +48,6 @@ impl<T> Reactor<T> {
             line: None,
             clock: Clock::new(),
             events: Vec::new(),
-            is_corked: false,
         })
     }
 
@@ -96,9 +94,7 @@ impl<T> Reactor<T> {
     }
 
     fn turn_within(&mut self, mut timeout: Option<Duration>) -> io::Result<()> {
-        if !self.is_corked {
-            self.flush();
-        }
+        self.flush();
         if timeout != Some(Duration::ZERO) {
             let own = self.core.next_deadline().map(|deadline| deadline - self.now().time);
             timeout = [timeout, own].into_iter().flatten().min();

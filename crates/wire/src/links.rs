@@ -228,12 +228,6 @@ impl Links {
         self.actions.pop_front()
     }
 
-    /// Requests not yet sent, and replies owed.
-    pub fn traffic(&self) -> (usize, usize) {
-        let owed = self.slots.iter().flat_map(|slot| &slot.owed).sum();
-        (self.slots.iter().map(|slot| slot.unsent).sum(), owed)
-    }
-
     /// Gives back the memory of buffers that one large message has left large.
     pub fn shrink_to(&mut self, bytes_each: usize) {
         self.slots.iter_mut().for_each(|slot| slot.out.shrink_to(bytes_each));

@@ -18,8 +18,7 @@ struct End {
 
 impl End {
     fn new(security: &Security, connect_as: Trust) -> End {
-        let mut hub = Hub::new(Some([127, 0, 0, 9].into()), security, connect_as).unwrap();
-        hub.try_ring();
+        let hub = Hub::new(Some([127, 0, 0, 9].into()), security, connect_as).unwrap();
         End { hub, links: Links::default(), accepted: vec![], closed: vec![], received: vec![] }
     }
 

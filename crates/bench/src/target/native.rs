@@ -45,7 +45,7 @@ impl Target for Tidemark {
             None => Reactor::new(&self.options)?,
         };
         reactor.wait_for_view(CONNECT_TIMEOUT).context("no worker answers; is the cluster up?")?;
-        Ok(NativeLink { now: reactor.now(), reactor, has_turned: false })
+        Ok(NativeLink { now: reactor.now(), reactor })
     }
 }
 
@@ -53,7 +53,6 @@ pub struct NativeLink<T> {
     reactor: Reactor<T>,
     /// As of the last turn. The client needs it only for its timers.
     now: Now,
-    has_turned: bool,
 }
 
 impl<T> Link<T> for NativeLink<T> {
@@ -73,9 +72,6 @@ impl<T> Link<T> for NativeLink<T> {
     }
 
     fn turn(&mut self, timeout: Duration) -> Result<()> {
-        if !std::mem::replace(&mut self.has_turned, true) {
-            self.reactor.hub().try_ring();
-        }
         self.reactor.turn(Some(timeout))?;
         self.now = self.reactor.now();
         Ok(())

@@ -75,7 +75,6 @@ impl Courier {
     }
 
     pub fn run(mut self) {
-        self.hub.try_ring();
         let (mut events, mut busy_at) = (Vec::new(), Instant::now());
         loop {
             let may_sleep = busy_at.elapsed() > SPIN;

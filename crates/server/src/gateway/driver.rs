@@ -58,9 +58,6 @@ pub struct Driver {
     to_read: VecDeque<usize>,
     lingering: VecDeque<(Time, usize)>,
     buffer: Box<[u8]>,
-    knobs: [Duration; 4],
-    hold_until: Time,
-    busy_at: Time,
 }
 
 impl Driver {
@@ -73,30 +70,10 @@ impl Driver {
     ) -> Driver {
         let (clients, to_read, lingering) = Default::default();
         let buffer = vec![0; READ_BYTES].into();
-        let knobs =
-            ["TIDEMARK_WAVE", "TIDEMARK_PACE", "TIDEMARK_NAP", "TIDEMARK_SPIN"].map(|name| {
-                Duration::from_micros(std::env::var(name).map_or(0, |us| us.parse().unwrap()))
-            });
-        Driver {
-            reactor,
-            gateway,
-            arrivals,
-            count,
-            tls,
-            clients,
-            to_read,
-            lingering,
-            buffer,
-            knobs,
-            hold_until: Time(0),
-            busy_at: Time(0),
-        }
+        Driver { reactor, gateway, arrivals, count, tls, clients, to_read, lingering, buffer }
     }
 
     pub fn run(mut self) -> io::Error {
-        self.reactor.hub().try_ring();
-        // SAFETY: it takes one integer.
-        unsafe { libc::prctl(libc::PR_SET_TIMERSLACK, 1000 as libc::c_ulong) };
         loop {
             if let Err(error) = self.turn() {
                 return error;
@@ -105,12 +82,7 @@ impl Driver {
     }
 
     fn turn(&mut self) -> io::Result<()> {
-        let mut timeout = self.timeout();
-        if timeout != Some(Duration::ZERO) && self.reactor.now().time - self.busy_at < self.knobs[3]
-        {
-            std::thread::yield_now();
-            timeout = Some(Duration::ZERO);
-        }
+        let timeout = self.timeout();
         self.reactor.turn(timeout)?;
         self.note_readiness();
         while let Ok(arrival) = self.arrivals.try_recv() {
@@ -126,17 +98,7 @@ impl Driver {
         let now = self.reactor.now();
         self.gateway.advance(now, self.reactor.core());
         // The workers get to work while the replies are written.
-        let ([wave, pace, nap, _], (unsent, owed)) =
-            (self.knobs, self.reactor.core().links().traffic());
-        let is_held = now.time < self.hold_until && (owed > 0 || !pace.is_zero());
-        self.reactor.is_corked = is_held && unsent > 0;
-        if !self.reactor.is_corked {
-            self.reactor.flush();
-            if unsent > 0 {
-                self.busy_at = now.time;
-                self.hold_until = now.time + if unsent + owed >= 3 { wave + pace } else { wave };
-            }
-        }
+        self.reactor.flush();
         while let Some(ConnectionId(key)) = self.gateway.poll_changed() {
             self.attend(key, now);
         }
@@ -144,12 +106,6 @@ impl Driver {
             self.lingering.pop_front();
             if self.clients.get(key).is_some_and(|client| client.linger_until == Some(until)) {
                 self.close(key);
-            }
-        }
-        if !nap.is_zero() && unsent + owed >= 3 {
-            let left = now.time + nap - self.reactor.now().time;
-            if !left.is_zero() {
-                std::thread::sleep(left);
             }
         }
         Ok(())
@@ -160,14 +116,7 @@ impl Driver {
             return Some(Duration::ZERO);
         }
         let linger = self.lingering.front().map(|&(until, _)| until);
-        let soonest = [
-            self.gateway.next_deadline(),
-            linger,
-            self.reactor.is_corked.then_some(self.hold_until),
-        ]
-        .into_iter()
-        .flatten()
-        .min()?;
+        let soonest = [self.gateway.next_deadline(), linger].into_iter().flatten().min()?;
         Some(soonest - self.reactor.now().time)
     }
 

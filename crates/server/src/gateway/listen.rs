@@ -92,19 +92,8 @@ fn serve(
     let password = security.password.clone();
     let first_client_id = (index as u64) << 40 | 1;
     let gateway = Gateway::new(GatewayConfig { op_timeout, password, first_client_id });
-    static BOARD: std::sync::OnceLock<tidemark_client::Switchboard> = std::sync::OnceLock::new();
-    let client = Options { seeds, source_ip, security };
-    let mut reactor = match std::env::var("TIDEMARK_C") {
-        Ok(count) => Reactor::sharing(
-            &client,
-            BOARD.get_or_init(|| {
-                tidemark_client::Switchboard::start(Trust::Peer, &client, count.parse().unwrap())
-                    .unwrap()
-            }),
-        ),
-        Err(_) => Reactor::connecting_as(Trust::Peer, &client),
-    }
-    .map_err(io::Error::other)?;
+    let mut reactor = Reactor::connecting_as(Trust::Peer, &Options { seeds, source_ip, security })
+        .map_err(io::Error::other)?;
     let (arrivals, inbox) = mpsc::sync_channel(MAX_ARRIVALS);
     let door = Door { arrivals, waker: reactor.hub().waker(), clients: Arc::default() };
     let driver = Driver::new(reactor, gateway, inbox, door.clients.clone(), tls.clone());
@@ -150,22 +139,6 @@ fn admit(
     socket.set_nodelay(true)?;
     SockRef::from(&socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE))?;
     let door = doors.iter().min_by_key(|door| clients(door)).expect("there is a thread");
-    thread_local!(static RECENT: std::cell::RefCell<std::collections::HashMap<usize, (usize, usize)>> = Default::default());
-    let run: usize = std::env::var("TIDEMARK_DEAL").map_or(1, |run| run.parse().unwrap());
-    let least = doors.iter().position(|other| std::ptr::eq(other, door)).unwrap();
-    let door = RECENT.with_borrow_mut(|recent| {
-        let cpu = if std::env::var_os("TIDEMARK_ANYCPU").is_some() {
-            0
-        } else {
-            SockRef::from(&socket).cpu_affinity().unwrap_or(0)
-        };
-        let entry = recent.entry(cpu).or_insert((least, 0));
-        if clients(&doors[entry.0]) >= clients(door) + run || entry.1 >= run {
-            *entry = (least, 0);
-        }
-        entry.1 += 1;
-        &doors[entry.0]
-    });
     door.clients.fetch_add(1, Relaxed);
     door.arrivals.send(Arrival { socket, peer }).map_err(io::Error::other)?;
     door.waker.wake()

@@ -52,7 +52,6 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
     let WorkerOptions { worker, node_workers, dead, coordinators, dir, tuning, .. } = options;
     let mut hub = Hub::new(options.source_ip, &options.security, Trust::Peer)?;
     hub.listen(options.listen).map_err(|error| WorkerError::Listen(options.listen, error))?;
-    hub.try_ring();
     let stop = StopSignal::watch(hub.waker())?;
     let volume = Arc::new(DiskVolume(dir.clone()));
     let on_disk = volume.shards().map_err(|error| WorkerError::Directory(dir, error))?;
@@ -68,9 +67,6 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
     thread::Builder::new().name("free".to_owned()).spawn(|| garbage.into_iter().for_each(drop))?;
     let (mut events, mut pace) = (Vec::new(), Pace::default());
     let mut trunks = Trunks::default();
-    let [nap, spin] = ["TIDEMARK_WNAP", "TIDEMARK_WSPIN"]
-        .map(|name| Duration::from_micros(std::env::var(name).map_or(0, |us| us.parse().unwrap())));
-    let (mut served, mut busy_at) = (0, Time(0));
     loop {
         let now = clock.now();
         for (shard, done) in disks.finished() {
@@ -99,25 +95,12 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
             true => Some(Duration::ZERO),
             false => worker.next_deadline().map(|deadline| deadline - now.time),
         };
-        if !nap.is_zero() && timeout != Some(Duration::ZERO) && worker.requests() > served {
-            served = worker.requests();
-            thread::sleep(nap);
-        }
-        let timeout = if spin > now.time - busy_at {
-            thread::yield_now();
-            Some(Duration::ZERO)
-        } else {
-            timeout
-        };
         hub.poll(worker.links(), timeout, &mut events)?;
         trunks.receive(worker.links(), &mut events);
         worker.handle_events(clock.now(), &events);
         // Replies leave before any checkpoint or snapshot step is made.
         trunks.send(worker.links());
         hub.flush(worker.links());
-        if !events.is_empty() {
-            busy_at = now.time;
-        }
         events.clear();
     }
 }

@@ -7,7 +7,6 @@ use std::net::SocketAddr;
 use bytes::{Buf, Bytes, BytesMut};
 
 use super::handshake::{Handshake, Keys};
-use super::ring::Ticket;
 use super::{Readiness, Stream};
 use crate::{Link, MAX_FRAME_BYTES, MAX_REQUEST_BYTES, Trust, whole_frames};
 
@@ -33,9 +32,6 @@ pub(super) struct Connection {
     pub link: Option<Link>,
     /// Whether the hub has it in line to be read.
     pub is_queued: bool,
-    /// While the ring receives for it, nothing else may.
-    pub ticket: Option<Ticket>,
-    pub is_in_epoll: bool,
     stream: Stream,
     handshake: Option<Box<Handshake>>,
     is_dialled: bool,
@@ -56,8 +52,6 @@ impl Connection {
             address,
             link: None,
             is_queued: false,
-            ticket: None,
-            is_in_epoll: true,
             stream,
             handshake: Some(Box::new(Handshake::start(keys, dial_as, &mut preamble))),
             is_dialled: dial_as.is_some(),
@@ -82,36 +76,7 @@ impl Connection {
     /// A dialled link is always read, so two ends can never both be waiting for the other.
     pub fn wants_read(&self) -> bool {
         let is_paused = !self.is_dialled && self.backlog.len() >= PAUSE_BACKLOG_BYTES;
-        self.is_readable && self.ticket.is_none() && (!is_paused || self.is_closing)
-    }
-
-    pub fn suits_ring(&self) -> bool {
-        let is_clear = self.is_established() && self.preamble.is_empty() && self.backlog.is_empty();
-        is_clear && self.ticket.is_none() && !self.is_readable && !self.is_closing
-    }
-
-    /// Keeps what the ring could not send, until epoll says that there is room.
-    pub fn hold(&mut self, unsent: &[u8]) {
-        self.is_writable = false;
-        self.backlog.extend_from_slice(unsent);
-    }
-
-    /// Takes bytes that the ring has received, and returns the frames that are now whole.
-    pub fn take(&mut self, bytes: &[u8], inbox: &mut BytesMut) -> io::Result<Bytes> {
-        let buffer = if self.partial.is_empty() { &mut *inbox } else { &mut self.partial };
-        if buffer.capacity() < bytes.len() && buffer.is_empty() {
-            buffer.reserve(INBOX_BYTES);
-        }
-        buffer.extend_from_slice(bytes);
-        let whole = whole_frames(buffer, self.max_frame_bytes);
-        let frames = whole.map(|whole| buffer.split_to(whole).freeze());
-        self.partial.extend_from_slice(inbox);
-        inbox.clear();
-        frames.map_err(|error| io::Error::new(InvalidData, error))
-    }
-
-    pub fn leave_ring(&mut self) {
-        (self.ticket, self.is_readable) = (None, true);
+        self.is_readable && (!is_paused || self.is_closing)
     }
 
     pub fn handle_readiness(&mut self, readiness: Readiness) -> io::Result<()> {

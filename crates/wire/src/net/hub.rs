@@ -8,7 +8,6 @@
 use std::io;
 use std::io::ErrorKind::{ConnectionAborted, InvalidData, TimedOut, WouldBlock};
 use std::net::{IpAddr, SocketAddr};
-use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -20,7 +19,6 @@ use slab::Slab;
 use super::connection::{Connection, INBOX_BYTES};
 use super::handshake::Keys;
 use super::os::{self, Poller};
-use super::ring::Ring;
 use super::{Readiness, Security, Stream, Tls, TlsFiles};
 use crate::{Action, Event, Link, Links, Trust};
 
@@ -38,7 +36,6 @@ const LISTENER: Token = Token(Hub::FOREIGN - 2);
 
 pub struct Hub {
     poller: Poller,
-    ring: Option<Ring>,
     waker: Arc<Waker>,
     source_ip: Option<IpAddr>,
     connect_as: Trust,
@@ -80,7 +77,6 @@ impl Hub {
         Ok(Hub {
             waker: Arc::new(Waker::new(poller.registry(), WAKER)?),
             poller,
-            ring: None,
             source_ip,
             connect_as,
             keys: Keys::new(security),
@@ -110,69 +106,7 @@ impl Hub {
         self.registry().register(&mut listener, LISTENER, Interest::READABLE)?;
         let bound = listener.local_addr()?;
         self.listeners.push(listener);
-        if std::env::var_os("TIDEMARK_UNIX").is_some() {
-            let mut listener = os::listen_locally(bound)?;
-            self.registry().register(&mut listener, LISTENER, Interest::READABLE)?;
-            self.listeners.push(listener);
-        }
         Ok(bound)
-    }
-
-    /// With `TIDEMARK_RING` set, carries plain links over io_uring if the kernel allows it. From
-    /// now on, only this thread may use the hub.
-    pub fn try_ring(&mut self) {
-        if self.tls_files.is_none() && std::env::var_os("TIDEMARK_RING").is_some() {
-            let ring = Ring::new(self.registry().as_raw_fd());
-            self.ring = ring.inspect_err(|error| tracing::warn!("no io_uring: {error}")).ok();
-        }
-    }
-
-    fn move_to_ring(&mut self, key: usize) {
-        let connection = &mut self.connections[key];
-        let Some(ring) = self.ring.as_mut().filter(|_| connection.suits_ring()) else { return };
-        let socket = connection.stream().socket();
-        if self.poller.registry().deregister(socket).is_ok() {
-            connection.ticket = Some(ring.start_receiving(key, socket.as_raw_fd()));
-            connection.is_in_epoll = false;
-        }
-    }
-
-    fn move_to_epoll(&mut self, key: usize) {
-        let connection = &mut self.connections[key];
-        if !std::mem::replace(&mut connection.is_in_epoll, true) {
-            let (socket, both) =
-                (connection.stream().socket(), Interest::READABLE | Interest::WRITABLE);
-            if let Err(error) = self.poller.registry().register(socket, Token(key), both) {
-                self.fail(key, &error);
-            }
-        }
-    }
-
-    fn drain_ring(&mut self, events: &mut Vec<Event>) {
-        let Some(ring) = &mut self.ring else { return };
-        let mut ended = Vec::new();
-        ring.drain(|ticket, bytes, is_last| {
-            let key = ticket.key as usize;
-            let connection = self.connections.get_mut(key).filter(|it| it.ticket == Some(ticket));
-            let Some((Some(link), connection)) = connection.map(|it| (it.link, it)) else { return };
-            let result = connection.take(bytes, &mut self.inbox).map(|frames| {
-                events.extend((!frames.is_empty()).then_some(Event::Received(link, frames)));
-            });
-            // After a hang-up, an error or a want of buffers, a plain read finds out which.
-            if is_last || result.is_err() {
-                connection.leave_ring();
-                ended.push((key, ticket, result));
-            }
-        });
-        for (key, ticket, result) in ended {
-            if let Err(error) = result {
-                self.connections[key].ticket = Some(ticket);
-                self.fail(key, &error);
-            } else {
-                self.queue(key);
-                self.move_to_epoll(key);
-            }
-        }
     }
 
     /// Ends a [`poll`](Self::poll) early, from any thread.
@@ -202,20 +136,10 @@ impl Hub {
                 out.clear();
                 continue;
             };
-            let connection = &mut self.connections[key];
-            if let Some(ring) = self.ring.as_mut().filter(|_| !connection.is_in_epoll) {
-                ring.send(key, connection.stream().socket().as_raw_fd(), out);
-            } else if let Err(error) = connection.send(out) {
+            if let Err(error) = self.connections[key].send(out) {
                 out.clear();
                 self.fail(key, &error);
             }
-        }
-        for (key, unsent) in self.ring.as_mut().map(Ring::finish_sends).unwrap_or_default() {
-            self.connections[key].hold(&unsent);
-            if let (Some(ring), Some(ticket)) = (&mut self.ring, self.connections[key].ticket) {
-                ring.stop_receiving(ticket);
-            }
-            self.move_to_epoll(key);
         }
     }
 
@@ -233,17 +157,12 @@ impl Hub {
         let timeout = [timeout, self.own_timeout()].into_iter().flatten().min();
         let mut ready = std::mem::take(&mut self.foreign);
         ready.clear();
-        match self.ring.as_mut().map(|ring| ring.wait(timeout)).transpose()? {
-            None => self.poller.wait(timeout, &mut ready)?,
-            Some(true) => self.poller.wait(Some(Duration::ZERO), &mut ready)?,
-            Some(false) => {}
-        }
+        self.poller.wait(timeout, &mut ready)?;
         // All readiness is noted before any key can be reused, so none of it is ever stale.
         ready.retain(|&readiness| !self.take_readiness(readiness));
         self.foreign = ready;
 
         let _is_rewound = self.inbox.try_reclaim(INBOX_BYTES);
-        self.drain_ring(events);
         std::mem::swap(&mut self.to_read, &mut self.reading);
         for at in 0..self.reading.len() {
             self.read(self.reading[at], links, events);
@@ -319,10 +238,7 @@ impl Hub {
             None => self.shake_hands(key, links, events),
         };
         match result {
-            Ok(()) => {
-                self.queue(key);
-                self.move_to_ring(key);
-            }
+            Ok(()) => self.queue(key),
             Err(error) => self.fail(key, &error),
         }
     }
@@ -359,7 +275,7 @@ impl Hub {
 
     fn accept_all(&mut self, listener: usize) -> io::Result<()> {
         while self.handshakes.len() < MAX_HANDSHAKES {
-            match os::accept(&self.listeners[listener]) {
+            match self.listeners[listener].accept() {
                 Ok((socket, from)) => drop(self.add(socket, from, None)?),
                 Err(error) if error.kind() == WouldBlock => return Ok(()),
                 Err(error) if error.kind() == ConnectionAborted => {}
@@ -398,9 +314,6 @@ impl Hub {
 
     fn remove(&mut self, key: usize) -> Connection {
         let mut connection = self.connections.remove(key);
-        if let (Some(ring), Some(ticket)) = (&mut self.ring, connection.ticket) {
-            ring.stop_receiving(ticket);
-        }
         if connection.is_queued {
             self.to_read.retain(|&other| other != key);
         }

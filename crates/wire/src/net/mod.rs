@@ -8,7 +8,6 @@ mod connection;
 mod handshake;
 mod hub;
 mod os;
-mod ring;
 mod security;
 mod stream;
 

@@ -44,30 +44,8 @@ pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     bind().map_err(|e: io::Error| io::Error::new(e.kind(), format!("listening on {address}: {e}")))
 }
 
-fn local_name(address: SocketAddr) -> io::Result<socket2::SockAddr> {
-    socket2::SockAddr::unix(format!("\0tidemark/{}", address.port()))
-}
-
-pub(super) fn listen_locally(address: SocketAddr) -> io::Result<TcpListener> {
-    let socket = Socket::new(Domain::UNIX, Type::STREAM.nonblocking(), None)?;
-    socket.bind(&local_name(address)?)?;
-    socket.listen(LISTEN_BACKLOG)?;
-    Ok(TcpListener::from_std(socket.into()))
-}
-
-pub(super) fn accept(listener: &TcpListener) -> io::Result<(TcpStream, SocketAddr)> {
-    let (socket, from) = SockRef::from(listener).accept()?;
-    socket.set_nonblocking(true)?;
-    Ok((TcpStream::from_std(socket.into()), from.as_socket().unwrap_or(([0; 4], 0).into())))
-}
-
 /// Starts to connect.
 pub(super) fn connect(source_ip: Option<IpAddr>, to: SocketAddr) -> io::Result<TcpStream> {
-    if std::env::var_os("TIDEMARK_UNIX").is_some() {
-        let socket = Socket::new(Domain::UNIX, Type::STREAM.nonblocking(), None)?;
-        socket.connect(&local_name(to)?)?;
-        return Ok(TcpStream::from_std(socket.into()));
-    }
     let socket = Socket::new(Domain::for_address(to), Type::STREAM.nonblocking(), None)?;
     // Or the port that this socket happens to get could keep a restarted process from listening.
     socket.set_reuse_address(true)?;
@@ -108,9 +86,6 @@ pub fn resend_early(socket: &impl AsRawFd) {
 }
 
 pub(super) fn tune(socket: &TcpStream) -> io::Result<()> {
-    if SockRef::from(socket).domain()? == Domain::UNIX {
-        return Ok(());
-    }
     socket.set_nodelay(true)?;
     resend_early(socket);
     let keepalive = TcpKeepalive::new().with_time(KEEPALIVE_INTERVAL);
