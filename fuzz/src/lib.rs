@@ -57,6 +57,7 @@ fn coordinator() -> Coordinator {
     let config = CoordinatorConfig {
         node: NodeId(0),
         rank: 0,
+        colleagues: Vec::new(),
         settings: Settings { shards: SHARDS, copies: 1, max_loss, session_ttl, lease },
         founders: vec![1],
         is_store_shared: false,

@@ -163,6 +163,14 @@ impl<U> Versions<U> {
         self.reported = self.committed;
     }
 
+    /// Reports of all that is persisted and not committed. It leaves `poll_report` where it was.
+    pub fn all_reports(&mut self, is_persisted: impl Fn(Position) -> bool) -> Vec<Report> {
+        let reported = std::mem::replace(&mut self.reported, self.committed);
+        let reports = std::iter::from_fn(|| self.poll_report(&is_persisted)).collect();
+        self.reported = reported;
+        reports
+    }
+
     /// Learns the cut, and hands back the undo that is no longer needed.
     pub fn commit(&mut self, version: Version, mut discard: impl FnMut(U)) {
         while self.sealed.front().is_some_and(|oldest| oldest.version <= version) {

@@ -19,7 +19,7 @@ pub use frame::{
 };
 pub use links::{Action, Event, Link, Links, Trust};
 pub use message::{
-    BackupAsk, BackupPart, Beat, ClusterStatus, Join, Message, Pulse, Release, RestoreStep,
+    BackupAsk, BackupPart, Beat, ClusterStatus, Detour, Join, Message, Pulse, Release, RestoreStep,
     ShardReport, ShardState, ShardStatus, Stage, WorkerStatus,
 };
 pub use readings::{Latencies, Readings};

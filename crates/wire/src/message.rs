@@ -85,6 +85,11 @@ pub enum Message {
     Alive(WorkerId),
     /// The leader to a worker: a beat has arrived, but its grant will be late or will not come.
     Noted,
+
+    /// A worker whose leader does not answer, to the other coordinators.
+    Detour(Detour),
+    /// A standby passes that on.
+    Detoured(Detour),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -181,6 +186,16 @@ pub struct Pulse {
     pub rehearsed: Option<Vec<(ShardId, Option<Position>)>>,
     /// The sum of what its clients have sent since it last gave one.
     pub readings: Option<Box<Readings>>,
+}
+
+/// The part of a [`Pulse`] that commits wait for. It may come late, twice or out of order.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Detour {
+    pub worker: WorkerId,
+    pub incarnation: Incarnation,
+    pub worldline: WorldLine,
+    pub highest: Version,
+    pub reports: Vec<ShardReport>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -31,6 +31,7 @@ impl Rig {
         let config = CoordinatorConfig {
             node: NodeId(0),
             rank: 0,
+            colleagues: Vec::new(),
             settings: Settings {
                 shards: SHARDS,
                 copies: 2,

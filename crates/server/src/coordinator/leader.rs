@@ -10,7 +10,7 @@ use std::time::Duration;
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{CutFinder, Deps, Incarnation, NodeId, Now, ShardId, Time, Version, WallWatch};
 use tidemark_wire::{
-    Beat, Change, Feed, Join, Link, Links, Message, Node, Phase, Pulse, Readings, Restore,
+    Beat, Change, Detour, Feed, Join, Link, Links, Message, Node, Phase, Pulse, Readings, Restore,
     RestoreId, RestoreStep, Revision, ShardReport, ShardState, Step, View, WorkerId,
 };
 
@@ -256,20 +256,44 @@ impl Leader {
         if pulse.worldline != self.view.frontier.worldline && !planted("take old reports") {
             return;
         }
-        if let Some(oldest) = pulse.reports.iter().map(|it| it.report.through).min() {
-            self.delays.note_report(now, worker, (pulse.worldline, oldest));
-        }
-        pulse.reports.into_iter().for_each(|report| self.handle_report(now, report));
-        if pulse.highest > self.highest {
-            self.highest = pulse.highest;
-            self.stragglers.begin(now + self.gathering_time());
-        }
+        self.handle_reports(now, worker, pulse.highest, pulse.reports);
         if pulse.highest == self.highest {
             self.stragglers.excuse(link);
         }
         if let Some(failure) = self.failure.as_mut().filter(|_| pulse.is_flushed) {
             failure.note_flushed(worker);
             self.review_soon();
+        }
+    }
+
+    pub fn handle_detour(&mut self, now: Time, detour: Detour) {
+        let Detour { worker, incarnation, worldline, highest, reports } = detour;
+        if self.view.layout.member(worker).is_some_and(|it| it.incarnation == incarnation) {
+            self.roster.workers.entry(worker).or_default().detoured = Some(now);
+            if worldline == self.view.frontier.worldline {
+                self.handle_reports(now, worker, highest, reports);
+            }
+        }
+    }
+
+    fn handle_reports(
+        &mut self,
+        now: Time,
+        from: WorkerId,
+        highest: Version,
+        reports: Vec<ShardReport>,
+    ) {
+        let is_news = |it: &&ShardReport| {
+            it.shard.index() < self.heard.len()
+                && it.report.through > self.finder.persisted(it.shard)
+        };
+        if let Some(oldest) = reports.iter().filter(is_news).map(|it| it.report.through).min() {
+            self.delays.note_report(now, from, (self.view.frontier.worldline, oldest));
+        }
+        reports.into_iter().for_each(|report| self.handle_report(now, report));
+        if highest > self.highest {
+            self.highest = highest;
+            self.stragglers.begin(now + self.gathering_time());
         }
     }
 

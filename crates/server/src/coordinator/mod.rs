@@ -7,6 +7,7 @@
 
 mod ailing;
 mod balance;
+mod colleagues;
 mod crowd;
 #[cfg(test)]
 mod crowd_tests;
@@ -24,12 +25,14 @@ mod status;
 mod store;
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{NodeId, Now, Time};
 use tidemark_wire::{Event, Frame, Frames, Join, Link, Links, Message, Settings, Trust};
 
+use self::colleagues::Colleagues;
 use self::leader::Leader;
 use self::roster::SignsOfLife;
 pub use self::run::{CoordinatorError, CoordinatorOptions, run};
@@ -45,6 +48,8 @@ pub struct CoordinatorConfig {
     pub node: NodeId,
     /// Its place among the coordinators. Standbys take over in this order.
     pub rank: usize,
+    /// Where the other coordinators listen.
+    pub colleagues: Vec<SocketAddr>,
     pub settings: Settings,
     /// How many workers each founding node runs, from node 0.
     pub founders: Vec<u16>,
@@ -70,6 +75,7 @@ pub struct Coordinator {
     /// Every accepted link, with its `Join` if it is a worker's.
     visitors: BTreeMap<Link, Option<Join>>,
     signs: SignsOfLife,
+    colleagues: Colleagues,
     role: Role,
     request: Option<StoreRequest>,
     /// Whether the store has a request of ours. It is given one at a time.
@@ -81,6 +87,7 @@ pub struct Coordinator {
 impl Coordinator {
     pub fn new(config: CoordinatorConfig, now: Now) -> Coordinator {
         Coordinator {
+            colleagues: Colleagues::new(&config.colleagues),
             config,
             links: Links::default(),
             visitors: BTreeMap::new(),
@@ -212,6 +219,13 @@ impl Coordinator {
                     self.signs.insert(join.worker, now);
                     leader.handle_pulse(now, link, join.worker, pulse, &mut self.links);
                 }
+            }
+            (Message::Detour(detour), Role::Standby(_)) => {
+                self.colleagues.tell(now, &Message::Detoured(detour), &mut self.links);
+            }
+            (Message::Detoured(_), Role::Standby(_)) => {}
+            (Message::Detour(detour) | Message::Detoured(detour), Role::Leader(leader)) => {
+                leader.handle_detour(now, detour);
             }
             (Message::GetView, Role::Leader(leader)) => {
                 leader.handle_get_view(link, &mut self.links);

@@ -53,6 +53,8 @@ pub(super) struct Presence {
     pub heard: Time,
     /// Its latest sign of life, as of the last look.
     alive: Time,
+    /// When it was last heard of by way of a standby.
+    pub detoured: Option<Time>,
     pub is_stopping: bool,
     /// The first revision that records that process.
     pub admitted: Revision,
@@ -176,8 +178,14 @@ impl Roster {
             self.silent_for(now, worker) > self.lease * LEASES_FOR_A_LIVE_PROCESS
         } else {
             lifeless > self.lease * LEASES_FOR_A_LIVE_NODE
-                || !self.workers.range(siblings).any(is_talking)
+                || !(self.workers.range(siblings).any(is_talking) || self.is_detouring(now, worker))
         }
+    }
+
+    /// Only the path from its machine to the leader's is down, and such a stall seldom lasts.
+    fn is_detouring(&self, now: Time, worker: WorkerId) -> bool {
+        let detoured = self.workers.get(&worker).and_then(|presence| presence.detoured);
+        detoured.is_some_and(|at| now - at < self.lease / 2)
     }
 
     /// The presence of the process that `layout` records as this worker, if that one has joined.

@@ -1,6 +1,6 @@
 //! The coordinator as a process: one thread for the event loop, and one that waits on the store.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::mpsc::channel;
 use std::time::Duration;
 use std::{io, thread};
@@ -19,6 +19,7 @@ const KEPT_BYTES_PER_LINK: usize = 8 << 10;
 pub struct CoordinatorOptions {
     pub config: CoordinatorConfig,
     pub listen: SocketAddr,
+    pub source_ip: Option<IpAddr>,
     pub security: Security,
 }
 
@@ -34,10 +35,10 @@ pub enum CoordinatorError {
 
 /// Runs until SIGTERM or SIGINT. It has nothing to save: all that it announced is in the store.
 pub fn run(
-    CoordinatorOptions { config, listen, security }: CoordinatorOptions,
+    CoordinatorOptions { config, listen, source_ip, security }: CoordinatorOptions,
     mut store: Box<dyn CoordinatorStore>,
 ) -> Result<(), CoordinatorError> {
-    let mut hub = Hub::new(None, &security, Trust::Peer)?;
+    let mut hub = Hub::new(source_ip, &security, Trust::Peer)?;
     hub.listen(listen).map_err(|error| CoordinatorError::Listen(listen, error))?;
     let stop = StopSignal::watch(hub.waker())?;
     let ((ask, requests), (answer, replies), waker) = (channel(), channel(), hub.waker());

@@ -131,6 +131,11 @@ fn coordinate(cluster: &Cluster, node: NodeId) -> Result<(), Failure> {
     let config = CoordinatorConfig {
         node,
         rank: cluster.machines.range(..node).filter(|(_, other)| other.runs_coordinator).count(),
+        colleagues: cluster
+            .coordinators()
+            .into_iter()
+            .filter(|&at| at != machine.address(Role::Coordinator))
+            .collect(),
         settings: config.settings(),
         founders: (0..config.founders()).map(workers_on).collect(),
         is_store_shared: !config.etcd.is_empty(),
@@ -141,7 +146,10 @@ fn coordinate(cluster: &Cluster, node: NodeId) -> Result<(), Failure> {
         entropy: rand::random(),
     };
     let (listen, security) = (machine.listen(Role::Coordinator), cluster.security());
-    Ok(coordinator::run(CoordinatorOptions { config, listen, security }, store)?)
+    Ok(coordinator::run(
+        CoordinatorOptions { config, listen, source_ip: machine.source_ip(), security },
+        store,
+    )?)
 }
 
 fn serve_redis(cluster: &Cluster, node: NodeId) -> Result<(), Failure> {

@@ -6,6 +6,7 @@
 
 mod compaction;
 mod copies;
+mod detour;
 mod disk;
 mod errands;
 mod lifeline;
@@ -357,6 +358,7 @@ impl Worker {
         self.send_jobs(now);
         self.update_stages();
         self.send_pulse(now);
+        self.send_detour(now);
         self.drain_taps(now);
     }
 

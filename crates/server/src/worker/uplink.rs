@@ -9,6 +9,7 @@ use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{Now, Time, Version};
 use tidemark_wire::{Beat, Feed, Join, Link, Message, Outline, Pulse, Revision, ShardReport};
 
+use super::detour::Detoured;
 use super::{Exit, Worker};
 
 const RECONNECT_AFTER: Duration = Duration::from_millis(20);
@@ -53,7 +54,8 @@ pub(super) struct Uplink {
     lease_until: Time,
     /// When the oldest beat was sent that the leader has answered none since. Its other messages
     /// do not count, for a link can stall one way only.
-    unanswered_since: Option<Time>,
+    pub unanswered_since: Option<Time>,
+    pub detoured: Detoured,
     chores_done_at: Time,
     /// When the event loop last came back from being held up.
     resumed_at: Time,
@@ -86,6 +88,11 @@ impl Uplink {
 
     pub fn has_leader(&self) -> bool {
         self.leader.is_some()
+    }
+
+    /// The links to every coordinator but the leader.
+    pub fn other_links(&self) -> impl Iterator<Item = Link> + '_ {
+        self.coordinators.iter().filter_map(|it| it.link).filter(|&link| Some(link) != self.leader)
     }
 
     #[inline]
@@ -130,6 +137,7 @@ impl Uplink {
 
     fn start_afresh(&mut self) {
         self.reports.clear();
+        self.detoured = Detoured::default();
         (self.reports_by, self.said_highest) = (None, Version::default());
         (self.has_said_flushed, self.is_urgent_beat_out) = (false, false);
         (self.beat_at, self.states_at) = (Time::default(), Time::default());

@@ -183,6 +183,25 @@ fn a_link_to_the_leader_that_stalls_one_way_is_replaced_before_the_lease_lapses(
 }
 
 #[test]
+fn a_stalled_path_between_a_worker_and_the_leader_stops_no_commit_and_costs_no_rollback() {
+    for seed in 0..10 {
+        let world = &mut cluster_with(seed, 5, 2, 3, |shape| shape.settings.shards = 5);
+        let leader = usize::from(status(world).leader.0);
+        let committed = |world: &World| status(world).shards[4].committed;
+        world.env.network.cuts.extend([(4, leader), (leader, 4)]);
+        play(world, 200);
+        let before = committed(world);
+        play(world, 500);
+        assert!(committed(world) > before, "seed {seed}");
+        play(world, 400);
+        world.env.network.cuts.clear();
+        play(world, 2000);
+        world.env.history.faults[0].ended = world.env.now;
+        finish(world).unwrap();
+    }
+}
+
+#[test]
 fn an_event_loop_held_up_for_seconds_is_taken_for_neither_a_death_nor_a_stalled_disk() {
     for seed in 0..10 {
         let world = &mut cluster_with(seed, 2, 1, 1, |shape| {

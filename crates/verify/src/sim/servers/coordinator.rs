@@ -25,6 +25,10 @@ impl CoordinatorProcess {
         let config = CoordinatorConfig {
             node: NodeId(me.host as u16),
             rank: me.host,
+            colleagues: (0..env.shape.coordinators)
+                .filter(|&host| host != me.host)
+                .map(|host| address(host, COORDINATOR_PORT))
+                .collect(),
             settings: env.shape.settings.clone(),
             founders: env.shape.founders.clone(),
             is_store_shared: env.shape.coordinators > 1,
