@@ -44,10 +44,10 @@ pub struct SpoolLimits {
 impl Default for SpoolLimits {
     fn default() -> Self {
         Self {
-            direct_bytes: 2 << 20,
-            held_bytes: 4 << 20,
-            file_bytes: 16 << 20,
-            share_bytes: 4 << 20,
+            direct_bytes: 32 << 10,
+            held_bytes: 256 << 10,
+            file_bytes: 2 << 20,
+            share_bytes: 64 << 10,
         }
     }
 }
