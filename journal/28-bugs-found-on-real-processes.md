@@ -44,7 +44,7 @@ may be what stalled it. It is not one of the shapes below.
 
 At dde7b51, as the only cluster on the machine, the same command passed. That clears nothing: no change was aimed at it, and one
 pass after two failures does not show the cause. Take it that 3,072 logs are too many for one shared disk. A log for each worker
-would be the cure.
+would be the cure. [Entry 44](44-a-log-per-shard-or-per-worker.md) measures that, and builds it.
 
 ## The hour
 

@@ -46,5 +46,6 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 41 | [Loading a large leaderboard: a short cut that did not pay](41-loading-a-large-board.md) |
 | 42 | [Measuring against Redis, on hosts that differ](42-measuring-against-redis.md) |
 | 43 | [No rollback without a fault](43-no-rollback-without-a-fault.md) |
+| 44 | [A log for each shard, or for each worker](44-a-log-per-shard-or-per-worker.md) |
 | 45 | [Five holes in keeping copies whole](45-repairs.md) |
 | 50 | [Real latencies, lost operations, an atomic restore, and who holds the token key](50-adoption-gaps.md) |
