@@ -63,4 +63,5 @@ puts the time back, as rot would leave it. Their assertions are unchanged.
 
 **A drain that returned early.** `tidemark drain` leaves a copy that has nowhere to go, and judged that by every other node being
 among the shard's copies. On four nodes that is also so while the replacement is being filled. Stopping the node then would have left
-two copies, not three. It now also requires that fewer than three other nodes are up.
+two copies, not three. It now also requires that fewer than three other nodes are up. A test on real processes could not fail (the old
+code passed five times in five, since a small copy fills between two polls), so the test is a story with the new copy's disk held.

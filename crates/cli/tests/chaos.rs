@@ -70,13 +70,3 @@ fn a_node_can_be_drained_though_no_other_can_take_its_copies() {
     load.finish();
     assert_eq!(cluster.status().worldline(), 1);
 }
-
-#[test]
-fn a_drain_waits_for_the_last_copy_to_leave_when_another_node_can_take_it() {
-    let cluster = Cluster::up("--shards 8 --nodes 4 --workers 4 --copies 2");
-    let load = Load::start(&cluster.gateway(0), 6);
-    let mut drain = common::Running::spawn(cluster.command("drain 3"));
-    assert!(drain.wait_for_exit().success());
-    assert!(!drain.output().contains("spare copies"), "{}", drain.output());
-    load.finish();
-}

@@ -145,6 +145,8 @@ impl Replica {
                     return Ok(());
                 }
                 reached("log: a probe finds that files have changed");
+                let dir = self.directory.fs.location();
+                tracing::warn!("something else has changed the files in {dir}; reading them again");
                 Err(Reply::Reopen)
             }
             work if job.sequence == stream.sequence + 1 => {

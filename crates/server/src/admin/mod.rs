@@ -135,7 +135,7 @@ fn first_message(bytes: &[u8]) -> Option<Message> {
 }
 
 /// Whether the copy on `node` has nowhere to go, and the shard serves and commits without it.
-fn is_spare_copy(status: &ClusterStatus, shard: &ShardStatus, node: NodeId) -> bool {
+pub fn is_spare_copy(status: &ClusterStatus, shard: &ShardStatus, node: NodeId) -> bool {
     let is_staying = |other: &NodeId| !status.draining.contains(other);
     let staying = || status.workers.iter().filter(|it| is_staying(&it.worker.node));
     let up: BTreeSet<_> = staying().filter(|it| it.is_up).map(|it| it.worker.node).collect();

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tidemark_dpr::{NodeId, probe};
+use tidemark_server::admin::{is_spare_copy, serves};
 use tidemark_server::worker::Tuning;
 use tidemark_wire::ClusterStatus;
 
@@ -137,5 +138,18 @@ fn with_no_node_to_spare_the_status_says_why_a_copy_is_missing_and_a_new_node_ta
     world.boot(3);
     await_health(world).unwrap();
     world.env.machines[2].disk.heal();
+    finish(world).unwrap();
+}
+
+#[test]
+fn a_drained_nodes_copy_is_not_called_spare_while_its_replacement_is_being_filled() {
+    let (world, node) = (&mut cluster(0, 4, 2, 1), NodeId(2));
+    // Shard 0 is kept on the first three nodes.
+    world.env.machines[3].disk_stalled_until = world.env.now + Duration::from_millis(900);
+    world.env.draining = Some(node);
+    play(world, 800);
+    let (status, shard) = (status(world), &status(world).shards[0]);
+    assert!(shard.placement.copies.len() == 4 && serves(shard), "{shard:?}");
+    assert!(shard.placement.owner != node && !is_spare_copy(status, shard, node), "{shard:?}");
     finish(world).unwrap();
 }
