@@ -43,8 +43,8 @@ enum Damage<'a> {
 
 fn read(disk: &MemDisk, pick: u8) -> Option<(String, Vec<u8>)> {
     let files = disk.fs(DIR).list().unwrap();
-    let (name, size) = files.get(usize::from(pick).checked_rem(files.len())?)?.clone();
-    let mut bytes = vec![0; size as usize];
+    let (name, stat) = files.get(usize::from(pick).checked_rem(files.len())?)?.clone();
+    let mut bytes = vec![0; stat.size as usize];
     disk.fs(DIR).open(&name).unwrap().read_at(0, &mut bytes).unwrap();
     Some((name, bytes))
 }
