@@ -25,6 +25,9 @@ const READ_BYTES: usize = 32 << 10;
 /// Closing a socket with unread input resets it, and a reset can destroy the last reply. So a
 /// finished connection is only shut, and its input is discarded until the peer closes, or this long.
 const LINGER: Duration = Duration::from_secs(5);
+/// Waking a thread costs its waker about as much as a command does. So a thread that is running
+/// several commands at once stays awake this long, and offers its core to others between polls.
+const STAY_AWAKE: Duration = Duration::from_micros(300);
 
 pub struct Arrival {
     pub socket: std::net::TcpStream,
@@ -58,6 +61,7 @@ pub struct Driver {
     to_read: VecDeque<usize>,
     lingering: VecDeque<(Time, usize)>,
     buffer: Box<[u8]>,
+    awake_until: Time,
 }
 
 impl Driver {
@@ -70,7 +74,18 @@ impl Driver {
     ) -> Driver {
         let (clients, to_read, lingering) = Default::default();
         let buffer = vec![0; READ_BYTES].into();
-        Driver { reactor, gateway, arrivals, count, tls, clients, to_read, lingering, buffer }
+        Driver {
+            reactor,
+            gateway,
+            arrivals,
+            count,
+            tls,
+            clients,
+            to_read,
+            lingering,
+            buffer,
+            awake_until: Time(0),
+        }
     }
 
     pub fn run(mut self) -> io::Error {
@@ -82,7 +97,11 @@ impl Driver {
     }
 
     fn turn(&mut self) -> io::Result<()> {
-        let timeout = self.timeout();
+        let mut timeout = self.timeout();
+        if timeout != Some(Duration::ZERO) && self.reactor.now().time < self.awake_until {
+            std::thread::yield_now();
+            timeout = Some(Duration::ZERO);
+        }
         self.reactor.turn(timeout)?;
         self.note_readiness();
         while let Ok(arrival) = self.arrivals.try_recv() {
@@ -91,12 +110,16 @@ impl Driver {
                 tracing::warn!(%error, "could not take on a client");
             }
         }
+        let has_input = !self.to_read.is_empty();
         for _ in 0..self.to_read.len() {
             let Some(key) = self.to_read.pop_front() else { break };
             self.read(key);
         }
         let now = self.reactor.now();
         self.gateway.advance(now, self.reactor.core());
+        if has_input && self.reactor.core().pending() > 1 {
+            self.awake_until = now.time + STAY_AWAKE;
+        }
         // The workers get to work while the replies are written.
         self.reactor.flush();
         while let Some(ConnectionId(key)) = self.gateway.poll_changed() {

@@ -3,6 +3,7 @@
 
 use std::io::{self, ErrorKind, Write};
 use std::net::{IpAddr, SocketAddr, TcpListener, TcpStream};
+use std::num::NonZero;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
@@ -12,13 +13,16 @@ use std::time::Duration;
 use mio::Waker;
 use rustix::process::{Resource, getrlimit};
 use socket2::{SockRef, TcpKeepalive};
-use tidemark_client::{Options, Reactor};
+use tidemark_client::{Options, Reactor, Switchboard};
 use tidemark_wire::Trust;
 use tidemark_wire::net::{self, Security, Tls};
 
 use super::driver::{Arrival, Driver};
 use super::{Gateway, GatewayConfig};
 
+/// With many threads, each has about one request for a worker at a time, so they share links. Fewer
+/// than this keep their own, and spare a command the way through a courier.
+const THREADS_PER_COURIER: usize = 8;
 const MAX_CLIENTS: usize = 65_536;
 /// Clients may not use the last quarter of the process's descriptors, which links to workers need.
 const CLIENT_SHARE_OF_FILES: (u64, u64) = (3, 4);
@@ -38,6 +42,13 @@ pub struct GatewayOptions {
     pub op_timeout: Duration,
     /// With TLS files, clients must use TLS too.
     pub security: Security,
+}
+
+impl GatewayOptions {
+    fn for_client(&self) -> Options {
+        let GatewayOptions { seeds, source_ip, security, .. } = self.clone();
+        Options { seeds, source_ip, security }
+    }
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -61,7 +72,11 @@ pub fn run(options: GatewayOptions) -> Result<(), GatewayError> {
     let listeners = listeners.collect::<io::Result<Vec<_>>>()?;
     let tls = options.security.tls.as_ref().map(Tls::server).transpose()?;
     let (failed, failures) = mpsc::channel();
-    let doors = (0..options.threads.max(1)).map(|index| serve(index, &options, &tls, &failed));
+    let couriers = NonZero::new(options.threads / THREADS_PER_COURIER);
+    let share = |couriers| Switchboard::start(Trust::Peer, &options.for_client(), couriers);
+    let switchboard = couriers.map(share).transpose()?;
+    let serve = |index| serve(index, &options, switchboard.as_ref(), &tls, &failed);
+    let doors = (0..options.threads.max(1)).map(serve);
     let doors = doors.collect::<io::Result<Arc<[Door]>>>()?;
     let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
     let (share, of) = CLIENT_SHARE_OF_FILES;
@@ -85,15 +100,18 @@ fn blocking_listener(address: SocketAddr) -> io::Result<TcpListener> {
 fn serve(
     index: usize,
     options: &GatewayOptions,
+    switchboard: Option<&Switchboard>,
     tls: &Option<Tls>,
     failed: &mpsc::Sender<io::Error>,
 ) -> io::Result<Door> {
-    let GatewayOptions { seeds, source_ip, op_timeout, security, .. } = options.clone();
-    let password = security.password.clone();
+    let (op_timeout, password) = (options.op_timeout, options.security.password.clone());
     let first_client_id = (index as u64) << 40 | 1;
     let gateway = Gateway::new(GatewayConfig { op_timeout, password, first_client_id });
-    let mut reactor = Reactor::connecting_as(Trust::Peer, &Options { seeds, source_ip, security })
-        .map_err(io::Error::other)?;
+    let reactor = match switchboard {
+        Some(switchboard) => Reactor::sharing(&options.for_client(), switchboard),
+        None => Reactor::connecting_as(Trust::Peer, &options.for_client()),
+    };
+    let mut reactor = reactor.map_err(io::Error::other)?;
     let (arrivals, inbox) = mpsc::sync_channel(MAX_ARRIVALS);
     let door = Door { arrivals, waker: reactor.hub().waker(), clients: Arc::default() };
     let driver = Driver::new(reactor, gateway, inbox, door.clients.clone(), tls.clone());

@@ -5,7 +5,8 @@
 //!
 //! [`resp`] reads commands and writes replies. [`Gateway`] is a state machine that runs each
 //! connection's commands strictly in order, one request at a time. [`run`] gives each of a few
-//! threads its own `Gateway`, its own client and a share of the sockets. They share nothing.
+//! threads its own `Gateway`, its own client and a share of the sockets. They share nothing but,
+//! if there are many, their connections to the workers.
 
 mod buffer;
 mod catalog;
