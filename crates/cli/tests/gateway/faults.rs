@@ -83,6 +83,30 @@ fn an_attempt_held_in_a_paused_gateway_does_nothing_after_its_retry_and_a_rollba
 }
 
 #[test]
+fn commands_caught_on_a_link_that_threads_share_each_run_once_and_reach_their_own_client() {
+    let flags = "--shards 2 --nodes 2 --workers 2 --gateway-threads 8 --op-timeout-ms 30000";
+    let cluster = Cluster::up(flags);
+    let mut clients: Vec<_> = (1..=24).map(|amount| (amount, Raw::to(&cluster, 0))).collect();
+    let mut tokens: Vec<_> = clients.iter_mut().map(|(_, raw)| raw.call("SESSION NEW")).collect();
+    for ((amount, raw), token) in clients.iter_mut().zip(&mut tokens) {
+        raw.with_token("DO", token, &format!("SET {{a}}{amount} 100"));
+        assert_eq!(raw.call(&format!("SESSION WAIT 60000 {token}")), ":1");
+    }
+    let worker = pid(&cluster, "worker", 1);
+    pause(worker);
+    for ((amount, raw), token) in clients.iter_mut().zip(&tokens) {
+        raw.send(&format!("SESSION DO {token} INCRBY {{a}}{amount} {amount}"));
+    }
+    assert_eq!(Raw::to(&cluster, 0).call("INCR {b}"), ":1");
+    signal(worker, Signal::KILL);
+    for (amount, raw) in &mut clients {
+        let (reply, sum) = (raw.read(), 100 + *amount);
+        assert!(reply.ends_with(&format!(" :{sum}]")), "{reply}");
+        assert_eq!(raw.call(&format!("GET {{a}}{amount}")), sum.to_string());
+    }
+}
+
+#[test]
 fn a_token_outlives_the_gateway_that_ran_its_command() {
     let cluster = Cluster::up(TWO_NODES);
     let (mut doomed, mut other) = (Raw::to(&cluster, 0), Raw::to(&cluster, 1));
