@@ -23,7 +23,8 @@ So the sockets' cost is set by how many operations share a call, and a driver sh
 
 **Waiting.** mio rounds a timeout up to a millisecond, which is the whole reply budget. A timerfd would cost a second call
 each turn. We keep mio's registry and wait on its epoll set with `epoll_pwait2`, falling back to whole milliseconds where
-that is missing. This and `TCP_USER_TIMEOUT` make the servers and the native client Linux-only. io_uring was not tried.
+that is missing. This and `TCP_USER_TIMEOUT` make the servers and the native client Linux-only. io_uring was
+[tried later](48-io-uring-against-epoll.md).
 
 **Dying promptly** (argued). Unacknowledged bytes kill a link after 2 s, keepalives probe an idle one each second, and a link
 has 1 s to come up. A peer that is paused with a full socket is cut too, which costs a resend and nothing else.
