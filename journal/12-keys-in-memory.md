@@ -29,3 +29,5 @@ a board. That is about 465, against an aim of 400; the state's own bytes are 160
 so it is about a tenth low, and a memory limit should leave that room.
 
 **Not done.** Passing the hash from `hint` to `execute` would save one short hash, and a wrong hint could then corrupt data.
+
+**Since then** [journal 47](47-where-the-memory-went.md) has found the missing tenth, and replaced the spare entries.

@@ -34,3 +34,4 @@ children is searched instead. The noise was larger than the difference.
 than 14 bytes are allocated apart, and ties between those that share their first seven follow a pointer.
 
 **Next, if it is needed.** Carry the scouted leaf into execution, to save the second descent.
+[Journal 46](46-leaves-as-buckets.md) did that, and changed the leaves.

@@ -48,6 +48,8 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 43 | [No rollback without a fault](43-no-rollback-without-a-fault.md) |
 | 44 | [A log for each shard, or for each worker](44-a-log-per-shard-or-per-worker.md) |
 | 45 | [Five holes in keeping copies whole](45-repairs.md) |
+| 46 | [Sorted sets whose leaves are buckets](46-leaves-as-buckets.md) |
+| 47 | [Where the memory went](47-where-the-memory-went.md) |
 | 48 | [io_uring against epoll, and what a packet costs](48-io-uring-against-epoll.md) |
 | 49 | [The gateway's rate: fewer packets and fewer wake-ups](49-the-gateways-rate.md) |
 | 50 | [Real latencies, lost operations, an atomic restore, and who holds the token key](50-adoption-gaps.md) |
