@@ -61,6 +61,8 @@ struct Slot {
     is_dirty: bool,
     /// It has no socket of its own, but is a channel of a [trunk](crate::trunk).
     is_carried: bool,
+    /// That trunk's index, at the accepting end.
+    trunk: Option<u32>,
     out: Vec<u8>,
     /// Requests in `out`.
     unsent: usize,
@@ -264,6 +266,18 @@ impl Links {
         let link = self.accept();
         self.slots[link.index()].is_carried = true;
         link
+    }
+
+    /// Names a channel of a trunk that was accepted.
+    pub(crate) fn carry_on(&mut self, trunk: Link) -> Link {
+        let link = self.carry();
+        self.slots[link.index()].trunk = Some(trunk.index);
+        link
+    }
+
+    /// A number that links share only if they are channels of one accepted trunk.
+    pub fn connection_of(&self, link: Link) -> u32 {
+        self.slots[link.index()].trunk.unwrap_or(link.index)
     }
 
     /// Take these first, then the closes, and then the output.

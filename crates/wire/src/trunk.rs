@@ -13,8 +13,8 @@ use crate::{Event, Link, Links, Trust};
 /// The most channels that one trunk may ever have.
 pub const MAX_CHANNELS: usize = 1024;
 
-/// A channel's empty buffer is given back if it is larger.
-const MAX_IDLE_BYTES: usize = 1 << 20;
+/// A channel's empty buffer is given back if it is larger than its share of this.
+const MAX_IDLE_BYTES: usize = 8 << 20;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Channel(pub u16);
@@ -118,7 +118,8 @@ impl Trunks {
                 self.carriers[link.index()].expect("an open channel has a trunk");
             channel.carry(&frames, links.out(trunk));
             frames.clear();
-            frames.shrink_to(MAX_IDLE_BYTES);
+            let channels = self.accepted[trunk.index()].as_ref().map_or(1, |it| it.channels.len());
+            frames.shrink_to(MAX_IDLE_BYTES / channels.max(1));
             links.give_back(link, frames);
         }
     }
@@ -142,7 +143,7 @@ impl Trunks {
         for Carried { channel, frames, .. } in split(bytes, &mut trunk.reading) {
             let number = usize::from(channel.0);
             if number == trunk.channels.len() && number < MAX_CHANNELS {
-                let carried = links.carry();
+                let carried = links.carry_on(link);
                 *entry(&mut self.carriers, carried) = Some((link, channel));
                 trunk.channels.push(carried);
                 events.push(Event::Accepted(carried, trunk.trust));

@@ -151,6 +151,8 @@ pub struct Worker {
     highest: Version,
     is_out_of_memory: bool,
     requests: u64,
+    /// The bytes of large replies that each connection has been given for the events at hand.
+    large_replies: BTreeMap<u32, usize>,
     wall_clock: WallWatch,
     /// When a shard next needs attention: a checkpoint, a job to send, a report.
     tend_at: Time,
@@ -179,6 +181,7 @@ impl Worker {
             highest: Version::default(),
             is_out_of_memory: false,
             requests: 0,
+            large_replies: BTreeMap::new(),
             wall_clock: WallWatch::new(now),
             tend_at: now.time,
             chores_at: now.time,

@@ -18,6 +18,9 @@ use super::{Visitor, Worker};
 const BATCH: usize = 24;
 /// A link's requests are `Busy` while this much of its replies waits to be sent.
 const MAX_UNSENT_BYTES: usize = 64 << 20;
+/// The channels of a trunk share that bound. Smaller replies than this are not added up for it:
+/// one read cannot ask for enough of them to matter.
+const LARGE_REPLY_BYTES: usize = 4 << 10;
 /// No honest session is this far ahead: at the default interval it is half a day of versions.
 const MAX_JUMP: u64 = 1 << 20;
 /// How many keys a shard may expire between two batches of requests.
@@ -68,6 +71,7 @@ impl Worker {
     /// Like [`handle_event`](Self::handle_event) for each, but faster.
     pub fn handle_events(&mut self, now: Now, events: &[Event]) {
         let mut batch = Batch::new();
+        self.large_replies.clear();
         for event in events {
             match event {
                 Event::Received(link, bytes) => self.handle_frames(now, *link, bytes, &mut batch),
@@ -175,7 +179,9 @@ impl Worker {
     #[inline]
     fn answer(&mut self, now: Now, pending: &Pending) {
         let Pending { link, client, request, run, prefetches, .. } = pending;
-        let may_answer = self.is_open_for_work() && self.uplink.has_lease(now.time);
+        let may_answer = self.is_open_for_work()
+            && self.uplink.has_lease(now.time)
+            && (self.large_replies.is_empty() || !self.is_glutted(*link));
         let view = self.view.as_ref().expect("a shard is loaded only under a view");
         let (tuning, out) = (&self.config.tuning, self.links.out(*link));
         let is_welcome = may_answer
@@ -187,6 +193,7 @@ impl Worker {
                 && shard.is_serving()
                 && shard.has_room(now.time, view.settings.max_loss, tuning.max_uncommitted_bytes)
         });
+        let unsent_bytes = out.len();
         request.reply(out, |out| {
             let Some(shard) = shard else { return Outcome::Busy };
             if request.after.is_some_and(|after| {
@@ -206,6 +213,16 @@ impl Worker {
             }
             outcome
         });
+        let reply_bytes = out.len() - unsent_bytes;
+        if reply_bytes > LARGE_REPLY_BYTES {
+            *self.large_replies.entry(self.links.connection_of(*link)).or_default() += reply_bytes;
+        }
+    }
+
+    #[cold]
+    fn is_glutted(&self, link: Link) -> bool {
+        let bytes = self.large_replies.get(&self.links.connection_of(link));
+        bytes.is_some_and(|&bytes| bytes >= MAX_UNSENT_BYTES)
     }
 
     /// A hint from before a rollback could name a request number that has since been reused.

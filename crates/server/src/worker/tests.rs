@@ -5,6 +5,7 @@ use tidemark_dpr::{
 };
 use tidemark_log::MemDisk;
 use tidemark_store::{Reply, encode_command};
+use tidemark_wire::trunk::{Channel, Trunks, split};
 use tidemark_wire::{
     Action, BackupAsk, BackupPart, Beat, Feed, Frame, Frames, Layout, Node, Outcome, Phase,
     Placement, Release, Request, Restore, Revision, Settings, TokenClaim, TokenKey,
@@ -87,8 +88,8 @@ impl Rig {
         std::mem::take(self.worker.links().out(self.visitor))
     }
 
-    /// Sends the session's request `number`. `None` if the worker would not run it.
-    fn ask(&mut self, number: u64, line: &str) -> Option<Reply> {
+    /// The session's request `number`, as a frame.
+    fn request(&self, number: u64, line: &str) -> Vec<u8> {
         let (mut commands, mut bytes) = (Vec::new(), Vec::new());
         encode_command(&mut commands, &line.split(' ').map(str::as_bytes).collect::<Vec<_>>());
         let request = Request {
@@ -103,6 +104,12 @@ impl Rig {
             commands: &commands,
         };
         request.encode(&mut bytes);
+        bytes
+    }
+
+    /// Sends it. `None` if the worker would not run it.
+    fn ask(&mut self, number: u64, line: &str) -> Option<Reply> {
+        let bytes = self.request(number, line);
         self.worker.handle_event(Now::default(), Event::Received(self.visitor, bytes.into()));
         let heard = self.heard();
         let Some(Ok(Frame::Reply(reply))) = Frames(&heard).next() else { panic!("no reply") };
@@ -240,4 +247,28 @@ fn subscribing_again_gets_no_second_view() {
     let mut rig = Rig::serving(usize::MAX);
     (0..3).for_each(|_| rig.tell(rig.visitor, Message::Subscribe));
     assert_eq!(Frames(&rig.heard()).count(), 1);
+}
+
+#[test]
+fn all_the_channels_of_a_trunk_share_one_bound_on_unsent_replies() {
+    let (mut rig, mut trunks, mut asked) =
+        (Rig::serving(usize::MAX), Trunks::default(), Vec::new());
+    rig.ask(1, &format!("setrange text {} x", 4 << 20));
+    let mut frames = Vec::new();
+    Message::Hello { client: 2, cluster: None }.encode(&mut frames);
+    frames.extend(rig.request(2, "get text"));
+    (0..64).for_each(|channel| Channel(channel).carry(&frames, &mut asked));
+
+    let trunk = rig.worker.links().accept();
+    let mut events =
+        vec![Event::Accepted(trunk, Trust::Peer), Event::Received(trunk, asked.into())];
+    events.push(Event::Received(rig.visitor, rig.request(2, "get text").into()));
+    trunks.receive(rig.worker.links(), &mut events);
+    rig.worker.handle_events(Now::default(), &events);
+    trunks.send(rig.worker.links());
+
+    let unsent = rig.worker.links().out(trunk);
+    assert!((60 << 20..70 << 20).contains(&unsent.len()), "{} MiB", unsent.len() >> 20);
+    assert_eq!(split(unsent, &mut Channel(0)).map(|it| it.replies).sum::<usize>(), 64);
+    assert!(rig.heard().len() > 4 << 20, "another connection was refused for its sake");
 }
