@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::{self, JoinHandle};
 
-use common::{Client, Cluster, Running, Signal, eventually, signal};
+use common::{Client, Cluster, Running, Signal, eventually, key_on, signal};
 use redis::{RedisResult, Value};
 
 const TRADERS: usize = 4;
@@ -273,4 +273,35 @@ fn an_interrupted_restore_serves_nobody_until_another_finishes() {
     assert!(stale.refusal().contains("stopped part way"));
     assert_eq!(target.connect().call::<Vec<String>>("KEYS *").unwrap(), ["only"]);
     target.wait_until_healthy();
+}
+
+#[test]
+fn no_shard_shifts_under_a_backup_however_uneven_the_traffic_becomes() {
+    let cluster = Cluster::up("--shards 4 --workers 2 --balance-above 100");
+    let mut client = cluster.connect();
+    // A key of the same size on each shard, so that there is no reason to shift as yet.
+    for shard in 0..4 {
+        client.call::<u64>(&format!("SETRANGE {} 300000 x", key_on(shard, 4))).unwrap();
+        client.call::<u64>(&format!("SETRANGE {{{}}}2 300000 x", key_on(shard, 4))).unwrap();
+    }
+    let dir = cluster.scratch().join("backup");
+    let mut backup = spawn(&cluster, "backup --rate 200KiB", &dir);
+    wait_until_under_way(&dir);
+    let mut load = || {
+        for shard in [0, 1].repeat(50) {
+            client.call::<u64>(&format!("STRLEN {}", key_on(shard, 4))).unwrap();
+        }
+    };
+    eventually("the backup to end", || {
+        load();
+        dir.join("manifest.json").exists()
+    });
+    assert!(backup.wait_for_exit().success());
+    assert!(!backup.output().contains("starting the backup again"), "{}", backup.output());
+    eventually("a shard to shift, now that it may", || {
+        load();
+        let status = cluster.status();
+        let mut workers = status.processes().iter().filter(|process| process["role"] == "worker");
+        workers.any(|worker| worker["shards"].as_array().unwrap().len() == 3)
+    });
 }

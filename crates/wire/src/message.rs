@@ -229,6 +229,8 @@ pub struct ShardState {
     pub undone_operations: u64,
     /// How much work it is, in units of about a cache miss, once it has served long enough to say.
     pub effort_per_s: Option<u64>,
+    /// A backup is reading it, and would have to start again if any shard changed hands.
+    pub is_tapped: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

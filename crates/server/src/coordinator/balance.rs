@@ -55,10 +55,12 @@ struct Burden {
 
 impl Leader {
     pub(super) fn review_balance(&mut self, now: Time) {
+        // Shifts can wait, and a backup that one interrupted might never end.
+        let is_backing_up = self.heard.iter().flat_map(|it| &it.state).any(|it| it.is_tapped);
         for shard in ShardId::all(self.view.settings.shards) {
-            self.review_shift(now, shard);
+            self.review_shift(now, shard, is_backing_up);
         }
-        let Some(threshold) = self.config.balance_above else { return };
+        let Some(threshold) = self.config.balance_above.filter(|_| !is_backing_up) else { return };
         if now >= self.balance.plan_at {
             self.balance.plan_at = now + PLAN_EVERY;
             let mut owned: BTreeMap<NodeId, Vec<ShardId>> = BTreeMap::new();
@@ -74,7 +76,7 @@ impl Leader {
     }
 
     /// Asks the owner to leave once the heir has rehearsed, or gives the shift up.
-    fn review_shift(&mut self, now: Time, shard: ShardId) {
+    fn review_shift(&mut self, now: Time, shard: ShardId, is_backing_up: bool) {
         let placement = self.placement(shard);
         let (Some(heir), Phase::Serving, node) = (placement.heir, placement.phase, placement.owner)
         else {
@@ -86,6 +88,7 @@ impl Leader {
         let mut rehearsed = self.balance.rehearsed.get(&worker).into_iter().flatten();
         let outcome = rehearsed.find(|(id, _)| *id == shard).map(|(_, position)| *position);
         if outcome == Some(None)
+            || is_backing_up
             || now - since > REHEARSAL_PATIENCE
             || !self.is_fit(now, worker)
             || self.plans.move_of(shard).is_some()

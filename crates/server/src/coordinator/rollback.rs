@@ -191,6 +191,7 @@ impl Leader {
             // Only once the files are closed, or two processes might write to one directory.
             if let Some(Heir { index, .. }) = heir.filter(|_| stage == Stage::Vacated) {
                 reached("coordinator: shifts a shard to another worker");
+                tracing::info!(%shard, node = %owner, worker = index, "shifting to a quieter worker");
                 self.update(shard, |placement| {
                     placement.shifted.retain(|worker| worker.node != owner);
                     placement.shifted.push(WorkerId { node: owner, index });

@@ -295,6 +295,7 @@ impl Shard {
             operations: self.operations,
             undone_operations: self.undone_operations,
             effort_per_s: self.effort.per_s(),
+            is_tapped: self.tap.is_some(),
         }
     }
 }
