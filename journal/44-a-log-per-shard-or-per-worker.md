@@ -10,7 +10,7 @@ busy**, which is the condition of the failure, so the counts are firmer than the
 | | Syncs a second | Threads | Workers' cores | Resident GB | On disk, MB | Commit p99 ms |
 | --- | --- | --- | --- | --- | --- | --- |
 | A sync and a thread for each copy (`fab54e7`) | 15,000, 15,200, 10,600 | 3,096 | 3.9, 4.0, 7.8 | 7.8 to 8.1 | 825 to 1,073 | 737, 696, 967 |
-| The spool | 187, 137, 182 | 38 to 48 | 0.5, 0.6, 0.7 | 0.5 to 0.7 | 169 | 79, 315, 219 |
+| The spool | 187, 137, 182 | 38 to 48 | 0.5, 0.6, 0.7 | 0.5 to 0.7 | 167 to 169 | 79, 315, 219 |
 
 So the disk was saturated by 10,000 operations a second, and commits already took most of the second. A move waits for a commit and then
 loads. We did not trace the failed runs themselves.
@@ -30,7 +30,8 @@ it sleeps. The simulator runs the same scheduler, and catches three bugs planted
 
 **Which blocks go through it?** `16a0d1c` sends every block through the spool, which makes it a log for each worker in all but
 name. On an eighth of the main job (2 workers, 16 shards, 750,000 a second; two pairs on the busy machine) it made 62 and 67 syncs a second
-against 322 and 297, and held 40 to 85 MB more. It writes every block twice. The times of those runs were spoilt by other work.
+against 322 and 297, and held 42 and 86 MB more. It writes every block twice. The times of those runs were spoilt by other work, and
+the two were not compared at full size. So the choice below is argued from the double writes, and is not a measured win.
 
 **Choice.** Batches under 32 KiB go through the spool, and larger ones straight to the shard's segment. It costs up to 256 KiB of memory a
 copy, and on disk 4 MiB a worker plus 64 KiB a copy, or twice that at worst. A shard's directory is no longer whole by itself after a crash;
@@ -43,7 +44,8 @@ takes 0.1 ms. Commit p99 was 82 ms against 93 and 94, on the busy machine.
 **A wrong guess.** To save memory the first version wrote 256 KiB at a time, from ordinary pages. On a quiet 32-vCPU EPYC VM, three
 alternating runs of 10 s against `e4ab9fa`, that took `big-values`' commit p99 from 135, 188, 184 ms to 279, 672, 713, and the main job's from
 72, 75, 81 to 82, 88, 85. Two of its runs also waited longer for the host's processors. Workers' memory was the same, 6.9 to 7.0 GB.
-Writes are again a megabyte, from huge pages that a worker's files share.
+Writes are again a megabyte, from huge pages that a worker's files share (`e0cabce`). **That cure has not been timed on a quiet machine**, and
+those runs also had the later freeing, which is the other suspect.
 
 **Afterwards** the command at the top passed, at a load average of 117 to 480. The runner had gained kinds of fault, so seed 8 drew other
 faults; it also passed with `--faults` set to the kinds that it had before. Each was run once.
