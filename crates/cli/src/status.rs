@@ -3,7 +3,7 @@
 use std::io::{self, Write};
 
 use bytesize::ByteSize;
-use tidemark_server::admin::{Report, runs, serves};
+use tidemark_server::admin::{Report, runs};
 use tidemark_server::node::Role;
 use tidemark_wire::ShardState;
 
@@ -63,7 +63,7 @@ pub fn headline(report: &Report) -> String {
     format!(
         "{health}: {} of {} shards serve, world-line {}{draining}\n\
          {} keys, {} in memory, {} on disk, {} uncommitted",
-        status.shards.iter().filter(|shard| serves(shard)).count(),
+        status.shards.iter().filter(|shard| shard.serves()).count(),
         status.shards.len(),
         status.worldline,
         total(|state| state.keys),

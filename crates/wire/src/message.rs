@@ -9,7 +9,9 @@ use tidemark_dpr::{
 };
 use tidemark_log::{Ack, CopyStatus, Job};
 
-use crate::{Feed, Member, Outline, Placement, Readings, RestoreId, Revision, Settings, WorkerId};
+use crate::{
+    Feed, Member, Outline, Phase, Placement, Readings, RestoreId, Revision, Settings, WorkerId,
+};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
@@ -282,4 +284,12 @@ pub struct ShardStatus {
     pub state: Option<ShardState>,
     /// What is wrong, in words, if anything is.
     pub problem: Option<String>,
+}
+
+impl ShardStatus {
+    /// Whether the coordinator and the shard's owner agree that it is in service.
+    pub fn serves(&self) -> bool {
+        self.placement.phase == Phase::Serving
+            && self.state.as_ref().is_some_and(|state| state.stage == Stage::Serving)
+    }
 }

@@ -9,8 +9,6 @@ use std::time::Duration;
 use tidemark_log::CopyState;
 use tidemark_wire::{ClusterStatus, Phase, ShardState, ShardStatus};
 
-use super::serves;
-
 /// A wait for the disks that is worth naming. A healthy sync takes a few milliseconds.
 const SLOW_DISK: Duration = Duration::from_millis(100);
 
@@ -73,7 +71,7 @@ fn examine<'a>(status: &ClusterStatus, shard: &'a ShardStatus) -> Finding<'a> {
             (Holdup::SilentWorker, format!("{} is silent", shard.worker))
         }
         Some(state) if state.stalled_for >= SLOW_DISK => (Holdup::Disk, disk_trouble(state)),
-        _ if !serves(shard) => {
+        _ if !shard.serves() => {
             (Holdup::OutOfService, shard.problem.clone().unwrap_or("it is moving".into()))
         }
         _ if shard.persisted > shard.committed => (Holdup::Waiting, "waits for the cut".into()),

@@ -8,7 +8,7 @@ use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
-pub use report::{Report, runs, serves};
+pub use report::{Report, runs};
 use tidemark_dpr::NodeId;
 use tidemark_wire::net::{Hub, Security};
 use tidemark_wire::{
@@ -144,7 +144,7 @@ pub fn is_spare_copy(status: &ClusterStatus, shard: &ShardStatus, node: NodeId) 
         && staying().all(|it| shard.placement.copies.contains(&it.worker.node));
     let holders = shard.state.iter().flat_map(|state| &state.holders);
     shard.placement.owner != node
-        && serves(shard)
+        && shard.serves()
         && has_nowhere_to_go
         && holders.filter(|holder| is_staying(holder)).count() >= status.settings.copies
 }

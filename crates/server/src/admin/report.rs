@@ -7,7 +7,7 @@ use std::path::Path;
 use hyper::{Request, header};
 use serde_json::{Value, json};
 use tidemark_dpr::{NodeId, ShardId};
-use tidemark_wire::{ClusterStatus, Phase, ShardStatus, Stage, WorkerId};
+use tidemark_wire::{ClusterStatus, ShardStatus, WorkerId};
 
 use super::{ASK_TIMEOUT, Admin};
 use crate::http::{self, Endpoint};
@@ -82,7 +82,7 @@ impl Report {
     }
 
     pub fn every_shard_serves(&self) -> bool {
-        self.status.is_some() && self.shards().iter().all(serves)
+        self.status.is_some() && self.shards().iter().all(ShardStatus::serves)
     }
 
     pub fn shards_of(&self, process: &Process) -> Vec<ShardId> {
@@ -115,18 +115,13 @@ impl Report {
     }
 }
 
-pub fn serves(shard: &ShardStatus) -> bool {
-    shard.placement.phase == Phase::Serving
-        && shard.state.as_ref().is_some_and(|state| state.stage == Stage::Serving)
-}
-
 fn shard_json(shard: &ShardStatus) -> Value {
     let state = shard.state.as_ref();
     json!({
         "id": shard.shard, "node": shard.placement.owner, "worker": shard.worker.index,
         "version": shard.version, "persisted": shard.persisted, "committed": shard.committed,
         "uncommitted_bytes": state.map_or(0, |state| state.uncommitted_bytes),
-        "serving": serves(shard), "problem": shard.problem,
+        "serving": shard.serves(), "problem": shard.problem,
         "copies": shard.placement.copies,
         "holders": state.map_or(&[][..], |state| &state.holders),
         "stalled_ms": state.map_or(0, |state| state.stalled_for.as_millis() as u64),
@@ -164,9 +159,9 @@ fn process_problem(process: &Process, status: Option<&ClusterStatus>) -> Option<
 /// One line for each problem, however many shards have it.
 fn shard_problems(status: &ClusterStatus) -> Vec<String> {
     let mut afflicted: BTreeMap<&str, Vec<ShardId>> = BTreeMap::new();
-    for shard in status.shards.iter().filter(|shard| !status.healthy || !serves(shard)) {
+    for shard in status.shards.iter().filter(|shard| !status.healthy || !shard.serves()) {
         if let Some(problem) =
-            shard.problem.as_deref().or((!serves(shard)).then_some("not serving"))
+            shard.problem.as_deref().or((!shard.serves()).then_some("not serving"))
         {
             afflicted.entry(problem).or_default().push(shard.shard);
         }

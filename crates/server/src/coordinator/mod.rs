@@ -4,24 +4,14 @@
 //! by a swap in the store, and stays so until a swap fails. Nothing is announced before the store
 //! has it, so a leader can be dropped at any moment: workers resend whatever the next one lacks.
 //! [`run`] drives it with real sockets and a real store.
+//!
+//! `standby` and `leader` are the two roles, `store` is where they write, and `record` is what.
 
-mod ailing;
-mod balance;
 mod colleagues;
-mod crowd;
-#[cfg(test)]
-mod crowd_tests;
-mod delays;
-pub mod embedded;
-pub mod etcd;
 mod leader;
-mod placement;
 mod record;
-mod rollback;
-mod roster;
 mod run;
 mod standby;
-mod status;
 mod store;
 
 use std::collections::BTreeMap;
@@ -33,11 +23,10 @@ use tidemark_dpr::{NodeId, Now, Time};
 use tidemark_wire::{Event, Frame, Frames, Join, Link, Links, Message, Settings, Trust};
 
 use self::colleagues::Colleagues;
-use self::leader::Leader;
-use self::roster::SignsOfLife;
+use self::leader::{Leader, SignsOfLife};
 pub use self::run::{CoordinatorError, CoordinatorOptions, run};
 use self::standby::{Progress, Standby};
-pub use self::store::{Contents, CoordinatorStore, StoreReply, StoreRequest, Swap};
+pub use self::store::{Contents, CoordinatorStore, StoreReply, StoreRequest, Swap, embedded, etcd};
 
 /// A leader that hears from few nodes gives way to a standby, but no more often than this. If the
 /// next one hears no better, the nodes really are down.
@@ -102,10 +91,6 @@ impl Coordinator {
 
     pub fn links(&mut self) -> &mut Links {
         &mut self.links
-    }
-
-    pub fn is_leading(&self) -> bool {
-        matches!(self.role, Role::Leader(_))
     }
 
     /// Why it will never lead, if it has found that it must not.
@@ -239,12 +224,12 @@ impl Coordinator {
             (Message::SetDraining(node, is_draining), Role::Leader(leader)) => {
                 match leader.set_draining(node, is_draining) {
                     Ok(()) => leader.handle_get_status(now, link, &mut self.links),
-                    Err(reason) => self.links.send(link, &Message::Refused(reason)),
+                    Err(error) => self.links.send(link, &Message::Refused(error.to_string())),
                 }
             }
             (Message::Restore(id, step), Role::Leader(leader)) => match leader.restore(id, step) {
                 Ok(()) => leader.handle_get_status(now, link, &mut self.links),
-                Err(reason) => self.links.send(link, &Message::Refused(reason)),
+                Err(error) => self.links.send(link, &Message::Refused(error.to_string())),
             },
             (
                 Message::GetStatus

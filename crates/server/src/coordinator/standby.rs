@@ -9,8 +9,8 @@ use std::time::Duration;
 use tidemark_dpr::{NodeId, Now, Time};
 use tidemark_wire::{Join, Revision, WorkerId};
 
+use super::leader::Vigil;
 use super::record::Record;
-use super::roster::Vigil;
 use super::{Contents, CoordinatorConfig, StoreReply, StoreRequest};
 
 const WATCH_EVERY: Duration = Duration::from_millis(50);

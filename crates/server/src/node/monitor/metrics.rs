@@ -10,7 +10,6 @@ use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
 use tidemark_wire::{ClusterStatus, Latencies, Readings, ShardState, ShardStatus};
 
-use crate::admin::serves;
 use crate::node::{Process, State};
 
 type Labels = Vec<(&'static str, String)>;
@@ -62,7 +61,7 @@ fn shards(registry: &mut Registry, shards: &[ShardStatus]) {
     let mut gauge = |name, help, read: fn(&ShardStatus) -> u64| {
         gauges(registry, name, help, shards.iter().map(|s| (shard_label(s), read(s) as f64)));
     };
-    gauge("shard_serving", "Whether the shard serves", |shard| serves(shard).into());
+    gauge("shard_serving", "Whether the shard serves", |shard| shard.serves().into());
     gauge("shard_node", "The node that owns it", |shard| shard.placement.owner.0.into());
     gauge("shard_open_version", "Its open version", |shard| shard.version.0);
     gauge("shard_persisted_version", "Its last version on disk", |shard| shard.persisted.0);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidemark_dpr::{NodeId, probe};
-use tidemark_server::admin::{is_spare_copy, serves};
+use tidemark_server::admin::is_spare_copy;
 use tidemark_server::worker::Tuning;
 use tidemark_wire::ClusterStatus;
 
@@ -154,7 +154,7 @@ fn a_drained_nodes_copy_is_not_called_spare_while_its_replacement_is_being_fille
     world.env.draining = Some(node);
     play(world, 800);
     let (status, shard) = (status(world), &status(world).shards[0]);
-    assert!(shard.placement.copies.len() == 4 && serves(shard), "{shard:?}");
+    assert!(shard.placement.copies.len() == 4 && shard.serves(), "{shard:?}");
     assert!(shard.placement.owner != node && !is_spare_copy(status, shard, node), "{shard:?}");
     finish(world).unwrap();
 }

@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use tidemark_dpr::{NodeId, ShardId, Time};
 use tidemark_log::{CopyState, CopyStatus};
-use tidemark_wire::{ClusterStatus, Link, Links, Message, Phase, ShardStatus, Stage, WorkerStatus};
+use tidemark_wire::{
+    ClusterStatus, Link, Links, Message, Phase, ShardState, ShardStatus, Stage, WorkerStatus,
+};
 
-use super::leader::Leader;
-use crate::admin::serves;
+use super::Leader;
 
 /// A disk slower than this is worth an operator's attention.
 const NOTABLE_STALL: Duration = Duration::from_secs(1);
@@ -27,8 +28,8 @@ impl Leader {
             return;
         }
         let mut status = self.status(now);
-        status.shards.retain(|shard| shard.problem.is_some() || !serves(shard));
-        status.shards.sort_by_key(serves);
+        status.shards.retain(|shard| shard.problem.is_some() || !shard.serves());
+        status.shards.sort_by_key(ShardStatus::serves);
         status.shards.truncate(MAX_TROUBLED_SHARDS);
         status.shards.sort_by_key(|shard| shard.shard);
         let all = std::mem::take(&mut status.workers);
@@ -105,6 +106,12 @@ impl Leader {
         if let Some(to) = self.plans.move_of(shard) {
             return Some(format!("about to move to node {to}"));
         }
+        self.durability_problem(now, shard, state)
+    }
+
+    /// What is wrong with the copies of a shard that serves.
+    fn durability_problem(&self, now: Time, shard: ShardId, state: &ShardState) -> Option<String> {
+        let (layout, placement) = (&self.view.layout, self.placement(shard));
         let trouble = || self.copy_problems(shard, &state.copies);
         if state.stalled_for > NOTABLE_STALL {
             let why = trouble()

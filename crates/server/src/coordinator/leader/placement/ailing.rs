@@ -11,8 +11,8 @@ use tidemark_dpr::probe::reached;
 use tidemark_dpr::{NodeId, ShardId, Time};
 use tidemark_log::{CopyState, CopyStatus};
 
-use super::leader::Leader;
-use super::status::NOTABLE_LAG_BYTES;
+use super::Leader;
+use crate::coordinator::leader::status::NOTABLE_LAG_BYTES;
 
 // In leases, which are the cluster's measure of how long a healthy machine may be held up.
 /// How long a copy may fail before it is condemned.
@@ -23,7 +23,7 @@ const FIRST_SHUNNING: u32 = 50;
 const MAX_DOUBLINGS: u32 = 6;
 
 #[derive(Default)]
-pub(super) struct Ailments {
+pub struct Ailments {
     copies: BTreeMap<(ShardId, NodeId), Ailment>,
     nodes: BTreeMap<NodeId, Shunning>,
     reviewed_at: Time,

@@ -12,7 +12,7 @@ use tidemark_dpr::probe::reached;
 use tidemark_dpr::{NodeId, Position, ShardId, Time};
 use tidemark_wire::{Heir, Phase, WorkerId};
 
-use super::leader::Leader;
+use super::Leader;
 
 const PLAN_EVERY: Duration = Duration::from_millis(200);
 /// A worker is relieved if it is this much busier than its node's average,
@@ -28,7 +28,7 @@ const SHIFT_EVERY: Duration = Duration::from_secs(3);
 const SHIFT_BURST: u32 = 48;
 
 #[derive(Default)]
-pub(super) struct Balance {
+pub struct Balance {
     plan_at: Time,
     /// When each node will have its whole burst again.
     rested_at: BTreeMap<NodeId, Time>,
@@ -54,7 +54,7 @@ struct Burden {
 }
 
 impl Leader {
-    pub(super) fn review_balance(&mut self, now: Time) {
+    pub fn review_balance(&mut self, now: Time) {
         // Shifts can wait, and a backup that one interrupted might never end.
         let is_backing_up = self.heard.iter().flat_map(|it| &it.state).any(|it| it.is_tapped);
         for shard in ShardId::all(self.view.settings.shards) {

@@ -30,11 +30,11 @@ const FIRST_PENALTY: Duration = Duration::from_millis(250);
 const MAX_PENALTY: Duration = Duration::from_secs(4);
 
 /// When a coordinator, leading or not, last heard from each worker by any link.
-pub(super) type SignsOfLife = BTreeMap<WorkerId, Time>;
+pub type SignsOfLife = BTreeMap<WorkerId, Time>;
 
 /// What a new leader learned as a standby, and need not wait to learn again.
 #[derive(Clone, Copy)]
-pub(super) struct Vigil {
+pub struct Vigil {
     /// Since when it has listened for signs of life.
     pub began: Time,
     /// When it first saw the revision that it claimed. Every lease of an earlier leader's was asked

@@ -1,4 +1,9 @@
 //! The coordinator's store: read, and compare-and-swap. All of its safety rests on the swap.
+//!
+//! It is `embedded` for a coordinator that has it to itself, and in `etcd` for several.
+
+pub mod embedded;
+pub mod etcd;
 
 use std::collections::BTreeMap;
 

@@ -9,6 +9,7 @@ use base64::engine::general_purpose::STANDARD as BASE64;
 use bytes::Bytes;
 use hyper::{Request, Uri};
 use serde_json::{Value, json};
+use tidemark_wire::net::TlsFiles;
 use tokio::runtime::Runtime;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
@@ -16,7 +17,6 @@ use tokio_rustls::rustls::{ClientConfig, RootCertStore, crypto};
 
 use super::{EtcdError, EtcdOptions};
 use crate::http::{Endpoint, runtime};
-use tidemark_wire::net::TlsFiles;
 
 /// How long a member gets before the next is tried. It is well under a lease, so that workers do
 /// not notice a member that hangs.

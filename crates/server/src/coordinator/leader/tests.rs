@@ -9,10 +9,9 @@ use tidemark_wire::{
     Stage, View, WorkerId,
 };
 
-use super::CoordinatorConfig;
-use super::leader::Leader;
-use super::record::Record;
-use super::roster::Vigil;
+use super::{Leader, Vigil};
+use crate::coordinator::CoordinatorConfig;
+use crate::coordinator::record::Record;
 
 const WORKERS: u16 = 1000;
 const SHARDS: usize = 8192;
@@ -164,7 +163,7 @@ fn a_supervisor_hears_of_the_last_shard_to_serve_in_a_few_kilobytes() {
         assert!(bytes.len() < 4000, "{} bytes", bytes.len());
         let Some(Message::Status(status)) = messages(&bytes).next() else { panic!("no status") };
         assert!(status.workers.iter().map(|it| it.worker.node).eq([NodeId(3)]));
-        if status.shards.iter().all(crate::admin::serves) {
+        if status.shards.iter().all(|shard| shard.serves()) {
             return assert_eq!(rig.serving(), SHARDS);
         }
     }

@@ -13,10 +13,11 @@ use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{Now, Recovery, ShardId, Time};
 use tidemark_wire::{Change, Heir, Links, Message, Phase, Placement, Stage, WorkerId};
 
-use super::leader::Leader;
+use super::Leader;
 
 /// The longest that a rollback waits for disks, to spare more.
 const FLUSH_PATIENCE: Duration = Duration::from_millis(250);
+const MAX_LOGGED_CAUSES: usize = 8;
 
 /// A rollback that has been decided on, and waits for a flush.
 pub(super) struct Failure {
@@ -168,8 +169,11 @@ impl Leader {
         for &worker in failure.causes.keys() {
             self.roster.strike(now.time, worker);
         }
-        let causes =
-            failure.causes.iter().take(8).map(|(worker, cause)| format!("{worker} {cause}"));
+        let causes = failure
+            .causes
+            .iter()
+            .take(MAX_LOGGED_CAUSES)
+            .map(|(worker, cause)| format!("{worker} {cause}"));
         tracing::warn!(
             worldline = ended.next().0,
             failed_workers = failure.causes.len(),

@@ -1,0 +1,89 @@
+//! Which nodes keep a shard's log. A copy is always added before another is removed, and one that
+//! goes first *retires*: it stops counting, but keeps its files until the owner lets it go.
+
+use tidemark_dpr::probe::reached;
+use tidemark_dpr::{NodeId, ShardId, Time};
+use tidemark_wire::{Copies, Phase};
+
+use super::Leader;
+use super::census::Census;
+
+const MAX_COPIES: usize = 8;
+
+impl Leader {
+    /// Replaces copies that are condemned or on nodes that are going, and removes those that are
+    /// no longer needed.
+    pub(super) fn review_copies(&mut self, now: Time, shard: ShardId, census: &mut Census) {
+        let (placement, full) = (self.placement(shard), self.view.settings.full_copies());
+        let is_going =
+            |node: &NodeId| census.get(*node).is_going || self.ailments.is_condemned(shard, *node);
+        let going: Copies = placement.copies.iter().copied().filter(is_going).collect();
+        let is_staying =
+            |node: &&NodeId| !going.contains(node) && Some(**node) != placement.retiring;
+        let staying = placement.copies.iter().filter(is_staying).count();
+        if staying < full && placement.retiring.is_some_and(|node| !going.contains(&node)) {
+            // It was spare, but another has been lost since, and it may be the only one left.
+            reached("coordinator: calls off a copy's retirement");
+            return self.update(shard, |placement| placement.retiring = None);
+        }
+        if staying < full && full > 1 && placement.copies.len() < MAX_COPIES {
+            // Only a live owner can fill a new copy.
+            let others = census.willing().filter(|(node, _)| !placement.copies.contains(node));
+            // One bad disk is not traded for another, but it may stand in for a lost node.
+            let is_node_going = going.iter().any(|node| census.get(*node).is_going);
+            let others = others.filter(|&(node, tally)| {
+                (!tally.is_shunned || is_node_going) && !self.ailments.is_condemned(shard, node)
+            });
+            if self.roster.is_up(now, &self.view.layout, self.view.layout.owner(shard))
+                && let Some((node, _)) = others.min_by_key(|(_, it)| (it.is_shunned, it.copies))
+            {
+                census.of(node).copies += 1;
+                return self.update(shard, |placement| placement.copies.push(node));
+            }
+        }
+        self.retire_spare_copy(shard, &going, staying, census);
+    }
+
+    /// Begins or ends one retirement. `staying` counts the copies that are neither going nor retiring.
+    fn retire_spare_copy(
+        &mut self,
+        shard: ShardId,
+        going: &Copies,
+        staying: usize,
+        census: &mut Census,
+    ) {
+        let (placement, full) = (self.placement(shard), self.view.settings.full_copies());
+        let Some(state) = &self.heard[shard.index()].state else { return };
+        if placement.copies.len() <= full && placement.retiring.is_none()
+            || placement.phase != Phase::Serving
+        {
+            return;
+        }
+        if let Some(retiring) = placement.retiring {
+            let since = self.plans.retiring_since.get(&shard).copied().unwrap_or_default();
+            if state.retired == Some(retiring) && self.heard[shard.index()].revision >= since {
+                reached("coordinator: retires a copy");
+                self.update(shard, |placement| {
+                    placement.copies.retain(|node| *node != retiring);
+                    placement.retiring = None;
+                });
+            }
+        } else if self.plans.move_of(shard).is_none() {
+            let is_spare = |node: &NodeId| {
+                *node != placement.owner
+                    && state.holders.iter().filter(|held| *held != node).count() >= full
+            };
+            let urgency = |node: &NodeId| {
+                let tally = census.get(*node);
+                (going.contains(node), tally.copies)
+            };
+            // A copy that is staying is not let go while one that is going must be replaced.
+            let spare = placement.copies.iter().copied().filter(is_spare).max_by_key(urgency);
+            if let Some(node) = spare.filter(|node| going.contains(node) || staying > full) {
+                census.of(node).copies -= 1;
+                self.plans.retiring_since.insert(shard, self.next_revision());
+                self.update(shard, |placement| placement.retiring = Some(node));
+            }
+        }
+    }
+}

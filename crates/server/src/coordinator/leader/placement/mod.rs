@@ -1,0 +1,218 @@
+//! Which node owns each shard, and which keep its log.
+//!
+//! Each review looks at how things stand and takes the next small step, so a new leader needs no
+//! memory of what the last one intended.
+//!
+//! This file admits workers, and finds an owner for each shard that is out of service. Shards that
+//! serve are sent to other nodes by `moves`, and to other workers of their node by `balance`.
+//! `copies` places their logs, away from the disks that `ailing` has condemned.
+
+mod ailing;
+mod balance;
+mod census;
+mod copies;
+mod moves;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidemark_dpr::probe::{planted, reached};
+use tidemark_dpr::{NodeId, ShardId, Time};
+use tidemark_wire::{
+    Change, Copies, Join, Phase, Placement, Revision, ShardState, Stage, WorkerId,
+};
+
+pub(super) use self::ailing::Ailments;
+pub(super) use self::balance::Balance;
+use self::census::Census;
+use super::Leader;
+
+/// How long a load may take before another copy is tried. It doubles with each attempt.
+const LOAD_PATIENCE: Duration = Duration::from_secs(4);
+const MAX_LOAD_DOUBLINGS: u32 = 6;
+/// Among a thousand workers, it takes seconds just to tell everyone what to load.
+const LOAD_PATIENCE_GATHERINGS: u32 = 1000;
+/// How long to wait when every copy has been tried and none could be loaded.
+const ROUND_PAUSE: Duration = Duration::from_secs(1);
+
+/// The search for a node that can load a shard.
+#[derive(Default)]
+struct Attempt {
+    since: Time,
+    count: u32,
+    /// The nodes that have been given up on in this round.
+    tried: Copies,
+    /// Who held the committed position when the shard was last in service.
+    holders: Vec<NodeId>,
+}
+
+impl Attempt {
+    /// The node that is likeliest to load the shard, and then to keep it.
+    fn best_of(&self, nodes: impl Iterator<Item = NodeId>, census: &Census) -> Option<NodeId> {
+        nodes.min_by_key(|node| {
+            let tally = census.get(*node);
+            (self.tried.contains(node), tally.is_going, !self.holders.contains(node), tally.owned)
+        })
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Plans {
+    attempts: BTreeMap<ShardId, Attempt>,
+    moves: BTreeMap<ShardId, NodeId>,
+    leaving_since: BTreeMap<ShardId, Time>,
+    /// The revision that began each retirement. An owner's word from before it is about another.
+    retiring_since: BTreeMap<ShardId, Revision>,
+}
+
+impl Plans {
+    pub fn move_of(&self, shard: ShardId) -> Option<NodeId> {
+        self.moves.get(&shard).copied()
+    }
+}
+
+impl Leader {
+    pub(super) fn review_placement(&mut self, now: Time) {
+        self.admit(now);
+        self.review_ailments(now);
+        let mut census = self.census(now);
+        self.plan_moves(&mut census);
+        for shard in ShardId::all(self.view.settings.shards) {
+            if self.allowance.is_spent() {
+                return;
+            }
+            match self.placement(shard).phase {
+                Phase::Loading(_) => self.review_loading(now, shard, &mut census),
+                Phase::Serving | Phase::Leaving { .. } => self.review_move(now, shard, &mut census),
+            }
+            self.review_copies(now, shard, &mut census);
+        }
+    }
+
+    /// Takes a shard out of service, if it is in, and gives it to `owner` under a new tenure.
+    pub(super) fn assign(&mut self, now: Time, shard: ShardId, owner: NodeId) {
+        self.finder.set_in_service(shard, false);
+        let state = self.heard[shard.index()].state.take();
+        let attempt = self.plans.attempts.entry(shard).or_default();
+        attempt.since = now;
+        if let Some(state) = state.filter(|state| !state.holders.is_empty()) {
+            attempt.holders = state.holders;
+        }
+        self.plans.moves.remove(&shard);
+        self.plans.leaving_since.remove(&shard);
+        let phase = Phase::Loading(self.finder.positions()[shard.index()]);
+        self.update(shard, |placement| {
+            (placement.owner, placement.tenure, placement.phase) =
+                (owner, placement.tenure.next(), phase);
+            placement.retiring.take_if(|retiring| *retiring == owner);
+            placement.heir = None;
+        });
+    }
+
+    /// The processes that have joined and are not the ones on record.
+    pub(super) fn unadmitted(&self) -> impl Iterator<Item = &Join> {
+        let connected = self.roster.workers.values().filter(|presence| presence.link.is_some());
+        let joins = connected
+            .filter(|presence| presence.has_answered)
+            .filter_map(|presence| presence.join.as_ref());
+        joins.filter(|join| self.view.layout.member(join.worker) != Some(join.member))
+    }
+
+    /// Records new processes. One that replaces the owner of a shard in service waits for the
+    /// rollback, however fast it came back, for that shard's memory is gone.
+    fn admit(&mut self, now: Time) {
+        for join in self.unadmitted().cloned().collect::<Vec<_>>() {
+            if self.allowance.is_spent() {
+                return;
+            }
+            let layout = &self.view.layout;
+            let mut node = layout.nodes.get(&join.worker.node).cloned().unwrap_or_default();
+            let is_resized = node.workers.len() != usize::from(join.node_workers);
+            let is_affected = |shard: &ShardId| {
+                self.placement(*shard).owner == join.worker.node
+                    && (is_resized || layout.owner(*shard) == join.worker)
+            };
+            let affected: Vec<_> = ShardId::all(layout.shards.len()).filter(is_affected).collect();
+            if affected
+                .iter()
+                .any(|&shard| !matches!(self.placement(shard).phase, Phase::Loading(_)))
+                && !planted("rejoin with no rollback")
+            {
+                continue;
+            }
+            if is_resized {
+                node.workers = vec![None; join.node_workers.into()];
+            }
+            node.workers[usize::from(join.worker.index)] = Some(join.member);
+            self.decide(Change::Node(join.worker.node, node));
+            let admitted = self.next_revision();
+            self.roster.workers.entry(join.worker).or_default().admitted = admitted;
+            affected.into_iter().for_each(|shard| self.assign(now, shard, join.worker.node));
+        }
+    }
+
+    /// Puts a loaded shard in service, or tries another copy.
+    fn review_loading(&mut self, now: Time, shard: ShardId, census: &mut Census) {
+        let (layout, roster) = (&self.view.layout, &self.roster);
+        let (placement, worker) = (&layout.shards[shard.index()], layout.owner(shard));
+        let stage = self.heard[shard.index()].state.as_ref().map(|state| &state.stage);
+        let is_up = roster.is_up(now, layout, worker);
+        let has_sat_out = roster.has_sat_out(now, worker, 1);
+        if stage == Some(&Stage::Loaded) && is_up && has_sat_out {
+            self.plans.attempts.remove(&shard);
+            self.finder.set_in_service(shard, true);
+            return self.update(shard, |placement| placement.phase = Phase::Serving);
+        }
+        let patience = LOAD_PATIENCE.max(self.gathering_time() * LOAD_PATIENCE_GATHERINGS);
+        let attempt = self
+            .plans
+            .attempts
+            .entry(shard)
+            .or_insert(Attempt { since: now, ..Attempt::default() });
+        let is_stopping =
+            roster.admitted(layout, worker).is_some_and(|presence| presence.is_stopping);
+        let is_slow = now - attempt.since > patience * (1 << attempt.count.min(MAX_LOAD_DOUBLINGS));
+        let is_hopeless =
+            matches!(stage, Some(Stage::Unloadable(_))) || roster.is_lost(now, worker);
+        if !(is_hopeless || is_stopping || is_slow || !has_sat_out) {
+            return;
+        }
+        let is_candidate = |node: &NodeId| {
+            let other = layout.worker_on(*node, shard);
+            *node != placement.owner
+                && roster.is_up(now, layout, other)
+                && roster.has_sat_out(now, other, 1)
+        };
+        let candidates = placement.copies.iter().copied().filter(is_candidate);
+        let Some(next) = attempt.best_of(candidates, census) else { return };
+        if attempt.tried.contains(&next) {
+            if now - attempt.since < ROUND_PAUSE {
+                return;
+            }
+            attempt.tried.clear();
+        }
+        reached("coordinator: tries a shard on another copy");
+        attempt.tried.push(placement.owner);
+        attempt.count += u32::from(is_slow);
+        census.transfer(placement.owner, next);
+        self.assign(now, shard, next);
+    }
+
+    /// The owner's last word, unless it was given before the owner knew of the process that now
+    /// keeps the copy on `node`. That process may have another disk.
+    pub(super) fn vouched_state(&self, shard: ShardId, node: NodeId) -> Option<&ShardState> {
+        let (layout, heard) = (&self.view.layout, &self.heard[shard.index()]);
+        let keeper = self.roster.admitted(layout, layout.worker_on(node, shard))?;
+        heard.state.as_ref().filter(|_| heard.revision >= keeper.admitted)
+    }
+
+    pub(super) fn placement(&self, shard: ShardId) -> &Placement {
+        &self.view.layout.shards[shard.index()]
+    }
+
+    pub(super) fn update(&mut self, shard: ShardId, change: impl FnOnce(&mut Placement)) {
+        let mut placement = self.placement(shard).clone();
+        change(&mut placement);
+        self.decide(Change::Shard(shard, placement));
+    }
+}
