@@ -10,8 +10,10 @@ use crate::load::PLAYERS_PER_REPORT;
 use crate::model::{Answer, Model, Replies, show};
 use crate::operation::text;
 use crate::progress::Counter;
+use crate::random::Stripe;
 use crate::report::Tally;
 use crate::target::Link;
+use crate::world::World;
 
 #[derive(Clone, Copy, Debug)]
 pub enum Question {
@@ -51,6 +53,17 @@ pub fn audit(
         }
         Ok(())
     });
+    ask_everything(&mut bulk, world, stripe, progress)?;
+    bulk.finish()?;
+    Ok(Tally { ledger: model.ledger, ..tally })
+}
+
+fn ask_everything(
+    bulk: &mut Bulk<impl Link<Run<Question>>, Question, impl FnMut(Question, &[u8]) -> Result<()>>,
+    world: &World,
+    stripe: Stripe,
+    progress: &Counter,
+) -> Result<()> {
     let shape = &world.workload.world;
     bulk.expect_replies_of(shape.state_bytes[1].max(16 * shape.items as usize));
     for (done, player) in stripe.iter(world.players.total).enumerate() {
@@ -78,6 +91,5 @@ pub fn audit(
         let args = [b"ZRANGE", key.bytes(), b"0", b"-1", b"WITHSCORES"];
         bulk.push(key.shard, Question::Members { queue }, &args)?;
     }
-    bulk.finish()?;
-    Ok(Tally { ledger: model.ledger, ..tally })
+    Ok(())
 }

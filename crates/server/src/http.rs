@@ -18,6 +18,8 @@ use tokio_rustls::rustls::ClientConfig;
 use tokio_rustls::rustls::pki_types::ServerName;
 
 const MAX_RESPONSE_BYTES: usize = 1 << 30;
+/// How much of a refusal is repeated in the error.
+const MAX_QUOTED_BYTES: usize = 300;
 
 /// A runtime that works only while its caller blocks on it.
 pub(crate) fn runtime() -> io::Result<Runtime> {
@@ -51,7 +53,7 @@ impl Endpoint {
         let body = body.map_err(io::Error::other)?.to_bytes();
         self.idle = Some(sender);
         if status != StatusCode::OK {
-            let text = String::from_utf8_lossy(&body[..body.len().min(300)]);
+            let text = String::from_utf8_lossy(&body[..body.len().min(MAX_QUOTED_BYTES)]);
             return Err(io::Error::other(format!("{status}: {}", text.trim())));
         }
         Ok(body)

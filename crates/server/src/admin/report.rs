@@ -11,7 +11,7 @@ use tidemark_wire::{ClusterStatus, ShardStatus, WorkerId};
 
 use super::{ASK_TIMEOUT, Admin};
 use crate::http::{self, Endpoint};
-use crate::node::{Cluster, Machine, NodeError, Process, Role, Roster, State, local};
+use crate::node::{Cluster, Machine, NodeError, Process, ProcessList, Role, State, local};
 
 pub struct Report {
     /// Those that exist now.
@@ -26,7 +26,7 @@ pub struct Report {
 impl Report {
     /// Of the cluster that `up` runs in `dir`.
     pub fn of_dir(dir: &Path) -> Result<Report, NodeError> {
-        let listed = || Roster::read(dir, local::ROSTER_NAME);
+        let listed = || ProcessList::read(dir, local::PROCESS_LIST_NAME);
         if listed().iter().all(|process| process.state == State::Gone) {
             local::open(dir)?;
             let stopped = "the cluster is not running; start it with `tidemark up`";

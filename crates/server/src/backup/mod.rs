@@ -11,6 +11,7 @@
 mod files;
 mod restore;
 mod take;
+mod target;
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -48,6 +49,10 @@ pub enum BackupError {
 impl BackupError {
     fn file(path: &Path) -> impl FnOnce(io::Error) -> BackupError {
         move |error| BackupError::File { path: path.into(), error }
+    }
+
+    fn partial(why: impl ToString) -> BackupError {
+        BackupError::Partial(why.to_string())
     }
 
     fn damaged(path: &Path, why: impl ToString) -> BackupError {

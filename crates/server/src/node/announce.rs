@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use tidemark_dpr::NodeId;
 
-use super::{Cluster, Role, Roster};
+use super::{Cluster, ProcessList, Role};
 use crate::admin::{Admin, Report};
 
 const FIRST_POLL: Duration = Duration::from_millis(10);
@@ -25,12 +25,12 @@ const SETTLE_PATIENCE: Duration = Duration::from_secs(3);
 pub fn when_ready(
     cluster: Arc<Cluster>,
     nodes: Vec<NodeId>,
-    roster: Roster,
+    list: ProcessList,
 ) -> io::Result<Arc<AtomicBool>> {
     let is_ready = Arc::new(AtomicBool::new(false));
     let flag = is_ready.clone();
     thread::Builder::new().name("announce".into()).spawn(move || {
-        wait(&cluster, &nodes, &roster);
+        wait(&cluster, &nodes, &list);
         flag.store(true, Ordering::Relaxed);
         let front = cluster.listeners(nodes[0], Role::Gateway).pop().expect("a gateway listens");
         say(&format!(
@@ -45,12 +45,12 @@ pub fn when_ready(
     Ok(is_ready)
 }
 
-fn wait(cluster: &Cluster, nodes: &[NodeId], roster: &Roster) {
+fn wait(cluster: &Cluster, nodes: &[NodeId], list: &ProcessList) {
     let (admin, start) = (Admin::new(cluster), Instant::now());
     let (mut serving_since, mut explained_at, mut explained) = (None, start, Vec::new());
     loop {
         let status = if cluster.is_local { admin.status() } else { admin.health(nodes[0]) };
-        let mut report = Report::new(roster.processes(), status.map_err(|error| error.to_string()));
+        let mut report = Report::new(list.processes(), status.map_err(|error| error.to_string()));
         serving_since =
             report.every_shard_serves().then(|| serving_since.unwrap_or(Instant::now()));
         if serving_since.is_some_and(|at| report.is_healthy() || at.elapsed() > SETTLE_PATIENCE) {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize, Serializer};
-use tidemark_dpr::NodeId;
+use tidemark_dpr::{Cut, NodeId};
 use tidemark_wire::Settings;
 use tidemark_wire::net::TlsFiles;
 
@@ -15,8 +15,6 @@ use crate::coordinator::etcd;
 
 pub const DEFAULT_PORT: u16 = 6379;
 pub const DEFAULT_SHARDS: usize = 128;
-/// One for each of Redis Cluster's slots.
-const MAX_SHARDS: usize = 16384;
 /// A node's ports lie from its own to 999 above, and workers start at this one.
 pub const FIRST_WORKER_PORT_OFFSET: u16 = 10;
 const MAX_NODE_WORKERS: u16 = 1000 - FIRST_WORKER_PORT_OFFSET;
@@ -223,8 +221,8 @@ impl Config {
             "the cluster's name may have only letters, digits, `-`, `_` and `.`",
         )?;
         require(
-            (1..=MAX_SHARDS).contains(&self.shards),
-            format!("shards must be from 1 to {MAX_SHARDS}, not {}", self.shards),
+            (1..=Cut::MAX_SHARDS).contains(&self.shards),
+            format!("shards must be from 1 to {}, not {}", Cut::MAX_SHARDS, self.shards),
         )?;
         require(matches!(self.copies(), 1 | 2), "copies must be 1 or 2")?;
         for url in &self.etcd {

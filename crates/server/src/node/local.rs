@@ -18,12 +18,12 @@ use tidemark_dpr::NodeId;
 use tidemark_wire::even_share;
 
 use super::config::{DEFAULT_SHARDS, require};
-use super::{Cluster, Config, Knobs, NodeConfig, NodeError, Relay, Roster, TlsPaths};
+use super::{Cluster, Config, Knobs, NodeConfig, NodeError, ProcessList, Relay, TlsPaths};
 use super::{preflight, supervisor};
 use crate::coordinator::embedded::EmbeddedStore;
 
 pub const DEFAULT_DIR: &str = "tidemark-data";
-pub(crate) const ROSTER_NAME: &str = "up";
+pub(crate) const PROCESS_LIST_NAME: &str = "up";
 const CONFIG_FILE: &str = "cluster.toml";
 const SECRET_FILE: &str = "coordinator/peer-secret";
 /// Node 0 is at 127.0.0.10, and the last possible at 127.0.0.254.
@@ -51,7 +51,7 @@ pub fn up(options: &UpOptions) -> Result<(), NodeError> {
     let dir = &std::path::absolute(&options.dir).map_err(NodeError::file("use", &options.dir))?;
     // Bad flags should leave no directory behind, but only the lock makes the plan final.
     plan(options, remembered(dir)?)?;
-    let roster = Roster::claim(dir, ROSTER_NAME)?;
+    let list = ProcessList::claim(dir, PROCESS_LIST_NAME)?;
     let config = plan(options, remembered(dir)?)?;
     let was_guarded = remembered(dir)?.is_some_and(|old| old.password_file.is_some());
     if was_guarded && config.password_file.is_none() {
@@ -77,7 +77,7 @@ pub fn up(options: &UpOptions) -> Result<(), NodeError> {
     save(&dir.join(CONFIG_FILE), &format!("# Rewritten by each `tidemark up`.\n{text}"), 0o644)?;
     let seeds: String = cluster.seeds(NodeId(0)).iter().map(|seed| format!("{seed}\n")).collect();
     save(&dir.join("seeds"), &seeds, 0o644)?;
-    let outcome = supervisor::supervise(cluster, &nodes, roster, Relay::to_dir(&dir.join("logs"))?);
+    let outcome = supervisor::supervise(cluster, &nodes, list, Relay::to_dir(&dir.join("logs"))?);
     if is_first_run && matches!(outcome, Err(NodeError::Refused(_))) {
         // The store knows better, so these flags must not bind the next run.
         let _ = fs::remove_file(dir.join(CONFIG_FILE));
@@ -103,16 +103,8 @@ fn remembered(dir: &Path) -> Result<Option<Config>, NodeError> {
 }
 
 fn plan(options: &UpOptions, old: Option<Config>) -> Result<Config, NodeError> {
-    let fixed = |flag: &str, asked: Option<usize>, read: fn(&Config) -> usize| match (
-        asked,
-        old.as_ref().map(read),
-    ) {
-        (Some(asked), Some(was)) if asked != was => Err(NodeError::Invalid(format!(
-            "{} was made with --{flag} {was}, and cannot run with --{flag} {asked}; \
-                 leave the flag out, or choose another --dir",
-            options.dir.display()
-        ))),
-        (asked, was) => Ok(asked.or(was)),
+    let fixed = |flag, asked, read: fn(&Config) -> usize| {
+        unchanged(&options.dir, flag, asked, old.as_ref().map(read))
     };
     let shards = fixed("shards", options.shards, |old| old.shards)?.unwrap_or(DEFAULT_SHARDS);
     let copies = fixed("copies", options.copies, Config::copies)?.unwrap_or(1);
@@ -154,6 +146,23 @@ fn plan(options: &UpOptions, old: Option<Config>) -> Result<Config, NodeError> {
     (config.dir, config.peer_secret_file) = (".".into(), Some(SECRET_FILE.into()));
     config.validate()?;
     Ok(config)
+}
+
+/// A setting that is fixed when a cluster is made: as it `was` then, or else as `asked` now.
+fn unchanged(
+    dir: &Path,
+    flag: &str,
+    asked: Option<usize>,
+    was: Option<usize>,
+) -> Result<Option<usize>, NodeError> {
+    match (asked, was) {
+        (Some(asked), Some(was)) if asked != was => Err(NodeError::Invalid(format!(
+            "{} was made with --{flag} {was}, and cannot run with --{flag} {asked}; \
+             leave the flag out, or choose another --dir",
+            dir.display()
+        ))),
+        _ => Ok(asked.or(was)),
+    }
 }
 
 /// The coordinator would refuse too, but only after leaving an empty store where the real one goes.

@@ -11,8 +11,8 @@ mod cluster;
 mod config;
 pub mod local;
 mod monitor;
+mod processes;
 mod relay;
-mod roster;
 mod supervisor;
 
 use std::net::{SocketAddr, TcpListener};
@@ -23,7 +23,7 @@ use std::{fmt, io};
 pub use child::{serve, spawn_coordinator};
 pub use cluster::{Cluster, Machine};
 pub use config::{Config, DEFAULT_PORT, Knobs, NodeConfig, TlsPaths};
-pub use roster::{Process, Roster, State};
+pub use processes::{Process, ProcessList, State};
 use serde::{Deserialize, Serialize};
 use tidemark_dpr::NodeId;
 use tidemark_wire::net::Tls;
@@ -97,9 +97,9 @@ impl fmt::Display for Role {
 
 /// Runs one node's processes until SIGINT or SIGTERM. They all log to standard error.
 pub fn run(cluster: Cluster, node: NodeId) -> Result<(), NodeError> {
-    let roster = Roster::claim(&cluster.machine(node)?.dir, &format!("node-{node}"))?;
+    let list = ProcessList::claim(&cluster.machine(node)?.dir, &format!("node-{node}"))?;
     preflight(&cluster, &[node])?;
-    supervisor::supervise(cluster, &[node], roster, Relay::to_stderr())
+    supervisor::supervise(cluster, &[node], list, Relay::to_stderr())
 }
 
 /// Finds what would stop a process from starting, while there is still one place to say it.

@@ -18,13 +18,16 @@ use signal_hook::consts::{SIGCHLD, SIGINT, SIGKILL, SIGTERM};
 use signal_hook::iterator::Signals;
 use tidemark_dpr::{Incarnation, NodeId};
 
-use super::{Cluster, NodeError, Process, Relay, Role, Roster, State, announce, child, monitor};
+use super::{
+    Cluster, NodeError, Process, ProcessList, Relay, Role, State, announce, child, monitor,
+};
 
 const MAX_QUEUED_SIGNALS: usize = 16;
 /// A worker may die again before the coordinator has heard of its predecessor.
 const MAX_REMEMBERED_DEAD: usize = 16;
 
-/// A process that fails by itself twice running waits this long, and twice as long each time after.
+const MAX_EXIT_REASON_CHARS: usize = 500;
+/// A process that fails by itself twice in a row waits this long, and then ever twice as long.
 const FIRST_BACKOFF: Duration = Duration::from_millis(100);
 const MAX_BACKOFF: Duration = Duration::from_secs(3);
 /// One that ran for this long starts with a clean record.
@@ -53,7 +56,7 @@ struct Post {
     running: Option<Running>,
     /// `None` once it is being stopped for good.
     start_at: Option<Instant>,
-    /// How many times running it has ended by itself.
+    /// How many times in a row it has ended by itself.
     failures: u32,
     dead: VecDeque<Incarnation>,
 }
@@ -62,7 +65,7 @@ struct Supervisor {
     cluster: Arc<Cluster>,
     me: Process,
     posts: Vec<Post>,
-    roster: Roster,
+    list: ProcessList,
     relay: Relay,
     signals: Receiver<i32>,
     is_told_to_stop: bool,
@@ -72,7 +75,7 @@ struct Supervisor {
 pub fn supervise(
     cluster: Cluster,
     nodes: &[NodeId],
-    roster: Roster,
+    list: ProcessList,
     relay: Relay,
 ) -> Result<(), NodeError> {
     let (cluster, signals) = (Arc::new(cluster), listen_for_signals()?);
@@ -83,10 +86,10 @@ pub fn supervise(
     for (&node, machine) in nodes.iter().map(|node| (node, &cluster.machines[node])) {
         posts.extend(machine.roles().map(|role| Post::new(node, role, machine.address(role))));
     }
-    monitor::start(&cluster, nodes, &roster)?;
-    let is_ready = announce::when_ready(cluster.clone(), nodes.into(), roster.clone())?;
+    monitor::start(&cluster, nodes, &list)?;
+    let is_ready = announce::when_ready(cluster.clone(), nodes.into(), list.clone())?;
     let mut supervisor =
-        Supervisor { cluster, me, posts, roster, relay, signals, is_told_to_stop: false };
+        Supervisor { cluster, me, posts, list, relay, signals, is_told_to_stop: false };
     let outcome = supervisor.run(&is_ready);
     supervisor.stop(outcome.is_ok());
     outcome
@@ -125,7 +128,7 @@ impl Supervisor {
             }
         }
         let children = self.posts.iter().map(|post| post.process.clone());
-        self.roster.publish([self.me.clone()].into_iter().chain(children).collect());
+        self.list.publish([self.me.clone()].into_iter().chain(children).collect());
     }
 
     fn sleep(&mut self, until: Instant) {
@@ -243,7 +246,7 @@ impl Post {
         tracing::warn!("{} is gone, and starts again {when}: {why}", self.process.name());
         self.start_at = Some(Instant::now() + backoff);
         self.process.restarts += 1;
-        self.process.last_exit = Some(why.chars().take(500).collect());
+        self.process.last_exit = Some(why.chars().take(MAX_EXIT_REASON_CHARS).collect());
     }
 }
 

@@ -24,7 +24,7 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rustix::process::Signal;
 use signal_hook::consts::{SIGINT, SIGTERM};
-use tidemark_dpr::Time;
+use tidemark_dpr::{MAX_SLOTS, Time};
 use tidemark_wire::net::Security;
 
 use self::cluster::Cluster;
@@ -32,9 +32,6 @@ use self::faults::{FaultKind, Injector};
 use self::load::{Load, Mix, Target};
 use crate::checker::{Report, check};
 use crate::history::{Fault, History};
-
-/// A native client has at most this many requests on the wire for each shard.
-const SLOTS_PER_SHARD: usize = 1024;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -162,7 +159,7 @@ fn mix(args: &Args) -> Mix {
     args.flood.map_or(mix, |requests| Mix {
         // A margin, for the sessions that are between requests at any instant.
         native_sessions: requests + requests / 4,
-        native_clients: (2 * requests).div_ceil(SLOTS_PER_SHARD * args.shape.shards).max(2),
+        native_clients: (2 * requests).div_ceil(MAX_SLOTS * args.shape.shards).max(2),
         is_flood: true,
         ..mix
     })

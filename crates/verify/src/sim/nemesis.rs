@@ -7,7 +7,7 @@ use tidemark_dpr::probe::{reached, times_reached};
 use tidemark_dpr::{NodeId, Time};
 use tidemark_log::DiskImage;
 
-use super::env::{COORDINATOR_PORT, MAX_NODES, OPERATOR_HOST, PLAYER_HOSTS, STORE_HOST};
+use super::env::{COORDINATOR_PORT, Env, MAX_NODES, OPERATOR_HOST, PLAYER_HOSTS, STORE_HOST};
 use super::network::{Host, Pid};
 use super::shape::Weather;
 use super::world::{Role, World};
@@ -213,34 +213,14 @@ impl Nemesis {
         let env = &mut world.env;
         let (span, machine) = (until - env.now, &mut env.machines[host]);
         match fault {
-            Fault::CrashWorker => crash(world, |role| matches!(role, Role::Worker(_)), span)?,
+            Fault::CrashWorker => crash(world, is_worker, span)?,
             Fault::CrashCoordinator => crash(world, |role| role == Role::Coordinator, span)?,
             Fault::CrashGateway => crash(world, |role| role == Role::Gateway, span)?,
-            Fault::StopWorker => {
-                let pid = victim(world, |role| matches!(role, Role::Worker(_)))?;
-                world.stop(pid);
-            }
-            Fault::StopAllWorkers => {
-                let workers = world.processes().filter(|it| matches!(it.role, Role::Worker(_)));
-                let pids: Vec<_> = workers.map(|process| process.me.pid).collect();
-                pids.into_iter().for_each(|pid| world.stop(pid));
-            }
-            Fault::Pause => {
-                let pid = victim(world, |_| true)?;
-                world.pause(pid, until);
-            }
-            Fault::PauseNode => {
-                let on_host = world.processes().filter(|process| process.me.host == host);
-                let pids: Vec<_> = on_host.map(|process| process.me.pid).collect();
-                pids.into_iter().for_each(|pid| world.pause(pid, until));
-            }
-            Fault::PowerLoss => {
-                if env.dice.chance(0.15) {
-                    reached("node: comes back with another number of workers");
-                    machine.workers = machine.workers % 2 + 1;
-                }
-                return Some(power_off(world, host..host + 1));
-            }
+            Fault::StopWorker => victim(world, is_worker).map(|pid| world.stop(pid))?,
+            Fault::StopAllWorkers => stop_all_workers(world),
+            Fault::Pause => victim(world, |_| true).map(|pid| world.pause(pid, until))?,
+            Fault::PauseNode => pause_node(world, host, until),
+            Fault::PowerLoss => return Some(lose_power(world, host)),
             Fault::Blackout => return Some(power_off(world, 0..world.env.nodes)),
             Fault::BadDisk => return self.harm_disk(world, host),
             Fault::Meddle => {
@@ -250,7 +230,7 @@ impl Nemesis {
             }
             Fault::Isolate | Fault::Cut => return Some(cut(world, host, fault == Fault::Isolate)),
             Fault::Ambush => {
-                crash(world, |role| matches!(role, Role::Worker(_)), span / 50)?;
+                crash(world, is_worker, span / 50)?;
                 return Some(cut(world, host, true));
             }
             Fault::Delay => {
@@ -259,16 +239,8 @@ impl Nemesis {
             }
             Fault::Sever => (0..4).for_each(|_| env.network.sever(env.now, &mut env.dice)),
             Fault::BlackHole => env.network.black_hole(host, until),
-            Fault::StallLink => {
-                let near = env.dice.any(env.network.dialled(COORDINATOR_PORT))?;
-                let far = near.peer();
-                let ends = env.dice.pick(&[[near, near], [far, far], [near, far]]);
-                ends.into_iter().for_each(|end| env.network.hold(end, until));
-            }
-            Fault::Starve => {
-                let pid = victim(world, |role| matches!(role, Role::Worker(_)))?;
-                world.hold(pid, until);
-            }
+            Fault::StallLink => stall_link(env, until)?,
+            Fault::Starve => victim(world, is_worker).map(|pid| world.hold(pid, until))?,
             Fault::DiskStall => machine.disk_stalled_until = until.max(machine.disk_stalled_until),
             Fault::DiskFull => {
                 let room = env.dice.within(0..20_000) as u64;
@@ -283,18 +255,8 @@ impl Nemesis {
             Fault::StoreStall => env.store.stalled_until = until.max(env.store.stalled_until),
             Fault::StoreFailure => env.store.failing_until = until.max(env.store.failing_until),
             Fault::ClockJump => return jump_clock(world, host),
-            Fault::Drain => {
-                env.draining = None;
-                let mut known = env.status.iter().flat_map(|(_, status)| &status.workers);
-                let node = known.find(|it| it.worker.node == NodeId(host as u16));
-                env.draining = node.map(|it| it.worker.node).filter(|_| env.has_spare_node());
-                return Some(if env.dice.chance(0.5) { Cure::Undrain } else { Cure::Nothing });
-            }
-            Fault::AddNode => {
-                let added = Some(env.nodes).filter(|&added| added < MAX_NODES)?;
-                env.nodes += 1;
-                world.boot(added);
-            }
+            Fault::Drain => return Some(drain(env, host)),
+            Fault::AddNode => add_node(world)?,
         }
         Some(Cure::Nothing)
     }
@@ -352,6 +314,54 @@ impl Nemesis {
         }
         self.harmed.is_none()
     }
+}
+
+fn is_worker(role: Role) -> bool {
+    matches!(role, Role::Worker(_))
+}
+
+fn stop_all_workers(world: &mut World) {
+    let workers = world.processes().filter(|it| is_worker(it.role));
+    let pids: Vec<_> = workers.map(|process| process.me.pid).collect();
+    pids.into_iter().for_each(|pid| world.stop(pid));
+}
+
+fn pause_node(world: &mut World, host: Host, until: Time) {
+    let on_host = world.processes().filter(|process| process.me.host == host);
+    let pids: Vec<_> = on_host.map(|process| process.me.pid).collect();
+    pids.into_iter().for_each(|pid| world.pause(pid, until));
+}
+
+fn lose_power(world: &mut World, host: Host) -> Cure {
+    let (dice, machine) = (&mut world.env.dice, &mut world.env.machines[host]);
+    if dice.chance(0.15) {
+        reached("node: comes back with another number of workers");
+        machine.workers = machine.workers % 2 + 1;
+    }
+    power_off(world, host..host + 1)
+}
+
+fn stall_link(env: &mut Env, until: Time) -> Option<()> {
+    let near = env.dice.any(env.network.dialled(COORDINATOR_PORT))?;
+    let far = near.peer();
+    let ends = env.dice.pick(&[[near, near], [far, far], [near, far]]);
+    ends.into_iter().for_each(|end| env.network.hold(end, until));
+    Some(())
+}
+
+fn drain(env: &mut Env, host: Host) -> Cure {
+    env.draining = None;
+    let mut known = env.status.iter().flat_map(|(_, status)| &status.workers);
+    let node = known.find(|it| it.worker.node == NodeId(host as u16));
+    env.draining = node.map(|it| it.worker.node).filter(|_| env.has_spare_node());
+    if env.dice.chance(0.5) { Cure::Undrain } else { Cure::Nothing }
+}
+
+fn add_node(world: &mut World) -> Option<()> {
+    let added = Some(world.env.nodes).filter(|&added| added < MAX_NODES)?;
+    world.env.nodes += 1;
+    world.boot(added);
+    Some(())
 }
 
 fn victim(world: &mut World, suits: impl Fn(Role) -> bool) -> Option<Pid> {

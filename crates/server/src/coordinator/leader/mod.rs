@@ -21,11 +21,10 @@ mod tests;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidemark_dpr::probe::{planted, reached};
-use tidemark_dpr::{CutFinder, Deps, Incarnation, NodeId, Now, ShardId, Time, Version, WallWatch};
+use tidemark_dpr::probe::reached;
+use tidemark_dpr::{CutFinder, Deps, NodeId, Now, ShardId, Time, Version, WallWatch};
 use tidemark_wire::{
-    Beat, Change, Feed, Join, Link, Links, Message, Node, Phase, Pulse, Readings, Restore,
-    RestoreId, RestoreStep, Revision, ShardReport, ShardState, Step, View, WorkerId,
+    Change, Feed, Link, Links, Message, Phase, Readings, Revision, ShardState, Step, View, WorkerId,
 };
 
 use self::crowd::{Allowance, Greetings, HealthAskers, Stragglers};

@@ -27,7 +27,7 @@ use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 use tokio::task::JoinHandle;
 
-use super::{Cluster, NodeError, Process, Role, Roster, State};
+use super::{Cluster, NodeError, Process, ProcessList, Role, State};
 use crate::admin::{Admin, AdminError, Report};
 
 const MAX_CONNECTIONS: usize = 64;
@@ -43,7 +43,7 @@ const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset
 struct Monitor {
     cluster: Arc<Cluster>,
     node: NodeId,
-    roster: Roster,
+    list: ProcessList,
     last_status: Remembered,
     last_health: Remembered,
 }
@@ -68,15 +68,19 @@ impl Remembered {
 }
 
 /// Serves each node's port, from one thread, for as long as the process lives.
-pub fn start(cluster: &Arc<Cluster>, nodes: &[NodeId], roster: &Roster) -> Result<(), NodeError> {
+pub fn start(
+    cluster: &Arc<Cluster>,
+    nodes: &[NodeId],
+    list: &ProcessList,
+) -> Result<(), NodeError> {
     let runtime = crate::http::runtime()?;
     for &node in nodes {
         let address = cluster.machines[&node].listen(Role::Supervisor);
         let listener = runtime.block_on(TcpListener::bind(address));
         let listener = listener.map_err(|error| NodeError::Listen { address, error })?;
-        let (cluster, roster) = (cluster.clone(), roster.clone());
+        let (cluster, list) = (cluster.clone(), list.clone());
         let (last_status, last_health) = Default::default();
-        let monitor = Monitor { cluster, node, roster, last_status, last_health };
+        let monitor = Monitor { cluster, node, list, last_status, last_health };
         runtime.spawn(accept(listener, Arc::new(monitor)));
     }
     let serve = move || runtime.block_on(std::future::pending::<()>());
@@ -148,7 +152,7 @@ impl Monitor {
     }
 
     fn processes(&self) -> Vec<Process> {
-        let mut processes = self.roster.processes();
+        let mut processes = self.list.processes();
         processes.retain(|process| process.node == Some(self.node));
         processes
     }

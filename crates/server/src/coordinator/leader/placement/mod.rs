@@ -18,9 +18,7 @@ use std::time::Duration;
 
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{NodeId, ShardId, Time};
-use tidemark_wire::{
-    Change, Copies, Join, Phase, Placement, Revision, ShardState, Stage, WorkerId,
-};
+use tidemark_wire::{Change, Copies, Join, Phase, Placement, Revision, ShardState, Stage};
 
 pub(super) use self::ailing::Ailments;
 pub(super) use self::balance::Balance;

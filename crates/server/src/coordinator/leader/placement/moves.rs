@@ -19,8 +19,7 @@ impl Leader {
     pub(super) fn plan_moves(&mut self, census: &mut Census) {
         let layout = &self.view.layout;
         loop {
-            let takers =
-                census.takers().filter(|(_, tally)| tally.incoming < MAX_MOVES_TO_A_ * node);
+            let takers = census.takers().filter(|(_, tally)| tally.incoming < MAX_MOVES_TO_A_NODE);
             let Some((to, emptiest)) = takers.min_by_key(|(_, tally)| tally.owned) else { return };
             if census.takers().any(|(_, tally)| tally.owned < emptiest.owned) {
                 return;

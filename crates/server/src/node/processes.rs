@@ -111,13 +111,13 @@ struct Listing {
 }
 
 #[derive(Clone)]
-pub struct Roster {
+pub struct ProcessList {
     shared: Arc<(Mutex<Listing>, Condvar)>,
 }
 
-impl Roster {
+impl ProcessList {
     /// Takes the lock for this process and every child that it starts.
-    pub(super) fn claim(dir: &Path, name: &str) -> Result<Roster, NodeError> {
+    pub(super) fn claim(dir: &Path, name: &str) -> Result<ProcessList, NodeError> {
         let (run, path) = (dir.join("run"), path_of(dir, name));
         fs::create_dir_all(&run).map_err(NodeError::file("create", &run))?;
         let file = File::options().write(true).create(true).truncate(false).open(&path);
@@ -127,7 +127,7 @@ impl Roster {
             if let TryLockError::Error(error) = error {
                 return Err(NodeError::file("lock", &path)(error));
             }
-            let holder = Roster::read(dir, name).into_iter().find(|p| p.state != State::Gone);
+            let holder = ProcessList::read(dir, name).into_iter().find(|p| p.state != State::Gone);
             let is_supervised = holder.as_ref().is_some_and(|p| p.role == Role::Supervisor);
             if start.elapsed() > if is_supervised { LISTING_PATIENCE } else { ORPHAN_PATIENCE } {
                 let by = holder
@@ -140,10 +140,12 @@ impl Roster {
         }
         fcntl_setfd(&file, FdFlags::empty()).map_err(std::io::Error::from)?;
         let listing = Listing { is_written: true, ..Listing::default() };
-        let roster = Roster { shared: Arc::new((Mutex::new(listing), Condvar::new())) };
-        let writer = roster.clone();
-        thread::Builder::new().name("roster".into()).spawn(move || writer.keep_written(&file))?;
-        Ok(roster)
+        let list = ProcessList { shared: Arc::new((Mutex::new(listing), Condvar::new())) };
+        let writer = list.clone();
+        thread::Builder::new()
+            .name("process-list".into())
+            .spawn(move || writer.keep_written(&file))?;
+        Ok(list)
     }
 
     /// Never waits for the disk.
