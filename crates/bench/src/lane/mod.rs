@@ -34,6 +34,8 @@ use crate::world::Stream;
 
 /// The most actions, logins or final waits begun between two looks at the network.
 const MAX_BURST: usize = 512;
+/// Each look costs a packet for each worker, so among many, a lane that is behind begins more.
+const MAX_ACTIONS_PER_WORKER: usize = 24;
 /// How long after the window a lane that is behind may go on sending what was due inside it.
 const GRACE: Duration = Duration::from_secs(1);
 /// A shorter wait is not worth a sleep.
@@ -159,6 +161,7 @@ impl<'a, 'm, L: Link<Job>> Lane<'a, 'm, L> {
 
     fn offer_load(&mut self, progress: &Counter) -> Result<()> {
         let (end, mut review, mut reported) = (self.meter.window.end, Time(0), 0);
+        let burst = MAX_BURST.max(MAX_ACTIONS_PER_WORKER * self.link.workers());
         let now = loop {
             let now = self.meter.now();
             let is_behind = self.agenda.next_due() != NEVER || !self.refused.is_empty();
@@ -171,7 +174,7 @@ impl<'a, 'm, L: Link<Job>> Lane<'a, 'm, L> {
                 let checked = self.meter.tally.answers_checked;
                 progress.add(checked - std::mem::replace(&mut reported, checked));
             }
-            self.start_actions(now);
+            self.start_actions(now, burst);
             self.log_out(now);
             self.turn(self.next_start(now))?;
         };
@@ -205,8 +208,8 @@ impl<'a, 'm, L: Link<Job>> Lane<'a, 'm, L> {
         }
     }
 
-    fn start_actions(&mut self, now: Time) {
-        for _ in 0..MAX_BURST {
+    fn start_actions(&mut self, now: Time, burst: usize) {
+        for _ in 0..burst {
             let due = self.next_start(now);
             if due > now {
                 return;

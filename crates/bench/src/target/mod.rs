@@ -36,6 +36,8 @@ pub trait Link<T> {
     fn poll_completion(&mut self) -> Option<Completion<T>>;
     /// The tag of the completion that is `ahead` places from the front.
     fn peek_tag(&mut self, ahead: usize) -> Option<&T>;
+    /// How many server processes it writes to.
+    fn workers(&mut self) -> usize;
     /// What is known to be committed. Redis cannot say.
     fn frontier(&mut self) -> Option<(Revision, &Frontier)>;
 }

@@ -87,6 +87,10 @@ impl<T> Link<T> for NativeLink<T> {
         self.reactor.core().peek_tag(ahead)
     }
 
+    fn workers(&mut self) -> usize {
+        self.reactor.core().view().map_or(0, |view| view.layout.members().count())
+    }
+
     #[inline]
     fn frontier(&mut self) -> Option<(Revision, &Frontier)> {
         self.reactor.core().view().map(|view| (view.revision, &view.frontier))

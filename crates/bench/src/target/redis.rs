@@ -220,6 +220,10 @@ impl<T> Link<T> for RedisLink<T> {
         self.done.get(ahead).map(|completion| &completion.tag)
     }
 
+    fn workers(&mut self) -> usize {
+        self.masters.len()
+    }
+
     fn frontier(&mut self) -> Option<(Revision, &Frontier)> {
         None
     }

@@ -224,6 +224,10 @@ impl<T> Link<T> for FakeLink<T> {
         self.done.get(ahead).map(|completion| &completion.tag)
     }
 
+    fn workers(&mut self) -> usize {
+        1
+    }
+
     fn frontier(&mut self) -> Option<(Revision, &Frontier)> {
         Some((self.known.0, &self.known.1))
     }
