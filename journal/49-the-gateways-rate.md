@@ -40,9 +40,21 @@ several commands polls for 300 µs more, and yields its core between polls. A lo
 idle gateway. Naps added nothing to this, and would delay every native client.
 In the trial any command set off the polling.
 
-**The result** rests on one quiet round: 0.49M against Redis's 0.76M, or 64%. The target is still missed. What is left is the
-client's socket, which costs us what it costs Redis, and about 15 µs of server time for the hop and the worker.
+**The result,** in three alternating rounds on a third machine (`SCALE=0.6`, and the runs of `gateway` and `redis-benchmark` in
+`scripts/performance`). The second round was the quiet one.
 
-**What it costs.** A lone client's command now passes through a courier. Its median was 215 to 271 µs with eight threads, against 159 to
-199 µs with seven, which have no courier (`redis-benchmark -c 1`, three pairs, on a Xeon VM heavily loaded by builds). So a gateway
-with fewer than eight threads keeps a link for each. Pipelined and TLS rates have not been measured again.
+| Millions a second | Before | After | Redis Cluster |
+| --- | --- | --- | --- |
+| `SET` | 0.27, 0.42, 0.38 | 0.48, 0.50, 0.45 | 0.58, 0.77, 0.76 |
+| `GET` | 0.38, 0.43, 0.35 | 0.55, 0.52, 0.53 | 0.58, 0.75, 0.66 |
+| `SET`, 16 deep, on any slots | 0.68, 0.92, 0.95 | 0.56, 0.72, 0.66 | |
+| `SET`, 16 deep, on one slot | 5.35, 5.85, 5.88 | 4.49, 5.56, 5.62 | |
+| A lone client's median, µs | 127, 103, 127 | 223, 183, 255 | |
+
+In the quiet round that is 65% of Redis for `SET` and 69% for `GET`, up from 55% and 57%. The target is still missed. What is left is
+the client's socket, which costs us what it costs Redis, and about 15 µs of server time for the hop and the worker.
+
+**What it costs.** A lone client waits about 100 µs longer, and a pipeline across shards is a quarter slower. Both are chains of
+round trips, and each trip now passes through a courier. A gateway with fewer than eight threads has none, so
+`--gateway-threads 7` suits such traffic. Staying awake after replies too, and not only after input, might win some of it back;
+that was not tried on this code. TLS was not measured again.
