@@ -174,7 +174,11 @@ fn a_link_to_the_leader_that_stalls_one_way_is_replaced_before_the_lease_lapses(
         let socket = world.env.network.dialled(COORDINATOR_PORT).nth(*nth).unwrap();
         world.env.network.hold(socket, world.env.now + Duration::from_millis(1900));
         let (_, reached) = probe::observe(None, || play(world, 450));
-        play(world, 1500);
+        play(world, 550);
+        let committed = status(world).shards[0].committed;
+        play(world, 800);
+        assert!(status(world).shards[0].committed > committed, "link {nth}");
+        play(world, 150);
         finish(world).unwrap();
         reached.contains_key("worker: replaces a silent link to the leader")
     };
@@ -203,8 +207,8 @@ fn a_stalled_path_between_a_worker_and_the_leader_stops_no_commit_and_costs_no_r
 
 #[test]
 fn an_event_loop_held_up_for_seconds_is_taken_for_neither_a_death_nor_a_stalled_disk() {
-    for seed in 0..10 {
-        let world = &mut cluster_with(seed, 2, 1, 1, |shape| {
+    for (seed, nodes, copies) in (0..10).flat_map(|seed| [(seed, 2, 1), (seed, 3, 2)]) {
+        let world = &mut cluster_with(seed, nodes, copies, 1, |shape| {
             shape.evict_stalled_after = Some(Duration::from_secs(4));
         });
         // It is held while a version waits for the disk.
