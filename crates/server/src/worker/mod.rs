@@ -9,6 +9,7 @@ mod copies;
 mod detour;
 mod disk;
 mod errands;
+mod folding;
 mod lifeline;
 mod ownership;
 mod rehearsals;
