@@ -96,26 +96,16 @@ impl Guess<'_> {
 
 impl Directory {
     fn load_in_one_pass(&mut self, target: Position, apply: Apply<'_>) -> Option<Footprint> {
-        let whole = self.read_in_one_pass(target, apply)?;
-        self.take_over(&whole).ok()
-    }
-
-    fn read_in_one_pass(&mut self, target: Position, apply: Apply<'_>) -> Option<Route> {
         let (held, is_rejected) = (VecDeque::new(), false);
         let mut guess = Guess { target, apply, snapshot: None, applied: None, held, is_rejected };
         self.refresh_with(&mut |file, record, payload| guess.see(file, record, payload)).ok()?;
         let (whole, rest) = self.index.route(target).ok().zip(guess.rest(&self.index))?;
         self.replay(&rest, guess.apply).ok()?;
-        Some(whole)
+        self.take_over(&whole).ok()
     }
 }
 
 impl Replica {
-    /// Like [`rehearse`](Self::rehearse), with half the reading. It may give up.
-    pub fn read_in_one_pass(&mut self, target: Position, apply: Apply<'_>) -> Option<()> {
-        self.directory.read_in_one_pass(target, apply).map(drop)
-    }
-
     /// Tries to do what [`load`](Self::load) does with half the reading. If it gives up, throw away
     /// all that it applied and call `load`, which will either work or say why not.
     pub fn load_in_one_pass(&mut self, target: Position, apply: Apply<'_>) -> Option<Footprint> {

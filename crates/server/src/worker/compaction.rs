@@ -4,17 +4,14 @@
 //! with the most to gain. That spreads the shards evenly through the cycle, so each log can grow
 //! to twice the average before it is cut, and snapshots cost half of what they otherwise would.
 
-use std::sync::Arc;
-use std::sync::mpsc::{Receiver, TryRecvError};
 use std::time::Duration;
 
 use tidemark_dpr::probe::{planted, reached};
-use tidemark_dpr::{Position, ReceiptsCursor, ShardId, Tenure, Time, Version};
-use tidemark_log::{RunningHash, SnapshotPhase, Volume};
+use tidemark_dpr::{ReceiptsCursor, ShardId, Tenure, Time, Version};
+use tidemark_log::{RunningHash, SnapshotPhase};
 use tidemark_store::SnapshotCursor;
 
 use super::disk::pack;
-use super::folding::{self, Folded};
 use super::shard::Shard;
 use super::{Tuning, Worker};
 
@@ -31,20 +28,11 @@ const REFILL_BYTES_PER_S: u64 = 512 << 20;
 /// The most steps taken between two batches of requests, however far behind the snapshot is.
 const MAX_STEPS: u64 = 8;
 const BLOCKED_RETRY: Duration = Duration::from_millis(1);
-const FOLD_POLL: Duration = Duration::from_millis(5);
 const RECEIPT_BYTES: usize = 48;
 
 #[derive(Default)]
 pub(super) struct Compactor {
     current: Option<Snapshot>,
-    /// If set, snapshots other than refills are folded from the files here.
-    pub fold_from: Option<Arc<dyn Volume>>,
-}
-
-struct Fold {
-    begin: Position,
-    /// Set once `begin` is committed.
-    chunks: Option<Receiver<Folded>>,
 }
 
 struct Snapshot {
@@ -58,7 +46,6 @@ struct Snapshot {
     /// Set once all has been read: the version that was open then.
     read_in: Option<Version>,
     pace: Pace,
-    fold: Option<Fold>,
 }
 
 struct Pace {
@@ -159,7 +146,6 @@ impl Worker {
             return;
         };
         shard.writer.begin_snapshot(now);
-        let is_folded = self.compactor.fold_from.is_some() && !is_refill_wanted;
         self.compactor.current = Some(Snapshot {
             shard: shard.id,
             tenure: shard.tenure,
@@ -168,7 +154,6 @@ impl Worker {
             chunk: Vec::new(),
             hash: RunningHash::default(),
             read_in: None,
-            fold: is_folded.then(|| Fold { begin: shard.writer.tip(), chunks: None }),
             pace: Pace { bytes_per_s, stepped_at: now, step_at: now + BLOCKED_RETRY, logged },
         });
     }
@@ -184,30 +169,6 @@ impl Worker {
         else {
             return;
         };
-        if let Some((fold, (volume, view))) =
-            snapshot.fold.as_mut().zip(self.compactor.fold_from.as_ref().zip(self.view.as_ref()))
-        {
-            if fold.chunks.is_none() && shard.writer.committed().offset >= fold.begin.offset {
-                fold.chunks = Some(folding::start(volume, view.cluster, shard.id, fold.begin));
-            }
-            while shard.writer.snapshot_phase() == SnapshotPhase::WantsChunk {
-                match fold.chunks.as_ref().map(Receiver::try_recv) {
-                    Some(Ok(Folded::Chunk(chunk))) => shard.writer.snapshot_chunk(chunk, now),
-                    Some(Ok(Folded::End)) => shard.writer.end_snapshot(now),
-                    None | Some(Err(TryRecvError::Empty)) => break,
-                    Some(Err(TryRecvError::Disconnected)) => {
-                        tracing::warn!("could not fold the log; the snapshot is taken from memory");
-                        snapshot.fold = None;
-                        break;
-                    }
-                }
-                self.tend_at = now;
-            }
-            snapshot.pace.step_at = now + FOLD_POLL;
-            let phase = shard.writer.snapshot_phase();
-            let goes_on = matches!(phase, SnapshotPhase::WantsChunk | SnapshotPhase::Blocked);
-            return self.compactor.current = goes_on.then_some(snapshot);
-        }
         let steps = snapshot.pace.take_steps(now, logged, tuning.snapshot_step_bytes);
         for _ in 0..steps {
             match (shard.writer.snapshot_phase(), snapshot.read_in) {

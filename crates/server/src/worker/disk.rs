@@ -187,13 +187,13 @@ pub(super) fn run_spooled<'a>(
 }
 
 impl Recovered {
-    pub fn new(seed: u64) -> Box<Recovered> {
+    fn new(seed: u64) -> Box<Recovered> {
         let (store, receipts, footprint) =
             (Store::new(seed), Receipts::default(), Footprint::default());
         Box::new(Recovered { store, receipts, footprint, recent: Recent::default() })
     }
 
-    pub fn apply(&mut self, payload: &[u8]) -> Result<(), String> {
+    fn apply(&mut self, payload: &[u8]) -> Result<(), String> {
         let (effects, entries) = unpack(payload).ok_or("a payload is cut short")?;
         self.store.apply(effects).map_err(|error| error.to_string())?;
         drop(self.store.take_garbage());

@@ -9,7 +9,6 @@ mod copies;
 mod detour;
 mod disk;
 mod errands;
-mod folding;
 mod lifeline;
 mod ownership;
 mod rehearsals;

@@ -61,9 +61,8 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
     let config = WorkerConfig { worker, member, node_workers, dead, coordinators, on_disk, tuning };
 
     let clock = Clock::new();
-    let disks = DiskThreads::start(Disks::new(volume.clone(), &config), hub.waker())?;
+    let disks = DiskThreads::start(Disks::new(volume, &config), hub.waker())?;
     let mut worker = Worker::new(config, clock.now());
-    worker.compactor.fold_from = std::env::var_os("TIDEMARK_FOLD").map(|_| volume as _);
     let (dustbin, garbage) = channel::<Box<dyn Send>>();
     thread::Builder::new().name("free".to_owned()).spawn(|| garbage.into_iter().for_each(drop))?;
     let (mut events, mut pace) = (Vec::new(), Pace::default());

@@ -136,7 +136,7 @@ impl Shared {
 
 /// This thread, and those that it starts, keep their share of the processor but do not push an
 /// event loop off its core when they wake.
-pub(super) fn yield_to_requests() {
+fn yield_to_requests() {
     let priority = libc::sched_param { sched_priority: 0 };
     // SAFETY: `priority` outlives the call. If it fails, scheduling is as it was.
     unsafe { libc::sched_setscheduler(0, libc::SCHED_BATCH, &priority) };
