@@ -69,6 +69,6 @@ reload. It is the next thing to build. We expect the load generator's twelve thr
 
 ## Not built
 
-These trade-offs were argued and never run both ways: `io_uring` against `epoll`; one log for each worker against one for each
+These trade-offs were only argued then, and have since been run both ways (journals 48, 44 and 53): `io_uring` against `epoll`; one log for each worker against one for each
 shard; folding the log against snapshots from memory. The kernel is about 40% of the workers' time at 6M a second, but that
 share shrinks by itself as batches grow, and the busiest worker spends most of its time executing.

@@ -53,3 +53,4 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 48 | [io_uring against epoll, and what a packet costs](48-io-uring-against-epoll.md) |
 | 49 | [The gateway's rate: fewer packets and fewer wake-ups](49-the-gateways-rate.md) |
 | 50 | [Real latencies, lost operations, an atomic restore, and who holds the token key](50-adoption-gaps.md) |
+| 53 | [Snapshots from memory against folding the log](53-folding-the-log.md) |
