@@ -112,7 +112,7 @@ impl Links {
 
     /// Closes a link, and drops whatever has not been sent on it.
     pub fn close(&mut self, link: Link) {
-        if self.is_open(link) && self.slots[link.index()].is_carried {
+        if self.is_carried(link) {
             self.retire(link);
             self.carried.closes.push_back(link);
         } else if self.forget(link) {
@@ -273,6 +273,10 @@ impl Links {
         let link = self.carry();
         self.slots[link.index()].trunk = Some(trunk.index);
         link
+    }
+
+    pub fn is_carried(&self, link: Link) -> bool {
+        self.is_open(link) && self.slots[link.index()].is_carried
     }
 
     /// A number that links share only if they are channels of one accepted trunk.

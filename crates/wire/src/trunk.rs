@@ -3,7 +3,7 @@
 //! A read or a write costs as much as ten requests, so a worker with one connection for each
 //! client thread spends its time in the kernel. On a trunk, a small frame says whose frames follow.
 //! A channel opens when it is first named, and closes only with the whole trunk, so every request
-//! on a trunk that lives is answered.
+//! on a trunk that lives is answered. A worker gives no feed on a channel.
 
 use bytes::Bytes;
 

@@ -300,7 +300,7 @@ impl Worker {
         };
         match message {
             Message::Hello { client, cluster } => self.handle_hello(link, client, cluster),
-            Message::Subscribe => {
+            Message::Subscribe if !self.links.is_carried(link) => {
                 self.subscribers.add(link, visitor.trust, self.view.as_ref(), &mut self.links);
             }
             Message::Readings(readings) => self.subscribers.readings.add(&readings),

@@ -272,3 +272,19 @@ fn all_the_channels_of_a_trunk_share_one_bound_on_unsent_replies() {
     assert_eq!(split(unsent, &mut Channel(0)).map(|it| it.replies).sum::<usize>(), 64);
     assert!(rig.heard().len() > 4 << 20, "another connection was refused for its sake");
 }
+
+#[test]
+fn a_channel_is_given_no_feed_so_one_connection_cannot_have_a_thousand() {
+    let (mut rig, mut trunks, mut asked) =
+        (Rig::serving(usize::MAX), Trunks::default(), Vec::new());
+    let mut frame = Vec::new();
+    Message::Subscribe.encode(&mut frame);
+    Channel(0).carry(&frame, &mut asked);
+    let trunk = rig.worker.links().accept();
+    let mut events =
+        vec![Event::Accepted(trunk, Trust::Client), Event::Received(trunk, asked.into())];
+    trunks.receive(rig.worker.links(), &mut events);
+    rig.worker.handle_events(Now::default(), &events);
+    trunks.send(rig.worker.links());
+    assert!(!rig.worker.links().is_open(trunk));
+}
