@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use tidemark_client::Core;
-use tidemark_dpr::{Incarnation, NodeId, Now, ShardId, Time, WallTime};
+use tidemark_dpr::{ClientId, Incarnation, NodeId, Now, ShardId, Time, WallTime};
 use tidemark_log::MemDisk;
 use tidemark_server::coordinator::{Contents, Coordinator, CoordinatorConfig, CoordinatorStore};
 use tidemark_server::gateway::{ConnectionId, Gateway, GatewayConfig};
@@ -16,7 +16,7 @@ use tidemark_wire::{Action, Event, Link, Links, Member, Settings, TokenKey, Trus
 pub const SHARDS: usize = 2;
 pub const START: Now = Now { time: Time(1_000_000_000), wall: WallTime(1_800_000_000_000) };
 /// A real one is random. Whoever guesses it can pose as that client.
-const CLIENT_ID: u128 = 0x9f31_c2d4_77ab_0e65_48d1_b3fa_260c_e917;
+const CLIENT_ID: ClientId = ClientId(0x9f31_c2d4_77ab_0e65_48d1_b3fa_260c_e917);
 const ENTROPY: [u8; 32] = [7; 32];
 /// Turns without time passing. A pipeline that needs more goes on after the next step of time.
 const MAX_TURNS: usize = 200;

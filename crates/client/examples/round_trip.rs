@@ -12,7 +12,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use tidemark_client::{Call, Core, Mode, Options, Reactor};
-use tidemark_dpr::{Edge, Now, Session, ShardId, Version};
+use tidemark_dpr::{ClientId, Edge, Now, Session, ShardId, Version};
 use tidemark_wire::net::{Hub, Security};
 use tidemark_wire::{
     Change, Event, Feed, Frame, Frames, Link, Links, Message, Outcome, Revision, Step, Trust, View,
@@ -108,7 +108,7 @@ fn answers_in_memory(core: &mut Core<u64>, view: &View) -> Vec<Event> {
 /// A core that has a view, and the link of its feed.
 fn fed_core() -> (Core<u64>, View, Link) {
     let workers: Vec<_> = (0..WORKERS as u8).map(|at| ([10, 0, 0, at], 1).into()).collect();
-    let (view, mut core) = (view_of(&workers), Core::new(1, workers));
+    let (view, mut core) = (view_of(&workers), Core::new(ClientId(1), workers));
     core.tick(Now::default());
     let Some(Event::Received(feed, bytes)) = answers_in_memory(&mut core, &view).pop() else {
         unreachable!("it subscribes at its first tick")

@@ -4,7 +4,7 @@ use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
-use tidemark_dpr::Now;
+use tidemark_dpr::{ClientId, Now};
 use tidemark_wire::net::{Clock, Hub, Security};
 use tidemark_wire::{Event, Trust};
 
@@ -43,7 +43,7 @@ impl<T> Reactor<T> {
             return Err(ConnectError::NoSeeds);
         }
         Ok(Reactor {
-            core: Core::new(rand::random(), options.seeds.clone()),
+            core: Core::new(ClientId(rand::random()), options.seeds.clone()),
             hub: Hub::new(options.source_ip, &options.security, trust)?,
             line: None,
             clock: Clock::new(),

@@ -42,6 +42,10 @@ id!(
     Incarnation(u64)
 );
 id!(
+    /// One native client, drawn at random when it starts. Its receipts are kept under this name.
+    ClientId(u128)
+);
+id!(
     /// A shard's checkpoint number. Numbers above a recovery cut are used again, so a version
     /// means something only beside the [`WorldLine`] of the message or session that holds it.
     Version(u64),
@@ -57,6 +61,18 @@ id!(
     Tenure(u32),
     counts
 );
+
+/// Drawn at random when a cluster is founded, so that another's disks and processes are refused.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct ClusterId(pub u128);
+
+impl fmt::Display for ClusterId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:032x}", self.0)
+    }
+}
 
 impl ShardId {
     pub fn index(self) -> usize {

@@ -21,7 +21,9 @@ mod versions;
 pub use cut::{Cut, Frontier, Recovery};
 pub use deps::Deps;
 pub use finder::{CutFinder, Report};
-pub use ids::{Incarnation, NodeId, Position, ShardId, Tenure, Version, WorldLine};
+pub use ids::{
+    ClientId, ClusterId, Incarnation, NodeId, Position, ShardId, Tenure, Version, WorldLine,
+};
 pub use receipts::{
     Attempt, Caller, Claim, CorruptReceipts, MAX_SLOTS, Receipts, ReceiptsCursor, ReceiptsUndo,
     Stamp, Verdict,

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tidemark_dpr::ClientId;
 use tidemark_dpr::*;
 
 const A: ShardId = ShardId(0);
@@ -234,7 +235,7 @@ fn an_attempt_that_outlives_its_receipt_is_refused() {
     receipts.sweep(WallTime(900_000), Duration::from_secs(60), 10);
     assert_eq!(receipts.len(), 1, "one clock alone expires nothing");
 
-    let newer = Claim { caller: Caller::Slot(9, 0), stamp: Stamp(900), ..old };
+    let newer = Claim { caller: Caller::Slot(ClientId(9), 0), stamp: Stamp(900), ..old };
     receipts.record(&newer, Version(1), b"ok");
     receipts.sweep(WallTime(900_000), Duration::from_secs(60), 10);
     assert_eq!(receipts.len(), 1);
@@ -242,7 +243,7 @@ fn an_attempt_that_outlives_its_receipt_is_refused() {
 }
 
 fn in_slot(slot: u16, serial: u64) -> Claim {
-    Claim { caller: Caller::Slot(5, slot), ..claim(serial, Attempt::Again) }
+    Claim { caller: Caller::Slot(ClientId(5), slot), ..claim(serial, Attempt::Again) }
 }
 
 #[test]

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 use std::{env, thread};
 
-use tidemark_dpr::{NodeId, Position, ShardId, Tenure, Time};
+use tidemark_dpr::{ClusterId, NodeId, Position, ShardId, Tenure, Time};
 use tidemark_log::{DiskFs, Replica, Writer};
 
 const PERIOD: Duration = Duration::from_millis(50);
@@ -54,7 +54,7 @@ fn cpu_seconds() -> Option<f64> {
 
 fn open(dir: &Path, shard: u32) -> Replica {
     let fs = DiskFs::new(dir.join(format!("shard-{shard}")));
-    Replica::new(Box::new(fs), 0, ShardId(shard as u16))
+    Replica::new(Box::new(fs), ClusterId(0), ShardId(shard as u16))
 }
 
 fn in_parallel<T: Send>(count: u32, work: impl Fn(u32) -> T + Sync) -> Vec<T> {

@@ -14,7 +14,7 @@ use std::{fmt, io};
 
 use bytes::{Buf, BufMut};
 use serde::{Deserialize, Serialize};
-use tidemark_dpr::{Position, ShardId, Tenure};
+use tidemark_dpr::{ClusterId, Position, ShardId, Tenure};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::fs::{ReadFile, SECTOR_BYTES};
@@ -56,7 +56,7 @@ fn hash_words(words: [u64; 4]) -> u64 {
 /// Whose files these are.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Identity {
-    pub cluster: u128,
+    pub cluster: ClusterId,
     pub shard: ShardId,
 }
 
@@ -109,7 +109,7 @@ impl FileHeader {
         out.put_slice(MAGIC);
         out.put_u32_le(FORMAT_VERSION);
         out.put_u32_le(identity.shard.0.into());
-        out.put_u128_le(identity.cluster);
+        out.put_u128_le(identity.cluster.0);
         out.put_u64_le(name.number);
         seal(header, 0)
     }
@@ -126,7 +126,10 @@ impl FileHeader {
         };
         let format = fields.get_u32_le();
         let shard = ShardId(fields.get_u32_le() as u16);
-        Ok(Some(Self { format, identity: Identity { shard, cluster: fields.get_u128_le() } }))
+        Ok(Some(Self {
+            format,
+            identity: Identity { shard, cluster: ClusterId(fields.get_u128_le()) },
+        }))
     }
 }
 
@@ -142,7 +145,7 @@ pub(crate) struct Salt(u64);
 
 impl Salt {
     pub fn new(Identity { cluster, shard }: Identity, name: FileName) -> Self {
-        Self(hash_words([cluster as u64, (cluster >> 64) as u64, shard.0.into(), name.number]))
+        Self(hash_words([cluster.0 as u64, (cluster.0 >> 64) as u64, shard.0.into(), name.number]))
     }
 }
 

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 
 use common::{CLUSTER, Rig, SHARD, load, replica};
 use tempfile::TempDir;
-use tidemark_dpr::{NodeId, Position, ShardId};
+use tidemark_dpr::{ClusterId, NodeId, Position, ShardId};
 use tidemark_log::{CopyState, DiskFs, Fs, LoadError, Replica};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -166,7 +166,7 @@ fn files_deleted_under_a_running_copy_are_not_counted() {
 fn another_clusters_or_shards_files_are_neither_read_nor_touched() {
     let (dir, _, [_, _, c]) = Dir::with_abc(ONE_FILE);
     let files = dir.files();
-    for (cluster, shard) in [(CLUSTER + 1, SHARD), (CLUSTER, ShardId(18))] {
+    for (cluster, shard) in [(ClusterId(CLUSTER.0 + 1), SHARD), (CLUSTER, ShardId(18))] {
         let mut stranger = Replica::new(dir.fs(), cluster, shard);
         assert!(matches!(load(&mut stranger, c), Err(LoadError::Foreign { .. })));
         assert!(stranger.discard().is_err());

@@ -5,7 +5,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_dpr::{
-    Incarnation, NodeId, Position, Report, SessionId, ShardId, Tenure, Time, Version, WorldLine,
+    ClientId, ClusterId, Incarnation, NodeId, Position, Report, SessionId, ShardId, Tenure, Time,
+    Version, WorldLine,
 };
 use tidemark_log::{Ack, CopyStatus, Job};
 
@@ -18,8 +19,8 @@ pub enum Message {
     // A client to a worker.
     /// First on every link. `client` is random, and names the client's slots.
     Hello {
-        client: u128,
-        cluster: Option<u128>,
+        client: ClientId,
+        cluster: Option<ClusterId>,
     },
     /// Asks for the feed, and a `Confirmed` several times a second while the feed is live.
     Subscribe,
@@ -156,7 +157,7 @@ pub struct Join {
     /// Whether its node's disk held no shard when it started.
     pub is_blank: bool,
     /// The cluster that it has heard from, and the newest revision that it heard.
-    pub seen: Option<(u128, Revision)>,
+    pub seen: Option<(ClusterId, Revision)>,
 }
 
 /// A request for a lease, which the grant repeats. The lease runs from `sent`.

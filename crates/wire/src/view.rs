@@ -12,7 +12,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tidemark_dpr::{
-    Cut, Frontier, Incarnation, NodeId, Position, Recovery, ShardId, Tenure, WorldLine,
+    ClusterId, Cut, Frontier, Incarnation, NodeId, Position, Recovery, ShardId, Tenure, WorldLine,
 };
 
 use crate::TokenKey;
@@ -183,7 +183,7 @@ pub struct Restore {
 pub struct View {
     pub revision: Revision,
     /// Drawn at random when the cluster was founded.
-    pub cluster: u128,
+    pub cluster: ClusterId,
     /// Only peers are given the one that gateways use.
     pub token_key: TokenKey,
     pub settings: Settings,

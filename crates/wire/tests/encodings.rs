@@ -7,7 +7,8 @@ use proptest::option;
 use proptest::prelude::*;
 use proptest::sample::{Index, select};
 use tidemark_dpr::{
-    Attempt, Edge, Now, Session, SessionId, ShardId, Stamp, Time, Version, WallTime, WorldLine,
+    Attempt, ClientId, ClusterId, Edge, Now, Session, SessionId, ShardId, Stamp, Time, Version,
+    WallTime, WorldLine,
 };
 use tidemark_wire::{
     BadToken, Change, Feed, Frame, FrameError, Frames, Message, Outcome, Release, Reply, Request,
@@ -54,8 +55,10 @@ fn message() -> impl Strategy<Value = Message> {
         Release { worldline, shard, session, number }
     };
     prop_oneof![
-        any::<(u128, Option<u128>)>()
-            .prop_map(|(client, cluster)| Message::Hello { client, cluster }),
+        any::<(u128, Option<u128>)>().prop_map(|(client, cluster)| Message::Hello {
+            client: ClientId(client),
+            cluster: cluster.map(ClusterId)
+        }),
         any::<u64>().prop_map(Message::Confirm),
         any::<String>().prop_map(Message::Refused),
         (any::<u64>(), vec(prop_oneof![0..3u64, any::<u64>()], 0..40)).prop_map(step),

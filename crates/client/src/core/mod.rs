@@ -23,7 +23,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use tidemark_dpr::cache::prefetch_bytes;
-use tidemark_dpr::{Now, Session, SessionId, ShardId, Stamp, Time};
+use tidemark_dpr::{ClientId, Now, Session, SessionId, ShardId, Stamp, Time};
 use tidemark_wire::{
     Event, Frame, Frames, Link, Links, MAX_REQUEST_BYTES, Message, Release, RestoreId, View,
 };
@@ -45,7 +45,7 @@ const LOOKAHEAD: usize = 8;
 /// `T` is the caller's tag, handed back with each result. The core holds one entry for each session
 /// handed in and not yet polled out, so the caller's number of sessions bounds every queue here.
 pub struct Core<T> {
-    client_id: u128,
+    client_id: ClientId,
     sessions_made: u128,
     links: Links,
     subscription: Subscription,
@@ -69,7 +69,7 @@ pub struct Core<T> {
 impl<T> Core<T> {
     /// `client_id` must be random, and never used again: it names this client's receipts.
     /// `seeds` are workers to learn the view from, in order of preference.
-    pub fn new(client_id: u128, seeds: Vec<SocketAddr>) -> Core<T> {
+    pub fn new(client_id: ClientId, seeds: Vec<SocketAddr>) -> Core<T> {
         Core {
             client_id,
             sessions_made: 0,
@@ -116,12 +116,11 @@ impl<T> Core<T> {
     }
 
     pub fn new_session(&mut self) -> Session {
-        // Slots and sessions name receipts in one space, and slots take the ids next to the
-        // client's. A large odd stride keeps well clear of them, and never repeats.
+        // The client's id is random, and a large odd stride from it never repeats.
         const STRIDE: u128 = 0x9e37_79b9_7f4a_7c15_f39c_c060_5ced_c835;
         self.sessions_made += 1;
         let offset = self.sessions_made.wrapping_mul(STRIDE);
-        Session::new(SessionId(self.client_id.wrapping_add(offset)))
+        Session::new(SessionId(self.client_id.0.wrapping_add(offset)))
     }
 
     /// Runs `call` as the session's next operations, once, however often it has to be sent.

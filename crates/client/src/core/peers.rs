@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use slab::Slab;
-use tidemark_dpr::{Incarnation, Time};
+use tidemark_dpr::{ClientId, ClusterId, Incarnation, Time};
 use tidemark_wire::{Link, Links, Member, Message, Release, RestoreId};
 
 const FIRST_RECONNECT: Duration = Duration::from_millis(1);
@@ -33,8 +33,8 @@ struct Peer {
 }
 
 pub struct Peers {
-    client: u128,
-    cluster: Option<u128>,
+    client: ClientId,
+    cluster: Option<ClusterId>,
     pub restore: Option<RestoreId>,
     peers: Slab<Peer>,
     by_member: BTreeMap<(SocketAddr, Incarnation), PeerId>,
@@ -43,7 +43,7 @@ pub struct Peers {
 }
 
 impl Peers {
-    pub fn new(client: u128) -> Peers {
+    pub fn new(client: ClientId) -> Peers {
         Peers {
             client,
             cluster: None,
@@ -56,7 +56,7 @@ impl Peers {
     }
 
     /// From now on, workers of any other cluster will refuse this client.
-    pub fn join(&mut self, cluster: u128) {
+    pub fn join(&mut self, cluster: ClusterId) {
         self.cluster = Some(cluster);
     }
 
@@ -172,7 +172,7 @@ mod tests {
 
     #[test]
     fn a_break_is_noticed_even_after_its_links_index_has_been_reused() {
-        let (mut peers, links) = (Peers::new(1), &mut Links::default());
+        let (mut peers, links) = (Peers::new(ClientId(1)), &mut Links::default());
         let [first, second] = [1, 2].map(|port| {
             let address = SocketAddr::from(([127, 0, 0, 1], port));
             peers.meet(Member { address, incarnation: Incarnation(1) })

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use tidemark_dpr::{Frontier, Incarnation, NodeId};
+use tidemark_dpr::{ClusterId, Frontier, Incarnation, NodeId};
 use tidemark_wire::{Layout, Member, Node, Phase, Placement, Revision, Settings, TokenKey, View};
 
 /// One node for each address, with one worker, and `shards` dealt among them in runs.
@@ -18,7 +18,7 @@ pub fn view_of(workers: &[SocketAddr], shards: usize) -> View {
     };
     View {
         revision: Revision(1),
-        cluster: 7,
+        cluster: ClusterId(7),
         token_key: TokenKey([7; 32]),
         settings: Settings {
             shards,

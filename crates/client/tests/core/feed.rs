@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use tidemark_client::Mode;
-use tidemark_dpr::{Session, SessionId, WorldLine};
+use tidemark_dpr::{ClusterId, Session, SessionId, WorldLine};
 use tidemark_wire::Message;
 
 use crate::script::{Script, worker};
@@ -107,7 +107,7 @@ fn a_session_from_a_newer_world_line_waits_for_the_view_to_catch_up() {
 fn the_view_of_another_cluster_is_never_taken() {
     let mut script = Script::new();
     let (ours, link) = (script.view.clone(), script.feed.unwrap());
-    (script.view.cluster, script.view.revision.0) = (8, 99);
+    (script.view.cluster, script.view.revision.0) = (ClusterId(8), 99);
     script.feed_whole();
     assert_eq!(script.core.view(), Some(&ours));
     assert!(!script.core.links().is_open(link));

@@ -1,7 +1,9 @@
 //! Sending, slots, and being held back.
 
 use tidemark_client::{Failure, Mode};
-use tidemark_dpr::{Attempt, Edge, Position, SessionId, ShardId, Stamp, Version, WorldLine};
+use tidemark_dpr::{
+    Attempt, ClusterId, Edge, Position, SessionId, ShardId, Stamp, Version, WorldLine,
+};
 use tidemark_wire::{Message, Outcome, Phase, Release, TokenClaim};
 
 use crate::script::{Script, ran, worker};
@@ -15,7 +17,7 @@ fn a_request_goes_to_its_shards_worker_after_a_hello_and_carries_one_edge() {
     assert_eq!((sent.to, sent.request.attempt), (worker(2), Attempt::First));
     assert_eq!(sent.request.after, Some(Edge { shard: ShardId(1), version: Version(5) }));
     let hello = script.messages.iter().find(|(link, _)| *link == sent.link);
-    assert!(matches!(hello, Some((_, Message::Hello { cluster: Some(7), .. }))));
+    assert!(matches!(hello, Some((_, Message::Hello { cluster: Some(ClusterId(7)), .. }))));
 
     script.answer(sent, ran(6));
     let done = script.done();

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_client::{Call, Completion, Core, Failure, Mode};
-use tidemark_dpr::{Now, Recovery, Session, ShardId, Time, Version, WallTime, WorldLine};
+use tidemark_dpr::{ClientId, Now, Recovery, Session, ShardId, Time, Version, WallTime, WorldLine};
 use tidemark_wire::{
     Action, Change, Event, Feed, Frame, Frames, Link, Message, Outcome, Placement, Request,
     Revision, Step, View,
@@ -41,7 +41,7 @@ impl Script {
     /// The core has subscribed to its first seed, and heard nothing.
     pub fn unfed(seeds: &[SocketAddr]) -> Script {
         let mut script = Script {
-            core: Core::new(0xc11e47, seeds.to_vec()),
+            core: Core::new(ClientId(0xc11e47), seeds.to_vec()),
             now: Now { time: Time(1_000_000_000), wall: WallTime(1_800_000_000_000) },
             view: view_of(&[0, 1, 2].map(worker), 3),
             feed: None,

@@ -22,18 +22,18 @@ use self::sessions::{Receipt, Saved, Sessions};
 pub use self::slots::MAX_SLOTS;
 use self::slots::{Filled, Slot, Slots};
 use crate::probe::reached;
-use crate::{SessionId, Version, WallTime};
+use crate::{ClientId, SessionId, Version, WallTime};
 
 /// Walking one client's slots counts for this many sessions' receipts.
 const CLIENT_WEIGHT: usize = 64;
 
-type Table<T> = IndexMap<u128, T, BuildHasherDefault<FoldHasher>>;
+type Table<Id, T> = IndexMap<Id, T, BuildHasherDefault<FoldHasher>>;
 type Replies = SmallVec<[u8; 16]>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Caller {
-    /// One slot, below [`MAX_SLOTS`], of the native client with this random id.
-    Slot(u128, u16),
+    /// One slot, below [`MAX_SLOTS`], of a native client.
+    Slot(ClientId, u16),
     Session(SessionId),
 }
 
@@ -118,7 +118,7 @@ impl Walk {
 #[derive(Serialize, Deserialize)]
 enum Entry<S = Slot> {
     Horizon(Stamp),
-    Session(#[serde(with = "fixint::le")] u128, Option<Receipt>),
+    Session(SessionId, Option<Receipt>),
     /// The slots that follow are this client's.
     Client(#[serde(with = "fixint::le")] u128, Stamp),
     Slot(u16, S),
@@ -165,7 +165,7 @@ impl Receipts {
 
     /// Starts to fetch what checking a write in this slot will touch.
     #[inline]
-    pub fn prefetch(&self, client: u128, slot: u16) {
+    pub fn prefetch(&self, client: ClientId, slot: u16) {
         self.slots.prefetch(client, slot);
     }
 
@@ -174,7 +174,7 @@ impl Receipts {
     pub fn check(&mut self, claim: &Claim, open: Version) -> Verdict<'_> {
         let known = match claim.caller {
             Caller::Slot(client, slot) => self.slots.check(client, slot, claim.number),
-            Caller::Session(id) => self.sessions.check(id.0, claim, open),
+            Caller::Session(id) => self.sessions.check(id, claim, open),
         };
         known.unwrap_or(if claim.stamp <= self.horizon { Verdict::Stale } else { Verdict::New })
     }
@@ -186,14 +186,14 @@ impl Receipts {
         self.newest = self.newest.max(claim.stamp);
         match claim.caller {
             Caller::Slot(client, slot) => self.slots.record(client, slot, claim, open, replies),
-            Caller::Session(id) => self.sessions.record(id.0, claim, open, replies),
+            Caller::Session(id) => self.sessions.record(id, claim, open, replies),
         }
     }
 
     /// Drops the receipt for a session's request `number`, whose reply is known to have arrived.
     /// Numbers are reused after a rollback, so the news must be from this world-line.
     pub fn release(&mut self, session: SessionId, number: u64) {
-        self.sessions.release(session.0, number);
+        self.sessions.release(session, number);
     }
 
     /// Looks at the next `count` callers, and drops those older than `keep`. Both this machine's
@@ -266,8 +266,10 @@ impl Receipts {
             match entry {
                 Entry::Horizon(horizon) => self.horizon = self.horizon.max(horizon),
                 Entry::Session(id, receipt) => self.sessions.put(id, receipt),
-                Entry::Client(id, stamp) => client = Some(self.slots.put_client(id, stamp)),
-                Entry::NoClient(id) => drop(self.slots.clients.swap_remove(&id)),
+                Entry::Client(id, stamp) => {
+                    client = Some(self.slots.put_client(ClientId(id), stamp))
+                }
+                Entry::NoClient(id) => drop(self.slots.clients.swap_remove(&ClientId(id))),
                 Entry::Slot(slot, held) => {
                     if !client.is_some_and(|client| self.slots.put_slot(client, slot, held)) {
                         return Err(CorruptReceipts);

@@ -8,8 +8,8 @@ use indexmap::map::Entry as Place;
 use serde::{Deserialize, Serialize};
 
 use super::{Attempt, Claim, Entry, Journal, Replies, Stamp, Table, Verdict};
-use crate::Version;
 use crate::probe::{planted, reached};
+use crate::{SessionId, Version};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) struct Receipt {
@@ -25,17 +25,17 @@ pub(super) struct Receipt {
 }
 
 /// Receipts as they were before one version first changed them.
-pub(super) type Saved = Vec<(u128, Option<Receipt>)>;
+pub(super) type Saved = Vec<(SessionId, Option<Receipt>)>;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(super) struct Sessions {
-    pub receipts: Table<Receipt>,
+    pub receipts: Table<SessionId, Receipt>,
     pub saved: Saved,
 }
 
 impl Sessions {
     /// `None` if nothing is remembered of the session. A repeat pins its receipt.
-    pub fn check(&mut self, id: u128, claim: &Claim, open: Version) -> Option<Verdict<'_>> {
+    pub fn check(&mut self, id: SessionId, claim: &Claim, open: Version) -> Option<Verdict<'_>> {
         let receipt = self.receipts.get_mut(&id)?;
         if claim.number > receipt.number || planted("apply a retry twice") {
             return Some(Verdict::New);
@@ -53,7 +53,7 @@ impl Sessions {
         Some(Verdict::Repeat { version, replies: &receipt.replies })
     }
 
-    pub fn record(&mut self, id: u128, claim: &Claim, open: Version, replies: &[u8]) {
+    pub fn record(&mut self, id: SessionId, claim: &Claim, open: Version, replies: &[u8]) {
         let mut new = Receipt {
             number: claim.number,
             fingerprint: claim.fingerprint,
@@ -78,7 +78,7 @@ impl Sessions {
         }
     }
 
-    pub fn release(&mut self, id: u128, number: u64) {
+    pub fn release(&mut self, id: SessionId, number: u64) {
         if let Some((index, _, receipt)) = self.receipts.get_full(&id)
             && receipt.number == number
             && (!receipt.is_pinned || planted("release a pinned receipt"))
@@ -108,7 +108,7 @@ impl Sessions {
         saved.into_iter().rev().for_each(|(id, before)| self.put(id, before));
     }
 
-    pub fn put(&mut self, id: u128, receipt: Option<Receipt>) {
+    pub fn put(&mut self, id: SessionId, receipt: Option<Receipt>) {
         match receipt {
             Some(receipt) => self.receipts.insert(id, receipt),
             None => self.receipts.swap_remove(&id),
@@ -116,7 +116,7 @@ impl Sessions {
     }
 }
 
-fn save(saved: &mut Saved, id: u128, receipt: &mut Receipt) {
+fn save(saved: &mut Saved, id: SessionId, receipt: &mut Receipt) {
     if !receipt.is_dirty {
         saved.push((id, Some(receipt.clone())));
         receipt.is_dirty = true;

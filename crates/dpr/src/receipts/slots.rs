@@ -7,8 +7,8 @@
 use serde::{Deserialize, Serialize};
 
 use super::{Claim, Entry, Journal, Replies, Stamp, Table, Verdict};
-use crate::Version;
 use crate::cache::prefetch;
+use crate::{ClientId, Version};
 
 /// The most requests that one client may have in flight to one shard.
 pub const MAX_SLOTS: usize = 1024;
@@ -31,13 +31,13 @@ pub(super) struct Client {
 }
 
 /// The slots that one version filled, by client.
-pub(super) type Filled = Vec<(u128, Vec<u16>)>;
+pub(super) type Filled = Vec<(ClientId, Vec<u16>)>;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(super) struct Slots {
-    pub clients: Table<Client>,
+    pub clients: Table<ClientId, Client>,
     /// The clients that the open version has changed or dropped.
-    pub changed: Vec<u128>,
+    pub changed: Vec<ClientId>,
     guesses: Guesses,
 }
 
@@ -72,8 +72,8 @@ impl Client {
     }
 
     /// Writes the given slots, or with `None` all of them.
-    pub fn write(&self, id: u128, slots: Option<&[u16]>, journal: &mut Journal) {
-        journal.write(Entry::Client(id, self.stamp));
+    pub fn write(&self, id: ClientId, slots: Option<&[u16]>, journal: &mut Journal) {
+        journal.write(Entry::Client(id.0, self.stamp));
         let mut write =
             |slot: u16| journal.write(Entry::Slot(slot, &self.slots[usize::from(slot)]));
         match slots {
@@ -85,19 +85,19 @@ impl Client {
 
 impl Slots {
     #[inline]
-    fn guess(&self, id: u128) -> Option<usize> {
-        let index = usize::from(self.guesses.0[usize::from(id as u8)]);
+    fn guess(&self, id: ClientId) -> Option<usize> {
+        let index = usize::from(self.guesses.0[usize::from(id.0 as u8)]);
         (*self.clients.get_index(index)?.0 == id).then_some(index)
     }
 
     #[inline]
-    fn get(&self, client: u128, slot: u16) -> Option<&Slot> {
+    fn get(&self, client: ClientId, slot: u16) -> Option<&Slot> {
         let index = self.guess(client).or_else(|| self.clients.get_index_of(&client))?;
         self.clients[index].slots.get(usize::from(slot))
     }
 
     #[inline]
-    pub fn prefetch(&self, client: u128, slot: u16) {
+    pub fn prefetch(&self, client: ClientId, slot: u16) {
         if let Some(held) = self.get(client, slot) {
             prefetch(held);
         }
@@ -105,7 +105,7 @@ impl Slots {
 
     /// `None` if nothing is remembered of the slot.
     #[inline]
-    pub fn check(&self, client: u128, slot: u16, serial: u64) -> Option<Verdict<'_>> {
+    pub fn check(&self, client: ClientId, slot: u16, serial: u64) -> Option<Verdict<'_>> {
         let held = self.get(client, slot)?;
         (held.serial > 0).then(|| match serial.cmp(&held.serial) {
             std::cmp::Ordering::Greater => Verdict::New,
@@ -117,9 +117,16 @@ impl Slots {
     }
 
     #[inline]
-    pub fn record(&mut self, id: u128, slot: u16, claim: &Claim, open: Version, replies: &[u8]) {
+    pub fn record(
+        &mut self,
+        id: ClientId,
+        slot: u16,
+        claim: &Claim,
+        open: Version,
+        replies: &[u8],
+    ) {
         let index = self.guess(id).unwrap_or_else(|| self.put_client(id, claim.stamp));
-        self.guesses.0[usize::from(id as u8)] = index as u16;
+        self.guesses.0[usize::from(id.0 as u8)] = index as u16;
         let client = &mut self.clients[index];
         client.stamp = client.stamp.max(claim.stamp);
         let held = client.slot_mut(slot);
@@ -141,7 +148,7 @@ impl Slots {
         let mut undo = Filled::with_capacity(self.changed.len());
         for id in self.changed.drain(..) {
             let Some(client) = self.clients.get_mut(&id) else {
-                journal.write(Entry::NoClient(id));
+                journal.write(Entry::NoClient(id.0));
                 continue;
             };
             let next = Vec::with_capacity(client.filled.len());
@@ -162,7 +169,7 @@ impl Slots {
     }
 
     /// Makes sure that a client is known, and returns its index.
-    pub fn put_client(&mut self, id: u128, stamp: Stamp) -> usize {
+    pub fn put_client(&mut self, id: ClientId, stamp: Stamp) -> usize {
         let entry = self.clients.entry(id);
         let index = entry.index();
         let client = entry.or_default();

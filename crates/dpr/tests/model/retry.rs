@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use stateright::{Model, Property};
+use tidemark_dpr::ClientId;
 use tidemark_dpr::*;
 
 use crate::{prove, refute};
@@ -156,7 +157,7 @@ impl Retries {
         errand.held = None;
         let serial = errand.write + if self.has(Rule::KeepTheSerial) { 0 } else { state.resends };
         let (caller, number) = match self.is_native {
-            true => (Caller::Slot(7, 0), u64::from(serial)),
+            true => (Caller::Slot(ClientId(7), 0), u64::from(serial)),
             false => (Caller::Session(SESSION), errand.session.issued() + 1),
         };
         let (write, attempt) = (errand.write, errand.attempt);
@@ -244,7 +245,7 @@ impl Retries {
 
     /// Some other caller and this shard agree that a long time has passed.
     fn expire(state: &mut State) {
-        let (caller, attempt) = (Caller::Slot(9, 0), Attempt::First);
+        let (caller, attempt) = (Caller::Slot(ClientId(9), 0), Attempt::First);
         let claim = Claim { caller, number: 1, fingerprint: 0, stamp: Stamp(99), attempt };
         state.receipts.record(&claim, state.versions.open(), &[0]);
         state.receipts.sweep(WallTime(99_000), Duration::ZERO, 2);

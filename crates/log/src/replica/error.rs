@@ -2,7 +2,7 @@
 
 use std::io;
 
-use tidemark_dpr::{Position, ShardId};
+use tidemark_dpr::{ClusterId, Position, ShardId};
 
 use crate::format::FORMAT_VERSION;
 
@@ -35,10 +35,16 @@ pub enum LoadError {
     Rotten { shard: ShardId, file: String, reason: String },
 
     #[error(
-        "shard {shard}: {file} belongs to shard {its_shard} of cluster {its_cluster:032x}, and \
-         this is cluster {cluster:032x}; mount the right disk or move those files away"
+        "shard {shard}: {file} belongs to shard {its_shard} of cluster {its_cluster}, and \
+         this is cluster {cluster}; mount the right disk or move those files away"
     )]
-    Foreign { shard: ShardId, file: String, cluster: u128, its_cluster: u128, its_shard: ShardId },
+    Foreign {
+        shard: ShardId,
+        file: String,
+        cluster: ClusterId,
+        its_cluster: ClusterId,
+        its_shard: ShardId,
+    },
 
     #[error(
         "shard {shard}: {file} has format {format} and this build reads format {FORMAT_VERSION}; \

@@ -16,7 +16,7 @@ mod spooling;
 use std::{io, mem};
 
 use tidemark_dpr::probe::reached;
-use tidemark_dpr::{Position, ShardId};
+use tidemark_dpr::{ClusterId, Position, ShardId};
 
 use self::directory::Directory;
 pub use self::error::LoadError;
@@ -65,7 +65,7 @@ impl From<LoadError> for Reply {
 
 impl Replica {
     /// Does no I/O. The files are verified when they are first needed.
-    pub fn new(fs: Box<dyn Fs>, cluster: u128, shard: ShardId) -> Self {
+    pub fn new(fs: Box<dyn Fs>, cluster: ClusterId, shard: ShardId) -> Self {
         let directory = Directory::new(fs, Identity { cluster, shard });
         Self { directory, latest: StreamId::default(), stream: None }
     }

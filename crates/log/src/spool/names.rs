@@ -2,14 +2,14 @@
 
 use std::fmt;
 
-use tidemark_dpr::{Incarnation, ShardId};
+use tidemark_dpr::{ClusterId, Incarnation, ShardId};
 
 use crate::format::{FileKind, FileName, Identity};
 
 /// Each worker process has its own spool, and never writes to an earlier one's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct SpoolId {
-    pub cluster: u128,
+    pub cluster: ClusterId,
     /// The worker's index on its node.
     pub worker: u16,
     pub incarnation: Incarnation,
@@ -17,7 +17,7 @@ pub struct SpoolId {
 
 impl fmt::Display for SpoolId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{:032x}-{}-{:016x}", self.cluster, self.worker, self.incarnation.0)
+        write!(f, "{}-{}-{:016x}", self.cluster, self.worker, self.incarnation.0)
     }
 }
 
@@ -43,7 +43,7 @@ impl SpoolId {
 
     /// What a file's records are salted with. They are valid in no other spool, and in no segment.
     pub(super) fn salted(self, number: u64) -> (Identity, FileName) {
-        let cluster = self.cluster ^ u128::from(self.incarnation.0);
+        let cluster = ClusterId(self.cluster.0 ^ u128::from(self.incarnation.0));
         (
             Identity { cluster, shard: ShardId(u16::MAX) },
             FileName { number, kind: FileKind::Segment },
@@ -53,7 +53,7 @@ impl SpoolId {
     fn parse(text: &str) -> Option<Self> {
         let mut parts = text.split('-');
         let id = Self {
-            cluster: u128::from_str_radix(parts.next()?, 16).ok()?,
+            cluster: ClusterId(u128::from_str_radix(parts.next()?, 16).ok()?),
             worker: parts.next()?.parse().ok()?,
             incarnation: Incarnation(u64::from_str_radix(parts.next()?, 16).ok()?),
         };

@@ -4,12 +4,12 @@
 
 use std::time::Duration;
 
-use tidemark_dpr::{NodeId, Position, ShardId, Tenure, Time};
+use tidemark_dpr::{ClusterId, NodeId, Position, ShardId, Tenure, Time};
 use tidemark_log::{
     CopyState, Footprint, Fs, Job, Limits, LoadError, MemDisk, Replica, SnapshotPhase, Writer,
 };
 
-pub const CLUSTER: u128 = 0xc1;
+pub const CLUSTER: ClusterId = ClusterId(0xc1);
 pub const SHARD: ShardId = ShardId(17);
 pub const DIR: &str = "shard-17";
 

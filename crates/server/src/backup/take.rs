@@ -8,7 +8,7 @@ use std::net::SocketAddr;
 use std::path::Path;
 use std::time::{Duration, Instant, SystemTime};
 
-use tidemark_dpr::{Cut, NodeId, ShardId, Tenure, Version};
+use tidemark_dpr::{ClientId, ClusterId, Cut, NodeId, ShardId, Tenure, Version};
 use tidemark_wire::net::Hub;
 use tidemark_wire::{
     BackupAsk, BackupPart, Event, Feed, Frame, Frames, Link, Links, Message, Trust, View,
@@ -98,9 +98,9 @@ impl Net {
         Err(Interrupted("not every shard is in service".to_owned()))
     }
 
-    fn connect(&mut self, to: SocketAddr, cluster: Option<u128>) -> Link {
+    fn connect(&mut self, to: SocketAddr, cluster: Option<ClusterId>) -> Link {
         let link = self.links.connect(to);
-        self.links.send(link, &Message::Hello { client: rand::random(), cluster });
+        self.links.send(link, &Message::Hello { client: ClientId(rand::random()), cluster });
         link
     }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tidemark_dpr::{Cut, Frontier, NodeId, Position, ShardId, WorldLine};
+use tidemark_dpr::{ClusterId, Cut, Frontier, NodeId, Position, ShardId, WorldLine};
 use tidemark_wire::{
     Change, Copies, Layout, Node, Phase, Placement, Revision, Settings, TokenKey, View,
 };
@@ -19,15 +19,19 @@ const LAYOUT: &str = "layout";
 const RESTORE: &str = "restore";
 const RECOVERY_PREFIX: &str = "recovery/";
 
+/// One run of one coordinator.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct CoordinatorId(u128);
+
 #[derive(Serialize, Deserialize)]
 struct Head {
     format: u32,
-    cluster: u128,
+    cluster: ClusterId,
     token_key: TokenKey,
     settings: Settings,
     worldline: WorldLine,
     fenced: WorldLine,
-    leader: u128,
+    leader: CoordinatorId,
 }
 
 pub(super) struct Record {
@@ -35,7 +39,7 @@ pub(super) struct Record {
     /// Where each shard's log ends at the cut. It is how an old or damaged disk is recognised.
     pub positions: Vec<Position>,
     /// The process that wrote last.
-    pub leader: u128,
+    pub leader: CoordinatorId,
 }
 
 impl CoordinatorConfig {
@@ -47,8 +51,8 @@ impl CoordinatorConfig {
         u128::from_le_bytes(*self.derive(purpose).first_chunk().expect("a key is longer"))
     }
 
-    pub(super) fn process_id(&self) -> u128 {
-        self.derive_id("tidemark coordinator id")
+    pub(super) fn process_id(&self) -> CoordinatorId {
+        CoordinatorId(self.derive_id("tidemark coordinator id"))
     }
 }
 
@@ -69,7 +73,7 @@ impl Record {
         let nodes = (0..).map(NodeId).zip(config.founders.iter().map(node)).collect();
         let view = View {
             revision: Revision::default(),
-            cluster: config.derive_id("tidemark cluster id"),
+            cluster: ClusterId(config.derive_id("tidemark cluster id")),
             token_key: TokenKey(config.derive("tidemark token key")),
             settings: config.settings.clone(),
             layout: Layout { founders, nodes, shards: ShardId::all(shards).map(place).collect() },
@@ -121,7 +125,7 @@ pub(super) fn write(
     swap: &mut Swap,
     view: &View,
     positions: &[Position],
-    leader: u128,
+    leader: CoordinatorId,
     changes: &[Change],
 ) {
     swap.puts.push(head(view, leader));
@@ -144,7 +148,7 @@ pub(super) fn write(
     }
 }
 
-fn head(view: &View, leader: u128) -> (String, Vec<u8>) {
+fn head(view: &View, leader: CoordinatorId) -> (String, Vec<u8>) {
     let Frontier { worldline, fenced, .. } = view.frontier;
     let (cluster, token_key, settings) =
         (view.cluster, view.token_key.clone(), view.settings.clone());

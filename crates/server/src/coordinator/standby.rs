@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tidemark_dpr::{NodeId, Now, Time};
+use tidemark_dpr::{ClusterId, NodeId, Now, Time};
 use tidemark_wire::{Join, Revision, WorkerId};
 
 use super::leader::Vigil;
@@ -33,7 +33,7 @@ pub(super) enum Progress {
 struct Evidence {
     joined: BTreeSet<NodeId>,
     has_data: Option<WorkerId>,
-    newest: Option<(u128, Revision)>,
+    newest: Option<(ClusterId, Revision)>,
 }
 
 enum Step {

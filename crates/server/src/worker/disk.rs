@@ -1,13 +1,13 @@
 //! The part of a worker that may block: the work on one shard's directory.
 
 use tidemark_dpr::probe::reached;
-use tidemark_dpr::{Position, Receipts, ShardId, Tenure};
+use tidemark_dpr::{ClusterId, Position, Receipts, ShardId, Tenure};
 use tidemark_log::{Ack, Footprint, Fs, Job, Recent, Replica, Shelf, Spool};
 use tidemark_store::Store;
 use tidemark_wire::{Link, Revision};
 
 pub struct DiskTask {
-    pub(super) cluster: u128,
+    pub(super) cluster: ClusterId,
     pub(super) shard: ShardId,
     pub(super) work: Work,
 }

@@ -28,7 +28,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use tidemark_dpr::probe::planted;
-use tidemark_dpr::{Incarnation, Now, ShardId, Time, Version, WallWatch};
+use tidemark_dpr::{ClientId, ClusterId, Incarnation, Now, ShardId, Time, Version, WallWatch};
 use tidemark_log::{Limits, SpoolLimits};
 use tidemark_wire::{Event, Link, Links, Member, Message, RestoreId, Trust, View, WorkerId};
 
@@ -125,7 +125,7 @@ pub enum Exit {
 struct Visitor {
     trust: Trust,
     /// The id from its `Hello`, if it is a client.
-    client: Option<u128>,
+    client: Option<ClientId>,
     restore: Option<RestoreId>,
 }
 
@@ -324,7 +324,7 @@ impl Worker {
         }
     }
 
-    fn handle_hello(&mut self, link: Link, client: u128, cluster: Option<u128>) {
+    fn handle_hello(&mut self, link: Link, client: ClientId, cluster: Option<ClusterId>) {
         let ours = self.view.as_ref().map(|view| view.cluster);
         if cluster.zip(ours).is_some_and(|(theirs, ours)| theirs != ours) {
             let reason = format!("{} belongs to another cluster", self.config.member.address);

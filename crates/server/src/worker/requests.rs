@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 use tidemark_dpr::probe::planted;
-use tidemark_dpr::{Now, Time};
+use tidemark_dpr::{ClientId, Now, Time};
 use tidemark_store::{Command, CommandError, Hint};
 use tidemark_wire::{Event, Frame, Frames, Link, Outcome, Release, Request, Trust};
 
@@ -55,7 +55,7 @@ impl<'a> Run<'a> {
 
 struct Pending<'a> {
     link: Link,
-    client: u128,
+    client: ClientId,
     request: Request<'a>,
     run: Run<'a>,
     /// The next stage of prefetching.

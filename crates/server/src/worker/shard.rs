@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use tidemark_dpr::probe::planted;
 use tidemark_dpr::{
-    Caller, Checkpoint, Claim, NodeId, Now, Position, Receipts, ReceiptsUndo, ShardId, Tenure,
-    Time, Verdict, Version, Versions, WallTime,
+    Caller, Checkpoint, Claim, ClientId, NodeId, Now, Position, Receipts, ReceiptsUndo, ShardId,
+    Tenure, Time, Verdict, Version, Versions, WallTime,
 };
 use tidemark_log::{CopyState, RunningHash, Writer};
 use tidemark_store::{Changes, Command, Reply, Store, Undo};
@@ -146,7 +146,7 @@ impl Shard {
     pub fn execute(
         &mut self,
         now: Now,
-        client: u128,
+        client: ClientId,
         request: &Request,
         run: &Run,
         is_out_of_memory: bool,
@@ -301,7 +301,7 @@ impl Shard {
 }
 
 #[inline]
-fn claim_of(client: u128, request: &Request) -> Claim {
+fn claim_of(client: ClientId, request: &Request) -> Claim {
     let Request { stamp, attempt, .. } = *request;
     let (caller, number, fingerprint) = match request.token {
         None => (Caller::Slot(client, request.slot), request.serial, 0),

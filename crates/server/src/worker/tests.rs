@@ -1,7 +1,8 @@
 //! One worker with one shard, at edges that the simulator's small keys and honest gateways miss.
 
 use tidemark_dpr::{
-    Attempt, Frontier, NodeId, Position, Recovery, SessionId, Stamp, Tenure, WorldLine,
+    Attempt, ClientId, ClusterId, Frontier, NodeId, Position, Recovery, SessionId, Stamp, Tenure,
+    WorldLine,
 };
 use tidemark_log::MemDisk;
 use tidemark_store::{Reply, encode_command};
@@ -56,7 +57,7 @@ impl Rig {
         rig.view.layout.shards[0].phase = Phase::Serving;
         rig.announce();
         rig.tell(coordinator, Message::Grant(Beat { number: 0, sent: Time(0), is_urgent: false }));
-        rig.tell(visitor, Message::Hello { client: 1, cluster: None });
+        rig.tell(visitor, Message::Hello { client: ClientId(1), cluster: None });
         rig
     }
 
@@ -124,7 +125,7 @@ fn founded(member: Member) -> View {
     let second = Duration::from_secs(1);
     View {
         revision: Revision(1),
-        cluster: 1,
+        cluster: ClusterId(1),
         token_key: TokenKey([0; 32]),
         settings: Settings {
             shards: 1,
@@ -195,7 +196,7 @@ fn a_password_neither_learns_the_token_key_nor_speaks_for_a_token() {
     for trust in [Trust::Client, Trust::Peer] {
         let mut rig = Rig::serving(usize::MAX);
         rig.worker.handle_event(Now::default(), Event::Accepted(rig.visitor, trust));
-        rig.tell(rig.visitor, Message::Hello { client: 1, cluster: None });
+        rig.tell(rig.visitor, Message::Hello { client: ClientId(1), cluster: None });
         assert_eq!(rig.ask(1, "incr coins").is_some(), trust == Trust::Peer);
 
         rig.tell(rig.visitor, Message::Subscribe);
@@ -255,7 +256,7 @@ fn all_the_channels_of_a_trunk_share_one_bound_on_unsent_replies() {
         (Rig::serving(usize::MAX), Trunks::default(), Vec::new());
     rig.ask(1, &format!("setrange text {} x", 4 << 20));
     let mut frames = Vec::new();
-    Message::Hello { client: 2, cluster: None }.encode(&mut frames);
+    Message::Hello { client: ClientId(2), cluster: None }.encode(&mut frames);
     frames.extend(rig.request(2, "get text"));
     (0..64).for_each(|channel| Channel(channel).carry(&frames, &mut asked));
 

@@ -350,7 +350,7 @@ impl Worker {
 
 #[cfg(test)]
 mod tests {
-    use tidemark_dpr::{Frontier, Incarnation, NodeId, WorldLine};
+    use tidemark_dpr::{ClusterId, Frontier, Incarnation, NodeId, WorldLine};
     use tidemark_wire::{
         Action, Change, Layout, Member, Node, Settings, Step, TokenKey, View, WorkerId,
     };
@@ -377,7 +377,7 @@ mod tests {
             (Duration::from_secs(1), Node { workers: vec![None], is_draining: false });
         Message::Feed(Feed::Whole(Box::new(View {
             revision: Revision(1),
-            cluster: 1,
+            cluster: ClusterId(1),
             token_key: TokenKey([9; 32]),
             settings: Settings { shards: 0, copies: 1, max_loss: lease, session_ttl: lease, lease },
             layout: Layout { founders: 1, nodes: [(NodeId(0), node)].into(), shards: Vec::new() },

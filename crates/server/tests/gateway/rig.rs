@@ -6,7 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_client::Core;
-use tidemark_dpr::{Frontier, Incarnation, NodeId, Now, Recovery, Time, WallTime};
+use tidemark_dpr::{
+    ClientId, ClusterId, Frontier, Incarnation, NodeId, Now, Recovery, Time, WallTime,
+};
 use tidemark_server::gateway::{ConnectionId, Gateway, GatewayConfig};
 use tidemark_store::{Command, Reply};
 use tidemark_wire::{
@@ -44,7 +46,7 @@ impl Rig {
             (Duration::from_millis(OP_TIMEOUT_MS), password.map(str::to_owned));
         let mut rig = Rig {
             gateway: Gateway::new(GatewayConfig { op_timeout, password, first_client_id: 1 }),
-            core: Core::new(7, vec![address()]),
+            core: Core::new(ClientId(7), vec![address()]),
             now: Now { time: Time(1_000_000_000), wall: WallTime(1_800_000_000_000) },
             connections: 0,
             view: first_view(),
@@ -219,7 +221,7 @@ fn first_view() -> View {
     let minute = Duration::from_secs(60);
     View {
         revision: Revision(0),
-        cluster: 1,
+        cluster: ClusterId(1),
         token_key: TokenKey([9; 32]),
         settings: Settings {
             shards: SHARDS,

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use tidemark_client::{Call, Completion, Core, Failure, Mode};
-use tidemark_dpr::{Session, ShardId, Time};
+use tidemark_dpr::{ClientId, Session, ShardId, Time};
 
 use super::native::next_reply;
 use crate::history::{Ask, FinalRead, Key, OpId, Outcome, SessionKind, SessionLog};
@@ -35,7 +35,7 @@ impl Auditor {
         env.history.read_between = (env.now, env.now);
         env.history.sessions.push(SessionLog::new(SessionKind::Native));
         let (core, log) =
-            (Core::new(env.dice.wide_bits(), env.seeds()), env.history.sessions.len());
+            (Core::new(ClientId(env.dice.wide_bits()), env.seeds()), env.history.sessions.len());
         let mut auditor = Auditor { core, wires: Wires::default(), tasks, log: log - 1 };
         let session = auditor.core.new_session();
         auditor.submit(env, me, session);

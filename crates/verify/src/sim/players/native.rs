@@ -1,7 +1,7 @@
 //! A game server with the native client.
 
 use tidemark_client::{Answer, Call, Completion, Core, Failure, Mode};
-use tidemark_dpr::{Session, Time};
+use tidemark_dpr::{ClientId, Session, Time};
 use tidemark_store::Reply;
 
 use super::{Move, Player};
@@ -25,7 +25,7 @@ struct Sent {
 
 impl GameServer {
     pub fn new(env: &mut Env, players: usize) -> GameServer {
-        let mut core = Core::new(env.dice.wide_bits(), env.seeds());
+        let mut core = Core::new(ClientId(env.dice.wide_bits()), env.seeds());
         let player = |_| (Player::new(SessionKind::Native, env), Some(core.new_session()));
         let players = (0..players).map(player).collect();
         GameServer { core, wires: Wires::default(), players }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use tidemark_client::Core;
-use tidemark_dpr::Time;
+use tidemark_dpr::{ClientId, Time};
 use tidemark_server::gateway::{ConnectionId, Gateway, GatewayConfig};
 
 use crate::sim::env::{Env, GATEWAY_PORT};
@@ -28,7 +28,7 @@ impl GatewayProcess {
         seeds.sort_by_key(|seed| seed.ip() != address(me.host, 0).ip());
         GatewayProcess {
             gateway: Gateway::new(GatewayConfig { op_timeout, password: None, first_client_id: 1 }),
-            core: Core::new(env.dice.wide_bits(), seeds),
+            core: Core::new(ClientId(env.dice.wide_bits()), seeds),
             wires: Wires::default(),
             ids: BTreeMap::new(),
             sockets: Vec::new(),
