@@ -156,7 +156,8 @@ impl Cluster {
             is_busy = true;
         }
         self.worker.tick(now);
-        while let Some((shard, task)) = self.worker.poll_disk() {
+        while let Some(task) = self.worker.poll_disk() {
+            let shard = task.shard;
             let done = self.disks[shard.index()].run(vec![task]);
             done.into_iter().for_each(|done| self.worker.handle_disk(now, shard, done));
             is_busy = true;

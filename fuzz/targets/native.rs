@@ -4,7 +4,7 @@
 
 use libfuzzer_sys::arbitrary::{self, Arbitrary};
 use libfuzzer_sys::fuzz_target;
-use tidemark_dpr::{ClientId, Attempt, Edge, SessionId, ShardId, Stamp, Version, WorldLine};
+use tidemark_dpr::{Attempt, ClientId, Edge, SessionId, ShardId, Stamp, Version, WorldLine};
 use tidemark_fuzz::{Cluster, command_from};
 use tidemark_wire::trunk::{Channel, Trunks, split};
 use tidemark_wire::{Event, Frames, Message, Request, TokenClaim, Trust};
@@ -75,7 +75,8 @@ fuzz_target!(|acts: Vec<Act>| {
             Act::Wait(ms) => cluster.wait_ms(ms.into()),
             Act::Channel(number) => {
                 let mut hello = Vec::new();
-                Message::Hello { client: ClientId(number.into()), cluster: None }.encode(&mut hello);
+                Message::Hello { client: ClientId(number.into()), cluster: None }
+                    .encode(&mut hello);
                 out.clear();
                 Channel((number % 4).into()).carry(&hello, &mut out);
             }

@@ -3,24 +3,23 @@
 //! [`Worker`] is a state machine. It is handed network events, finished disk work and the time,
 //! and it gives back bytes to send and [`DiskTask`]s. It never waits for anything: a request that
 //! cannot run now is answered `Busy`. [`run`] drives it with real sockets and threads.
+//!
+//! [`requests`] is the hot path, and ends in a [`shard`]. [`ownership`] follows the view, which
+//! comes by the [`uplink`]. [`copies`] carries the logs, and all that blocks is in [`disk`].
 
-mod compaction;
 mod copies;
-mod detour;
 mod disk;
-mod errands;
-mod lifeline;
+mod effort;
 mod ownership;
+mod payload;
 mod rehearsals;
 mod requests;
 mod run;
-mod scrubbing;
 mod shard;
 mod subscribers;
 mod taps;
 #[cfg(test)]
 mod tests;
-mod threads;
 mod uplink;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -32,23 +31,22 @@ use tidemark_dpr::{ClientId, ClusterId, Incarnation, Now, ShardId, Time, Version
 use tidemark_log::{Limits, SpoolLimits};
 use tidemark_wire::{Event, Link, Links, Member, Message, RestoreId, Trust, View, WorkerId};
 
-use self::compaction::Compactor;
-use self::copies::Copies;
-pub use self::disk::{DiskDone, DiskTask, ShardDisk};
-pub use self::errands::{Disks, Errand, Finished};
-pub use self::lifeline::Lifeline;
+use self::copies::{Compactor, Copies, Scrubber};
+pub use self::disk::{DiskDone, DiskTask, Disks, Errand, Finished, ShardDisk};
 use self::ownership::Load;
 use self::rehearsals::Rehearsals;
 pub use self::run::{WorkerError, WorkerOptions, run};
-use self::scrubbing::Scrubber;
 use self::shard::{Shard, Shards};
 use self::subscribers::Subscribers;
 use self::taps::Backups;
+pub use self::uplink::Lifeline;
 use self::uplink::Uplink;
 
 /// How often to look at timeouts, expiry and compaction while any shard has work outstanding.
 const CHORES_EVERY: Duration = Duration::from_millis(5);
 const IDLE_CHORES_EVERY: Duration = Duration::from_millis(100);
+/// Left to requests between two steps of expiry, while more keys are due.
+const EXPIRY_PAUSE: Duration = Duration::from_micros(100);
 /// How long a stopping worker waits for its shards to be committed and released.
 const STOP_PATIENCE: Duration = Duration::from_secs(4);
 /// How long it then stays, as the keeper of copies for workers that are stopping with it.
@@ -144,7 +142,7 @@ pub struct Worker {
     compactor: Compactor,
     scrubber: Scrubber,
     backups: Backups,
-    disk: VecDeque<(ShardId, DiskTask)>,
+    disk: VecDeque<DiskTask>,
     /// Things too large to free between two requests.
     garbage: Vec<Box<dyn Send>>,
     /// The highest open version that this worker has heard of in this world-line.
@@ -230,7 +228,7 @@ impl Worker {
     }
 
     /// The next task for a shard's disk. Each shard's tasks must be run in order.
-    pub fn poll_disk(&mut self) -> Option<(ShardId, DiskTask)> {
+    pub fn poll_disk(&mut self) -> Option<DiskTask> {
         self.disk.pop_front()
     }
 
@@ -394,7 +392,7 @@ impl Worker {
         self.tend_at = now.time;
         self.chores_at = now.time
             + match is_quiet {
-                _ if has_more_to_expire => Duration::from_micros(100),
+                _ if has_more_to_expire => EXPIRY_PAUSE,
                 true => IDLE_CHORES_EVERY,
                 false => CHORES_EVERY,
             };

@@ -127,7 +127,7 @@ impl Worker {
                 let recent_bytes = if has_peers { RECENT_BYTES } else { 0 };
                 let Load { tenure, position, .. } = *load;
                 let work = Work::Load { tenure, position, seed, recent_bytes };
-                self.disk.push_back((shard, DiskTask { cluster: view.cluster, shard, work }));
+                self.disk.push_back(DiskTask { cluster: view.cluster, shard, work });
                 self.copies.note_files(shard, view.revision);
             }
         }
@@ -186,7 +186,7 @@ impl Worker {
                 }
                 Duty::Leaving { to } if to == self.config.worker.node => {
                     let (cluster, work) = (view.cluster, Work::LetGo(view.revision));
-                    self.disk.push_back((shard.id, DiskTask { cluster, shard: shard.id, work }));
+                    self.disk.push_back(DiskTask { cluster, shard: shard.id, work });
                     Duty::Vacating(view.revision)
                 }
                 Duty::Leaving { .. } => {

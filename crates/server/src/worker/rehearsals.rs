@@ -1,61 +1,15 @@
-//! A worker's part in shifting shards: saying how much work each is, and loading one ahead of time.
+//! Loading a shard ahead of time. The heir to a shard that is being shifted reads its files while
+//! the owner still serves it, so that only the end of the log is left to read at the handover.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use tidemark_dpr::probe::reached;
-use tidemark_dpr::{Position, ShardId, Time};
+use tidemark_dpr::{Position, ShardId};
 
 use super::Worker;
 use super::disk::{DiskTask, Work};
 
-/// Efforts are averaged over about this long, so that a passing burst moves nothing.
-const EFFORT_SPAN: Duration = Duration::from_secs(1);
-
-/// How much of a thread a shard takes. It is counted and not timed, because a time would also
-/// measure the machine's other tenants, and shards would be moved for their sake.
-#[derive(Default)]
-pub(super) struct Effort {
-    /// Since `since`. A unit is about a cache miss.
-    units: u64,
-    since: Option<Time>,
-    observed: Duration,
-    per_s: f64,
-}
-
-impl Effort {
-    const OF_A_REQUEST: u64 = 3;
-    const BYTES_A_UNIT: usize = 256;
-
-    /// Counts a request that waited for `prefetches` and moved `bytes`.
-    #[inline]
-    pub fn add(&mut self, prefetches: u8, bytes: usize) {
-        self.units +=
-            Self::OF_A_REQUEST + u64::from(prefetches) + (bytes / Self::BYTES_A_UNIT) as u64;
-    }
-
-    /// Counts a later command of a request, which has to wait for its own misses.
-    #[inline]
-    pub fn add_unprefetched(&mut self) {
-        self.units += 2 * Self::OF_A_REQUEST;
-    }
-
-    /// Brings the average up to date. Time out of service does not count.
-    pub fn review(&mut self, now: Time, is_serving: bool) {
-        let since = std::mem::replace(&mut self.since, is_serving.then_some(now));
-        let units = std::mem::take(&mut self.units) as f64;
-        if let Some(span) = since.map(|since| now - since).filter(|span| !span.is_zero()) {
-            self.observed = (self.observed + span).min(EFFORT_SPAN).max(span);
-            self.per_s += (units - self.per_s * span.as_secs_f64()) / self.observed.as_secs_f64();
-        }
-    }
-
-    pub fn per_s(&self) -> Option<u64> {
-        (self.observed >= EFFORT_SPAN / 2).then_some(self.per_s as u64)
-    }
-}
-
-/// The shards that this worker is heir to. What a rehearsal loads stays with the disk's thread.
+/// The shards that this worker is heir to. What a rehearsal loads stays with the shard's disk.
 #[derive(Default)]
 pub(super) struct Rehearsals(BTreeMap<ShardId, Rehearsal>);
 
@@ -86,14 +40,14 @@ impl Worker {
             let is_wanted = wanted.get(&shard) == Some(&rehearsal.position);
             if !is_wanted && !self.loads.contains_key(&shard) {
                 reached("worker: drops a rehearsal");
-                self.disk.push_back((shard, DiskTask { cluster, shard, work: Work::Forget }));
+                self.disk.push_back(DiskTask { cluster, shard, work: Work::Forget });
             }
             is_wanted
         });
         for (shard, position) in wanted {
             self.rehearsals.0.entry(shard).or_insert_with(|| {
                 let work = Work::Rehearse { position, seed: self.config.seed_for(shard) };
-                self.disk.push_back((shard, DiskTask { cluster, shard, work }));
+                self.disk.push_back(DiskTask { cluster, shard, work });
                 Rehearsal { position, outcome: None }
             });
         }

@@ -4,15 +4,13 @@
 //! requests from all links are gathered into small batches, and each batch is walked three times:
 //! to prefetch the slots, to prefetch the entries, and to execute.
 
-use std::time::Duration;
-
 use smallvec::SmallVec;
 use tidemark_dpr::probe::planted;
 use tidemark_dpr::{ClientId, Now, Time};
 use tidemark_store::{Command, CommandError, Hint};
 use tidemark_wire::{Event, Frame, Frames, Link, Outcome, Release, Request, Trust};
 
-use super::{Visitor, Worker};
+use super::{CHORES_EVERY, Visitor, Worker};
 
 /// About as many cache misses as a core can have outstanding.
 const BATCH: usize = 24;
@@ -25,9 +23,6 @@ const LARGE_REPLY_BYTES: usize = 4 << 10;
 const MAX_JUMP: u64 = 1 << 20;
 /// How many keys a shard may expire between two batches of requests.
 const EXPIRY_STEP: usize = 128;
-/// Receipts expire only by a wall clock that has not jumped for this long. A gateway may share the
-/// clock, and between them they would have every older token refused.
-const TRUST_CLOCK_AFTER: Duration = Duration::from_secs(600);
 
 /// A request's commands, all checked, so that it can be run whole or not at all.
 pub(super) struct Run<'a> {
@@ -234,7 +229,7 @@ impl Worker {
                 shard.note_changes(now);
             }
         }
-        self.tend_at = self.tend_at.min(now + Duration::from_millis(5));
+        self.tend_at = self.tend_at.min(now + CHORES_EVERY);
     }
 
     /// Returns whether more keys are due.
@@ -243,8 +238,8 @@ impl Worker {
             return false;
         };
         let max_bytes = self.config.tuning.max_uncommitted_bytes;
-        let is_steady = self.wall_clock.steady_for(now) > TRUST_CLOCK_AFTER;
-        let retention = is_steady.then(|| view.settings.retention());
+        // A gateway may share a clock that has jumped, and then every older token would be refused.
+        let retention = self.wall_clock.is_steady(now).then(|| view.settings.retention());
         let mut has_more = false;
         for shard in self.shards.iter_mut() {
             if shard.is_serving() && shard.has_room(now.time, view.settings.max_loss, max_bytes) {

@@ -1,5 +1,5 @@
-//! The worker as a process: one thread for the event loop, a few for its disk, one
-//! that frees large things, and the lifeline.
+//! The worker as a process: one thread for the event loop, a few for its disk, one that frees large
+//! things, and the lifeline.
 
 use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
@@ -14,7 +14,7 @@ use tidemark_wire::net::{Clock, Hub, Security};
 use tidemark_wire::trunk::Trunks;
 use tidemark_wire::{Member, Trust, WorkerId};
 
-use super::threads::DiskThreads;
+use super::disk::DiskThreads;
 use super::{Disks, Exit, Lifeline, Tuning, Worker, WorkerConfig};
 use crate::signals::StopSignal;
 

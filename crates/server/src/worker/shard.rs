@@ -12,13 +12,16 @@ use tidemark_store::{Changes, Command, Reply, Store, Undo};
 use tidemark_wire::{MAX_FRAME_BYTES, Outcome, Request, Revision, ShardState, Stage};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::disk::{Recovered, pack};
-use super::rehearsals::Effort;
+use super::disk::Recovered;
+use super::effort::Effort;
+use super::payload::pack;
 use super::requests::Run;
 use super::taps::Tap;
 
 /// A rough size for one receipt and its place in the table.
 const RECEIPT_BYTES: usize = 112;
+/// A step of expiry looks at one receipt for this many keys that it may delete.
+const KEYS_PER_RECEIPT_SWEPT: usize = 16;
 /// For one request. They must fit in a frame, and are kept as a receipt.
 const MAX_REPLY_BYTES: usize = MAX_FRAME_BYTES / 4;
 
@@ -49,14 +52,20 @@ pub(super) struct Retiring {
     pub vouched: Position,
 }
 
+/// How to take one sealed version back, and how many operations would go with it.
+pub(super) struct VersionUndo {
+    store: Undo,
+    receipts: ReceiptsUndo,
+    operations: u64,
+}
+
 pub(super) struct Shard {
     pub id: ShardId,
     pub tenure: Tenure,
     pub duty: Duty,
     pub store: Store,
     pub receipts: Receipts,
-    /// With each, how to undo it, and how many operations it holds.
-    pub versions: Versions<(Undo, ReceiptsUndo, u64)>,
+    pub versions: Versions<VersionUndo>,
     pub writer: Writer,
     pub retiring: Option<Retiring>,
     pub tap: Option<Tap>,
@@ -76,7 +85,7 @@ impl Shard {
         id: ShardId,
         tenure: Tenure,
         Recovered { store, receipts, .. }: Recovered,
-        versions: Versions<(Undo, ReceiptsUndo, u64)>,
+        versions: Versions<VersionUndo>,
         writer: Writer,
     ) -> Shard {
         let (duty, changes) = (Duty::AwaitingCopies, Changes::default());
@@ -196,7 +205,7 @@ impl Shard {
     pub fn expire(&mut self, now: Now, retention: Option<Duration>, count: usize) -> bool {
         let has_more = self.store.expire(now.wall, &mut self.changes, count);
         if let Some(retention) = retention {
-            self.receipts.sweep(now.wall, retention, count / 16);
+            self.receipts.sweep(now.wall, retention, count / KEYS_PER_RECEIPT_SWEPT);
         }
         self.note_changes(now.time);
         has_more
@@ -224,7 +233,7 @@ impl Shard {
             Checkpoint {
                 position: writer.append(self.hash.finish(block)),
                 bytes,
-                undo: (undo, receipts_undo, count),
+                undo: VersionUndo { store: undo, receipts: receipts_undo, operations: count },
             }
         });
     }
@@ -237,9 +246,9 @@ impl Shard {
     }
 
     pub fn commit(&mut self, version: Version, garbage: &mut Vec<Box<dyn Send>>) {
-        self.versions.commit(version, |(undo, ..)| {
-            if undo.is_heavy() {
-                garbage.push(Box::new(undo));
+        self.versions.commit(version, |undo| {
+            if undo.store.is_heavy() {
+                garbage.push(Box::new(undo.store));
             }
         });
         self.writer.commit(self.versions.committed_position());
@@ -250,11 +259,11 @@ impl Shard {
         self.tap = None;
         self.seal(now);
         self.commit(version, garbage);
-        self.versions.roll_back(|(undo, receipts_undo, count)| {
-            self.undone_operations += count;
-            self.store.undo(undo);
+        self.versions.roll_back(|undo| {
+            self.undone_operations += undo.operations;
+            self.store.undo(undo.store);
             if !planted("keep receipts through a rollback") {
-                self.receipts.undo(receipts_undo);
+                self.receipts.undo(undo.receipts);
             }
         });
         let committed = self.versions.committed_position();

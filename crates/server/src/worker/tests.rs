@@ -50,7 +50,7 @@ impl Rig {
         rig.tell(coordinator, Message::Lead(Revision(1)));
         rig.announce();
         rig.worker.tick(Now::default());
-        let (_, load) = rig.worker.poll_disk().expect("it has been given a shard");
+        let load = rig.worker.poll_disk().expect("it has been given a shard");
         for done in ShardDisk::new(MemDisk::new().fs("shard")).run(vec![load]) {
             rig.worker.handle_disk(Now::default(), SHARD, done);
         }

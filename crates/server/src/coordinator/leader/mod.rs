@@ -50,8 +50,6 @@ const BEAT_PATIENCE: Duration = Duration::from_millis(20);
 /// How often a leader writes to a shared store just to show the standbys that it lives.
 const WRITE_EVERY: Duration = Duration::from_millis(100);
 const ABDICATE_AFTER: Duration = Duration::from_secs(1);
-/// Recovery cuts age by the wall clock, but only by one that has not jumped for this long.
-const TRUST_CLOCK_AFTER: Duration = Duration::from_secs(600);
 
 /// What one swap will allow to be announced.
 #[derive(Default)]
@@ -278,7 +276,7 @@ impl Leader {
     }
 
     fn forget_old_recoveries(&mut self, now: Now) {
-        let is_steady = self.wall_clock.steady_for(now) > TRUST_CLOCK_AFTER;
+        let is_steady = self.wall_clock.is_steady(now);
         let Some((&ended, oldest)) = self.view.frontier.recoveries.first_key_value() else {
             return;
         };

@@ -91,8 +91,8 @@ impl WorkerProcess {
     }
 
     fn feed_disks(&mut self, env: &mut Env) {
-        while let Some((shard, task)) = self.worker.poll_disk() {
-            self.disks.handle_task(shard, task);
+        while let Some(task) = self.worker.poll_disk() {
+            self.disks.handle_task(task);
         }
         while let Some(errand) = self.disks.poll_errand() {
             self.threads.push((env.now + env.disk_time(), DiskThread::Starting(errand)));

@@ -1,14 +1,24 @@
-//! The part of a worker that may block: the work on one shard's directory.
+//! The part of a worker that may block.
+//!
+//! The worker asks for [`DiskTask`]s, and a [`ShardDisk`] does them on one shard's directory.
+//! [`errands`] decides which are done together, and [`threads`] runs them.
 
-use tidemark_dpr::probe::reached;
-use tidemark_dpr::{ClusterId, Position, Receipts, ShardId, Tenure};
-use tidemark_log::{Ack, Footprint, Fs, Job, Recent, Replica, Shelf, Spool};
-use tidemark_store::Store;
+mod errands;
+mod recovered;
+mod threads;
+
+use tidemark_dpr::{ClusterId, Position, ShardId, Tenure};
+use tidemark_log::{Ack, Fs, Job, Replica, Shelf, Spool};
 use tidemark_wire::{Link, Revision};
+
+pub use self::errands::{Disks, Errand, Finished};
+pub(super) use self::recovered::Recovered;
+use self::recovered::recover;
+pub(super) use self::threads::DiskThreads;
 
 pub struct DiskTask {
     pub(super) cluster: ClusterId,
-    pub(super) shard: ShardId,
+    pub shard: ShardId,
     pub(super) work: Work,
 }
 
@@ -46,7 +56,7 @@ pub(super) enum Work {
 
 impl DiskTask {
     /// Whether it may have to read all of a shard's files.
-    pub(super) fn may_read(&self) -> bool {
+    fn may_read(&self) -> bool {
         !matches!(&self.work, Work::Job { job, .. } if !job.is_open())
     }
 
@@ -65,13 +75,6 @@ pub(super) enum Done {
     Close,
 }
 
-pub(super) struct Recovered {
-    pub store: Store,
-    pub receipts: Receipts,
-    pub footprint: Footprint,
-    pub recent: Recent,
-}
-
 pub struct ShardDisk {
     /// Until the first task says whose directory this is.
     fs: Option<Box<dyn Fs>>,
@@ -85,12 +88,12 @@ impl ShardDisk {
         ShardDisk { fs: Some(fs), shelf: None, replica: None, rehearsed: None }
     }
 
-    pub(super) fn with_shelf(self, shelf: Shelf) -> ShardDisk {
+    fn with_shelf(self, shelf: Shelf) -> ShardDisk {
         ShardDisk { shelf: Some(shelf), ..self }
     }
 
     /// Whether the tasks are all jobs from one owner that may go through the spool.
-    pub(super) fn can_spool(&self, tasks: &[DiskTask]) -> bool {
+    fn can_spool(&self, tasks: &[DiskTask]) -> bool {
         let origin = |task: &DiskTask| task.job().map(|(origin, _)| origin);
         let jobs = tasks.iter().filter_map(|task| Some(task.job()?.1));
         tasks.iter().all(|task| origin(task).is_some() && origin(task) == origin(&tasks[0]))
@@ -98,11 +101,11 @@ impl ShardDisk {
             && self.replica.as_ref().is_some_and(|replica| replica.can_spool(jobs))
     }
 
-    pub(super) fn pin(&self) -> Option<u64> {
+    fn pin(&self) -> Option<u64> {
         self.replica.as_ref()?.pin()
     }
 
-    pub(super) fn file_spooled(&mut self) {
+    fn file_spooled(&mut self) {
         // It stays pinned and is asked again. If the spool fills meanwhile, its owner hears why.
         let _ = self.replica.as_mut().map(Replica::file_spooled);
     }
@@ -170,7 +173,7 @@ impl ShardDisk {
 }
 
 /// Does the tasks of shards that [can spool](ShardDisk::can_spool) them. Each gets one result.
-pub(super) fn run_spooled<'a>(
+fn run_spooled<'a>(
     spool: &mut Spool,
     work: impl Iterator<Item = (&'a mut ShardDisk, Vec<DiskTask>)>,
 ) -> Vec<DiskDone> {
@@ -184,65 +187,4 @@ pub(super) fn run_spooled<'a>(
     }
     let acks = origins.into_iter().zip(spool.run(batches));
     acks.map(|(origin, acks)| DiskDone(Done::Acks { origin, acks })).collect()
-}
-
-impl Recovered {
-    fn new(seed: u64) -> Box<Recovered> {
-        let (store, receipts, footprint) =
-            (Store::new(seed), Receipts::default(), Footprint::default());
-        Box::new(Recovered { store, receipts, footprint, recent: Recent::default() })
-    }
-
-    fn apply(&mut self, payload: &[u8]) -> Result<(), String> {
-        let (effects, entries) = unpack(payload).ok_or("a payload is cut short")?;
-        self.store.apply(effects).map_err(|error| error.to_string())?;
-        drop(self.store.take_garbage());
-        self.receipts.apply(entries).map_err(|error| error.to_string())
-    }
-
-    /// Brings what was rehearsed from `base` to `target`, unless the log between has been pruned.
-    fn finish(
-        mut self: Box<Self>,
-        replica: &mut Replica,
-        base: Position,
-        target: Position,
-    ) -> Option<Box<Self>> {
-        self.footprint = replica.load_after(base, target, &mut |it| self.apply(it)).ok()?;
-        reached("worker: finishes a load that it has rehearsed");
-        Some(self)
-    }
-}
-
-fn recover(replica: &mut Replica, position: Position, seed: u64) -> Result<Box<Recovered>, String> {
-    let mut recovered = Recovered::new(seed);
-    if let Some(footprint) = replica.load_in_one_pass(position, &mut |it| recovered.apply(it)) {
-        recovered.footprint = footprint;
-        return Ok(recovered);
-    }
-    recovered = Recovered::new(seed);
-    let footprint = replica.load(position, &mut |payload| recovered.apply(payload));
-    recovered.footprint = footprint.map_err(|error| error.to_string())?;
-    Ok(recovered)
-}
-
-/// A log block or a snapshot chunk: the store's effects, then receipts, then the receipts' length.
-/// It is empty if both are, so that a version that only read is never written.
-pub(super) fn pack<T>(
-    mut effects: Vec<u8>,
-    write_receipts: impl FnOnce(&mut Vec<u8>) -> T,
-) -> (Vec<u8>, T) {
-    let start = effects.len();
-    let result = write_receipts(&mut effects);
-    if !effects.is_empty() {
-        let receipts_bytes = (effects.len() - start) as u64;
-        effects.extend_from_slice(&receipts_bytes.to_le_bytes());
-    }
-    (effects, result)
-}
-
-fn unpack(payload: &[u8]) -> Option<(&[u8], &[u8])> {
-    let (both, receipts_bytes) = payload.split_last_chunk()?;
-    let start =
-        both.len().checked_sub(usize::try_from(u64::from_le_bytes(*receipts_bytes)).ok()?)?;
-    Some(both.split_at(start))
 }

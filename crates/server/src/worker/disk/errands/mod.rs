@@ -13,8 +13,8 @@ use tidemark_dpr::ShardId;
 use tidemark_dpr::probe::reached;
 use tidemark_log::{Shelf, Spool, SpoolId, SpoolLimits, Tidying, Volume};
 
-use super::WorkerConfig;
-use super::disk::{DiskDone, DiskTask, ShardDisk, Work, run_spooled};
+use super::{DiskDone, DiskTask, ShardDisk, Work, run_spooled};
+use crate::worker::WorkerConfig;
 
 /// Errands out at once in each [`Lane`]. With the spool's and a tidying, this bounds the threads.
 const MAX_ERRANDS: usize = 32;
@@ -147,7 +147,8 @@ impl Disks {
         }
     }
 
-    pub fn handle_task(&mut self, shard: ShardId, task: DiskTask) {
+    pub fn handle_task(&mut self, task: DiskTask) {
+        let shard = task.shard;
         let shelf = self.shelf.get_or_insert_with(|| {
             let WorkerConfig { worker, member, ref tuning, .. } = self.config;
             let (cluster, incarnation) = (task.cluster, member.incarnation);

@@ -1,3 +1,5 @@
+//! Errands on a disk in memory: what shares a sync, and what becomes of the spool.
+
 use tidemark_dpr::{ClusterId, Incarnation, NodeId, Position, Tenure, Time};
 use tidemark_log::{Footprint, MemDisk, Writer};
 use tidemark_wire::{Member, WorkerId};
@@ -53,7 +55,7 @@ impl Rig {
         for (shard, writer) in (0..).map(ShardId).zip(&mut self.writers) {
             while let Some((_, job)) = writer.poll_job() {
                 let work = Work::Job { origin: None, job };
-                self.disks.handle_task(shard, DiskTask { cluster: ClusterId(1), shard, work });
+                self.disks.handle_task(DiskTask { cluster: ClusterId(1), shard, work });
             }
         }
         let errands: Vec<_> = std::iter::from_fn(|| self.disks.poll_errand()).collect();
@@ -108,7 +110,7 @@ fn blocks_are_saved_from_memory_when_the_spool_is_deleted() {
     let mut spool = rig.disk.dir("spool");
     spool.list().unwrap().iter().for_each(|(name, _)| spool.remove(name).unwrap());
     let (shard, work) = (ShardId(0), Work::Tidy { collect: None });
-    rig.disks.handle_task(shard, DiskTask { cluster: ClusterId(1), shard, work });
+    rig.disks.handle_task(DiskTask { cluster: ClusterId(1), shard, work });
     rig.checkpoint(0);
     rig.disk.power_loss(0);
     let mut replica =

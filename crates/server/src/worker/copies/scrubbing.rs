@@ -3,9 +3,9 @@
 use tidemark_dpr::Time;
 use tidemark_dpr::probe::planted;
 
-use super::Worker;
+use crate::worker::Worker;
 
-pub(super) struct Scrubber {
+pub(in crate::worker) struct Scrubber {
     due: Time,
     turns: usize,
 }
@@ -18,7 +18,7 @@ impl Scrubber {
 
 impl Worker {
     /// Has the copies of one shard, each shard in its turn, read a little of their files back.
-    pub(super) fn scrub(&mut self, now: Time) {
+    pub(in crate::worker) fn scrub(&mut self, now: Time) {
         let (scrubber, tuning) = (&mut self.scrubber, &self.config.tuning);
         if now < scrubber.due || planted("never scrub") {
             return;

@@ -11,9 +11,9 @@ use tidemark_dpr::{ReceiptsCursor, ShardId, Tenure, Time, Version};
 use tidemark_log::{RunningHash, SnapshotPhase};
 use tidemark_store::SnapshotCursor;
 
-use super::disk::pack;
-use super::shard::Shard;
-use super::{Tuning, Worker};
+use crate::worker::payload::pack;
+use crate::worker::shard::Shard;
+use crate::worker::{Tuning, Worker};
 
 /// Compaction starts when the files are this many times the size of the live data.
 const MAX_AMPLIFICATION: f64 = 2.5;
@@ -31,7 +31,7 @@ const BLOCKED_RETRY: Duration = Duration::from_millis(1);
 const RECEIPT_BYTES: usize = 48;
 
 #[derive(Default)]
-pub(super) struct Compactor {
+pub(in crate::worker) struct Compactor {
     current: Option<Snapshot>,
 }
 
@@ -109,7 +109,7 @@ impl Snapshot {
 
 impl Worker {
     /// Begins a snapshot if a copy needs one, or if the logs have grown long.
-    pub(super) fn plan_compaction(&mut self, now: Time) {
+    pub(in crate::worker) fn plan_compaction(&mut self, now: Time) {
         let is_refill_wanted = self.shards.iter().any(|shard| shard.writer.needs_refill());
         let bytes_per_s = match &self.view {
             _ if is_refill_wanted => REFILL_BYTES_PER_S,
@@ -159,7 +159,7 @@ impl Worker {
     }
 
     /// Takes the steps that are due.
-    pub(super) fn compact(&mut self, now: Time) {
+    pub(in crate::worker) fn compact(&mut self, now: Time) {
         let Some(mut snapshot) = self.compactor.current.take_if(|s| s.pace.step_at <= now) else {
             return;
         };

@@ -20,11 +20,11 @@ const AWAKE: u8 = 0;
 const ASLEEP: u8 = 1;
 const HAS_NEWS: u8 = 2;
 
-type Tasks = Vec<(ShardId, DiskTask)>;
+type Tasks = Vec<DiskTask>;
 type Results = Vec<(ShardId, DiskDone)>;
 
 /// The event loop's end. Both channels are bounded by the log's windows.
-pub(super) struct DiskThreads {
+pub(in crate::worker) struct DiskThreads {
     tasks: Sender<Tasks>,
     results: Receiver<Results>,
     shared: Arc<Shared>,
@@ -55,8 +55,8 @@ impl DiskThreads {
             yield_to_requests();
             while let Ok(first) = batches.recv() {
                 let mut pool = shared.pool();
-                for (shard, task) in first.into_iter().chain(batches.try_iter().flatten()) {
-                    pool.disks.handle_task(shard, task);
+                for task in first.into_iter().chain(batches.try_iter().flatten()) {
+                    pool.disks.handle_task(task);
                 }
                 shared.dispatch(pool);
             }

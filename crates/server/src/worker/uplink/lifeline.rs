@@ -62,7 +62,7 @@ impl Lifeline {
 
     /// Runs it on a thread of its own, for as long as the process lives. That thread mostly
     /// sleeps, so a crowded machine's scheduler serves it long before a busy event loop.
-    pub(super) fn spawn(
+    pub(in crate::worker) fn spawn(
         mut self,
         source_ip: Option<IpAddr>,
         security: &Security,

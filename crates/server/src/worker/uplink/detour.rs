@@ -12,7 +12,7 @@ use tidemark_dpr::probe::reached;
 use tidemark_dpr::{ShardId, Time, Version};
 use tidemark_wire::{Detour, Message, ShardReport};
 
-use super::Worker;
+use crate::worker::Worker;
 
 /// A little longer than a leader takes to answer, which grows with what it has to gather.
 const PATIENCE: Duration = Duration::from_millis(40);
@@ -31,7 +31,7 @@ pub(super) struct Detoured {
 }
 
 impl Worker {
-    pub(super) fn send_detour(&mut self, now: Time) {
+    pub(in crate::worker) fn send_detour(&mut self, now: Time) {
         let (Some(since), Some(view)) = (self.uplink.unanswered_since, &self.view) else {
             return self.uplink.detoured = Detoured::default();
         };

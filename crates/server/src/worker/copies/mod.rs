@@ -1,5 +1,9 @@
 //! Log traffic: an owner's jobs go out to the keepers of its copies, and their acks come back.
 //! The owner's own disk is one of the copies, and differs only in needing no link.
+//! [`compaction`] keeps the copies short, and [`scrubbing`] has them read back.
+
+mod compaction;
+mod scrubbing;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -9,6 +13,8 @@ use tidemark_dpr::{NodeId, ShardId, Time};
 use tidemark_log::{Ack, Job};
 use tidemark_wire::{Link, Member, Message, Phase, Revision, WorkerId};
 
+pub(super) use self::compaction::Compactor;
+pub(super) use self::scrubbing::Scrubber;
 use super::Worker;
 use super::disk::{DiskTask, Work};
 
@@ -60,7 +66,7 @@ impl Worker {
         let view = self.view.as_ref().expect("a shard is loaded only under a view");
         if node == self.config.worker.node {
             let work = Work::Job { origin: None, job };
-            return self.disk.push_back((shard, DiskTask { cluster: view.cluster, shard, work }));
+            return self.disk.push_back(DiskTask { cluster: view.cluster, shard, work });
         }
         let (keeper, revision) = (view.layout.worker_on(node, shard), view.revision);
         let link = match (self.copies.keepers.get(&keeper), view.layout.member(keeper)) {
@@ -136,7 +142,7 @@ impl Worker {
         // The owner's view may be ahead of ours. If it is behind, the copy may be gone for good.
         if revision > view.revision || view.layout.shards[shard.index()].copies.contains(&me.node) {
             let work = Work::Job { origin: Some(link), job };
-            self.disk.push_back((shard, DiskTask { cluster: view.cluster, shard, work }));
+            self.disk.push_back(DiskTask { cluster: view.cluster, shard, work });
             self.copies.note_files(shard, revision);
         }
     }
@@ -165,7 +171,7 @@ impl Worker {
         let shards = &view.layout.shards;
         let is_served = shards.iter().all(|placement| placement.phase == Phase::Serving);
         let (shard, work) = (ShardId(0), Work::Tidy { collect: is_served.then_some(shards.len()) });
-        self.disk.push_back((shard, DiskTask { cluster: view.cluster, shard, work }));
+        self.disk.push_back(DiskTask { cluster: view.cluster, shard, work });
         self.copies.tidy_at = now + TIDY_EVERY;
     }
 
@@ -173,7 +179,7 @@ impl Worker {
     pub(super) fn close_copies(&mut self, now: Time) -> bool {
         let Some(cluster) = self.view.as_ref().map(|view| view.cluster) else { return true };
         let (open, give_up_at) = *self.copies.closing.get_or_insert_with(|| {
-            let close = |&shard| (shard, DiskTask { cluster, shard, work: Work::Close });
+            let close = |&shard| DiskTask { cluster, shard, work: Work::Close };
             self.disk.extend(self.copies.on_disk.keys().map(close));
             (self.copies.on_disk.len(), now + CLOSE_PATIENCE)
         });
@@ -204,7 +210,7 @@ impl Worker {
         for shard in unwanted {
             reached("worker: discards a copy");
             self.copies.on_disk.remove(&shard);
-            self.disk.push_back((shard, DiskTask { cluster, shard, work: Work::Discard }));
+            self.disk.push_back(DiskTask { cluster, shard, work: Work::Discard });
         }
     }
 }

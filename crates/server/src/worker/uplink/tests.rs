@@ -1,0 +1,65 @@
+//! How soon a worker dials, and asks for a lease.
+
+use tidemark_dpr::{ClusterId, Frontier, Incarnation, NodeId, WorldLine};
+use tidemark_wire::{
+    Action, Change, Layout, Member, Node, Settings, Step, TokenKey, View, WorkerId,
+};
+
+use super::*;
+use crate::worker::{Tuning, WorkerConfig};
+
+fn new_worker() -> Worker {
+    let address = SocketAddr::from(([127, 0, 0, 1], 1));
+    let config = WorkerConfig {
+        worker: WorkerId { node: NodeId(0), index: 0 },
+        member: Member { address, incarnation: Incarnation(1) },
+        node_workers: 1,
+        dead: Vec::new(),
+        coordinators: vec![address],
+        on_disk: Vec::new(),
+        tuning: Tuning::default(),
+    };
+    Worker::new(config, Now::default())
+}
+
+fn view_without_members() -> Message {
+    let (lease, node) = (Duration::from_secs(1), Node { workers: vec![None], is_draining: false });
+    Message::Feed(Feed::Whole(Box::new(View {
+        revision: Revision(1),
+        cluster: ClusterId(1),
+        token_key: TokenKey([9; 32]),
+        settings: Settings { shards: 0, copies: 1, max_loss: lease, session_ttl: lease, lease },
+        layout: Layout { founders: 1, nodes: [(NodeId(0), node)].into(), shards: Vec::new() },
+        frontier: Frontier::new(0),
+        restore: None,
+    })))
+}
+
+#[test]
+fn a_worker_asks_for_a_lease_as_soon_as_it_is_admitted() {
+    let (mut worker, now) = (new_worker(), Now::default());
+    worker.tick(now);
+    let link = worker.uplink.coordinators[0].link.unwrap();
+    worker.handle_coordinator(now, link, Message::Lead(Revision(1)));
+    worker.handle_coordinator(now, link, view_without_members());
+    worker.tick(now);
+    assert_eq!(worker.uplink.next_beat, 1);
+
+    let node = Node { workers: vec![Some(worker.config.member)], is_draining: false };
+    let (changes, fenced) = (vec![Change::Node(NodeId(0), node)], WorldLine(1));
+    let step = Feed::Step(Step { revision: Revision(2), changes, fenced });
+    worker.handle_coordinator(now, link, Message::Feed(step));
+    worker.tick(now);
+    assert_eq!(worker.uplink.next_beat, 2);
+}
+
+#[test]
+fn a_link_on_which_no_leader_speaks_is_made_again_within_a_lease_and_then_less_often() {
+    let mut worker = new_worker();
+    let dials = |ms: &u64| {
+        worker.tick(Now { time: Time(ms * 1_000_000), ..Now::default() });
+        let actions = std::iter::from_fn(|| worker.links().poll_action());
+        actions.filter(|action| matches!(action, Action::Connect(..))).count() > 0
+    };
+    assert_eq!((0..2000).filter(dials).collect::<Vec<_>>(), [0, 100, 300, 700, 1500]);
+}
