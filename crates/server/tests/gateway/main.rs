@@ -1,5 +1,5 @@
 //! The gateway's rules that turn on an exact order of events, against a scripted worker.
-//! `crates/cli/tests/gateway.rs` tries the contract on real processes.
+//! `crates/cli/tests/gateway` tries the contract on real processes.
 
 mod bounds;
 mod order;
