@@ -68,3 +68,18 @@ was no violation. `tidemark sim --seeds 100000` was clean on the same commit.
 unanswered. 92,367 sessions were told of a loss, and went on to send 277,145 requests before they acknowledged. None of their
 writes is in the final read. Once a client has heard of the rollback it refuses such requests itself, so only those sent before
 then test the shards. They do: with the shards' world-line check removed, this scenario fails (see entry 27).
+
+## Shifts and trunks under faults
+
+Each run had `--balance-above 100 --couriers 2 --rate 10000 --workers 8`, on the busy machine. None found a violation.
+
+| Commit | Also | Seconds | Faults | Shifts | Operations |
+| --- | --- | --- | --- | --- | --- |
+| c529162 | `--nodes 2 --shards 16 --seed 1` | 91 | 29 | not logged | 625,550 |
+| c529162 | `--nodes 4 --copies 2 --etcd --shards 32 --seed 2` | 89 | 28 | not logged | 704,437 |
+| before 86a1a61 | `--nodes 2 --shards 22 --seed 3`, with ten kinds of fault, half of them of disks | 70 | 23 | 134 | 512,135 |
+| a2726eb | `--nodes 2 --shards 16 --seed 4` | 120 | 51 | 58 | 903,652 |
+| a2726eb | `--nodes 4 --copies 2 --etcd --shards 28 --seed 5` | 121 | 36 | 150 | 1,034,828 |
+
+One node of 32 shards was also killed or stopped 28 times under uneven writes, and started each time with 1 to 8 workers, drawn at
+random. There were 97 shifts, and every committed write was there each time.

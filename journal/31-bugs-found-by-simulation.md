@@ -84,3 +84,29 @@ Not fixed: one `COPY` or `RENAME` of a collection over 512 MiB makes a block tha
 
 A second reader checked that last change, and found it at least as strict. One excluded pair does stand for a real limit: a copy
 that stays slower than the writes is never refilled. The design document now says so.
+
+## A hostile reading of spools, shifts, trunks and the lifeline
+
+By someone who wrote none of them. Nothing was found that loses committed data or gives a wrong answer. These were found by reading,
+and each has a test that failed before its fix.
+
+- **A trunk multiplied the bound on unsent replies by its channels.** One read of a connection could ask for 64 MiB on each of
+  1,024, and honest threads that together passed 1 GiB would have had the trunk closed, and asked again. Large replies are now added
+  up for each connection. One sum for the whole worker would be simpler, but a greedy client would make the others `Busy`.
+  `all_the_channels_of_a_trunk_share_one_bound_on_unsent_replies`.
+- **Each channel could subscribe**, so one connection could have a thousand views and feeds. No client does that, and now none may.
+  `a_channel_is_given_no_feed_so_one_connection_cannot_have_a_thousand`.
+- **A shift made a backup start again**, and a busy node may shift every three seconds. Nothing shifts while a shard is tapped.
+  `no_shard_shifts_under_a_backup_however_uneven_the_traffic_becomes`.
+
+Only 356 of 5,000 ordinary seeds shift a shard, and a node has at most two workers. So the simulator was changed for one run: two to
+four workers, 6 to 16 shards, and a balancer that shifts whenever it may. 5,000 seeds were clean, and 4,003 of them shifted.
+[28](28-bugs-found-on-real-processes.md) has the runs on real processes.
+
+| Test that its author changed | Verdict |
+| --- | --- |
+| `a_disk_that_stays_full_or_frozen…`: three coordinators, not one | Narrower than its reason. Only one case of eight was wrong: with node 0's disk frozen an embedded store can decide nothing. The other seven pass with one coordinator, and are back. That one must still end with no rollback |
+| `/live` with the coordinator paused | As strict, by reading. The guide already said 200 only while the node's processes run, and the rule now demands both answers |
+| `a_busy_copy…`: deletes the files that hold an old value | Stricter: the first passed with the bug in place. The wait is the same 3 s, and with nothing to delete it fails. Both versions pass now |
+| `a_link_to_the_leader_that_stalls_one_way…` | It gained a check that the link is replaced, but lost the one that commits go on. It has both |
+| `an_event_loop_held_up_for_seconds…` | Sharper, but it had dropped the shape with two copies. It has both |
