@@ -343,8 +343,5 @@ impl<'a, 'm, L: Link<Job>> Lane<'a, 'm, L> {
 /// Linux may wake a sleeper 50 µs late by default, which would count as reply time.
 fn sharpen_timers() {
     #[cfg(target_os = "linux")]
-    // SAFETY: this option takes one integer, and affects only the calling thread's timers.
-    unsafe {
-        libc::prctl(libc::PR_SET_TIMERSLACK, 1 as libc::c_ulong);
-    }
+    let _ = rustix::thread::set_current_timer_slack(Some(std::num::NonZero::<u64>::MIN));
 }

@@ -233,14 +233,10 @@ impl<T> Link<T> for RedisLink<T> {
 fn poll_precisely(poll: &mut Poll, events: &mut Events, timeout: Duration) -> io::Result<()> {
     #[cfg(target_os = "linux")]
     let timeout = {
-        use std::os::fd::AsRawFd;
+        use rustix::event::{PollFd, PollFlags};
         if !timeout.is_zero() {
-            let mut set = libc::pollfd { fd: poll.as_raw_fd(), events: libc::POLLIN, revents: 0 };
-            let (tv_sec, tv_nsec) = (timeout.as_secs() as _, timeout.subsec_nanos().into());
-            // SAFETY: one `pollfd` and one `timespec` outlive the call, and no mask is given.
-            unsafe {
-                libc::ppoll(&mut set, 1, &libc::timespec { tv_sec, tv_nsec }, std::ptr::null())
-            };
+            let mut set = [PollFd::new(poll.registry(), PollFlags::IN)];
+            let _ = rustix::event::poll(&mut set, timeout.try_into().ok().as_ref());
         }
         Duration::ZERO
     };

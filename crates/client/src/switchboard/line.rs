@@ -12,7 +12,7 @@ use super::Switchboard;
 use super::mail::{Bell, Jack, Mail, Mailbox, Note};
 use crate::Core;
 
-/// A thread that is owed replies waits this long for one before it sleeps. Waking it would cost an
+/// A thread that is owed replies waits this long for one before it sleeps. Waking it would cost a
 /// courier as much as a write to a worker.
 const SPIN: Duration = Duration::from_micros(30);
 

@@ -8,20 +8,18 @@ use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{Position, Tenure};
 
 use super::LoadError;
-use super::files::{Appender, SnapshotCheck, survey};
-use super::index::{Contents, IN_SPOOL, Index, Route, Span};
+use super::files::{Appender, survey};
+use super::index::{Contents, Index, Span};
 use super::spooling::Markers;
 use crate::format::{
-    FORMAT_VERSION, FileHeader, FileKind, FileName, Footprint, Identity, Kind, Record, Records,
-    Salt, padded,
+    FORMAT_VERSION, FileHeader, FileKind, FileName, Identity, Record, Records, Salt,
 };
 use crate::fs::{Fs, Stat};
-use crate::job::{Payload, Recent};
+use crate::job::Payload;
 use crate::spool::SpoolId;
 
-type Result<T> = std::result::Result<T, LoadError>;
-pub(super) type Apply<'a> = &'a mut dyn FnMut(&[u8]) -> std::result::Result<(), String>;
-type See<'a> = &'a mut dyn FnMut(FileName, &Record, &[u8]);
+pub(super) type Result<T> = std::result::Result<T, LoadError>;
+pub(super) type See<'a> = &'a mut dyn FnMut(FileName, &Record, &[u8]);
 
 /// A segment this large is followed by a new one.
 const SEGMENT_BYTES: u64 = 64 << 20;
@@ -79,7 +77,7 @@ impl Directory {
     }
 
     /// Indexes the listed files, reading those that are not in `index` as they now are.
-    fn survey(&mut self, listing: &Listing, mut index: Index, see: See<'_>) -> Result<()> {
+    pub fn survey(&mut self, listing: &Listing, mut index: Index, see: See<'_>) -> Result<()> {
         self.notice_lost_marker(&listing.markers);
         index.spooled.clear();
         index.files.retain(|name, file| {
@@ -201,67 +199,6 @@ impl Directory {
         obsolete.into_iter().try_for_each(|name| self.remove(name))
     }
 
-    pub fn load(&mut self, target: Position, apply: Apply<'_>) -> Result<Footprint> {
-        let route = self.read_to(target, apply)?;
-        self.take_over(&route)
-    }
-
-    /// The rest of a load, after one that only read as far as `base`.
-    pub fn load_after(
-        &mut self,
-        base: Position,
-        target: Position,
-        apply: Apply<'_>,
-    ) -> Result<Footprint> {
-        let (listing, mut known) = (self.list()?, std::mem::take(&mut self.index));
-        // The files that were being written may have been read in the middle of a write.
-        let newest = known.files.keys().rfind(|name| name.kind == FileKind::Segment).copied();
-        known.files.retain(|&name, file| Some(name) != newest && file.extent().is_some());
-        self.survey(&listing, known, &mut |_, _, _| {})?;
-        let no_route = |stranded| self.no_route(target, stranded);
-        let whole = self.index.route(target).map_err(no_route)?;
-        let blocks = self.index.path(base, target).map_err(no_route)?;
-        self.replay(&Route { snapshot: None, blocks, floor: base }, apply)?;
-        self.take_over(&whole)
-    }
-
-    /// Gives `apply` all that leads to `target`, and writes nothing.
-    pub fn read_to(&mut self, target: Position, apply: Apply<'_>) -> Result<Route> {
-        self.refresh()?;
-        let route = self.index.route(target).map_err(|stranded| self.no_route(target, stranded));
-        // An operator may restore the files, and their names and sizes would not show it.
-        let route = route.inspect_err(|_| self.forget())?;
-        if let Err(error) = self.replay(&route, apply) {
-            // The next survey will see any new damage, and may find a way round it.
-            self.forget();
-            return Err(error);
-        }
-        Ok(route)
-    }
-
-    pub fn take_over(&mut self, route: &Route) -> Result<Footprint> {
-        self.segment = None;
-        self.sweep()?;
-        self.append_blocks(&[])?;
-        Ok(self.index.footprint(route))
-    }
-
-    pub fn recent(&mut self, target: Position, mut bytes: u64) -> Option<Recent> {
-        let mut blocks = self.index.route(target).ok()?.blocks;
-        let fitting = blocks
-            .iter()
-            .rev()
-            .map_while(|place| bytes.checked_sub(padded(place.block.len)).map(|left| bytes = left));
-        blocks.drain(..blocks.len() - fitting.count());
-        let mut recent = Recent { base: blocks.first()?.block.position, blocks: Vec::new() };
-        let route = Route { snapshot: None, blocks, floor: recent.base };
-        let mut keep = |block: &[u8]| {
-            recent.blocks.push(block.to_vec());
-            Ok(())
-        };
-        self.replay(&route, &mut keep).ok().map(|()| recent)
-    }
-
     pub fn discard(&mut self) -> Result<()> {
         self.forget();
         let Listing { files, markers } = self.list()?;
@@ -280,47 +217,6 @@ impl Directory {
             self.sync_dir()?;
         }
         self.fs.remove_dir().map_err(|error| self.unwritable("", error))
-    }
-
-    pub fn replay(&mut self, route: &Route, apply: Apply<'_>) -> Result<()> {
-        if let Some((name, span)) = route.snapshot {
-            reached("log: a shard loads from a snapshot");
-            self.replay_snapshot(name, span, apply)?;
-        }
-        for run in route.blocks.chunk_by(|a, b| a.file == b.file) {
-            let name = run[0].file;
-            if name == IN_SPOOL {
-                let mut blocks = run.iter().map(|place| &self.index.spooled[place.at as usize].1);
-                let applied = blocks.try_for_each(|payload| apply(&payload.bytes));
-                applied.map_err(|reason| self.rejected(name, reason))?;
-                continue;
-            }
-            let mut records = self.read(name)?;
-            for place in run {
-                let intact = records.revisit(place.at, &place.block);
-                if !intact.map_err(|error| self.unreadable(name, error))? {
-                    return Err(self.damaged(name));
-                }
-                apply(records.payload()).map_err(|reason| self.rejected(name, reason))?;
-            }
-        }
-        Ok(())
-    }
-
-    fn replay_snapshot(&mut self, name: FileName, span: Span, apply: Apply<'_>) -> Result<()> {
-        let mut records = self.read(name)?;
-        let mut check = SnapshotCheck::default();
-        while check.span != Some(span) {
-            match records.next().map_err(|error| self.unreadable(name, error))? {
-                Some((_, record)) if check.accept(&record, records.payload()) => {
-                    if record.kind == Kind::Chunk {
-                        apply(records.payload()).map_err(|reason| self.rejected(name, reason))?;
-                    }
-                }
-                _ => return Err(self.damaged(name)),
-            }
-        }
-        Ok(())
     }
 
     pub fn list(&mut self) -> Result<Listing> {
@@ -343,7 +239,7 @@ impl Directory {
     }
 
     /// Syncs a file and checks whose it is.
-    fn read(&mut self, name: FileName) -> Result<Records> {
+    pub fn read(&mut self, name: FileName) -> Result<Records> {
         let opened = self.fs.open(&name.to_string()).and_then(|mut file| {
             let header = FileHeader::read(&mut *file)?;
             Ok((file, header))
@@ -409,28 +305,11 @@ impl Directory {
         format!("{}/{}", self.fs.location(), name.to_string())
     }
 
-    fn no_route(&self, target: Position, stranded: Position) -> LoadError {
-        let (shard, dir, ends_at) = (self.identity.shard, self.fs.location(), self.index.extent());
-        if ends_at < target.offset {
-            LoadError::Behind { shard, dir, ends_at, target }
-        } else {
-            LoadError::Broken { shard, dir, breaks_at: stranded.offset, target }
-        }
-    }
-
     pub fn unreadable(&self, name: impl ToString, error: io::Error) -> LoadError {
         LoadError::Unreadable { shard: self.identity.shard, path: self.path(name), error }
     }
 
     pub fn unwritable(&self, name: impl ToString, error: io::Error) -> LoadError {
         LoadError::Unwritable { shard: self.identity.shard, path: self.path(name), error }
-    }
-
-    fn damaged(&self, name: FileName) -> LoadError {
-        LoadError::Damaged { shard: self.identity.shard, file: self.path(name) }
-    }
-
-    fn rejected(&self, name: FileName, reason: String) -> LoadError {
-        LoadError::Rejected { shard: self.identity.shard, file: self.path(name), reason }
     }
 }

@@ -8,6 +8,7 @@ mod directory;
 mod error;
 mod files;
 mod index;
+mod loading;
 mod one_pass;
 mod rehearsal;
 mod scrub;

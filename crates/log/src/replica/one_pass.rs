@@ -11,8 +11,9 @@ use tidemark_dpr::Position;
 use tidemark_dpr::probe::reached;
 
 use super::Replica;
-use super::directory::{Apply, Directory};
+use super::directory::Directory;
 use super::index::{Index, Route};
+use super::loading::Apply;
 use crate::format::{FileName, Footprint, Kind, Record};
 
 /// A block is applied only once this much has followed it, in case a rollback undid it.

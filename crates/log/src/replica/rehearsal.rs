@@ -5,7 +5,7 @@
 
 use tidemark_dpr::Position;
 
-use super::directory::Apply;
+use super::loading::Apply;
 use super::{LoadError, Replica};
 use crate::format::Footprint;
 

@@ -1,4 +1,4 @@
-//! The owner's view of one copy, across the streams that it opens to it.
+//! A [`Follower`] is the owner's view of one copy, across the streams that it opens to it.
 //!
 //! ```text
 //!            due               answered

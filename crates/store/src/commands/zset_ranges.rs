@@ -54,21 +54,21 @@ enum By {
 
 /// A point between members: just before a score or name, or if the flag is set, just after it.
 #[derive(Clone, Copy)]
-enum Cut<'a> {
+enum Point<'a> {
     Score(f64, bool),
     Name(&'a [u8], bool),
     Start,
     End,
 }
 
-impl<'a> Cut<'a> {
+impl<'a> Point<'a> {
     fn parse(by: By, arg: &'a [u8], is_max: bool) -> Result<Self, Fail> {
         if by == By::Name {
             return match arg {
-                b"-" => Ok(Cut::Start),
-                b"+" => Ok(Cut::End),
-                [b'[', name @ ..] => Ok(Cut::Name(name, is_max)),
-                [b'(', name @ ..] => Ok(Cut::Name(name, !is_max)),
+                b"-" => Ok(Point::Start),
+                b"+" => Ok(Point::End),
+                [b'[', name @ ..] => Ok(Point::Name(name, is_max)),
+                [b'(', name @ ..] => Ok(Point::Name(name, !is_max)),
                 _ => Err(fail("ERR min or max not valid string range item")),
             };
         }
@@ -76,25 +76,25 @@ impl<'a> Cut<'a> {
         // Redis reads these with a bare `strtod`, to which nothing at all is 0.
         let text = str::from_utf8(if number.is_empty() { b"0" } else { number }).ok();
         let score = text.and_then(|text| text.parse().ok()).filter(|x: &f64| !x.is_nan());
-        Ok(Cut::Score(score.ok_or(fail("ERR min or max is not a float"))?, is_max != open))
+        Ok(Point::Score(score.ok_or(fail("ERR min or max is not a float"))?, is_max != open))
     }
 
     /// How many members come before it.
     fn rank(self, zset: &Zset) -> usize {
         zset.count_while(|item: &Scored| match self {
-            Cut::Score(score, false) => item.score.get() < score,
-            Cut::Score(score, true) => item.score.get() <= score,
-            Cut::Name(name, false) => item.member.as_bytes() < name,
-            Cut::Name(name, true) => item.member.as_bytes() <= name,
-            Cut::Start => false,
-            Cut::End => true,
+            Point::Score(score, false) => item.score.get() < score,
+            Point::Score(score, true) => item.score.get() <= score,
+            Point::Name(name, false) => item.member.as_bytes() < name,
+            Point::Name(name, true) => item.member.as_bytes() <= name,
+            Point::Start => false,
+            Point::End => true,
         })
     }
 }
 
 enum Bounds<'a> {
     Ranks(i64, i64),
-    Cuts(Cut<'a>, Cut<'a>),
+    Between(Point<'a>, Point<'a>),
 }
 
 struct Query<'a> {
@@ -111,7 +111,7 @@ impl<'a> Query<'a> {
         let (min, max) = if down { (second, first) } else { (first, second) };
         let bounds = match by {
             By::Rank => Bounds::Ranks(args::int(first)?, args::int(second)?),
-            _ => Bounds::Cuts(Cut::parse(by, min, false)?, Cut::parse(by, max, true)?),
+            _ => Bounds::Between(Point::parse(by, min, false)?, Point::parse(by, max, true)?),
         };
         Ok(Query { bounds, down, limit: (0, -1), with_scores: false })
     }
@@ -150,7 +150,7 @@ impl<'a> Query<'a> {
     fn ranks(&self, zset: &Zset) -> Range<usize> {
         let (all, part) = match self.bounds {
             Bounds::Ranks(start, stop) => (0..zset.len(), args::positions(start, stop, zset.len())),
-            Bounds::Cuts(min, max) => {
+            Bounds::Between(min, max) => {
                 let all = min.rank(zset)..max.rank(zset);
                 // A negative offset selects nothing, and a negative count everything.
                 let offset = all.len().min(self.limit.0 as usize);

@@ -1,3 +1,5 @@
+//! Random campaigns, planted bugs that they must catch, and stories of one fault each.
+
 use std::time::Duration;
 
 use tidemark_dpr::{NodeId, Time, WorldLine, probe};

@@ -13,7 +13,7 @@ use tidemark_wire::{Link, Revision};
 
 pub use self::errands::{Disks, Errand, Finished};
 pub(super) use self::recovered::Recovered;
-use self::recovered::recover;
+use self::recovered::load;
 pub(super) use self::threads::DiskThreads;
 
 pub struct DiskTask {
@@ -62,6 +62,10 @@ impl DiskTask {
 
     fn job(&self) -> Option<(Option<Link>, &Job)> {
         if let Work::Job { origin, job } = &self.work { Some((*origin, job)) } else { None }
+    }
+
+    fn into_job(self) -> Option<Job> {
+        if let Work::Job { job, .. } = self.work { Some(job) } else { None }
     }
 }
 
@@ -125,21 +129,13 @@ impl ShardDisk {
             }
             match work {
                 Work::Job { origin, job } => {
+                    let is_alike = |next: &DiskTask| next.job().is_some_and(|it| it.0 == origin);
                     let mut jobs = vec![job];
-                    let is_alike = |next: &DiskTask| matches!(next.work, Work::Job { origin: o, .. } if o == origin);
-                    while let Some(Work::Job { job, .. }) = tasks.next_if(is_alike).map(|t| t.work)
-                    {
-                        jobs.push(job);
-                    }
+                    jobs.extend(std::iter::from_fn(|| tasks.next_if(is_alike)?.into_job()));
                     done.push(DiskDone(Done::Acks { origin, acks: replica.run(jobs) }));
                 }
                 Work::Load { tenure, position, seed, recent_bytes } => {
-                    let finished =
-                        rehearsed.and_then(|(base, it)| it.finish(replica, base, position));
-                    let mut result = finished.map_or_else(|| recover(replica, position, seed), Ok);
-                    if let Ok(recovered) = &mut result {
-                        recovered.recent = replica.recent(position, recent_bytes);
-                    }
+                    let result = load(replica, rehearsed, position, seed, recent_bytes);
                     done.push(DiskDone(Done::Load { tenure, result }));
                 }
                 Work::Rehearse { position, seed } => {
@@ -180,10 +176,9 @@ fn run_spooled<'a>(
     let (mut origins, mut batches) = (Vec::new(), Vec::new());
     for (disk, tasks) in work {
         origins.push(tasks[0].job().and_then(|(origin, _)| origin));
-        let job =
-            |task: DiskTask| if let Work::Job { job, .. } = task.work { Some(job) } else { None };
+
         let replica = disk.replica.as_mut().expect("it has an open stream");
-        batches.push((replica, tasks.into_iter().filter_map(job).collect()));
+        batches.push((replica, tasks.into_iter().filter_map(DiskTask::into_job).collect()));
     }
     let acks = origins.into_iter().zip(spool.run(batches));
     acks.map(|(origin, acks)| DiskDone(Done::Acks { origin, acks })).collect()

@@ -29,7 +29,7 @@ impl Recovered {
     }
 
     /// Brings what was rehearsed from `base` to `target`, unless the log between has been pruned.
-    pub(super) fn finish(
+    fn finish(
         mut self: Box<Self>,
         replica: &mut Replica,
         base: Position,
@@ -41,11 +41,21 @@ impl Recovered {
     }
 }
 
-pub(super) fn recover(
+/// Loads `position`: from where a rehearsal left off if it can, and otherwise from the start.
+pub(super) fn load(
     replica: &mut Replica,
+    rehearsed: Option<(Position, Box<Recovered>)>,
     position: Position,
     seed: u64,
+    recent_bytes: u64,
 ) -> Result<Box<Recovered>, String> {
+    let finished = rehearsed.and_then(|(base, it)| it.finish(replica, base, position));
+    let mut recovered = finished.map_or_else(|| recover(replica, position, seed), Ok)?;
+    recovered.recent = replica.recent(position, recent_bytes);
+    Ok(recovered)
+}
+
+fn recover(replica: &mut Replica, position: Position, seed: u64) -> Result<Box<Recovered>, String> {
     let mut recovered = Recovered::new(seed);
     if let Some(footprint) = replica.load_in_one_pass(position, &mut |it| recovered.apply(it)) {
         recovered.footprint = footprint;

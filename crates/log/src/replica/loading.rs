@@ -1,0 +1,135 @@
+//! Reading a position back: the route that the index finds to it, record by record, each checked
+//! again as it is read.
+
+use tidemark_dpr::Position;
+use tidemark_dpr::probe::reached;
+
+use super::LoadError;
+use super::directory::{Directory, Result};
+use super::files::SnapshotCheck;
+use super::index::{IN_SPOOL, Route, Span};
+use crate::format::{FileKind, FileName, Footprint, Kind, padded};
+use crate::job::Recent;
+
+pub(super) type Apply<'a> = &'a mut dyn FnMut(&[u8]) -> std::result::Result<(), String>;
+
+impl Directory {
+    pub fn load(&mut self, target: Position, apply: Apply<'_>) -> Result<Footprint> {
+        let route = self.read_to(target, apply)?;
+        self.take_over(&route)
+    }
+
+    /// The rest of a load, after one that only read as far as `base`.
+    pub fn load_after(
+        &mut self,
+        base: Position,
+        target: Position,
+        apply: Apply<'_>,
+    ) -> Result<Footprint> {
+        let (listing, mut known) = (self.list()?, std::mem::take(&mut self.index));
+        // The files that were being written may have been read in the middle of a write.
+        let newest = known.files.keys().rfind(|name| name.kind == FileKind::Segment).copied();
+        known.files.retain(|&name, file| Some(name) != newest && file.extent().is_some());
+        self.survey(&listing, known, &mut |_, _, _| {})?;
+        let no_route = |stranded| self.no_route(target, stranded);
+        let whole = self.index.route(target).map_err(no_route)?;
+        let blocks = self.index.path(base, target).map_err(no_route)?;
+        self.replay(&Route { snapshot: None, blocks, floor: base }, apply)?;
+        self.take_over(&whole)
+    }
+
+    /// Gives `apply` all that leads to `target`, and writes nothing.
+    pub fn read_to(&mut self, target: Position, apply: Apply<'_>) -> Result<Route> {
+        self.refresh()?;
+        let route = self.index.route(target).map_err(|stranded| self.no_route(target, stranded));
+        // An operator may restore the files, and their names and sizes would not show it.
+        let route = route.inspect_err(|_| self.forget())?;
+        if let Err(error) = self.replay(&route, apply) {
+            // The next survey will see any new damage, and may find a way round it.
+            self.forget();
+            return Err(error);
+        }
+        Ok(route)
+    }
+
+    pub fn take_over(&mut self, route: &Route) -> Result<Footprint> {
+        self.end_segment();
+        self.sweep()?;
+        self.append_blocks(&[])?;
+        Ok(self.index.footprint(route))
+    }
+
+    pub fn recent(&mut self, target: Position, mut bytes: u64) -> Option<Recent> {
+        let mut blocks = self.index.route(target).ok()?.blocks;
+        let fitting = blocks
+            .iter()
+            .rev()
+            .map_while(|place| bytes.checked_sub(padded(place.block.len)).map(|left| bytes = left));
+        blocks.drain(..blocks.len() - fitting.count());
+        let mut recent = Recent { base: blocks.first()?.block.position, blocks: Vec::new() };
+        let route = Route { snapshot: None, blocks, floor: recent.base };
+        let mut keep = |block: &[u8]| {
+            recent.blocks.push(block.to_vec());
+            Ok(())
+        };
+        self.replay(&route, &mut keep).ok().map(|()| recent)
+    }
+
+    pub fn replay(&mut self, route: &Route, apply: Apply<'_>) -> Result<()> {
+        if let Some((name, span)) = route.snapshot {
+            reached("log: a shard loads from a snapshot");
+            self.replay_snapshot(name, span, apply)?;
+        }
+        for run in route.blocks.chunk_by(|a, b| a.file == b.file) {
+            let name = run[0].file;
+            if name == IN_SPOOL {
+                let mut blocks = run.iter().map(|place| &self.index.spooled[place.at as usize].1);
+                let applied = blocks.try_for_each(|payload| apply(&payload.bytes));
+                applied.map_err(|reason| self.rejected(name, reason))?;
+                continue;
+            }
+            let mut records = self.read(name)?;
+            for place in run {
+                let intact = records.revisit(place.at, &place.block);
+                if !intact.map_err(|error| self.unreadable(name, error))? {
+                    return Err(self.damaged(name));
+                }
+                apply(records.payload()).map_err(|reason| self.rejected(name, reason))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn replay_snapshot(&mut self, name: FileName, span: Span, apply: Apply<'_>) -> Result<()> {
+        let mut records = self.read(name)?;
+        let mut check = SnapshotCheck::default();
+        while check.span != Some(span) {
+            match records.next().map_err(|error| self.unreadable(name, error))? {
+                Some((_, record)) if check.accept(&record, records.payload()) => {
+                    if record.kind == Kind::Chunk {
+                        apply(records.payload()).map_err(|reason| self.rejected(name, reason))?;
+                    }
+                }
+                _ => return Err(self.damaged(name)),
+            }
+        }
+        Ok(())
+    }
+
+    fn no_route(&self, target: Position, stranded: Position) -> LoadError {
+        let (shard, dir, ends_at) = (self.identity.shard, self.fs.location(), self.index.extent());
+        if ends_at < target.offset {
+            LoadError::Behind { shard, dir, ends_at, target }
+        } else {
+            LoadError::Broken { shard, dir, breaks_at: stranded.offset, target }
+        }
+    }
+
+    fn damaged(&self, name: FileName) -> LoadError {
+        LoadError::Damaged { shard: self.identity.shard, file: self.path(name) }
+    }
+
+    fn rejected(&self, name: FileName, reason: String) -> LoadError {
+        LoadError::Rejected { shard: self.identity.shard, file: self.path(name), reason }
+    }
+}
