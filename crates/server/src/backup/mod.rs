@@ -1,10 +1,10 @@
 //! Backups: one committed cut of a running cluster, in a directory.
 //!
-//! [`take`] asks each shard's owner for a fuzzy snapshot, and for every version that it seals from
+//! [`take()`] asks each shard's owner for a fuzzy snapshot, and for every version that it seals from
 //! then on. Once all snapshots have ended, any announced cut at or past their ends will do: the
 //! chunks and the versions up to that cut give exactly its state, and a cut has no orphans.
 //!
-//! [`restore`] is an ordinary client. It rebuilds each shard in its own memory and writes the keys
+//! [`restore()`] is an ordinary client. It rebuilds each shard in its own memory and writes the keys
 //! as commands, so the new cluster may have any number of shards, nodes and copies. The cluster is
 //! closed to everyone else from before the first write until after the last is committed.
 

@@ -3,7 +3,7 @@
 //! [`Coordinator`] is a state machine, and is either a standby or the leader. It becomes the leader
 //! by a swap in the store, and stays so until a swap fails. Nothing is announced before the store
 //! has it, so a leader can be dropped at any moment: workers resend whatever the next one lacks.
-//! [`run`] drives it with real sockets and a real store.
+//! [`run()`] drives it with real sockets and a real store.
 //!
 //! `standby` and `leader` are the two roles, `store` is where they write, and `record` is what.
 

@@ -2,10 +2,10 @@
 //!
 //! [`Worker`] is a state machine. It is handed network events, finished disk work and the time,
 //! and it gives back bytes to send and [`DiskTask`]s. It never waits for anything: a request that
-//! cannot run now is answered `Busy`. [`run`] drives it with real sockets and threads.
+//! cannot run now is answered `Busy`. [`run()`] drives it with real sockets and threads.
 //!
-//! [`requests`] is the hot path, and ends in a [`shard`]. [`ownership`] follows the view, which
-//! comes by the [`uplink`]. [`copies`] carries the logs, and all that blocks is in [`disk`].
+//! `requests` is the hot path, and ends in a `shard`. `ownership` follows the view, which
+//! comes by the `uplink`. `copies` carries the logs, and all that blocks is in `disk`.
 
 mod copies;
 mod disk;

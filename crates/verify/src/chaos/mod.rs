@@ -1,7 +1,7 @@
 //! `tidemark chaos`: the history checker, on real processes under load and real faults.
 //!
-//! The [`load`] records and knows nothing of the faults. The [`faults`] are injected into a
-//! [`cluster`] that the runner starts, or, with `--cluster`, by someone else into theirs.
+//! The `load` records and knows nothing of the faults. The `faults` are injected into a
+//! `cluster` that the runner starts, or, with `--cluster`, by someone else into theirs.
 
 mod cluster;
 mod faults;

@@ -1,10 +1,10 @@
 //! Checks a [`History`] against the promises of `docs/contract.md`, in three passes.
 //!
-//! 1. [`sessions`] replays each session's dialogue. That checks the numbers that it was given,
+//! 1. `sessions` replays each session's dialogue. That checks the numbers that it was given,
 //!    and says which operations were reported committed, and which lost.
-//! 2. [`survival`] finds the least set that must have survived: what was committed or is in the
+//! 2. `survival` finds the least set that must have survived: what was committed or is in the
 //!    final read, and all that those follow in their sessions or observed. None of it may be lost.
-//! 3. [`keys`] searches for a linearization of that set on each key, ending in the final read.
+//! 3. `keys` searches for a linearization of that set on each key, ending in the final read.
 //!
 //! An operation whose fate nothing shows is left out, so the checker raises no false alarm.
 
