@@ -5,7 +5,8 @@ separate process kept copies, two processes would share a directory, one deletin
 a lock for each directory, which a paused process holds for ever, or a fixed rule. We chose the rule: on any node, the
 worker for a shard is a function of the shard's id. Placement then names only nodes.
 
-It costs something. A hot shard cannot be moved to a quieter worker of the same node.
+It cost something: a shard could not be moved to a quieter worker of the same node. The rule is now only where a shard starts, and
+the layout records those that have [shifted](../docs/design.md#moving-shards). One worker at a time still has the files.
 
 **Runs, not stripes.** Founders get runs of consecutive shards, and split them into runs among their workers. With
 `shard % nodes`, any realm of neighbouring shards would be spread over every disk, and dependency tracking could spare
