@@ -53,4 +53,6 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 48 | [io_uring against epoll, and what a packet costs](48-io-uring-against-epoll.md) |
 | 49 | [The gateway's rate: fewer packets and fewer wake-ups](49-the-gateways-rate.md) |
 | 50 | [Real latencies, lost operations, an atomic restore, and who holds the token key](50-adoption-gaps.md) |
+| 51 | [A leader of a thousand workers](51-a-leader-of-a-thousand.md) |
+| 52 | [When the path between two machines stalls](52-a-stalled-path.md) |
 | 53 | [Snapshots from memory against folding the log](53-folding-the-log.md) |
