@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use tidemark_client::{Options, discover, seeds_in};
+use tidemark_server::cores::Cores;
 use tidemark_wire::net::Security;
 
 use crate::random::Stripe;
@@ -132,7 +133,12 @@ pub fn run(args: &Args, security: Security) -> Result<()> {
     };
     let usual = if settings.threads >= 8 { settings.threads.div_ceil(4) as usize } else { 0 };
     let options = Options { seeds, source_ip: None, security };
-    let tidemark = Tidemark::new(options, args.couriers.unwrap_or(usual))?;
+    let couriers = args.couriers.unwrap_or(usual);
+    // These threads never sleep either, so they leave the workers' disk threads their cores.
+    if let Some(cores) = Cores::divided_for(settings.threads as usize + couriers) {
+        cores.keep_to_foreground();
+    }
+    let tidemark = Tidemark::new(options, couriers)?;
     print(crate::run::run(&tidemark, &settings)?, args.json)
 }
 

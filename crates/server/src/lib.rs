@@ -3,6 +3,7 @@
 pub mod admin;
 pub mod backup;
 pub mod coordinator;
+pub mod cores;
 pub mod gateway;
 mod http;
 pub mod node;

@@ -47,6 +47,8 @@ const CHORES_EVERY: Duration = Duration::from_millis(5);
 const IDLE_CHORES_EVERY: Duration = Duration::from_millis(100);
 /// Left to requests between two steps of expiry, while more keys are due.
 const EXPIRY_PAUSE: Duration = Duration::from_micros(100);
+/// A disk that takes longer over a version may be short of processor time.
+const DISK_AT_EASE: Duration = Duration::from_millis(60);
 /// How long a stopping worker waits for its shards to be committed and released.
 const STOP_PATIENCE: Duration = Duration::from_secs(4);
 /// How long it then stays, as the keeper of copies for workers that are stopping with it.
@@ -240,6 +242,14 @@ impl Worker {
     /// Replaces [`Tuning::max_memory_bytes`], from the next chores on.
     pub fn limit_memory(&mut self, bytes: Option<usize>) {
         self.config.tuning.max_memory_bytes = bytes;
+    }
+
+    /// Whether the disk's threads have nothing to load, and keep up with the checkpoints.
+    pub fn is_disk_at_ease(&self, now: Time) -> bool {
+        let mut sealed = self.shards.iter().filter_map(|shard| shard.versions.oldest_unpersisted());
+        self.loads.is_empty()
+            && !self.rehearsals.is_loading()
+            && sealed.all(|at| now - at < DISK_AT_EASE)
     }
 
     /// Something to drop on another thread.

@@ -20,6 +20,10 @@ struct Rehearsal {
 }
 
 impl Rehearsals {
+    pub fn is_loading(&self) -> bool {
+        self.0.values().any(|rehearsal| rehearsal.outcome.is_none())
+    }
+
     /// Those that are over, each with the position that it loaded unless it failed.
     pub fn outcomes(&self) -> Vec<(ShardId, Option<Position>)> {
         let over = self.0.iter().filter_map(|(&shard, it)| Some((shard, it.outcome?, it.position)));

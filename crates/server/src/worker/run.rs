@@ -16,6 +16,7 @@ use tidemark_wire::{Member, Trust, WorkerId};
 
 use super::disk::DiskThreads;
 use super::{Disks, Exit, Lifeline, Tuning, Worker, WorkerConfig};
+use crate::cores::Seating;
 use crate::signals::StopSignal;
 
 #[derive(Clone, Debug)]
@@ -67,6 +68,7 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
     thread::Builder::new().name("free".to_owned()).spawn(|| garbage.into_iter().for_each(drop))?;
     let (mut events, mut pace) = (Vec::new(), Pace::default());
     let mut trunks = Trunks::default();
+    let mut seating = Seating::new(clock.now().time, node_workers.into())?;
     loop {
         let now = clock.now();
         for (shard, done) in disks.finished() {
@@ -91,7 +93,9 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
         }
         trunks.send(worker.links());
         hub.flush(worker.links());
-        let timeout = match pace.is_rushed(now.time, worker.requests()) || !disks.may_sleep() {
+        let is_rushed = pace.is_rushed(now.time, worker.requests());
+        seating.review(now.time, || is_rushed && worker.is_disk_at_ease(now.time));
+        let timeout = match is_rushed || !disks.may_sleep() {
             true => Some(Duration::ZERO),
             false => worker.next_deadline().map(|deadline| deadline - now.time),
         };
