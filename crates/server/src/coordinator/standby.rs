@@ -176,7 +176,7 @@ impl Standby {
             return self.consider_founding(now, config);
         }
         let mut record = Record::decode(contents).map_err(|reason| {
-            format!("the coordinator's store is damaged: {reason}; restore it")
+            format!("the coordinator's store cannot be used: {reason}; restore it, or run the version that wrote it")
         })?;
         self.check(config, &record)?;
         if config.is_store_shared && !is_quiet && record.leader != config.process_id() {

@@ -26,8 +26,9 @@ impl Effort {
     /// Counts a request that waited for `prefetches` and moved `bytes`.
     #[inline]
     pub fn add(&mut self, prefetches: u8, bytes: usize) {
-        self.units +=
-            Self::OF_A_REQUEST + u64::from(prefetches) + (bytes / Self::BYTES_A_UNIT) as u64;
+        // The later stages are of sorted sets, which also have more to do once they run.
+        let waits = u64::from(prefetches) * 3 / 2;
+        self.units += Self::OF_A_REQUEST + waits + (bytes / Self::BYTES_A_UNIT) as u64;
     }
 
     /// Counts a later command of a request, which has to wait for its own misses.

@@ -16,9 +16,9 @@ use super::Leader;
 
 const PLAN_EVERY: Duration = Duration::from_millis(200);
 /// A worker is relieved if it is this much busier than its node's average,
-const TOLERANCE: f64 = 1.08;
+const TOLERANCE: f64 = 1.12;
 /// and if that would take at least this share off it.
-const MIN_RELIEF: f64 = 0.03;
+const MIN_RELIEF: f64 = 0.05;
 /// Each rehearsal takes a core.
 const MAX_REHEARSALS: usize = 4;
 const REHEARSAL_PATIENCE: Duration = Duration::from_secs(60);
