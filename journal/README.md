@@ -13,6 +13,8 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 05 | [Leases ride on the coordinator's writes, and the supervisor cuts them short](05-leases-and-fencing.md) |
 | 06 | [One fixed worker for each shard on each node, and copies that retire in two steps](06-placement-and-copies.md) |
 | 07 | [From a queue of a second to under a millisecond](07-where-the-time-went.md) |
+| 08 | [Give the hot shard a core: shifting shards between a node's workers](08-shifting-shards.md) |
+| 09 | [One connection to each worker for a whole process, and cores for the disks](09-sharing-connections.md) |
 | 10 | [One kind of change: physical effects](10-effects.md) |
 | 11 | [Snapshots that capture no moment](11-fuzzy-snapshots.md) |
 | 12 | [Keys in memory](12-keys-in-memory.md) |

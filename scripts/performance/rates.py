@@ -7,7 +7,7 @@ import time
 import rig
 
 MILLION = 1e6
-# What `tidemark up` and `tidemark bench` choose by themselves.
+# The shape of the echo and of Redis, unless another is asked for.
 WORKERS = max(1, len(os.sched_getaffinity(0)) // 2)
 THREADS = max(1, len(os.sched_getaffinity(0)) * 3 // 8)
 
@@ -40,6 +40,19 @@ def baseline(binary):
             with rig.tidemark(binary=build) as cluster:
                 for rate in (6, 0):
                     show(f"{name} {offered(rate)}", rig.bench(cluster, rate=rate * MILLION))
+
+
+def without(rate=8):
+    """[MILLIONS]  this build as it is, without shifts, and without couriers, in turn, three times"""
+    ways = (
+        ("as it is", [], []),
+        ("without shifts", ["--balance-above", 0], []),
+        ("without couriers", ["--workers", WORKERS], ["--couriers", 0]),
+    )
+    for _ in range(3):
+        for name, up_flags, flags in ways:
+            with rig.tidemark(*up_flags) as cluster:
+                show(f"{name} {offered(rate)}", rig.bench(cluster, rate=rate * MILLION, flags=flags))
 
 
 def redis(masters=WORKERS, threads=THREADS, fsync="everysec", *rates):
