@@ -36,6 +36,11 @@ impl Cut {
         self.0.iter().copied().max().unwrap_or_default()
     }
 
+    /// How many runs of shards stand at one version. Its length on the wire goes with this.
+    pub fn runs(&self) -> usize {
+        self.0.chunk_by(Version::eq).count()
+    }
+
     pub fn versions(&self) -> &[Version] {
         &self.0
     }

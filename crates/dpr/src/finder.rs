@@ -35,6 +35,27 @@ struct Chain {
     in_service: bool,
 }
 
+impl Chain {
+    fn count_within(&self, ceiling: Version) -> usize {
+        self.reports.partition_point(|report| report.through <= ceiling)
+    }
+
+    /// Makes a report end at `version`, if one runs past it with nothing more to log or depend on.
+    fn split_at(&mut self, version: Version) {
+        let index = self.count_within(version);
+        if index > 0 && self.reports[index - 1].through == version {
+            return;
+        }
+        if let Some(report) = self.reports.get_mut(index).filter(|it| it.needs <= version) {
+            let (through, position) = (report.through, report.position);
+            report.through = version;
+            let deps = Deps::default();
+            let rest = Report { after: version, through, needs: version, deps, position };
+            self.reports.insert(index + 1, rest);
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct CutFinder {
     cut: Cut,
@@ -122,7 +143,33 @@ impl CutFinder {
 
     /// Moves to the greatest consistent cut. Returns whether any shard advanced.
     pub fn advance(&mut self) -> bool {
-        let kept = self.greatest();
+        self.advance_within(UNBOUNDED)
+    }
+
+    /// The highest version that every shard in service has persisted.
+    pub fn level(&self) -> Version {
+        let chains = ShardId::all(self.chains.len()).zip(&self.chains);
+        let ends = chains.filter(|(_, chain)| chain.in_service).map(|(s, _)| self.persisted(s));
+        ends.min().unwrap_or_default()
+    }
+
+    /// Like `advance`, but takes no shard above the level, so that the cut is short to send.
+    pub fn advance_to_level(&mut self) -> bool {
+        let level = self.level();
+        let is_behind = |(chain, &at): (&Chain, &Version)| chain.in_service && at < level;
+        if !self.chains.iter().zip(self.cut.versions()).any(is_behind) {
+            return false;
+        }
+        for (chain, &committed) in self.chains.iter_mut().zip(self.cut.versions()) {
+            if committed < level {
+                chain.split_at(level);
+            }
+        }
+        self.advance_within(level)
+    }
+
+    fn advance_within(&mut self, ceiling: Version) -> bool {
+        let kept = self.greatest(ceiling);
         let mut advanced = false;
         for (shard, kept) in ShardId::all(kept.len()).zip(kept) {
             if let Some(last) = self.chains[shard.index()].reports.drain(..kept).next_back() {
@@ -134,10 +181,10 @@ impl CutFinder {
         advanced
     }
 
-    /// How many of each shard's reports lie inside the greatest consistent cut.
-    fn greatest(&self) -> Vec<usize> {
+    /// How many of each shard's reports lie inside the greatest consistent cut up to `ceiling`.
+    fn greatest(&self, ceiling: Version) -> Vec<usize> {
         let shards = ShardId::all(self.chains.len());
-        let mut kept: Vec<usize> = self.chains.iter().map(|chain| chain.reports.len()).collect();
+        let mut kept: Vec<usize> = self.chains.iter().map(|it| it.count_within(ceiling)).collect();
         let mut standing = MinTree::new(shards.clone().map(|s| self.standing(s, kept[s.index()])));
         let mut waiting: Vec<ShardId> = shards.filter(|shard| kept[shard.index()] > 0).collect();
         loop {

@@ -143,6 +143,33 @@ proptest! {
     }
 
     #[test]
+    fn a_level_cut_is_consistent_and_costs_the_greatest_cut_nothing(
+        chains in vec(chain(), SHARDS),
+    ) {
+        let mut finder = CutFinder::new(Cut::zero(SHARDS), vec![Position::default(); SHARDS]);
+        for round in 0..4 {
+            for (id, chain) in ShardId::all(SHARDS).zip(&chains) {
+                chain.get(round).map(|report| finder.report(id, report.clone()));
+            }
+            finder.advance_to_level();
+            let cut = finder.cut();
+            prop_assert!(cut.highest() <= finder.level());
+            for (id, chain) in ShardId::all(SHARDS).zip(&chains) {
+                let mut position = Position::default();
+                for report in chain.iter().filter(|report| report.needs <= cut[id]) {
+                    let mut deps = report.deps.runs().flatten();
+                    prop_assert!(deps.all(|shard| cut.versions()[shard] >= report.needs));
+                    position = report.position;
+                }
+                prop_assert_eq!(finder.positions()[id.index()], position);
+            }
+        }
+        finder.advance();
+        let greatest = brute_force(&chains, &[true; SHARDS]);
+        prop_assert!(ShardId::all(SHARDS).all(|id| finder.cut()[id] >= greatest[id]));
+    }
+
+    #[test]
     fn receipts_are_rebuilt_by_their_log_and_taken_back_by_their_undo(versions in versions()) {
         let (mut shard, mut replayed) = (Shard::default(), Receipts::default());
         let mut undos = Vec::new();

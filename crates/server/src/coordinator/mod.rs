@@ -31,6 +31,8 @@ pub use self::store::{Contents, CoordinatorStore, StoreReply, StoreRequest, Swap
 /// A leader that hears from few nodes gives way to a standby, but no more often than this. If the
 /// next one hears no better, the nodes really are down.
 const ABDICATE_AT_MOST_EVERY: Duration = Duration::from_secs(30);
+/// With more workers than this, the leader rations its cuts and workers are more patient with it.
+pub(crate) const CROWD: usize = 128;
 
 #[derive(Clone, Debug)]
 pub struct CoordinatorConfig {

@@ -4,11 +4,12 @@
 //! other grows with the square, and grants queue behind it. So a worker that joins gets an outline,
 //! whole views and changes of layout go out at a bounded pace, and supervisors hear about health in
 //! turns. And since its cost is in packets, a busy worker and it trade one each way for a version.
+//! A ragged cut grows with the cluster too, so a crowd gets level ones unless a shard is stalling.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidemark_dpr::{NodeId, Time, WorldLine};
+use tidemark_dpr::{Cut, NodeId, Time, Version, WorldLine};
 use tidemark_wire::{Change, Feed, Link, Message, Revision, View};
 
 /// Two thirds of a gigabit link. A cluster of 32 workers can change every shard at once within it.
@@ -18,6 +19,32 @@ const CHANGE_BYTES: usize = 25;
 const WINDOW: Duration = Duration::from_millis(100);
 /// Judging health takes a look at every shard, so it is done once in this many gathering times.
 const GATHERINGS_PER_TURN: u32 = 10;
+/// Spaces out cuts, so that they take at most 20,000 packets a second.
+const CUT_GAP_PER_WORKER: Duration = Duration::from_micros(50);
+/// And at most 20 MB a second, at about two bytes for each run of shards.
+const CUT_GAP_PER_RUN_SENT: Duration = Duration::from_nanos(100);
+/// How long a version may wait for the slowest shard before the others commit without it.
+const LEVEL_PATIENCE: Duration = Duration::from_millis(200);
+
+/// How long after this cut a crowd may be sent the next.
+pub(super) fn gap_after(cut: &Cut, workers: usize) -> Duration {
+    CUT_GAP_PER_WORKER.max(CUT_GAP_PER_RUN_SENT * cut.runs() as u32) * workers as u32
+}
+
+/// Tells when the level has fallen so far behind that ragged cuts are worth their bytes.
+#[derive(Default)]
+pub(super) struct LevelWatch {
+    /// A version that the level has yet to reach, and since when it has been waited for.
+    awaited: Option<(Version, Time)>,
+}
+
+impl LevelWatch {
+    /// `sealed` is the highest version that any shard can have reported.
+    pub fn is_stalled(&mut self, now: Time, level: Version, sealed: Version) -> bool {
+        self.awaited.take_if(|(version, _)| level >= sealed.min(*version));
+        level < sealed && now - self.awaited.get_or_insert((sealed, now)).1 >= LEVEL_PATIENCE
+    }
+}
 
 /// The frames that begin a feed, each encoded once for everyone who joins at one revision.
 #[derive(Default)]

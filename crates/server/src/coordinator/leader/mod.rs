@@ -27,7 +27,7 @@ use tidemark_wire::{
     Change, Feed, Link, Links, Message, Phase, Readings, Revision, ShardState, Step, View, WorkerId,
 };
 
-use self::crowd::{Allowance, Greetings, HealthAskers, Stragglers};
+use self::crowd::{Allowance, Greetings, HealthAskers, LevelWatch, Stragglers};
 use self::delays::Delays;
 use self::placement::{Ailments, Balance, Plans};
 use self::pulses::LeaseRequest;
@@ -35,12 +35,13 @@ use self::rollback::Failure;
 use self::roster::Roster;
 pub(super) use self::roster::{SignsOfLife, Vigil};
 use super::record::{self, Record};
-use super::{CoordinatorConfig, Swap};
+use super::{CROWD, CoordinatorConfig, Swap};
 
 const REVIEW_EVERY: Duration = Duration::from_millis(25);
 /// However much is happening, decisions are batched this long.
 const MIN_REVIEW_GAP: Duration = Duration::from_millis(1);
 const MIN_SEARCH_GAP: Duration = Duration::from_millis(1);
+const CROWD_SEARCH_GAP: Duration = Duration::from_millis(4);
 /// About twice what it costs to send one worker one message. Whatever all must hear is gathered
 /// for this long a worker, so that broadcasts leave time for reports and leases at any size.
 const GATHER_PER_WORKER: Duration = Duration::from_micros(20);
@@ -101,6 +102,7 @@ pub(super) struct Leader {
     awaiting_view: BTreeSet<Link>,
     health_askers: HealthAskers,
     allowance: Allowance,
+    level_watch: LevelWatch,
     reviewed_at: Time,
     review_at: Time,
     search_at: Time,
@@ -142,6 +144,7 @@ impl Leader {
             awaiting_view: BTreeSet::new(),
             health_askers: HealthAskers::default(),
             allowance: Allowance::default(),
+            level_watch: LevelWatch::default(),
             reviewed_at: Time::default(),
             review_at: now,
             search_at: now,
@@ -169,9 +172,30 @@ impl Leader {
     fn find_cut(&mut self) {
         self.unsearched_since = None;
         if self.finder.advance() {
-            self.next.changes.retain(|change| !matches!(change, Change::Cut(_)));
-            self.decide(Change::Cut(self.finder.cut().clone()));
+            self.decide_cut();
         }
+    }
+
+    /// A crowd's reports are too spread out ever to be level, so its cut follows the slowest shard.
+    fn find_cut_for_crowd(&mut self, now: Time) {
+        let sealed = Version(self.highest.0 - 1);
+        let is_stalled = self.level_watch.is_stalled(now, self.finder.level(), sealed);
+        let has_advanced = if is_stalled || self.finder.is_level() {
+            self.unsearched_since = None;
+            self.finder.advance()
+        } else {
+            self.finder.advance_to_level()
+        };
+        self.search_at = now + CROWD_SEARCH_GAP;
+        if has_advanced {
+            self.decide_cut();
+            self.search_at = now + crowd::gap_after(self.finder.cut(), self.roster.workers.len());
+        }
+    }
+
+    fn decide_cut(&mut self) {
+        self.next.changes.retain(|change| !matches!(change, Change::Cut(_)));
+        self.decide(Change::Cut(self.finder.cut().clone()));
     }
 
     /// The revision that decisions made now will have, at the latest.
@@ -211,7 +235,9 @@ impl Leader {
         if let Some(since) = self.unsearched_since.filter(|_| now >= self.search_at) {
             self.search_at = now + MIN_SEARCH_GAP;
             // A level cut travels as one number. A ragged one is long, and soon overtaken.
-            if now - since >= self.gathering_time() || self.finder.is_level() {
+            if self.roster.workers.len() > CROWD {
+                self.find_cut_for_crowd(now);
+            } else if now - since >= self.gathering_time() || self.finder.is_level() {
                 self.find_cut();
             }
         }

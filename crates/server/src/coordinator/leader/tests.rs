@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidemark_dpr::{Incarnation, NodeId, Now, ShardId, Version};
+use tidemark_dpr::{Cut, Deps, Incarnation, NodeId, Now, Position, Report, ShardId, Version};
 use tidemark_wire::{
-    Feed, Frame, Frames, Join, Link, Links, Member, Message, Phase, Pulse, Settings, ShardState,
-    Stage, View, WorkerId,
+    Feed, Frame, Frames, Join, Link, Links, Member, Message, Phase, Pulse, Settings, ShardReport,
+    ShardState, Stage, View, WorkerId,
 };
 
 use super::{Leader, Vigil};
@@ -82,6 +82,42 @@ impl Rig {
             self.leader.handle_swapped(self.now.time, &mut self.links);
         }
         self.sent()
+    }
+
+    /// For `ms` milliseconds, each worker persists a version every 50, `lag` ms after it ends.
+    /// Returns the cuts that were announced, and the bytes that were sent.
+    fn report_for(&mut self, ms: u64, lag: impl Fn(WorkerId) -> u64) -> (Vec<Cut>, usize) {
+        let mut owned = vec![Vec::new(); self.workers.len()];
+        for (shard, at) in ShardId::all(SHARDS).zip(&self.leader.announced.layout.shards) {
+            owned[usize::from(at.owner.0)].push((shard, at.tenure));
+        }
+        let (mut cuts, mut bytes) = (vec![self.leader.announced.frontier.cut.clone()], 0);
+        for at in (0..ms).step_by(5) {
+            self.now.time = self.now.time + Duration::from_millis(5);
+            for (&(link, worker), shards) in self.workers.iter().zip(&owned) {
+                let through = Version(at.saturating_sub(lag(worker)) / 50);
+                let after = self.leader.finder.persisted(shards[0].0);
+                if through > after {
+                    let (deps, position) =
+                        (Deps::default(), Position { offset: through.0, checksum: 0 });
+                    let report = Report { after, through, needs: through, deps, position };
+                    let of =
+                        |&(shard, tenure)| ShardReport { shard, tenure, report: report.clone() };
+                    let (worldline, highest) =
+                        (self.leader.view.frontier.worldline, through.next());
+                    let reports = shards.iter().map(of).collect();
+                    let pulse = Pulse { worldline, highest, reports, ..Pulse::default() };
+                    self.leader.handle_pulse(self.now.time, link, worker, pulse, &mut self.links);
+                }
+            }
+            if self.leader.poll_swap(self.now.time).is_some() {
+                self.leader.handle_swapped(self.now.time, &mut self.links);
+            }
+            cuts.push(self.leader.announced.frontier.cut.clone());
+            bytes += self.sent().values().map(Vec::len).sum::<usize>();
+        }
+        cuts.dedup();
+        (cuts, bytes)
     }
 
     fn sent(&mut self) -> BTreeMap<Link, Vec<u8>> {
@@ -181,4 +217,30 @@ fn only_workers_that_have_not_reached_the_highest_version_are_told_of_it() {
     let is_news = |message| matches!(message, Message::Highest(_, version) if version == highest);
     let told = rig.turn().into_iter().filter(|(_, bytes)| messages(bytes).any(is_news));
     assert!(told.map(|(link, _)| link).eq(rig.workers[..2].iter().map(|&(link, _)| link)));
+}
+
+fn spread_over_120_ms(worker: WorkerId) -> u64 {
+    u64::from(worker.node.0) * 37 % 120
+}
+
+#[test]
+fn reports_that_are_spread_over_several_versions_still_make_level_cuts() {
+    let mut rig = Rig::founded();
+    (0..150).for_each(|_| drop(rig.turn()));
+    let (cuts, bytes) = rig.report_for(2000, spread_over_120_ms);
+    assert!(cuts.iter().all(|cut| cut.runs() == 1));
+    assert!(cuts.last().unwrap().highest() >= Version(36));
+    assert!(bytes < 2_000_000, "{bytes} bytes");
+}
+
+#[test]
+fn a_crowd_commits_around_a_stalled_worker_within_twenty_megabytes_a_second() {
+    let mut rig = Rig::founded();
+    (0..150).for_each(|_| drop(rig.turn()));
+    let lag = |it: WorkerId| if it.node == NodeId(7) { u64::MAX } else { spread_over_120_ms(it) };
+    let (cuts, bytes) = rig.report_for(4000, lag);
+    let committed = cuts.last().unwrap().versions().iter().filter(|&&it| it >= Version(60));
+    let stalled = rig.leader.view.layout.shards.iter().filter(|at| at.owner == NodeId(7));
+    assert_eq!(committed.count(), SHARDS - stalled.count());
+    assert!(bytes < 90_000_000, "{bytes} bytes");
 }

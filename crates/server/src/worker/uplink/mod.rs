@@ -13,17 +13,19 @@ use std::time::Duration;
 
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{Now, Time, Version};
-use tidemark_wire::{Beat, Feed, Join, Link, Message, Outline, Pulse, Revision, ShardReport};
+use tidemark_wire::{Beat, Feed, Join, Link, Message, Outline, Pulse, Revision, ShardReport, View};
 
 use self::detour::Detoured;
 pub use self::lifeline::Lifeline;
 use super::{Exit, Worker};
+use crate::coordinator::CROWD;
 
 const RECONNECT_AFTER: Duration = Duration::from_millis(20);
 /// TCP takes a second to notice a packet lost in setting up a link, and a lease is shorter. So a
 /// link made in search of a leader is made again if none speaks, after twice as long each time.
 const FIRST_REDIAL: Duration = Duration::from_millis(100);
 const MAX_REDIAL_DOUBLINGS: u32 = 6;
+const CROWD_PATIENCE_PER_WORKER: Duration = Duration::from_micros(500);
 /// Several beats in a row can be late before a lease lapses.
 const BEATS_PER_LEASE: u32 = 6;
 /// The event loop comes round at least every 100 ms, unless it is held up.
@@ -40,6 +42,13 @@ const HIGHEST_PATIENCE_PER_NODE: Duration = Duration::from_micros(20);
 const MAX_HIGHEST_PATIENCE: Duration = Duration::from_millis(15);
 /// A message that is leaving anyway carries a beat that is due within this share of a lease.
 const EARLY_BEAT_SHARE_OF_LEASE: u32 = 10;
+
+/// How much longer a crowd waits for the leader. Its silence then more likely means that it is busy
+/// than that a link has failed, and a thousand new links would only make it busier.
+fn crowd_patience(view: &View) -> Duration {
+    let extra = view.layout.members().count().saturating_sub(CROWD);
+    (CROWD_PATIENCE_PER_WORKER * extra as u32).min(view.settings.lease)
+}
 
 struct Coordinator {
     address: SocketAddr,
@@ -190,7 +199,8 @@ impl Worker {
             let Coordinator { address, link, connect_at, dials, .. } = *coordinator;
             if link.is_none() && now >= connect_at {
                 let link = self.connect(address);
-                let patience = FIRST_REDIAL * (1 << dials.min(MAX_REDIAL_DOUBLINGS));
+                let patience = FIRST_REDIAL * (1 << dials.min(MAX_REDIAL_DOUBLINGS))
+                    + self.view.as_ref().map_or(Duration::ZERO, crowd_patience);
                 let coordinator = &mut self.uplink.coordinators[index];
                 (coordinator.link, coordinator.redial_at) = (Some(link), Some(now + patience));
                 let join = Join {
@@ -210,7 +220,9 @@ impl Worker {
     /// notice. So one that brings no answers is replaced while there is still time to use the next.
     fn leave_silent_leader(&mut self, now: Time) {
         let Some((leader, view)) = self.uplink.leader.zip(self.view.as_ref()) else { return };
-        if self.uplink.unanswered_since.is_some_and(|since| now - since > view.settings.lease / 2) {
+        let (silent, patience) =
+            (now - self.uplink.unanswered_since.unwrap_or(now), view.settings.lease / 2);
+        if silent > patience && silent > patience + crowd_patience(view) {
             reached("worker: replaces a silent link to the leader");
             self.close(now, leader);
         }
