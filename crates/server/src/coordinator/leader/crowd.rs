@@ -19,8 +19,9 @@ const CHANGE_BYTES: usize = 25;
 const WINDOW: Duration = Duration::from_millis(100);
 /// Judging health takes a look at every shard, so it is done once in this many gathering times.
 const GATHERINGS_PER_TURN: u32 = 10;
-/// Spaces out cuts, so that they take at most 20,000 packets a second.
-const CUT_GAP_PER_WORKER: Duration = Duration::from_micros(50);
+/// Spaces out cuts, so that they take at most 40,000 packets a second. A thousand workers' gap must
+/// be well under a version's time, or level cuts would queue.
+const CUT_GAP_PER_WORKER: Duration = Duration::from_micros(25);
 /// And at most 20 MB a second, at about two bytes for each run of shards.
 const CUT_GAP_PER_RUN_SENT: Duration = Duration::from_nanos(100);
 /// How long a version may wait for the slowest shard before the others commit without it.

@@ -41,7 +41,7 @@ const REVIEW_EVERY: Duration = Duration::from_millis(25);
 /// However much is happening, decisions are batched this long.
 const MIN_REVIEW_GAP: Duration = Duration::from_millis(1);
 const MIN_SEARCH_GAP: Duration = Duration::from_millis(1);
-const CROWD_SEARCH_GAP: Duration = Duration::from_millis(4);
+const CROWD_SEARCH_GAP: Duration = Duration::from_millis(2);
 /// About twice what it costs to send one worker one message. Whatever all must hear is gathered
 /// for this long a worker, so that broadcasts leave time for reports and leases at any size.
 const GATHER_PER_WORKER: Duration = Duration::from_micros(20);
