@@ -124,11 +124,6 @@ impl Stragglers {
         self.due.get_or_insert(due);
     }
 
-    /// Everyone is being sent a packet anyway, so the word costs none.
-    pub fn hurry(&mut self, now: Time) {
-        self.due = self.due.map(|_| now);
-    }
-
     pub fn excuse(&mut self, link: Link) {
         if self.due.is_some() {
             self.excused.insert(link);

@@ -204,7 +204,9 @@ impl Leader {
     }
 
     pub fn tick(&mut self, now: Now, signs: &SignsOfLife, links: &mut Links) {
-        self.tell_stragglers(now.time, links);
+        if let Some(late) = self.stragglers.take_due(now.time, self.roster.links()) {
+            links.broadcast(late, &Message::Highest(self.view.frontier.worldline, self.highest));
+        }
         if now.time >= self.review_at {
             (self.reviewed_at, self.review_at) = (now.time, now.time + REVIEW_EVERY);
             self.roster.look(now.time, &self.view.layout, signs);
@@ -222,12 +224,6 @@ impl Leader {
         }
     }
 
-    fn tell_stragglers(&mut self, now: Time, links: &mut Links) {
-        if let Some(late) = self.stragglers.take_due(now, self.roster.links()) {
-            links.broadcast(late, &Message::Highest(self.view.frontier.worldline, self.highest));
-        }
-    }
-
     pub fn next_deadline(&self, is_store_busy: bool) -> Time {
         let search_at = self.unsearched_since.map(|_| self.search_at);
         let store_work = self.write_by.into_iter().chain(search_at).filter(|_| !is_store_busy);
@@ -239,7 +235,7 @@ impl Leader {
         if let Some(since) = self.unsearched_since.filter(|_| now >= self.search_at) {
             self.search_at = now + MIN_SEARCH_GAP;
             // A level cut travels as one number. A ragged one is long, and soon overtaken.
-            if self.is_crowd() {
+            if self.roster.workers.len() > CROWD {
                 self.find_cut_for_crowd(now);
             } else if now - since >= self.gathering_time() || self.finder.is_level() {
                 self.find_cut();
@@ -274,10 +270,6 @@ impl Leader {
                 Step { revision, changes, fenced: self.announced.frontier.fenced },
                 links,
             );
-            if self.is_crowd() {
-                self.stragglers.hurry(now);
-                self.tell_stragglers(now, links);
-            }
         }
         (self.announced.revision, self.view.revision) = (revision, revision);
         for LeaseRequest { link, holder, beat, arrived } in leases.into_values() {
@@ -324,10 +316,6 @@ impl Leader {
     fn review_soon(&mut self) {
         let gap = MIN_REVIEW_GAP.max(self.gathering_time());
         self.review_at = self.review_at.min(self.reviewed_at + gap);
-    }
-
-    fn is_crowd(&self) -> bool {
-        self.roster.workers.len() > CROWD
     }
 
     fn gathering_time(&self) -> Duration {

@@ -14,8 +14,6 @@ use super::{BEAT_PATIENCE, Leader};
 
 /// A swap that has taken this long may hold up grants for long enough to worry workers.
 const SLOW_WRITE: Duration = Duration::from_millis(20);
-/// In a crowd, word of the highest version waits about this long to leave with the next cut.
-const GATHERINGS_PER_CROWD_CUT: u32 = 3;
 
 pub(super) struct LeaseRequest {
     pub link: Link,
@@ -175,8 +173,7 @@ impl Leader {
         reports.into_iter().for_each(|report| self.handle_report(now, report));
         if highest > self.highest {
             self.highest = highest;
-            let gatherings = if self.is_crowd() { GATHERINGS_PER_CROWD_CUT } else { 1 };
-            self.stragglers.begin(now + self.gathering_time() * gatherings);
+            self.stragglers.begin(now + self.gathering_time());
         }
     }
 
