@@ -17,6 +17,7 @@ from check import NEEDLESS, Checker
 from cluster import Cluster, Etcd, sh
 from faults import Faults
 from record import Load, read_lists
+from shifts import Shifts
 
 CALM_S = 5
 SHAPES = {
@@ -26,6 +27,9 @@ SHAPES = {
     "five-nodes": dict(shards=16, nodes=5, workers=5, copies=2, checkpoint_ms=200),
     "etcd": dict(shards=8, nodes=3, workers=3, copies=2, etcd=Etcd.URLS),
     "process-per-shard": dict(shards=12, nodes=4, workers=12, copies=2, checkpoint_ms=20, port=7100),
+    # Shards shift between a node's workers at this load, and each gateway's threads share their connections.
+    "shifts": dict(shards=20, nodes=2, workers=6, copies=1, balance_above=100, gateway_threads=8),
+    "shifts-two-copies": dict(shards=24, nodes=3, workers=9, copies=2, balance_above=100, gateway_threads=8, etcd=Etcd.URLS),
 }
 
 
@@ -33,6 +37,7 @@ def record(cluster, faults, options):
     """Calm, faults, calm. Then the lists are read, and read again after a last power cut."""
     first = cluster.start().wait_healthy()
     load, started = Load(cluster, options.seed), time.monotonic()
+    shifts = Shifts(load) if "balance_above" in cluster.flags else None
     time.sleep(CALM_S)
     # A drain is no fault.
     for undo in ([], ["--undo"]) if cluster.nodes > 1 else []:
@@ -59,6 +64,9 @@ def record(cluster, faults, options):
     lists = read_lists(cluster)
     calm.append((started, time.monotonic()))
     assert cluster.status()["worldline"] == last["worldline"], NEEDLESS
+    if shifts:
+        faults.counts["shifts"] = len(shifts.seen)
+        faults.counts["shifts in calm"] = sum(start < at < end for at in shifts.seen for start, end in calm)
     faults.counts["rollbacks"] = last["worldline"] - first["worldline"]
     faults.power_off_everything()
     assert read_lists(cluster) == lists, "a power cut changed a cluster at rest"
@@ -90,7 +98,8 @@ def check_shape(shape, root, options):
     if checker.violations:
         with open(f"{root}/history.pickle", "wb") as file:
             pickle.dump(history, file)
-    for proof in ["sessions rolled back", "RETRY answered", "disks that lost an unsynced write"]:
+    proofs = ["sessions rolled back", "RETRY answered", "disks that lost an unsynced write"]
+    for proof in proofs + (["shifts", "shifts in calm"] if "balance_above" in cluster.flags else []):
         assert checker.counts[proof], f"the run proves little, with no {proof}"
     return not checker.violations
 
