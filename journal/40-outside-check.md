@@ -67,3 +67,22 @@ rebuilt them from their author's description, and ran each planted bug three tim
 | `the_model_stays_exact_through_rollbacks…` | A rollback every 151 requests, not 1,013 | As strict. Both rates caught each of eight bugs every time: six kinds of undo left out, undo in the wrong order, and a half-done trade left so. But at 151 few operations ever commit, so 1,013 is back as a second test |
 | `a_stall_is_charged_to_every_operation…` | Only reads, and a higher bound | As strict. The bound is a floor under the median, so higher is harder. With the whole mix a right generator shows 36 to 40 ms, not 100, since a trade's later steps fall due after the stall. Timing from the send fails it every time |
 | `pause` in the Python and TypeScript tests | Waits until every thread has stopped | Stricter, by reading: the fault is now sure to be in place before the test goes on. The helper asserts nothing, and excuses nothing |
+
+## Repeated after the last fixes
+
+At commit 2b5cb38, by someone who had written neither Tidemark nor this check. Both halves ran once, with the same seeds and limits,
+and found no violation: eight shapes and 24 rules on one machine, and six records on several. The shape with five nodes, which had lost
+data, passed. [guarantees.md](../docs/guarantees.md) has the figures.
+
+Two things were new. No shape was busy enough to shift a shard between workers, and only the shape with one node had a gateway
+large enough to share connections, and then only on a machine with many cores. Two added shapes force both. A low `--balance-above`
+alone might let the shards settle (argued), so `shifts.py` moves a hot spot every two seconds. Such a run fails unless `status` shows
+shifts, some of them in a calm spell. Both shapes also passed on an earlier build, while they were being written.
+
+| Test that its author changed | Verdict |
+| --- | --- |
+| `Dir::edit` in the log's tests puts the file's time back | Stricter. No assertion changed, and now only reading can find the damage, which is what those tests are about. A changed time has its own test, in `meddling.rs` |
+| Expiry, `MULTI` and the memory limit in the simulator | No rule is looser for a key that does not expire, and every planted bug is still caught. The cost is in coverage. In half the seeds two keys in seven expire, and once such a key may have gone, its loss looks like an expiry. And the memory limit comes only in storms, where any fault excuses a rollback, so no seed shows that it costs none |
+| `a_disk_that_stays_full_or_frozen…` | As strict. Fifteen of its sixteen cases demand all that the first version did. In the other the store is frozen with the disk, and it must still end with no rollback |
+| `a_link_to_the_leader_that_stalls_one_way…` | Stricter. Commits are checked at the same times as at first, and the link must also be replaced |
+| `an_event_loop_held_up_for_seconds…` | As strict in what it demands. The shape with two copies is back, but with a stalled disk in place of the first version's slow one. That version, run word for word at this commit, passes too |
