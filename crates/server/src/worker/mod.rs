@@ -378,14 +378,10 @@ impl Worker {
         self.retry_loads(now.time);
         self.tidy_spools(now.time);
         let has_more_to_expire = self.expire(now);
-        let mut memory_bytes = 0;
         for shard in self.shards.iter_mut() {
             shard.writer.tick(now.time);
             self.garbage.extend(shard.store.take_garbage());
-            memory_bytes += shard.memory_bytes();
         }
-        self.is_out_of_memory =
-            self.config.tuning.max_memory_bytes.is_some_and(|limit| memory_bytes > limit);
         self.plan_compaction(now.time);
         self.scrub(now.time);
         if let Some(stop_at) = &mut self.stop_at {

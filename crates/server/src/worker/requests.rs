@@ -65,6 +65,12 @@ type Places = SmallVec<[u8; BATCH]>;
 impl Worker {
     /// Like [`handle_event`](Self::handle_event) for each, but faster.
     pub fn handle_events(&mut self, now: Now, events: &[Event]) {
+        if events.is_empty() {
+            return;
+        }
+        // Weighed afresh, so that a write is never refused for memory that has since been freed.
+        let used = || self.shards.iter().map(|shard| shard.memory_bytes()).sum::<usize>();
+        self.is_out_of_memory = self.config.tuning.max_memory_bytes.is_some_and(|it| used() > it);
         let mut batch = Batch::new();
         self.large_replies.clear();
         for event in events {

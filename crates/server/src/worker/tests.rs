@@ -289,3 +289,13 @@ fn a_channel_is_given_no_feed_so_one_connection_cannot_have_a_thousand() {
     trunks.send(rig.worker.links());
     assert!(!rig.worker.links().is_open(trunk));
 }
+
+#[test]
+fn a_write_is_taken_as_soon_as_memory_has_been_freed() {
+    let mut rig = Rig::serving(usize::MAX);
+    rig.ask(1, &format!("set hoard {}", "x".repeat(1 << 20)));
+    rig.worker.limit_memory(Some(1 << 19));
+    assert_eq!(rig.ask(2, "incr coins"), None);
+    assert_eq!(rig.ask(2, "del hoard"), Some(Reply::Int(1)));
+    assert_eq!(rig.ask(3, "incr coins"), Some(Reply::Int(1)));
+}
