@@ -110,3 +110,10 @@ four workers, 6 to 16 shards, and a balancer that shifts whenever it may. 5,000 
 | `a_busy_copy…`: deletes the files that hold an old value | Stricter: the first passed with the bug in place. The wait is the same 3 s, and with nothing to delete it fails. Both versions pass now |
 | `a_link_to_the_leader_that_stalls_one_way…` | It gained a check that the link is replaced, but lost the one that commits go on. It has both |
 | `an_event_loop_held_up_for_seconds…` | Sharper, but it had dropped the shape with two copies. It has both |
+
+## A write refused for memory that was free
+
+Seed 42,081 at `2b5cb38`: after every fault had ended, the last client's write got `OOM`. A worker weighed its shards only among its
+chores, which an idle worker does every 100 ms, so for that long it went on refusing writes after the memory had been freed. It now
+weighs them before each batch, if it has a limit. The test is `a_write_is_taken_as_soon_as_memory_has_been_freed`. The simulator was
+not changed. Earlier campaigns with a memory limit had been of 5,000 to 32,000 seeds.

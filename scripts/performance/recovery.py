@@ -89,18 +89,20 @@ def calm_after_s(timeline, since_s):
     return next((ticks[at]["at_ms"] / 1e3 for at in starts), float("inf"))
 
 
-def kill_under_load(cluster, workload, victim):
-    workers, found = cluster.workers(), []
-    shards = sum(len(worker["shards"]) for worker in workers)
-    bystanders = [worker["shards"][0] for worker in workers if worker["pid"] != victim["pid"]][:3]
+def kill_under_load(cluster, workload, choose):
+    """`choose` picks the victim from the workers at the last moment, since shards shift."""
+    found = []
 
     def meanwhile(opened_at):
         time.sleep(STRIKE_AFTER_S)
+        workers = cluster.workers()
+        shards, victim = sum(len(worker["shards"]) for worker in workers), choose(workers)
+        bystanders = [worker["shards"][0] for worker in workers if worker is not victim][:3]
         killed_at, *waits = strike(victim, bystanders, shards)
-        found.extend([killed_at - opened_at, *waits])
+        found.extend([victim, killed_at - opened_at, *waits])
 
     report = rig.bench(cluster, workload, seconds=20, meanwhile=meanwhile)
-    killed_s, others_s, back_s = found
+    victim, killed_s, others_s, back_s = found
     before = [moment["reply_p99_us"] for moment in report["timeline"][: STRIKE_AFTER_S * 10]]
     calm_s = calm_after_s(report["timeline"], killed_s + max(back_s)) - killed_s
     print(
@@ -108,18 +110,21 @@ def kill_under_load(cluster, workload, victim):
         f"calm_s {calm_s:.1f} p99_before_us {statistics.median(before):.0f}",
         f"lost_ops {report['lost_ops']} rollbacks {report['rollbacks']}",
     )
-    return report
+    return report, victim
 
 
 def kill(*victims):
     """[ordinary|board…]  kill -9 of a worker under the main job; `board` holds the largest board"""
     with rig.tidemark() as cluster:
         for which in victims or ("ordinary", "board") * 3:
-            workers = cluster.workers()
-            board = rig.shard_of(0, sum(len(worker["shards"]) for worker in workers))
-            fitting = [w for w in workers if (board in w["shards"]) == (which == "board")]
+
+            def choose(workers):
+                board = rig.shard_of(0, sum(len(worker["shards"]) for worker in workers))
+                fitting = [w for w in workers if (board in w["shards"]) == (which == "board")]
+                return fitting[len(fitting) // 2]
+
             print(f"kill {which}:", end="")
-            kill_under_load(cluster, "tidewater", fitting[len(fitting) // 2])
+            kill_under_load(cluster, "tidewater", choose)
 
 
 def realms_on(shard_ids, cluster, report):
@@ -130,9 +135,8 @@ def realms_on(shard_ids, cluster, report):
 def realm_kill():
     """kill -9 of a worker under workloads/realms.toml: who loses what"""
     with rig.tidemark() as cluster:
-        victim = cluster.workers()[-1]
         print("realm kill:", end="")
-        report = kill_under_load(cluster, "realms", victim)
+        report, victim = kill_under_load(cluster, "realms", lambda workers: workers[-1])
         print("  realms on the worker", realms_on(victim["shards"], cluster, report))
         print("  lost_ops by realm", *(realm["lost_ops"] for realm in report["realms"]))
 

@@ -169,7 +169,7 @@ def bench(cluster, workload="tidewater", rate=None, seconds=15, flags=(), meanwh
 
     `meanwhile` is called in a thread as the measured window opens, with the time of that.
     """
-    warmup_s = min(5, seconds / 3)
+    warmup_s = min(8, seconds / 2)
     rate = setting("rate", workload) if rate is None else rate
     command = [cluster.binary, "bench", ROOT / f"workloads/{workload}.toml", *cluster.target, "--json"]
     command += ["--rate", int(rate * SCALE), "--sessions", int(setting("sessions", workload) * SCALE)]
