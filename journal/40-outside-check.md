@@ -86,3 +86,15 @@ shifts, some of them in a calm spell. Both shapes also passed on an earlier buil
 | `a_disk_that_stays_full_or_frozen…` | As strict. Fifteen of its sixteen cases demand all that the first version did. In the other the store is frozen with the disk, and it must still end with no rollback |
 | `a_link_to_the_leader_that_stalls_one_way…` | Stricter. Commits are checked at the same times as at first, and the link must also be replaced |
 | `an_event_loop_held_up_for_seconds…` | As strict in what it demands. The shape with two copies is back, but with a stalled disk in place of the first version's slow one. That version, run word for word at this commit, passes too |
+
+## Repeated at 37a9cf6, where one rule failed
+
+One more fix landed, so the half on one machine ran again, once, with the same seeds and limits. All eight shapes passed, and 23 of
+the 24 rules. `health_is_the_clusters_and_life_is_the_nodes` starts three nodes, takes the coordinator's pid from the first `status`
+that is `healthy`, pauses it, and waits for another node's `/health` to fail. It stayed 200 for all 15 s. The rule was not run again.
+
+The cause is not known. The rule does not keep that `status`, and the logs say nothing after `ready`, as they also do when a
+coordinator is paused. Either `/health` missed a paused coordinator, or `status` was `healthy` without listing one, so that nothing
+was paused. The second is my guess, and was not tested: the first `status` starts with the nodes, and node 0 made its list of
+processes 4 ms after the config was written and 32 ms before its coordinator led. A `status` that reads the lists and then waits for
+the coordinator could miss it. That would be a bug too, since the contract says that every process is listed.
