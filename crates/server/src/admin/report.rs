@@ -41,10 +41,9 @@ impl Report {
 
     /// Of a cluster on many machines. Every node's supervisor is asked at once.
     pub fn of_cluster(cluster: &Cluster) -> io::Result<Report> {
-        let admin = Admin::new(cluster);
-        let asking = std::thread::spawn(move || admin.status().map_err(|error| error.to_string()));
+        // The lists come second, or they could be from before the processes that it speaks for.
+        let status = Admin::new(cluster).status().map_err(|error| error.to_string());
         let lists = http::runtime()?.block_on(ask_supervisors(cluster));
-        let status = asking.join().expect("asking does not panic");
         let (mut processes, mut silent) = (Vec::new(), Vec::new());
         for (node, list) in lists {
             match list {
