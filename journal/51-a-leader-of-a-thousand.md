@@ -33,4 +33,19 @@ ones were spread over more than 100 ms, far past the 25 ms for which the leader 
 version. So we infer that nearly every search found a ragged cut: 116 MB/s is 4 kB for each worker at each write. Journal 33 measured the same
 figure with gathering switched off. The second wrong guess was that detours ([52](52-a-stalled-path.md)) are rare. A slow leader makes every worker send them.
 
-**Not fixed.** The list at the end of docs/scaling.md says what we would do. `bench-cut` should first be given a spread, so that it shows this.
+**Level cuts for a crowd.** With more than 128 workers, the leader now takes no shard above the highest version that all have persisted. It is the same
+search with a ceiling, so it is consistent for the same reason. A report that runs past the ceiling on empty numbers is split there. Ragged cuts go out
+only once a version has waited 200 ms, at 20 MB/s at most, so realms still commit around a stall, though later. A rollback still takes the greatest cut.
+The simulator's clusters are too small to be crowds, so we ran it with the threshold set to zero by hand: 3,000 seeds on the first version of the change
+and 10,000 on the second, all clean. Nothing repeats that check.
+
+| `bench-cut --shards 8192`, single runs of 5–8 s on a shared 32-core Xeon VM | Report to cut, p99, ms |
+| --- | --- |
+| Before (realms) | 19 |
+| Cuts at least 51 ms apart, just over a version, and word of the highest version held back to ride with them | 70, 80 |
+| 26 ms apart, the word still held back (development build). Workers probably drift apart | 57–139 |
+| 26 ms apart, the word sent as before (development build; dense, realms, sparse). **Kept** | 20, 21, 37 |
+
+**On the real machines it was half a cure** ([docs/scaling.md](../docs/scaling.md) has all five runs). The leader sent 10 MB/s where it had sent 116, and at the
+defaults commit p99 fell from 5.4 s to 2.3 s. But the defaults did as badly at a tenth of the load, with four takeovers and a rollback. So our third wrong
+guess was that bytes were the limit. It is packets, 75,000 of data a second and their acknowledgements, and only relays or a faster network will remove it.

@@ -24,3 +24,6 @@ machine for about a second: no rollback, and commit p99 within 150 ms.
 **The cost.** A worker cannot tell a stalled path from a slow leader. On 256 busy machines the standbys took 2 MB/s each of needless detours, and the
 leader nearly three times its usual bytes for each worker. With 1,024 workers they add to an overload ([51](51-a-leader-of-a-thousand.md)). A worker cut off
 from the leader alone, for good, is now replaced after 2 s and not 0.7. With one coordinator there is no detour.
+
+**Backing off.** Each worker beyond 128 now adds 0.5 ms, up to a lease, to the wait before a link is dialled again, and a quarter of that to the wait before
+a detour. At 1,024 workers a detour leaves after 234 ms and not 122. It was measured only together with level cuts.
