@@ -102,6 +102,7 @@ def health_is_the_clusters_and_life_is_the_nodes(cluster):
         for node in range(3):
             start_node(stack, machines, node)
         coordinator = [p["pid"] for p in machines.wait_healthy()["processes"] if p["role"] == "coordinator"]
+        same(len(coordinator), 1)
         until(lambda: http_status(1, "/health") == 200, 5, "/health")
         same([http_status(node, path) for node in (0, 1) for path in ("/live", "/metrics")], [200] * 4)
         pause(coordinator)
