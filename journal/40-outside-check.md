@@ -98,3 +98,19 @@ coordinator is paused. Either `/health` missed a paused coordinator, or `status`
 was paused. The second is my guess, and was not tested: the first `status` starts with the nodes, and node 0 made its list of
 processes 4 ms after the config was written and 32 ms before its coordinator led. A `status` that reads the lists and then waits for
 the coordinator could miss it. That would be a bug too, since the contract says that every process is listed.
+
+## Repeated at dabfc5d
+
+`status --config` now asks for the lists of processes only after the coordinator has answered. The rule is stricter: it must find
+exactly one coordinator before it pauses anything. Both halves then ran once, with the same seeds and limits, by someone who had not
+written the change. On one machine, all eight shapes and all 24 rules passed. That fits the guess above but does not prove it, since
+the rule had also passed before the change. If it fails again, it will now say which of the two causes it was.
+
+On several machines, the six records had no violation and `bench` had no wrong answer, but **one step of the 77 failed**, so the run with every
+fault was not the one planned. Five seconds after all four disks were held to 100 operations and 2 MiB a second, a worker of each cluster
+on one machine was to be killed. The command timed out, and its log has neither the line that it writes on starting nor a kill. The
+limit holds for the machine's whole disk, so it probably starved the command too; that was not tested. The step took 41 s and the
+power cut after it 26 s, so the disks were slow for 72 s, not 16. Every other step ran. The run was not repeated.
+
+The longer spell showed a cost. Slow disks alone, with nothing killed, rolled the cluster with one copy back seven times in 41 s, each
+time because a worker "could not persist its log", as `evict_stalled_ms` says it will. Every loss was told, and was within the bound.
