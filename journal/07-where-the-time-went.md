@@ -57,7 +57,7 @@ Spinning helped a little both times. It is kept, but only while a worker's reque
 core from a gateway or an idle machine. Pinning showed nothing that the noise could not explain, and is out. Four more runs at
 9M were spoilt by other work on the machine.
 
-## What limits it now
+## What limited it then
 
 One worker. The largest leaderboard takes 2.3% of all operations, each several times dearer than a `GET`, on top of that
 worker's sixteenth of the rest. At 10M a second it made 726 turns of its loop a second while the others made 7,000 to 20,000.
@@ -65,7 +65,7 @@ When the host is slow it saturates near 6M, and that is the whole of the bad run
 
 The cure is to move its other shards to quieter workers, which [the fixed rule for workers](06-placement-and-copies.md)
 forbids. Lifting the rule needs a barrier on the old worker's disk thread, and a move that does not pause the shard for a
-reload. It is the next thing to build. We expect the load generator's twelve threads to be the limit soon after.
+reload. [Journal 08](08-shifting-shards.md) builds it. We expected the load generator's twelve threads to be the limit soon after.
 
 ## Not built
 

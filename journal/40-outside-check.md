@@ -114,3 +114,7 @@ power cut after it 26 s, so the disks were slow for 72 s, not 16. Every other st
 
 The longer spell showed a cost. Slow disks alone, with nothing killed, rolled the cluster with one copy back seven times in 41 s, each
 time because a worker "could not persist its log", as `evict_stalled_ms` says it will. Every loss was told, and was within the bound.
+
+**The cause of the `/health` failure, confirmed.** `status --config` asked the supervisors for their lists while it waited for the
+coordinator, so at start-up it could pair a healthy answer with a list from before the coordinator existed. Starting three nodes again and
+again, with `status` racing them, gave one such answer in 773 before the fix and none in 2,078 after.
