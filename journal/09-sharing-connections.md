@@ -1,7 +1,7 @@
 # One connection to each worker for a whole process, and cores for the disks
 
 **Problem.** Sixteen workers that only echo, under twelve client threads, had a p99 of 0.65 ms at any rate
-([docs/performance.md](../docs/performance.md)). So two thirds of the budget went before any work was done. Each thread made a
+([journal 39](39-the-first-measurements.md)). So two thirds of the budget went before any work was done. Each thread made a
 read and a write for every worker in each turn of its loop, and each worker the same for every thread. If those calls take `c` and
 the requests take a share `ρ` of the thread, a turn lasts `c / (1 − ρ)`, and a reply waits for about three turns. With `c` near 100 µs,
 a thread could be only a third to a half busy. Making requests cheaper could not mend that, and neither did

@@ -44,6 +44,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 36 | [Faults on real machines](36-faults-on-real-machines.md) |
 | 37 | [What a real network showed](37-a-real-network.md) |
 | 38 | [Three answers to a stalled disk](38-a-stalled-disk.md) |
+| 39 | [The first full measurements](39-the-first-measurements.md) |
 | 40 | [Checking from outside](40-outside-check.md) |
 | 41 | [Loading a large leaderboard: a short cut that did not pay](41-loading-a-large-board.md) |
 | 42 | [Measuring against Redis, on hosts that differ](42-measuring-against-redis.md) |
