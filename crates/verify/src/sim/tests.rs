@@ -209,9 +209,11 @@ fn a_stalled_path_between_a_worker_and_the_leader_stops_no_commit_and_costs_no_r
 
 #[test]
 fn an_event_loop_held_up_for_seconds_is_taken_for_neither_a_death_nor_a_stalled_disk() {
-    for (seed, nodes, copies) in (0..10).flat_map(|seed| [(seed, 2, 1), (seed, 3, 2)]) {
+    let shapes = |seed| [(seed, 2, 1, None), (seed, 3, 2, None), (seed, 3, 2, Some(30_000))];
+    for (seed, nodes, copies, slow_disk_us) in (0..10).flat_map(shapes) {
         let world = &mut cluster_with(seed, nodes, copies, 1, |shape| {
             shape.evict_stalled_after = Some(Duration::from_secs(4));
+            shape.max_disk_us = slow_disk_us.unwrap_or(shape.max_disk_us);
         });
         // It is held while a version waits for the disk.
         world.env.machines[1].disk_stalled_until = world.env.now + Duration::from_millis(310);
