@@ -63,6 +63,7 @@ fn coordinator() -> Coordinator {
         is_store_shared: false,
         evict_stalled_after: None,
         balance_above: None,
+        crowd_above: usize::MAX,
         entropy: ENTROPY,
     };
     Coordinator::new(config, START)
@@ -75,6 +76,7 @@ fn worker() -> Worker {
         node_workers: 1,
         dead: Vec::new(),
         coordinators: vec![address(Process::Coordinator)],
+        relays: Vec::new(),
         on_disk: Vec::new(),
         tuning: Tuning { max_memory_bytes: Some(16 << 20), ..Tuning::default() },
     };

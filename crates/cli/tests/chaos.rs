@@ -45,6 +45,12 @@ fn one_stalled_connection_to_the_leader_costs_no_rollback() {
 }
 
 #[test]
+fn workers_behind_a_relay_that_is_killed_or_paused_lose_nothing_that_was_committed() {
+    let shape = "--shards 6 --nodes 3 --workers 3 --relay-above 0";
+    chaos(&format!("--seconds 6 --faults kill-worker,pause-worker {shape}"));
+}
+
+#[test]
 fn a_cluster_that_someone_else_breaks_can_be_checked() {
     let cluster = Cluster::up("--shards 4 --nodes 2 --workers 2");
     // The last address stands for a node that never comes back.

@@ -248,3 +248,26 @@ fn a_busy_workers_shards_shift_with_no_rollback_and_stay_shifted_through_a_resta
     assert_eq!(shares(&cluster), [1, 3]);
     count(&mut cluster.connect());
 }
+
+#[test]
+fn workers_go_through_relays_and_each_relay_can_be_restarted_with_no_rollback() {
+    let cluster = Cluster::up("--shards 6 --nodes 3 --workers 3 --relay-above 2");
+    let load = Load::start(&cluster.gateway(0), 6);
+    // The kernel lists an accepted connection by its port, in hexadecimal, and then state 01.
+    let relays_port = format!(":{:04X}", cluster.ports.first + 3);
+    let links_to_relays = || {
+        let sockets = std::fs::read_to_string("/proc/net/tcp").unwrap();
+        let fields = sockets.lines().map(|line| line.split_whitespace().collect::<Vec<_>>());
+        fields.filter(|it| it[1].ends_with(&relays_port) && it[3] == "01").count()
+    };
+    for pid in cluster.status().pids("worker") {
+        // Each worker has one for the coordinator, and two for its lifeline.
+        eventually("every worker to use the relays", || links_to_relays() == 9);
+        signal(pid, Signal::TERM);
+        eventually("the worker to exit", || !common::is_alive(pid));
+        cluster.wait_until_healthy();
+        load.wait_for_progress();
+    }
+    load.finish();
+    assert_eq!(cluster.status().worldline(), 1);
+}

@@ -7,5 +7,6 @@ pub mod cores;
 pub mod gateway;
 mod http;
 pub mod node;
+pub mod relay;
 mod signals;
 pub mod worker;

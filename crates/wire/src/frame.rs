@@ -266,6 +266,11 @@ fn frame_bytes(bytes: &[u8]) -> Option<usize> {
     bytes.first_chunk().map(|length| LENGTH_BYTES + u32::from_le_bytes(*length) as usize)
 }
 
+/// Takes the first of these whole frames.
+pub(crate) fn first_frame<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
+    bytes.split_off(..frame_bytes(bytes)?)
+}
+
 /// How many of `bytes` make up whole frames. A frame over `limit` is refused as soon as its length
 /// is seen, before any memory is set aside for it.
 pub fn whole_frames(bytes: &[u8], limit: usize) -> Result<usize, FrameError> {

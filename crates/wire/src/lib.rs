@@ -4,6 +4,7 @@
 //! [`Message`], encoded with postcard. State machines write to [`Links`] and are handed [`Event`]s,
 //! so the same code runs over real sockets and in the simulator.
 
+mod bundle;
 mod frame;
 mod links;
 mod message;
@@ -13,6 +14,7 @@ mod token;
 pub mod trunk;
 mod view;
 
+pub use bundle::{Bundle, Strand, Strands};
 pub use frame::{
     Frame, FrameError, Frames, MAX_FRAME_BYTES, MAX_REQUEST_BYTES, Outcome, Reply, Request,
     TokenClaim, whole_frames,

@@ -59,7 +59,7 @@ struct Slot {
     generation: u32,
     is_open: bool,
     is_dirty: bool,
-    /// It has no socket of its own, but is a channel of a [trunk](crate::trunk).
+    /// It has no socket of its own, but is a channel of a [trunk](crate::trunk), or a relay's strand.
     is_carried: bool,
     /// That trunk's index, at the accepting end.
     trunk: Option<u32>,

@@ -1,5 +1,6 @@
 //! Every message but requests and replies. New variants and fields go at the end.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -11,7 +12,8 @@ use tidemark_dpr::{
 use tidemark_log::{Ack, CopyStatus, Job};
 
 use crate::{
-    Feed, Member, Outline, Phase, Placement, Readings, RestoreId, Revision, Settings, WorkerId,
+    Bundle, Feed, Member, Outline, Phase, Placement, Readings, RestoreId, Revision, Settings,
+    WorkerId,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -87,12 +89,22 @@ pub enum Message {
     /// A worker's lifeline to every coordinator: its process runs, though its event loop may not.
     Alive(WorkerId),
     /// The leader to a worker: a beat has arrived, but its grant will be late or will not come.
+    /// A relay to a lifeline: a coordinator has had its sign.
     Noted,
 
     /// A worker whose leader does not answer, to the other coordinators.
     Detour(Detour),
     /// A standby passes that on.
     Detoured(Detour),
+
+    /// A worker to a relay, first on the link: carry the rest to this coordinator.
+    Via(SocketAddr),
+    /// The relay will, as soon as that coordinator answers it.
+    Relaying,
+    /// A relay to a coordinator, and back.
+    Bundle(Bundle),
+    /// A relay to a coordinator, which sends it straight back.
+    Echo(Time),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -20,19 +20,21 @@ use std::time::Duration;
 
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{NodeId, Now, Time};
-use tidemark_wire::{Event, Frame, Frames, Join, Link, Links, Message, Settings, Trust};
+use tidemark_wire::{
+    Bundle, Event, Frame, Frames, Join, Link, Links, Message, Settings, Strands, Trust,
+};
 
 use self::colleagues::Colleagues;
 use self::leader::{Leader, SignsOfLife};
 pub use self::run::{CoordinatorError, CoordinatorOptions, run};
-use self::standby::{Progress, Standby};
+use self::standby::{Progress, Setbacks, Standby};
 pub use self::store::{Contents, CoordinatorStore, StoreReply, StoreRequest, Swap, embedded, etcd};
 
 /// A leader that hears from few nodes gives way to a standby, but no more often than this. If the
 /// next one hears no better, the nodes really are down.
 const ABDICATE_AT_MOST_EVERY: Duration = Duration::from_secs(30);
-/// With more workers than this, the leader rations its cuts and workers are more patient with it.
-pub(crate) const CROWD: usize = 128;
+/// With more workers than this, a cluster is a *crowd*, unless it is told to be one sooner.
+pub const CROWD: usize = 128;
 
 #[derive(Clone, Debug)]
 pub struct CoordinatorConfig {
@@ -51,6 +53,8 @@ pub struct CoordinatorConfig {
     pub evict_stalled_after: Option<Duration>,
     /// The effort a second above which a worker's shards may be shifted to others on its node.
     pub balance_above: Option<u64>,
+    /// With more workers than this, cuts are rationed, and a standby learns from a needless takeover.
+    pub crowd_above: usize,
     /// Secret and random. It names this process, and any cluster that it founds.
     pub entropy: [u8; 32],
 }
@@ -65,6 +69,8 @@ pub struct Coordinator {
     links: Links,
     /// Every accepted link, with its `Join` if it is a worker's.
     visitors: BTreeMap<Link, Option<Join>>,
+    /// Those of them that relays carry.
+    strands: Strands,
     signs: SignsOfLife,
     colleagues: Colleagues,
     role: Role,
@@ -72,6 +78,7 @@ pub struct Coordinator {
     /// Whether the store has a request of ours. It is given one at a time.
     is_store_busy: bool,
     may_abdicate_at: Time,
+    setbacks: Setbacks,
     refusal: Option<String>,
 }
 
@@ -82,11 +89,13 @@ impl Coordinator {
             config,
             links: Links::default(),
             visitors: BTreeMap::new(),
+            strands: Strands::default(),
             signs: SignsOfLife::new(),
             role: Role::Standby(Box::new(Standby::new(now.time))),
             request: None,
             is_store_busy: false,
             may_abdicate_at: now.time,
+            setbacks: Setbacks::default(),
             refusal: None,
         }
     }
@@ -108,13 +117,23 @@ impl Coordinator {
                 for frame in Frames(&bytes) {
                     match frame {
                         _ if !self.visitors.contains_key(&link) => return,
-                        Ok(Frame::Message(message)) => {
-                            self.handle_message(now.time, link, *message)
-                        }
+                        Ok(Frame::Message(message)) => match *message {
+                            Message::Bundle(bundle) => self.handle_bundle(now, link, &bundle),
+                            message => self.handle_message(now.time, link, message),
+                        },
                         _ => self.close(link),
                     }
                 }
             }
+        }
+    }
+
+    fn handle_bundle(&mut self, now: Now, relay: Link, bundle: &Bundle) {
+        if self.links.is_carried(relay) {
+            return self.close(relay);
+        }
+        for event in self.strands.receive(relay, bundle, &mut self.links) {
+            self.handle_event(now, event);
         }
     }
 
@@ -131,20 +150,21 @@ impl Coordinator {
                 reached("coordinator: two lead at once");
                 self.step_down(now.time, "another coordinator has taken over");
             }
-            (Role::Standby(standby), reply) => match standby.handle_store(now, &self.config, reply)
-            {
-                Progress::None => {}
-                Progress::Refuse(reason) => self.refusal = Some(reason),
-                Progress::Lead(record, vigil) => {
-                    reached("coordinator: takes the lead");
-                    tracing::info!(revision = record.view.revision.0, "leading");
-                    let leader = Leader::new(self.config.clone(), *record, vigil, now);
-                    self.role = Role::Leader(Box::new(leader));
-                    for (link, join) in self.visitors.clone() {
-                        join.into_iter().for_each(|join| self.welcome(now.time, link, join));
+            (Role::Standby(standby), reply) => {
+                match standby.handle_store(now, &self.config, self.setbacks, reply) {
+                    Progress::None => {}
+                    Progress::Refuse(reason) => self.refusal = Some(reason),
+                    Progress::Lead(record, vigil) => {
+                        reached("coordinator: takes the lead");
+                        tracing::info!(revision = record.view.revision.0, "leading");
+                        let leader = Leader::new(self.config.clone(), *record, vigil, now);
+                        self.role = Role::Leader(Box::new(leader));
+                        for (link, join) in self.visitors.clone() {
+                            join.into_iter().for_each(|join| self.welcome(now.time, link, join));
+                        }
                     }
                 }
-            },
+            }
         }
     }
 
@@ -177,6 +197,7 @@ impl Coordinator {
         if request.is_some() {
             (self.request, self.is_store_busy) = (request, true);
         }
+        self.strands.send(&mut self.links);
     }
 
     pub fn next_deadline(&self) -> Option<Time> {
@@ -196,6 +217,7 @@ impl Coordinator {
         match (message, &mut self.role) {
             (Message::Alive(_), _) if planted("ignore the lifeline") => {}
             (Message::Alive(worker), _) => drop(self.signs.insert(worker, now)),
+            (echo @ Message::Echo(_), _) => self.links.send(link, &echo),
             (Message::Join(join), _) => {
                 self.signs.insert(join.worker, now);
                 self.visitors.insert(link, Some(join.clone()));
@@ -261,6 +283,9 @@ impl Coordinator {
 
     fn step_down(&mut self, now: Time, reason: &str) {
         tracing::warn!("no longer leading: {reason}");
+        if matches!(&self.role, Role::Leader(leader) if leader.is_crowd()) {
+            self.setbacks.note(now);
+        }
         self.role = Role::Standby(Box::new(Standby::new(now)));
         // Workers join again, and so start afresh with whoever leads next.
         std::mem::take(&mut self.visitors).into_keys().for_each(|link| self.links.close(link));
@@ -273,5 +298,7 @@ impl Coordinator {
         {
             leader.handle_closed(link, join.worker);
         }
+        let carried: Vec<Link> = self.strands.of(link).collect();
+        carried.into_iter().for_each(|link| self.close(link));
     }
 }

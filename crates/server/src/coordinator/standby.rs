@@ -20,6 +20,30 @@ const PATIENCE: Duration = Duration::from_millis(450);
 const PATIENCE_PER_RANK: Duration = Duration::from_millis(60);
 /// How long a leader that gave way stays out of the running.
 const ABDICATION: Duration = Duration::from_secs(2);
+/// How long a lost lead makes a coordinator more patient, and how many times that can double.
+const SETBACKS_LAST: Duration = Duration::from_secs(60);
+const MAX_SETBACKS: u32 = 3;
+
+/// The times that this coordinator has lately lost the lead of a crowd, though it lived.
+///
+/// That is the mark of an overload, which a takeover only adds to: every worker joins again and
+/// repeats its reports. So each one doubles how long it gives the next leader. A crash leaves no mark.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Setbacks {
+    count: u32,
+    until: Time,
+}
+
+impl Setbacks {
+    pub fn note(&mut self, now: Time) {
+        *self =
+            Setbacks { count: (self.at(now) + 1).min(MAX_SETBACKS), until: now + SETBACKS_LAST };
+    }
+
+    fn at(self, now: Time) -> u32 {
+        if now < self.until { self.count } else { 0 }
+    }
+}
 
 pub(super) enum Progress {
     None,
@@ -115,6 +139,7 @@ impl Standby {
         &mut self,
         now: Now,
         config: &CoordinatorConfig,
+        setbacks: Setbacks,
         reply: StoreReply,
     ) -> Progress {
         if !std::mem::take(&mut self.has_asked) {
@@ -138,7 +163,8 @@ impl Standby {
                 }
             }
             (_, StoreReply::Revision(revision)) => {
-                let patience = PATIENCE + PATIENCE_PER_RANK * config.rank as u32;
+                let patience =
+                    PATIENCE * (1 << setbacks.at(now)) + PATIENCE_PER_RANK * config.rank as u32;
                 let due = self.note_revision(now, revision) + patience;
                 self.step = if now < due { Step::Watch } else { Step::Check(revision) };
                 self.ask_at = self.ask_at.min(due);

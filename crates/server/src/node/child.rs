@@ -19,8 +19,9 @@ use tidemark_wire::WorkerId;
 use super::{Cluster, Role};
 use crate::coordinator::embedded::EmbeddedStore;
 use crate::coordinator::etcd::{EtcdOptions, EtcdStore};
-use crate::coordinator::{self, CoordinatorConfig, CoordinatorOptions, CoordinatorStore};
+use crate::coordinator::{self, CROWD, CoordinatorConfig, CoordinatorOptions, CoordinatorStore};
 use crate::gateway::{self, GatewayOptions};
+use crate::relay::{self, Relay};
 use crate::worker::{self, Tuning, WorkerOptions};
 
 const MAX_DEFAULT_GATEWAY_THREADS: usize = 16;
@@ -95,8 +96,15 @@ fn serve_shards(cluster: &Cluster, orders: Orders, index: u16) -> Result<(), Fai
     if let Some(bytes) = knobs.max_uncommitted_bytes {
         tuning.max_uncommitted_bytes = bytes.0 as usize;
     }
+    let (worker, relays) = (WorkerId { node: orders.node, index }, cluster.relays());
+    // Every node is ready to relay, since one whose config lists more nodes may choose differently.
+    if index == 0 && !relays.is_empty() {
+        let relay = Relay::new(&cluster.coordinators(), cluster.config.settings().lease);
+        let listen = (machine.listen_ip, machine.relay_port()).into();
+        relay::spawn(relay, listen, machine.source_ip(), &cluster.security())?;
+    }
     Ok(worker::run(WorkerOptions {
-        worker: WorkerId { node: orders.node, index },
+        worker,
         node_workers: machine.workers,
         incarnation: orders.incarnation,
         dead: orders.dead,
@@ -104,6 +112,7 @@ fn serve_shards(cluster: &Cluster, orders: Orders, index: u16) -> Result<(), Fai
         advertise: machine.address(orders.role),
         source_ip: machine.source_ip(),
         coordinators: cluster.coordinators(),
+        relays: relay::order_for(worker, relays),
         lease: cluster.config.settings().lease,
         dir: machine.data_dir.clone(),
         security: cluster.security(),
@@ -143,6 +152,7 @@ fn coordinate(cluster: &Cluster, node: NodeId) -> Result<(), Failure> {
         balance_above: Some(config.tuning.balance_above)
             .filter(|&effort| effort > 0 && config.tuning.max_memory.is_none()),
         evict_stalled_after: Some(evict_stalled_after).filter(|after| !after.is_zero()),
+        crowd_above: config.tuning.relay_above.min(CROWD),
         entropy: rand::random(),
     };
     let (listen, security) = (machine.listen(Role::Coordinator), cluster.security());

@@ -10,6 +10,9 @@ use tidemark_wire::net::Security;
 
 use super::config::{Config, FIRST_WORKER_PORT_OFFSET, NodeConfig, require};
 use super::{NodeError, Role};
+use crate::relay;
+
+const RELAY_PORT_OFFSET: u16 = 3;
 
 /// It holds secrets, so it has no `Debug`.
 #[derive(Clone, Serialize, Deserialize)]
@@ -67,6 +70,11 @@ impl Machine {
             Role::Worker(index) => FIRST_WORKER_PORT_OFFSET + index,
         };
         SocketAddr::new(self.ip, self.port + offset)
+    }
+
+    /// Of the relay, a thread of its first worker.
+    pub fn relay_port(&self) -> u16 {
+        self.port + RELAY_PORT_OFFSET
     }
 
     pub fn listen(&self, role: Role) -> SocketAddr {
@@ -148,6 +156,17 @@ impl Cluster {
     pub fn coordinators(&self) -> Vec<SocketAddr> {
         let machines = self.machines.values().filter(|machine| machine.runs_coordinator);
         machines.map(|machine| machine.address(Role::Coordinator)).collect()
+    }
+
+    /// The relays that workers use. A small cluster has none.
+    pub fn relays(&self) -> Vec<SocketAddr> {
+        let machines: Vec<&Machine> = self.machines.values().collect();
+        let workers = machines.iter().map(|machine| usize::from(machine.workers)).sum();
+        if workers <= self.config.tuning.relay_above {
+            return Vec::new();
+        }
+        let chosen = relay::choose_nodes(&machines, |machine| machine.runs_coordinator, workers);
+        chosen.iter().map(|machine| SocketAddr::new(machine.ip, machine.relay_port())).collect()
     }
 
     /// Every worker's address, starting with those of `near`.

@@ -11,7 +11,7 @@ use tidemark_wire::Settings;
 use tidemark_wire::net::TlsFiles;
 
 use super::NodeError;
-use crate::coordinator::etcd;
+use crate::coordinator::{CROWD, etcd};
 
 pub const DEFAULT_PORT: u16 = 6379;
 pub const DEFAULT_SHARDS: usize = 128;
@@ -106,6 +106,9 @@ pub struct Knobs {
     /// shifted to quieter workers of its node; 0 for never. Ignored with --max-memory
     #[arg(long, value_name = "EFFORT", default_value_t = Knobs::default().balance_above)]
     pub balance_above: u64,
+    /// With more workers than this, on several nodes, they reach the coordinators through relays
+    #[arg(long, value_name = "WORKERS", default_value_t = Knobs::default().relay_above)]
+    pub relay_above: usize,
     /// The data that each node may hold before writes get OOM, such as 8GiB [default: no limit]
     #[arg(long, value_name = "SIZE")]
     #[serde(serialize_with = "exact_bytes", skip_serializing_if = "Option::is_none")]
@@ -129,6 +132,7 @@ impl Default for Knobs {
             lease_ms: 600,
             evict_stalled_ms: 4000,
             balance_above: 1_000_000,
+            relay_above: CROWD,
             max_memory: None,
             max_uncommitted_bytes: None,
             gateway_threads: None,

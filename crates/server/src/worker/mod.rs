@@ -99,6 +99,8 @@ pub struct WorkerConfig {
     /// Earlier processes that are known to have exited.
     pub dead: Vec<Incarnation>,
     pub coordinators: Vec<SocketAddr>,
+    /// By which to reach them, in order of choice. A small cluster has none.
+    pub relays: Vec<SocketAddr>,
     /// The shards that had a directory on this node's disk at start-up.
     pub on_disk: Vec<ShardId>,
     pub tuning: Tuning,

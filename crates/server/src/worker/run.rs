@@ -29,6 +29,7 @@ pub struct WorkerOptions {
     pub advertise: SocketAddr,
     pub source_ip: Option<IpAddr>,
     pub coordinators: Vec<SocketAddr>,
+    pub relays: Vec<SocketAddr>,
     pub lease: Duration,
     /// The node's directory.
     pub dir: PathBuf,
@@ -50,16 +51,18 @@ pub enum WorkerError {
 
 /// Serves until SIGTERM or SIGINT, and then releases its shards.
 pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
-    let WorkerOptions { worker, node_workers, dead, coordinators, dir, tuning, .. } = options;
+    let WorkerOptions { worker, node_workers, dead, coordinators, relays, dir, tuning, .. } =
+        options;
     let mut hub = Hub::new(options.source_ip, &options.security, Trust::Peer)?;
     hub.listen(options.listen).map_err(|error| WorkerError::Listen(options.listen, error))?;
     let stop = StopSignal::watch(hub.waker())?;
     let volume = Arc::new(DiskVolume(dir.clone()));
     let on_disk = volume.shards().map_err(|error| WorkerError::Directory(dir, error))?;
-    Lifeline::new(worker, &coordinators, options.lease)
+    Lifeline::new(worker, &coordinators, &relays, options.lease)
         .spawn(options.source_ip, &options.security)?;
     let member = Member { address: options.advertise, incarnation: options.incarnation };
-    let config = WorkerConfig { worker, member, node_workers, dead, coordinators, on_disk, tuning };
+    let config =
+        WorkerConfig { worker, member, node_workers, dead, coordinators, relays, on_disk, tuning };
 
     let clock = Clock::new();
     let disks = DiskThreads::start(Disks::new(volume, &config), hub.waker())?;

@@ -35,6 +35,7 @@ impl Rig {
             node_workers: 1,
             dead: Vec::new(),
             coordinators: vec![address],
+            relays: Vec::new(),
             on_disk: Vec::new(),
             tuning: Tuning { max_uncommitted_bytes, ..Tuning::default() },
         };

@@ -162,6 +162,7 @@ impl Cluster {
             let mut up = self.tidemark("up")?;
             up.args(flags.split(' ')).args(checkpoint_ms.map(|ms| format!("--checkpoint-ms={ms}")));
             up.args(self.shape.balance_above.map(|effort| format!("--balance-above={effort}")));
+            up.args(self.shape.relay_above.map(|workers| format!("--relay-above={workers}")));
             if self.shape.etcd {
                 let urls: Vec<_> =
                     (0..ETCD_MEMBERS).map(|member| self.etcd_url(member, 0)).collect();

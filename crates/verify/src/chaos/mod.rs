@@ -92,6 +92,9 @@ struct Shape {
     /// As for `up`. A low one makes shards shift between a node's workers
     #[arg(long, value_name = "EFFORT")]
     balance_above: Option<u64>,
+    /// As for `up`. A low one makes workers reach the coordinators through relays
+    #[arg(long, value_name = "WORKERS")]
+    relay_above: Option<usize>,
     /// Start three etcd members for the coordinators' store
     #[arg(long)]
     etcd: bool,

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use tidemark_dpr::{Incarnation, NodeId, Now, Time, WallTime};
 use tidemark_log::MemDisk;
 use tidemark_server::coordinator::{Contents, CoordinatorStore, StoreReply, StoreRequest};
+use tidemark_server::relay;
 use tidemark_wire::{ClusterStatus, WorkerId};
 
 use super::dice::Dice;
@@ -24,6 +25,7 @@ pub const OPERATOR_HOST: Host = 9;
 
 pub const GATEWAY_PORT: u16 = 6379;
 pub const COORDINATOR_PORT: u16 = 6380;
+pub const RELAY_PORT: u16 = 6382;
 const FIRST_WORKER_PORT: u16 = 6389;
 const EPOCH_MS: u64 = 1_800_000_000_000;
 
@@ -146,6 +148,15 @@ impl Env {
 
     pub fn coordinators(&self) -> Vec<SocketAddr> {
         (0..self.shape.coordinators).map(|host| address(host, COORDINATOR_PORT)).collect()
+    }
+
+    /// The nodes whose relays workers use.
+    pub fn relays(&self) -> Vec<Host> {
+        let Shape { founders, coordinators, is_crowd, .. } = &self.shape;
+        let nodes: Vec<Host> = (0..founders.len()).filter(|_| *is_crowd).collect();
+        // As many as a crowd would have if each worker stood for two.
+        let workers = 2 * usize::from(founders.iter().sum::<u16>());
+        relay::choose_nodes(&nodes, |host| host < *coordinators, workers)
     }
 
     pub fn gateways(&self) -> Vec<SocketAddr> {

@@ -7,7 +7,9 @@ use tidemark_dpr::probe::{reached, times_reached};
 use tidemark_dpr::{NodeId, Time};
 use tidemark_log::DiskImage;
 
-use super::env::{COORDINATOR_PORT, Env, MAX_NODES, OPERATOR_HOST, PLAYER_HOSTS, STORE_HOST};
+use super::env::{
+    COORDINATOR_PORT, Env, MAX_NODES, OPERATOR_HOST, PLAYER_HOSTS, RELAY_PORT, STORE_HOST,
+};
 use super::network::{Host, Pid};
 use super::shape::Weather;
 use super::world::{Role, World};
@@ -46,6 +48,10 @@ enum Fault {
     Drain,
     AddNode,
     MemoryFull,
+    CrashRelay,
+    PauseRelay,
+    /// One connection to a relay stalls.
+    StallRelayLink,
 }
 
 const GENTLE: [Fault; 10] = {
@@ -63,6 +69,8 @@ const GENTLE: [Fault; 10] = {
         AddNode,
     ]
 };
+/// Gentle too, in a cluster that has relays.
+const OF_RELAYS: [Fault; 3] = [Fault::CrashRelay, Fault::PauseRelay, Fault::StallRelayLink];
 const HARSH: [Fault; 19] = {
     use Fault::*;
     [
@@ -139,6 +147,9 @@ impl Nemesis {
             Weather::Gentle => GENTLE.to_vec(),
             Weather::Storm => [&GENTLE[..], &HARSH].concat(),
         };
+        if !faults.is_empty() && !env.relays().is_empty() {
+            faults.extend([OF_RELAYS; 2].as_flattened());
+        }
         let (always, share) = (env.dice.any(faults.clone()), env.dice.pick(&[0.15, 0.4, 1.0]));
         faults.retain(|&fault| Some(fault) == always || env.dice.chance(share));
         faults.extend(env.shape.has_wild_clocks.then_some(Fault::ClockJump));
@@ -239,7 +250,10 @@ impl Nemesis {
             }
             Fault::Sever => (0..4).for_each(|_| env.network.sever(env.now, &mut env.dice)),
             Fault::BlackHole => env.network.black_hole(host, until),
-            Fault::StallLink => stall_link(env, until)?,
+            Fault::StallLink => stall_link(env, COORDINATOR_PORT, until)?,
+            Fault::StallRelayLink => stall_link(env, RELAY_PORT, until)?,
+            Fault::CrashRelay => crash(world, is_relay, span)?,
+            Fault::PauseRelay => victim(world, is_relay).map(|pid| world.pause(pid, until))?,
             Fault::Starve => victim(world, is_worker).map(|pid| world.hold(pid, until))?,
             Fault::DiskStall => machine.disk_stalled_until = until.max(machine.disk_stalled_until),
             Fault::DiskFull => {
@@ -320,6 +334,10 @@ fn is_worker(role: Role) -> bool {
     matches!(role, Role::Worker(_))
 }
 
+fn is_relay(role: Role) -> bool {
+    role == Role::Relay
+}
+
 fn stop_all_workers(world: &mut World) {
     let workers = world.processes().filter(|it| is_worker(it.role));
     let pids: Vec<_> = workers.map(|process| process.me.pid).collect();
@@ -341,8 +359,8 @@ fn lose_power(world: &mut World, host: Host) -> Cure {
     power_off(world, host..host + 1)
 }
 
-fn stall_link(env: &mut Env, until: Time) -> Option<()> {
-    let near = env.dice.any(env.network.dialled(COORDINATOR_PORT))?;
+fn stall_link(env: &mut Env, port: u16, until: Time) -> Option<()> {
+    let near = env.dice.any(env.network.dialled(port))?;
     let far = near.peer();
     let ends = env.dice.pick(&[[near, near], [far, far], [near, far]]);
     ends.into_iter().for_each(|end| env.network.hold(end, until));

@@ -169,6 +169,11 @@ impl Network {
         self.open.iter().copied().filter(move |it| self.ends[it.0].dialled.is_some_and(is_to_port))
     }
 
+    #[cfg(test)]
+    pub fn owner(&self, socket: Socket) -> Option<Pid> {
+        self.ends[socket.0].owner
+    }
+
     /// Holds up every connection that a host has now, as a firewall that forgot them would. New
     /// ones work.
     pub fn black_hole(&mut self, host: Host, until: Time) {

@@ -22,6 +22,8 @@ use crate::history::{Fault, SessionKind};
 const PATIENCE: Duration = Duration::from_secs(10);
 /// With no fault, a commit takes less: the longest checkpoint interval, and the slowest disk and store.
 const LONGEST_COMMIT: Duration = Duration::from_millis(500);
+/// One seed in this many runs its cluster as a crowd.
+const CROWD_EVERY: u64 = 4;
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 
 /// What a clean run came to.
@@ -39,7 +41,8 @@ pub struct Summary {
 
 pub fn run(seed: u64) -> Result<Summary, String> {
     let mut dice = Dice::new(seed);
-    let world = &mut World::new(Env::new(Shape::draw(&mut dice), dice));
+    let shape = Shape { is_crowd: seed % CROWD_EVERY == CROWD_EVERY - 1, ..Shape::draw(&mut dice) };
+    let world = &mut World::new(Env::new(shape, dice));
     found(world);
     if world.env.shape.weather != Weather::Storm || world.env.dice.chance(0.9) {
         await_health(world)?;

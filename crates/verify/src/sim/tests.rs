@@ -14,6 +14,7 @@ use super::world::{Role, World};
 use super::{Campaign, cores};
 use crate::history::Fault;
 
+mod relays;
 mod repairs;
 
 const SEEDS_PER_CORE: u64 = 250;

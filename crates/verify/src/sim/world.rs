@@ -11,7 +11,7 @@ use tidemark_wire::{Trust, WorkerId};
 use super::env::{Env, MAX_GATEWAYS};
 use super::network::{Arrival, Host, KEEPALIVE_INTERVAL, Me, Pid, Socket};
 use super::process::Program;
-use super::servers::{CoordinatorProcess, GatewayProcess, WorkerProcess};
+use super::servers::{CoordinatorProcess, GatewayProcess, RelayProcess, WorkerProcess};
 use super::trace;
 
 /// No turn of an event loop is free, so one that always wants another cannot stop time.
@@ -22,6 +22,7 @@ pub enum Role {
     Worker(u16),
     Coordinator,
     Gateway,
+    Relay,
     Client,
 }
 
@@ -107,8 +108,9 @@ impl World {
         env.network.powered_off.remove(&host);
         let workers = (0..env.machines[host].workers).map(Role::Worker);
         let coordinator = (host < env.shape.coordinators).then_some(Role::Coordinator);
-        for role in workers.chain(coordinator).chain((host < MAX_GATEWAYS).then_some(Role::Gateway))
-        {
+        let relay = env.relays().contains(&host).then_some(Role::Relay);
+        let gateway = (host < MAX_GATEWAYS).then_some(Role::Gateway);
+        for role in workers.chain(coordinator).chain(gateway).chain(relay) {
             self.restarts.insert((host, role), env.now + env.dice.millis(1..40));
         }
     }
@@ -117,7 +119,7 @@ impl World {
         self.env.network.powered_off.insert(host);
         let on_host = self.processes().filter(|process| process.me.host == host);
         for pid in on_host.map(|process| process.me.pid).collect::<Vec<_>>() {
-            self.kill(pid, false, Duration::ZERO);
+            self.kill_alone(pid, false, Duration::ZERO);
         }
         self.restarts.retain(|&(on, _), _| on != host);
         let machine = &mut self.env.machines[host];
@@ -127,6 +129,21 @@ impl World {
 
     /// `is_seen` is whether its supervisor can vouch that it is dead.
     pub fn kill(&mut self, pid: Pid, is_seen: bool, restart_after: Duration) {
+        for pid in self.with_threads(pid) {
+            self.kill_alone(pid, is_seen, restart_after);
+        }
+    }
+
+    /// A process, and the relay if that is really a thread of it.
+    fn with_threads(&self, pid: Pid) -> Vec<Pid> {
+        let Process { me, role, .. } = *self.process(pid);
+        let is_its_relay = |it: &&Process| {
+            role == Role::Worker(0) && (it.me.host, it.role) == (me.host, Role::Relay)
+        };
+        [pid].into_iter().chain(self.processes().filter(is_its_relay).map(|it| it.me.pid)).collect()
+    }
+
+    fn kill_alone(&mut self, pid: Pid, is_seen: bool, restart_after: Duration) {
         let mut process = self.processes[pid.0].take().expect("it is alive");
         let (env, Me { host, .. }) = (&mut self.env, process.me);
         process.program.die(env, process.me);
@@ -145,8 +162,10 @@ impl World {
     }
 
     pub fn pause(&mut self, pid: Pid, until: Time) {
-        let process = self.processes[pid.0].as_mut().expect("it is alive");
-        process.paused_until = until.max(process.paused_until);
+        for pid in self.with_threads(pid) {
+            let process = self.processes[pid.0].as_mut().expect("it is alive");
+            process.paused_until = until.max(process.paused_until);
+        }
     }
 
     /// Holds up only its event loop, as a long command or a crowded processor would.
@@ -180,6 +199,9 @@ impl World {
             }
             Role::Gateway => {
                 self.spawn((host, role, Trust::Peer), |env, me, _| GatewayProcess::new(env, me));
+            }
+            Role::Relay => {
+                self.spawn((host, role, Trust::Peer), |env, me, _| RelayProcess::new(env, me));
             }
             Role::Client => unreachable!("clients are never killed"),
         }

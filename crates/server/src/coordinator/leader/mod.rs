@@ -35,7 +35,7 @@ use self::rollback::Failure;
 use self::roster::Roster;
 pub(super) use self::roster::{SignsOfLife, Vigil};
 use super::record::{self, Record};
-use super::{CROWD, CoordinatorConfig, Swap};
+use super::{CoordinatorConfig, Swap};
 
 const REVIEW_EVERY: Duration = Duration::from_millis(25);
 /// However much is happening, decisions are batched this long.
@@ -160,6 +160,10 @@ impl Leader {
         self.config.is_store_shared && self.roster.isolated_for(now) > ABDICATE_AFTER
     }
 
+    pub fn is_crowd(&self) -> bool {
+        self.roster.workers.len() > self.config.crowd_above
+    }
+
     /// Makes a change, to be announced once it is durable.
     fn decide(&mut self, change: Change) {
         self.allowance.spend_on(&change, self.roster.workers.len());
@@ -235,7 +239,7 @@ impl Leader {
         if let Some(since) = self.unsearched_since.filter(|_| now >= self.search_at) {
             self.search_at = now + MIN_SEARCH_GAP;
             // A level cut travels as one number. A ragged one is long, and soon overtaken.
-            if self.roster.workers.len() > CROWD {
+            if self.is_crowd() {
                 self.find_cut_for_crowd(now);
             } else if now - since >= self.gathering_time() || self.finder.is_level() {
                 self.find_cut();

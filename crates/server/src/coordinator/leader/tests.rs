@@ -42,6 +42,7 @@ impl Rig {
             is_store_shared: true,
             evict_stalled_after: None,
             balance_above: None,
+            crowd_above: crate::coordinator::CROWD,
             entropy: [1; 32],
         };
         Rig::leading(config.clone(), Record::found(&config))

@@ -12,15 +12,12 @@ use tidemark_dpr::probe::reached;
 use tidemark_dpr::{ShardId, Time, Version};
 use tidemark_wire::{Detour, Message, ShardReport};
 
-use super::crowd_patience;
 use crate::worker::Worker;
 
 /// A little longer than a leader takes to answer, which grows with what it has to gather.
 const PATIENCE: Duration = Duration::from_millis(40);
 const PATIENCE_PER_WORKER: Duration = Duration::from_micros(80);
 const MAX_PATIENCE: Duration = Duration::from_millis(150);
-/// A detour must still come well within a lease.
-const SHARE_OF_CROWD_PATIENCE: u32 = 4;
 /// With nothing to report, it still shows this often that the worker lives.
 const SIGN_EVERY: Duration = Duration::from_millis(100);
 
@@ -45,7 +42,6 @@ impl Worker {
         if now >= due {
             let workers = view.layout.members().count() as u32;
             due = since + (PATIENCE + PATIENCE_PER_WORKER * workers).min(MAX_PATIENCE);
-            due = due + crowd_patience(view) / SHARE_OF_CROWD_PATIENCE;
         }
         if now < due {
             return self.tend_at = self.tend_at.min(due);

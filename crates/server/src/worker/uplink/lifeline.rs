@@ -5,31 +5,52 @@
 //! if the whole process is dead, stopped or cut off. It earns no lease, and safety never rests on
 //! it: it only persuades the leader to wait. Standbys hear it too, so that one which takes over
 //! already knows who is gone.
+//!
+//! In a large cluster it speaks through two relays at once, so that losing one silences nobody.
+//! While neither answers, it goes straight to the coordinators as well.
 
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 use std::{io, thread};
 
 use tidemark_dpr::Time;
+use tidemark_dpr::probe::reached;
 use tidemark_wire::net::{Clock, Hub, Security};
 use tidemark_wire::{Event, Link, Links, Message, Trust, WorkerId};
 
 const SIGNS_PER_LEASE: u32 = 4;
+const RELAYS: usize = 2;
+/// Links that pass the relays over are kept this long, in case they are needed again.
+const KEEP_UNUSED_FOR: Duration = Duration::from_secs(10);
+
+type Hearers = Vec<(SocketAddr, Option<Link>)>;
 
 pub struct Lifeline {
     worker: WorkerId,
     links: Links,
-    coordinators: Vec<(SocketAddr, Option<Link>)>,
+    coordinators: Hearers,
+    relays: Hearers,
+    /// Whether a relay has answered since the last sign.
+    is_relayed: bool,
+    unrelayed_at: Time,
     interval: Duration,
     sign_at: Time,
 }
 
 impl Lifeline {
-    pub fn new(worker: WorkerId, coordinators: &[SocketAddr], lease: Duration) -> Lifeline {
+    pub fn new(
+        worker: WorkerId,
+        coordinators: &[SocketAddr],
+        relays: &[SocketAddr],
+        lease: Duration,
+    ) -> Lifeline {
         Lifeline {
             worker,
             links: Links::default(),
             coordinators: coordinators.iter().map(|&address| (address, None)).collect(),
+            relays: relays.iter().take(RELAYS).map(|&address| (address, None)).collect(),
+            is_relayed: !relays.is_empty(),
+            unrelayed_at: Time::default(),
             interval: lease / SIGNS_PER_LEASE,
             sign_at: Time::default(),
         }
@@ -40,7 +61,9 @@ impl Lifeline {
     }
 
     pub fn handle_event(&mut self, event: &Event) {
-        for (_, link) in &mut self.coordinators {
+        // Only relays answer, and they have only one thing to say.
+        self.is_relayed |= matches!(event, Event::Received(..));
+        for (_, link) in self.coordinators.iter_mut().chain(&mut self.relays) {
             link.take_if(|link| matches!(event, Event::Closed(closed) if closed == link));
         }
     }
@@ -50,9 +73,16 @@ impl Lifeline {
             return;
         }
         self.sign_at = now + self.interval;
-        for (address, link) in &mut self.coordinators {
-            let link = *link.get_or_insert_with(|| self.links.connect(*address));
-            self.links.send(link, &Message::Alive(self.worker));
+        sign(self.worker, &mut self.relays, &mut self.links);
+        if !std::mem::take(&mut self.is_relayed) {
+            if !self.relays.is_empty() {
+                reached("lifeline: passes over relays that do not answer");
+            }
+            self.unrelayed_at = now;
+            sign(self.worker, &mut self.coordinators, &mut self.links);
+        } else if now - self.unrelayed_at > KEEP_UNUSED_FOR {
+            let unused = self.coordinators.iter_mut().filter_map(|(_, link)| link.take());
+            unused.for_each(|link| self.links.close(link));
         }
     }
 
@@ -81,5 +111,12 @@ impl Lifeline {
             events.drain(..).for_each(|event| self.handle_event(&event));
         };
         thread::Builder::new().name("lifeline".to_owned()).spawn(run).map(drop)
+    }
+}
+
+fn sign(worker: WorkerId, hearers: &mut Hearers, links: &mut Links) {
+    for (address, link) in hearers {
+        let link = *link.get_or_insert_with(|| links.connect(*address));
+        links.send(link, &Message::Alive(worker));
     }
 }

@@ -1,10 +1,12 @@
 //! The worker's side of its talk with the coordinators: joining, reporting, and holding a lease.
 //!
-//! A link is kept to every coordinator, so that a standby that takes over is heard at once.
+//! A link is kept to every coordinator, so that a standby that takes over is heard at once. In a
+//! large cluster its [`route`] leads through a relay.
 //! When the link to the leader is held up, [`lifeline`] and [`detour`] are other ways to be heard.
 
 mod detour;
 mod lifeline;
+mod route;
 #[cfg(test)]
 mod tests;
 
@@ -13,19 +15,13 @@ use std::time::Duration;
 
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{Now, Time, Version};
-use tidemark_wire::{Beat, Feed, Join, Link, Message, Outline, Pulse, Revision, ShardReport, View};
+use tidemark_wire::{Beat, Feed, Join, Link, Message, Outline, Pulse, Revision, ShardReport};
 
 use self::detour::Detoured;
 pub use self::lifeline::Lifeline;
+use self::route::Route;
 use super::{Exit, Worker};
-use crate::coordinator::CROWD;
 
-const RECONNECT_AFTER: Duration = Duration::from_millis(20);
-/// TCP takes a second to notice a packet lost in setting up a link, and a lease is shorter. So a
-/// link made in search of a leader is made again if none speaks, after twice as long each time.
-const FIRST_REDIAL: Duration = Duration::from_millis(100);
-const MAX_REDIAL_DOUBLINGS: u32 = 6;
-const CROWD_PATIENCE_PER_WORKER: Duration = Duration::from_micros(500);
 /// Several beats in a row can be late before a lease lapses.
 const BEATS_PER_LEASE: u32 = 6;
 /// The event loop comes round at least every 100 ms, unless it is held up.
@@ -43,25 +39,10 @@ const MAX_HIGHEST_PATIENCE: Duration = Duration::from_millis(15);
 /// A message that is leaving anyway carries a beat that is due within this share of a lease.
 const EARLY_BEAT_SHARE_OF_LEASE: u32 = 10;
 
-/// How much longer a crowd waits for the leader. Its silence then more likely means that it is busy
-/// than that a link has failed, and a thousand new links would only make it busier.
-fn crowd_patience(view: &View) -> Duration {
-    let extra = view.layout.members().count().saturating_sub(CROWD);
-    (CROWD_PATIENCE_PER_WORKER * extra as u32).min(view.settings.lease)
-}
-
-struct Coordinator {
-    address: SocketAddr,
-    link: Option<Link>,
-    connect_at: Time,
-    redial_at: Option<Time>,
-    /// Links given up on since there was last a leader.
-    dials: u32,
-}
-
 #[derive(Default)]
 pub(super) struct Uplink {
-    coordinators: Vec<Coordinator>,
+    /// One to each coordinator.
+    routes: Vec<Route>,
     /// The newest lead heard of.
     term: Revision,
     leader: Option<Link>,
@@ -92,14 +73,8 @@ pub(super) struct Uplink {
 
 impl Uplink {
     pub fn new(addresses: &[SocketAddr]) -> Uplink {
-        let unlinked = |&address| Coordinator {
-            address,
-            link: None,
-            connect_at: Time::default(),
-            redial_at: None,
-            dials: 0,
-        };
-        Uplink { coordinators: addresses.iter().map(unlinked).collect(), ..Uplink::default() }
+        let routes = addresses.iter().enumerate().map(|(rank, &at)| Route::new(rank, at));
+        Uplink { routes: routes.collect(), ..Uplink::default() }
     }
 
     pub fn has_leader(&self) -> bool {
@@ -108,7 +83,7 @@ impl Uplink {
 
     /// The links to every coordinator but the leader.
     fn other_links(&self) -> impl Iterator<Item = Link> + '_ {
-        self.coordinators.iter().filter_map(|it| it.link).filter(|&link| Some(link) != self.leader)
+        self.routes.iter().filter_map(|it| it.link).filter(|&link| Some(link) != self.leader)
     }
 
     #[inline]
@@ -138,10 +113,12 @@ impl Uplink {
     }
 
     pub fn handle_closed(&mut self, now: Time, link: Link) {
-        if let Some(coordinator) = self.coordinators.iter_mut().find(|c| c.link == Some(link)) {
-            (coordinator.link, coordinator.connect_at) = (None, now + RECONNECT_AFTER);
-        }
+        self.route_of(link).into_iter().for_each(|route| route.handle_closed(now));
         self.leader.take_if(|leader| *leader == link);
+    }
+
+    fn route_of(&mut self, link: Link) -> Option<&mut Route> {
+        self.routes.iter_mut().find(|route| route.link == Some(link))
     }
 
     /// Time in which this worker was not listening is held against neither the leader nor a disk.
@@ -186,43 +163,43 @@ impl Worker {
     pub(super) fn connect_to_coordinators(&mut self, now: Time) {
         self.uplink.note_hold_up(now);
         self.leave_silent_leader(now);
-        for index in 0..self.uplink.coordinators.len() {
-            let coordinator = &mut self.uplink.coordinators[index];
-            if self.uplink.leader.is_some() {
-                (coordinator.redial_at, coordinator.dials) = (None, 0);
-            } else if coordinator.redial_at.take_if(|at| *at <= now).is_some()
-                && let Some(silent) = coordinator.link.take()
-            {
-                self.links.close(silent);
-                coordinator.dials += 1;
+        for index in 0..self.uplink.routes.len() {
+            let (has_leader, relays) = (self.uplink.has_leader(), &self.config.relays);
+            let route = &mut self.uplink.routes[index];
+            if let Some(stale) = route.take_stale(now, has_leader, !relays.is_empty()) {
+                self.links.close(stale);
+                self.uplink.leader.take_if(|leader| *leader == stale);
             }
-            let Coordinator { address, link, connect_at, dials, .. } = *coordinator;
-            if link.is_none() && now >= connect_at {
-                let link = self.connect(address);
-                let patience = FIRST_REDIAL * (1 << dials.min(MAX_REDIAL_DOUBLINGS))
-                    + self.view.as_ref().map_or(Duration::ZERO, crowd_patience);
-                let coordinator = &mut self.uplink.coordinators[index];
-                (coordinator.link, coordinator.redial_at) = (Some(link), Some(now + patience));
-                let join = Join {
-                    worker: self.config.worker,
-                    member: self.config.member,
-                    node_workers: self.config.node_workers,
-                    dead: self.config.dead.clone(),
-                    is_blank: self.config.on_disk.is_empty(),
-                    seen: self.view.as_ref().map(|view| (view.cluster, view.revision)),
-                };
-                self.links.send(link, &Message::Join(join));
+            if let Some(address) = route.poll_dial(now, relays) {
+                let coordinator = route.coordinator;
+                self.uplink.routes[index].link = Some(self.join(address, coordinator));
             }
         }
+    }
+
+    /// `address` is the coordinator's, or a relay's.
+    fn join(&mut self, address: SocketAddr, coordinator: SocketAddr) -> Link {
+        let link = self.connect(address);
+        if address != coordinator {
+            self.links.send(link, &Message::Via(coordinator));
+        }
+        let join = Join {
+            worker: self.config.worker,
+            member: self.config.member,
+            node_workers: self.config.node_workers,
+            dead: self.config.dead.clone(),
+            is_blank: self.config.on_disk.is_empty(),
+            seen: self.view.as_ref().map(|view| (view.cluster, view.revision)),
+        };
+        self.links.send(link, &Message::Join(join));
+        link
     }
 
     /// A link can stall or die with no word to this end, and TCP takes longer than a lease to
     /// notice. So one that brings no answers is replaced while there is still time to use the next.
     fn leave_silent_leader(&mut self, now: Time) {
         let Some((leader, view)) = self.uplink.leader.zip(self.view.as_ref()) else { return };
-        let (silent, patience) =
-            (now - self.uplink.unanswered_since.unwrap_or(now), view.settings.lease / 2);
-        if silent > patience && silent > patience + crowd_patience(view) {
+        if now - self.uplink.unanswered_since.unwrap_or(now) > view.settings.lease / 2 {
             reached("worker: replaces a silent link to the leader");
             self.close(now, leader);
         }
@@ -237,6 +214,7 @@ impl Worker {
                 (uplink.term, uplink.leader, uplink.is_in_step) = (term, Some(link), false);
                 uplink.unanswered_since = None;
             }
+            Message::Relaying => uplink.route_of(link).into_iter().for_each(Route::handle_relaying),
             _ if uplink.leader != Some(link) => {}
             Message::Outline(outline) => self.handle_outline(now.time, link, outline),
             Message::Feed(Feed::Step(_)) if !uplink.is_in_step => {}

@@ -16,6 +16,7 @@ fn new_worker() -> Worker {
         node_workers: 1,
         dead: Vec::new(),
         coordinators: vec![address],
+        relays: Vec::new(),
         on_disk: Vec::new(),
         tuning: Tuning::default(),
     };
@@ -39,7 +40,7 @@ fn view_without_members() -> Message {
 fn a_worker_asks_for_a_lease_as_soon_as_it_is_admitted() {
     let (mut worker, now) = (new_worker(), Now::default());
     worker.tick(now);
-    let link = worker.uplink.coordinators[0].link.unwrap();
+    let link = worker.uplink.routes[0].link.unwrap();
     worker.handle_coordinator(now, link, Message::Lead(Revision(1)));
     worker.handle_coordinator(now, link, view_without_members());
     worker.tick(now);

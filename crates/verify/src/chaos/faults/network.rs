@@ -60,12 +60,16 @@ impl Injector<'_> {
         })
     }
 
-    /// A node's connections to the leader stall, one at a time, each for longer than a lease.
+    /// A node's connections to the leader, or to relays, stall, one at a time, each for longer than a lease.
     pub(super) fn stall_links(&mut self, node: usize) -> Result<()> {
         const MAX_LINKS: usize = 4;
         let leader = self.cluster.status()?.leader.context("no coordinator leads")?;
         let to = SocketAddrV4::new(node_ip(leader), self.cluster.shape.port + 1);
-        let ports = host::ports_between(node_ip(node), to)?;
+        let mut ports = host::ports_between(node_ip(node), to)?;
+        for relay in (0..self.cluster.shape.nodes).map(node_ip) {
+            let relay = SocketAddrV4::new(relay, self.cluster.shape.port + 3);
+            ports.extend(host::ports_between(node_ip(node), relay)?.into_iter().take(1));
+        }
         ensure!(!ports.is_empty(), "node {node} has no connection to {to}");
         self.fault(format!("stall the links of node {node} to the leader in turn"), false, |this| {
             for &port in ports.iter().take(MAX_LINKS) {

@@ -2,7 +2,9 @@
 
 use tidemark_dpr::probe::reached;
 use tidemark_dpr::{NodeId, Time};
-use tidemark_server::coordinator::{Coordinator, CoordinatorConfig, StoreReply, StoreRequest};
+use tidemark_server::coordinator::{
+    CROWD, Coordinator, CoordinatorConfig, StoreReply, StoreRequest,
+};
 
 use crate::sim::env::{COORDINATOR_PORT, Env, STORE_HOST};
 use crate::sim::network::{Me, address};
@@ -34,6 +36,7 @@ impl CoordinatorProcess {
             is_store_shared: env.shape.coordinators > 1,
             balance_above: env.shape.balance_above,
             evict_stalled_after: env.shape.evict_stalled_after,
+            crowd_above: if env.shape.is_crowd { 0 } else { CROWD },
             entropy: std::array::from_fn(|_| env.dice.bits() as u8),
         };
         env.network.listen(address(me.host, COORDINATOR_PORT), me.pid);

@@ -2,8 +2,10 @@
 
 mod coordinator;
 mod gateway;
+mod relay;
 mod worker;
 
 pub use coordinator::CoordinatorProcess;
 pub use gateway::GatewayProcess;
+pub use relay::RelayProcess;
 pub use worker::WorkerProcess;

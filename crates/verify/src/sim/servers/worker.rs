@@ -5,11 +5,12 @@ use std::sync::Arc;
 use tidemark_dpr::probe::reached;
 use tidemark_dpr::{Incarnation, ShardId, Time};
 use tidemark_log::Volume;
+use tidemark_server::relay;
 use tidemark_server::worker::{Disks, Errand, Exit, Finished, Lifeline, Worker, WorkerConfig};
 use tidemark_wire::{Member, WorkerId};
 
-use crate::sim::env::{Env, worker_address};
-use crate::sim::network::{Arrival, Me, Socket};
+use crate::sim::env::{Env, RELAY_PORT, worker_address};
+use crate::sim::network::{self, Arrival, Me, Socket};
 use crate::sim::process::{Inbox, Program, Wires};
 use crate::sim::shape::draw_tuning;
 
@@ -45,12 +46,21 @@ impl WorkerProcess {
             node_workers: machine.workers,
             dead: dead.map(|&(_, incarnation)| incarnation).collect(),
             coordinators: env.coordinators(),
+            relays: relay::order_for(
+                worker,
+                env.relays().into_iter().map(|host| network::address(host, RELAY_PORT)).collect(),
+            ),
             on_disk: ShardId::all(env.shape.settings.shards).filter(has_files).collect(),
             tuning: (env.shape.retune)(draw_tuning(&mut env.dice)),
         };
         env.network.listen(address, me.pid);
         WorkerProcess {
-            lifeline: Lifeline::new(worker, &config.coordinators, env.shape.settings.lease),
+            lifeline: Lifeline::new(
+                worker,
+                &config.coordinators,
+                &config.relays,
+                env.shape.settings.lease,
+            ),
             lifeline_wires: Wires::default(),
             disks: Disks::new(Arc::new(machine.disk.clone()), &config),
             worker: Worker::new(config, env.clock(me)),

@@ -26,6 +26,7 @@ impl Rig {
             node_workers: 1,
             dead: Vec::new(),
             coordinators: Vec::new(),
+            relays: Vec::new(),
             on_disk: Vec::new(),
             tuning: Tuning { spool, ..Tuning::default() },
         };

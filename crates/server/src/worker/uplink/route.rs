@@ -1,0 +1,96 @@
+//! The link to one coordinator: when it is made again, and through which relay.
+//!
+//! Every new link takes the next relay, since the worker cannot tell whose fault the last one's
+//! end was. It goes straight to the coordinator only if the relays themselves do not answer, and
+//! then not for long. So however slow a leader is, a crowd never falls on it.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use tidemark_dpr::Time;
+use tidemark_dpr::probe::reached;
+use tidemark_wire::Link;
+
+const RECONNECT_AFTER: Duration = Duration::from_millis(20);
+/// TCP takes a second to notice a packet lost in setting up a link, and a lease is shorter. So a
+/// link made in search of a leader is made again if none speaks, after twice as long each time.
+const FIRST_REDIAL: Duration = Duration::from_millis(100);
+const FIRST_RELAYED_REDIAL: Duration = Duration::from_millis(200);
+const MAX_REDIAL_DOUBLINGS: u32 = 6;
+/// A relay that is paused breaks no link. One that has brought no new leader by now is left.
+const TAKEOVER_PATIENCE: Duration = Duration::from_millis(700);
+/// How many relays in a row must fail to answer before they are passed over, and for how long.
+const MAX_MUTE_RELAYS: usize = 3;
+const UNRELAYED_FOR: Duration = Duration::from_secs(5);
+
+pub(super) struct Route {
+    pub coordinator: SocketAddr,
+    pub link: Option<Link>,
+    connect_at: Time,
+    redial_at: Option<Time>,
+    /// Links given up on since there was last a leader.
+    dials: u32,
+    next_relay: usize,
+    mute_relays: usize,
+    /// When a link that passes the relays over is given up for one that does not.
+    unrelayed_until: Option<Time>,
+}
+
+impl Route {
+    /// Each coordinator is first reached by a different relay, so a detour avoids the leader's.
+    pub fn new(rank: usize, coordinator: SocketAddr) -> Route {
+        Route {
+            coordinator,
+            link: None,
+            connect_at: Time::default(),
+            redial_at: None,
+            dials: 0,
+            next_relay: rank,
+            mute_relays: 0,
+            unrelayed_until: None,
+        }
+    }
+
+    pub fn handle_closed(&mut self, now: Time) {
+        (self.link, self.connect_at) = (None, now + RECONNECT_AFTER);
+    }
+
+    pub fn handle_relaying(&mut self) {
+        self.mute_relays = 0;
+    }
+
+    /// Takes the link, if it is time to make another.
+    pub fn take_stale(&mut self, now: Time, has_leader: bool, has_relays: bool) -> Option<Link> {
+        if has_leader {
+            (self.redial_at, self.dials) = (None, 0);
+        } else if has_relays {
+            self.redial_at.get_or_insert(now + TAKEOVER_PATIENCE);
+        }
+        if self.redial_at.take_if(|at| *at <= now).is_some() {
+            self.dials += u32::from(self.link.is_some());
+            return self.link.take();
+        }
+        self.unrelayed_until.take_if(|until| *until <= now).and_then(|_| self.link.take())
+    }
+
+    /// Where to connect to, if it is time.
+    pub fn poll_dial(&mut self, now: Time, relays: &[SocketAddr]) -> Option<SocketAddr> {
+        if self.link.is_some() || now < self.connect_at {
+            return None;
+        }
+        let is_relayed = self.mute_relays < relays.len().min(MAX_MUTE_RELAYS);
+        let first = if is_relayed { FIRST_RELAYED_REDIAL } else { FIRST_REDIAL };
+        self.redial_at = Some(now + first * (1 << self.dials.min(MAX_REDIAL_DOUBLINGS)));
+        self.unrelayed_until = None;
+        if is_relayed {
+            let relay = relays[self.next_relay % relays.len()];
+            (self.next_relay, self.mute_relays) = (self.next_relay + 1, self.mute_relays + 1);
+            return Some(relay);
+        }
+        if !relays.is_empty() {
+            reached("worker: passes over relays that do not answer");
+            (self.mute_relays, self.unrelayed_until) = (0, Some(now + UNRELAYED_FOR));
+        }
+        Some(self.coordinator)
+    }
+}

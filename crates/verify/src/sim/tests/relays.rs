@@ -1,0 +1,136 @@
+//! A cluster that is run as a crowd is. Whatever befalls its relays may cost only time.
+
+use std::time::Duration;
+
+use tidemark_dpr::probe;
+
+use super::{cluster_with, play, status, worker_on};
+use crate::sim::env::COORDINATOR_PORT;
+use crate::sim::network::{Host, Pid};
+use crate::sim::run::finish;
+use crate::sim::world::{Role, World};
+
+/// Six nodes. The first three coordinate, and the others relay.
+fn crowd(seed: u64) -> World {
+    let mut world = cluster_with(seed, 6, 2, 3, |shape| {
+        (shape.is_crowd, shape.settings.shards, shape.roaming) = (true, 6, 6);
+    });
+    assert_eq!(world.env.relays(), [3, 4, 5]);
+    await_only_relays(&mut world);
+    world
+}
+
+/// Until no worker has a link of its own to a coordinator.
+fn await_only_relays(world: &mut World) {
+    let is_so = |world: &World| {
+        let network = &world.env.network;
+        let mut owners = network.dialled(COORDINATOR_PORT).filter_map(|it| network.owner(it));
+        owners.all(|pid| !matches!(world.process(pid).role, Role::Worker(_)))
+    };
+    let since = world.env.now;
+    while !is_so(world) {
+        assert!(world.env.now - since < Duration::from_secs(12), "a worker keeps its own link");
+        play(world, 100);
+    }
+}
+
+fn process(world: &World, host: Host, role: Role) -> Pid {
+    world.processes().find(|it| (it.me.host, it.role) == (host, role)).unwrap().me.pid
+}
+
+fn pause(world: &mut World, host: Host, role: Role, millis: u64) {
+    world.pause(process(world, host, role), world.env.now + Duration::from_millis(millis));
+}
+
+fn leader(world: &World) -> Host {
+    status(world).leader.0.into()
+}
+
+#[track_caller]
+fn commits_within(world: &mut World, millis: u64) {
+    let committed = |world: &World| status(world).shards.iter().map(|it| it.committed).max();
+    let before = committed(world);
+    play(world, millis);
+    assert!(committed(world) > before);
+}
+
+fn end(world: &mut World) {
+    world.env.history.faults[0].ended = world.env.now;
+    finish(world).unwrap();
+}
+
+#[test]
+fn a_relay_that_is_killed_paused_or_cut_off_stops_no_commit_and_costs_no_rollback() {
+    for seed in 0..9 {
+        let (world, host) = (&mut crowd(seed), 3 + seed as usize / 3);
+        match seed % 3 {
+            0 => world.kill(process(world, host, Role::Relay), true, Duration::from_secs(4)),
+            1 => pause(world, host, Role::Relay, 4000),
+            _ => world.env.network.cuts.extend([(host, leader(world)), (leader(world), host)]),
+        }
+        play(world, 700);
+        commits_within(world, 700);
+        // Only their lifelines now speak for these, by the relays that are left.
+        for held in 0..3 {
+            world.hold(worker_on(world, held), world.env.now + Duration::from_secs(2));
+        }
+        play(world, 2600);
+        world.env.network.cuts.clear();
+        end(world);
+    }
+}
+
+#[test]
+fn workers_do_without_relays_while_all_are_down_and_then_go_back_to_them() {
+    for seed in 0..4 {
+        let world = &mut crowd(seed);
+        (3..6).for_each(|host| pause(world, host, Role::Relay, 5000));
+        play(world, 3500);
+        commits_within(world, 1000);
+        play(world, 500);
+        await_only_relays(world);
+        end(world);
+    }
+}
+
+#[test]
+fn no_worker_passes_the_relays_over_because_the_leader_is_gone() {
+    for seed in 0..6 {
+        let world = &mut crowd(seed);
+        let host = leader(world);
+        match seed % 2 {
+            0 => world.kill(process(world, host, Role::Coordinator), true, Duration::from_secs(3)),
+            _ => pause(world, host, Role::Coordinator, 3000),
+        }
+        let ((), reached) = probe::observe(None, || play(world, 4000));
+        assert!(reached.contains_key("coordinator: takes the lead"));
+        assert!(!reached.keys().any(|it| it.contains("passes over relays")), "seed {seed}");
+        end(world);
+    }
+}
+
+#[test]
+fn a_paused_relay_keeps_no_worker_from_a_new_leader() {
+    for seed in 0..6 {
+        let world = &mut crowd(seed);
+        pause(world, 3 + seed as usize % 3, Role::Relay, 14_000);
+        play(world, 1000);
+        let old = process(world, leader(world), Role::Coordinator);
+        world.kill(old, true, Duration::from_secs(3));
+        play(world, 13_000);
+        end(world);
+    }
+}
+
+#[test]
+fn coordinators_that_keep_losing_the_lead_of_a_crowd_give_it_longer() {
+    let world = &mut crowd(0);
+    let is_taken_over = |world: &mut World| {
+        let before = leader(world);
+        pause(world, before, Role::Coordinator, 800);
+        play(world, 2500);
+        leader(world) != before
+    };
+    assert_eq!([(); 4].map(|()| is_taken_over(world)), [true, true, false, false]);
+    end(world);
+}
