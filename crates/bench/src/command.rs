@@ -108,15 +108,21 @@ impl Args {
         workload.validate().context("--rate or --sessions does not suit the workload")?;
         ensure!(!self.seconds.is_zero(), "--seconds must be more than 0");
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get) as u32;
+        let threads = self.threads.map_or((cores * 3 / 8).max(1), |threads| threads.get().into());
         Ok(Settings {
             workload,
             seed: self.seed.unwrap_or_else(|| rand::random::<u32>().into()),
             warmup: self.warmup.unwrap_or((self.seconds / 2).min(Duration::from_secs(8))),
             window: self.seconds,
             part: self.part.unwrap_or(Stripe::ALL),
-            threads: self.threads.map_or((cores * 3 / 8).max(1), |threads| threads.get().into()),
+            threads,
             in_flight: self.in_flight.get(),
+            cores: Cores::divided_for(threads as usize + self.couriers(threads)),
         })
+    }
+
+    fn couriers(&self, threads: u32) -> usize {
+        self.couriers.unwrap_or(if threads >= 8 { threads.div_ceil(4) as usize } else { 0 })
     }
 }
 
@@ -131,14 +137,8 @@ pub fn run(args: &Args, security: Security) -> Result<()> {
         TargetArgs { cluster: Some(gateway), .. } => discover(gateway, &security)?,
         TargetArgs { dir, .. } => seeds_in(dir.as_deref().expect("one target is required"))?,
     };
-    let usual = if settings.threads >= 8 { settings.threads.div_ceil(4) as usize } else { 0 };
     let options = Options { seeds, source_ip: None, security };
-    let couriers = args.couriers.unwrap_or(usual);
-    // These threads never sleep either, so they leave the workers' disk threads their cores.
-    if let Some(cores) = Cores::divided_for(settings.threads as usize + couriers) {
-        cores.keep_to_foreground();
-    }
-    let tidemark = Tidemark::new(options, couriers)?;
+    let tidemark = Tidemark::new(options, args.couriers(settings.threads))?;
     print(crate::run::run(&tidemark, &settings)?, args.json)
 }
 

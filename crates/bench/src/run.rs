@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use tidemark_dpr::Time;
+use tidemark_server::cores::Cores;
 
 use crate::audit::audit;
 use crate::barrier::Barrier;
@@ -31,6 +32,8 @@ pub struct Settings {
     pub threads: u32,
     /// For each thread, with a rate of 0.
     pub in_flight: usize,
+    /// The cores that the threads take seats on while they measure, if there are enough.
+    pub cores: Option<Cores>,
 }
 
 pub fn run<T: Target>(target: &T, settings: &Settings) -> Result<Outcome> {
@@ -80,11 +83,11 @@ pub fn run<T: Target>(target: &T, settings: &Settings) -> Result<Outcome> {
 
 fn measure(
     target: &impl Target,
-    &Settings { warmup, window, in_flight, .. }: &Settings,
+    &Settings { warmup, window, in_flight, cores, .. }: &Settings,
     models: &mut [Model],
     barrier: &mut Barrier,
 ) -> Result<(Window, Vec<Tally>)> {
-    let ready = in_parallel("connecting", Goal::Players(1), &*models, |model, _| {
+    let mut ready = in_parallel("connecting", Goal::Players(1), &*models, |model, _| {
         Ok(Ready::new(target.connect()?, model))
     })?;
     barrier.wait(target)?;
@@ -93,12 +96,18 @@ fn measure(
     let times =
         Window { zero: Instant::now(), start: Time(0) + warmup, end: Time(0) + total, tick };
     tracing::info!("loaded; warming up for {warmup:?}, then measuring for {window:?}");
-    let lanes = ready.into_iter().zip(models);
+    let pages = ready.iter_mut().zip(&*models).map(|(ready, model)| ready.page(model, times));
+    let pages: Vec<_> = pages.collect();
+    let _seats = cores.map(|cores| cores.seat_threads("courier"));
+    let lanes = ready.into_iter().zip(models).enumerate();
     let tallies = in_parallel(
         "measuring",
         Goal::Time { warmup, total },
         lanes,
-        |(ready, model), progress| Lane::new(ready, model, times, in_flight).run(progress),
+        |(lane, (ready, model)), progress| {
+            let _seat = cores.and_then(|cores| cores.seat_this_thread());
+            Lane::new(ready, model, (&pages, lane), times, in_flight).run(progress)
+        },
     )?;
     Ok((times, tallies))
 }

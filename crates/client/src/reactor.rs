@@ -94,8 +94,13 @@ impl<T> Reactor<T> {
     }
 
     fn turn_within(&mut self, mut timeout: Option<Duration>) -> io::Result<()> {
-        self.flush();
-        if timeout != Some(Duration::ZERO) {
+        if timeout == Some(Duration::ZERO) {
+            if let Some(line) = &mut self.line {
+                line.flush_to_the_ready(self.core.links());
+            }
+            self.hub.flush(self.core.links());
+        } else {
+            self.flush();
             let own = self.core.next_deadline().map(|deadline| deadline - self.now().time);
             timeout = [timeout, own].into_iter().flatten().min();
             if let Some(line) = &self.line {

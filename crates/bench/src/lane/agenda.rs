@@ -8,7 +8,6 @@ use super::seats::Seats;
 use crate::model::Model;
 use crate::operation::Operation;
 use crate::random::{Rng, Weighted};
-use crate::schedule::{NEVER, Schedule};
 use crate::workload::Action;
 
 /// A seat is fetched this many actions ahead, and its player's records half as many.
@@ -16,7 +15,6 @@ const LOOKAHEAD: usize = 16;
 
 #[derive(Clone, Copy)]
 pub struct Plan {
-    pub due: Time,
     pub action: Action,
     pub seat: u32,
     /// The seat's player and first operation, if it was free when last looked at.
@@ -24,37 +22,29 @@ pub struct Plan {
 }
 
 pub struct Agenda {
-    pub schedule: Schedule,
     mix: Weighted<Action>,
     plans: VecDeque<Plan>,
 }
 
 impl Agenda {
-    pub fn new(schedule: Schedule, model: &Model, seats: &Seats, rng: &mut Rng) -> Agenda {
+    pub fn new(model: &Model, seats: &Seats, rng: &mut Rng) -> Agenda {
         let mix = model.world.workload.mix.iter().map(|(&action, &weight)| (action, weight));
         let mix = Weighted::new(&mix.collect::<Vec<_>>());
-        let mut agenda = Agenda { schedule, mix, plans: VecDeque::with_capacity(LOOKAHEAD) };
+        let mut agenda = Agenda { mix, plans: VecDeque::with_capacity(LOOKAHEAD) };
         (0..LOOKAHEAD).for_each(|_| agenda.draw(seats, rng));
         agenda
     }
 
     #[inline]
     fn draw(&mut self, seats: &Seats, rng: &mut Rng) {
-        let (due, action) = (self.schedule.next(), self.mix.pick(rng.bits()));
-        self.plans.push_back(Plan { due, action, seat: seats.draw(rng), prepared: None });
+        let action = self.mix.pick(rng.bits());
+        self.plans.push_back(Plan { action, seat: seats.draw(rng), prepared: None });
     }
 
     #[inline]
-    pub fn next_due(&self) -> Time {
-        self.plans.front().map_or(NEVER, |plan| plan.due)
-    }
-
-    #[inline]
-    pub fn pop(&mut self, now: Time, model: &Model, seats: &Seats, rng: &mut Rng) -> Plan {
+    pub fn pop(&mut self, due: Time, model: &Model, seats: &Seats, rng: &mut Rng) -> Plan {
         let soon = &mut self.plans[LOOKAHEAD / 2];
         if let Some(player) = seats.player_if_free(soon.seat) {
-            // With a rate of 0 nothing has a due time, but the busy players still drift.
-            let due = if soon.due == NEVER { now } else { soon.due };
             let operation = Operation::first(soon.action, player, due, model.world, rng);
             model.prefetch(player, operation);
             soon.prepared = Some((player, operation));
@@ -62,17 +52,5 @@ impl Agenda {
         let plan = self.plans.pop_front().expect("one is drawn for each that is taken");
         self.draw(seats, rng);
         plan
-    }
-
-    /// Gives up on what is left, as `(due, actions)`. A vast backlog is told in a few large steps.
-    pub fn abandon(&mut self, mut each: impl FnMut(Time, f64)) {
-        self.plans.drain(..).filter(|plan| plan.due != NEVER).for_each(|plan| each(plan.due, 1.0));
-        for step in 0u64.. {
-            let actions = (1 + step / 16) as f64;
-            match self.schedule.skip(actions) {
-                NEVER => return,
-                due => each(due, actions),
-            }
-        }
     }
 }

@@ -9,6 +9,7 @@ mod answers;
 mod fate;
 mod meter;
 mod seats;
+mod timetable;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -21,6 +22,8 @@ use self::fate::Fates;
 use self::meter::Meter;
 pub use self::meter::Window;
 use self::seats::Seats;
+pub use self::timetable::Page;
+use self::timetable::Timetable;
 use crate::memory::touch_heap;
 use crate::model::Model;
 use crate::operation::{Encoder, Operation};
@@ -68,6 +71,7 @@ pub struct Lane<'a, 'm, L> {
     encoder: Encoder<'a>,
     rng: Rng,
     seats: Seats,
+    timetable: Timetable<'m>,
     agenda: Agenda,
     fates: Fates,
     meter: Meter,
@@ -103,36 +107,45 @@ impl<L: Link<Job>> Ready<L> {
         touch_heap(count as usize * BACKLOG_BYTES_A_SEAT);
         Ready { link, rng, seats }
     }
+
+    pub fn page(&mut self, model: &Model, window: Window) -> Page {
+        let (workload, rng) = (&model.world.workload, Rng(self.rng.bits()));
+        let per_s = ops_per_s(model) / workload.operations_per_action(1.0);
+        Page::new(Schedule::new(rng, per_s, workload.burst, window.start, window.end))
+    }
 }
 
 impl<'a, 'm, L: Link<Job>> Lane<'a, 'm, L> {
     pub fn new(
         ready: Ready<L>,
         model: &'m mut Model<'a>,
+        (pages, lane): (&'m [Page], usize),
         window: Window,
         in_flight: usize,
     ) -> Self {
         let Ready { mut link, mut rng, seats } = ready;
-        let (workload, stripe) = (&model.world.workload, model.stripe);
-        let ops_per_s = workload.rate * Zipf::share(stripe, workload.sessions, workload.skew.actor);
-        let ops_per_action = workload.operations_per_action(1.0);
+        let workload = &model.world.workload;
         let logouts_per_s =
             workload.churn_per_s * f64::from(seats.len()) / f64::from(workload.sessions);
-        let mut schedule =
-            |per_s, burst| Schedule::new(Rng(rng.bits()), per_s, burst, window.start, window.end);
-        let actions = schedule(ops_per_s / ops_per_action, workload.burst);
-        let mut churn = schedule(logouts_per_s, Burst::default());
+        let mut churn = Schedule::new(
+            Rng(rng.bits()),
+            logouts_per_s,
+            Burst::default(),
+            window.start,
+            window.end,
+        );
         Lane {
             encoder: Encoder::new(model.world, model.has_debit),
-            agenda: Agenda::new(actions, model, &seats, &mut rng),
+            timetable: Timetable::new(pages, lane),
+            agenda: Agenda::new(model, &seats, &mut rng),
             fates: Fates::new(link.frontier()),
             meter: Meter::new(window, workload.world.realms as usize),
             refused: VecDeque::new(),
             next_logout: churn.next(),
             churn,
             vacant: Vec::new(),
-            ops_per_s,
-            ops_per_action,
+            ops_per_s: ops_per_s(model),
+            ops_per_action: workload.operations_per_action(1.0),
             max_in_flight: (workload.rate == 0.0).then_some(in_flight),
             in_flight: 0,
             awaiting_commit: 0,
@@ -164,7 +177,7 @@ impl<'a, 'm, L: Link<Job>> Lane<'a, 'm, L> {
         let burst = MAX_BURST.max(MAX_ACTIONS_PER_WORKER * self.link.workers());
         let now = loop {
             let now = self.meter.now();
-            let is_behind = self.agenda.next_due() != NEVER || !self.refused.is_empty();
+            let is_behind = self.timetable.next_due() != NEVER || !self.refused.is_empty();
             if now >= end && (!is_behind || now >= end + GRACE) {
                 break now;
             }
@@ -174,12 +187,17 @@ impl<'a, 'm, L: Link<Job>> Lane<'a, 'm, L> {
                 let checked = self.meter.tally.answers_checked;
                 progress.add(checked - std::mem::replace(&mut reported, checked));
             }
+            if self.seats.any_free() {
+                let count = self.timetable.lend_a_hand(now) as u64;
+                self.meter.tally.actions_taken_over +=
+                    if self.meter.window.holds(now) { count } else { 0 };
+            }
             self.start_actions(now, burst);
             self.log_out(now);
             self.turn(self.next_start(now))?;
         };
         let (meter, ops_per_action) = (&mut self.meter, self.ops_per_action);
-        self.agenda.abandon(|due, actions| {
+        self.timetable.abandon(|due, actions| {
             meter.offer(due, actions * ops_per_action);
             meter.unsent(due, now, (actions * ops_per_action).round() as u64);
         });
@@ -193,7 +211,7 @@ impl<'a, 'm, L: Link<Job>> Lane<'a, 'm, L> {
         let working = (debits_worked + 99) as f64 / (debits + 100) as f64;
         let ramp = self.meter.window.ramp(now);
         self.ops_per_action = self.model.world.workload.operations_per_action(working);
-        self.agenda.schedule.set_rate(self.ops_per_s / self.ops_per_action * ramp);
+        self.timetable.set_rate(self.ops_per_s / self.ops_per_action * ramp);
     }
 
     /// When the next action is due, if there is a session for it.
@@ -202,7 +220,7 @@ impl<'a, 'm, L: Link<Job>> Lane<'a, 'm, L> {
         match (self.refused.front(), self.max_in_flight) {
             _ if !self.seats.any_free() => NEVER,
             (Some(&(due, _)), _) => due,
-            (None, None) => self.agenda.next_due(),
+            (None, None) => self.timetable.next_due(),
             (None, Some(most)) if self.in_flight < most && now < self.meter.window.end => now,
             (None, Some(_)) => NEVER,
         }
@@ -215,18 +233,19 @@ impl<'a, 'm, L: Link<Job>> Lane<'a, 'm, L> {
                 return;
             }
             let plan = match self.refused.pop_front() {
-                Some((_, action)) => Plan { due, action, seat: 0, prepared: None },
+                Some((_, action)) => Plan { action, seat: 0, prepared: None },
                 None => {
                     self.meter.offer(due, self.ops_per_action);
-                    Plan { due, ..self.agenda.pop(now, self.model, &self.seats, &mut self.rng) }
+                    self.timetable.advance();
+                    self.agenda.pop(due, self.model, &self.seats, &mut self.rng)
                 }
             };
-            self.start(plan, now);
+            self.start(plan, due, now);
         }
     }
 
     #[inline]
-    fn start(&mut self, Plan { due, action, seat, prepared }: Plan, now: Time) {
+    fn start(&mut self, Plan { action, seat, prepared }: Plan, due: Time, now: Time) {
         let (seat, player, operation) = match prepared {
             Some((player, operation)) if self.seats.player_if_free(seat) == Some(player) => {
                 (seat, player, operation)
@@ -338,6 +357,12 @@ impl<'a, 'm, L: Link<Job>> Lane<'a, 'm, L> {
         );
         Ok(())
     }
+}
+
+/// A lane's share of the rate.
+fn ops_per_s(model: &Model) -> f64 {
+    let workload = &model.world.workload;
+    workload.rate * Zipf::share(model.stripe, workload.sessions, workload.skew.actor)
 }
 
 /// Linux may wake a sleeper 50 µs late by default, which would count as reply time.

@@ -19,6 +19,7 @@ pub struct Tally {
     pub purchase_wait_us: Histogram,
     pub offered_ops: f64,
     pub unsent_ops: u64,
+    pub actions_taken_over: u64,
     pub logins: u64,
     pub debits: u64,
     pub debits_worked: u64,
@@ -83,6 +84,7 @@ impl Tally {
         self.purchase_wait_us.merge(&other.purchase_wait_us);
         self.offered_ops += other.offered_ops;
         self.unsent_ops += other.unsent_ops;
+        self.actions_taken_over += other.actions_taken_over;
         self.logins += other.logins;
         self.debits += other.debits;
         self.debits_worked += other.debits_worked;

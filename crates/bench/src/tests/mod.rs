@@ -28,6 +28,7 @@ fn settings(sections: &str) -> Settings {
         part: Stripe::ALL,
         threads: 2,
         in_flight: 16,
+        cores: None,
     }
 }
 

@@ -14,6 +14,10 @@ use super::mail::{Bell, Jack, Mail, Note};
 
 /// A courier sleeps once it has had nothing to carry for this long.
 const SPIN: Duration = Duration::from_micros(100);
+/// After a long rush it waits for this share of the rush's length, up to a limit. A lull is then
+/// more likely someone's stall, and waking up would only add to it.
+const RUSH_PER_SPIN: u32 = 16;
+const MAX_SPIN: Duration = Duration::from_millis(30);
 
 /// Never used twice, so that a reply cannot reach the next line in another's place.
 type LineId = u64;
@@ -76,8 +80,9 @@ impl Courier {
 
     pub fn run(mut self) {
         let (mut events, mut busy_at) = (Vec::new(), Instant::now());
+        let (mut lull_at, mut spin) = (busy_at, SPIN);
         loop {
-            let may_sleep = busy_at.elapsed() > SPIN;
+            let may_sleep = busy_at.elapsed() > spin;
             if may_sleep {
                 self.bell.lie_down();
             }
@@ -91,7 +96,11 @@ impl Courier {
             self.hub.poll(&mut self.links, timeout, &mut events).expect("the poller is our own");
             self.bell.get_up();
             if has_requests || !events.is_empty() {
-                busy_at = Instant::now();
+                let now = Instant::now();
+                if now - std::mem::replace(&mut busy_at, now) > SPIN {
+                    lull_at = now;
+                }
+                spin = ((now - lull_at) / RUSH_PER_SPIN).clamp(SPIN, MAX_SPIN);
             }
             for event in events.drain(..) {
                 match event {

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use mio::Waker;
 use tidemark_dpr::Now;
 use tidemark_wire::trunk::entry;
-use tidemark_wire::{Event, Links};
+use tidemark_wire::{Event, Link, Links};
 
 use super::Switchboard;
 use super::mail::{Bell, Jack, Mail, Mailbox, Note};
@@ -23,6 +23,7 @@ pub(crate) struct Line {
     cords: Vec<Cord>,
     /// The desk of each link, by index.
     desks: Vec<Option<usize>>,
+    kept: Vec<(Link, usize)>,
 }
 
 struct Cord {
@@ -41,12 +42,24 @@ impl Line {
             Cord { jack, outgoing: Mail::default(), incoming: Mail::default() }
         };
         let cords = switchboard.0.desks.iter().map(plug_in).collect();
-        Line { switchboard: switchboard.clone(), bell, cords, desks: Vec::new() }
+        Line { switchboard: switchboard.clone(), bell, cords, desks: Vec::new(), kept: Vec::new() }
     }
 
     /// Hands the couriers all that has been done to the carried links.
     #[inline]
     pub fn flush(&mut self, links: &mut Links) {
+        self.hand_over(links, |_| false);
+    }
+
+    /// The same, but keeps what is for a courier that has yet to collect the last mail. It then
+    /// gathers by link, so a courier that is behind has less to do for each request, and catches up.
+    #[inline]
+    pub fn flush_to_the_ready(&mut self, links: &mut Links) {
+        self.hand_over(links, |cord| cord.jack.requests.has_mail());
+    }
+
+    #[inline]
+    fn hand_over(&mut self, links: &mut Links, is_behind: impl Fn(&Cord) -> bool) {
         while let Some((link, to)) = links.poll_carried_connect() {
             let desk = *entry(&mut self.desks, link).insert(self.switchboard.desk_for(to));
             self.cords[desk].outgoing.note(Note::Open(link, to));
@@ -58,8 +71,15 @@ impl Line {
         }
         while let Some((link, out, requests)) = links.poll_carried() {
             let desk = self.desks[link.index()].expect("it was opened");
-            self.cords[desk].outgoing.frames(link, out, requests);
-            out.clear();
+            if is_behind(&self.cords[desk]) {
+                self.kept.push((link, requests));
+            } else {
+                self.cords[desk].outgoing.frames(link, out, requests);
+                out.clear();
+            }
+        }
+        for (link, requests) in self.kept.drain(..) {
+            links.requests(link, requests);
         }
         self.post();
     }

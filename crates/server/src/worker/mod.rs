@@ -41,6 +41,7 @@ use self::subscribers::Subscribers;
 use self::taps::Backups;
 pub use self::uplink::Lifeline;
 use self::uplink::Uplink;
+use crate::cores::Backlog;
 
 /// How often to look at timeouts, expiry and compaction while any shard has work outstanding.
 const CHORES_EVERY: Duration = Duration::from_millis(5);
@@ -246,12 +247,15 @@ impl Worker {
         self.config.tuning.max_memory_bytes = bytes;
     }
 
-    /// Whether the disk's threads have nothing to load, and keep up with the checkpoints.
-    pub fn is_disk_at_ease(&self, now: Time) -> bool {
+    fn backlog(&self, now: Time) -> Backlog {
         let mut sealed = self.shards.iter().filter_map(|shard| shard.versions.oldest_unpersisted());
-        self.loads.is_empty()
-            && !self.rehearsals.is_loading()
-            && sealed.all(|at| now - at < DISK_AT_EASE)
+        if !self.loads.is_empty() || self.rehearsals.is_loading() {
+            Backlog::Loads
+        } else if sealed.any(|at| now - at >= DISK_AT_EASE) {
+            Backlog::Writes
+        } else {
+            Backlog::None
+        }
     }
 
     /// Something to drop on another thread.

@@ -97,7 +97,7 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
         trunks.send(worker.links());
         hub.flush(worker.links());
         let is_rushed = pace.is_rushed(now.time, worker.requests());
-        seating.review(now.time, || is_rushed && worker.is_disk_at_ease(now.time));
+        seating.review(now.time, is_rushed, || worker.backlog(now.time));
         let timeout = match is_rushed || !disks.may_sleep() {
             true => Some(Duration::ZERO),
             false => worker.next_deadline().map(|deadline| deadline - now.time),
@@ -119,20 +119,28 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
 struct Pace {
     since: Time,
     requests_then: u64,
-    is_rushed: bool,
+    /// How much longer to spin if requests stop coming. Their sender may only have been held up,
+    /// and would fall further behind if it then had to wake every worker.
+    patience: Duration,
 }
 
 impl Pace {
     const WINDOW: Duration = Duration::from_millis(2);
     const RUSHED_GAP: Duration = Duration::from_micros(6);
+    /// Patience is earned at one part in this many of the time spent rushed.
+    const EARNING: u32 = 4;
+    const MAX_PATIENCE: Duration = Duration::from_millis(30);
 
     fn is_rushed(&mut self, now: Time, requests: u64) -> bool {
         let window = now - self.since;
         if window >= Self::WINDOW {
             let count = u32::try_from(requests - self.requests_then).unwrap_or(u32::MAX);
-            let is_rushed = window < Self::RUSHED_GAP * count;
-            *self = Pace { since: now, requests_then: requests, is_rushed };
+            let patience = match window < Self::RUSHED_GAP * count {
+                true => (self.patience + window / Self::EARNING).min(Self::MAX_PATIENCE),
+                false => self.patience.saturating_sub(window),
+            };
+            *self = Pace { since: now, requests_then: requests, patience };
         }
-        self.is_rushed
+        !self.patience.is_zero()
     }
 }
