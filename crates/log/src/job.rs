@@ -72,6 +72,11 @@ impl Job {
     pub fn is_open(&self) -> bool {
         matches!(self.work, Work::Open { .. })
     }
+
+    /// Whether a commit may be waiting for it.
+    pub fn is_block(&self) -> bool {
+        matches!(self.work, Work::Block { .. })
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

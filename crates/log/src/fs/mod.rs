@@ -3,6 +3,7 @@
 mod ahead;
 mod buffers;
 mod disk;
+mod freeing;
 mod memory;
 
 use std::io;

@@ -3,6 +3,9 @@
 //! The trigger is the size of all this worker's files together, and the shard chosen is the one
 //! with the most to gain. That spreads the shards evenly through the cycle, so each log can grow
 //! to twice the average before it is cut, and snapshots cost half of what they otherwise would.
+//!
+//! A snapshot goes little faster than it must. Workers under one load reach the trigger together,
+//! so whatever one does in a burst, all do at once, to a disk that they share (journal 59).
 
 use std::time::Duration;
 
@@ -17,8 +20,10 @@ use crate::worker::{Tuning, Worker};
 
 /// Compaction starts when the files are this many times the size of the live data.
 const MAX_AMPLIFICATION: f64 = 2.5;
-/// A snapshot is read at this pace, plus as fast as the worker's logs grow.
-const BYTES_PER_S: u64 = 32 << 20;
+/// A snapshot is read at this pace, plus a [share](share_of_growth) of that of the worker's logs.
+const BYTES_PER_S: u64 = 8 << 20;
+/// A snapshot should free this many times what is logged while it is being read.
+const HEADWAY: f64 = 1.5;
 /// The same when it also crosses the network twice, where replies and blocks queue behind it.
 const COPIED_BYTES_PER_S: u64 = 2 << 20;
 /// Growth of the logs is worked off over about this long, not in one burst after each seal.
@@ -50,6 +55,8 @@ struct Snapshot {
 
 struct Pace {
     bytes_per_s: u64,
+    /// How much is read for each byte that is logged.
+    share: f64,
     stepped_at: Time,
     step_at: Time,
     /// How much of the sum of the worker's log offsets has been worked off.
@@ -73,7 +80,7 @@ impl Pace {
     /// How many steps are due, now that the logs have reached `logged`.
     fn take_steps(&mut self, now: Time, logged: u64, step_bytes: usize) -> u64 {
         let growth_per_s = logged.saturating_sub(self.logged) as f64 / WORK_OFF_S;
-        let step_s = step_bytes as f64 / (self.bytes_per_s as f64 + growth_per_s);
+        let step_s = step_bytes as f64 / (self.bytes_per_s as f64 + self.share * growth_per_s);
         let steps = (((now - self.stepped_at).as_secs_f64() / step_s) as u64).clamp(1, MAX_STEPS);
         self.logged = logged.min(self.logged + (steps as f64 * step_s * growth_per_s) as u64);
         (self.stepped_at, self.step_at) = (now, now + Duration::from_secs_f64(step_s));
@@ -145,6 +152,7 @@ impl Worker {
         else {
             return;
         };
+        let (share, step_at) = (share_of_growth(files_and_live_bytes(shard)), now + BLOCKED_RETRY);
         shard.writer.begin_snapshot(now);
         self.compactor.current = Some(Snapshot {
             shard: shard.id,
@@ -154,7 +162,7 @@ impl Worker {
             chunk: Vec::new(),
             hash: RunningHash::default(),
             read_in: None,
-            pace: Pace { bytes_per_s, stepped_at: now, step_at: now + BLOCKED_RETRY, logged },
+            pace: Pace { bytes_per_s, share, stepped_at: now, step_at, logged },
         });
     }
 
@@ -216,24 +224,41 @@ fn files_and_live_bytes(shard: &Shard) -> (f64, f64) {
     ((footprint.snapshot_bytes + footprint.log_bytes) as f64, live as f64)
 }
 
+/// The more that a snapshot will free, the slower it may be. But the data may have grown since it
+/// was last measured, so the share is never under a half.
+fn share_of_growth((files, live): (f64, f64)) -> f64 {
+    (HEADWAY * live / (files - live).max(1.0)).clamp(0.5, 1.0)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
 
     #[test]
+    fn a_snapshot_frees_more_than_is_logged_meanwhile() {
+        for amplification in [MAX_AMPLIFICATION, 3.0, 4.0, 100.0] {
+            let (files, live) = (amplification * 1e9, 1e9);
+            assert!(files - live >= HEADWAY * live / share_of_growth((files, live)));
+        }
+        assert_eq!(share_of_growth((4e9, 1e9)), 0.5, "the usual case with many shards");
+    }
+
+    #[test]
     fn a_snapshot_keeps_up_with_the_logs_and_never_runs_far_ahead_of_them() {
         const STEP_BYTES: usize = 16 << 10;
-        for growth_per_s in [0, 8 << 20, 200 << 20] {
+        for (growth_per_s, share) in [(0, 1.0), (8 << 20, 1.0), (200 << 20, 1.0), (200 << 20, 0.5)]
+        {
             let (bytes_per_s, zero) = (COPIED_BYTES_PER_S, Time(0));
-            let mut pace = Pace { bytes_per_s, stepped_at: zero, step_at: zero, logged: 0 };
+            let mut pace = Pace { bytes_per_s, share, stepped_at: zero, step_at: zero, logged: 0 };
             let mut read_in_each_10_ms = [0; 1000];
             while let ms @ ..10_000 = (pace.step_at - zero).as_millis() as u64 {
                 let steps = pace.take_steps(pace.step_at, ms / 50 * growth_per_s / 20, STEP_BYTES);
                 read_in_each_10_ms[ms as usize / 10] += steps * STEP_BYTES as u64;
             }
-            assert!(read_in_each_10_ms.iter().sum::<u64>() >= 9 * (bytes_per_s + growth_per_s));
+            let due_per_s = bytes_per_s + (share * growth_per_s as f64) as u64;
+            assert!(read_in_each_10_ms.iter().sum::<u64>() >= 9 * due_per_s);
             let most = read_in_each_10_ms.into_iter().max().unwrap();
-            assert!(most * 100 <= 2 * (bytes_per_s + growth_per_s), "{most} bytes in 10 ms");
+            assert!(most * 100 <= 2 * due_per_s, "{most} bytes in 10 ms");
         }
     }
 }

@@ -56,6 +56,19 @@ struct Slot {
     is_waiting: bool,
 }
 
+impl Slot {
+    /// An errand's jobs are acknowledged together, and a commit waits for its blocks. So whatever
+    /// follows the last block, such as the sync that ends a snapshot, is left for the next errand.
+    fn take_tasks(&mut self, lane: Lane) -> Vec<DiskTask> {
+        let is_block = |task: &DiskTask| task.job().is_some_and(|(_, job)| job.is_block());
+        let later = match self.tasks.iter().rposition(is_block) {
+            Some(last) if lane == Lane::Write => self.tasks.split_off(last + 1),
+            _ => Vec::new(),
+        };
+        mem::replace(&mut self.tasks, later)
+    }
+}
+
 #[derive(Clone, Copy, Default)]
 struct Tidy {
     is_periodic: bool,
@@ -255,7 +268,7 @@ impl Disks {
             if !is_misplaced {
                 let slot = self.slot(shard);
                 let disk = slot.disk.take().expect("only a shard that is at home waits");
-                return Some((shard, disk, mem::take(&mut slot.tasks)));
+                return Some((shard, disk, slot.take_tasks(lane)));
             }
             self.enqueue(shard);
         }

@@ -91,6 +91,19 @@ fn neither_syncs_nor_threads_grow_with_the_shards() {
 }
 
 #[test]
+fn a_block_is_acknowledged_before_the_snapshot_that_follows_it_is_synced() {
+    let mut rig = Rig::new(1, SpoolLimits::default());
+    rig.writers[0].begin_snapshot(Time(0));
+    rig.checkpoint(1);
+    let (syncs, tip) = (rig.disk.syncs(), rig.writers[0].append(vec![7; 100].into()));
+    rig.writers[0].end_snapshot(Time(0));
+    rig.turn();
+    assert!(rig.writers[0].is_persisted(tip));
+    assert_eq!(rig.disk.syncs() - syncs, 1);
+    assert!(rig.turn() && rig.disk.syncs() - syncs > 1);
+}
+
+#[test]
 fn idle_shards_do_not_keep_the_spool_from_shrinking() {
     let limits =
         SpoolLimits { file_bytes: 16 << 10, share_bytes: 8 << 10, ..SpoolLimits::default() };
