@@ -38,6 +38,8 @@ pub struct Machine {
     pub workers: u16,
     pub disk: MemDisk,
     pub disk_stalled_until: Time,
+    /// Added to each of its workers' disk errands.
+    pub disk_delay: Duration,
     /// Until then, its workers are at their memory limit.
     pub memory_full_until: Time,
     pub wall_offset_ms: i64,

@@ -100,12 +100,13 @@ impl WorkerProcess {
         }
     }
 
-    fn feed_disks(&mut self, env: &mut Env) {
+    fn feed_disks(&mut self, env: &mut Env, me: Me) {
         while let Some(task) = self.worker.poll_disk() {
             self.disks.handle_task(task);
         }
         while let Some(errand) = self.disks.poll_errand() {
-            self.threads.push((env.now + env.disk_time(), DiskThread::Starting(errand)));
+            let due = env.now + env.disk_time() + env.machines[me.host].disk_delay;
+            self.threads.push((due, DiskThread::Starting(errand)));
         }
     }
 }
@@ -126,7 +127,7 @@ impl Program for WorkerProcess {
         self.wires.flush(self.worker.links(), env, me);
         self.run_disks(env, me);
         self.worker.tick(now);
-        self.feed_disks(env);
+        self.feed_disks(env, me);
         while self.worker.take_garbage().is_some() {}
         match self.worker.exit() {
             None => self.wires.flush(self.worker.links(), env, me),

@@ -1,8 +1,10 @@
 //! Disks that go bad under a running node, and stay bad for longer than a random run lasts.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tidemark_dpr::{NodeId, probe};
+use tidemark_log::{CopyState, Limits};
 use tidemark_server::admin::is_spare_copy;
 use tidemark_server::worker::Tuning;
 use tidemark_wire::ClusterStatus;
@@ -101,6 +103,49 @@ fn a_disk_that_stays_full_or_frozen_loses_its_copies_and_shards_with_no_rollback
         }
         world.env.machines[host].disk.heal();
         finish(world).unwrap();
+    }
+}
+
+/// One node's disk answers every errand, but `delay_ms` late, so it takes two blocks in that time.
+/// Returns why its copies were said to fail, and how many it kept.
+fn slow_down(seed: u64, delay_ms: u64) -> (BTreeSet<String>, usize) {
+    let world = &mut cluster_with(seed, 4, 2, 3, |shape| {
+        shape.max_disk_us = 4000;
+        shape.retune = |_| {
+            let log = Limits { log_window_bytes: 8192, retained_bytes: 8192, ..Limits::default() };
+            Tuning { log, ..Tuning::default() }
+        };
+    });
+    let (host, mut reasons) = (seed as usize % 4, BTreeSet::new());
+    assert!(copies_on(world, host) > 0);
+    world.env.machines[host].disk_delay = Duration::from_millis(delay_ms);
+    for _ in 0..250 {
+        play(world, 100);
+        let states = status(world).shards.iter().filter_map(|shard| shard.state.as_ref());
+        for copy in states.flat_map(|state| &state.copies) {
+            if let CopyState::Failed(reason) = &copy.state {
+                assert_eq!(copy.node, NodeId(host as u16), "{reason}");
+                reasons.insert(reason.clone());
+            }
+        }
+    }
+    assert!(status(world).healthy, "seed {seed}: {:?}", status(world));
+    let kept = copies_on(world, host);
+    world.env.machines[host].disk_delay = Duration::ZERO;
+    finish(world).unwrap();
+    (reasons, kept)
+}
+
+#[test]
+fn a_disk_that_is_merely_slow_loses_its_copies_with_no_rollback_unless_it_keeps_up() {
+    for seed in 0..8 {
+        let (reasons, kept) = slow_down(seed, 400);
+        let is_slow = |reason: &String| reason.contains("slower than the shard's writes");
+        assert!(!reasons.is_empty() && reasons.iter().all(is_slow), "seed {seed}: {reasons:?}");
+        assert_eq!(kept, 0, "seed {seed}");
+
+        let (reasons, kept) = slow_down(seed, 30);
+        assert!(reasons.is_empty() && kept > 0, "seed {seed}: {reasons:?}");
     }
 }
 
