@@ -19,7 +19,7 @@ const CHANGE_BYTES: usize = 25;
 const WINDOW: Duration = Duration::from_millis(100);
 /// Judging health takes a look at every shard, so it is done once in this many gathering times.
 const GATHERINGS_PER_TURN: u32 = 10;
-/// Spaces out cuts, so that they take at most 40,000 packets a second. A thousand workers' gap must
+/// Spaces out cuts, so that workers are sent at most 40,000 a second in all. A thousand workers' gap must
 /// be well under a version's time, or level cuts would queue.
 const CUT_GAP_PER_WORKER: Duration = Duration::from_micros(25);
 /// And at most 20 MB a second, at about two bytes for each run of shards.
@@ -27,9 +27,9 @@ const CUT_GAP_PER_RUN_SENT: Duration = Duration::from_nanos(100);
 /// How long a version may wait for the slowest shard before the others commit without it.
 const LEVEL_PATIENCE: Duration = Duration::from_millis(200);
 
-/// How long after this cut a crowd may be sent the next.
-pub(super) fn gap_after(cut: &Cut, workers: usize) -> Duration {
-    CUT_GAP_PER_WORKER.max(CUT_GAP_PER_RUN_SENT * cut.runs() as u32) * workers as u32
+/// How long after this cut a crowd may be sent a level one, and how long a ragged one.
+pub(super) fn gaps_after(cut: &Cut, workers: usize) -> [Duration; 2] {
+    [CUT_GAP_PER_WORKER, CUT_GAP_PER_RUN_SENT * cut.runs() as u32].map(|gap| gap * workers as u32)
 }
 
 /// Tells when the level has fallen so far behind that ragged cuts are worth their bytes.

@@ -106,6 +106,8 @@ pub(super) struct Leader {
     reviewed_at: Time,
     review_at: Time,
     search_at: Time,
+    /// When a crowd may next be sent a ragged cut.
+    ragged_at: Time,
     write_by: Option<Time>,
 }
 
@@ -148,6 +150,7 @@ impl Leader {
             reviewed_at: Time::default(),
             review_at: now,
             search_at: now,
+            ragged_at: now,
             write_by: config.is_store_shared.then_some(now + WRITE_EVERY),
             announced: view.clone(),
             view,
@@ -182,9 +185,12 @@ impl Leader {
 
     /// A crowd's reports are too spread out ever to be level, so its cut follows the slowest shard.
     fn find_cut_for_crowd(&mut self, now: Time) {
-        let sealed = Version(self.highest.0 - 1);
-        let is_stalled = self.level_watch.is_stalled(now, self.finder.level(), sealed);
-        let has_advanced = if is_stalled || self.finder.is_level() {
+        let (sealed, level) = (Version(self.highest.0 - 1), self.finder.level());
+        let is_stalled = self.level_watch.is_stalled(now, level, sealed);
+        let has_advanced = if now < self.ragged_at {
+            // A stall that is over must not wait for the ration that it used up.
+            level >= self.finder.cut().highest() && self.finder.advance_to_level()
+        } else if is_stalled || self.finder.is_level() {
             self.unsearched_since = None;
             self.finder.advance()
         } else {
@@ -193,7 +199,8 @@ impl Leader {
         self.search_at = now + CROWD_SEARCH_GAP;
         if has_advanced {
             self.decide_cut();
-            self.search_at = now + crowd::gap_after(self.finder.cut(), self.roster.workers.len());
+            let gaps = crowd::gaps_after(self.finder.cut(), self.roster.workers.len());
+            [self.search_at, self.ragged_at] = gaps.map(|gap| now + gap);
         }
     }
 

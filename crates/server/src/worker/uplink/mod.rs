@@ -73,8 +73,7 @@ pub(super) struct Uplink {
 
 impl Uplink {
     pub fn new(addresses: &[SocketAddr]) -> Uplink {
-        let routes = addresses.iter().enumerate().map(|(rank, &at)| Route::new(rank, at));
-        Uplink { routes: routes.collect(), ..Uplink::default() }
+        Uplink { routes: addresses.iter().copied().map(Route::new).collect(), ..Uplink::default() }
     }
 
     pub fn has_leader(&self) -> bool {
@@ -170,8 +169,11 @@ impl Worker {
                 self.links.close(stale);
                 self.uplink.leader.take_if(|leader| *leader == stale);
             }
-            if let Some(address) = route.poll_dial(now, relays) {
-                let coordinator = route.coordinator;
+            if route.is_due(now) {
+                let linked = self.uplink.routes.iter().filter(|other| other.link.is_some());
+                let taken: Vec<_> = linked.map(|other| other.dialled).collect();
+                let route = &mut self.uplink.routes[index];
+                let (address, coordinator) = (route.dial(now, relays, &taken), route.coordinator);
                 self.uplink.routes[index].link = Some(self.join(address, coordinator));
             }
         }

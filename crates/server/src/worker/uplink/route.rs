@@ -26,6 +26,8 @@ const UNRELAYED_FOR: Duration = Duration::from_secs(5);
 pub(super) struct Route {
     pub coordinator: SocketAddr,
     pub link: Option<Link>,
+    /// Where that link was dialled to.
+    pub dialled: SocketAddr,
     connect_at: Time,
     redial_at: Option<Time>,
     /// Links given up on since there was last a leader.
@@ -37,15 +39,15 @@ pub(super) struct Route {
 }
 
 impl Route {
-    /// Each coordinator is first reached by a different relay, so a detour avoids the leader's.
-    pub fn new(rank: usize, coordinator: SocketAddr) -> Route {
+    pub fn new(coordinator: SocketAddr) -> Route {
         Route {
             coordinator,
             link: None,
+            dialled: coordinator,
             connect_at: Time::default(),
             redial_at: None,
             dials: 0,
-            next_relay: rank,
+            next_relay: 0,
             mute_relays: 0,
             unrelayed_until: None,
         }
@@ -73,24 +75,31 @@ impl Route {
         self.unrelayed_until.take_if(|until| *until <= now).and_then(|_| self.link.take())
     }
 
-    /// Where to connect to, if it is time.
-    pub fn poll_dial(&mut self, now: Time, relays: &[SocketAddr]) -> Option<SocketAddr> {
-        if self.link.is_some() || now < self.connect_at {
-            return None;
-        }
+    pub fn is_due(&self, now: Time) -> bool {
+        self.link.is_none() && now >= self.connect_at
+    }
+
+    /// Where to connect to. A detour is no use through the relay that has stalled, so those that are
+    /// `taken` by the worker's other links are avoided, unless that would mean trying the same again.
+    pub fn dial(&mut self, now: Time, relays: &[SocketAddr], taken: &[SocketAddr]) -> SocketAddr {
         let is_relayed = self.mute_relays < relays.len().min(MAX_MUTE_RELAYS);
         let first = if is_relayed { FIRST_RELAYED_REDIAL } else { FIRST_REDIAL };
         self.redial_at = Some(now + first * (1 << self.dials.min(MAX_REDIAL_DOUBLINGS)));
         self.unrelayed_until = None;
         if is_relayed {
-            let relay = relays[self.next_relay % relays.len()];
-            (self.next_relay, self.mute_relays) = (self.next_relay + 1, self.mute_relays + 1);
-            return Some(relay);
+            let turns = self.next_relay..self.next_relay + relays.len();
+            let is_free = |relay| relay != self.dialled && !taken.contains(&relay);
+            let free = turns.clone().find(|turn| is_free(relays[turn % relays.len()]));
+            let turn = free.unwrap_or(turns.start);
+            (self.next_relay, self.mute_relays) = (turn + 1, self.mute_relays + 1);
+            self.dialled = relays[turn % relays.len()];
+        } else {
+            if !relays.is_empty() {
+                reached("worker: passes over relays that do not answer");
+                (self.mute_relays, self.unrelayed_until) = (0, Some(now + UNRELAYED_FOR));
+            }
+            self.dialled = self.coordinator;
         }
-        if !relays.is_empty() {
-            reached("worker: passes over relays that do not answer");
-            (self.mute_relays, self.unrelayed_until) = (0, Some(now + UNRELAYED_FOR));
-        }
-        Some(self.coordinator)
+        self.dialled
     }
 }

@@ -55,6 +55,22 @@ fn a_worker_asks_for_a_lease_as_soon_as_it_is_admitted() {
 }
 
 #[test]
+fn a_workers_links_take_different_relays_whichever_of_them_have_been_made_again() {
+    let mut worker = new_worker();
+    let addresses = |ports: std::ops::Range<u16>| ports.map(|port| ([10, 0, 0, 1], port).into());
+    worker.uplink = Uplink::new(&addresses(1..4).collect::<Vec<_>>());
+    worker.config.relays = addresses(10..15).collect();
+    for (step, broken) in (0..).zip([0, 0, 1, 2, 2, 0, 1, 1, 1, 2]) {
+        let now = Time(step * 25_000_000);
+        worker.connect_to_coordinators(now);
+        let [a, b, c] = [0, 1, 2].map(|rank| worker.uplink.routes[rank].dialled.port());
+        assert!(a.min(b).min(c) >= 10 && a != b && b != c && a != c, "{a} {b} {c}");
+        worker.uplink.routes.iter_mut().for_each(Route::handle_relaying);
+        worker.close(now, worker.uplink.routes[broken].link.unwrap());
+    }
+}
+
+#[test]
 fn a_link_on_which_no_leader_speaks_is_made_again_within_a_lease_and_then_less_often() {
     let mut worker = new_worker();
     let dials = |ms: &u64| {
