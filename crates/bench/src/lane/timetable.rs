@@ -2,7 +2,7 @@
 //!
 //! One core of a shared machine can run at half speed for seconds, or be taken away for
 //! milliseconds. A lane on it would fall behind, and its queue would be blamed on the cluster. So
-//! the sessions of a lane that is behind count as busy, and a lane with nothing to do takes over
+//! the sessions of a lane that is behind count as busy, and a lane that is on time takes over
 //! what is overdue. An action keeps its due time, so no wait goes uncounted.
 
 use std::collections::VecDeque;
@@ -19,6 +19,8 @@ use crate::schedule::{NEVER, Schedule};
 const HANDFUL: usize = 16;
 /// A lane is behind once an action that it has not yet taken out is this late.
 const OVERDUE: Duration = Duration::from_micros(100);
+/// A lane has time to spare while its own next action is no later than this.
+const ON_TIME: Duration = Duration::from_micros(25);
 /// Each look at another lane's page costs both of them a cache miss.
 const LOOK_EVERY: Duration = Duration::from_micros(5);
 
@@ -90,10 +92,10 @@ impl<'a> Timetable<'a> {
         }
     }
 
-    /// If nothing is due here, takes over some of another lane's overdue actions. Says how many.
+    /// If this lane is on time, takes over some of another lane's overdue actions. Says how many.
     #[inline]
     pub fn lend_a_hand(&mut self, now: Time) -> usize {
-        if self.next_due() <= now || now < self.look_at {
+        if now < self.look_at || !self.taken_over.is_empty() || now - self.next_due() > ON_TIME {
             return 0;
         }
         let page = &self.pages[self.looked_at];
