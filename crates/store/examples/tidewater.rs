@@ -12,7 +12,7 @@ use rand::distr::weighted::WeightedIndex;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tidemark_dpr::WallTime;
-use tidemark_store::{Changes, Command, SnapshotCursor, Store, encode_command};
+use tidemark_store::{Changes, Command, Loader, SnapshotCursor, Store, encode_command};
 
 #[path = "../../cli/src/heap/allocator.rs"]
 mod allocator;
@@ -196,6 +196,17 @@ fn median(mut times: Vec<Duration>) -> Duration {
     times[times.len() / 2]
 }
 
+/// Returns the times for the snapshot, for the log, and for putting the sorted sets in order.
+fn reload(snapshot: &[u8], log: &[Vec<u8>]) -> (Store, [Duration; 3]) {
+    let (mut loader, started) = (Loader::new(100), Instant::now());
+    loader.apply(snapshot).unwrap();
+    let loaded = started.elapsed();
+    log.iter().for_each(|redo| loader.apply(redo).unwrap());
+    let replayed = started.elapsed();
+    let store = loader.finish();
+    (store, [loaded, replayed - loaded, started.elapsed() - replayed])
+}
+
 /// Snapshots each shard, loads it, and replays the mix over it, as a restart would.
 fn recover(worker: &mut Worker, players: &mut Players) {
     let (mut steps, mut snapshots) = (Vec::new(), vec![Vec::new(); SHARDS]);
@@ -213,15 +224,12 @@ fn recover(worker: &mut Worker, players: &mut Players) {
     println!("snapshot: {} MB in {total:.2?}, {:.1?} a step", bytes / 1_000_000, median(steps));
     measure(worker, players, "mix");
     let (mut loading, mut replaying) = (Duration::ZERO, Duration::ZERO);
-    let mut copies: Vec<_> = (0..SHARDS).map(|shard| Store::new(100 + shard as u64)).collect();
-    for (shard, copy) in copies.iter_mut().enumerate() {
-        let started = Instant::now();
-        copy.apply(&snapshots[shard]).unwrap();
-        loading += started.elapsed();
-        let started = Instant::now();
-        worker.logs[shard].iter().for_each(|redo| copy.apply(redo).unwrap());
-        replaying += started.elapsed();
+    let mut copies = Vec::new();
+    for (shard, snapshot) in snapshots.iter().enumerate() {
+        let (copy, [load, replay, sort]) = reload(snapshot, &worker.logs[shard]);
+        (loading, replaying) = (loading + load + sort, replaying + replay);
         assert_eq!(copy.digest(), worker.stores[shard].0.digest());
+        copies.push(copy);
     }
     let each = replaying.as_nanos() as usize / (ROUNDS * ROUND);
     println!("load: {loading:.2?}; replay: {each} ns for each command of the mix");
@@ -232,11 +240,8 @@ fn recover_big(worker: &mut Worker, players: &mut Players) {
     let (mut cursor, mut snapshot) = (SnapshotCursor::default(), Vec::new());
     worker.stores[0].0.snapshot_step(&mut cursor, &mut snapshot, usize::MAX);
     measure(worker, players, "zincrby-big");
-    let (mut copy, started) = (Store::new(100), Instant::now());
-    copy.apply(&snapshot).unwrap();
-    let loading = started.elapsed();
-    worker.logs[0].iter().for_each(|redo| copy.apply(redo).unwrap());
-    println!("largest shard: load {loading:.2?}, replay {:.2?}", started.elapsed() - loading);
+    let (copy, [load, replay, sort]) = reload(&snapshot, &worker.logs[0]);
+    println!("largest shard: load {load:.2?}, replay {replay:.2?}, sort {sort:.2?}");
     assert_eq!(copy.digest(), worker.stores[0].0.digest());
 }
 

@@ -5,6 +5,7 @@
 //! and removing one does nothing. Nor does removing a collection's last cell delete the key, for
 //! the collection may only look empty; a command that really empties one says `Delete` as well.
 
+use crate::changes::Garbage;
 use crate::data::{
     Collection, Deadline, Entries, Entry, EntryMut, FieldTable, Key, Kind, Leads, Packed, Place,
     Scalar, Score, Table, Timers, Value,
@@ -205,6 +206,23 @@ impl Keyspace {
         let Some(place) = self.open(at, Kind::Zset, score.is_some(), past) else { return };
         let old = self.entries.edit_zset(place, |zset| zset.assign(member, score, &self.leads));
         past.record(at.key.name, Effect::Score(member, old));
+    }
+
+    /// An [`Effect::Score`] during a load, which must end with a [`sort`](Self::sort).
+    #[inline(always)]
+    pub fn score_unsorted(
+        &mut self,
+        at: Located,
+        member: &[u8],
+        score: Option<Score>,
+        garbage: &mut Garbage,
+    ) {
+        let Some(place) = self.open(at, Kind::Zset, score.is_some(), garbage) else { return };
+        self.entries.edit_zset(place, |zset| zset.assign_unsorted(member, score));
+    }
+
+    pub fn sort(&mut self) {
+        self.entries.sort_zsets();
     }
 
     #[inline(never)]

@@ -7,7 +7,8 @@
 //!
 //! In reading order: [`command`] and [`reply`] are the encodings; `commands` has a file for each
 //! family; `db` is what a command sees; `effect` and `keyspace` define and apply effects;
-//! `changes` and `snapshot` record them; and `data` has the structures underneath.
+//! `changes` and `snapshot` record them; `loader` replays them; and `data` has the structures
+//! underneath.
 
 #![deny(unsafe_code)]
 
@@ -19,6 +20,7 @@ mod db;
 mod effect;
 mod hint;
 mod keyspace;
+mod loader;
 mod manual;
 pub mod reply;
 mod slot;
@@ -32,6 +34,7 @@ pub use changes::{Changes, Undo};
 pub use command::{Command, CommandError, CrossSlot, Route, Spec, commands, encode_command};
 pub use effect::Corrupt;
 pub use hint::Hint;
+pub use loader::Loader;
 pub use manual::manual;
 pub use reply::{Reply, format_double};
 pub use slot::{SLOTS, shard_of, slot_of};

@@ -7,16 +7,14 @@ use crate::changes::{Changes, Garbage, Undo};
 use crate::command::Command;
 use crate::data::{Collection, Entry, Fields, Value};
 use crate::db::{Db, Dice};
-use crate::effect::{Corrupt, Effect, Reader};
+use crate::effect::Corrupt;
 use crate::hint::{Hint, Reach};
 use crate::keyspace::Keyspace;
+use crate::loader::replay;
 use crate::snapshot::SnapshotCursor;
 
 /// How many effects or expiring keys are prefetched together.
-const BATCH: usize = 32;
-/// After this many scores in order, they are taken for a snapshot's. Those all go to the end of
-/// their tree, which is cached, so the way there is not worth prefetching.
-const RISING_RUN: usize = 16;
+pub(crate) const BATCH: usize = 32;
 
 /// One shard's keys and values.
 pub struct Store {
@@ -29,7 +27,11 @@ impl Store {
     /// The seed decides hashing and random commands. Redo and snapshots do not depend on it, so
     /// draw it afresh in each process, and keep it from clients.
     pub fn new(seed: u64) -> Self {
-        Store { keyspace: Keyspace::new(seed), garbage: Garbage::default(), dice: Dice::new(seed) }
+        Store::holding(Keyspace::new(seed))
+    }
+
+    pub(crate) fn holding(keyspace: Keyspace) -> Self {
+        Store { dice: Dice::new(keyspace.table().seed()), keyspace, garbage: Garbage::default() }
     }
 
     /// Runs a command, and appends exactly one reply. A command that fails changes nothing.
@@ -84,43 +86,12 @@ impl Store {
     }
 
     /// Applies redo, or steps of a snapshot, or any number of either joined together. After an
-    /// error some of the effects may have been applied, so the store should be dropped.
+    /// error some of the effects may have been applied, so the store should be dropped. A
+    /// [`Loader`](crate::Loader) is quicker for a store that is not yet in use.
     pub fn apply(&mut self, bytes: &[u8]) -> Result<(), Corrupt> {
-        let mut reader = Reader::new(bytes);
-        let (mut batch, mut hints) = (Vec::with_capacity(BATCH), Vec::with_capacity(BATCH));
-        let (mut last_score, mut rising) = (None, 0);
-        loop {
-            let table = self.keyspace.table();
-            while batch.len() < BATCH {
-                let offset = reader.offset();
-                let Some((name, effect)) = reader.next().transpose()? else { break };
-                let key = table.key(name);
-                hints.push(match effect {
-                    Effect::Restore => return Err(Corrupt { offset }),
-                    Effect::Score(member, Some(score)) => {
-                        rising = if last_score <= Some(score) { rising + 1 } else { 0 };
-                        last_score = Some(score);
-                        let reach =
-                            if rising < RISING_RUN { Reach::NewScore } else { Reach::Member };
-                        Hint::of_member(table, key.hash, member, reach, score.get())
-                    }
-                    Effect::Score(member, None) => {
-                        Hint::of_member(table, key.hash, member, Reach::Member, 0.0)
-                    }
-                    _ => Hint::of_key(table, key.hash),
-                });
-                batch.push((key, effect));
-            }
-            if batch.is_empty() {
-                return Ok(());
-            }
-            while !hints.is_empty() {
-                hints.retain_mut(|hint| hint.advance(&self.keyspace));
-            }
-            for (key, effect) in batch.drain(..) {
-                self.keyspace.apply(self.keyspace.locate(key), effect, &mut self.garbage);
-            }
-        }
+        replay(&mut self.keyspace, bytes, Reach::NewScore, |keyspace, key, effect| {
+            keyspace.apply(keyspace.locate(key), effect, &mut self.garbage);
+        })
     }
 
     /// Appends about `budget_bytes` more of a snapshot, as whole effects, and returns whether it

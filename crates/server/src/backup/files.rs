@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use tidemark_dpr::{ShardId, Version};
-use tidemark_store::Store;
+use tidemark_store::{Loader, Store};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use super::BackupError;
@@ -131,17 +131,16 @@ impl Manifest {
 
     /// One shard as it was at the cut.
     pub(super) fn load(&self, dir: &Path, shard: ShardId) -> Result<Store, BackupError> {
-        let (mut store, cut) = (Store::new(rand::random()), self.shards[shard.index()].version);
+        let (mut loader, cut) = (Loader::new(rand::random()), self.shards[shard.index()].version);
         for wanted in [CHUNK..=CHUNK, CHUNK.next()..=cut] {
             self.read(dir, shard, |version, effects| {
                 if wanted.contains(&version) {
-                    store.apply(effects).map_err(|error| error.to_string())?;
-                    while store.take_garbage().is_some() {}
+                    loader.apply(effects).map_err(|error| error.to_string())?;
                 }
                 Ok(())
             })?;
         }
-        Ok(store)
+        Ok(loader.finish())
     }
 
     /// Gives `take` each record. The checksum is known to be right only if it returns `Ok`.

@@ -1,6 +1,7 @@
 //! The structures that hold values. None of them ever moves more than a few thousand elements at
 //! once, however large it grows.
 
+mod arena;
 #[allow(unsafe_code)]
 mod entry;
 mod fields;

@@ -234,6 +234,10 @@ impl<T: Slot> Table<T> {
         self.segments.iter().flat_map(|segment| segment.slots.iter().flatten())
     }
 
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut T> {
+        self.segments.iter_mut().flat_map(|segment| segment.slots.iter_mut().flatten())
+    }
+
     /// Visits items from `cursor`, first 0, until soon after `visit` returns false. Returns the
     /// next cursor, which fits 48 bits and is not 0, or `None` at the end. An item that is there
     /// for a whole walk is visited at least once, whatever changes between the calls.

@@ -1,6 +1,8 @@
 //! A byte string in 16 bytes: the whole of a short one, or the start of a long one and a pointer.
 //! Leaderboards are full of tied scores, and ties are broken here without a cache miss.
 
+use std::cmp::Ordering;
+
 use super::Entry;
 
 const SHORT_BYTES: usize = 14;
@@ -67,9 +69,19 @@ impl Text {
 
     #[inline]
     pub fn precedes(&self, other: &Text) -> bool {
+        self.compare(other).is_lt()
+    }
+
+    #[inline(always)]
+    pub fn compare(&self, other: &Text) -> Ordering {
+        let number = |short: &[u8; SHORT_BYTES + 1]| {
+            let mut bytes = [0; 16];
+            bytes[..short.len()].copy_from_slice(short);
+            u128::from_be_bytes(bytes)
+        };
         match (self, other) {
-            (Text::Short(mine), Text::Short(theirs)) => mine < theirs,
-            _ => self.as_bytes() < other.as_bytes(),
+            (Text::Short(mine), Text::Short(theirs)) => number(mine).cmp(&number(theirs)),
+            _ => self.as_bytes().cmp(other.as_bytes()),
         }
     }
 }

@@ -10,7 +10,7 @@ mod stories;
 
 use tidemark_dpr::WallTime;
 
-use crate::{Changes, Command, Reply, Store, encode_command};
+use crate::{Changes, Command, Loader, Reply, Store, encode_command};
 
 /// A store, its clock and its unsealed changes.
 struct Shard {
@@ -31,6 +31,12 @@ fn words(line: &str) -> Vec<u8> {
 
 fn bulk(text: impl AsRef<[u8]>) -> Reply {
     Reply::Bulk(text.as_ref().into())
+}
+
+fn load(seed: u64, parts: &[&[u8]]) -> Store {
+    let mut loader = Loader::new(seed);
+    parts.iter().for_each(|part| loader.apply(part).unwrap());
+    loader.finish()
 }
 
 impl Shard {

@@ -8,8 +8,8 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use super::generate::{Generator, templates};
-use super::{Shard, bulk, encode};
-use crate::{Reply, SnapshotCursor, Store};
+use super::{Shard, bulk, encode, load};
+use crate::{Reply, SnapshotCursor};
 
 const KNOWN: &str = "\
 !set K V; !get K; !append K V; !incrby K I; !debit K I; !del K; !pexpire K T; !pttl K; !persist K
@@ -150,8 +150,7 @@ impl Model {
 fn reload(shard: &mut Shard, seed: u64) {
     let (mut cursor, mut snapshot) = (SnapshotCursor::default(), Vec::new());
     while !shard.store.snapshot_step(&mut cursor, &mut snapshot, 50) {}
-    shard.store = Store::new(seed);
-    shard.store.apply(&snapshot).unwrap();
+    shard.store = load(seed, &[&snapshot]);
 }
 
 proptest! {

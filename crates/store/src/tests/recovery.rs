@@ -5,8 +5,8 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use super::generate::{FLUSHES, Generator, TEMPLATES, templates};
-use super::{Shard, encode};
-use crate::{Command, Reply, SnapshotCursor, Store, commands};
+use super::{Shard, encode, load};
+use crate::{Command, Loader, Reply, SnapshotCursor, Store, commands};
 
 const ADDITIONS: &str = "debit K I; hdebit K M I; set K V ifeq V";
 
@@ -96,9 +96,11 @@ proptest! {
                 game.play(overlap);
             }
             game.play(overlap);
-            let mut loaded = Store::new(!seed);
-            loaded.apply(&snapshot).unwrap();
-            loaded.apply(&game.shard.changes.seal().0).unwrap();
+            let (redo, mut applied) = (game.shard.changes.seal().0, Store::new(!seed));
+            applied.apply(&snapshot).unwrap();
+            applied.apply(&redo).unwrap();
+            assert_eq!(applied.digest(), game.shard.store.digest());
+            let loaded = load(!seed, &[&snapshot, &redo]);
             assert_eq!(loaded.digest(), game.shard.store.digest());
             game.shard.store = loaded;
         }
@@ -131,12 +133,15 @@ proptest! {
     fn damaged_redo_causes_no_panic_then_or_later(seed in any::<u64>()) {
         let mut game = Game::new(seed);
         game.play(300);
-        let mut redo = game.shard.changes.seal().0;
+        let (mut redo, mut loader) = (game.shard.changes.seal().0, Loader::new(seed));
         for _ in 0..redo.len().min(5) {
             let at = game.rng.random_range(0..redo.len());
             redo[at] ^= 1 << game.rng.random_range(0..8);
             _ = game.shard.store.apply(&redo);
+            _ = loader.apply(&redo);
         }
+        game.play(300);
+        game.shard.store = loader.finish();
         game.play(300);
     }
 }

@@ -8,7 +8,7 @@ mod recovered;
 mod threads;
 
 use tidemark_dpr::{ClusterId, Position, ShardId, Tenure};
-use tidemark_log::{Ack, Fs, Job, Replica, Shelf, Spool};
+use tidemark_log::{Ack, Footprint, Fs, Job, Replica, Shelf, Spool};
 use tidemark_wire::{Link, Revision};
 
 pub use self::errands::{Disks, Errand, Finished};
@@ -139,9 +139,11 @@ impl ShardDisk {
                     done.push(DiskDone(Done::Load { tenure, result }));
                 }
                 Work::Rehearse { position, seed } => {
-                    let mut recovered = Recovered::new(seed);
-                    match replica.rehearse(position, &mut |payload| recovered.apply(payload)) {
-                        Ok(()) => self.rehearsed = Some((position, recovered)),
+                    let built = Recovered::build(seed, |apply| {
+                        replica.rehearse(position, apply).map(|()| Footprint::default())
+                    });
+                    match built {
+                        Ok(recovered) => self.rehearsed = Some((position, recovered)),
                         Err(_) => replica.let_go(),
                     }
                     let has_worked = self.rehearsed.is_some();

@@ -3,7 +3,7 @@
 use tidemark_dpr::probe::reached;
 use tidemark_dpr::{Position, Receipts};
 use tidemark_log::{Footprint, Recent, Replica};
-use tidemark_store::Store;
+use tidemark_store::{Corrupt, Loader, Store};
 
 use crate::worker::payload::unpack;
 
@@ -14,18 +14,18 @@ pub(in crate::worker) struct Recovered {
     pub recent: Recent,
 }
 
-impl Recovered {
-    pub(super) fn new(seed: u64) -> Box<Recovered> {
-        let (store, receipts, footprint) =
-            (Store::new(seed), Receipts::default(), Footprint::default());
-        Box::new(Recovered { store, receipts, footprint, recent: Recent::default() })
-    }
+type Apply<'a> = &'a mut dyn FnMut(&[u8]) -> Result<(), String>;
 
-    pub(super) fn apply(&mut self, payload: &[u8]) -> Result<(), String> {
-        let (effects, entries) = unpack(payload).ok_or("a payload is cut short")?;
-        self.store.apply(effects).map_err(|error| error.to_string())?;
-        drop(self.store.take_garbage());
-        self.receipts.apply(entries).map_err(|error| error.to_string())
+impl Recovered {
+    /// What the payloads amount to that `read` gives to its argument.
+    pub(super) fn build<E>(
+        seed: u64,
+        read: impl FnOnce(Apply) -> Result<Footprint, E>,
+    ) -> Result<Box<Recovered>, E> {
+        let (mut loader, mut receipts) = (Loader::new(seed), Receipts::default());
+        let footprint = read(&mut |payload| apply(payload, &mut receipts, |it| loader.apply(it)))?;
+        let (store, recent) = (loader.finish(), Recent::default());
+        Ok(Box::new(Recovered { store, receipts, footprint, recent }))
     }
 
     /// Brings what was rehearsed from `base` to `target`, unless the log between has been pruned.
@@ -35,10 +35,22 @@ impl Recovered {
         base: Position,
         target: Position,
     ) -> Option<Box<Self>> {
-        self.footprint = replica.load_after(base, target, &mut |it| self.apply(it)).ok()?;
+        let Recovered { store, receipts, footprint, .. } = &mut *self;
+        let mut apply = |payload: &[u8]| apply(payload, receipts, |it| store.apply(it));
+        *footprint = replica.load_after(base, target, &mut apply).ok()?;
         reached("worker: finishes a load that it has rehearsed");
         Some(self)
     }
+}
+
+fn apply(
+    payload: &[u8],
+    receipts: &mut Receipts,
+    apply_effects: impl FnOnce(&[u8]) -> Result<(), Corrupt>,
+) -> Result<(), String> {
+    let (effects, entries) = unpack(payload).ok_or("a payload is cut short")?;
+    apply_effects(effects).map_err(|error| error.to_string())?;
+    receipts.apply(entries).map_err(|error| error.to_string())
 }
 
 /// Loads `position`: from where a rehearsal left off if it can, and otherwise from the start.
@@ -56,13 +68,7 @@ pub(super) fn load(
 }
 
 fn recover(replica: &mut Replica, position: Position, seed: u64) -> Result<Box<Recovered>, String> {
-    let mut recovered = Recovered::new(seed);
-    if let Some(footprint) = replica.load_in_one_pass(position, &mut |it| recovered.apply(it)) {
-        recovered.footprint = footprint;
-        return Ok(recovered);
-    }
-    recovered = Recovered::new(seed);
-    let footprint = replica.load(position, &mut |payload| recovered.apply(payload));
-    recovered.footprint = footprint.map_err(|error| error.to_string())?;
-    Ok(recovered)
+    Recovered::build(seed, |apply| replica.load_in_one_pass(position, apply).ok_or(()))
+        .or_else(|()| Recovered::build(seed, |apply| replica.load(position, apply)))
+        .map_err(|error| error.to_string())
 }

@@ -82,6 +82,17 @@ impl Entries {
         result
     }
 
+    pub fn sort_zsets(&mut self) {
+        for entry in self.table.iter_mut() {
+            let mut entry = EntryMut { entry, pool: &mut self.pool };
+            if let Some(Collection::Zset(zset)) = entry.collection_mut() {
+                self.owned_bytes -= zset.memory_bytes();
+                zset.sort();
+                self.owned_bytes += zset.memory_bytes();
+            }
+        }
+    }
+
     #[inline(always)]
     fn tighten(&mut self) {
         if self.pool.is_loose() {

@@ -7,7 +7,7 @@ use std::mem::replace;
 use std::num::NonZero;
 
 use super::Link;
-use super::arena::Arena;
+use crate::data::arena::Arena;
 use crate::data::{Scored, prefetch};
 
 pub const LEAF_ITEMS: usize = if cfg!(test) { 8 } else { 32 };
@@ -27,8 +27,16 @@ impl Handle {
         Handle(NonZero::<u32>::MIN.saturating_add(leaf * PLACES + place))
     }
 
+    /// The handle with this [index](Self::index).
     #[inline(always)]
-    fn index(self) -> u32 {
+    pub fn at(index: usize) -> Handle {
+        assert!(index < u32::MAX as usize - 1, "a sorted set has under four billion places");
+        Handle(NonZero::<u32>::MIN.saturating_add(index as u32))
+    }
+
+    /// Its number among the places of all leaves.
+    #[inline(always)]
+    pub fn index(self) -> u32 {
         self.0.get() - 1
     }
 

@@ -4,7 +4,6 @@
 //! and every node knows where it hangs: a rank or a removal starts at the item and climbs. So does
 //! an insertion, if it is told the leaf, which prefetching has usually found already.
 
-mod arena;
 mod inner;
 mod leaves;
 mod reshape;

@@ -3,7 +3,7 @@
 
 use super::inner::{BRANCHES, Branch, Inner, Link};
 use super::leaves::LEAF_ITEMS;
-use super::{Moved, Node, Scored, Tree};
+use super::{Handle, Moved, Node, Scored, Tree};
 
 /// A leaf with no more items than this looks for a neighbour to join.
 const SPARSE_ITEMS: u32 = LEAF_ITEMS as u32 / 3;
@@ -11,6 +11,23 @@ const SPARSE_ITEMS: u32 = LEAF_ITEMS as u32 / 3;
 const ROOMY_ITEMS: usize = LEAF_ITEMS * 13 / 16;
 
 impl Tree {
+    /// Fills a new tree with items that are in order. `placed` is told each one's label and handle.
+    pub fn fill<T>(&mut self, items: Vec<(Scored, T)>, mut placed: impl FnMut(T, Handle)) {
+        let (mut items, mut leaf) = (items.into_iter(), self.root.id);
+        loop {
+            for (item, label) in items.by_ref().take(ROOMY_ITEMS) {
+                placed(label, self.leaves.put(leaf, item));
+            }
+            let Some((floor, _)) = items.as_slice().first() else { return };
+            let (child, count) = (self.leaves.add(), items.len().min(ROOMY_ITEMS) as u32);
+            // As if the last leaf had been given them too, and had then split.
+            self.recount(leaf, count as i32);
+            let branch = Branch { floor: floor.clone(), child, count };
+            self.add_sibling(Node { id: leaf, height: 0 }, ROOMY_ITEMS as u32, branch);
+            leaf = child;
+        }
+    }
+
     /// Splits a full leaf, and returns the half where `item` belongs.
     #[cold]
     pub(super) fn split_leaf(&mut self, leaf: u32, item: &Scored, moved: &mut Moved) -> u32 {

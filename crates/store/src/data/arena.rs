@@ -46,6 +46,11 @@ impl<T, const CHUNK: usize> Arena<T, CHUNK> {
         chunk.and_then(|chunk| chunk.get(index as usize % CHUNK..)).unwrap_or_default()
     }
 
+    /// Each chunk is freed once it has been passed.
+    pub fn into_values(self) -> impl Iterator<Item = T> {
+        self.chunks.into_iter().flatten()
+    }
+
     #[inline]
     pub fn memory_bytes(&self) -> usize {
         self.capacity * size_of::<T>()

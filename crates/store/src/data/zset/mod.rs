@@ -1,9 +1,12 @@
 //! A sorted set: a [`Tree`] of members in order of score, then name, and a table that finds a
 //! member's place in the tree from its name.
 
+mod pile;
+
 use std::cell::Cell;
 use std::ops::Range;
 
+use self::pile::Pile;
 use super::table::Slot;
 use super::tree::{Handle, Lead, Moved, Tree};
 use super::{Key, Place, Score, Scored, Table, Text, same};
@@ -16,6 +19,13 @@ struct Member {
     handle: Handle,
     top: u16,
     tag: u16,
+}
+
+impl Member {
+    #[inline(always)]
+    fn new(key: Key, handle: Handle) -> Member {
+        Member { handle, top: top_of(key.hash), tag: key.tag() }
+    }
 }
 
 impl Slot for Member {
@@ -58,11 +68,12 @@ pub struct Zset {
     members: Table<Member>,
     order: Tree,
     heap_bytes: usize,
+    pile: Option<Box<Pile>>,
 }
 
 impl Zset {
     pub fn new(seed: u64) -> Self {
-        Zset { members: Table::new(seed), order: Tree::new(), heap_bytes: 0 }
+        Zset { members: Table::new(seed), order: Tree::new(), heap_bytes: 0, pile: None }
     }
 
     #[inline]
@@ -150,7 +161,7 @@ impl Zset {
         self.heap_bytes += item.member.heap_bytes();
         let handle = self.order.insert(item, lead, &mut moved);
         self.follow(&mut moved);
-        self.members.insert(key.hash, Member { handle, top: top_of(key.hash), tag: key.tag() });
+        self.members.insert(key.hash, Member::new(key, handle));
     }
 
     /// Corrects the slots of items that the tree has moved.
