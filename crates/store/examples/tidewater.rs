@@ -16,6 +16,9 @@ use tidemark_store::{Changes, Command, Loader, SnapshotCursor, Store, encode_com
 
 #[path = "../../cli/src/heap/allocator.rs"]
 mod allocator;
+#[allow(dead_code, reason = "no thread keeps a stock here")]
+#[path = "../../cli/src/heap/slabs.rs"]
+mod slabs;
 
 const SHARDS: usize = 8;
 const WORKERS: usize = 16;

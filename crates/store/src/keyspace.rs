@@ -8,7 +8,7 @@
 use crate::changes::Garbage;
 use crate::data::{
     Collection, Deadline, Entries, Entry, EntryMut, FieldTable, Key, Kind, Leads, Packed, Place,
-    Scalar, Score, Table, Timers, Value,
+    Region, Scalar, Score, Table, Timers, Value,
 };
 use crate::effect::Effect;
 
@@ -234,7 +234,7 @@ impl Keyspace {
             Kind::String => Value::String(Scalar::Bytes(&[])),
             Kind::Hash | Kind::Set => Value::Packed(kind, Packed::EMPTY),
             Kind::List | Kind::Zset => {
-                let collection = Collection::new(kind, self.table().seed());
+                let collection = Collection::new(kind, self.table().seed(), self.table().region());
                 let entry = Entry::boxed(key.tag(), key.name, None, collection);
                 return self.entries.adopt(key.hash, entry);
             }
@@ -285,7 +285,7 @@ impl Keyspace {
                 return;
             }
             if let Value::Packed(_, packed) = entry.value() {
-                let fields = unpack(kind, packed, seed);
+                let fields = unpack(kind, packed, seed, entry.region());
                 entry.replace(Entry::boxed(key.tag(), key.name, entry.timer(), fields));
             }
             if let Some(Collection::Fields(_, fields)) = entry.collection_mut() {
@@ -308,8 +308,8 @@ fn copy_to_past(entry: &Entry, past: &mut impl Past) -> bool {
 }
 
 #[cold]
-fn unpack(kind: Kind, packed: Packed, seed: u64) -> Collection {
-    let mut fields = FieldTable::new(seed);
+fn unpack(kind: Kind, packed: Packed, seed: u64, region: &Region) -> Collection {
+    let mut fields = FieldTable::new(seed, region);
     packed.iter().for_each(|(name, value)| fields.assign(name, Some(value), |_| {}));
     Collection::Fields(kind, fields)
 }

@@ -12,10 +12,11 @@ use libmimalloc_sys::{
     mi_zalloc_aligned,
 };
 
+use super::slabs::{self, HUGE_PAGE_BYTES, is_slab};
+
 /// Every block is aligned to a word.
 const NATURAL_ALIGN: usize = size_of::<usize>();
 
-pub const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// The heap grows by blocks at least this large, or by so little that it does not matter.
 const NOTED_BYTES: usize = 4 << 10;
 
@@ -39,7 +40,35 @@ fn noted(block: *mut c_void, bytes: usize) -> *mut u8 {
     block.cast()
 }
 
+/// # Safety
+/// It must be null or a slab.
+unsafe fn zeroed(slab: *mut u8) -> *mut u8 {
+    if !slab.is_null() {
+        // SAFETY: that is a slab's size.
+        unsafe { slab.write_bytes(0, HUGE_PAGE_BYTES) };
+    }
+    slab
+}
+
+impl Allocator {
+    /// # Safety
+    /// As for `realloc`, which this does by way of a new block.
+    #[cold]
+    unsafe fn copy(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
+        // SAFETY: the caller vouches for the new layout, and both blocks have the bytes copied.
+        unsafe {
+            let new = self.alloc(Layout::from_size_align_unchecked(size, layout.align()));
+            if !new.is_null() {
+                new.copy_from_nonoverlapping(block, size.min(layout.size()));
+                self.dealloc(block, layout);
+            }
+            new
+        }
+    }
+}
+
 // SAFETY: each call passes its caller's contract to mimalloc, with the alignment if it is needed.
+// Slabs are told from other blocks by their layout alone.
 unsafe impl GlobalAlloc for Allocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
@@ -47,6 +76,7 @@ unsafe impl GlobalAlloc for Allocator {
         let block = unsafe {
             match layout.align() {
                 ..=NATURAL_ALIGN => mi_malloc(layout.size()),
+                _ if is_slab(layout) => return slabs::take(),
                 align => mi_malloc_aligned(layout.size(), align),
             }
         };
@@ -59,6 +89,7 @@ unsafe impl GlobalAlloc for Allocator {
         let block = unsafe {
             match layout.align() {
                 ..=NATURAL_ALIGN => mi_zalloc(layout.size()),
+                _ if is_slab(layout) => return zeroed(slabs::take()),
                 align => mi_zalloc_aligned(layout.size(), align),
             }
         };
@@ -71,6 +102,8 @@ unsafe impl GlobalAlloc for Allocator {
         let block = unsafe {
             match layout.align() {
                 ..=NATURAL_ALIGN => mi_realloc(block.cast(), size),
+                // It may be a slab, or become one.
+                HUGE_PAGE_BYTES => return self.copy(block, layout, size),
                 align => mi_realloc_aligned(block.cast(), size, align),
             }
         };
@@ -78,9 +111,9 @@ unsafe impl GlobalAlloc for Allocator {
     }
 
     #[inline]
-    unsafe fn dealloc(&self, block: *mut u8, _: Layout) {
-        // SAFETY: the caller's block came from this allocator.
-        unsafe { mi_free(block.cast()) }
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        // SAFETY: the caller's block came from this allocator, with this layout.
+        unsafe { if is_slab(layout) { slabs::give(block) } else { mi_free(block.cast()) } }
     }
 }
 

@@ -3,9 +3,10 @@
 //! The first touch of a fresh huge page takes a millisecond, and in a virtual machine whose host
 //! must find the memory too, up to thirty. So while a process is busy its allocator keeps what is
 //! freed, and a thread touches the memory just beyond wherever the heap is growing. What is free
-//! goes back to the system once the process falls idle.
+//! goes back to the system once the process falls idle. Shards' [`slabs`] go back at once.
 
 mod allocator;
+mod slabs;
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
@@ -16,7 +17,8 @@ use rustix::mm::{Advice, madvise};
 use rustix::param::page_size;
 use rustix::time::{ClockId, clock_gettime};
 
-use self::allocator::{HUGE_PAGE_BYTES, REACHED};
+use self::allocator::REACHED;
+use self::slabs::{HUGE_PAGE_BYTES, Keeper};
 
 /// `mi_option_purge_delay`, which the bindings do not name.
 const PURGE_DELAY_OPTION: mi_option_t = 15;
@@ -43,10 +45,11 @@ pub fn keep_warm() {
 
 fn tend() {
     let (mut pause, mut idle_for) = (LOOK_EVERY, Duration::ZERO);
-    let mut seen = vec![0; REACHED.len()];
+    let (mut seen, mut keeper) = (vec![0; REACHED.len()], Keeper::default());
     loop {
         let before = cpu_time();
         thread::sleep(pause);
+        keeper.look();
         if cpu_time() - before > pause / BUSY_SHARE {
             (pause, idle_for) = (LOOK_EVERY, Duration::ZERO);
             let reached = newly_reached(&mut seen);

@@ -1,13 +1,23 @@
 //! A vector in chunks, so that growing never copies more than one chunk.
 
+use allocator_api2::vec::Vec as VecIn;
+
+use super::Region;
+
 pub struct Arena<T, const CHUNK: usize> {
-    chunks: Vec<Vec<T>>,
+    chunks: Vec<VecIn<T, Region>>,
     len: usize,
     capacity: usize,
 }
 
 impl<T, const CHUNK: usize> Arena<T, CHUNK> {
-    pub const EMPTY: Self = Arena { chunks: Vec::new(), len: 0, capacity: 0 };
+    pub fn new(region: &Region) -> Self {
+        Arena { chunks: vec![VecIn::new_in(region.clone())], len: 0, capacity: 0 }
+    }
+
+    pub fn region(&self) -> &Region {
+        self.chunks[0].allocator()
+    }
 
     #[inline]
     pub fn len(&self) -> usize {
@@ -25,9 +35,8 @@ impl<T, const CHUNK: usize> Arena<T, CHUNK> {
     /// The first chunk doubles, so that a small arena is small.
     #[cold]
     fn grow(&mut self) {
-        if self.len.is_multiple_of(CHUNK) {
-            self.chunks.reserve_exact(usize::from(self.len == 0));
-            self.chunks.push(Vec::new());
+        if self.len == self.chunks.len() * CHUNK {
+            self.chunks.push(VecIn::new_in(self.region().clone()));
         }
         let more = self.len.clamp(1, CHUNK);
         self.chunks[self.len / CHUNK].reserve_exact(more);

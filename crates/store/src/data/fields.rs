@@ -1,6 +1,6 @@
 //! Hashes and sets. A set is a hash whose values nobody reads.
 
-use super::{Entry, Packed, Scalar, Table, Value};
+use super::{Entry, Packed, Region, Scalar, Table, Value};
 
 pub type Field<'a> = (&'a [u8], Scalar<'a>);
 
@@ -11,8 +11,8 @@ pub struct FieldTable {
 }
 
 impl FieldTable {
-    pub fn new(seed: u64) -> Self {
-        FieldTable { table: Table::new(seed), entry_bytes: 0 }
+    pub fn new(seed: u64, region: &Region) -> Self {
+        FieldTable { table: Table::new(seed, region), entry_bytes: 0 }
     }
 
     pub fn len(&self) -> usize {

@@ -7,6 +7,8 @@ mod entry;
 mod fields;
 mod list;
 mod packed;
+#[allow(unsafe_code)]
+mod region;
 mod scalar;
 mod score;
 mod table;
@@ -19,6 +21,7 @@ pub use entry::{Entries, Entry, EntryMut, Value};
 pub use fields::{FieldTable, Fields};
 pub use list::List;
 pub use packed::Packed;
+pub use region::Region;
 pub use scalar::{Scalar, parse_int};
 pub use score::{Score, Scored};
 pub use table::{Key, Place, Table, same};
@@ -62,11 +65,11 @@ pub enum Collection {
 }
 
 impl Collection {
-    pub fn new(kind: Kind, seed: u64) -> Self {
+    pub fn new(kind: Kind, seed: u64, region: &Region) -> Self {
         match kind {
             Kind::List => Collection::List(List::default()),
-            Kind::Zset => Collection::Zset(Zset::new(seed)),
-            _ => Collection::Fields(kind, FieldTable::new(seed)),
+            Kind::Zset => Collection::Zset(Zset::new(seed, region)),
+            _ => Collection::Fields(kind, FieldTable::new(seed, region)),
         }
     }
 

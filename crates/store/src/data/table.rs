@@ -6,9 +6,11 @@
 //! without following a pointer, and (top bits, tag) is a cursor that survives every resize.
 //! Segments split but never merge; an empty one costs some tens of bytes.
 
+use allocator_api2::boxed::Box as BoxIn;
+use allocator_api2::vec::Vec as VecIn;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{Entry, prefetch};
+use super::{Entry, Region, prefetch};
 
 /// A segment that fills with this many items or more splits, which bounds the longest pause. The
 /// largest then has 1,024 slots.
@@ -68,9 +70,11 @@ pub struct Table<T> {
     slots: usize,
 }
 
+type Slots<T> = BoxIn<[Option<T>], Region>;
+
 struct Segment<T> {
     /// `homes` slots, and a few more for items pushed past the last home.
-    slots: Box<[Option<T>]>,
+    slots: Slots<T>,
     homes: u32,
     len: u32,
     /// How many top bits all its items share.
@@ -78,9 +82,13 @@ struct Segment<T> {
 }
 
 impl<T: Slot> Table<T> {
-    pub fn new(seed: u64) -> Self {
-        let segment = Segment { slots: Box::default(), homes: 0, len: 0, depth: 0 };
-        Table { directory: vec![0], segments: vec![segment], depth: 0, seed, len: 0, slots: 0 }
+    pub fn new(seed: u64, region: &Region) -> Self {
+        let segments = vec![Segment { slots: no_slots(region), homes: 0, len: 0, depth: 0 }];
+        Table { directory: vec![0], segments, depth: 0, seed, len: 0, slots: 0 }
+    }
+
+    pub fn region(&self) -> &Region {
+        Slots::allocator(&self.segments[0].slots)
     }
 
     pub fn seed(&self) -> u64 {
@@ -194,9 +202,10 @@ impl<T: Slot> Table<T> {
     #[cold]
     fn refit(&mut self, index: usize) {
         let segment = &mut self.segments[index];
-        let old = std::mem::take(&mut segment.slots);
-        self.slots -= old.len();
-        *segment = Segment::of(old.into_iter().flatten(), segment.len as usize, segment.depth);
+        let (len, region) = (segment.len as usize, Slots::allocator(&segment.slots).clone());
+        self.slots -= segment.slots.len();
+        let items = segment.slots.iter_mut().filter_map(Option::take);
+        *segment = Segment::of(items, len, segment.depth, region);
         self.slots += segment.slots.len();
     }
 
@@ -209,7 +218,8 @@ impl<T: Slot> Table<T> {
             self.directory = self.directory.iter().flat_map(|&segment| [segment; 2]).collect();
             self.depth = depth;
         }
-        let mut old = std::mem::take(&mut self.segments[index].slots);
+        let region = self.region().clone();
+        let mut old = std::mem::replace(&mut self.segments[index].slots, no_slots(&region));
         let mut halves = [(); 2].map(|()| Vec::with_capacity(old.len() / 2));
         for slot in 0..old.len() {
             if let Some(Some(ahead)) = old.get(slot + LOOK_AHEAD) {
@@ -221,7 +231,7 @@ impl<T: Slot> Table<T> {
         }
         let [low, high] = halves.map(|items| {
             let len = items.len();
-            Segment::of(items.into_iter(), len, depth)
+            Segment::of(items.into_iter(), len, depth, region.clone())
         });
         self.slots = self.slots - old.len() + low.slots.len() + high.slots.len();
         let high_start = ((hash >> (64 - depth)) as usize | 1) << (self.depth - depth);
@@ -300,19 +310,19 @@ impl Table<Entry> {
 
 impl<T: Slot> Segment<T> {
     /// A segment at most about three-quarters full of `items`, which are in order of tag.
-    fn of(items: impl Iterator<Item = T>, len: usize, depth: u8) -> Self {
+    fn of(items: impl Iterator<Item = T>, len: usize, depth: u8, region: Region) -> Self {
         // The allocator has four sizes to a doubling, and would waste what is left of one.
         let least = len * 9 / 7 + 3;
         let count = least.next_multiple_of(1 << ((least | 4).ilog2() - 2));
         let spare = count / 64 + 1;
         let homes = count - spare;
-        let mut slots = Vec::with_capacity(homes + spare);
+        let mut slots = VecIn::with_capacity_in(homes + spare, region);
         for item in items {
             slots.resize_with(home(item.tag(), homes).max(slots.len()), || None);
             slots.push(Some(item));
         }
         slots.resize_with((homes + spare).max(slots.len() + 1), || None);
-        Segment { slots: slots.into(), homes: homes as u32, len: len as u32, depth }
+        Segment { slots: slots.into_boxed_slice(), homes: homes as u32, len: len as u32, depth }
     }
 
     #[inline]
@@ -334,6 +344,10 @@ impl<T: Slot> Segment<T> {
         (slot..hole).rev().for_each(|at| self.slots.swap(at, at + 1));
         Some(slot)
     }
+}
+
+fn no_slots<T>(region: &Region) -> Slots<T> {
+    VecIn::new_in(region.clone()).into_boxed_slice()
 }
 
 #[inline]

@@ -10,7 +10,7 @@ use super::pool::{Block, Pool};
 use super::{BOXED, Entry, Header, INT, Value, flatten, handle};
 use crate::data::table::Slot;
 use crate::data::timers::Timer;
-use crate::data::{Collection, Key, Place, Table, Zset};
+use crate::data::{Collection, Key, Place, Region, Table, Zset};
 
 pub struct Entries {
     table: Table<Entry>,
@@ -21,7 +21,8 @@ pub struct Entries {
 
 impl Entries {
     pub fn new(seed: u64) -> Entries {
-        Entries { table: Table::new(seed), pool: Pool::default(), owned_bytes: 0 }
+        let region = Region::default();
+        Entries { table: Table::new(seed, &region), pool: Pool::new(region), owned_bytes: 0 }
     }
 
     #[inline(always)]
@@ -169,6 +170,10 @@ impl Deref for EntryMut<'_> {
 }
 
 impl EntryMut<'_> {
+    pub fn region(&self) -> &Region {
+        self.pool.region()
+    }
+
     #[inline(always)]
     pub fn collection_mut(&mut self) -> Option<&mut Collection> {
         // SAFETY: the entry owns this box, and is borrowed exclusively for as long as the result.

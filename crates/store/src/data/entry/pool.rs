@@ -8,7 +8,9 @@
 use std::alloc::{self, Layout};
 use std::ptr::NonNull;
 
-use crate::data::prefetch;
+use allocator_api2::alloc::Allocator;
+
+use crate::data::{Region, prefetch};
 
 /// Sizes are multiples of this.
 pub const STEP_BYTES: usize = 8;
@@ -22,8 +24,8 @@ pub const CLOSED_AT_ONCE: usize = if cfg!(test) { 2 } else { 16 };
 
 pub type Block = NonNull<u8>;
 
-#[derive(Default)]
 pub struct Pool {
+    region: Region,
     /// By size, in steps.
     arrays: Vec<Array>,
     /// Sizes that may have too many gaps.
@@ -43,6 +45,14 @@ struct Array {
 }
 
 impl Pool {
+    pub fn new(region: Region) -> Pool {
+        Pool { region, arrays: Vec::new(), loose: Vec::new(), used_bytes: 0 }
+    }
+
+    pub fn region(&self) -> &Region {
+        &self.region
+    }
+
     /// A block of `bytes`, aligned to a step, which lasts until it is given back or moved.
     #[inline(always)]
     pub fn take(&mut self, bytes: usize) -> Block {
@@ -64,9 +74,8 @@ impl Pool {
         }
         let array = &mut self.arrays[bytes / STEP_BYTES];
         if array.pages.is_empty() || array.end + bytes > PAGE_BYTES {
-            // SAFETY: the layout is not empty.
-            let page = NonNull::new(unsafe { alloc::alloc(PAGE) });
-            array.pages.push(page.unwrap_or_else(|| alloc::handle_alloc_error(PAGE)));
+            let page = self.region.allocate(PAGE);
+            array.pages.push(page.unwrap_or_else(|_| alloc::handle_alloc_error(PAGE)).cast());
             array.end = 0;
         }
         array.end += bytes;
@@ -125,7 +134,7 @@ impl Pool {
             array.pages.pop();
             array.end = PAGE_BYTES - PAGE_BYTES % bytes;
             // SAFETY: the page has no gaps left on the list, and no blocks in use.
-            unsafe { alloc::dealloc(page.as_ptr(), PAGE) };
+            unsafe { self.region.deallocate(page, PAGE) };
         }
     }
 
@@ -143,7 +152,7 @@ impl Drop for Pool {
     fn drop(&mut self) {
         for page in self.arrays.iter().flat_map(|array| &array.pages) {
             // SAFETY: each page was allocated with this layout, and is listed once.
-            unsafe { alloc::dealloc(page.as_ptr(), PAGE) };
+            unsafe { self.region.deallocate(*page, PAGE) };
         }
     }
 }

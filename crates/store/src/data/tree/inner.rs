@@ -2,7 +2,9 @@
 
 use std::mem::{offset_of, replace};
 
-use crate::data::{Scored, prefetch};
+use allocator_api2::boxed::Box as BoxIn;
+
+use crate::data::{Region, Scored, prefetch};
 
 pub const BRANCHES: usize = if cfg!(test) { 8 } else { 32 };
 const DIGESTS_IN_A_LINE: usize = 4;
@@ -38,7 +40,7 @@ pub struct Branch {
 pub struct Inner {
     pub link: Link,
     len: u32,
-    pub columns: Box<Columns>,
+    pub columns: BoxIn<Columns, Region>,
 }
 
 /// [`Branch`]es, a column for each field. A search reads `floors` only when digests are equal.
@@ -51,14 +53,14 @@ pub struct Columns {
 }
 
 impl Inner {
-    pub fn new() -> Inner {
+    pub fn new(region: &Region) -> Inner {
         let columns = Columns {
             digests: [u128::MAX; BRANCHES],
             children: [0; BRANCHES],
             counts: [0; BRANCHES],
             floors: [Scored::VACANT; BRANCHES],
         };
-        Inner { link: Link::ROOT, len: 0, columns: Box::new(columns) }
+        Inner { link: Link::ROOT, len: 0, columns: BoxIn::new_in(columns, region.clone()) }
     }
 
     #[inline(always)]

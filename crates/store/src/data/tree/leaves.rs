@@ -8,7 +8,7 @@ use std::num::NonZero;
 
 use super::Link;
 use crate::data::arena::Arena;
-use crate::data::{Scored, prefetch};
+use crate::data::{Region, Scored, prefetch};
 
 pub const LEAF_ITEMS: usize = if cfg!(test) { 8 } else { 32 };
 const PLACES: u32 = LEAF_ITEMS as u32;
@@ -94,11 +94,15 @@ const NO_LEAF: u32 = u32::MAX;
 
 impl Leaves {
     /// With one empty leaf, number 0.
-    pub fn new() -> Leaves {
-        let mut heads = Arena::EMPTY;
+    pub fn new(region: &Region) -> Leaves {
+        let mut heads = Arena::new(region);
         heads.push(Head { link: Link::ROOT, used: 0 });
         let (known, orders) = (Cell::new([NO_LEAF; 2]), Default::default());
-        Leaves { heads, items: Arena::EMPTY, free: Vec::new(), known, orders }
+        Leaves { heads, items: Arena::new(region), free: Vec::new(), known, orders }
+    }
+
+    pub fn region(&self) -> &Region {
+        self.items.region()
     }
 
     pub fn add(&mut self) -> u32 {

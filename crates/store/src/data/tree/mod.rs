@@ -14,7 +14,7 @@ use std::ops::Range;
 use self::inner::{BRANCHES, Columns, Inner, Link};
 pub use self::leaves::Handle;
 use self::leaves::Leaves;
-use super::Scored;
+use super::{Region, Scored};
 
 /// Items that changed places: the handle that each had, and the one that it has.
 pub type Moved = Vec<(Handle, Handle)>;
@@ -38,9 +38,9 @@ pub struct Tree {
 }
 
 impl Tree {
-    pub fn new() -> Tree {
+    pub fn new(region: &Region) -> Tree {
         let (inners, free_inners) = (Vec::new(), Vec::new());
-        Tree { root: Node::default(), leaves: Leaves::new(), inners, free_inners }
+        Tree { root: Node::default(), leaves: Leaves::new(region), inners, free_inners }
     }
 
     #[inline]

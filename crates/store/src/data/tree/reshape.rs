@@ -51,7 +51,7 @@ impl Tree {
     fn add_sibling(&mut self, node: Node, kept: u32, upper: Branch) {
         let height = node.height + 1;
         let (id, branch) = self.link(node).get().unwrap_or_else(|| {
-            let mut root = Inner::new();
+            let mut root = Inner::new(self.leaves.region());
             root.insert(0, Branch { floor: Scored::VACANT, child: node.id, count: kept });
             self.root = Node { id: self.add_inner(root), height };
             self.relink(self.root, 0);
@@ -69,7 +69,8 @@ impl Tree {
     }
 
     fn split_inner(&mut self, node: Node, kept_branches: usize) {
-        let (lower, mut upper) = (&mut self.inners[node.id as usize], Inner::new());
+        let (lower, mut upper) =
+            (&mut self.inners[node.id as usize], Inner::new(self.leaves.region()));
         let mut taken: Vec<_> =
             (kept_branches..BRANCHES).rev().map(|at| lower.remove(at)).collect();
         let floor = taken[taken.len() - 1].floor.clone();

@@ -9,7 +9,7 @@ use std::ops::Range;
 use self::pile::Pile;
 use super::table::Slot;
 use super::tree::{Handle, Lead, Moved, Tree};
-use super::{Key, Place, Score, Scored, Table, Text, same};
+use super::{Key, Place, Region, Score, Scored, Table, Text, same};
 
 /// Enough that the members of one batch of commands seldom share a lead.
 const LEADS: usize = 256;
@@ -72,8 +72,13 @@ pub struct Zset {
 }
 
 impl Zset {
-    pub fn new(seed: u64) -> Self {
-        Zset { members: Table::new(seed), order: Tree::new(), heap_bytes: 0, pile: None }
+    pub fn new(seed: u64, region: &Region) -> Self {
+        Zset {
+            members: Table::new(seed, region),
+            order: Tree::new(region),
+            heap_bytes: 0,
+            pile: None,
+        }
     }
 
     #[inline]

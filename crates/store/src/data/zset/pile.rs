@@ -48,7 +48,8 @@ impl Zset {
     /// Nothing may read it until it is [sorted](Self::sort).
     #[inline(always)]
     pub fn assign_unsorted(&mut self, name: &[u8], score: Option<Score>) {
-        let empty = || Box::new(Pile { items: Arena::EMPTY, vacant: Vec::new() });
+        let empty =
+            || Box::new(Pile { items: Arena::new(self.members.region()), vacant: Vec::new() });
         let (key, pile) = (self.members.key(name), self.pile.get_or_insert_with(empty));
         let found = self.members.find_by(key.hash, |member| {
             member.top == top_of(key.hash)
