@@ -86,7 +86,7 @@ fn run(command: Command) -> anyhow::Result<()> {
 
 fn main() -> ExitCode {
     let cli = Cli::parse();
-    heap::keep_warm();
+    heap::keep_warm(matches!(cli.command, Command::Serve { .. }));
     process::raise_file_limit();
     let logs = process::start_logging();
     let result = run(cli.command);

@@ -1,13 +1,17 @@
-//! Keeps page faults off the event loops.
+//! Keeps slow page faults off the event loops, without keeping much memory that nobody uses.
 //!
 //! The first touch of a fresh huge page takes a millisecond, and in a virtual machine whose host
-//! must find the memory too, up to thirty. So while a process is busy its allocator keeps what is
-//! freed, and a thread touches the memory just beyond wherever the heap is growing. What is free
-//! goes back to the system once the process falls idle. Shards' [`slabs`] go back at once.
+//! must find the memory too, up to thirty. So a thread touches them first. It keeps a stock of
+//! [`slabs`], which hold most of a shard, and touches the memory just beyond wherever the general
+//! heap is growing. What is free there goes back to the system once the process falls idle.
+//!
+//! A server's general heap is usually small, and made of buffers and of each thread's barely used
+//! blocks. So it starts in small pages, which count only once touched and are cheap to touch again.
 
 mod allocator;
 mod slabs;
 
+use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 use std::time::Duration;
@@ -24,8 +28,10 @@ use self::slabs::{HUGE_PAGE_BYTES, Keeper};
 const PURGE_DELAY_OPTION: mi_option_t = 15;
 /// Long, but not "never": then even an explicit request would give nothing back.
 const PURGE_DELAY_MS: std::ffi::c_long = 86_400_000;
-/// A process smaller than this has no memory touched for it.
-const MIN_RESIDENT_BYTES: usize = 96 << 20;
+/// How much of the start of a server's heap is in small pages.
+const SMALL_PAGES_BYTES: usize = 128 << 20;
+/// A heap that has not outgrown those gives back what is free this often, even while it is busy.
+const TRIM_EVERY: Duration = Duration::from_secs(20);
 /// The most huge pages that are kept ready at one place, however fast the heap grows.
 const MAX_PAGES_AHEAD: usize = 4;
 /// mimalloc deals its address space out to kinds of block in chunks, a little larger than this.
@@ -36,32 +42,44 @@ const IDLE_LOOK_EVERY: Duration = Duration::from_millis(500);
 const BUSY_SHARE: u32 = 20;
 const GIVE_BACK_AFTER: Duration = Duration::from_secs(5);
 
-pub fn keep_warm() {
+pub fn keep_warm(is_server: bool) {
     // SAFETY: options are plain integers, and no other thread has started.
     unsafe { mi_option_set(PURGE_DELAY_OPTION, PURGE_DELAY_MS) };
+    let small = if is_server { start_in_small_pages() } else { 0..0 };
     // Without the thread the process is only slower.
-    let _ = thread::Builder::new().name("heap".to_owned()).spawn(tend);
+    let _ = thread::Builder::new().name("heap".to_owned()).spawn(|| tend(small));
 }
 
-fn tend() {
-    let (mut pause, mut idle_for) = (LOOK_EVERY, Duration::ZERO);
+/// Returns the numbers of the huge pages that this replaces.
+fn start_in_small_pages() -> Range<usize> {
+    let first = std::ptr::from_ref(&*Box::new(0u8)).addr() / HUGE_PAGE_BYTES;
+    advise(first * HUGE_PAGE_BYTES, SMALL_PAGES_BYTES, Advice::LinuxNoHugepage);
+    first..first + SMALL_PAGES_BYTES / HUGE_PAGE_BYTES
+}
+
+fn tend(small: Range<usize>) {
+    let (mut pause, mut idle_for, mut small_for) = (LOOK_EVERY, Duration::ZERO, Duration::ZERO);
     let (mut seen, mut keeper) = (vec![0; REACHED.len()], Keeper::default());
+    let mut has_huge_pages = false;
     loop {
         let before = cpu_time();
         thread::sleep(pause);
         keeper.look();
         if cpu_time() - before > pause / BUSY_SHARE {
-            (pause, idle_for) = (LOOK_EVERY, Duration::ZERO);
-            let reached = newly_reached(&mut seen);
-            if !reached.is_empty() && resident_bytes() >= MIN_RESIDENT_BYTES {
+            let mut reached = newly_reached(&mut seen);
+            reached.retain(|page| !small.contains(page));
+            if !reached.is_empty() {
+                has_huge_pages = true;
                 touch_ahead(&reached);
             }
+            small_for = if has_huge_pages { Duration::ZERO } else { small_for + pause };
+            (pause, idle_for) = (LOOK_EVERY, Duration::ZERO);
         } else {
             idle_for += pause;
             pause = (2 * pause).min(IDLE_LOOK_EVERY);
         }
-        if idle_for > GIVE_BACK_AFTER {
-            idle_for = Duration::ZERO;
+        if idle_for > GIVE_BACK_AFTER || small_for > TRIM_EVERY {
+            (idle_for, small_for, has_huge_pages) = (Duration::ZERO, Duration::ZERO, false);
             // SAFETY: it may be called from any thread at any time.
             unsafe { mi_collect(true) };
             REACHED.iter().for_each(|note| note.store(0, Relaxed));
@@ -98,14 +116,12 @@ fn next_chunk() -> usize {
 }
 
 fn touch(address: usize, bytes: usize) {
-    let start = std::ptr::without_provenance_mut(address);
-    // SAFETY: this advice changes no contents, and fails harmlessly if nothing is mapped.
-    let _ = unsafe { madvise(start, bytes, Advice::LinuxPopulateWrite) };
+    advise(address, bytes, Advice::LinuxPopulateWrite);
 }
 
-fn resident_bytes() -> usize {
-    let sizes = std::fs::read_to_string("/proc/self/statm").unwrap_or_default();
-    sizes.split(' ').nth(1).and_then(|pages| pages.parse().ok()).unwrap_or(0) * page_size()
+fn advise(address: usize, bytes: usize, advice: Advice) {
+    // SAFETY: no advice given here changes contents, and it fails harmlessly if nothing is mapped.
+    let _ = unsafe { madvise(std::ptr::without_provenance_mut(address), bytes, advice) };
 }
 
 fn cpu_time() -> Duration {

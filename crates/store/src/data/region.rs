@@ -20,7 +20,10 @@ const SLAB: Layout = match Layout::from_size_align(SLAB_BYTES, SLAB_BYTES) {
 const BLOCK_BYTES: RangeInclusive<usize> = if cfg!(test) { 64..=1024 } else { 1024..=32 << 10 };
 /// Blocks start and end at multiples of this.
 const STEP_BYTES: usize = 64;
-/// So do all blocks until they come to this much, so that a small shard takes no slab.
+/// Pages of entries and chunks of trees are multiples of this, and stay. They are cut from the top
+/// of a gap and tables' segments from the bottom, so that outgrown segments leave gaps that join.
+const LASTING_BYTES: usize = if cfg!(test) { 256 } else { 8 << 10 };
+/// A shard takes no slab until it has this much in blocks that could have been cut from one.
 const SMALL_SHARD_BYTES: usize = SLAB_BYTES;
 
 /// A handle. The lock is there because large values are freed by another thread.
@@ -63,7 +66,7 @@ impl Slabs {
             }
         };
         self.remove_gap(at);
-        let is_lasting = bytes.is_multiple_of(8 << 10);
+        let is_lasting = bytes.is_multiple_of(LASTING_BYTES);
         let (block, rest) = if is_lasting { (at + room - bytes, at) } else { (at, at + bytes) };
         if room > bytes {
             self.add_gap(rest, room - bytes);
