@@ -13,7 +13,7 @@ use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap_anonymous, munmap};
 pub const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// While the process is growing fast, and otherwise.
 const MAX_STOCK: usize = 16;
-const MIN_STOCK: usize = 2;
+const MIN_STOCK: usize = 1;
 
 static STOCK: [AtomicPtr<u8>; MAX_STOCK] = [const { AtomicPtr::new(null_mut()) }; _];
 /// How many slabs have ever been asked for.

@@ -144,6 +144,18 @@ impl Inner {
         }
     }
 
+    /// Its count, and which branch it is.
+    #[inline]
+    pub fn smaller_neighbour(&self, branch: usize) -> Option<(u32, usize)> {
+        let counted = |other: usize| Some((*self.columns.counts[..self.len()].get(other)?, other));
+        [branch.wrapping_sub(1), branch + 1].into_iter().filter_map(counted).min()
+    }
+
+    pub fn set_floor(&mut self, branch: usize, floor: Scored) {
+        self.columns.digests[branch] = floor.digest();
+        self.columns.floors[branch] = floor;
+    }
+
     /// Prefetches what a descent reads.
     #[inline(always)]
     pub fn prefetch_for_search(&self) {

@@ -89,7 +89,7 @@ impl Tree {
     pub fn insert(&mut self, item: Scored, Lead(guess): Lead, moved: &mut Moved) -> Handle {
         let mut leaf = if self.belongs_in(guess, &item) { guess } else { self.leaf_for(&item) };
         if self.leaves.heads[leaf].is_full() {
-            leaf = self.split_leaf(leaf, &item, moved);
+            leaf = self.make_room(leaf, &item, moved);
         }
         self.recount(leaf, 1);
         self.leaves.put(leaf, item)

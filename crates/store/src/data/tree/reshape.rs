@@ -1,14 +1,16 @@
-//! Splitting full nodes and merging sparse leaves. Inner nodes are never merged: one is freed when
-//! its last branch goes.
+//! Keeping nodes well filled. A full leaf spills into a neighbour or splits, and a sparse one merges.
+//! Inner nodes are never merged: one is freed when its last branch goes.
 
 use super::inner::{BRANCHES, Branch, Inner, Link};
 use super::leaves::LEAF_ITEMS;
 use super::{Handle, Moved, Node, Scored, Tree};
 
 /// A leaf with no more items than this looks for a neighbour to join.
-const SPARSE_ITEMS: u32 = LEAF_ITEMS as u32 / 3;
+const SPARSE_ITEMS: u32 = LEAF_ITEMS as u32 * 7 / 16;
 /// How full a merge may make a leaf, and how full items that arrive in order leave one.
-const ROOMY_ITEMS: usize = LEAF_ITEMS * 13 / 16;
+const ROOMY_ITEMS: usize = LEAF_ITEMS * 7 / 8;
+/// A leaf with no more items than this takes some from a full neighbour, which then need not split.
+const TAKER_ITEMS: u32 = LEAF_ITEMS as u32 - 4;
 
 impl Tree {
     /// Fills a new tree with items that are in order. `placed` is told each one's label and handle.
@@ -28,9 +30,35 @@ impl Tree {
         }
     }
 
-    /// Splits a full leaf, and returns the half where `item` belongs.
+    /// Takes items out of a full leaf, and returns the leaf where `item` then belongs.
     #[cold]
-    pub(super) fn split_leaf(&mut self, leaf: u32, item: &Scored, moved: &mut Moved) -> u32 {
+    pub(super) fn make_room(&mut self, leaf: u32, item: &Scored, moved: &mut Moved) -> u32 {
+        self.spill(leaf, item, moved).unwrap_or_else(|| self.split_leaf(leaf, item, moved))
+    }
+
+    /// Evens a full leaf out with its smaller neighbour, if that has room enough.
+    fn spill(&mut self, leaf: u32, item: &Scored, moved: &mut Moved) -> Option<u32> {
+        let (parent, branch) = self.leaves.heads[leaf].link.get()?;
+        let inner = &mut self.inners[parent as usize];
+        let (count, other) = inner.smaller_neighbour(branch).filter(|it| it.0 <= TAKER_ITEMS)?;
+        let (neighbour, given) = (inner.columns.children[other], (LEAF_ITEMS - count as usize) / 2);
+        self.leaves.prefetch_items(neighbour);
+        let (at, kept) = (self.leaves.sorted(leaf), LEAF_ITEMS - given);
+        let (ranks, floor, lower, upper) = match other < branch {
+            true => (0..given, given, neighbour, leaf),
+            false => (kept..LEAF_ITEMS, kept, leaf, neighbour),
+        };
+        let floor = self.leaves.item(at(floor)).clone();
+        let home = if item.precedes(&floor) { lower } else { upper };
+        inner.set_floor(branch.max(other), floor);
+        inner.columns.counts[branch] -= given as u32;
+        inner.columns.counts[other] += given as u32;
+        moved.extend(ranks.map(|rank| self.leaves.transfer(at(rank), neighbour)));
+        Some(home)
+    }
+
+    /// Splits a full leaf, and returns the half where `item` belongs.
+    fn split_leaf(&mut self, leaf: u32, item: &Scored, moved: &mut Moved) -> u32 {
         if let Some((parent, _)) = self.leaves.heads[leaf].link.get() {
             self.inners[parent as usize].prefetch_all();
         }
@@ -105,11 +133,9 @@ impl Tree {
     #[inline(never)]
     fn mend(&mut self, leaf: u32, parent: u32, branch: usize, moved: &mut Moved) {
         let inner = &mut self.inners[parent as usize];
-        let counts = &inner.columns.counts[..inner.len()];
-        let mut dropped = branch;
-        if counts[branch] > 0 {
-            let joined = |other: usize| Some((counts.get(other)? + counts[branch], other));
-            let best = [branch.wrapping_sub(1), branch + 1].into_iter().filter_map(joined).min();
+        let (own, mut dropped) = (inner.columns.counts[branch], branch);
+        if own > 0 {
+            let best = inner.smaller_neighbour(branch).map(|(count, other)| (own + count, other));
             let Some((count, other)) = best.filter(|&(count, _)| count as usize <= ROOMY_ITEMS)
             else {
                 return;
