@@ -48,7 +48,7 @@ def everything():
 
 
 OTHERS = [
-    *(rates.workloads, rates.overload, rates.layout, rates.tls, resp.gateway, resp.redis_benchmark),
+    *(rates.workloads, rates.overload, rates.layout, rates.tls, resp.gateway, resp.gateway_tls),
     *(recovery.footprint, recovery.redis_footprint, recovery.kill),
     *(recovery.realm_kill, recovery.realm_freeze),
 ]

@@ -1,8 +1,10 @@
 """The gateway beside Redis Cluster, under redis-benchmark and under a loop of token sessions."""
 
 import multiprocessing
+import re
 import select
 import socket
+import statistics
 import subprocess
 import time
 
@@ -14,25 +16,54 @@ PROCESSES = WORKERS
 CONNECTIONS_EACH = 32
 KEYS = 1_000_000
 VALUE = "x" * 64
-TOKEN_SECONDS = 5
+ANY_KEY = "key:__rand_int__"
+# In cluster mode each connection goes to one master, and fills in a tag that belongs there.
+CLUSTER_KEY = "key:{tag}:__rand_int__"
+CLUSTER_MODE = ["--cluster", "--threads", 1]
+SECONDS = 5
+# redis-benchmark reports its progress four times a second. The first second's reports are not used.
+WARMUP_S = 1
+PROGRESS = re.compile(r"rps=([\d.]+) \(overall: [^)]*\) avg_msec=([\d.]+)")
 
 
-def benchmark(label, cluster, command, depth, key_of, flags=()):
-    """`key_of` gives each process its key, in which redis-benchmark fills in a random number."""
-    requests = int((250_000 if depth == 1 else 1_000_000) * rig.SCALE)
-    common = ["redis-benchmark", "--csv", "-p", rig.PORT, "-c", CONNECTIONS_EACH, "-n", requests]
-    common += ["-P", depth, "-r", KEYS, *flags, command]
-    pids = cluster.pids()
-    began, cpu_before = time.monotonic(), rig.usage(pids)[0]
-    lines = ([*common, key_of(i), *[VALUE] * (command == "SET")] for i in range(PROCESSES))
-    runs = [subprocess.Popen(list(map(str, line)), stdout=subprocess.PIPE, text=True) for line in lines]
-    said = [run.communicate()[0] for run in runs]
-    seconds, cpu_s = time.monotonic() - began, rig.usage(pids)[0] - cpu_before
-    if any(run.returncode for run in runs):
-        raise RuntimeError(f"redis-benchmark failed: {said}")
-    p99_ms = max(float(text.splitlines()[-1].split(",")[-2].strip('"')) for text in said)
-    rate = requests * PROCESSES / seconds / MILLION
-    print(f"{label} {command} x{depth}: {rate:.2f}M/s p99_ms {p99_ms:.1f} cores {cpu_s / seconds:.1f}")
+def line_for(command, key, depth, connections, flags):
+    """redis-benchmark fills a random number into `key`."""
+    common = ["redis-benchmark", "-p", rig.PORT, "-c", connections, "-P", depth, "-r", KEYS]
+    return list(map(str, [*common, *flags, command, key, *[VALUE] * (command == "SET")]))
+
+
+def benchmark(label, cluster, command, depth, key_of, flags=(), processes=PROCESSES):
+    """Prints and returns the steady rate. `key_of` gives each process its key.
+
+    A run is timed and not counted, so that neither a slow start nor the last process to finish is
+    held against a server. An error reply ends redis-benchmark, and so the measurement.
+    """
+    endless = ["-q", "-n", 2_000_000_000, *flags]
+    lines = (line_for(command, key_of(i), depth, CONNECTIONS_EACH, endless) for i in range(processes))
+    runs = [subprocess.Popen(line, stdout=subprocess.PIPE, text=True) for line in lines]
+    try:
+        pids = cluster.pids()
+        time.sleep(WARMUP_S)
+        cpu_before = rig.usage(pids)[0]
+        time.sleep(SECONDS)
+        cores = (rig.usage(pids)[0] - cpu_before) / SECONDS
+        if any(run.poll() is not None for run in runs):
+            raise RuntimeError("redis-benchmark failed")
+    finally:
+        for run in runs:
+            run.terminate()
+    reports = [PROGRESS.findall(run.communicate()[0])[-4 * SECONDS :] for run in runs]
+    rate = sum(statistics.mean(float(rps) for rps, _ in each) for each in reports)
+    mean_ms = statistics.mean(float(ms) for each in reports for _, ms in each)
+    print(f"{label} {command} x{depth}: {rate / MILLION:.3f}M/s mean_ms {mean_ms:.2f} cores {cores:.1f}")
+    return rate
+
+
+def lone_client(label, key, flags=()):
+    """One connection's median reply time."""
+    said = rig.output(*line_for("SET", key, 1, 1, ["--csv", "-n", 10_000, *flags]))
+    p50_ms = float(said.splitlines()[-1].split(",")[-4].strip('"'))
+    print(f"{label} lone client: p50_us {p50_ms * 1000:.0f}")
 
 
 def converse(process, has_token):
@@ -47,7 +78,7 @@ def converse(process, has_token):
         link.sendall((head % token if has_token else head) + tail % 0)
         links[link.fileno()] = link
         poller.register(link, select.EPOLLIN)
-    until = time.monotonic() + TOKEN_SECONDS
+    until = time.monotonic() + SECONDS
     while time.monotonic() < until:
         for ready, _ in poller.poll():
             reply = links[ready].recv(4096)
@@ -64,32 +95,43 @@ def sessions(label, cluster, has_token):
     cpu_before = rig.usage(pids)[0]
     with multiprocessing.Pool(PROCESSES) as pool:
         count = sum(pool.starmap(converse, [(i, has_token) for i in range(PROCESSES)], 1))
-    cores = (rig.usage(pids)[0] - cpu_before) / TOKEN_SECONDS
-    print(f"{label} SET: {count / TOKEN_SECONDS / MILLION:.2f}M/s cores {cores:.1f}")
+    cores = (rig.usage(pids)[0] - cpu_before) / SECONDS
+    print(f"{label} SET: {count / SECONDS / MILLION:.2f}M/s cores {cores:.1f}")
+
+
+def unpipelined(label, cluster, key, flags=()):
+    return [benchmark(label, cluster, command, 1, lambda _: key, flags) for command in ("SET", "GET")]
 
 
 def through_gateway(label, cluster, flags=()):
-    tags = [rig.tag_on(worker["shards"][0], len(cluster.status()["shards"])) for worker in cluster.workers()]
-    for command in ("SET", "GET"):
-        benchmark(label, cluster, command, 1, lambda _: "key:__rand_int__", flags)
-    benchmark(f"{label} any slot", cluster, "SET", 16, lambda _: "key:__rand_int__", flags)
+    """Returns the unpipelined rates."""
+    shards, workers = len(cluster.status()["shards"]), cluster.workers()
+    tags = [rig.tag_on(workers[i % len(workers)]["shards"][0], shards) for i in range(PROCESSES)]
+    rates = unpipelined(label, cluster, ANY_KEY, flags)
+    benchmark(f"{label} any slot", cluster, "SET", 16, lambda _: ANY_KEY, flags)
     benchmark(f"{label} one slot", cluster, "SET", 16, lambda i: f"{{{tags[i]}}}:__rand_int__", flags)
+    benchmark(f"{label} one process", cluster, "SET", 1, lambda _: ANY_KEY, flags, processes=1)
+    lone_client(label, ANY_KEY, flags)
+    return rates
 
 
 def gateway():
-    """redis-benchmark and token sessions against the gateway, then redis-benchmark over TLS"""
+    """redis-benchmark against Redis Cluster and the gateway, and token sessions; takes 100 s"""
+    with rig.redis(PROCESSES) as cluster:
+        theirs = unpipelined("redis", cluster, CLUSTER_KEY, CLUSTER_MODE)
+        benchmark("redis one slot", cluster, "SET", 16, lambda _: CLUSTER_KEY, CLUSTER_MODE)
+        benchmark("redis one process", cluster, "SET", 1, lambda _: CLUSTER_KEY, CLUSTER_MODE, processes=1)
+        lone_client("redis", CLUSTER_KEY, CLUSTER_MODE)
     with rig.tidemark() as cluster:
-        through_gateway("gateway", cluster)
+        ours = through_gateway("gateway", cluster)
         sessions("connection sessions", cluster, has_token=False)
         sessions("token sessions", cluster, has_token=True)
+    print("unpipelined, of Redis: SET {:.0%} GET {:.0%}".format(*(a / b for a, b in zip(ours, theirs))))
+
+
+def gateway_tls():
+    """redis-benchmark against the gateway, over TLS"""
     with rig.scratch() as work:
         authority, flags = rig.certificates(work)
         with rig.tidemark(*flags) as cluster:
             through_gateway("tls", cluster, ["--tls", "--cacert", authority])
-
-
-def redis_benchmark():
-    """redis-benchmark against Redis Cluster, in its cluster mode"""
-    with rig.redis(PROCESSES) as cluster:
-        for command, depth in (("SET", 1), ("GET", 1), ("SET", 16)):
-            benchmark("redis", cluster, command, depth, lambda _: "key:{tag}:__rand_int__", ["--cluster", "--threads", 1])

@@ -57,9 +57,20 @@ impl<T> Reactor<T> {
         switchboard: &Switchboard,
     ) -> Result<Reactor<T>, ConnectError> {
         let mut reactor = Reactor::connecting_as(switchboard.trust(), options)?;
-        reactor.core.links().carry_requests();
+        reactor.core.carry_requests(true);
         reactor.line = Some(Line::new(switchboard, reactor.hub.waker()));
         Ok(reactor)
+    }
+
+    pub fn has_couriers(&self) -> bool {
+        self.line.is_some()
+    }
+
+    /// Whether requests from now on go by the switchboard, if it has one, or on its own links. A
+    /// courier saves packets when there are many requests, and only delays a few.
+    #[inline]
+    pub fn use_couriers(&mut self, is_so: bool) {
+        self.core.carry_requests(is_so && self.has_couriers());
     }
 
     #[inline]

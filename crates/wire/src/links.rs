@@ -256,9 +256,10 @@ impl Links {
 
 /// For drivers that carry links on trunks. A hub never hears of those links.
 impl Links {
-    /// From now on, links for requests are carried.
-    pub fn carry_requests(&mut self) {
-        self.carried.has_requests = true;
+    /// Says whether new links for requests are carried. Returns whether they were.
+    #[inline]
+    pub fn carry_requests(&mut self, is_so: bool) -> bool {
+        std::mem::replace(&mut self.carried.has_requests, is_so)
     }
 
     /// Names a channel.

@@ -99,6 +99,12 @@ impl<T> Core<T> {
         &mut self.links
     }
 
+    /// Whether requests go on carried links from now on, or on links of this client's own.
+    #[inline]
+    pub fn carry_requests(&mut self, is_so: bool) {
+        self.peers.carry(is_so, &mut self.links);
+    }
+
     /// It may be stale, but never goes back.
     #[inline]
     pub fn view(&self) -> Option<&View> {

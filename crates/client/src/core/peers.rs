@@ -1,4 +1,7 @@
 //! The links that carry requests: one for each worker, opened when first needed.
+//!
+//! A client at a switchboard may have two, one carried and one of its own. New requests take the
+//! kind that its driver last chose, and replies come back on either. They are given up together.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -27,9 +30,21 @@ pub struct PeerId(usize);
 struct Peer {
     address: SocketAddr,
     link: Option<Link>,
+    /// Of the kind that new requests do not take.
+    resting: Option<Link>,
     failures: u32,
     releases: Vec<Release>,
     releases_ride_at: Time,
+}
+
+impl Peer {
+    fn has(&self, link: Link) -> bool {
+        self.link == Some(link) || self.resting == Some(link)
+    }
+
+    fn hang_up(&mut self, links: &mut Links) {
+        self.link.take().into_iter().chain(self.resting.take()).for_each(|link| links.close(link));
+    }
 }
 
 pub struct Peers {
@@ -68,17 +83,18 @@ impl Peers {
     pub fn meet(&mut self, Member { address, incarnation }: Member) -> PeerId {
         *self.by_member.entry((address, incarnation)).or_insert_with(|| {
             let (releases, releases_ride_at) = (Vec::new(), Time(0));
-            let peer = Peer { address, link: None, failures: 0, releases, releases_ride_at };
+            let (link, resting) = (None, None);
+            let peer = Peer { address, link, resting, failures: 0, releases, releases_ride_at };
             PeerId(self.peers.insert(peer))
         })
     }
 
-    /// Forgets every other peer, and closes its link.
+    /// Forgets every other peer, and closes its links.
     pub fn keep_only(&mut self, wanted: &BTreeSet<PeerId>, links: &mut Links) {
         self.by_member.retain(|_, id| {
             let is_wanted = wanted.contains(id);
-            if !is_wanted && let Some(link) = self.peers.remove(id.0).link {
-                links.close(link);
+            if !is_wanted {
+                self.peers.remove(id.0).hang_up(links);
             }
             is_wanted
         });
@@ -90,10 +106,20 @@ impl Peers {
     }
 
     pub fn at(&self, link: Link) -> Option<PeerId> {
-        let is_on = |id: &PeerId| self.peers.get(id.0).is_some_and(|peer| peer.link == Some(link));
+        let is_on = |id: &PeerId| self.peers.get(id.0).is_some_and(|peer| peer.has(link));
         // A broken link's index can go to a new link before the news of the break is handled.
         let usual = self.by_link.get(link.index()).copied().flatten().filter(is_on);
         usual.or_else(|| self.by_member.values().copied().find(is_on))
+    }
+
+    /// Chooses the kind of link that new requests take.
+    #[inline]
+    pub fn carry(&mut self, is_carried: bool, links: &mut Links) {
+        if links.carry_requests(is_carried) != is_carried {
+            for (_, peer) in &mut self.peers {
+                std::mem::swap(&mut peer.link, &mut peer.resting);
+            }
+        }
     }
 
     /// The link to write a request to.
@@ -129,12 +155,10 @@ impl Peers {
         self.peer(id).failures = 0;
     }
 
-    /// Gives up the peer's link. Returns how long to wait before making another.
+    /// Gives up the peer's links. Returns how long to wait before making another.
     pub fn disconnect(&mut self, id: PeerId, links: &mut Links) -> Duration {
         let peer = self.peer(id);
-        if let Some(link) = peer.link.take() {
-            links.close(link);
-        }
+        peer.hang_up(links);
         peer.releases.clear();
         peer.failures = peer.failures.saturating_add(1);
         reconnect_delay(peer.failures - 1)

@@ -18,6 +18,9 @@ const SPIN: Duration = Duration::from_micros(100);
 /// more likely someone's stall, and waking up would only add to it.
 const RUSH_PER_SPIN: u32 = 16;
 const MAX_SPIN: Duration = Duration::from_millis(30);
+/// A write that takes this long has had to wake its worker. Replies would wait behind a round of
+/// those for longer than the workers take, so the courier looks for them after each.
+const SLOW_WRITE: Duration = Duration::from_micros(8);
 
 /// Never used twice, so that a reply cannot reach the next line in another's place.
 type LineId = u64;
@@ -91,8 +94,8 @@ impl Courier {
             }
             let has_requests = self.take_requests();
             self.post_replies();
-            self.hub.flush(&mut self.links);
-            let timeout = (has_requests || !may_sleep).then_some(Duration::ZERO);
+            let is_flushed = self.write_while_quick();
+            let timeout = (has_requests || !is_flushed || !may_sleep).then_some(Duration::ZERO);
             self.hub.poll(&mut self.links, timeout, &mut events).expect("the poller is our own");
             self.bell.get_up();
             if has_requests || !events.is_empty() {
@@ -110,6 +113,15 @@ impl Courier {
             }
             self.post_replies();
         }
+    }
+
+    /// Returns whether it has written all that it can.
+    fn write_while_quick(&mut self) -> bool {
+        let mut began = Instant::now();
+        self.hub.flush_while(&mut self.links, || {
+            let ended = Instant::now();
+            ended - std::mem::replace(&mut began, ended) < SLOW_WRITE
+        })
     }
 
     /// Returns whether the switchboard is still wanted.

@@ -33,6 +33,48 @@ fn after_a_broken_link_the_very_same_request_is_sent_again() {
     assert_eq!(script.done().session.issued(), 1);
 }
 
+/// Starts a request to one worker on each kind of link: first the client's own, then a carried one.
+fn on_both_links(script: &mut Script) -> [Sent; 2] {
+    [false, true].map(|is_carried| {
+        script.core.carry_requests(is_carried);
+        script.start(1, Mode::Native, None);
+        let sent = script.one_sent();
+        assert_eq!(script.core.links().is_carried(sent.link), is_carried);
+        sent
+    })
+}
+
+#[test]
+fn changing_to_the_other_kind_of_link_puts_nothing_in_doubt() {
+    let mut script = Script::new();
+    let (first, second) = (on_both_links(&mut script), on_both_links(&mut script));
+    assert_eq!(first.map(|sent| sent.link), second.map(|sent| sent.link));
+    for sent in first.into_iter().chain(second) {
+        script.answer(sent, ran(1));
+        assert_eq!(script.done().session.issued(), 1);
+    }
+    script.assert_quiet();
+}
+
+#[test]
+fn when_either_link_to_a_worker_breaks_the_requests_on_both_are_sent_again() {
+    for broken in 0..2 {
+        let mut script = Script::new();
+        let first = on_both_links(&mut script);
+        script.cut_link(first[broken].link);
+        assert!(!script.core.links().is_open(first[1 - broken].link));
+        script.pass(1);
+        for sent in first {
+            let again = script.one_sent();
+            assert_eq!(again.request, Request { attempt: Attempt::Again, ..sent.request });
+            script.answer(sent, ran(1));
+            script.assert_quiet();
+            script.answer(again, ran(1));
+            assert_eq!(script.done().session.issued(), 1);
+        }
+    }
+}
+
 #[test]
 fn reconnecting_backs_off_to_a_tenth_of_a_second() {
     let mut script = Script::new();

@@ -66,20 +66,30 @@ impl Script {
                 self.addresses.insert(link, to);
             }
         }
+        self.addresses.extend(std::iter::from_fn(|| self.core.links().poll_carried_connect()));
         while let Some((link, out)) = self.core.links().poll_output() {
-            for frame in Frames(std::mem::take(out).leak()) {
-                match frame.unwrap() {
-                    Frame::Request(request) => {
-                        self.requests.push(Sent { link, to: self.addresses[&link], request });
-                    }
-                    Frame::Message(message) => {
-                        if matches!(*message, Message::Subscribe) {
-                            self.feed = Some(link);
-                        }
-                        self.messages.push((link, *message));
-                    }
-                    Frame::Reply(_) => panic!("a client does not reply"),
+            let bytes = std::mem::take(out).leak();
+            self.hear(link, bytes);
+        }
+        while let Some((link, out, _)) = self.core.links().poll_carried() {
+            let bytes = std::mem::take(out).leak();
+            self.hear(link, bytes);
+        }
+    }
+
+    fn hear(&mut self, link: Link, bytes: &'static [u8]) {
+        for frame in Frames(bytes) {
+            match frame.unwrap() {
+                Frame::Request(request) => {
+                    self.requests.push(Sent { link, to: self.addresses[&link], request });
                 }
+                Frame::Message(message) => {
+                    if matches!(*message, Message::Subscribe) {
+                        self.feed = Some(link);
+                    }
+                    self.messages.push((link, *message));
+                }
+                Frame::Reply(_) => panic!("a client does not reply"),
             }
         }
     }

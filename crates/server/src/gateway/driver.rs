@@ -18,6 +18,7 @@ use tidemark_client::Reactor;
 use tidemark_dpr::{Now, Time};
 use tidemark_wire::net::{Hub, Stream, Tls};
 
+use super::tempo::Tempo;
 use super::{ConnectionId, Gateway};
 
 /// The most that is read from one client in one turn.
@@ -25,9 +26,6 @@ const READ_BYTES: usize = 32 << 10;
 /// Closing a socket with unread input resets it, and a reset can destroy the last reply. So a
 /// finished connection is only shut, and its input is discarded until the peer closes, or this long.
 const LINGER: Duration = Duration::from_secs(5);
-/// Waking a thread costs its waker about as much as a command does. So a thread that is running
-/// several commands at once stays awake this long, and offers its core to others between polls.
-const STAY_AWAKE: Duration = Duration::from_micros(300);
 
 pub struct Arrival {
     pub socket: std::net::TcpStream,
@@ -61,7 +59,7 @@ pub struct Driver {
     to_read: VecDeque<usize>,
     lingering: VecDeque<(Time, usize)>,
     buffer: Box<[u8]>,
-    awake_until: Time,
+    tempo: Tempo,
 }
 
 impl Driver {
@@ -74,6 +72,8 @@ impl Driver {
     ) -> Driver {
         let (clients, to_read, lingering) = Default::default();
         let buffer = vec![0; READ_BYTES].into();
+        // Only a gateway on a large machine has couriers.
+        let tempo = Tempo::new(reactor.has_couriers());
         Driver {
             reactor,
             gateway,
@@ -84,7 +84,7 @@ impl Driver {
             to_read,
             lingering,
             buffer,
-            awake_until: Time(0),
+            tempo,
         }
     }
 
@@ -98,7 +98,8 @@ impl Driver {
 
     fn turn(&mut self) -> io::Result<()> {
         let mut timeout = self.timeout();
-        if timeout != Some(Duration::ZERO) && self.reactor.now().time < self.awake_until {
+        if timeout != Some(Duration::ZERO) && self.tempo.stays_awake(self.reactor.now().time) {
+            // Others may have the core between polls.
             std::thread::yield_now();
             timeout = Some(Duration::ZERO);
         }
@@ -110,16 +111,7 @@ impl Driver {
                 tracing::warn!(%error, "could not take on a client");
             }
         }
-        let has_input = !self.to_read.is_empty();
-        for _ in 0..self.to_read.len() {
-            let Some(key) = self.to_read.pop_front() else { break };
-            self.read(key);
-        }
-        let now = self.reactor.now();
-        self.gateway.advance(now, self.reactor.core());
-        if has_input && self.reactor.core().pending() > 1 {
-            self.awake_until = now.time + STAY_AWAKE;
-        }
+        let now = self.run_commands();
         // The workers get to work while the replies are written.
         self.reactor.flush();
         while let Some(ConnectionId(key)) = self.gateway.poll_changed() {
@@ -132,6 +124,26 @@ impl Driver {
             }
         }
         Ok(())
+    }
+
+    /// Reads what the clients have sent, and takes it and the workers' replies as far as they go.
+    fn run_commands(&mut self) -> Now {
+        let senders = self.to_read.len();
+        for _ in 0..senders {
+            let Some(key) = self.to_read.pop_front() else { break };
+            self.read(key);
+        }
+        let now = self.reactor.now();
+        let has_work = senders > 0 || self.reactor.core().has_completions();
+        if has_work {
+            self.tempo.note_crowd(now.time, senders + self.reactor.core().pending());
+            self.reactor.use_couriers(self.tempo.is_crowded(now.time));
+        }
+        self.gateway.advance(now, self.reactor.core());
+        if has_work {
+            self.tempo.note_work(now.time, self.reactor.core().pending());
+        }
+        now
     }
 
     fn timeout(&mut self) -> Option<Duration> {

@@ -21,8 +21,8 @@ use super::driver::{Arrival, Driver};
 use super::{Gateway, GatewayConfig};
 
 /// With many threads, each has about one request for a worker at a time, so they share links. Fewer
-/// than this keep their own, and spare a command the way through a courier.
-const THREADS_PER_COURIER: usize = 8;
+/// than this have only their own.
+const THREADS_PER_COURIER: usize = 6;
 const MAX_CLIENTS: usize = 65_536;
 /// Clients may not use the last quarter of the process's descriptors, which links to workers need.
 const CLIENT_SHARE_OF_FILES: (u64, u64) = (3, 4);

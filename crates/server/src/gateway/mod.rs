@@ -21,6 +21,7 @@ mod refusal;
 pub mod resp;
 mod session;
 mod sweep;
+mod tempo;
 
 pub use listen::{GatewayError, GatewayOptions, run};
 pub use machine::{ConnectionId, Gateway, GatewayConfig};

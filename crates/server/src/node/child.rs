@@ -25,6 +25,8 @@ use crate::relay::{self, Relay};
 use crate::worker::{self, Tuning, WorkerOptions};
 
 const MAX_DEFAULT_GATEWAY_THREADS: usize = 16;
+/// In cores.
+const LARGE_SHARE: usize = 16;
 
 type Failure = Box<dyn Error + Send + Sync>;
 
@@ -166,11 +168,13 @@ fn serve_redis(cluster: &Cluster, node: NodeId) -> Result<(), Failure> {
     let knobs = &cluster.config.tuning;
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let share = cores / if cluster.is_local { cluster.machines.len() } else { 1 };
+    // On a large machine that also runs the clients, a thread too many costs more than it serves.
+    let usual = if cluster.is_local && share >= LARGE_SHARE { share * 3 / 8 } else { share / 2 };
     Ok(gateway::run(GatewayOptions {
         listen: cluster.listeners(node, Role::Gateway),
         seeds: cluster.seeds(node),
         source_ip: cluster.machine(node)?.source_ip(),
-        threads: knobs.gateway_threads.unwrap_or((share / 2).clamp(1, MAX_DEFAULT_GATEWAY_THREADS)),
+        threads: knobs.gateway_threads.unwrap_or(usual.clamp(1, MAX_DEFAULT_GATEWAY_THREADS)),
         op_timeout: Duration::from_millis(knobs.op_timeout_ms),
         security: cluster.security(),
     })?)

@@ -130,6 +130,13 @@ impl Hub {
 
     /// Opens and closes links as the state machine has asked, and writes each link once.
     pub fn flush(&mut self, links: &mut Links) {
+        self.flush_while(links, || true);
+    }
+
+    /// The same, but asks after each write whether to go on. Returns whether it came to the end.
+    /// If not, the links that it left go first next time.
+    #[inline]
+    pub fn flush_while(&mut self, links: &mut Links, mut goes_on: impl FnMut() -> bool) -> bool {
         self.carry_out_actions(links);
         while let Some((link, out)) = links.poll_output() {
             let Some(key) = self.key_of(link) else {
@@ -140,7 +147,11 @@ impl Hub {
                 out.clear();
                 self.fail(key, &error);
             }
+            if !goes_on() {
+                return false;
+            }
         }
+        true
     }
 
     /// Waits for at most `timeout`, and appends what happened. It may return early with nothing.
