@@ -98,14 +98,14 @@ fn measure(
     tracing::info!("loaded; warming up for {warmup:?}, then measuring for {window:?}");
     let pages = ready.iter_mut().zip(&*models).map(|(ready, model)| ready.page(model, times));
     let pages: Vec<_> = pages.collect();
-    let _seats = cores.map(|cores| cores.seat_threads("courier"));
+    let _seats = cores.map(|cores| cores.seat_threads("courier")).transpose()?;
     let lanes = ready.into_iter().zip(models).enumerate();
     let tallies = in_parallel(
         "measuring",
         Goal::Time { warmup, total },
         lanes,
         |(lane, (ready, model)), progress| {
-            let _seat = cores.and_then(|cores| cores.seat_this_thread());
+            let _seat = cores.map(|cores| cores.seat_this_thread());
             Lane::new(ready, model, (&pages, lane), times, in_flight).run(progress)
         },
     )?;

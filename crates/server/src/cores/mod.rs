@@ -7,20 +7,22 @@
 //! *background*, by a rule that every process follows without asking the others, and a busy loop
 //! takes a [`Seat`] on one of the rest.
 
+mod seat;
 mod usher;
 
-use std::num::NonZero;
-use std::os::linux::net::SocketAddrExt;
-use std::os::unix::net::{SocketAddr, UnixDatagram};
-use std::{fs, thread};
+use std::sync::mpsc::{RecvTimeoutError, channel};
+use std::time::Duration;
+use std::{fs, io, thread};
 
-use rustix::thread::{CpuSet, Pid, gettid, sched_getaffinity, sched_setaffinity};
+use rustix::thread::{CpuSet, Pid, gettid, sched_getaffinity};
 
+pub use self::seat::Seat;
 pub(crate) use self::usher::{Backlog, Seating};
 
 /// A smaller machine has no cores to set apart.
 const MIN_CORES: usize = 16;
 const CORES_PER_BACKGROUND_CORE: usize = 10;
+const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 /// The cores that this process may use, divided.
 #[derive(Clone, Copy, Debug)]
@@ -28,14 +30,6 @@ pub struct Cores {
     all: CpuSet,
     foreground: CpuSet,
     background: CpuSet,
-}
-
-/// Holds a thread to a core that no other seat on this machine has.
-pub struct Seat {
-    thread: Pid,
-    all: CpuSet,
-    /// A name that only one socket can have, and that the kernel frees if this process dies.
-    _claim: UnixDatagram,
 }
 
 impl Cores {
@@ -59,50 +53,27 @@ impl Cores {
         })
     }
 
-    /// `None` if every seat is taken.
-    pub fn seat_this_thread(&self) -> Option<Seat> {
-        self.seat(gettid())
+    pub fn seat_this_thread(&self) -> Seat {
+        Seat::take(*self, gettid())
     }
 
-    /// Seats those of this process's threads whose names begin so.
-    pub fn seat_threads(&self, prefix: &str) -> Vec<Seat> {
+    /// Seats those of this process's threads whose names begin so, and looks after their seats until
+    /// the result is dropped.
+    pub fn seat_threads(&self, prefix: &str) -> io::Result<impl Sized + use<>> {
         let named = threads().filter(|(_, name)| name.starts_with(prefix));
-        named.filter_map(|(thread, _)| self.seat(thread)).collect()
+        let mut seats: Vec<_> = named.map(|(thread, _)| Seat::take(*self, thread)).collect();
+        let (wanted, dropped) = channel::<()>();
+        thread::Builder::new().name("usher".to_owned()).spawn(move || {
+            while dropped.recv_timeout(LOOK_EVERY) == Err(RecvTimeoutError::Timeout) {
+                seats.iter_mut().for_each(Seat::review);
+            }
+        })?;
+        Ok(wanted)
     }
-
-    /// Where the thread is now if that is free, since the scheduler knows of other programs too.
-    fn seat(&self, thread: Pid) -> Option<Seat> {
-        let here = core_of(thread).filter(|&core| self.foreground.is_set(core));
-        let mut choices = here.into_iter().chain(members(&self.foreground));
-        let (core, _claim) = choices.find_map(|core| Some((core, claim("tidemark", core)?)))?;
-        let mut only = CpuSet::new();
-        only.set(core);
-        sched_setaffinity(Some(thread), &only).ok()?;
-        Some(Seat { thread, all: self.all, _claim })
-    }
-}
-
-impl Drop for Seat {
-    fn drop(&mut self) {
-        // The thread may have ended.
-        let _ = sched_setaffinity(Some(self.thread), &self.all);
-    }
-}
-
-/// How many workers suit a machine that also runs their clients: half its cores, or on a large
-/// machine, half of those that the background and the clients' couriers leave.
-pub fn usual_workers() -> usize {
-    let cores = thread::available_parallelism().map_or(1, NonZero::get);
-    if cores < MIN_CORES { cores / 2 } else { cores * 7 / 16 }
 }
 
 fn members(set: &CpuSet) -> impl DoubleEndedIterator<Item = usize> {
     (0..CpuSet::MAX_CPU).filter(|&core| set.is_set(core))
-}
-
-fn claim(space: &str, core: usize) -> Option<UnixDatagram> {
-    let name = SocketAddr::from_abstract_name(format!("{space}/core/{core}")).ok()?;
-    UnixDatagram::bind_addr(&name).ok()
 }
 
 /// This process's threads and their names. Without `/proc` there are none, and nothing is moved.
@@ -115,11 +86,6 @@ fn threads() -> impl Iterator<Item = (Pid, String)> {
 
 fn about(thread: Pid, file: &str) -> Option<String> {
     fs::read_to_string(format!("/proc/self/task/{}/{file}", thread.as_raw_nonzero())).ok()
-}
-
-fn core_of(thread: Pid) -> Option<usize> {
-    const PLACE_AFTER_THE_NAME: usize = 36;
-    about(thread, "stat")?.rsplit_once(") ")?.1.split(' ').nth(PLACE_AFTER_THE_NAME)?.parse().ok()
 }
 
 #[cfg(test)]
@@ -144,26 +110,5 @@ mod tests {
     fn a_small_or_crowded_machine_is_not_divided() {
         assert_eq!(background(0..8, 1), None);
         assert_eq!(background(0..32, 30), None);
-    }
-
-    #[test]
-    fn a_core_has_one_claim_at_a_time() {
-        let space = format!("test-{}", std::process::id());
-        let first = claim(&space, 3).unwrap();
-        assert!(claim(&space, 3).is_none() && claim(&space, 4).is_some());
-        drop(first);
-        assert!(claim(&space, 3).is_some());
-    }
-
-    #[test]
-    fn a_thread_is_found_on_the_core_that_it_is_held_to() {
-        let last = members(&sched_getaffinity(None).unwrap()).next_back().unwrap();
-        let mut only = CpuSet::new();
-        only.set(last);
-        let found = thread::spawn(move || {
-            sched_setaffinity(None, &only).unwrap();
-            core_of(gettid())
-        });
-        assert_eq!(found.join().unwrap(), Some(last));
     }
 }

@@ -8,15 +8,14 @@ use std::{fs, io, thread};
 use rustix::thread::{Pid, gettid, sched_setaffinity};
 use tidemark_dpr::Time;
 
-use super::{Cores, Seat, about, members, threads};
+use super::{Cores, LOOK_EVERY, Seat, members, threads};
 
 const REVIEW_EVERY: Duration = Duration::from_millis(20);
 /// A loop must have been rushed for this long to be seated, and calm for this long to get up.
 const SETTLE: Duration = Duration::from_millis(200);
-const LOOK_EVERY: Duration = Duration::from_millis(100);
-/// A loop that waits for its core more than this share of the time gets up, to let the scheduler
-/// find it a better one.
-const MAX_WAITING_SHARE: f64 = 0.3;
+/// A loop that takes fewer turns than this between two reviews is falling behind. On a shared machine
+/// that may be the fault of its core, so it tries another.
+const MIN_TURNS: u32 = 50;
 /// The background is full if less than this share of it is idle.
 const MIN_IDLE_SHARE: f64 = 0.15;
 /// It shows that the worker lives, so it must never wait behind the disk's threads.
@@ -31,10 +30,17 @@ pub enum Backlog {
     Loads,
 }
 
+enum News {
+    /// `None` once the loop is calm.
+    Backlog(Option<Backlog>),
+    FallingBehind,
+}
+
 /// An event loop's say in where its process's threads run.
 pub struct Seating {
-    /// It gets at most one message a review: the backlog, or `None` once the loop is calm.
-    usher: Option<Sender<Option<Backlog>>>,
+    /// It gets at most one message a review.
+    usher: Option<Sender<News>>,
+    turns: u32,
     review_at: Time,
     rushed_at: Time,
     calm_at: Time,
@@ -54,11 +60,21 @@ impl Seating {
             usher = Some(sender);
         }
         let worst = (Backlog::None, now);
-        Ok(Seating { usher, review_at: now, rushed_at: now, calm_at: now, worst, told: None })
+        Ok(Seating {
+            usher,
+            turns: 0,
+            review_at: now,
+            rushed_at: now,
+            calm_at: now,
+            worst,
+            told: None,
+        })
     }
 
+    /// Call it at each turn of the loop.
     #[inline]
     pub fn review(&mut self, now: Time, is_rushed: bool, backlog: impl FnOnce() -> Backlog) {
+        self.turns = self.turns.wrapping_add(1);
         let Some(usher) = self.usher.as_ref().filter(|_| now >= self.review_at) else { return };
         self.review_at = now + REVIEW_EVERY;
         *(if is_rushed { &mut self.rushed_at } else { &mut self.calm_at }) = now;
@@ -70,10 +86,15 @@ impl Seating {
             Some(_) => now - self.rushed_at < SETTLE,
             None => now - self.calm_at >= SETTLE,
         };
-        let news = is_seated.then_some(self.worst.0);
-        if std::mem::replace(&mut self.told, news) != news {
-            usher.send(news).expect("the usher lives as long as the loop");
-        }
+        let (state, turns) = (is_seated.then_some(self.worst.0), std::mem::take(&mut self.turns));
+        let news = if std::mem::replace(&mut self.told, state) != state {
+            News::Backlog(state)
+        } else if is_seated && is_rushed && turns < MIN_TURNS {
+            News::FallingBehind
+        } else {
+            return;
+        };
+        usher.send(news).expect("the usher lives as long as the loop");
     }
 }
 
@@ -86,36 +107,38 @@ struct Usher {
 /// Running totals, as the kernel keeps them.
 struct Sample {
     at: Instant,
-    /// How long the loop has been ready to run, and kept off its core.
-    waited: Duration,
     background_ticks: u64,
     idle_ticks: u64,
 }
 
 impl Usher {
-    fn run(mut self, news: &Receiver<Option<Backlog>>) {
+    fn run(mut self, news: &Receiver<News>) {
         let (mut backlog, mut last) = (None, self.sample());
+        let mut moved_at = last.at;
         let (mut is_confined, mut is_background_full) = (false, false);
         loop {
             let patience = if backlog.is_some() { LOOK_EVERY } else { Duration::MAX };
             match news.recv_timeout(patience) {
-                Ok(news) => backlog = news,
-                Err(RecvTimeoutError::Timeout) => {}
+                Ok(News::Backlog(news)) => backlog = news,
+                Ok(News::FallingBehind) if moved_at.elapsed() >= LOOK_EVERY => {
+                    if self.seat.as_mut().is_some_and(Seat::find_a_core) {
+                        moved_at = Instant::now();
+                    }
+                }
+                Ok(News::FallingBehind) | Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => return,
             }
-            let mut is_crowded = false;
             if last.at.elapsed() >= LOOK_EVERY {
                 let before = std::mem::replace(&mut last, self.sample());
-                let waited = last.waited.saturating_sub(before.waited);
-                is_crowded = waited > (last.at - before.at).mul_f64(MAX_WAITING_SHARE);
+                self.seat.iter_mut().for_each(Seat::review);
                 let ticks = last.background_ticks.saturating_sub(before.background_ticks) as f64;
                 let idle = last.idle_ticks.saturating_sub(before.idle_ticks) as f64;
                 is_background_full = idle <= ticks * MIN_IDLE_SHARE;
             }
-            if backlog.is_none() || is_crowded {
+            if backlog.is_none() {
                 self.seat = None;
             } else if self.seat.is_none() {
-                self.seat = self.cores.seat(self.event_loop);
+                self.seat = Some(Seat::take(self.cores, self.event_loop));
             }
             let is_wise = backlog.is_some_and(|backlog| match backlog {
                 Backlog::None => true,
@@ -140,10 +163,7 @@ impl Usher {
 
     fn sample(&self) -> Sample {
         const IDLE_AND_IOWAIT: std::ops::Range<usize> = 3..5;
-        let waited_ns =
-            about(self.event_loop, "schedstat").and_then(|it| it.split(' ').nth(1)?.parse().ok());
-        let (at, waited) = (Instant::now(), Duration::from_nanos(waited_ns.unwrap_or(0)));
-        let mut sample = Sample { at, waited, background_ticks: 0, idle_ticks: 0 };
+        let mut sample = Sample { at: Instant::now(), background_ticks: 0, idle_ticks: 0 };
         let times = fs::read_to_string("/proc/stat").unwrap_or_default();
         for name in members(&self.cores.background).map(|core| format!("cpu{core} ")) {
             let line = times.lines().find_map(|line| line.strip_prefix(&name)).unwrap_or_default();

@@ -116,7 +116,8 @@ fn plan(options: &UpOptions, old: Option<Config>) -> Result<Config, NodeError> {
         "this cluster was made without --etcd, and its store cannot move; choose another --dir",
     )?;
     let allowed = nodes..=shards.max(nodes);
-    let workers = options.workers.unwrap_or(crate::cores::usual_workers().min(shards).max(nodes));
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let workers = options.workers.unwrap_or((cores / 2).min(shards).max(nodes));
     require(
         allowed.contains(&workers),
         format!("--workers must be at least one a node ({nodes}), at most one a shard ({shards})"),
