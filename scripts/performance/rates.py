@@ -9,7 +9,7 @@ import rig
 MILLION = 1e6
 # The shape of the echo and of Redis, unless another is asked for.
 WORKERS = max(1, len(os.sched_getaffinity(0)) // 2)
-THREADS = max(1, len(os.sched_getaffinity(0)) * 3 // 8)
+THREADS = max(1, (len(os.sched_getaffinity(0)) + 1) // 3)
 
 
 def show(label, report):

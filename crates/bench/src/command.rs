@@ -36,11 +36,11 @@ pub struct Args {
     /// Scale the workload's sessions, and its players with them
     #[arg(long, value_name = "N")]
     sessions: Option<NonZero<u32>>,
-    /// Threads that generate load [default: five for every sixteen cores]
+    /// Threads that generate load [default: a third of the cores]
     #[arg(long, value_name = "T")]
     threads: Option<NonZero<u16>>,
     /// Threads that carry the others' requests on shared connections; with 0 each has its own
-    /// [default: one for every five threads, if there are eight or more]
+    /// [default: one for every six threads, if there are eight or more]
     #[arg(long, value_name = "N")]
     couriers: Option<usize>,
     /// Decides the data and the draws [default: random]
@@ -108,8 +108,7 @@ impl Args {
         workload.validate().context("--rate or --sessions does not suit the workload")?;
         ensure!(!self.seconds.is_zero(), "--seconds must be more than 0");
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get) as u32;
-        let threads =
-            self.threads.map_or(((cores * 5 + 8) / 16).max(1), |threads| threads.get().into());
+        let threads = self.threads.map_or(((cores + 1) / 3).max(1), |threads| threads.get().into());
         Ok(Settings {
             workload,
             seed: self.seed.unwrap_or_else(|| rand::random::<u32>().into()),
@@ -123,7 +122,7 @@ impl Args {
     }
 
     fn couriers(&self, threads: u32) -> usize {
-        self.couriers.unwrap_or(if threads >= 8 { threads.div_ceil(5) as usize } else { 0 })
+        self.couriers.unwrap_or(if threads >= 8 { threads.div_ceil(6) as usize } else { 0 })
     }
 }
 

@@ -3,7 +3,7 @@
 //! On a nearly full machine Linux stops looking for an idle core, and queues a thread that wakes
 //! behind a running one. The disk's threads then hold an event loop up for a millisecond at a time,
 //! which is the whole budget for a reply. And a loop that has been pushed off its core lands on
-//! another's, which is pushed off in turn. So the last tenth of a large machine's cores is the
+//! another's, which is pushed off in turn. So the last sixteenth of a large machine's cores is the
 //! *background*, by a rule that every process follows without asking the others, and a busy loop
 //! takes a [`Seat`] on one of the rest.
 
@@ -21,7 +21,7 @@ pub(crate) use self::usher::{Backlog, Seating};
 
 /// A smaller machine has no cores to set apart.
 const MIN_CORES: usize = 16;
-const CORES_PER_BACKGROUND_CORE: usize = 10;
+const CORES_PER_BACKGROUND_CORE: usize = 16;
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 /// The cores that this process may use, divided.
@@ -101,14 +101,14 @@ mod tests {
     }
 
     #[test]
-    fn the_background_is_the_last_tenth_of_the_cores_allowed() {
-        assert_eq!(background(0..32, 29), Some(vec![29, 30, 31]));
-        assert_eq!(background((0..32).step_by(2), 7), Some(vec![28, 30]));
+    fn the_background_is_the_last_sixteenth_of_the_cores_allowed() {
+        assert_eq!(background(0..32, 30), Some(vec![30, 31]));
+        assert_eq!(background((0..32).step_by(2), 7), Some(vec![30]));
     }
 
     #[test]
     fn a_small_or_crowded_machine_is_not_divided() {
         assert_eq!(background(0..8, 1), None);
-        assert_eq!(background(0..32, 30), None);
+        assert_eq!(background(0..32, 31), None);
     }
 }

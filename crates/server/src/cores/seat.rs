@@ -51,7 +51,7 @@ impl Seat {
     }
 
     /// Where the thread is now if that is unclaimed, since the scheduler knows of other programs too.
-    pub(super) fn find_a_core(&mut self) -> bool {
+    fn find_a_core(&mut self) -> bool {
         let here = core_of(self.thread).filter(|&core| self.cores.foreground.is_set(core));
         let mut choices = here.into_iter().chain(members(&self.cores.foreground));
         let found = choices.find_map(|core| Some((core, Claim::make("tidemark", core)?)));

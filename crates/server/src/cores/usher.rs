@@ -13,9 +13,6 @@ use super::{Cores, LOOK_EVERY, Seat, members, threads};
 const REVIEW_EVERY: Duration = Duration::from_millis(20);
 /// A loop must have been rushed for this long to be seated, and calm for this long to get up.
 const SETTLE: Duration = Duration::from_millis(200);
-/// A loop that takes fewer turns than this between two reviews is falling behind. On a shared machine
-/// that may be the fault of its core, so it tries another.
-const MIN_TURNS: u32 = 50;
 /// The background is full if less than this share of it is idle.
 const MIN_IDLE_SHARE: f64 = 0.15;
 /// It shows that the worker lives, so it must never wait behind the disk's threads.
@@ -30,17 +27,10 @@ pub enum Backlog {
     Loads,
 }
 
-enum News {
-    /// `None` once the loop is calm.
-    Backlog(Option<Backlog>),
-    FallingBehind,
-}
-
 /// An event loop's say in where its process's threads run.
 pub struct Seating {
-    /// It gets at most one message a review.
-    usher: Option<Sender<News>>,
-    turns: u32,
+    /// It gets at most one message a review: the backlog, or `None` once the loop is calm.
+    usher: Option<Sender<Option<Backlog>>>,
     review_at: Time,
     rushed_at: Time,
     calm_at: Time,
@@ -60,21 +50,11 @@ impl Seating {
             usher = Some(sender);
         }
         let worst = (Backlog::None, now);
-        Ok(Seating {
-            usher,
-            turns: 0,
-            review_at: now,
-            rushed_at: now,
-            calm_at: now,
-            worst,
-            told: None,
-        })
+        Ok(Seating { usher, review_at: now, rushed_at: now, calm_at: now, worst, told: None })
     }
 
-    /// Call it at each turn of the loop.
     #[inline]
     pub fn review(&mut self, now: Time, is_rushed: bool, backlog: impl FnOnce() -> Backlog) {
-        self.turns = self.turns.wrapping_add(1);
         let Some(usher) = self.usher.as_ref().filter(|_| now >= self.review_at) else { return };
         self.review_at = now + REVIEW_EVERY;
         *(if is_rushed { &mut self.rushed_at } else { &mut self.calm_at }) = now;
@@ -86,15 +66,10 @@ impl Seating {
             Some(_) => now - self.rushed_at < SETTLE,
             None => now - self.calm_at >= SETTLE,
         };
-        let (state, turns) = (is_seated.then_some(self.worst.0), std::mem::take(&mut self.turns));
-        let news = if std::mem::replace(&mut self.told, state) != state {
-            News::Backlog(state)
-        } else if is_seated && is_rushed && turns < MIN_TURNS {
-            News::FallingBehind
-        } else {
-            return;
-        };
-        usher.send(news).expect("the usher lives as long as the loop");
+        let news = is_seated.then_some(self.worst.0);
+        if std::mem::replace(&mut self.told, news) != news {
+            usher.send(news).expect("the usher lives as long as the loop");
+        }
     }
 }
 
@@ -112,20 +87,14 @@ struct Sample {
 }
 
 impl Usher {
-    fn run(mut self, news: &Receiver<News>) {
+    fn run(mut self, news: &Receiver<Option<Backlog>>) {
         let (mut backlog, mut last) = (None, self.sample());
-        let mut moved_at = last.at;
         let (mut is_confined, mut is_background_full) = (false, false);
         loop {
             let patience = if backlog.is_some() { LOOK_EVERY } else { Duration::MAX };
             match news.recv_timeout(patience) {
-                Ok(News::Backlog(news)) => backlog = news,
-                Ok(News::FallingBehind) if moved_at.elapsed() >= LOOK_EVERY => {
-                    if self.seat.as_mut().is_some_and(Seat::find_a_core) {
-                        moved_at = Instant::now();
-                    }
-                }
-                Ok(News::FallingBehind) | Err(RecvTimeoutError::Timeout) => {}
+                Ok(news) => backlog = news,
+                Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => return,
             }
             if last.at.elapsed() >= LOOK_EVERY {
