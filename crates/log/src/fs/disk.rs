@@ -6,12 +6,14 @@ use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
+use std::sync::LazyLock;
+use std::sync::mpsc::{SyncSender, sync_channel};
+use std::thread;
 
 use tidemark_dpr::ShardId;
 
 use super::ahead::ReadAhead;
 use super::buffers::{LARGE_BYTES, Mapping, lend};
-use super::freeing::free_later;
 use super::{
     Fs, ReadFile, SECTOR_BYTES, SHARD_DIR_PREFIX, Stamp, Stat, Volume, WriteFile, check_size,
 };
@@ -20,6 +22,9 @@ use super::{
 /// a scrub stops short of that.
 const READ_AHEAD_AFTER: u32 = 4;
 const READ_AHEAD_BUFFERS: usize = 2;
+
+/// Removed files whose space is yet to be freed. Beyond this, whoever removes one frees it.
+const MAX_UNFREED_FILES: usize = 16;
 
 /// A node's directory on a real disk.
 pub struct DiskVolume(pub PathBuf);
@@ -118,7 +123,7 @@ impl Fs for DiskFs {
     fn remove(&mut self, name: &str) -> io::Result<()> {
         let path = self.dir.join(name);
         let is_large = |file: &File| file.metadata().is_ok_and(|it| it.len() > LARGE_BYTES as u64);
-        let held = File::options().write(true).open(&path).ok().filter(is_large);
+        let held = File::open(&path).ok().filter(is_large);
         tolerate(fs::remove_file(path), &[ErrorKind::NotFound])?;
         held.into_iter().for_each(free_later);
         Ok(())
@@ -137,6 +142,20 @@ impl Fs for DiskFs {
         self.rooted = false;
         tolerate(fs::remove_dir(&self.dir), &[ErrorKind::NotFound, ErrorKind::DirectoryNotEmpty])
     }
+}
+
+/// A removed file is freed when it is closed, and a file system that discards takes some 10 ms over a
+/// segment. A shard's next block would wait for that, and every commit for that block (journal 44).
+fn free_later(file: File) {
+    static FREER: LazyLock<SyncSender<File>> = LazyLock::new(|| {
+        let (sender, files) = sync_channel(MAX_UNFREED_FILES);
+        // Without the thread nothing can be sent, so files are freed at once.
+        let _ = thread::Builder::new()
+            .name("disk-free".to_owned())
+            .spawn(|| files.into_iter().for_each(drop));
+        sender
+    });
+    drop(FREER.try_send(file));
 }
 
 fn stat(metadata: &fs::Metadata) -> Stat {

@@ -3,7 +3,6 @@
 mod ahead;
 mod buffers;
 mod disk;
-mod freeing;
 mod memory;
 
 use std::io;
