@@ -1,15 +1,14 @@
 //! What a relay and a coordinator send each other: many workers' links, on one connection.
 //!
 //! Each link is a *strand*, with a number that its relay never uses again. Unlike the channels of
-//! a [trunk](crate::trunk), strands close one at a time, and a frame that many of them carry
-//! travels once.
+//! a [trunk](crate::trunk), strands close one at a time, and what is
+//! [shared](Links::share) by many of them travels once.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::frame::first_frame;
 use crate::{Event, Link, Links, Message, Trust};
 
 /// The most strands that one relay may have open at a coordinator.
@@ -40,24 +39,20 @@ impl Bundle {
     }
 }
 
-/// A bundle that notices when a frame is in it already.
+/// A bundle that notices when it has a text already.
 #[derive(Default)]
 struct Packing {
     bundle: Bundle,
-    places: HashMap<Bytes, usize>,
+    /// By where a text lies in memory. The bundle keeps it there.
+    places: BTreeMap<*const [u8], usize>,
 }
 
 impl Packing {
-    fn add(&mut self, strand: Strand, mut frames: &[u8]) {
-        while let Some(frame) = first_frame(&mut frames) {
-            if let Some(&place) = self.places.get(frame) {
-                self.bundle.deliveries.push((strand, place));
-            } else {
-                let frame = Bytes::copy_from_slice(frame);
-                self.places.insert(frame.clone(), self.bundle.texts.len());
-                self.bundle.add(strand, frame);
-            }
-        }
+    fn add(&mut self, strand: Strand, frames: Bytes) {
+        let Bundle { texts, deliveries, .. } = &mut self.bundle;
+        let place = *self.places.entry(&raw const *frames).or_insert(texts.len());
+        texts.extend((place == texts.len()).then_some(frames));
+        deliveries.push((strand, place));
     }
 }
 
@@ -77,7 +72,7 @@ impl Strands {
             if self.links.contains_key(&(relay, strand)) || self.of(relay).count() >= MAX_STRANDS {
                 return vec![Event::Closed(relay)];
             }
-            let link = links.carry();
+            let link = links.carry_by(relay);
             self.links.insert((relay, strand), link);
             self.strands.insert(link, (relay, strand));
             events.push(Event::Accepted(link, Trust::Peer));
@@ -104,10 +99,16 @@ impl Strands {
             packings.entry(relay).or_default().bundle.closed.push(strand);
             links.recycle(link);
         }
+        let mut pack = |link, frames: Bytes| {
+            if let Some(&(relay, strand)) = self.strands.get(&link).filter(|_| !frames.is_empty()) {
+                packings.entry(relay).or_default().add(strand, frames);
+            }
+        };
+        while let Some((link, frames)) = links.poll_strand_text() {
+            pack(link, frames);
+        }
         while let Some((link, out, _)) = links.poll_carried() {
-            let (relay, strand) = self.strands[&link];
-            packings.entry(relay).or_default().add(strand, out);
-            out.clear();
+            pack(link, std::mem::take(out).into());
         }
         for (relay, packing) in packings {
             links.send(relay, &Message::Bundle(packing.bundle));
@@ -144,14 +145,14 @@ mod tests {
         let (mut strands, mut links, _, carried) = open(30);
         links.send(carried[1], &Message::Confirm(1));
         links.broadcast(carried.iter().copied(), &Message::Confirm(2));
-        links.send(carried[1], &Message::Confirm(1));
+        links.send(carried[1], &Message::Confirm(3));
         let bundle = sent(&mut strands, &mut links);
-        assert_eq!(bundle.texts.len(), 2);
+        assert_eq!(bundle.texts.len(), 3);
         let numbers = |strand| {
             let own = bundle.deliveries().filter(|&(to, _)| to == Strand(strand));
             own.map(|(_, frame)| *frame.last().unwrap()).collect::<Vec<_>>()
         };
-        assert_eq!((numbers(1), numbers(29)), (vec![1, 2, 1], vec![2]));
+        assert_eq!((numbers(1), numbers(29)), (vec![1, 2, 3], vec![2]));
     }
 
     #[test]

@@ -2,6 +2,7 @@
 //!
 //! There is no batch frame. A batch is whatever one `write` carried, so it needs no timer.
 
+use bytes::Bytes;
 use tidemark_dpr::{Attempt, Edge, MAX_SLOTS, SessionId, ShardId, Stamp, Version, WorldLine};
 use zerocopy::little_endian::{U16, U32, U64, U128};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
@@ -228,6 +229,12 @@ impl Message {
         let length = length_since(start, out);
         out[start..start + LENGTH_BYTES].copy_from_slice(&length.to_le_bytes());
     }
+
+    pub fn to_frame(&self) -> Bytes {
+        let mut frame = Vec::new();
+        self.encode(&mut frame);
+        frame.into()
+    }
 }
 
 #[inline]
@@ -264,11 +271,6 @@ fn length_since(start: usize, out: &[u8]) -> u32 {
 #[inline]
 fn frame_bytes(bytes: &[u8]) -> Option<usize> {
     bytes.first_chunk().map(|length| LENGTH_BYTES + u32::from_le_bytes(*length) as usize)
-}
-
-/// Takes the first of these whole frames.
-pub(crate) fn first_frame<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
-    bytes.split_off(..frame_bytes(bytes)?)
 }
 
 /// How many of `bytes` make up whole frames. A frame over `limit` is refused as soon as its length

@@ -61,7 +61,8 @@ struct Slot {
     is_dirty: bool,
     /// It has no socket of its own, but is a channel of a [trunk](crate::trunk), or a relay's strand.
     is_carried: bool,
-    /// That trunk's index, at the accepting end.
+    is_strand: bool,
+    /// That trunk's index, at the accepting end, or that of the relay's link.
     trunk: Option<u32>,
     out: Vec<u8>,
     /// Requests in `out`.
@@ -89,6 +90,8 @@ struct Carried {
     connects: VecDeque<(Link, SocketAddr)>,
     closes: VecDeque<Link>,
     dirty: VecDeque<Link>,
+    /// What strands were sent before that which is now in their buffers. Much of it is shared.
+    texts: VecDeque<(Link, Bytes)>,
 }
 
 /// For state machines.
@@ -126,13 +129,20 @@ impl Links {
 
     /// Sends one message on many links, encoding it once.
     pub fn broadcast(&mut self, links: impl IntoIterator<Item = Link>, message: &Message) {
-        let mut frame = Vec::new();
+        let mut frame = None;
         for link in links {
-            if frame.is_empty() {
-                message.encode(&mut frame);
-            }
-            self.out(link).extend_from_slice(&frame);
+            self.share(link, frame.get_or_insert_with(|| message.to_frame()));
         }
+    }
+
+    /// Sends frames that other links are sent too. A relay gets one copy for all its strands.
+    pub fn share(&mut self, link: Link, frames: &Bytes) {
+        if !(self.is_open(link) && self.slots[link.index()].is_strand) {
+            return self.out(link).extend_from_slice(frames);
+        }
+        let earlier = std::mem::take(&mut self.slots[link.index()].out);
+        self.carried.texts.extend((!earlier.is_empty()).then(|| (link, earlier.into())));
+        self.carried.texts.push_back((link, frames.clone()));
     }
 
     /// The link's unsent bytes, to append whole frames to.
@@ -276,11 +286,23 @@ impl Links {
         link
     }
 
+    /// Names a strand of a relay's link.
+    pub(crate) fn carry_by(&mut self, relay: Link) -> Link {
+        let link = self.carry_on(relay);
+        self.slots[link.index()].is_strand = true;
+        link
+    }
+
+    /// Take these before the output. The link may have been closed since.
+    pub(crate) fn poll_strand_text(&mut self) -> Option<(Link, Bytes)> {
+        self.carried.texts.pop_front()
+    }
+
     pub fn is_carried(&self, link: Link) -> bool {
         self.is_open(link) && self.slots[link.index()].is_carried
     }
 
-    /// A number that links share only if they are channels of one accepted trunk.
+    /// A number that links share only if one accepted trunk, or one relay, carries them.
     pub fn connection_of(&self, link: Link) -> u32 {
         self.slots[link.index()].trunk.unwrap_or(link.index)
     }

@@ -9,6 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use bytes::Bytes;
 use tidemark_dpr::{Cut, NodeId, Time, Version, WorldLine};
 use tidemark_wire::{Change, Feed, Link, Message, Revision, View};
 
@@ -22,14 +23,16 @@ const GATHERINGS_PER_TURN: u32 = 10;
 /// Spaces out cuts, so that workers are sent at most 40,000 a second in all. A thousand workers' gap must
 /// be well under a version's time, or level cuts would queue.
 const CUT_GAP_PER_WORKER: Duration = Duration::from_micros(25);
-/// And at most 20 MB a second, at about two bytes for each run of shards.
+/// And no machine sends over 20 MB a second, at about two bytes for each run of shards.
 const CUT_GAP_PER_RUN_SENT: Duration = Duration::from_nanos(100);
 /// How long a version may wait for the slowest shard before the others commit without it.
 const LEVEL_PATIENCE: Duration = Duration::from_millis(200);
 
-/// How long after this cut a crowd may be sent a level one, and how long a ragged one.
-pub(super) fn gaps_after(cut: &Cut, workers: usize) -> [Duration; 2] {
-    [CUT_GAP_PER_WORKER, CUT_GAP_PER_RUN_SENT * cut.runs() as u32].map(|gap| gap * workers as u32)
+/// How long after this cut a crowd may be sent a level one, and how long a ragged one. The leader
+/// sends a copy on each of its `connections`, and a relay one to each of its workers.
+pub(super) fn gaps_after(cut: &Cut, workers: usize, connections: usize) -> [Duration; 2] {
+    let copies = connections.max(workers / connections.max(1));
+    [CUT_GAP_PER_WORKER * workers as u32, CUT_GAP_PER_RUN_SENT * (cut.runs() * copies) as u32]
 }
 
 /// Tells when the level has fallen so far behind that ragged cuts are worth their bytes.
@@ -57,25 +60,24 @@ pub(super) struct Greetings {
 #[derive(Default)]
 struct Encoded {
     of: Option<(Revision, WorldLine)>,
-    frame: Vec<u8>,
+    frame: Bytes,
 }
 
 impl Greetings {
-    pub fn outline(&mut self, view: &View) -> &[u8] {
+    pub fn outline(&mut self, view: &View) -> &Bytes {
         self.outline.get(view, || Message::Outline(view.outline()))
     }
 
-    pub fn whole(&mut self, view: &View) -> &[u8] {
+    pub fn whole(&mut self, view: &View) -> &Bytes {
         self.whole.get(view, || Message::Feed(Feed::Whole(Box::new(view.clone()))))
     }
 }
 
 impl Encoded {
-    fn get(&mut self, view: &View, message: impl FnOnce() -> Message) -> &[u8] {
+    fn get(&mut self, view: &View, message: impl FnOnce() -> Message) -> &Bytes {
         let of = (view.revision, view.frontier.fenced);
         if self.of.replace(of) != Some(of) {
-            self.frame.clear();
-            message().encode(&mut self.frame);
+            self.frame = message().to_frame();
         }
         &self.frame
     }

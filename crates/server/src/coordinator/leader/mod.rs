@@ -96,6 +96,8 @@ pub(super) struct Leader {
     /// When the oldest report that no search has seen arrived.
     unsearched_since: Option<Time>,
     delays: Delays,
+    /// How many carry the workers' links, as of the last review. With relays they are few.
+    connections: usize,
     stragglers: Stragglers,
     greetings: Greetings,
     /// Links that have asked for the whole view, and wait for the allowance.
@@ -141,6 +143,7 @@ impl Leader {
             wrote_at: now,
             unsearched_since: None,
             delays: Delays::default(),
+            connections: 0,
             stragglers: Stragglers::default(),
             greetings: Greetings::default(),
             awaiting_view: BTreeSet::new(),
@@ -199,7 +202,8 @@ impl Leader {
         self.search_at = now + CROWD_SEARCH_GAP;
         if has_advanced {
             self.decide_cut();
-            let gaps = crowd::gaps_after(self.finder.cut(), self.roster.workers.len());
+            let gaps =
+                crowd::gaps_after(self.finder.cut(), self.roster.workers.len(), self.connections);
             [self.search_at, self.ragged_at] = gaps.map(|gap| now + gap);
         }
     }
@@ -221,6 +225,8 @@ impl Leader {
         if now.time >= self.review_at {
             (self.reviewed_at, self.review_at) = (now.time, now.time + REVIEW_EVERY);
             self.roster.look(now.time, &self.view.layout, signs);
+            let connections = self.roster.links().map(|link| links.connection_of(link));
+            self.connections = connections.collect::<BTreeSet<_>>().len();
             self.allowance.renew(now.time);
             self.send_views(links);
             self.review_failures(now, links);

@@ -1,6 +1,7 @@
 //! What workers say to the leader. One joins, and is greeted with the view. From then on it sends
 //! *pulses*, which carry its reports, its shards' states, and the *beats* that ask for its lease.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tidemark_dpr::probe::planted;
@@ -49,25 +50,37 @@ impl Leader {
             return None;
         }
         links.send(link, &Message::Lead(self.term));
-        links.out(link).extend_from_slice(self.greetings.outline(&self.announced));
+        links.share(link, self.greetings.outline(&self.announced));
         self.repeat_orders(link, links);
         self.review_soon();
         self.roster.join(now, link, join)
     }
 
+    /// A worker behind a relay waits for the review, when one copy does for all who have asked.
     pub fn handle_get_view(&mut self, link: Link, links: &mut Links) {
         self.awaiting_view.insert(link);
-        self.send_views(links);
+        if !links.is_carried(link) {
+            self.send_views(links);
+        }
     }
 
     pub(super) fn send_views(&mut self, links: &mut Links) {
-        while !self.allowance.is_spent()
-            && let Some(link) = self.awaiting_view.pop_first()
-        {
-            let frame = self.greetings.whole(&self.announced);
-            self.allowance.spend(frame.len());
-            links.out(link).extend_from_slice(frame);
-            self.repeat_orders(link, links);
+        if self.allowance.is_spent() {
+            return;
+        }
+        let mut paid_for = BTreeSet::new();
+        for link in std::mem::take(&mut self.awaiting_view) {
+            let (frame, connection) =
+                (self.greetings.whole(&self.announced), links.connection_of(link));
+            if !self.allowance.is_spent() && paid_for.insert(connection) {
+                self.allowance.spend(frame.len());
+            }
+            if paid_for.contains(&connection) {
+                links.share(link, frame);
+                self.repeat_orders(link, links);
+            } else {
+                self.awaiting_view.insert(link);
+            }
         }
     }
 

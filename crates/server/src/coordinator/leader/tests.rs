@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use tidemark_dpr::{Cut, Deps, Incarnation, NodeId, Now, Position, Report, ShardId, Version};
 use tidemark_wire::{
-    Feed, Frame, Frames, Join, Link, Links, Member, Message, Phase, Pulse, Settings, ShardReport,
-    ShardState, Stage, View, WorkerId,
+    Bundle, Event, Feed, Frame, Frames, Join, Link, Links, Member, Message, Phase, Pulse, Settings,
+    ShardReport, ShardState, Stage, Strand, Strands, View, WorkerId,
 };
 
 use super::{Leader, Vigil};
@@ -20,6 +20,7 @@ const TURN: Duration = Duration::from_millis(100);
 struct Rig {
     leader: Leader,
     links: Links,
+    strands: Strands,
     workers: Vec<(Link, WorkerId)>,
     now: Now,
 }
@@ -62,7 +63,21 @@ impl Rig {
             (link, worker)
         };
         let workers = (0..WORKERS).map(join).collect();
-        Rig { leader, links, workers, now }
+        Rig { leader, links, strands: Strands::default(), workers, now }
+    }
+
+    /// Every worker joins again, through one of 32 relays.
+    fn take_relays(&mut self) {
+        let relays: Vec<Link> = (0..32).map(|_| self.links.accept()).collect();
+        for (nth, (link, worker)) in self.workers.iter_mut().enumerate() {
+            let mut bundle = Bundle::default();
+            bundle.opened.push(Strand(nth as u64));
+            let events = self.strands.receive(relays[nth % 32], &bundle, &mut self.links);
+            let [Event::Accepted(strand, _)] = events[..] else { panic!("it did not open") };
+            let join = self.leader.roster.workers[worker].join.clone().unwrap();
+            self.leader.handle_join(self.now.time, strand, join, &mut self.links);
+            *link = strand;
+        }
     }
 
     /// Every worker says that it has whatever it was given. Returns all that is then sent.
@@ -122,6 +137,7 @@ impl Rig {
     }
 
     fn sent(&mut self) -> BTreeMap<Link, Vec<u8>> {
+        self.strands.send(&mut self.links);
         let next = || self.links.poll_output().map(|(link, out)| (link, std::mem::take(out)));
         std::iter::from_fn(next).collect()
     }
@@ -190,6 +206,22 @@ fn workers_that_all_ask_for_the_whole_view_get_it_a_few_at_a_time() {
 }
 
 #[test]
+fn workers_behind_relays_all_get_the_whole_view_at_once_from_one_copy_for_each_relay() {
+    let mut rig = Rig::founded();
+    (0..150).for_each(|_| drop(rig.turn()));
+    rig.take_relays();
+    rig.workers.iter().for_each(|&(link, _)| rig.leader.handle_get_view(link, &mut rig.links));
+    let sent = rig.turn();
+    assert!(sent.len() == 32 && sent.values().map(Vec::len).sum::<usize>() < 8_000_000);
+    let views_in = |message| match message {
+        Message::Bundle(bundle) => bundle.deliveries().filter(|it| it.1.len() > SHARDS).count(),
+        other => panic!("{other:?} is not a bundle"),
+    };
+    let views = sent.values().flat_map(|bytes| messages(bytes)).map(views_in);
+    assert_eq!(views.sum::<usize>(), usize::from(WORKERS));
+}
+
+#[test]
 fn a_supervisor_hears_of_the_last_shard_to_serve_in_a_few_kilobytes() {
     let mut rig = Rig::founded();
     (0..20).for_each(|_| drop(rig.turn()));
@@ -244,4 +276,15 @@ fn a_crowd_commits_around_a_stalled_worker_within_twenty_megabytes_a_second() {
     let stalled = rig.leader.view.layout.shards.iter().filter(|at| at.owner == NodeId(7));
     assert_eq!(committed.count(), SHARDS - stalled.count());
     assert!(bytes < 90_000_000, "{bytes} bytes");
+}
+
+#[test]
+fn with_relays_a_stalled_worker_does_not_make_the_others_cuts_rarer() {
+    let mut rig = Rig::founded();
+    (0..150).for_each(|_| drop(rig.turn()));
+    rig.take_relays();
+    rig.turn();
+    let lag = |it: WorkerId| if it.node == NodeId(7) { u64::MAX } else { spread_over_120_ms(it) };
+    let (cuts, bytes) = rig.report_for(4000, lag);
+    assert!(cuts.len() > 70 && bytes < 20_000_000, "{} cuts in {bytes} bytes", cuts.len());
 }
