@@ -24,8 +24,6 @@ pub(crate) enum Reach {
     NewScore,
     /// `key amount member`
     AddedScore,
-    /// A member of a set that is being loaded.
-    Unsorted,
 }
 
 /// What a command is going to touch. A stale or default hint wastes a prefetch and does no harm.
@@ -60,7 +58,7 @@ impl Hint {
         let key = table.key(args.next().unwrap_or_default()).hash;
         let number = match reach {
             Reach::Key => return Self::of_key(table, key),
-            Reach::Member | Reach::Rank | Reach::Unsorted => None,
+            Reach::Member | Reach::Rank => None,
             Reach::NewScore | Reach::AddedScore => args.next().and_then(parse_int),
         };
         let member = args.next().unwrap_or_default();
@@ -102,10 +100,6 @@ impl Hint {
         let tree = zset.tree();
         let from = match self.next {
             Stage::Entry => return None,
-            Stage::Member if matches!(self.reach, Reach::Unsorted) => {
-                zset.prefetch_unsorted(self.member);
-                return None;
-            }
             Stage::Member => {
                 self.handle = zset.likely(self.member);
                 if let Some(handle) = self.handle {

@@ -45,6 +45,9 @@ pub struct Located<'k> {
     pub place: Option<Place>,
 }
 
+/// A member, and its score unless it goes.
+pub type NewScore<'a> = (&'a [u8], Option<Score>);
+
 pub struct Keyspace {
     entries: Entries,
     timers: Timers,
@@ -208,17 +211,14 @@ impl Keyspace {
         past.record(at.key.name, Effect::Score(member, old));
     }
 
-    /// An [`Effect::Score`] during a load, which must end with a [`sort`](Self::sort).
+    /// A run of [`Effect::Score`]s during a load, which must end with a [`sort`](Self::sort).
     #[inline(always)]
-    pub fn score_unsorted(
-        &mut self,
-        at: Located,
-        member: &[u8],
-        score: Option<Score>,
-        garbage: &mut Garbage,
-    ) {
-        let Some(place) = self.open(at, Kind::Zset, score.is_some(), garbage) else { return };
-        self.entries.edit_zset(place, |zset| zset.assign_unsorted(member, score));
+    pub fn score_unsorted(&mut self, at: Located, run: &[NewScore], garbage: &mut Garbage) {
+        let create = run.iter().any(|(_, score)| score.is_some());
+        let Some(place) = self.open(at, Kind::Zset, create, garbage) else { return };
+        self.entries.edit_zset(place, |zset| {
+            run.iter().for_each(|&(member, score)| zset.assign_unsorted(member, score));
+        });
     }
 
     pub fn sort(&mut self) {

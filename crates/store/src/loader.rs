@@ -1,16 +1,24 @@
-//! Applying effects in bulk: to a store that serves, or faster to one that nobody reads yet.
+//! Building a store from a snapshot and redo, while nobody reads it yet.
 
 use crate::changes::Garbage;
 use crate::data::Key;
 use crate::effect::{Corrupt, Effect, Reader};
-use crate::hint::{Hint, Reach};
-use crate::keyspace::Keyspace;
+use crate::keyspace::{Keyspace, NewScore};
 use crate::store::{BATCH, Store};
 
-/// Builds a store from a snapshot and redo. It ends as [`Store::apply`] would, but puts each sorted
-/// set in order only once, however often its members moved.
+/// The most scores that are read before any is applied.
+const MAX_SCORES: usize = if cfg!(test) { 7 } else { 256 };
+
+/// Ends as [`Store::apply`] would, but puts each sorted set in order only once, however often its
+/// members moved.
 pub struct Loader {
     keyspace: Keyspace,
+}
+
+enum Step<'a> {
+    Effect(Effect<'a>),
+    /// This many of the batch's scores, one after another for the same key.
+    Scores(usize),
 }
 
 impl Loader {
@@ -19,60 +27,62 @@ impl Loader {
         Loader { keyspace: Keyspace::new(seed) }
     }
 
-    /// Takes what [`Store::apply`] does. Whatever the effects displace is freed at once.
+    /// Takes what [`Store::apply`] does, and frees whatever the effects displace.
     pub fn apply(&mut self, bytes: &[u8]) -> Result<(), Corrupt> {
-        let mut garbage = Garbage::default();
-        replay(&mut self.keyspace, bytes, Reach::Unsorted, |keyspace, key, effect| {
-            let at = keyspace.locate(key);
-            match effect {
-                Effect::Score(member, new) => {
-                    keyspace.score_unsorted(at, member, new, &mut garbage)
+        let (mut reader, mut garbage) = (Reader::new(bytes), Garbage::default());
+        let (mut steps, mut scores) = (Vec::with_capacity(BATCH), Vec::new());
+        while self.read_batch(&mut reader, &mut steps, &mut scores)? {
+            steps.iter().for_each(|(key, _)| self.keyspace.table().prefetch_item(key.hash));
+            let mut rest = &scores[..];
+            for (key, step) in steps.drain(..) {
+                let at = self.keyspace.locate(key);
+                match step {
+                    Step::Effect(effect) => self.keyspace.apply(at, effect, &mut garbage),
+                    Step::Scores(count) => {
+                        let run = rest.split_off(..count).expect("they were read together");
+                        self.keyspace.score_unsorted(at, run, &mut garbage);
+                    }
                 }
-                _ => keyspace.apply(at, effect, &mut garbage),
             }
-        })
+            scores.clear();
+        }
+        Ok(())
+    }
+
+    /// Prefetches the keys' slots as it goes. Returns whether there was anything to read.
+    #[inline(always)]
+    fn read_batch<'a>(
+        &self,
+        reader: &mut Reader<'a>,
+        steps: &mut Vec<(Key<'a>, Step<'a>)>,
+        scores: &mut Vec<NewScore<'a>>,
+    ) -> Result<bool, Corrupt> {
+        while steps.len() < BATCH && scores.len() < MAX_SCORES {
+            let offset = reader.offset();
+            let Some((name, effect)) = reader.next().transpose()? else { break };
+            let step = match effect {
+                Effect::Restore => return Err(Corrupt { offset }),
+                Effect::Score(member, score) => {
+                    scores.push((member, score));
+                    match steps.last_mut() {
+                        Some((key, Step::Scores(count))) if std::ptr::eq(key.name, name) => {
+                            *count += 1;
+                            continue;
+                        }
+                        _ => Step::Scores(1),
+                    }
+                }
+                _ => Step::Effect(effect),
+            };
+            let key = self.keyspace.table().key(name);
+            self.keyspace.table().prefetch_slot(key.hash);
+            steps.push((key, step));
+        }
+        Ok(!steps.is_empty())
     }
 
     pub fn finish(mut self) -> Store {
         self.keyspace.sort();
         Store::holding(self.keyspace)
-    }
-}
-
-/// Gives `apply` each effect, having prefetched it. A new score is prefetched as far as `reach`.
-#[inline(always)]
-pub(crate) fn replay(
-    keyspace: &mut Keyspace,
-    bytes: &[u8],
-    reach: Reach,
-    mut apply: impl FnMut(&mut Keyspace, Key, Effect),
-) -> Result<(), Corrupt> {
-    let mut reader = Reader::new(bytes);
-    let (mut batch, mut hints) = (Vec::with_capacity(BATCH), Vec::with_capacity(BATCH));
-    loop {
-        let table = keyspace.table();
-        while batch.len() < BATCH {
-            let offset = reader.offset();
-            let Some((name, effect)) = reader.next().transpose()? else { break };
-            let key = table.key(name);
-            hints.push(match effect {
-                Effect::Restore => return Err(Corrupt { offset }),
-                Effect::Score(member, Some(score)) => {
-                    Hint::of_member(table, key.hash, member, reach, score.get())
-                }
-                Effect::Score(member, None) => {
-                    Hint::of_member(table, key.hash, member, Reach::Member, 0.0)
-                }
-                _ => Hint::of_key(table, key.hash),
-            });
-            batch.push((key, effect));
-        }
-        if batch.is_empty() {
-            return Ok(());
-        }
-        while !hints.is_empty() {
-            hints.retain_mut(|hint| hint.advance(keyspace));
-        }
-        batch.drain(..).for_each(|(key, effect)| apply(keyspace, key, effect));
     }
 }

@@ -7,10 +7,9 @@ use crate::changes::{Changes, Garbage, Undo};
 use crate::command::Command;
 use crate::data::{Collection, Entry, Fields, Value};
 use crate::db::{Db, Dice};
-use crate::effect::Corrupt;
+use crate::effect::{Corrupt, Effect, Reader};
 use crate::hint::{Hint, Reach};
 use crate::keyspace::Keyspace;
-use crate::loader::replay;
 use crate::snapshot::SnapshotCursor;
 
 /// How many effects or expiring keys are prefetched together.
@@ -89,9 +88,36 @@ impl Store {
     /// error some of the effects may have been applied, so the store should be dropped. A
     /// [`Loader`](crate::Loader) is quicker for a store that is not yet in use.
     pub fn apply(&mut self, bytes: &[u8]) -> Result<(), Corrupt> {
-        replay(&mut self.keyspace, bytes, Reach::NewScore, |keyspace, key, effect| {
-            keyspace.apply(keyspace.locate(key), effect, &mut self.garbage);
-        })
+        let mut reader = Reader::new(bytes);
+        let (mut batch, mut hints) = (Vec::with_capacity(BATCH), Vec::with_capacity(BATCH));
+        loop {
+            let table = self.keyspace.table();
+            while batch.len() < BATCH {
+                let offset = reader.offset();
+                let Some((name, effect)) = reader.next().transpose()? else { break };
+                let key = table.key(name);
+                hints.push(match effect {
+                    Effect::Restore => return Err(Corrupt { offset }),
+                    Effect::Score(member, Some(score)) => {
+                        Hint::of_member(table, key.hash, member, Reach::NewScore, score.get())
+                    }
+                    Effect::Score(member, None) => {
+                        Hint::of_member(table, key.hash, member, Reach::Member, 0.0)
+                    }
+                    _ => Hint::of_key(table, key.hash),
+                });
+                batch.push((key, effect));
+            }
+            if batch.is_empty() {
+                return Ok(());
+            }
+            while !hints.is_empty() {
+                hints.retain_mut(|hint| hint.advance(&self.keyspace));
+            }
+            for (key, effect) in batch.drain(..) {
+                self.keyspace.apply(self.keyspace.locate(key), effect, &mut self.garbage);
+            }
+        }
     }
 
     /// Appends about `budget_bytes` more of a snapshot, as whole effects, and returns whether it

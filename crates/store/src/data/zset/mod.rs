@@ -23,8 +23,8 @@ struct Member {
 
 impl Member {
     #[inline(always)]
-    fn new(key: Key, handle: Handle) -> Member {
-        Member { handle, top: top_of(key.hash), tag: key.tag() }
+    fn new(hash: u64, handle: Handle) -> Member {
+        Member { handle, top: top_of(hash), tag: hash as u16 }
     }
 }
 
@@ -166,7 +166,7 @@ impl Zset {
         self.heap_bytes += item.member.heap_bytes();
         let handle = self.order.insert(item, lead, &mut moved);
         self.follow(&mut moved);
-        self.members.insert(key.hash, Member::new(key, handle));
+        self.members.insert(key.hash, Member::new(key.hash, handle));
     }
 
     /// Corrects the slots of items that the tree has moved.

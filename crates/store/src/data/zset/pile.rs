@@ -5,18 +5,65 @@ use std::mem::replace;
 
 use super::{Member, Zset, top_of};
 use crate::data::arena::Arena;
-use crate::data::{Handle, Score, Scored, Text, prefetch, same};
+use crate::data::{Handle, Region, Score, Scored, Table, Text, prefetch};
 
 /// As many as in a chunk of a tree's leaves, so that those can use the memory again.
 const CHUNK_ITEMS: usize = if cfg!(test) { 4 } else { 1024 };
+/// Changes are made this many together, and each is prefetched in two stages, this far apart.
+const MAX_WAITING: usize = if cfg!(test) { 5 } else { 512 };
+const AHEAD: usize = if cfg!(test) { 1 } else { 12 };
 
 /// The set's tree is empty meanwhile, and its members' handles are places here.
 pub struct Pile {
     items: Arena<Scored, CHUNK_ITEMS>,
     vacant: Vec<Handle>,
+    /// Members' hashes, names and new scores, oldest first.
+    waiting: Vec<(u64, Text, Option<Score>)>,
 }
 
 impl Pile {
+    fn new(region: &Region) -> Box<Pile> {
+        Box::new(Pile { items: Arena::new(region), vacant: Vec::new(), waiting: Vec::new() })
+    }
+
+    /// Makes the changes that wait. Takes and returns the bytes of names that are kept apart.
+    #[inline(never)]
+    fn catch_up(&mut self, members: &mut Table<Member>, mut heap_bytes: usize) -> usize {
+        let mut waiting = std::mem::take(&mut self.waiting);
+        waiting.iter().take(2 * AHEAD).for_each(|&(hash, ..)| members.prefetch_slot(hash));
+        let mut rest = waiting.drain(..);
+        while let Some((hash, name, score)) = rest.next() {
+            if let Some(&(hash, ..)) = rest.as_slice().get(2 * AHEAD) {
+                members.prefetch_slot(hash);
+            }
+            if let Some(&(hash, ..)) = rest.as_slice().get(AHEAD)
+                && let Some((_, member)) = members.find_by(hash, |it| it.top == top_of(hash))
+            {
+                prefetch(&self.items[member.handle.index()], size_of::<Scored>());
+            }
+            let found = members.find_by(hash, |it| {
+                it.top == top_of(hash)
+                    && self.items[it.handle.index()].member.compare(&name).is_eq()
+            });
+            match (found.map(|(place, member)| (place, member.handle)), score) {
+                (Some((_, handle)), Some(score)) => self.items[handle.index()].score = score,
+                (Some((place, handle)), None) => {
+                    heap_bytes -= self.take(handle).member.heap_bytes();
+                    members.remove(place);
+                }
+                (None, Some(score)) => {
+                    heap_bytes += name.heap_bytes();
+                    members
+                        .insert(hash, Member::new(hash, self.put(Scored { score, member: name })));
+                }
+                (None, None) => {}
+            }
+        }
+        drop(rest);
+        self.waiting = waiting;
+        heap_bytes
+    }
+
     fn put(&mut self, item: Scored) -> Handle {
         let handle = self.vacant.pop().unwrap_or_else(|| {
             self.items.push(Scored::VACANT);
@@ -48,42 +95,22 @@ impl Zset {
     /// Nothing may read it until it is [sorted](Self::sort).
     #[inline(always)]
     pub fn assign_unsorted(&mut self, name: &[u8], score: Option<Score>) {
-        let empty =
-            || Box::new(Pile { items: Arena::new(self.members.region()), vacant: Vec::new() });
-        let (key, pile) = (self.members.key(name), self.pile.get_or_insert_with(empty));
-        let found = self.members.find_by(key.hash, |member| {
-            member.top == top_of(key.hash)
-                && same(pile.items[member.handle.index()].member.as_bytes(), name)
-        });
-        match (found.map(|(place, member)| (place, member.handle)), score) {
-            (Some((_, handle)), Some(score)) => pile.items[handle.index()].score = score,
-            (Some((place, handle)), None) => {
-                self.heap_bytes -= pile.take(handle).member.heap_bytes();
-                self.members.remove(place);
-            }
-            (None, Some(score)) => {
-                let member = Text::new(name);
-                self.heap_bytes += member.heap_bytes();
-                self.members.insert(key.hash, Member::new(key, pile.put(Scored { score, member })));
-            }
-            (None, None) => {}
+        let hash = self.members.key(name).hash;
+        let pile = self.pile.get_or_insert_with(|| Pile::new(self.members.region()));
+        pile.waiting.push((hash, Text::new(name), score));
+        if pile.waiting.len() == MAX_WAITING {
+            self.heap_bytes = pile.catch_up(&mut self.members, self.heap_bytes);
         }
     }
 
     /// Builds the tree from the pile, if there is one.
     pub fn sort(&mut self) {
-        let Some(pile) = self.pile.take() else { return };
+        let Some(mut pile) = self.pile.take() else { return };
+        self.heap_bytes = pile.catch_up(&mut self.members, self.heap_bytes);
         let mut handles = vec![Handle::NOWHERE; pile.items.len()];
         self.order.fill(pile.into_sorted(), |old, new| handles[old.index() as usize] = new);
         for member in self.members.iter_mut() {
             member.handle = handles[member.handle.index() as usize];
         }
-    }
-
-    /// Prefetches the piled item that most likely has this hash.
-    #[inline]
-    pub fn prefetch_unsorted(&self, hash: u64) {
-        let item = || self.pile.as_ref()?.items.get(self.likely(hash)?.index());
-        item().inspect(|&item| prefetch(item, size_of::<Scored>()));
     }
 }
