@@ -20,12 +20,18 @@ pub struct Changes {
     redo: Vec<u8>,
     writer: Writer,
     undo: Undo,
+    effects: u64,
 }
 
 impl Changes {
     #[inline]
     pub fn redo_len(&self) -> usize {
         self.redo.len()
+    }
+
+    /// How many the redo holds.
+    pub fn effects(&self) -> u64 {
+        self.effects
     }
 
     /// So far. It only grows until it is sealed.
@@ -45,7 +51,7 @@ impl Changes {
     pub fn seal(&mut self) -> (Vec<u8>, Undo) {
         let like = |old: &[u8]| Vec::with_capacity((old.len() * 5 / 4).min(MAX_RESERVED_BYTES));
         let undo = Undo { inverses: like(&self.undo.inverses), ..Undo::default() };
-        let fresh = Changes { redo: like(&self.redo), writer: Writer::default(), undo };
+        let fresh = Changes { redo: like(&self.redo), undo, ..Changes::default() };
         let sealed = std::mem::replace(self, fresh);
         (sealed.redo, sealed.undo)
     }
@@ -53,6 +59,7 @@ impl Changes {
     /// Applies an effect, and records it both ways.
     #[inline(always)]
     pub(crate) fn make(&mut self, keyspace: &mut Keyspace, at: Located, effect: Effect) {
+        self.effects += 1;
         self.writer.write(&mut self.redo, at.key.name, effect);
         keyspace.apply(at, effect, &mut self.undo);
         // Both buffers are new with each version, so every line of them is a miss.

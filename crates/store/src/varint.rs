@@ -52,6 +52,9 @@ pub fn take_byte(input: &mut &[u8]) -> Option<u8> {
 pub fn take(input: &mut &[u8]) -> Option<u64> {
     match take_byte(input)? {
         first @ ..0x80 => Some(first.into()),
+        first if input.first().is_some_and(|&second| second < 0x80) => {
+            Some(u64::from(first & 0x7f) | u64::from(take_byte(input)?) << 7)
+        }
         first => {
             // A copy, so that the caller's slice need not leave its registers.
             let mut rest = *input;

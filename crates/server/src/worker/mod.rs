@@ -65,6 +65,8 @@ pub struct Tuning {
     pub max_memory_bytes: Option<usize>,
     /// A shard's log is not compacted while it is shorter than this.
     pub min_log_bytes: u64,
+    /// A log with more effects than this is cut for the sake of the next load, whatever its size.
+    pub max_log_effects: u64,
     /// How much of a snapshot is read from memory between two batches of requests.
     pub snapshot_step_bytes: usize,
     pub snapshot_chunk_bytes: usize,
@@ -82,6 +84,7 @@ impl Default for Tuning {
             max_uncommitted_bytes: 32 << 20,
             max_memory_bytes: None,
             min_log_bytes: 1 << 20,
+            max_log_effects: 2_000_000,
             snapshot_step_bytes: 16 << 10,
             snapshot_chunk_bytes: 512 << 10,
             scrub_every: Duration::from_secs(2),

@@ -75,6 +75,9 @@ pub(super) struct Shard {
     hash: RunningHash,
     /// The replies that the open version has put in receipts, which are logged too.
     receipt_bytes: usize,
+    /// All that has been logged in this tenure.
+    logged_effects: u64,
+    logged_bytes: u64,
     operations: u64,
     sealed_operations: u64,
     undone_operations: u64,
@@ -103,6 +106,8 @@ impl Shard {
             changes,
             hash: RunningHash::default(),
             receipt_bytes: 0,
+            logged_effects: 0,
+            logged_bytes: 0,
             operations: 0,
             sealed_operations: 0,
             undone_operations: 0,
@@ -148,6 +153,12 @@ impl Shard {
 
     pub fn memory_bytes(&self) -> usize {
         self.store.memory_bytes() + self.receipts.len() * RECEIPT_BYTES
+    }
+
+    /// About how many effects a load would replay after the snapshot.
+    pub fn effects_in_log(&self) -> f64 {
+        let density = self.logged_effects as f64 / self.logged_bytes.max(1) as f64;
+        self.writer.footprint().log_bytes as f64 * density
     }
 
     /// Runs a request in the open version, unless it has run before, and appends the replies.
@@ -224,10 +235,12 @@ impl Shard {
         let Shard { versions, changes, receipts, writer, operations, sealed_operations, .. } = self;
         let open = versions.open();
         versions.advance_to(floor, now, || {
+            self.logged_effects += changes.effects();
             let (effects, undo) = changes.seal();
             self.tap.iter_mut().for_each(|tap| tap.note_sealed(open, &effects));
             let (block, receipts_undo) = pack(effects, |out| receipts.seal(out));
             self.receipt_bytes = 0;
+            self.logged_bytes += block.len() as u64;
             let bytes = block.len() + undo.bytes();
             let count = *operations - std::mem::replace(sealed_operations, *operations);
             Checkpoint {

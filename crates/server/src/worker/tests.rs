@@ -180,6 +180,19 @@ fn the_replies_in_receipts_count_as_uncommitted_bytes() {
 }
 
 #[test]
+fn a_log_is_weighed_by_its_effects_and_not_by_its_bytes() {
+    let effects_after = |times, line: &str| {
+        let mut rig = Rig::serving(usize::MAX);
+        (1..=times).for_each(|number| _ = rig.ask(number, line));
+        let shard = rig.worker.shards.get_mut(SHARD).unwrap();
+        shard.seal(Time(0));
+        shard.effects_in_log()
+    };
+    assert!((1000.0..2000.0).contains(&effects_after(1000, "zincrby board 1 ann")));
+    assert!(effects_after(1, &format!("set text {}", "x".repeat(100_000))) < 2.0);
+}
+
+#[test]
 fn a_backup_is_not_cut_off_for_the_chunks_that_it_asked_for() {
     let mut rig = Rig::serving(usize::MAX);
     for key in 1..=4 {

@@ -317,11 +317,17 @@ impl<T: Slot> Segment<T> {
         let spare = count / 64 + 1;
         let homes = count - spare;
         let mut slots = VecIn::with_capacity_in(homes + spare, region);
+        slots.resize_with(homes + spare, || None);
+        let mut next = 0;
         for item in items {
-            slots.resize_with(home(item.tag(), homes).max(slots.len()), || None);
-            slots.push(Some(item));
+            let slot = home(item.tag(), homes).max(next);
+            next = slot + 1;
+            // The last slot stays empty.
+            if next == slots.len() {
+                slots.push(None);
+            }
+            slots[slot] = Some(item);
         }
-        slots.resize_with((homes + spare).max(slots.len() + 1), || None);
         Segment { slots: slots.into_boxed_slice(), homes: homes as u32, len: len as u32, depth }
     }
 
@@ -341,7 +347,7 @@ impl<T: Slot> Segment<T> {
         let after = |slot: &Option<T>| slot.as_ref().is_none_or(|item| item.tag() > tag);
         let slot = home + self.slots[home..].iter().position(after)?;
         let hole = slot + self.slots[slot..].iter().position(Option::is_none)?;
-        (slot..hole).rev().for_each(|at| self.slots.swap(at, at + 1));
+        self.slots[slot..=hole].rotate_right(1);
         Some(slot)
     }
 }

@@ -24,9 +24,7 @@ impl Text {
         match bytes.first_chunk() {
             Some(&prefix) if bytes.len() > SHORT_BYTES => Text::Long(prefix, Entry::new(0, bytes)),
             _ => {
-                let mut short = [0; SHORT_BYTES + 1];
-                short[..bytes.len()].copy_from_slice(bytes);
-                short[SHORT_BYTES] = bytes.len() as u8;
+                let [short @ .., _] = (padded(bytes) | (bytes.len() as u128) << 8).to_be_bytes();
                 Text::Short(short)
             }
         }
@@ -74,15 +72,27 @@ impl Text {
 
     #[inline(always)]
     pub fn compare(&self, other: &Text) -> Ordering {
-        let number = |short: &[u8; SHORT_BYTES + 1]| {
-            let mut bytes = [0; 16];
-            bytes[..short.len()].copy_from_slice(short);
-            u128::from_be_bytes(bytes)
-        };
         match (self, other) {
-            (Text::Short(mine), Text::Short(theirs)) => number(mine).cmp(&number(theirs)),
-            _ => self.as_bytes().cmp(other.as_bytes()),
+            (Text::Short(mine), Text::Short(theirs)) => padded(mine).cmp(&padded(theirs)),
+            _ => self.compare_whole(other),
         }
+    }
+
+    #[inline(never)]
+    fn compare_whole(&self, other: &Text) -> Ordering {
+        self.as_bytes().cmp(other.as_bytes())
+    }
+}
+
+/// Up to 16 bytes and then zeros, read as one big-endian number, with no call to `memcpy`.
+#[inline(always)]
+fn padded(bytes: &[u8]) -> u128 {
+    match (bytes.first_chunk(), bytes.last_chunk()) {
+        (Some(&head), Some(&tail)) => {
+            u128::from(u64::from_be_bytes(head)) << 64
+                | u128::from(u64::from_be_bytes(tail)) << (128 - 8 * bytes.len())
+        }
+        _ => u128::from(Text::prefix_of(bytes)) << 64,
     }
 }
 

@@ -20,6 +20,8 @@ use crate::worker::{Tuning, Worker};
 
 /// Compaction starts when the files are this many times the size of the live data.
 const MAX_AMPLIFICATION: f64 = 2.5;
+/// The most that is spent to spare a load one effect, so a large shard keeps a longer log.
+const SNAPSHOT_BYTES_AN_EFFECT: f64 = 32.0;
 /// A snapshot is read at this pace, plus a [share](share_of_growth) of that of the worker's logs.
 const BYTES_PER_S: u64 = 8 << 20;
 /// A snapshot should free this many times what is logged while it is being read.
@@ -144,8 +146,9 @@ impl Worker {
                 let (files, live) = files_and_live_bytes(shard);
                 files / (live + 1.0)
             };
+            let slow = worthwhile.clone().find(|shard| is_slow_to_load(shard, &self.config.tuning));
             let best = worthwhile.max_by(|a, b| gain(a).total_cmp(&gain(b)));
-            best.filter(|_| files > live * MAX_AMPLIFICATION)
+            slow.or(best.filter(|_| files > live * MAX_AMPLIFICATION))
         });
         let logged = self.logged_bytes();
         let Some(shard) = chosen.map(|shard| shard.id).and_then(|id| self.shards.get_mut(id))
@@ -215,6 +218,12 @@ impl Worker {
     fn logged_bytes(&self) -> u64 {
         self.shards.iter().map(|shard| shard.writer.tip().offset).sum()
     }
+}
+
+/// A load takes its time by the effect, and a busy leaderboard logs many in few bytes.
+fn is_slow_to_load(shard: &Shard, tuning: &Tuning) -> bool {
+    let (effects, (_, live)) = (shard.effects_in_log(), files_and_live_bytes(shard));
+    effects > tuning.max_log_effects as f64 && effects * SNAPSHOT_BYTES_AN_EFFECT > live
 }
 
 /// The last snapshot tells the size of the live data, unless much has been deleted since.

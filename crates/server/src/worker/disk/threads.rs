@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU8, Ordering};
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread::{self, ThreadId};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{io, process};
 
 use mio::Waker;
@@ -14,6 +14,9 @@ use tidemark_dpr::ShardId;
 use super::{DiskDone, DiskTask, Disks, Errand};
 
 const IDLE_FOR: Duration = Duration::from_secs(10);
+/// A busy thread ends too, after this long. The allocator keeps a page for each size of block that
+/// a thread has ever asked for, and those come to megabytes.
+const LIFETIME: Duration = Duration::from_secs(15);
 
 /// What the event loop is doing, so that it is woken only if it sleeps, and then only once.
 const AWAKE: u8 = 0;
@@ -110,6 +113,7 @@ impl Shared {
 
     fn serve(self: Arc<Self>, mut errand: Errand) {
         let (me, (sender, errands)) = (thread::current().id(), channel());
+        let retire_at = Instant::now() + LIFETIME;
         loop {
             let finished = errand.run();
             let mut pool = self.pool();
@@ -117,10 +121,14 @@ impl Shared {
             // Sent under the lock, so that a shard's results keep their order. It cannot fail unless
             // the event loop has ended.
             let has_news = !results.is_empty() && self.results.send(results).is_ok();
-            pool.idle.push((me, sender.clone()));
+            let stays = Instant::now() < retire_at;
+            pool.idle.extend(stays.then(|| (me, sender.clone())));
             self.dispatch(pool);
             if has_news && self.event_loop.swap(HAS_NEWS, Ordering::AcqRel) == ASLEEP {
                 let _ = self.waker.wake();
+            }
+            if !stays {
+                return;
             }
             errand = loop {
                 if let Ok(next) = errands.recv_timeout(IDLE_FOR) {

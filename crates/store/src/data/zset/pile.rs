@@ -83,9 +83,11 @@ impl Pile {
         let mut sorted = Vec::with_capacity(self.items.len() - self.vacant.len());
         let items = self.items.into_values().zip((0..).map(Handle::at));
         sorted.extend(items.filter(|(item, _)| item.score != Scored::VACANT.score));
-        sorted.sort_unstable_by(|(a, _), (b, _)| {
-            a.score.cmp(&b.score).then_with(|| a.member.compare(&b.member))
-        });
+        // Comparing numbers alone takes no branches.
+        sorted.sort_unstable_by_key(|(item, _)| item.score);
+        for tied in sorted.chunk_by_mut(|(a, _), (b, _)| a.score == b.score) {
+            tied.sort_unstable_by(|(a, _), (b, _)| a.member.compare(&b.member));
+        }
         sorted
     }
 }
