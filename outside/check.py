@@ -21,6 +21,11 @@ PROGRESS = "progress"
 NEEDLESS = "no rollback without a fault"
 PROTOCOL = "session protocol"
 BACKUP = "a backup is one committed cut"
+EXPIRY = "a key lives until its deadline, and no longer"
+SPARED = "no worker is given up on for its relay's fault"
+
+# Deadlines are whole milliseconds, and a server may read a clock that ticks every few.
+TICK_S = 0.005
 
 ROLLBACK = re.compile(r"ROLLBACK worldline=(\d+) kept=(\d+) issued=(\d+)")
 
@@ -34,13 +39,15 @@ class Operation:
 
 class Checker:
     """`history` has `sessions`, `lists`, `statuses`, `max_loss_s`, `calm` (the spans of time with no fault), and
-    `backups`: when each began, and the lists that were restored from it."""
+    `backups`: when each began, and the lists that were restored from it. If locks were taken, `epoch` is the Unix time
+    at which the record's clock read zero. If relays were harmed, `blames` has for each fault the workers that it
+    touched, and the reasons that were logged for its rollbacks."""
 
     def __init__(self, history):
         self.history, self.violations, self.counts = history, [], Counter()
         self.widest_loss_s = 0
         self.places = {}
-        self.by_key = defaultdict(list)
+        self.by_key, self.locks = defaultdict(list), defaultdict(list)
         for key, names in history["lists"].items():
             for place, name in enumerate(names, 1):
                 self.require(self.places.setdefault((key, name), place) == place, PREFIX, f"{name} was applied twice")
@@ -54,7 +61,10 @@ class Checker:
         self.require(not self.unexplained, PREFIX, f"nobody wrote {list(self.unexplained)[:3]}")
         for key, steps in self.by_key.items():
             self.check_real_time(key, steps)
+        for attempts in self.locks.values():
+            self.check_lock(attempts)
         self.check_statuses()
+        self.check_blames()
 
     def require(self, holds, promise, complaint):
         if not holds:
@@ -96,6 +106,10 @@ class Checker:
         if verb == "DEBIT":
             self.require(code(reply) == "INSUFFICIENT", LINEARIZABLE, f"{operation.name} debited nothing: {reply}")
             return None
+        if verb == "SET":
+            place = self.places.get((operation.keys_written[0], operation.name), 0)
+            self.locks[key].append((place, operation, command[-1] / 1000 - self.history["epoch"], reply))
+            return None
         if verb == "GETSET":
             before = self.overwritten.get(operation.name)
             promise = LINEARIZABLE if reply is None or reply in self.overwritten else ORPHAN
@@ -126,6 +140,24 @@ class Checker:
             self.require(replied >= last_sent, LINEARIZABLE, f"{key}: {name} ended before {last_name} began")
             if sent > last_sent:
                 last_sent, last_name = sent, name
+
+    def check_lock(self, attempts):
+        """Each surviving attempt names the last surviving holder before its deadline, or takes the lock after it."""
+        holder, expires = None, -math.inf
+        for _, operation, deadline, found in sorted(attempts, key=lambda attempt: attempt[0]):
+            if found is None:
+                self.require(operation.replied > expires - TICK_S, EXPIRY, f"{operation.name} took {holder}'s lock early")
+                self.counts["locks that expired"] += holder is not None
+                holder, expires = operation.name, deadline
+            elif self.require(found == holder, EXPIRY, f"{operation.name} found {found}'s lock, not {holder}'s"):
+                self.require(operation.sent < expires + TICK_S, EXPIRY, f"{operation.name} found {holder}'s lock late")
+
+    def check_blames(self):
+        for harmed, rollbacks in self.history.get("blames", []):
+            for why in rollbacks:
+                blamed = set(re.findall(r"worker \d+ of node \d+", why))
+                self.require(blamed and blamed <= harmed, SPARED, f"{why}, but the fault was in {sorted(harmed) or 'links'}")
+                self.counts["rollbacks for relays"] += 1
 
     def check_statuses(self):
         highest = {}

@@ -13,7 +13,7 @@ import struct
 import subprocess
 import time
 
-from resp import Connection
+from resp import Connection, trusting
 
 EXT4_IOC_SHUTDOWN = 0x8004587D
 WITHOUT_FLUSHING = 2
@@ -69,9 +69,23 @@ def host(node):
 
 def drop(*rules):
     """Replaces the firewall. Each rule is (source addresses, destination addresses)."""
-    lines = [f"ip saddr {{ {','.join(a)} }} ip daddr {{ {','.join(b)} }} drop;" for a, b in rules]
+    firewall(f"ip saddr {{ {','.join(a)} }} ip daddr {{ {','.join(b)} }} drop;" for a, b in rules)
+
+
+def firewall(lines):
     chain = "chain c { type filter hook input priority 0; " + " ".join(lines) + " }"
     sh("nft", "-f", "-", input=f"table ip t\ndelete table ip t\ntable ip t {{ {chain}; }}\n", text=True)
+
+
+def certify(directory):
+    """A new authority and certificate, made as the operations guide says. Returns them as flags of `up`."""
+    os.makedirs(directory)
+    new = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes"
+    for rest in ["-days 3650 -subj /CN=tidemark-ca -keyout ca.key -out ca.pem",
+                 "-days 365 -subj /CN=tidemark -keyout tidemark.key -out tidemark.pem -CA ca.pem -CAkey ca.key "
+                 "-addext basicConstraints=CA:false -addext subjectAltName=DNS:tidemark,IP:127.0.0.1"]:
+        sh(*f"{new} {rest}".split(), cwd=directory, stderr=subprocess.DEVNULL)
+    return dict(tls_ca=f"{directory}/ca.pem", tls_cert=f"{directory}/tidemark.pem", tls_key=f"{directory}/tidemark.key")
 
 
 class Disk:
@@ -161,15 +175,18 @@ class Cluster:
     def __init__(self, binary, directory, **flags):
         self.binary, self.dir, self.flags = binary, directory, flags
         self.nodes, self.port = flags.get("nodes", 1), flags.get("port", 6379)
-        self.up = None
+        self.up, self.tls = None, trusting(flags.get("tls_ca"))
 
     def command(self):
         flags = [word for name, value in self.flags.items() for word in (f"--{name.replace('_', '-')}", str(value))]
         return [self.binary, "up", "--dir", self.dir, *flags]
 
-    def start(self):
+    def launch(self):
         with open(f"{self.dir}.log", "ab") as log:
             self.up = subprocess.Popen(self.command(), stdout=subprocess.PIPE, stderr=log, bufsize=0)
+
+    def start(self):
+        self.launch()
         while select.select([self.up.stdout], [], [], READY_S)[0] and (line := self.up.stdout.readline()):
             if line.startswith(b"ready"):
                 return self
@@ -205,4 +222,4 @@ class Cluster:
         return [pid for pid in self.children() if pid in described]
 
     def connect(self, node=0, protocol=2, timeout=15):
-        return Connection((host(node), self.port), protocol, timeout)
+        return Connection((host(node), self.port), protocol, timeout, tls=self.tls)

@@ -17,7 +17,7 @@ EVERYONE = ["127.0.0.0/8"]
 class Faults:
     def __init__(self, cluster, root, seed):
         self.cluster, self.random, self.counts = cluster, random.Random(seed), Counter()
-        self.root, self.backups = root, []
+        self.root, self.backups, self.blames = root, [], []
         self.etcd = Etcd(root) if "etcd" in cluster.flags else None
         # The cluster's own directory is a disk too, which holds the coordinator's store.
         self.top = Disk(f"{root}/top.img", cluster.dir)
@@ -74,9 +74,9 @@ class Faults:
             kill(self.some(1, role=role))
             time.sleep(self.random.uniform(0, 0.15))
 
-    def paused(self, pids):
+    def paused(self, pids, seconds=None):
         send_signal(pids, signal.SIGSTOP)
-        self.hold()
+        time.sleep(seconds) if seconds else self.hold()
         send_signal(pids, signal.SIGCONT)
 
     def pause_process(self):

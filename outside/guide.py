@@ -5,13 +5,14 @@ import json
 import os
 import signal
 import subprocess
+import sys
 import time
 import urllib.error
 import urllib.request
 from contextlib import ExitStack
 
-from cluster import Cluster, host, pause, send_signal, until
-from letter import A, B, rule, same, tidemark
+from cluster import Cluster, host, kill, pause, send_signal, until
+from letter import A, B, info, rule, same, tidemark, worker_of
 from machines import Machines
 from record import tags_of
 from resp import Connection, code
@@ -136,3 +137,70 @@ def a_restore_keeps_deadlines_and_refuses_a_missing_file_old_tokens_and_a_used_c
         os.rename(path, f"{backup}-away")
         assert tidemark(cluster, "restore", backup, "--check").returncode > 0, f"{path} was not missed"
         os.rename(f"{backup}-away", path)
+
+
+def back_up(cluster, name, keys):
+    """A backup that holds just `keys`."""
+    c = cluster.connect()
+    c.call("FLUSHALL")
+    same({c.call("SET", key, value) for key, value in keys.items()}, {"OK"})
+    same(c.call("SESSION", "WAIT", 10_000), info(c)["issued"])
+    same(tidemark(cluster, "backup", f"{cluster.dir}-{name}", "--dir", cluster.dir, "--rate", "1GiB").returncode, 0)
+    return f"{cluster.dir}-{name}"
+
+
+def restore_a_part(cluster, backup):
+    """Returns a `restore` that is paused, once some megabytes of it are on the cluster's disk and committed."""
+    used = lambda: int(subprocess.run(["du", "-sm", cluster.dir], capture_output=True).stdout.split()[0])
+    before = used()
+    restore = subprocess.Popen([cluster.binary, "restore", backup, "--dir", cluster.dir], stdout=sys.stderr)
+    while used() < before + 8:
+        assert restore.poll() is None, "the restore ended before it could be interrupted"
+    pause([restore.pid])
+    time.sleep(0.5)
+    return restore
+
+
+def expect_closed(cluster):
+    for words in [("GET", "large0"), ("SET", "intruder", 1), ("DBSIZE",)]:
+        same(code(cluster.connect().call(*words)), "TRYAGAIN")
+    assert not cluster.status()["healthy"] and "restore" in tidemark(cluster, "status", "--dir", cluster.dir).stdout
+
+
+def expect_only(cluster, keys):
+    cluster.wait_healthy()
+    c = cluster.connect()
+    same(sorted(c.call("KEYS", "*")), sorted(keys))
+    assert all(c.call("GET", key) == value for key, value in keys.items()), "a value came back changed"
+
+
+@rule(op_timeout_ms=2000)
+def an_interrupted_restore_leaves_the_cluster_closed_until_another_replaces_it(cluster):
+    large, small = {f"large{n}": f"{n:4}" * 25_000 for n in range(2000)}, {"large0": "other", "small": "1"}
+    backups = [back_up(cluster, "large", large), back_up(cluster, "small", small)]
+    cluster.stop()
+    for victim in ("restore", "worker"):
+        fresh = Cluster(cluster.binary, f"{cluster.dir}-{victim}", shards=3, workers=2, op_timeout_ms=500)
+        try:
+            restore = restore_a_part(fresh.start(), backups[0])
+            expect_closed(fresh)
+            doomed = restore.pid if victim == "restore" else worker_of(fresh, 0)
+            restore.send_signal(signal.SIGCONT)
+            time.sleep(0.02)
+            kill([doomed])
+            # A worker's death may find nothing to undo. Then the restore may go on, but must be whole.
+            if restore.wait(60) == 0:
+                expect_only(fresh, large)
+                continue
+            expect_closed(fresh)
+            fresh.destroy()
+            fresh.launch()
+            until(lambda: fresh.status()["shards"], 30, "the coordinator")
+            time.sleep(2)
+            expect_closed(fresh)
+            same(tidemark(fresh, "restore", backups[1], "--dir", fresh.dir).returncode, 0)
+            expect_only(fresh, small)
+            fresh.destroy()
+            expect_only(fresh.start(), small)
+        finally:
+            fresh.destroy()

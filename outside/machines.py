@@ -20,7 +20,7 @@ from contextlib import contextmanager
 from check import COMMITTED, LINEARIZABLE, NEEDLESS, PROGRESS, PROTOCOL, Checker
 from cluster import until
 from record import Load, read_lists, tags_of
-from resp import Connection, code
+from resp import Connection, code, trusting
 
 CALM_S = 5
 RECOVERY_S = 30
@@ -37,12 +37,13 @@ class Machines:
         self.flags = {"shards": config.get("shards", 128), **config.get("tuning", {})}
         self.addresses = [(node["address"], node.get("port", config.get("port", 6379))) for node in config["node"]]
         self.nodes, self.password = len(self.addresses), None
+        self.tls = trusting("tls" in config and os.path.join(os.path.dirname(path), config["tls"]["ca"]))
         if "password_file" in config:
             with open(os.path.join(os.path.dirname(path), config["password_file"])) as file:
                 self.password = file.read().strip()
 
     def connect(self, node=0, protocol=2, timeout=15):
-        return Connection(self.addresses[node], protocol, timeout, self.password)
+        return Connection(self.addresses[node], protocol, timeout, self.password, self.tls)
 
     def status(self):
         done = subprocess.run([self.binary, "status", "--config", self.path, "--json"], capture_output=True, timeout=60)

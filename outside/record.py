@@ -14,6 +14,7 @@ from resp import as_map, code, key_on
 
 SILENCE = "(no reply)"
 SETTLE_S = 30
+LOCKS = 8
 
 # `verb` is DO, RETRY, INFO, WAIT, ACK, or CLOSED: whether the gateway hung up when it should.
 Exchange = namedtuple("Exchange", "verb name commands sent replied reply")
@@ -152,6 +153,16 @@ class TokenSession(Session):
         self.token = token
 
 
+class LockSession(TokenSession):
+    """Takes locks that expire. The list gives each attempt its place, so the checker knows who held the lock then."""
+
+    def operation(self):
+        self.count += 1
+        name, tag = f"{self.name}.{self.count}", self.random.choice(self.load.tags[:LOCKS])
+        deadline = int(1000 * (self.load.epoch + time.monotonic())) + self.random.choice([5, 30, 30, 200, 200, 1500])
+        return name, (("RPUSH", f"{tag}a", name), ("SET", f"{tag}lock", name, "NX", "GET", "PXAT", deadline))
+
+
 class ConnectionSessions(Session):
     """One connection after another, each a session that pipelines across shards."""
 
@@ -208,14 +219,15 @@ class ConnectionSessions(Session):
 class Load:
     """The sessions, a watcher of `status`, and unchecked ballast that makes the shards take snapshots."""
 
-    def __init__(self, cluster, seed, tokens=32, connections=16):
+    def __init__(self, cluster, seed, tokens=32, connections=16, lockers=0):
         self.cluster, self.seed = cluster, seed
-        self.tags = tags_of(cluster)
+        self.tags, self.epoch = tags_of(cluster), time.time() - time.monotonic()
         self.stopping = threading.Event()
         self.sessions, self.statuses, self.crashes = {}, [], []
         threading.excepthook = lambda failure: self.crashes.append(repr(failure.exc_value))
         self.threads = [TokenSession(self, f"t{n}") for n in range(tokens)]
         self.threads += [ConnectionSessions(self, f"c{n}") for n in range(connections)]
+        self.threads += [LockSession(self, f"l{n}") for n in range(lockers)]
         self.threads += [threading.Thread(target=work, daemon=True) for work in (self.watch, self.ballast)]
         for thread in self.threads:
             thread.start()

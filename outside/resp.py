@@ -2,6 +2,7 @@
 
 import binascii
 import socket
+import ssl
 
 
 class Error:
@@ -40,12 +41,19 @@ def as_map(reply):
     return dict(zip(reply[::2], reply[1::2])) if isinstance(reply, list) else reply
 
 
+def trusting(authority):
+    """What a TLS client needs, or `None` without an authority."""
+    return ssl.create_default_context(cafile=authority) if authority else None
+
+
 class Connection:
     """Every way in which a connection can break, or time out, is an `OSError`."""
 
-    def __init__(self, address, protocol=2, timeout=15, password=None):
+    def __init__(self, address, protocol=2, timeout=15, password=None, tls=None):
         self.socket = socket.create_connection(address, timeout)
         self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        if tls:
+            self.socket = tls.wrap_socket(self.socket, server_hostname="tidemark")
         self.input = self.socket.makefile("rb")
         self.protocol = protocol
         if password and (reply := self.call("AUTH", password)) != "OK":

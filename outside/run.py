@@ -14,13 +14,18 @@ import traceback
 from concurrent.futures import ThreadPoolExecutor
 
 from check import NEEDLESS, Checker
-from cluster import Cluster, Etcd, sh
+from cluster import Cluster, Etcd, certify, sh
 from faults import Faults
 from record import Load, read_lists
+from relays import RelayFaults
 from shifts import Shifts
 
 CALM_S = 5
 SHAPES = {
+    # The longest come first. `tls` and `lockers` are not flags of `up`: the second counts sessions whose keys expire.
+    "relays": dict(shards=30, nodes=5, workers=15, copies=2, relay_above=4, etcd=Etcd.URLS, lockers=8),
+    "relays-one-copy": dict(shards=12, nodes=3, workers=9, copies=1, relay_above=4, tls=True, lockers=8),
+    "forty-eight-workers": dict(shards=48, nodes=4, workers=48, copies=2, tls=True, lockers=8),
     "one-node": dict(shards=8, nodes=1, workers=2, copies=1),
     "one-copy": dict(shards=8, nodes=3, workers=3, copies=1, max_loss_ms=400, op_timeout_ms=1500),
     "two-copies": dict(shards=12, nodes=3, workers=6, copies=2),
@@ -31,12 +36,14 @@ SHAPES = {
     "shifts": dict(shards=20, nodes=2, workers=6, copies=1, balance_above=100, gateway_threads=8),
     "shifts-two-copies": dict(shards=24, nodes=3, workers=9, copies=2, balance_above=100, gateway_threads=8, etcd=Etcd.URLS),
 }
+# What a shape with each setting must show to have happened.
+PROOFS = dict(balance_above=["shifts", "shifts in calm"], lockers=["locks that expired"], relay_above=["rollbacks for relays"])
 
 
-def record(cluster, faults, options):
+def record(cluster, faults, lockers, options):
     """Calm, faults, calm. Then the lists are read, and read again after a last power cut."""
     first = cluster.start().wait_healthy()
-    load, started = Load(cluster, options.seed), time.monotonic()
+    load, started = Load(cluster, options.seed, lockers=lockers), time.monotonic()
     shifts = Shifts(load) if "balance_above" in cluster.flags else None
     time.sleep(CALM_S)
     # A drain is no fault.
@@ -72,7 +79,8 @@ def record(cluster, faults, options):
     assert read_lists(cluster) == lists, "a power cut changed a cluster at rest"
     max_loss_s = cluster.flags.get("max_loss_ms", 1000) / 1000
     backups = [(began, restore(cluster.binary, directory, load.tags)) for began, directory in faults.backups]
-    return dict(sessions=load.sessions, lists=lists, statuses=load.statuses, calm=calm, max_loss_s=max_loss_s, backups=backups)
+    return dict(sessions=load.sessions, lists=lists, statuses=load.statuses, calm=calm, max_loss_s=max_loss_s, backups=backups,
+                epoch=load.epoch, blames=faults.blames)
 
 
 def restore(binary, backup, tags):
@@ -86,10 +94,12 @@ def restore(binary, backup, tags):
 
 
 def check_shape(shape, root, options):
-    cluster = Cluster(options.binary, f"{root}/cluster", **SHAPES[shape])
-    faults = Faults(cluster, root, f"{options.seed}/{shape}")
+    flags = dict(SHAPES[shape])
+    lockers, keys = flags.pop("lockers", 0), certify(f"{root}/keys") if flags.pop("tls", False) else {}
+    cluster = Cluster(options.binary, f"{root}/cluster", **flags, **keys)
+    faults = (RelayFaults if "relay_above" in flags else Faults)(cluster, root, f"{options.seed}/{shape}")
     try:
-        history = record(cluster, faults, options)
+        history = record(cluster, faults, lockers, options)
     finally:
         faults.close()
     checker = Checker(history)
@@ -99,7 +109,9 @@ def check_shape(shape, root, options):
         with open(f"{root}/history.pickle", "wb") as file:
             pickle.dump(history, file)
     proofs = ["sessions rolled back", "RETRY answered", "disks that lost an unsynced write"]
-    for proof in proofs + (["shifts", "shifts in calm"] if "balance_above" in cluster.flags else []):
+    for setting, more in PROOFS.items():
+        proofs += more if setting in SHAPES[shape] else []
+    for proof in proofs:
         assert checker.counts[proof], f"the run proves little, with no {proof}"
     return not checker.violations
 
@@ -107,7 +119,7 @@ def check_shape(shape, root, options):
 def inside(shape, root, options):
     sh("ip", "link", "set", "lo", "up")
     if shape == "letter":
-        import guide  # It adds its rules to the letter's.
+        import disks, expiry, guide, tls  # They add their rules to the letter's.
         import letter
 
         return letter.check(options.binary, root, options.faults)
@@ -129,7 +141,7 @@ def launch(shape, options):
 
 
 def main():
-    every = [*SHAPES, "letter"]
+    every = ["letter", *SHAPES]
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("shapes", nargs="*", default=every, help=f"of {', '.join(every)}; by default all")
     parser.add_argument("--binary", type=os.path.abspath, default=f"{sys.path[0]}/../target/release/tidemark")

@@ -26,6 +26,11 @@ def swap(name, at, place, overwritten):
     return Exchange("DO", name, commands, at, at + 0.01, [[f"cat{place - 1}" if place > 1 else None, place, place, overwritten]])
 
 
+def lock(name, at, place, deadline_ms, found):
+    commands = (("RPUSH", "l", name), ("SET", "lock", name, "NX", "GET", "PXAT", deadline_ms))
+    return Exchange("DO", name, commands, at, at + 0.01, [[place, found]])
+
+
 class DoctoredHistories(unittest.TestCase):
     def setUp(self):
         self.ann = [
@@ -50,13 +55,17 @@ class DoctoredHistories(unittest.TestCase):
         self.cat = [swap("cat1", 1.0, 1, None), swap("cat2", 2.0, 2, "cat1")]
         self.lists = {"a": ["ann1", "ann5"], "b": ["bob2", "bob3"], "c": ["bob3"], "xa": ["cat1", "cat2"], "xb": ["cat1", "cat2"]}
         self.backup = {"a": ["ann1"], "b": [], "c": [], "xa": ["cat1"], "xb": ["cat1"]}
+        self.dan = [lock("dan1", 2.0, 1, 103_000, None), lock("dan2", 2.9, 2, 109_000, "dan1"), lock("dan3", 3.1, 3, 104_000, None)]
+        self.lists["l"], self.backup["l"] = ["dan1", "dan2", "dan3"], []
+        self.blames = [({"worker 0 of node 1"}, ["worker 0 of node 1 restarted"]), (set(), [])]
         self.statuses, self.calm = [{0: 4}, {}, {0: 5}], [(0, 1.5)]
 
     def broken(self):
         sessions = {"ann": {"kind": "token", "log": self.ann}, "bob": {"kind": "connection", "log": self.bob}}
         sessions["cat"] = {"kind": "connection", "log": self.cat}
+        sessions["dan"] = {"kind": "connection", "log": self.dan}
         history = dict(sessions=sessions, lists=self.lists, statuses=self.statuses, calm=self.calm, max_loss_s=1,
-                       backups=[(1.5, self.backup)])
+                       backups=[(1.5, self.backup)], epoch=100, blames=self.blames)
         return {promise for promise, _ in check.Checker(history).violations}
 
     def breaks(self, promise):
@@ -184,6 +193,31 @@ class DoctoredHistories(unittest.TestCase):
     def test_a_backup_with_half_a_transaction(self):
         self.backup["xb"] = []
         self.breaks(check.BACKUP)
+
+    def test_a_key_that_expires_early(self):
+        self.dan[2] = lock("dan3", 2.95, 3, 104_000, None)
+        self.breaks(check.EXPIRY)
+
+    def test_a_key_that_outlives_its_deadline(self):
+        self.dan[2] = lock("dan3", 3.1, 3, 104_000, "dan1")
+        self.breaks(check.EXPIRY)
+
+    def test_an_expired_key_that_comes_back(self):
+        self.dan.append(lock("dan4", 3.2, 4, 104_000, "dan1"))
+        self.lists["l"].append("dan4")
+        self.breaks(check.EXPIRY)
+
+    def test_a_healthy_worker_given_up_on_with_its_relay(self):
+        self.blames[0][1][0] += ", worker 2 of node 0 went silent"
+        self.breaks(check.SPARED)
+
+    def test_a_rollback_when_only_the_links_to_a_relay_were_cut(self):
+        self.blames[1][1].append("worker 0 of node 1 went silent")
+        self.breaks(check.SPARED)
+
+    def test_a_rollback_that_no_line_explains(self):
+        self.blames[0][1].append("no reason")
+        self.breaks(check.SPARED)
 
 
 if __name__ == "__main__":
