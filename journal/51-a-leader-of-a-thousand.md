@@ -20,7 +20,7 @@ cause. It has not recurred in 68 starts of later builds. A stand-in gives up whe
 **A relay between clients and workers** was only argued. It adds a hop and a process that can fail, and without it the worst case is bounded:
 one packet each way for an operation. A process's threads can now share connections, which removes most of the links.
 
-**Then real machines,** 256 of them with four workers each ([docs/scaling.md](../docs/scaling.md)). Starting worked. Running did not.
+**Then real machines,** 256 of them with four workers each, at `4181160`. Starting worked. Running did not.
 
 | Coordinators | Leader out, MB/s | Its tunnel thread, cores | etcd writes/s | Outcome |
 | --- | --- | --- | --- | --- |
@@ -46,6 +46,22 @@ and 10,000 on the second, all clean. Nothing repeats that check.
 | 26 ms apart, the word still held back (development build). Workers probably drift apart | 57–139 |
 | 26 ms apart, the word sent as before (development build; dense, realms, sparse). **Kept** | 20, 21, 37 |
 
-**On the real machines it was half a cure** ([docs/scaling.md](../docs/scaling.md) has all five runs). The leader sent 10 MB/s where it had sent 116, and at the
+**On the real machines it was half a cure**. The leader sent 10 MB/s where it had sent 116, and at the
 defaults commit p99 fell from 5.4 s to 2.3 s. But the defaults did as badly at a tenth of the load, with four takeovers and a rollback. So our third wrong
 guess was that bytes were the limit. It is packets, 75,000 of data a second and their acknowledgements, and only relays or a faster network will remove it.
+
+These are the five runs, of 15 s each, at `2b5cb38`, with 8-core coordinators. The rollback came when a coordinator that had just lost the lead could not be heard,
+nor could the four workers on its machine. [Journal 54](54-relays.md) goes on from here.
+
+| | Defaults | Defaults | Slower | Slower | Slowest |
+| --- | --- | --- | --- | --- | --- |
+| `checkpoint_ms`, `lease_ms` | 50, 600 | 50, 600 | 125, 3000 | 125, 3000 | 250, 3000 |
+| Operations/s offered | 1.28M | 128,000 | 640,000 | 128,000 | 1.28M |
+| Operations/s done | **1.04M** | **110,000** | 640,000 | 128,000 | 1.28M |
+| Commit p50, p99, s | 1.2, **2.3** | 1.2, **2.7** | 0.58, **1.1** | 0.29, **1.0** | 0.45, **1.6** |
+| Reply p50, p99, ms | 1,100, 5,500 | 410, 4,300 | 74, 340 | 2.6, 66 | 120, 610 |
+| Takeovers, from the start | **5**, all before the load was timed | **4** | 0 | 0 | 0 |
+| Rollbacks, with no fault | 0 | **1** | 0 | 0 | 0 |
+| Leader, MB/s out | 13 | 13 | 10 | 3.1 | 0.19 |
+| Leader, packets of data a second, in and out | 38,000, 35,000 | 39,000, 37,000 | 25,000, 20,000 | 23,000, 18,000 | 13,000, 15,000 |
+| The thread that carries its machine's packets, cores | 0.99 | 0.96 | 0.86 | 0.80 | 0.69 |

@@ -59,3 +59,5 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 51 | [A leader of a thousand workers](51-a-leader-of-a-thousand.md) |
 | 52 | [When the path between two machines stalls](52-a-stalled-path.md) |
 | 53 | [Snapshots from memory against folding the log](53-folding-the-log.md) |
+| 54 | [Relays](54-relays.md) |
+| 55 | [Relays on real machines, and a rejoin that took two seconds](55-relays-on-real-machines.md) |

@@ -18,7 +18,7 @@ use tidemark_dpr::NodeId;
 use tidemark_wire::even_share;
 
 use super::config::{DEFAULT_SHARDS, require};
-use super::{Cluster, Config, Knobs, NodeConfig, NodeError, ProcessList, Relay, TlsPaths};
+use super::{Cluster, Config, Knobs, NodeConfig, NodeError, ProcessList, Scribe, TlsPaths};
 use super::{preflight, supervisor};
 use crate::coordinator::embedded::EmbeddedStore;
 
@@ -77,7 +77,7 @@ pub fn up(options: &UpOptions) -> Result<(), NodeError> {
     save(&dir.join(CONFIG_FILE), &format!("# Rewritten by each `tidemark up`.\n{text}"), 0o644)?;
     let seeds: String = cluster.seeds(NodeId(0)).iter().map(|seed| format!("{seed}\n")).collect();
     save(&dir.join("seeds"), &seeds, 0o644)?;
-    let outcome = supervisor::supervise(cluster, &nodes, list, Relay::to_dir(&dir.join("logs"))?);
+    let outcome = supervisor::supervise(cluster, &nodes, list, Scribe::to_dir(&dir.join("logs"))?);
     if is_first_run && matches!(outcome, Err(NodeError::Refused(_))) {
         // The store knows better, so these flags must not bind the next run.
         let _ = fs::remove_file(dir.join(CONFIG_FILE));

@@ -12,7 +12,7 @@ mod config;
 pub mod local;
 mod monitor;
 mod processes;
-mod relay;
+mod scribe;
 mod supervisor;
 
 use std::net::{SocketAddr, TcpListener};
@@ -28,7 +28,7 @@ use serde::{Deserialize, Serialize};
 use tidemark_dpr::NodeId;
 use tidemark_wire::net::Tls;
 
-use self::relay::Relay;
+use self::scribe::Scribe;
 use crate::coordinator::etcd::EtcdError;
 
 /// A process that was just killed lets go of its lock a moment before its sockets.
@@ -99,7 +99,7 @@ impl fmt::Display for Role {
 pub fn run(cluster: Cluster, node: NodeId) -> Result<(), NodeError> {
     let list = ProcessList::claim(&cluster.machine(node)?.dir, &format!("node-{node}"))?;
     preflight(&cluster, &[node])?;
-    supervisor::supervise(cluster, &[node], list, Relay::to_stderr())
+    supervisor::supervise(cluster, &[node], list, Scribe::to_stderr())
 }
 
 /// Finds what would stop a process from starting, while there is still one place to say it.

@@ -19,7 +19,7 @@ use signal_hook::iterator::Signals;
 use tidemark_dpr::{Incarnation, NodeId};
 
 use super::{
-    Cluster, NodeError, Process, ProcessList, Relay, Role, State, announce, child, monitor,
+    Cluster, NodeError, Process, ProcessList, Role, Scribe, State, announce, child, monitor,
 };
 
 const MAX_QUEUED_SIGNALS: usize = 16;
@@ -66,7 +66,7 @@ struct Supervisor {
     me: Process,
     posts: Vec<Post>,
     list: ProcessList,
-    relay: Relay,
+    scribe: Scribe,
     signals: Receiver<i32>,
     is_told_to_stop: bool,
 }
@@ -76,7 +76,7 @@ pub fn supervise(
     cluster: Cluster,
     nodes: &[NodeId],
     list: ProcessList,
-    relay: Relay,
+    scribe: Scribe,
 ) -> Result<(), NodeError> {
     let (cluster, signals) = (Arc::new(cluster), listen_for_signals()?);
     let address = cluster.machines[&nodes[0]].address(Role::Supervisor);
@@ -89,7 +89,7 @@ pub fn supervise(
     monitor::start(&cluster, nodes, &list)?;
     let is_ready = announce::when_ready(cluster.clone(), nodes.into(), list.clone())?;
     let mut supervisor =
-        Supervisor { cluster, me, posts, list, relay, signals, is_told_to_stop: false };
+        Supervisor { cluster, me, posts, list, scribe, signals, is_told_to_stop: false };
     let outcome = supervisor.run(&is_ready);
     supervisor.stop(outcome.is_ok());
     outcome
@@ -124,7 +124,7 @@ impl Supervisor {
         for post in &mut self.posts {
             post.reap();
             if post.due().is_some_and(|due| due <= Instant::now()) {
-                post.start(&self.cluster, &self.relay);
+                post.start(&self.cluster, &self.scribe);
             }
         }
         let children = self.posts.iter().map(|post| post.process.clone());
@@ -194,7 +194,7 @@ impl Post {
         }
     }
 
-    fn start(&mut self, cluster: &Cluster, relay: &Relay) {
+    fn start(&mut self, cluster: &Cluster, scribe: &Scribe) {
         self.process.incarnation = Incarnation(rand::random());
         let orders = child::Orders {
             supervisor: std::process::id(),
@@ -204,7 +204,7 @@ impl Post {
             dead: self.dead.iter().copied().collect(),
         };
         let started = std::io::pipe().and_then(|(output, stderr)| {
-            let last_words = relay.follow(self.process.name(), output)?;
+            let last_words = scribe.follow(self.process.name(), output)?;
             let child = child::spawn(cluster, &orders, stderr)?;
             Ok(Running { child, since: Instant::now(), last_words })
         });

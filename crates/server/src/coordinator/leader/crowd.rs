@@ -5,6 +5,7 @@
 //! whole views and changes of layout go out at a bounded pace, and supervisors hear about health in
 //! turns. And since its cost is in packets, a busy worker and it trade one each way for a version.
 //! A ragged cut grows with the cluster too, so a crowd gets level ones unless a shard is stalling.
+//! Relays take most of the packets and the copying, but nothing here depends on there being any.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

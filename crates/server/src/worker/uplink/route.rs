@@ -22,6 +22,8 @@ const TAKEOVER_PATIENCE: Duration = Duration::from_millis(700);
 /// How many relays in a row must fail to answer before they are passed over, and for how long.
 const MAX_MUTE_RELAYS: usize = 3;
 const UNRELAYED_FOR: Duration = Duration::from_secs(5);
+/// That doubles while none ever answers, since every try holds up commits.
+const MAX_UNRELAYED_DOUBLINGS: u32 = 6;
 
 pub(super) struct Route {
     pub coordinator: SocketAddr,
@@ -36,6 +38,8 @@ pub(super) struct Route {
     mute_relays: usize,
     /// When a link that passes the relays over is given up for one that does not.
     unrelayed_until: Option<Time>,
+    /// How many such links have run their time since a relay last answered.
+    unrelayed_spells: u32,
 }
 
 impl Route {
@@ -50,6 +54,7 @@ impl Route {
             next_relay: 0,
             mute_relays: 0,
             unrelayed_until: None,
+            unrelayed_spells: 0,
         }
     }
 
@@ -58,7 +63,7 @@ impl Route {
     }
 
     pub fn handle_relaying(&mut self) {
-        self.mute_relays = 0;
+        (self.mute_relays, self.unrelayed_spells) = (0, 0);
     }
 
     /// Takes the link, if it is time to make another.
@@ -72,7 +77,14 @@ impl Route {
             self.dials += u32::from(self.link.is_some());
             return self.link.take();
         }
-        self.unrelayed_until.take_if(|until| *until <= now).and_then(|_| self.link.take())
+        self.unrelayed_until.take_if(|until| *until <= now)?;
+        self.unrelayed_spells += 1;
+        if self.unrelayed_spells == 2 {
+            tracing::warn!(
+                "no relay answers; check that every node has the config, and port P+3 open"
+            );
+        }
+        self.link.take()
     }
 
     pub fn is_due(&self, now: Time) -> bool {
@@ -96,7 +108,9 @@ impl Route {
         } else {
             if !relays.is_empty() {
                 reached("worker: passes over relays that do not answer");
-                (self.mute_relays, self.unrelayed_until) = (0, Some(now + UNRELAYED_FOR));
+                let spell =
+                    UNRELAYED_FOR * (1 << self.unrelayed_spells.min(MAX_UNRELAYED_DOUBLINGS));
+                (self.mute_relays, self.unrelayed_until) = (0, Some(now + spell));
             }
             self.dialled = self.coordinator;
         }

@@ -19,26 +19,26 @@ const MAX_LINE_BYTES: u64 = 16 << 10;
 /// One older file of this size is kept too.
 const MAX_LOG_FILE_BYTES: u64 = 32 << 20;
 
-pub struct Relay {
+pub struct Scribe {
     stderr: NonBlocking,
     /// If there is one it gets everything, and standard error only what is wrong.
     file: Option<NonBlocking>,
     flush_on_drop: Vec<WorkerGuard>,
 }
 
-impl Relay {
-    pub fn to_stderr() -> Relay {
+impl Scribe {
+    pub fn to_stderr() -> Scribe {
         let (stderr, guard) = queue(io::stderr());
-        Relay { stderr, file: None, flush_on_drop: vec![guard] }
+        Scribe { stderr, file: None, flush_on_drop: vec![guard] }
     }
 
-    pub fn to_dir(dir: &Path) -> Result<Relay, NodeError> {
+    pub fn to_dir(dir: &Path) -> Result<Scribe, NodeError> {
         fs::create_dir_all(dir).map_err(NodeError::file("create", dir))?;
         let (file, guard) = queue(LogFile { path: dir.join("tidemark.log"), open: None });
-        let mut relay = Relay::to_stderr();
-        relay.file = Some(file);
-        relay.flush_on_drop.push(guard);
-        Ok(relay)
+        let mut scribe = Scribe::to_stderr();
+        scribe.file = Some(file);
+        scribe.flush_on_drop.push(guard);
+        Ok(scribe)
     }
 
     /// The thread ends with the child, and returns its last words about what was wrong.
@@ -48,7 +48,7 @@ impl Relay {
         output: impl Read + Send + 'static,
     ) -> io::Result<JoinHandle<String>> {
         let (mut stderr, mut file) = (self.stderr.clone(), self.file.clone());
-        thread::Builder::new().name("relay".into()).spawn(move || {
+        thread::Builder::new().name("scribe".into()).spawn(move || {
             let (mut output, mut bytes) = (BufReader::new(output), Vec::new());
             let mut last_words = String::new();
             while output.by_ref().take(MAX_LINE_BYTES).read_until(b'\n', &mut bytes).unwrap_or(0)
@@ -79,7 +79,7 @@ impl Relay {
 }
 
 /// With its queue full, a guard complains on standard output, which may be the same stuck pipe.
-impl Drop for Relay {
+impl Drop for Scribe {
     fn drop(&mut self) {
         let (guards, (flushing, flushed)) = (take(&mut self.flush_on_drop), mpsc::channel::<()>());
         if thread::Builder::new().spawn(move || drop((guards, flushing))).is_ok() {
