@@ -45,8 +45,8 @@ const GRACE: Duration = Duration::from_secs(1);
 const SPIN: Duration = Duration::from_micros(10);
 const LONGEST_SLEEP: Duration = Duration::from_millis(5);
 const REVIEW_EVERY: Duration = Duration::from_millis(100);
-/// What the client would take if every session were waiting for the cluster.
-const BACKLOG_BYTES_A_SEAT: usize = 512;
+/// What buffers would take, beyond the link's reserve, if every session were waiting for the cluster.
+const BACKLOG_BYTES_A_SEAT: usize = 256;
 
 /// Travels with a session while it is away from its seat.
 #[derive(Clone, Copy, Debug)]
@@ -104,6 +104,7 @@ impl<L: Link<Job>> Ready<L> {
         let law = Zipf::over(stripe, workload.sessions, workload.skew.actor);
         let (count, players) = (stripe.len(workload.sessions), (stripe, workload.players));
         let seats = Seats::new(law, count, players, &mut rng, || link.new_session());
+        link.reserve(count as usize);
         touch_heap(count as usize * BACKLOG_BYTES_A_SEAT);
         Ready { link, rng, seats }
     }

@@ -28,6 +28,8 @@ pub trait Target: Sync {
 /// One thread's connections. A session is handed in with a tag, and comes back with it.
 pub trait Link<T> {
     fn new_session(&mut self) -> Session;
+    /// Gets ready for this many sessions to be handed in at once.
+    fn reserve(&mut self, _sessions: usize) {}
     /// Queues a run of `count` commands in the store's encoding. Replies come in its encoding too.
     fn submit(&mut self, session: Session, shard: ShardId, commands: &[u8], count: u32, tag: T);
     fn wait_committed(&mut self, session: Session, tag: T);

@@ -61,6 +61,10 @@ impl<T> Link<T> for NativeLink<T> {
         self.reactor.core().new_session()
     }
 
+    fn reserve(&mut self, sessions: usize) {
+        self.reactor.core().reserve(sessions);
+    }
+
     #[inline]
     fn submit(&mut self, session: Session, shard: ShardId, commands: &[u8], count: u32, tag: T) {
         let call = Call { shard, commands, operations: count, mode: Mode::Native, deadline: None };

@@ -30,8 +30,11 @@ const PURGE_DELAY_OPTION: mi_option_t = 15;
 const PURGE_DELAY_MS: std::ffi::c_long = 86_400_000;
 /// How much of the start of a server's heap is in small pages.
 const SMALL_PAGES_BYTES: usize = 128 << 20;
-/// A heap that has not outgrown those gives back what is free this often, even while it is busy.
-const TRIM_EVERY: Duration = Duration::from_secs(20);
+/// Loading a shard, or losing one, leaves buffers behind. So a heap that has not outgrown its small
+/// pages gives back what is free, even while busy, once this many slabs have come or gone and the
+/// traffic in them has stopped. At any other time what is free will soon be needed again.
+const TRIM_AFTER_SLABS: usize = 16;
+const TRIM_AFTER: Duration = Duration::from_secs(2);
 /// The most huge pages that are kept ready at one place, however fast the heap grows.
 const MAX_PAGES_AHEAD: usize = 4;
 /// mimalloc deals its address space out to kinds of block in chunks, a little larger than this.
@@ -58,13 +61,15 @@ fn start_in_small_pages() -> Range<usize> {
 }
 
 fn tend(small: Range<usize>) {
-    let (mut pause, mut idle_for, mut small_for) = (LOOK_EVERY, Duration::ZERO, Duration::ZERO);
+    let (mut pause, mut idle_for, mut steady_for) = (LOOK_EVERY, Duration::ZERO, Duration::ZERO);
     let (mut seen, mut keeper) = (vec![0; REACHED.len()], Keeper::default());
-    let mut has_huge_pages = false;
+    let (mut has_huge_pages, mut turnover, mut trimmed_at) = (false, 0, 0);
     loop {
         let before = cpu_time();
         thread::sleep(pause);
         keeper.look();
+        let has_changed = std::mem::replace(&mut turnover, slabs::turnover()) != turnover;
+        steady_for = if has_changed { Duration::ZERO } else { steady_for + pause };
         if cpu_time() - before > pause / BUSY_SHARE {
             let mut reached = newly_reached(&mut seen);
             reached.retain(|page| !small.contains(page));
@@ -72,14 +77,14 @@ fn tend(small: Range<usize>) {
                 has_huge_pages = true;
                 touch_ahead(&reached);
             }
-            small_for = if has_huge_pages { Duration::ZERO } else { small_for + pause };
             (pause, idle_for) = (LOOK_EVERY, Duration::ZERO);
         } else {
             idle_for += pause;
             pause = (2 * pause).min(IDLE_LOOK_EVERY);
         }
-        if idle_for > GIVE_BACK_AFTER || small_for > TRIM_EVERY {
-            (idle_for, small_for, has_huge_pages) = (Duration::ZERO, Duration::ZERO, false);
+        let is_littered = turnover - trimmed_at >= TRIM_AFTER_SLABS && !has_huge_pages;
+        if idle_for > GIVE_BACK_AFTER || (is_littered && steady_for > TRIM_AFTER) {
+            (idle_for, trimmed_at, has_huge_pages) = (Duration::ZERO, turnover, false);
             // SAFETY: it may be called from any thread at any time.
             unsafe { mi_collect(true) };
             REACHED.iter().for_each(|note| note.store(0, Relaxed));

@@ -18,10 +18,16 @@ const MIN_STOCK: usize = 1;
 static STOCK: [AtomicPtr<u8>; MAX_STOCK] = [const { AtomicPtr::new(null_mut()) }; _];
 /// How many slabs have ever been asked for.
 static TAKEN: AtomicUsize = AtomicUsize::new(0);
+static GIVEN: AtomicUsize = AtomicUsize::new(0);
 
 #[inline]
 pub fn is_slab(layout: Layout) -> bool {
     layout.align() == HUGE_PAGE_BYTES && layout.size() == HUGE_PAGE_BYTES
+}
+
+/// How many slabs have ever been taken or given back.
+pub fn turnover() -> usize {
+    TAKEN.load(Relaxed) + GIVEN.load(Relaxed)
 }
 
 /// Null if the system has no memory.
@@ -36,6 +42,14 @@ pub fn take() -> *mut u8 {
 /// The slab must be from [`take`], and must not be used again.
 #[cold]
 pub unsafe fn give(slab: *mut u8) {
+    GIVEN.fetch_add(1, Relaxed);
+    // SAFETY: it is the caller's to give.
+    unsafe { stock(slab) }
+}
+
+/// # Safety
+/// As for [`give`].
+unsafe fn stock(slab: *mut u8) {
     if !STOCK.iter().any(|place| place.compare_exchange(null_mut(), slab, AcqRel, Relaxed).is_ok())
     {
         // SAFETY: it is the caller's to give.
@@ -64,7 +78,7 @@ impl Keeper {
                 // SAFETY: the slab is new, and the advice changes no contents.
                 unsafe {
                     let _ = madvise(slab.cast(), HUGE_PAGE_BYTES, Advice::LinuxPopulateWrite);
-                    give(slab);
+                    stock(slab);
                 }
             }
         }

@@ -31,11 +31,13 @@ struct Neighbours {
 pub struct Chains(Vec<Neighbours>);
 
 impl Chains {
+    pub fn reserve(&mut self, keys: usize) {
+        self.0.resize(self.0.len().max(keys), Neighbours::default());
+    }
+
     #[inline]
     pub fn push(&mut self, list: &mut List, key: Key) {
-        if self.0.len() <= key.index() {
-            self.0.resize(key.index() + 1, Neighbours::default());
-        }
+        self.reserve(key.index() + 1);
         self.0[key.index()] = Neighbours { before: list.last, after: None };
         match list.last.replace(key) {
             Some(last) => self.0[last.index()].after = Some(key),

@@ -121,6 +121,13 @@ impl<T> Core<T> {
         self.table.len() - self.completions.len()
     }
 
+    /// Sets memory aside for this many sessions to be handed in at once. Otherwise it is found as a
+    /// backlog grows, which is when the thread can least afford to wait for it.
+    pub fn reserve(&mut self, sessions: usize) {
+        self.table.reserve(sessions);
+        self.lane_chains.reserve(sessions);
+    }
+
     pub fn new_session(&mut self) -> Session {
         // The client's id is random, and a large odd stride from it never repeats.
         const STRIDE: u128 = 0x9e37_79b9_7f4a_7c15_f39c_c060_5ced_c835;

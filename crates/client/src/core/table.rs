@@ -11,6 +11,7 @@ use tidemark_wire::Link;
 
 /// A free entry keeps a command buffer of up to this size.
 const MAX_KEPT_COMMAND_BYTES: usize = 4096;
+const RESERVED_COMMAND_BYTES: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Key(NonZeroU32);
@@ -130,7 +131,7 @@ impl<T> Table<T> {
 
     #[inline(always)]
     pub fn insert(&mut self, pending: Pending<T>, commands: &[u8]) -> Key {
-        let key = self.free.pop().unwrap_or_else(|| self.grow());
+        let key = self.free.pop().unwrap_or_else(|| self.grow(0));
         let entry = &mut self.entries[key.index()];
         entry.pending = Some(pending);
         entry.commands.extend_from_slice(commands);
@@ -142,9 +143,17 @@ impl<T> Table<T> {
         prefetch(&self.entries[key.index()]);
     }
 
+    /// Makes entries until there are `count`, to be used only after those that there are.
+    pub fn reserve(&mut self, count: usize) {
+        let missing = count.saturating_sub(self.entries.len());
+        self.entries.reserve_exact(missing);
+        let keys: Vec<_> = (0..missing).map(|_| self.grow(RESERVED_COMMAND_BYTES)).collect();
+        self.free.splice(..0, keys.into_iter().rev());
+    }
+
     #[cold]
-    fn grow(&mut self) -> Key {
-        self.entries.push(Entry { pending: None, commands: Vec::new() });
+    fn grow(&mut self, command_bytes: usize) -> Key {
+        self.entries.push(Entry { pending: None, commands: Vec::with_capacity(command_bytes) });
         let count = u32::try_from(self.entries.len()).ok().and_then(NonZeroU32::new);
         Key(count.expect("fewer than four billion sessions are busy"))
     }

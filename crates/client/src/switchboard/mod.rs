@@ -43,7 +43,7 @@ struct Desk {
 }
 
 impl Switchboard {
-    /// One courier for every four busy threads is about right.
+    /// One courier for every six busy threads is about right.
     pub fn start(
         trust: Trust,
         options: &Options,
