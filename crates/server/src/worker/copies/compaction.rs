@@ -4,8 +4,9 @@
 //! with the most to gain. That spreads the shards evenly through the cycle, so each log can grow
 //! to twice the average before it is cut, and snapshots cost half of what they otherwise would.
 //!
-//! A snapshot goes little faster than it must. Workers under one load reach the trigger together,
-//! so whatever one does in a burst, all do at once, to a disk that they share (journal 59).
+//! A node's workers share a disk, and under one load they would all write snapshots and delete files
+//! at the same moments (journal 59). So each has its own trigger, and a snapshot goes little faster
+//! than it must.
 
 use std::time::Duration;
 
@@ -18,8 +19,10 @@ use crate::worker::payload::pack;
 use crate::worker::shard::Shard;
 use crate::worker::{Tuning, Worker};
 
-/// Compaction starts when the files are this many times the size of the live data.
+/// Compaction starts by the time that the files are this many times the size of the live data.
 const MAX_AMPLIFICATION: f64 = 2.5;
+/// The most by which a worker's [`trigger`] is lower than that.
+const MAX_STAGGER: f64 = 0.3;
 /// The most that is spent to spare a load one effect, so a large shard keeps a longer log.
 const SNAPSHOT_BYTES_AN_EFFECT: f64 = 32.0;
 /// A snapshot is read at this pace, plus a [share](share_of_growth) of that of the worker's logs.
@@ -148,7 +151,8 @@ impl Worker {
             };
             let slow = worthwhile.clone().find(|shard| is_slow_to_load(shard, &self.config.tuning));
             let best = worthwhile.max_by(|a, b| gain(a).total_cmp(&gain(b)));
-            slow.or(best.filter(|_| files > live * MAX_AMPLIFICATION))
+            let trigger = trigger(self.config.worker.index, self.config.node_workers);
+            slow.or(best.filter(|_| files > live * trigger))
         });
         let logged = self.logged_bytes();
         let Some(shard) = chosen.map(|shard| shard.id).and_then(|id| self.shards.get_mut(id))
@@ -233,6 +237,12 @@ fn files_and_live_bytes(shard: &Shard) -> (f64, f64) {
     ((footprint.snapshot_bytes + footprint.log_bytes) as f64, live as f64)
 }
 
+/// The amplification at which a worker starts a snapshot. Each of a node's has its own, and so its
+/// own period, and they drift apart.
+fn trigger(index: u16, node_workers: u16) -> f64 {
+    MAX_AMPLIFICATION - MAX_STAGGER * f64::from(index) / f64::from(node_workers.max(1))
+}
+
 /// The more that a snapshot will free, the slower it may be. But the data may have grown since it
 /// was last measured, so the share is never under a half.
 fn share_of_growth((files, live): (f64, f64)) -> f64 {
@@ -242,6 +252,27 @@ fn share_of_growth((files, live): (f64, f64)) -> f64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn most_workers_under_one_load_never_compact_together() {
+        const WORKERS: u16 = 14;
+        const TICKS: usize = 20_000;
+        // Every shard has one unit of live data, and logs as much in a thousand ticks.
+        let mut logs = [[0.0_f64; 9]; WORKERS as usize];
+        let mut snapshots_at = vec![0; TICKS];
+        for snapshots in &mut snapshots_at {
+            for (index, logs) in (0..).zip(&mut logs) {
+                logs.iter_mut().for_each(|log| *log += 0.001);
+                let amplification = 1.0 + logs.iter().sum::<f64>() / logs.len() as f64;
+                if amplification > trigger(index, WORKERS) {
+                    *logs.iter_mut().max_by(|a, b| a.total_cmp(b)).unwrap() = 0.0;
+                    *snapshots += 1;
+                }
+            }
+        }
+        let most = snapshots_at[TICKS / 2..].windows(20).map(|it| it.iter().sum::<u16>()).max();
+        assert!((1..WORKERS / 2).contains(&most.unwrap()), "{most:?} at about the same time");
+    }
 
     #[test]
     fn a_snapshot_frees_more_than_is_logged_meanwhile() {
