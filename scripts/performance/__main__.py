@@ -32,7 +32,7 @@ def draw():
 
 
 def everything():
-    """all of the above but `baseline` and `without`, in about an hour; writes latency.svg"""
+    """all of the above but `baseline`, `without` and `stall`, in about an hour; writes latency.svg"""
     machine()
     for_plot = io.StringIO()
     with contextlib.redirect_stdout(for_plot):
@@ -52,7 +52,8 @@ OTHERS = [
     *(recovery.footprint, recovery.redis_footprint, recovery.kill),
     *(recovery.realm_kill, recovery.realm_freeze),
 ]
-PARTS = [machine, rates.sweep, rates.redis, rates.echo, rates.baseline, rates.without, *OTHERS, draw, everything]
+PARTS = [machine, rates.sweep, rates.redis, rates.echo, rates.baseline, rates.without, *OTHERS]
+PARTS += [recovery.stall, draw, everything]
 
 
 def parse(word):

@@ -158,3 +158,30 @@ def realm_freeze(nodes=4):
             print("  commit_ms by realm", *(f"{realm['commit_ms']['p99']:.0f}" for realm in report["realms"]))
         there = [shard["id"] for shard in cluster.status()["shards"] if shard["node"] == nodes - 1]
         print("  realms on the disk", realms_on(there, cluster, report))
+
+
+def stall(workload="tidewater", shards=40, seconds=30, nodes=4):
+    """[WORKLOAD SHARDS SECONDS]  memory while one node's disk is frozen, with one copy. Needs root"""
+    flags = ("--nodes", nodes, "--workers", 2 * nodes, "--shards", shards, "--copies", 1, "--evict-stalled-ms", 0)
+    with rig.tidemark(*flags, prepare=rig.loop_disks(nodes)) as cluster:
+        disk, pids = f"{cluster.directory}/node-{nodes - 1}", cluster.pids()
+
+        def look(when):
+            most = max(shard["uncommitted_bytes"] for shard in cluster.status()["shards"])
+            print(f"  {when}: most_uncommitted_mb {most / 1e6:.1f} memory_gb {rig.usage(pids)[1] / 1e9:.2f}")
+
+        def freeze(_opened_at):
+            time.sleep(STRIKE_AFTER_S)
+            look("before")
+            rig.output("fsfreeze", "--freeze", disk)
+            frozen_at = time.monotonic()
+            try:
+                for after_s in (seconds / 10, seconds / 3, seconds):
+                    time.sleep(max(0, frozen_at + after_s - time.monotonic()))
+                    look(f"after {after_s:g} s")
+            finally:
+                rig.output("fsfreeze", "--unfreeze", disk)
+
+        report = rig.bench(cluster, workload, seconds=seconds + 10, meanwhile=freeze)
+        show(f"stall {workload}", report)
+        print(f"  lost_ops {report['lost_ops']}")
