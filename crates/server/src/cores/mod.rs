@@ -8,6 +8,7 @@
 //! takes a [`Seat`] on one of the rest.
 
 mod seat;
+mod slice;
 mod usher;
 
 use std::sync::mpsc::{RecvTimeoutError, channel};
@@ -17,6 +18,7 @@ use std::{fs, io, thread};
 use rustix::thread::{CpuSet, Pid, gettid, sched_getaffinity};
 
 pub use self::seat::Seat;
+pub(crate) use self::slice::Slice;
 pub(crate) use self::usher::{Backlog, Seating};
 
 /// A smaller machine has no cores to set apart.

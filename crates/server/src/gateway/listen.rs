@@ -22,7 +22,9 @@ use super::{Gateway, GatewayConfig};
 
 /// With many threads, each has about one request for a worker at a time, so they share links. Fewer
 /// than this have only their own.
-const THREADS_PER_COURIER: usize = 6;
+const MIN_SHARING_THREADS: usize = 6;
+/// Few couriers make slow rounds with full batches, and so wake the workers less often.
+const THREADS_PER_COURIER: usize = 14;
 const MAX_CLIENTS: usize = 65_536;
 /// Clients may not use the last quarter of the process's descriptors, which links to workers need.
 const CLIENT_SHARE_OF_FILES: (u64, u64) = (3, 4);
@@ -72,7 +74,8 @@ pub fn run(options: GatewayOptions) -> Result<(), GatewayError> {
     let listeners = listeners.collect::<io::Result<Vec<_>>>()?;
     let tls = options.security.tls.as_ref().map(Tls::server).transpose()?;
     let (failed, failures) = mpsc::channel();
-    let couriers = NonZero::new(options.threads / THREADS_PER_COURIER);
+    let couriers = NonZero::new(options.threads.div_ceil(THREADS_PER_COURIER));
+    let couriers = couriers.filter(|_| options.threads >= MIN_SHARING_THREADS);
     let share = |couriers| Switchboard::start(Trust::Peer, &options.for_client(), couriers);
     let switchboard = couriers.map(share).transpose()?;
     let serve = |index| serve(index, &options, switchboard.as_ref(), &tls, &failed);

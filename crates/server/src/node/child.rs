@@ -169,7 +169,7 @@ fn serve_redis(cluster: &Cluster, node: NodeId) -> Result<(), Failure> {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let share = cores / if cluster.is_local { cluster.machines.len() } else { 1 };
     // On a large machine that also runs the clients, a thread too many costs more than it serves.
-    let usual = if cluster.is_local && share >= LARGE_SHARE { share * 3 / 8 } else { share / 2 };
+    let usual = if cluster.is_local && share >= LARGE_SHARE { share * 7 / 16 } else { share / 2 };
     Ok(gateway::run(GatewayOptions {
         listen: cluster.listeners(node, Role::Gateway),
         seeds: cluster.seeds(node),

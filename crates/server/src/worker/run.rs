@@ -16,7 +16,7 @@ use tidemark_wire::{Member, Trust, WorkerId};
 
 use super::disk::DiskThreads;
 use super::{Disks, Exit, Lifeline, Tuning, Worker, WorkerConfig};
-use crate::cores::Seating;
+use crate::cores::{Seating, Slice};
 use crate::signals::StopSignal;
 
 #[derive(Clone, Debug)]
@@ -72,6 +72,7 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
     let (mut events, mut pace) = (Vec::new(), Pace::default());
     let mut trunks = Trunks::default();
     let mut seating = Seating::new(clock.now().time, node_workers.into())?;
+    let mut slice = Slice::new(node_workers.into());
     loop {
         let now = clock.now();
         for (shard, done) in disks.finished() {
@@ -98,6 +99,7 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
         hub.flush(worker.links());
         let is_rushed = pace.is_rushed(now.time, worker.requests());
         seating.review(now.time, is_rushed, || worker.backlog(now.time));
+        slice.review(is_rushed);
         let timeout = match is_rushed || !disks.may_sleep() {
             true => Some(Duration::ZERO),
             false => worker.next_deadline().map(|deadline| deadline - now.time),
