@@ -118,3 +118,31 @@ time because a worker "could not persist its log", as `evict_stalled_ms` says it
 **The cause of the `/health` failure, confirmed.** `status --config` asked the supervisors for their lists while it waited for the
 coordinator, so at start-up it could pair a healthy answer with a list from before the coordinator existed. Starting three nodes again and
 again, with `status` racing them, gave one such answer in 773 before the fix and none in 2,078 after.
+
+## Filling the gaps, and relays
+
+The promises were listed again, by someone who had not read the code. Expiry, TLS, the scrub, a disk that stays full and an interrupted
+`restore` had no rule, no shape had more than twelve workers, and relays were new. Nine rules and three shapes were added. The eight older
+shapes keep their load, faults and seeds. Nothing new was found: each rule passed on its first run, and no history had a violation.
+
+- **Expiry under load.** A key that may vanish at any time excuses its own loss. So a lock is taken with `SET NX GET PXAT`, in one
+  transaction with a push. The list orders the attempts, and each must find the last holder or, past its deadline, nobody.
+- **Rot** written through the file system changes the file's times, and the listing each second could find it with no scrub (argued). So the
+  bits are flipped in the loop device's image. Repair is judged by the bytes coming back, and then by a restart.
+- **Relays.** Killing a relay kills a worker, so a rollback is due, and the six promises cannot say whether healthy workers were given up on
+  with it. The coordinator's log can. Blocking only a relay's port harms no worker, and there no rollback is allowed. The guide
+  speaks of losing one relay; the check also takes them all at once, which held too.
+
+The checker rejects six more doctored histories. Each new rule was also run against a sabotage, and failed:
+
+| Rule | Sabotage |
+| --- | --- |
+| Deadlines through a rollback; the clock set back | `PERSIST` done again after the rollback; the expired key put back |
+| The scrub, with three disks and with one | Every process paused as the rot begins; the repaired bytes spoiled again before the restart |
+| A disk that stays full | No node to spare |
+| Nothing overheard; the peer secret never sent; another authority | TLS off; a client sends the secret; the stranger is given the real certificate |
+| An interrupted `restore` | It is left to finish; a key of the first is put back after the second |
+
+**The kill under slow disks** no longer needs a command to start on a throttled machine. The killer starts before the limit is set, touches no
+disk, and strikes when its time has come and a sync of its own has waited 50 ms. A later step fails unless it struck. This was rehearsed in
+network namespaces with a frozen disk, along with a fourth cluster that has relays.
