@@ -113,3 +113,31 @@ unsafe fn unmap(start: *mut u8, bytes: usize) {
     // SAFETY: as above. It fails only for no bytes, or if the process has too many mappings.
     let _ = unsafe { munmap(start.cast(), bytes) };
 }
+
+#[cfg(test)]
+mod tests {
+    use std::alloc::{alloc, alloc_zeroed, dealloc, realloc};
+
+    use super::*;
+
+    #[test]
+    fn a_slab_is_an_ordinary_block_whether_it_is_new_or_from_the_stock() {
+        let layout = |bytes| Layout::from_size_align(bytes, HUGE_PAGE_BYTES).unwrap();
+        let (slab, half, mut keeper) = (HUGE_PAGE_BYTES, HUGE_PAGE_BYTES / 2, Keeper::default());
+        // SAFETY: each block is used within its size, and freed once with its layout.
+        unsafe {
+            let slabs = [(); MAX_STOCK + 2].map(|()| alloc(layout(slab)));
+            assert!(slabs.iter().all(|it| !it.is_null() && it.addr() % slab == 0));
+            slabs.iter().zip(1..).for_each(|(it, n)| it.write_bytes(n, slab));
+            let smaller = realloc(slabs[0], layout(slab), half);
+            assert_eq!(*smaller.add(half - 1), 1);
+            dealloc(smaller, layout(half));
+            slabs[1..].iter().for_each(|&it| dealloc(it, layout(slab)));
+            let zeroed = alloc_zeroed(layout(slab));
+            assert_eq!(*zeroed.add(slab - 1), 0);
+            dealloc(zeroed, layout(slab));
+        }
+        (0..=MAX_STOCK).for_each(|_| keeper.look());
+        assert_eq!(STOCK.iter().filter(|place| !place.load(Relaxed).is_null()).count(), MIN_STOCK);
+    }
+}
