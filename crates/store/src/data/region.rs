@@ -1,6 +1,6 @@
 //! A shard's own memory: slabs of one huge page each, from which its blocks of a few KiB are cut.
 //!
-//! A general allocator mixes the blocks of all a worker's shards. One that leaves then frees a ninth
+//! A general allocator mixes the blocks of all a worker's shards. One that leaves then frees a part
 //! of every huge page, and the system gets nothing back. Here it frees whole slabs.
 
 use std::alloc::Layout;

@@ -1,5 +1,5 @@
-//! A key and its value in one block, behind an eight-byte handle. This is the crate's only
-//! `unsafe`: with `Box<[u8]>` a table slot would be three times the size, and a look-up would
+//! A key and its value in one block, behind an eight-byte handle. It takes `unsafe`, but
+//! with `Box<[u8]>` a table slot would be three times the size, and a look-up would
 //! have nothing to compare or prefetch by without following the pointer.
 //!
 //! ```text
