@@ -22,3 +22,4 @@ kernel clearing fresh pages, and the held scores need 100 MB more of those.
 **Only argued.** A load reads every file twice, once to verify and once to apply, a megabyte at a time and with no
 read-ahead. And compaction weighs a log by its bytes, though a score's dozen bytes take longer to replay than a state's 160.
 Either would be the next thing to try. (Journal 45 tried the first.)
+[Journal 58](58-loading-in-a-pile.md) did the second, and found a better short cut.

@@ -59,3 +59,5 @@ The rest was buffers. In an eighth of that workload a worker with 244 MiB of val
 
 **What it costs.** `unsafe` grew from one file to three. They pass a few cases of the property tests under Valgrind, and have not been run under
 Miri. A worker that stays busy still keeps the most that it has ever needed, so a long disk stall leaves it larger until it idles.
+
+**Since then** [journal 57](57-slabs.md) has found the rest.

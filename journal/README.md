@@ -61,3 +61,5 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 53 | [Snapshots from memory against folding the log](53-folding-the-log.md) |
 | 54 | [Relays](54-relays.md) |
 | 55 | [Relays on real machines, and a rejoin that took two seconds](55-relays-on-real-machines.md) |
+| 57 | [The memory around the data](57-slabs.md) |
+| 58 | [Loading a leaderboard as a pile](58-loading-in-a-pile.md) |
