@@ -43,7 +43,7 @@ That heap still crept from 47 to 64 MiB in a minute, as each disk thread met new
 | Slabs | 511 | 521, with no shift |
 | And small pages | 470 | 474; 481 in a run with shifts |
 
-**The whole job**, alone on that machine with 16 workers (`python3 scripts/performance footprint 100` at `3bb954b`, built without LTO, one run): **454** bytes a
+**The whole job**, alone on that machine with 16 workers (`python3 scripts/performance footprint 100` at `542d801`, built without LTO, one run): **454** bytes a
 player at the peak, 429 idle, and 460 to 466 after a restart. Reply p99 was 391 µs. That is 100 s and not ten minutes, in which the boards would thin by a few
 bytes more.
 
