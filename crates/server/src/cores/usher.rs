@@ -15,8 +15,8 @@ const REVIEW_EVERY: Duration = Duration::from_millis(20);
 const SETTLE: Duration = Duration::from_millis(200);
 /// The background is full if less than this share of it is idle.
 const MIN_IDLE_SHARE: f64 = 0.15;
-/// It shows that the worker lives, so it must never wait behind the disk's threads.
-const FREE_THREAD: &str = "lifeline";
+/// They show that this worker and others live, so they must never wait behind the disk's threads.
+const FREE_THREADS: [&str; 2] = ["lifeline", "relay"];
 
 /// What a rushed worker's other threads have before them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -122,11 +122,9 @@ impl Usher {
 
     fn place_others(&self, is_confined: bool) {
         let cores = if is_confined { &self.cores.background } else { &self.cores.all };
-        for (thread, name) in threads() {
-            if thread != self.event_loop && name != FREE_THREAD {
-                // The thread may have ended.
-                let _ = sched_setaffinity(Some(thread), cores);
-            }
+        for thread in movable_threads().filter(|&thread| thread != self.event_loop) {
+            // The thread may have ended.
+            let _ = sched_setaffinity(Some(thread), cores);
         }
     }
 
@@ -141,5 +139,23 @@ impl Usher {
             sample.idle_ticks += ticks.get(IDLE_AND_IOWAIT).map_or(0, |it| it.iter().sum());
         }
         sample
+    }
+}
+
+fn movable_threads() -> impl Iterator<Item = Pid> {
+    threads().filter(|(_, name)| !FREE_THREADS.contains(&name.as_str())).map(|(thread, _)| thread)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn threads_that_carry_signs_of_life_are_never_confined_with_the_disks() {
+        let is_movable = |name: &str| {
+            let look = || movable_threads().any(|thread| thread == gettid());
+            thread::Builder::new().name(name.to_owned()).spawn(look).unwrap().join().unwrap()
+        };
+        assert_eq!(["disk", "lifeline", "relay"].map(is_movable), [true, false, false]);
     }
 }
