@@ -1,9 +1,11 @@
-//! A core for one thread, which no other seat on the machine has, in this process or any other.
+//! A core for one thread, which no other seat has, in this process or any other. Claims are not
+//! seen across network namespaces, so two containers' seats can meet. They then disturb each other.
 
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
 use std::time::Duration;
 
+use rand::seq::SliceRandom;
 use rustix::thread::{CpuSet, Pid, sched_setaffinity};
 
 use super::{Cores, about, members};
@@ -50,10 +52,19 @@ impl Seat {
         }
     }
 
-    /// Where the thread is now if that is unclaimed, since the scheduler knows of other programs too.
-    fn find_a_core(&mut self) -> bool {
+    /// Where the thread is now comes first, since the scheduler knows of other programs too. Two
+    /// seats that have met both move, so they must not try the rest in the same order.
+    fn choices(&self) -> impl Iterator<Item = usize> + use<> {
         let here = core_of(self.thread).filter(|&core| self.cores.foreground.is_set(core));
-        let mut choices = here.into_iter().chain(members(&self.cores.foreground));
+        let mut rest: Vec<usize> = members(&self.cores.foreground).collect();
+        if self.claim.is_some() {
+            rest.shuffle(&mut rand::rng());
+        }
+        here.into_iter().chain(rest)
+    }
+
+    fn find_a_core(&mut self) -> bool {
+        let mut choices = self.choices();
         let found = choices.find_map(|core| Some((core, Claim::make("tidemark", core)?)));
         let Some((core, claim)) = found else { return false };
         // A refusal only costs time.
@@ -105,6 +116,19 @@ mod tests {
         let _first = Claim::make(&space, 3).unwrap();
         assert!(Claim::make(&space, 3).is_none());
         assert!(Claim::make(&space, 4).is_some());
+    }
+
+    #[test]
+    fn disturbed_seats_that_cannot_see_each_others_claims_do_not_move_in_step() {
+        let mut all = CpuSet::new();
+        (0..32).for_each(|core| all.set(core));
+        let (cores, nobody) = (Cores::divide(all, 1).unwrap(), Pid::from_raw(i32::MAX).unwrap());
+        let [first, second] = ["first", "second"].map(|container| {
+            let claim = Claim::make(&format!("{container}-{}", std::process::id()), 5);
+            let seat = Seat { cores, thread: nobody, claim, waited: Duration::ZERO };
+            seat.choices().collect::<Vec<_>>()
+        });
+        assert_ne!(first, second);
     }
 
     #[test]
