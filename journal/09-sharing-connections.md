@@ -50,7 +50,7 @@ an idle core. Each worker lost about 1% of its time, in pieces of up to a millis
 | Disk threads on three cores, and event loops on the rest | 54 and 180 | 0.4 ms, when no thread was behind |
 
 We had expected `nice` to do it. But the scheduler runs a thread that is owed time, whatever its weight. So the last tenth of the cores
-is now the *background* (`crates/server/src/cores.rs`). Our first try, by hand, also confined the rehearsals, and the run collapsed with
+is now the *background* (`crates/server/src/cores/`). Our first try, by hand, also confined the rehearsals, and the run collapsed with
 commits a second late. So a worker confines its threads only while it is spinning, has nothing to load, and its disks keep up.
 
 **Seals hashed their blocks from cold memory.** Blocks and chunks are now hashed 4 KiB at a time as they grow. We did not measure that

@@ -7,8 +7,8 @@
 //!
 //! In reading order: [`command`] and [`reply`] are the encodings; `commands` has a file for each
 //! family; `db` is what a command sees; `effect` and `keyspace` define and apply effects;
-//! `changes` and `snapshot` record them; `loader` builds a store from them; and `data` has the structures
-//! underneath.
+//! `changes` and `snapshot` record them; `loader` builds a store from them; and `data` has the
+//! structures underneath.
 
 #![deny(unsafe_code)]
 

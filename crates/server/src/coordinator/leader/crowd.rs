@@ -21,8 +21,8 @@ const CHANGE_BYTES: usize = 25;
 const WINDOW: Duration = Duration::from_millis(100);
 /// Judging health takes a look at every shard, so it is done once in this many gathering times.
 const GATHERINGS_PER_TURN: u32 = 10;
-/// Spaces out cuts, so that workers are sent at most 40,000 a second in all. A thousand workers' gap must
-/// be well under a version's time, or level cuts would queue.
+/// Spaces out cuts, so that workers are sent at most 40,000 a second in all. A thousand workers'
+/// gap must be well under a version's time, or level cuts would queue.
 const CUT_GAP_PER_WORKER: Duration = Duration::from_micros(25);
 /// And no machine sends over 20 MB a second, at about two bytes for each run of shards.
 const CUT_GAP_PER_RUN_SENT: Duration = Duration::from_nanos(100);

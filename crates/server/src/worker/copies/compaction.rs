@@ -27,10 +27,10 @@ const MAX_STAGGER: f64 = 0.3;
 const SNAPSHOT_BYTES_AN_EFFECT: f64 = 32.0;
 /// A snapshot is read at this pace, plus a [share](share_of_growth) of that of the worker's logs.
 const BYTES_PER_S: u64 = 8 << 20;
-/// A snapshot should free this many times what is logged while it is being read.
-const HEADWAY: f64 = 1.5;
 /// The same when it also crosses the network twice, where replies and blocks queue behind it.
 const COPIED_BYTES_PER_S: u64 = 2 << 20;
+/// A snapshot should free this many times what is logged while it is being read.
+const HEADWAY: f64 = 1.5;
 /// Growth of the logs is worked off over about this long, not in one burst after each seal.
 const WORK_OFF_S: f64 = 0.25;
 /// The pace while a copy is missing.

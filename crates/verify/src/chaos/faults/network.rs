@@ -60,7 +60,7 @@ impl Injector<'_> {
         })
     }
 
-    /// A node's connections to the leader, or to relays, stall, one at a time, each for longer than a lease.
+    /// A node's connections to the leader, or to relays, stall in turn, each for over a lease.
     pub(super) fn stall_links(&mut self, node: usize) -> Result<()> {
         const MAX_LINKS: usize = 4;
         let leader = self.cluster.status()?.leader.context("no coordinator leads")?;
