@@ -47,7 +47,7 @@ def without(rate=8):
     ways = (
         ("as it is", [], []),
         ("without shifts", ["--balance-above", 0], []),
-        ("without couriers", ["--workers", WORKERS], ["--couriers", 0]),
+        ("without couriers", [], ["--couriers", 0]),
     )
     for _ in range(3):
         for name, up_flags, flags in ways:

@@ -28,6 +28,9 @@ def footprint(seconds=180):
     with rig.tidemark() as cluster:
         report = rig.bench(cluster, seconds=seconds)
         show("footprint", report)
+        ticks = sorted(moment["reply_p99_us"] for moment in report["timeline"])
+        calm = sum(p99 < 1000 for p99 in ticks)
+        print(f"  tick_p99_us median {statistics.median(ticks):.0f} worst {ticks[-1]} under_1_ms {calm}/{len(ticks)}")
         show_memory(cluster, report)
         snapshot = sum(max(sizes, default=0) for sizes in rig.file_bytes(cluster.directory, ".snap"))
         late = report["disk_bytes"][len(report["disk_bytes"]) // 2 :]
