@@ -1,19 +1,32 @@
 """A real cluster of two nodes. Keys tagged {b} are on node 0, and those tagged {a} on node 1."""
 
+import errno
 import json
 import os
 import random
 import signal
+import socket
 import subprocess
 import tempfile
+
+
+def reserve_ports() -> tuple[int, socket.socket]:
+    """Twenty ports that no other test has. The claim is on one of them that no cluster uses."""
+    while True:
+        # Below the range that the kernel hands out, and above the Rust tests'.
+        port = random.randrange(31_600, 32_700, 20)
+        try:
+            return port, socket.create_server(("127.0.0.1", port + 9))
+        except OSError as error:
+            if error.errno != errno.EADDRINUSE:
+                raise
 
 
 class Cluster:
     def __init__(self, *options: str):
         self._binary = os.environ["TIDEMARK"]
         self._dir = tempfile.TemporaryDirectory()
-        # Below the range that the kernel hands out, and above the Rust tests'.
-        port = random.randrange(31_600, 32_700, 20)
+        port, self._claim = reserve_ports()
         self.urls = [f"redis://127.0.0.{10 + node}:{port}" for node in range(2)]
         shape = ["--shards", "2", "--nodes", "2", "--workers", "2", "--port", str(port)]
         command = [self._binary, "up", "--dir", self._dir.name, *shape, *options]
@@ -33,4 +46,5 @@ class Cluster:
     def stop(self) -> None:
         self._up.send_signal(signal.SIGTERM)
         self._up.communicate()
+        self._claim.close()
         self._dir.cleanup()

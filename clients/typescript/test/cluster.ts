@@ -4,6 +4,7 @@ import { execFileSync, spawn } from "node:child_process";
 import { randomInt } from "node:crypto";
 import { once } from "node:events";
 import { mkdtempSync, rmSync } from "node:fs";
+import { createServer } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
@@ -16,11 +17,25 @@ export interface Cluster {
   pid(role: string, node: number): number;
 }
 
+/** Twenty ports that no other test has. The claim is on one of them that no cluster uses. */
+async function reservePorts() {
+  for (;;) {
+    // Below the range that the kernel hands out, and above the Rust tests'.
+    const port = 31_600 + 20 * randomInt(55);
+    const claim = createServer().listen(port + 9, "127.0.0.1");
+    try {
+      await once(claim, "listening");
+      return { port, claim };
+    } catch (error) {
+      if ((error as NodeJS.ErrnoException).code !== "EADDRINUSE") throw error;
+    }
+  }
+}
+
 /** It is stopped when the test ends. */
 export async function startCluster(test: TestContext, options: string[]): Promise<Cluster> {
   const dir = mkdtempSync(join(tmpdir(), "tidemark-"));
-  // Below the range that the kernel hands out, and above the Rust tests'.
-  const port = 31_600 + 20 * randomInt(55);
+  const { port, claim } = await reservePorts();
   const shape = ["--shards", "2", "--nodes", "2", "--workers", "2", "--port", `${port}`];
   const args = ["up", "--dir", dir, ...shape, ...options];
   const up = spawn(BINARY, args, { stdio: ["ignore", "pipe", "ignore"] });
@@ -28,6 +43,7 @@ export async function startCluster(test: TestContext, options: string[]): Promis
   test.after(async () => {
     up.kill("SIGTERM");
     await ended;
+    claim.close();
     rmSync(dir, { recursive: true });
   });
   const pid = (role: string, node: number) => {
