@@ -17,6 +17,7 @@ of the main job, for 18 s more than the stall. One machine's disk was frozen wit
 | | 30 s | 33 ms | 582 ms | 1.0 s | 1.4 MB | 0 |
 
 Memory stayed far under its bound of 32 MiB a shard, and was the same after 30 s as after 3. The bound on age stops work first.
+[Entry 59](59-compaction-and-the-commit-tail.md) has the same on a later build, and a job that reaches the bound on bytes.
 Commit times leave out operations that were lost. The 582 ms is mostly one stall of a second that began before the freeze, and that we
 did not explain. During the freeze, 24 of 30 seconds had a commit p99 under 90 ms, and the worst after that stall had 410. With one disk gone there is no spare
 copy to hide a lost packet. The full job on 16 machines is in [docs/scaling.md](../docs/scaling.md).

@@ -63,5 +63,6 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 55 | [Relays on real machines, and a rejoin that took two seconds](55-relays-on-real-machines.md) |
 | 57 | [The memory around the data](57-slabs.md) |
 | 58 | [Loading a leaderboard as a pile](58-loading-in-a-pile.md) |
+| 59 | [Compaction and the commit tail](59-compaction-and-the-commit-tail.md) |
 | 60 | [The gateway waits less](60-the-gateway-waits-less.md) |
 | 61 | [The tail: seats, a courier's backlog, and a generator that helps itself](61-the-tail.md) |
