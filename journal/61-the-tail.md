@@ -34,7 +34,7 @@ a thread whose last mail is still there lets requests gather by link. The furthe
 **The generator's threads were twelve queues, where one would do.** The workload says that an action goes to a session, drawn again
 if that one is busy. We now count the sessions of a thread that is 100 µs behind as busy. The action keeps its due time, so a
 wait is still counted, and a slow cluster does not put a thread behind. `actions_taken_over` reports it: about 0.04% of actions at 12M on
-a quiet host, and 1% to 4% on a busy one. This makes the measurement better, and not the cluster. Redis is measured the same way.
+a quiet host, and 1% to 11% on a busy one. This makes the measurement better, and not the cluster. Redis is measured the same way.
 
 **The layout.** The background's three cores were idle three quarters of the time, so it is now two. With its threads helping each
 other the generator can run fuller, and a worker cannot, so workers got the cores.

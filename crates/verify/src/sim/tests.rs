@@ -17,7 +17,7 @@ use crate::history::Fault;
 mod relays;
 mod repairs;
 
-const SEEDS_PER_CORE: u64 = 250;
+const SEEDS_PER_CORE: u64 = 334;
 
 #[test]
 fn a_seed_replays_its_run_exactly() {
