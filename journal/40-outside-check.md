@@ -146,3 +146,17 @@ The checker rejects six more doctored histories. Each new rule was also run agai
 **The kill under slow disks** no longer needs a command to start on a throttled machine. The killer starts before the limit is set, touches no
 disk, and strikes when its time has come and a sync of its own has waited 50 ms. A later step fails unless it struck. This was rehearsed in
 network namespaces with a frozen disk, along with a fourth cluster that has relays.
+
+## Repeated at d199e7d
+
+After the last fix, by someone who had written neither Tidemark nor this check. Everything ran once, on one release build, with the same
+seeds and limits, and nothing failed. [guarantees.md](../docs/guarantees.md) has the figures.
+
+- **One machine.** `outside/run.py --jobs 6`: all eleven shapes and 33 rules passed, together for the first time.
+- **Several machines.** All 83 steps ran, and the eight records had no violation. The kill under slow disks, missed last time, struck all four
+  clusters 0.2 s after it was due, and the disks were slow for the 16 s planned. Every server lost an unsynced write to a power cut, as
+  it should. With a machine cut off, each cluster with two copies committed on every shard within 1.1 s of being asked, a second after the cut.
+- **The simulator.** `tidemark sim --seed FIRST --seeds 26800` on each of five 8-core VMs, for seeds 0 to 133,999: none failed. The
+  slowest was healthy 7.8 simulated seconds after its last fault.
+
+The fault runner's long run, the fuzzers, the planted bugs and the doctored histories were not part of this repeat.
