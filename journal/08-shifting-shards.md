@@ -34,7 +34,7 @@ be felt most.
 
 **What it gave.** With shifts, the worker of the largest board was no longer the busiest in a profile at 9M a second: the
 fourteen spent between 41% and 70% of their time executing. It landed together with [shared connections](09-sharing-connections.md),
-and [docs/performance.md](../docs/performance.md) has the runs with each switched off. At 7M a second on a quiet host, shifts took
+and that entry has the runs with each switched off. At 7M a second on a quiet host, shifts took
 reply p99 from 0.80 and 0.46 ms to 0.35 and 0.37. That is a smaller gain than we had expected, partly because
 [sorted sets had meanwhile got faster](46-leaves-as-buckets.md). We did not compare at higher rates, where it should matter more.
 

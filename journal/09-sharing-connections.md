@@ -29,7 +29,7 @@ how long the vCPUs waited for it in about 53 s.
 | 14 + 10 + 4 | 173 µs | 4.7 ms | 11 s |
 | 12 + 10 + 3 | 171 µs | 0.71 ms | 4 s |
 
-That shows the host more than the design. [docs/performance.md](../docs/performance.md) has alternating runs of the final build.
+That shows the host more than the design. Alternating runs are at the end of this entry.
 
 ## Then the tail
 
@@ -59,3 +59,27 @@ change alone, nor the guess that saves a receipt's three look-ups.
 **What it costs.** Three more cores for couriers, which spin while there is traffic. A request crosses two more queues, so a lone
 client is slower through a courier than without, and a process with few threads should have none. A large reply delays the others on
 its trunk, and one thread that distrusts a link makes all of them reconnect.
+
+## Shifts and couriers, one at a time
+
+In turn on one EPYC at 7M/s, for 6 s each (`without 7` does the same for 15 s). Reply p50 / p99 in µs. The host was busy in the
+first round, with a wait of 4.5%, and quiet in the others.
+
+| | First | Second | Third |
+| --- | --- | --- | --- |
+| As it is | 247 / 22,271 | 141 / 347 | 153 / 371 |
+| Without [shifts](08-shifting-shards.md) | 251 / 30,207 | 183 / 799 | 149 / 455 |
+| Without [couriers](09-sharing-connections.md), on 16 workers | 487 / 1,439 | 487 / 1,615 | 463 / 1,471 |
+
+Against the build before both, in turn on another EPYC, for 8 s each:
+
+| Wait | | `fab54e7` | `24431a3` |
+| --- | --- | --- | --- |
+| Under 0.1% | 6M | 487 / 1,439 | 126 / 291 |
+| | 8M | 567 / 7,231 | 189 / **9,471** |
+| 4 to 5% | 6M | served 4.4M | 187 / 21,759 |
+| | 8M | 959 / 18,687 | 213 / 20,223 |
+| 3% | 6M | 551 / 2,943 | 155 / 6,591 |
+| | 8M | served 6.2M | served 4.2M |
+
+So on a quiet host the p99 at 6M/s fell to a fifth. At 8M/s on that machine it did not fall, and on a busy host the new build is no better.

@@ -48,7 +48,13 @@ other the generator can run fuller, and a worker cannot, so workers got the core
 | **16 + 11 + 2** | 279 µs, 719 µs | Not recorded |
 
 A third courier takes 40 to 70 µs off the median, and a core from something that decides whether the rate holds. The hosts differ more than
-the layouts, so this choice is a judgement.
+the layouts, so this choice is a judgement. Without the patch, in turn on an EPYC at 10.5M, which is about that machine's limit:
+
+| Reply p99, ms, at `d199e7d` | 16 + 11 + 2 | 15 + 12 + 2 | 16 + 10 + 3 | 15 + 11 + 3 |
+| --- | --- | --- | --- | --- |
+| Three rounds, the first on a busy host | 1,851, 9.6, 1.6 | 1,311, 688, 2.4 | 1,933, 2,228, 614 | 128, 11, 0.97 |
+
+Ten threads are too few there. The last layout may be a little better than the default, but three rounds cannot say.
 
 ## What failed, and wrong guesses
 
@@ -65,7 +71,8 @@ the layouts, so this choice is a judgement.
 ## What limits it now
 
 A request costs a worker about 550 ns on a core of its own and 800 to 1,100 ns beside a busy sibling, and the profile is flat. So
-sixteen workers carry about 14M a second on a quiet host, and 11M to 12M on a busy one. Above that, one of them builds a queue.
+sixteen workers carry about 14M a second on a quiet host, and 11M to 12M on a busy one. Above that, one of them builds a queue. The
+generator costs about as much for each request, and runs out at about the same rate.
 
 **What it costs.** Seats are Linux's only, and are claimed within one network namespace, so containers that share cores can claim the
 same one. A loop that is then crowded out lets go. A worker or courier spins for up to 30 ms after a long rush. A request can wait one more

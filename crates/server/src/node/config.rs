@@ -117,7 +117,7 @@ pub struct Knobs {
     #[arg(long, value_name = "SIZE")]
     #[serde(serialize_with = "exact_bytes", skip_serializing_if = "Option::is_none")]
     pub max_uncommitted_bytes: Option<ByteSize>,
-    /// Threads in each gateway [default: half the node's share of the cores, at most 16]
+    /// Threads in each gateway [default: about half the node's share of the cores, at most 16]
     #[arg(long, value_name = "N")]
     pub gateway_threads: Option<usize>,
 }
