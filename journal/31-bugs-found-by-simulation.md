@@ -117,3 +117,12 @@ Seed 42,081 at `2b5cb38`: after every fault had ended, the last client's write g
 chores, which an idle worker does every 100 ms, so for that long it went on refusing writes after the memory had been freed. It now
 weighs them before each batch, if it has a limit. The test is `a_write_is_taken_as_soon_as_memory_has_been_freed`. The simulator was
 not changed. Earlier campaigns with a memory limit had been of 5,000 to 32,000 seeds.
+
+## A client that always came too late
+
+Seed 1034451 got `TRYAGAIN` with no fault, after 134,000 other seeds had passed. Its shard had room for only 1,000 uncommitted bytes, so each
+commit let a few requests in. One gateway had backed off to a probe every 20 ms, and for four commits running the other clients filled the room
+before its next one. Nothing was lost, but it could have starved for ever. We first blamed the relays, since the seed had them.
+
+A lane that was refused now probes as soon as its client hears of a new cut. That gives every client the same start, and is still no queue: a client
+that is always farther away can lose every time. A worker that [queued](02-busy-instead-of-queues.md) would be fair, and was not built.

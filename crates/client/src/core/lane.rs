@@ -111,6 +111,10 @@ impl Lane {
         })
     }
 
+    pub fn was_refused(&self) -> bool {
+        self.refusals > 0
+    }
+
     /// The shard answered. During a pause that is old news, from before the refusal.
     #[inline]
     pub fn served(&mut self) {

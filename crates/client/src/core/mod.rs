@@ -346,6 +346,7 @@ impl<T> Core<T> {
         if news.has_layout || news.has_worldline {
             self.reroute(now, news.has_worldline);
         }
+        self.probe_refused_lanes(now);
         let cut = &self.subscription.view.as_ref().expect("news is of a view").frontier.cut;
         let woken = self.parked.take_from(Until::Decided, |until| match until {
             Until::Decided => news.has_worldline || news.has_fence,
@@ -353,6 +354,17 @@ impl<T> Core<T> {
             Until::Confirmed(_) => false,
         });
         woken.into_iter().for_each(|key| self.advance(now, key));
+    }
+
+    /// A commit is what makes room in a shard. A lane that sat out its pause instead would find,
+    /// commit after commit, that other clients had already filled it.
+    fn probe_refused_lanes(&mut self, now: Time) {
+        let paused = self.pauses.iter().map(|&(_, shard)| shard);
+        let refused: Vec<_> = paused.filter(|it| self.lanes[it.index()].was_refused()).collect();
+        for shard in refused {
+            self.end_pause(shard);
+            self.pump(now, shard);
+        }
     }
 
     /// Points every lane at its shard's worker, and ends every pause.

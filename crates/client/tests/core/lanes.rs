@@ -174,3 +174,14 @@ fn release_hints_go_together_with_a_later_request_or_soon_by_themselves() {
     script.start(1, Mode::Native, None);
     assert_eq!(batches(&mut script), [3, 2]);
 }
+
+#[test]
+fn a_refused_request_goes_again_as_soon_as_a_commit_may_have_made_room() {
+    let mut script = Script::new();
+    script.start(0, Mode::Native, None);
+    let first = script.one_sent();
+    script.answer(first, Outcome::Busy);
+    script.assert_quiet();
+    script.commit([1, 1, 1]);
+    assert_eq!(script.one_sent().request.serial, first.request.serial);
+}
