@@ -29,10 +29,6 @@ impl Deps {
         self.0.is_empty()
     }
 
-    pub fn contains(&self, shard: ShardId) -> bool {
-        self.0.iter().any(|&(first, last)| (first..=last).contains(&shard))
-    }
-
     /// The runs, as ranges of shard indexes.
     pub fn runs(&self) -> impl Iterator<Item = Range<usize>> + '_ {
         self.0.iter().map(|(first, last)| first.index()..last.index() + 1)
@@ -103,7 +99,8 @@ mod tests {
             let mut bits = DepBits::new(300);
             shards.iter().for_each(|&shard| bits.insert(ShardId(shard)));
             let deps = bits.take();
-            prop_assert!(shards.iter().all(|&shard| deps.contains(ShardId(shard))));
+            let is_kept = |&shard: &u16| deps.runs().any(|run| run.contains(&shard.into()));
+            prop_assert!(shards.iter().all(is_kept));
             prop_assert!(deps.runs().count() <= MAX_RUNS);
             if shards.len() <= MAX_RUNS {
                 prop_assert_eq!(deps.runs().flatten().count(), shards.len());

@@ -88,17 +88,17 @@ impl CutFinder {
         self.chains[shard.index()].reports.back().map_or(self.cut[shard], |last| last.through)
     }
 
-    /// How many reports wait above the cut.
-    pub fn backlog(&self) -> usize {
-        self.chains.iter().map(|chain| chain.reports.len()).sum()
-    }
-
     /// Whether every shard in service has reported up to the same version. The greatest cut then
     /// takes in every report, and waiting would not improve it.
     pub fn is_level(&self) -> bool {
-        let chains = ShardId::all(self.chains.len()).zip(&self.chains);
-        let mut ends = chains.filter(|(_, chain)| chain.in_service).map(|(s, _)| self.persisted(s));
+        let mut ends = self.ends();
         ends.next().is_none_or(|first| ends.all(|end| end == first))
+    }
+
+    /// How far each shard in service has reported.
+    fn ends(&self) -> impl Iterator<Item = Version> {
+        let chains = ShardId::all(self.chains.len()).zip(&self.chains);
+        chains.filter(|(_, chain)| chain.in_service).map(|(shard, _)| self.persisted(shard))
     }
 
     /// Takes a report, unless it is old news or leaves a gap. Returns whether it was taken.
@@ -148,9 +148,7 @@ impl CutFinder {
 
     /// The highest version that every shard in service has persisted.
     pub fn level(&self) -> Version {
-        let chains = ShardId::all(self.chains.len()).zip(&self.chains);
-        let ends = chains.filter(|(_, chain)| chain.in_service).map(|(s, _)| self.persisted(s));
-        ends.min().unwrap_or_default()
+        self.ends().min().unwrap_or_default()
     }
 
     /// Like `advance`, but takes no shard above the level, so that the cut is short to send.

@@ -73,10 +73,6 @@ impl<U> Versions<U> {
         self.open
     }
 
-    pub fn persisted(&self) -> Version {
-        self.reported.version
-    }
-
     pub fn committed_position(&self) -> Position {
         self.committed.position
     }
