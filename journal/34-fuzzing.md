@@ -24,5 +24,12 @@ still commit. Each ran for ten minutes on one core of a busy 32-core Xeon VM, wi
 
 Those two targets were then run afresh for the ten minutes above. Nothing else failed.
 
+**Missed, and found by reading.** Three short requests could make a worker build gigabytes, which takes more data than a 2 KiB input sets up.
+
+- Only bulk strings counted towards the limit on replies. A transaction of `LPOS … COUNT 0` could pass the size of a frame, and so
+  could `EXPIRE` quoting an option whole. Now every reply is weighed, and an error quotes 128 bytes.
+- A native request could hold nine million commands, whose errors alone overfill a frame. It may now hold 1,048,576.
+- `SUNION` gathered every member of every key before it dropped repeats, so one key named often took any amount of memory.
+
 **Limits.** `gateway`, `native` and `commands` were still finding new paths when time ran out. Inputs are at most 2 KiB, so large
 collections are left to the store's model tests. Messages between peers, the handshake, TLS and backup files are not fuzzed.

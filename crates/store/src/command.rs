@@ -110,6 +110,8 @@ pub enum CommandError {
     Arity(&'static str),
     #[error("ERR MULTI calls can not be nested")]
     Nested,
+    #[error("ERR a request may hold at most {0} commands; send them in several")]
+    TooMany(usize),
 }
 
 /// Which shard must execute a command.
@@ -244,20 +246,24 @@ impl<'a> Command<'a> {
     }
 }
 
+/// How much of a client's own text an error repeats.
+pub(crate) const SHOWN_BYTES: usize = 128;
+
+/// The start of an argument, on one line.
+pub(crate) fn shown(bytes: &[u8], most: usize) -> String {
+    String::from_utf8_lossy(&bytes[..bytes.len().min(most)]).replace(['\r', '\n'], " ")
+}
+
 #[cold]
 fn unknown(name: &[u8], args: Args) -> CommandError {
-    const SHOWN_BYTES: usize = 128;
-    let show = |bytes: &[u8], most: usize| {
-        String::from_utf8_lossy(&bytes[..bytes.len().min(most)]).replace(['\r', '\n'], " ")
-    };
-    let mut shown = String::new();
+    let mut quoted = String::new();
     for arg in args {
-        if shown.len() >= SHOWN_BYTES {
+        if quoted.len() >= SHOWN_BYTES {
             break;
         }
-        shown += &format!("'{}' ", show(arg, SHOWN_BYTES - shown.len()));
+        quoted += &format!("'{}' ", shown(arg, SHOWN_BYTES - quoted.len()));
     }
-    CommandError::Unknown { name: show(name, SHOWN_BYTES).into(), args: shown.into() }
+    CommandError::Unknown { name: shown(name, SHOWN_BYTES).into(), args: quoted.into() }
 }
 
 /// The arguments of a [`Command`] that have not been read yet.

@@ -21,6 +21,7 @@ mod effect;
 mod hint;
 mod keyspace;
 mod loader;
+#[cfg(test)]
 mod manual;
 pub mod reply;
 mod slot;
@@ -35,7 +36,6 @@ pub use command::{Command, CommandError, CrossSlot, Route, Spec, commands, encod
 pub use effect::Corrupt;
 pub use hint::Hint;
 pub use loader::Loader;
-pub use manual::manual;
 pub use reply::{Reply, format_double};
 pub use slot::{SLOTS, shard_of, slot_of};
 pub use snapshot::SnapshotCursor;

@@ -22,7 +22,9 @@ For all of them:
   a key that has been seen to expire does not come back when a clock does.
 - A string holds at most 64 MiB. The replies to one command, transaction or run of pipelined
   commands hold at most 128 MiB. A command past that still runs, and an error replaces its reply.
-- Numbers are decimal. Redis also happens to accept hexadecimal floats.
+- One command or transaction may copy at most 128 MiB (`COPY`, `RENAME`, the `…STORE`s).
+- Numbers are decimal, and an argument is read whole. Redis also happens to accept hexadecimal
+  floats, a space before a bound on scores, and an option that goes on after a zero byte.
 - The order of a hash's fields or a set's members can change in a rollback or a restart, and a
   cursor of `SCAN` or its relatives is not good across a restart or a move of its shard.
 - A command runs to its end while its worker's other requests wait, as in Redis. Deleting a value
@@ -34,7 +36,7 @@ streams, pub/sub, bitmaps, HyperLogLog, geo commands, `SORT`, `LCS`, `OBJECT`, `
 ";
 
 /// The reference for users, in Markdown.
-pub fn manual() -> String {
+fn manual() -> String {
     let mut text = String::from(PREAMBLE);
     for family in FAMILIES {
         text += &format!("\n## {}\n\n", family.title);

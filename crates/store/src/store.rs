@@ -49,8 +49,8 @@ impl Store {
         self.execute_within(command, now, changes, reply, usize::MAX);
     }
 
-    /// Like [`execute`](Self::execute), but if the values asked for would make `reply` longer than
-    /// `limit`, an error takes their place. Whatever the command changed stays changed.
+    /// Like [`execute`](Self::execute), but if the answer would make `reply` longer than `limit`,
+    /// a short error takes its place. Whatever the command changed stays changed.
     #[inline]
     pub fn execute_within(
         &mut self,

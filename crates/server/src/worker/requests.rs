@@ -19,6 +19,8 @@ const MAX_UNSENT_BYTES: usize = 64 << 20;
 /// The channels of a trunk share that bound. Smaller replies than this are not added up for it:
 /// one read cannot ask for enough of them to matter.
 const LARGE_REPLY_BYTES: usize = 4 << 10;
+/// Every command gets a reply, if only an error, and one frame must hold them all.
+const MAX_RUN_COMMANDS: usize = 1 << 20;
 /// No honest session is this far ahead: at the default interval it is half a day of versions.
 const MAX_JUMP: u64 = 1 << 20;
 /// How many keys a shard may expire between two batches of requests.
@@ -37,8 +39,12 @@ impl<'a> Run<'a> {
     fn parse(commands: &'a [u8]) -> Result<Run<'a>, CommandError> {
         let (first, rest) = Command::parse(commands)?;
         let mut run = Run { first, rest, is_write: first.is_write(), may_grow: first.may_grow() };
-        let mut unread = rest;
+        let (mut unread, mut count) = (rest, 1);
         while !unread.is_empty() {
+            count += 1;
+            if count > MAX_RUN_COMMANDS {
+                return Err(CommandError::TooMany(MAX_RUN_COMMANDS));
+            }
             let (command, after) = Command::parse(unread)?;
             run.is_write |= command.is_write();
             run.may_grow |= command.may_grow();

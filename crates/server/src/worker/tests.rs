@@ -90,10 +90,12 @@ impl Rig {
         std::mem::take(self.worker.links().out(self.visitor))
     }
 
-    /// The session's request `number`, as a frame.
+    /// The session's request `number`, as a frame. A `;` parts the commands of a run.
     fn request(&self, number: u64, line: &str) -> Vec<u8> {
         let (mut commands, mut bytes) = (Vec::new(), Vec::new());
-        encode_command(&mut commands, &line.split(' ').map(str::as_bytes).collect::<Vec<_>>());
+        for line in line.split(';') {
+            encode_command(&mut commands, &line.split(' ').map(str::as_bytes).collect::<Vec<_>>());
+        }
         let request = Request {
             worldline: self.view.frontier.worldline,
             shard: SHARD,
@@ -162,6 +164,14 @@ fn a_reply_that_no_frame_could_carry_is_an_error() {
     let reply = rig.ask(2, "srandmember set -513");
     assert!(matches!(reply, Some(Reply::Error(_))), "it was sent");
     assert_eq!(rig.ask(3, "scard set"), Some(Reply::Int(1)));
+}
+
+#[test]
+fn a_run_whose_errors_alone_could_overfill_a_frame_is_refused_whole() {
+    let mut rig = Rig::serving(usize::MAX);
+    let run = |commands: usize| format!("incr coins{}", ";llen coins".repeat(commands - 1));
+    assert_eq!(rig.ask(1, &run((1 << 20) + 1)), None);
+    assert_eq!(rig.ask(1, &run(1 << 20)), Some(Reply::Int(1)));
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use super::args::{self, Word};
 use super::{Fail, Family, Out, Outcome, fail, read, write};
-use crate::command::Args;
+use crate::command::{Args, SHOWN_BYTES, shown};
 use crate::data::Deadline;
 use crate::db::Db;
 use crate::effect::Effect;
@@ -81,7 +81,9 @@ fn expire(db: &mut Db, mut args: Args, out: &mut Out, name: &str, clock: Clock) 
             b"xx" => xx = true,
             b"gt" => gt = true,
             b"lt" => lt = true,
-            _ => return Err(format!("ERR Unsupported option {}", option.escape_ascii()).into()),
+            _ => {
+                return Err(format!("ERR Unsupported option {}", shown(option, SHOWN_BYTES)).into());
+            }
         }
     }
     if nx && (xx || gt || lt) {

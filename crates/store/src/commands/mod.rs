@@ -31,6 +31,7 @@ use crate::hint::Reach;
 use crate::reply::Item;
 
 pub struct Family {
+    #[cfg_attr(not(test), expect(dead_code, reason = "a test writes the manual"))]
     pub title: &'static str,
     pub commands: &'static [Spec],
 }
@@ -77,7 +78,8 @@ pub fn run(db: &mut Db, command: Command, reply: &mut Vec<u8>, limit: usize) {
     } else {
         Err(TOO_LONG)
     };
-    if let Some(error) = outcome.err().or(out.is_cut_short.then_some(REPLY_TOO_LONG)) {
+    let is_too_long = out.is_cut_short || reply.len() > limit;
+    if let Some(error) = outcome.err().or(is_too_long.then_some(REPLY_TOO_LONG)) {
         reply.truncate(start);
         Item::Error(&error).encode(reply);
     }

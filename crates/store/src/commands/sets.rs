@@ -149,8 +149,9 @@ fn combine<'d, 'a>(
     let mut members = Vec::new();
     if op == Op::Union {
         let mut seen = BTreeSet::new();
-        sets.iter().for_each(|set| set.for_each(|(member, _)| members.push(member)));
-        members.retain(|&member| seen.insert(member));
+        for set in sets {
+            set.for_each(|(member, _)| members.extend(seen.insert(member).then_some(member)));
+        }
         return Ok(members);
     }
     if op == Op::Inter {
@@ -187,4 +188,15 @@ fn sintercard(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     let names: Vec<_> = args.by_ref().take(count).collect();
     let limit = args.limit()?;
     Ok(out.count(combine(db, names.into_iter(), Op::Inter)?.len().min(limit)))
+}
+
+#[test]
+fn a_union_takes_memory_for_its_result_however_often_a_key_is_named() {
+    use crate::{Changes, db::Dice, keyspace::Keyspace};
+    let (mut keyspace, mut changes, dice) = (Keyspace::new(0), Changes::default(), Dice::new(0));
+    let mut db = Db::new(&mut keyspace, &mut changes, &dice, Default::default());
+    let key = db.key(b"set");
+    (0..100).for_each(|member| _ = add(&mut db, key, &[member]));
+    let union = combine(&mut db, std::iter::repeat_n(key.name, 1000), Op::Union).unwrap();
+    assert!(union.len() == 100 && union.capacity() < 1000, "room for {}", union.capacity());
 }

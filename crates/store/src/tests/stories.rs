@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use tidemark_dpr::WallTime;
 
 use super::{Shard, bulk, encode, words};
-use crate::{Reply, SnapshotCursor, Store};
+use crate::{Command, Reply, SnapshotCursor, Store};
 
 fn is_error(reply: &Reply, code: &str) -> bool {
     matches!(reply, Reply::Error(text) if text.starts_with(code))
@@ -205,4 +205,27 @@ fn one_operation_copies_only_so_much_and_a_refusal_changes_nothing() {
     let parts = [b"exec".to_vec(), words("copy big x"), words("copy big y")];
     let Reply::Array(replies) = shard.execute(&encode(&parts)) else { panic!() };
     assert!(replies[0] == Reply::Int(1) && is_error(&replies[1], "ERR one command"));
+}
+
+#[test]
+fn replies_keep_to_their_limit_whatever_they_are_made_of() {
+    const LIMIT: usize = 1000;
+    let mut shard = Shard::new(0);
+    shard.say(&format!("rpush l{}", " x".repeat(300)));
+    let positions = words("lpos l x count 0");
+    for encoded in [
+        encode(&[vec![b"exec".to_vec()], vec![positions; 100]].concat()),
+        words(&format!("smismember s{}", " x".repeat(LIMIT))),
+        words(&format!("expire l 1 {}", "x".repeat(LIMIT))),
+    ] {
+        let (command, mut reply) = (Command::parse(&encoded).unwrap().0, Vec::new());
+        shard.store.execute_within(command, WallTime(1), &mut shard.changes, &mut reply, LIMIT);
+        assert!(reply.len() <= LIMIT, "{}: {} bytes", command.spec().name, reply.len());
+    }
+}
+
+#[test]
+fn an_unknown_option_is_quoted_as_redis_would() {
+    let reply = Shard::new(0).say("expire k 1 l'été\r\n!");
+    assert_eq!(reply, Reply::Error("ERR Unsupported option l'été  !".into()));
 }
