@@ -35,3 +35,6 @@ code is about half of the thread, and the rest is the client and the kernel.
 **Redis** gets the same loop through a translation to and from RESP, so one checker serves both. That costs the generator
 more for each operation, so give it enough threads before blaming Redis. Its waits use `ppoll`, because mio rounds a timeout
 up to a millisecond, which would have been charged to Redis.
+
+**Churn used to stop under a backlog,** which made an overloaded run easier than its file asked. Actions took every free session before a
+logout could have one: with 3 sessions, a churn of 100 a second gave no login in 3 s. Logouts now go first, and it gives 300.

@@ -70,7 +70,9 @@ fn load_once(link: &mut impl Link<Run<()>>, model: &Model, progress: &Counter) -
             args.extend([item.as_bytes(), numerals[count as usize].as_bytes()]);
         }
         bulk.push_first(inventory.shard, (), &[b"DEL", inventory.bytes()]);
-        bulk.push(inventory.shard, (), &args)?;
+        if !counts.is_empty() {
+            bulk.push(inventory.shard, (), &args)?;
+        }
 
         let board = world.key(Kind::Board, model.board_of(player));
         let score = text(&mut a, world.starting_score(player));

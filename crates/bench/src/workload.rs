@@ -142,14 +142,15 @@ impl Workload {
             true => Ok(()),
             false => Err(WorkloadError::Setting(rule)),
         };
-        for (name, count) in [
-            ("sessions", *sessions),
-            ("world.boards", world.boards),
-            ("world.queues", world.queues),
-            ("world.items", world.items),
-            ("world.realms", world.realms),
+        let has = |action| self.share(action) > 0.0;
+        for (name, count, is_used) in [
+            ("sessions", *sessions, true),
+            ("world.boards", world.boards, true),
+            ("world.queues", world.queues, has(Action::Matchmake)),
+            ("world.items", world.items, has(Action::Loot) || has(Action::Purchase)),
+            ("world.realms", world.realms, true),
         ] {
-            require(count > 0, format!("`{name}` must be at least 1"))?;
+            require(count > 0 || !is_used, format!("`{name}` must be at least 1"))?;
         }
         let numbers = [
             ("rate", self.rate),
@@ -234,6 +235,8 @@ mod tests {
             ("players = 5", "`players` (5)"),
             ("[mix]\ndance = 1", "dance"),
             ("[mix]\ntrade = 0", "[mix]"),
+            ("[world]\nqueues = 0", "world.queues"),
+            ("[world]\nitems = 0\n[mix]\npurchase = 1", "world.items"),
             ("[skew]\nother = -1", "skew.other"),
             ("[world]\nstate_bytes = [9, 3]", "state_bytes"),
             ("[burst]\nevery_s = 1\nfor_s = 2", "for_s"),

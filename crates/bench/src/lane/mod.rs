@@ -193,8 +193,9 @@ impl<'a, 'm, L: Link<Job>> Lane<'a, 'm, L> {
                 self.meter.tally.actions_taken_over +=
                     if self.meter.window.holds(now) { count } else { 0 };
             }
-            self.start_actions(now, burst);
+            // Churn comes first, or a backlog of actions would leave it no free session.
             self.log_out(now);
+            self.start_actions(now, burst);
             self.turn(self.next_start(now))?;
         };
         let (meter, ops_per_action) = (&mut self.meter, self.ops_per_action);

@@ -99,6 +99,22 @@ fn churn_goes_on_when_no_player_is_offline() {
 }
 
 #[test]
+fn churn_goes_on_when_there_is_work_for_every_session() {
+    let mut settings = Settings { in_flight: 1_000, ..settings("[mix]\nread_state = 1") };
+    settings.workload.rate = 0.0;
+    let report = play(&Fake::new(|_| ()), &settings);
+    assert_clean(&report);
+    assert!(report.logins > 0, "{report}");
+}
+
+#[test]
+fn a_world_needs_no_items_or_queues_that_its_mix_does_not_use() {
+    let mut settings = settings("[world]\nitems = 0\nqueues = 0\n[mix]\ninventory = 1\nloot = 0");
+    settings.workload.world.queues = 0;
+    assert_clean(&play(&Fake::new(|_| ()), &settings));
+}
+
+#[test]
 fn the_load_offered_is_the_rate_asked_for_even_if_none_of_it_can_be_answered_in_time() {
     let mut settings = settings("");
     settings.workload.rate = 1e9;
