@@ -75,6 +75,14 @@ fn a_port_in_use_is_named_and_fixes_nothing_about_the_directory() {
 }
 
 #[test]
+fn a_relays_port_in_use_is_refused_like_any_other() {
+    let cluster = Cluster::stopped();
+    let squatter = TcpListener::bind(("127.0.0.11", cluster.ports.first + 3)).unwrap();
+    let words = format!("{} is already in use", squatter.local_addr().unwrap());
+    assert_says(&cluster.refusal(&format!("{SMALL} --nodes 2 --relay-above 0")), &words);
+}
+
+#[test]
 fn a_directory_in_use_is_refused_and_its_cluster_goes_on() {
     let mut cluster = Cluster::up(SMALL);
     let other_ports = Ports::reserve();

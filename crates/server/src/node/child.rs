@@ -99,10 +99,8 @@ fn serve_shards(cluster: &Cluster, orders: Orders, index: u16) -> Result<(), Fai
         tuning.max_uncommitted_bytes = bytes.0 as usize;
     }
     let (worker, relays) = (WorkerId { node: orders.node, index }, cluster.relays());
-    // Every node is ready to relay, since one whose config lists more nodes may choose differently.
-    if index == 0 && !relays.is_empty() {
+    if let Some(listen) = cluster.relay_listener(orders.node, orders.role) {
         let relay = Relay::new(&cluster.coordinators(), cluster.config.settings().lease);
-        let listen = (machine.listen_ip, machine.relay_port()).into();
         relay::spawn(relay, listen, machine.source_ip(), &cluster.security())?;
     }
     Ok(worker::run(WorkerOptions {

@@ -73,7 +73,7 @@ impl Machine {
     }
 
     /// Of the relay, a thread of its first worker.
-    pub fn relay_port(&self) -> u16 {
+    fn relay_port(&self) -> u16 {
         self.port + RELAY_PORT_OFFSET
     }
 
@@ -183,7 +183,16 @@ impl Cluster {
         let own = self.machines[&node].listen(role);
         let is_front = self.is_local && node == NodeId(0) && role == Role::Gateway;
         let front = is_front.then(|| SocketAddr::from((Ipv4Addr::LOCALHOST, own.port())));
-        [own].into_iter().chain(front).collect()
+        let relay = self.relay_listener(node, role);
+        [own].into_iter().chain(front).chain(relay).collect()
+    }
+
+    /// Where this process's relay listens, if it has one. If there are relays at all, every node's
+    /// first worker is ready to be one, since a node whose config lists more may choose differently.
+    pub(super) fn relay_listener(&self, node: NodeId, role: Role) -> Option<SocketAddr> {
+        let machine = &self.machines[&node];
+        (role == Role::Worker(0) && !self.relays().is_empty())
+            .then(|| SocketAddr::new(machine.listen_ip, machine.relay_port()))
     }
 }
 
