@@ -30,6 +30,7 @@ The extra patience that a crowd's workers had ([52](52-a-stalled-path.md)) is go
 **Tests.** One simulator seed in four now runs as a crowd, with level cuts, relays, and three more faults that may cost no rollback: a relay is killed, or
 paused, or one link to it stalls. 20,000 seeds were clean. With the lifeline's two answers, the 700 ms and the doubling all taken out at once, four of the five
 stories failed. Two runs of `tidemark chaos --relay-above 0 --copies 2 --etcd`, with 93 faults, found no violation.
+The runner's `stall-link` reached a relay's link to the leader only if it drew that relay's own node. It now goes on to stall the relays that the node uses.
 
 **Cost.** A report waits up to 5 ms and takes one more hop. Its path has two legs that can stall, and one of them holds up 32 workers. A node has one more port.
 A dead relay stays in everyone's list until the config changes, and costs a worker one try now and then. Supervisors still ask the coordinators directly, while

@@ -35,13 +35,27 @@ fn a_worker_whose_event_loop_is_held_up_costs_no_rollback() {
     }
 }
 
+fn has_firewall() -> bool {
+    let firewall = Command::new("unshare").args(["--net", "nft", "add table ip probe"]).output();
+    firewall.is_ok_and(|output| output.status.success())
+}
+
 #[test]
 fn one_stalled_connection_to_the_leader_costs_no_rollback() {
-    let firewall = Command::new("unshare").args(["--net", "nft", "add table ip probe"]).output();
-    if !firewall.is_ok_and(|output| output.status.success()) {
+    if !has_firewall() {
         return skip("a firewall needs root and nftables");
     }
     chaos("--seconds 1 --faults stall-link --shards 4 --nodes 2 --workers 2");
+}
+
+#[test]
+fn a_relays_stalled_connection_to_the_leader_costs_no_rollback() {
+    if !has_firewall() {
+        return skip("a firewall needs root and nftables");
+    }
+    let shape = "--shards 6 --nodes 3 --workers 3 --relay-above 0";
+    let said = chaos(&format!("--seconds 1 --faults stall-link {shape}"));
+    assert!(said.contains("stall the relay"), "{said}");
 }
 
 #[test]

@@ -60,7 +60,7 @@ pub enum FaultKind {
     Cut,
     /// Reset a node's connections. No rollback
     Reset,
-    /// Stall a node's connections to the leader, one at a time. No rollback
+    /// Stall a node's connections to the leader, and its relays', one at a time. No rollback
     StallLink,
     /// Drop some of a node's packets
     Flaky,

@@ -1,13 +1,18 @@
 //! Faults of the network, made with the firewall.
 
 use std::net::{Ipv4Addr, SocketAddrV4};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use rand::Rng;
 
 use super::Injector;
-use crate::chaos::cluster::{CLIENTS, ETCD_MEMBERS, etcd_ip, node_ip};
+use crate::chaos::cluster::{CLIENTS, ETCD_MEMBERS, HEAL_TIMEOUT, etcd_ip, node_ip};
 use crate::chaos::host::{self, Firewall};
+
+/// How many of one node's connections are stalled in turn.
+const MAX_LINKS: usize = 4;
+const RELAY_STALL: Duration = Duration::from_millis(1500);
 
 impl Injector<'_> {
     pub(super) fn cut(&mut self, node: usize) -> Result<()> {
@@ -61,24 +66,53 @@ impl Injector<'_> {
     }
 
     /// A node's connections to the leader, or to relays, stall in turn, each for over a lease.
+    /// Then so do those of the other nodes that relay for it.
     pub(super) fn stall_links(&mut self, node: usize) -> Result<()> {
-        const MAX_LINKS: usize = 4;
         let leader = self.cluster.status()?.leader.context("no coordinator leads")?;
         let to = SocketAddrV4::new(node_ip(leader), self.cluster.shape.port + 1);
         let mut ports = host::ports_between(node_ip(node), to)?;
-        for relay in (0..self.cluster.shape.nodes).map(node_ip) {
-            let relay = SocketAddrV4::new(relay, self.cluster.shape.port + 3);
-            ports.extend(host::ports_between(node_ip(node), relay)?.into_iter().take(1));
+        let mut relays = Vec::new();
+        for relay in 0..self.cluster.shape.nodes {
+            let address = SocketAddrV4::new(node_ip(relay), self.cluster.shape.port + 3);
+            if let Some(&port) = host::ports_between(node_ip(node), address)?.first() {
+                ports.push(port);
+                relays.extend((relay != node).then_some(relay));
+            }
         }
         ensure!(!ports.is_empty(), "node {node} has no connection to {to}");
-        self.fault(format!("stall the links of node {node} to the leader in turn"), false, |this| {
-            for &port in ports.iter().take(MAX_LINKS) {
-                this.cluster.firewall()?.stall("stall", node_ip(node), port)?;
-                this.sleep(1000..1500);
-                this.cluster.firewall()?.heal("stall")?;
-            }
-            Ok(())
-        })
+        self.fault(
+            format!("stall the links of node {node} to the leader in turn"),
+            false,
+            |this| {
+                for &port in ports.iter().take(MAX_LINKS) {
+                    this.cluster.firewall()?.stall("stall", node_ip(node), port)?;
+                    this.sleep(1000..1500);
+                    this.cluster.firewall()?.heal("stall")?;
+                }
+                Ok(())
+            },
+        )?;
+        relays.into_iter().try_for_each(|relay| self.stall_relay(relay, to))
+    }
+
+    fn stall_relay(&mut self, relay: usize, leader: SocketAddrV4) -> Result<()> {
+        let ports = host::persist(HEAL_TIMEOUT, || {
+            let ports = host::ports_between(node_ip(relay), leader)?;
+            ensure!(!ports.is_empty(), "the relay of node {relay} has no connection to {leader}");
+            Ok(ports)
+        })?;
+        self.fault(
+            format!("stall the relay of node {relay} on its way to the leader"),
+            false,
+            |this| {
+                let firewall = this.cluster.firewall()?;
+                ports.iter().take(MAX_LINKS).try_for_each(|&port| {
+                    firewall.stall("stall", node_ip(relay), port)?;
+                    std::thread::sleep(RELAY_STALL);
+                    firewall.heal("stall")
+                })
+            },
+        )
     }
 
     /// Each loss holds one link up while the others run on.
