@@ -13,7 +13,7 @@ shift
 work=$(mktemp -d "${TMPDIR:-/var/tmp}/tidemark-measure.XXXXXX")
 "$tidemark" up --dir "$work/cluster" --port "${PORT:-7379}" "${up_flags[@]}" >"$work/log" 2>&1 &
 up=$!
-trap 'kill $up 2>/dev/null; wait $up; rm -rf "$work"' EXIT
+trap 'kill $up 2>/dev/null && wait $up || true; rm -rf "$work"' EXIT
 until grep -q '^ready' "$work/log"; do
   kill -0 $up 2>/dev/null || { cat "$work/log" >&2; exit 1; }
   sleep 0.1

@@ -2,7 +2,6 @@
 # A Redis Cluster on loopback, for `tidemark bench --redis 127.0.0.1:PORT`.
 #
 #   scripts/redis-cluster.sh start DIR [MASTERS=16] [everysec|always] [PORT=7000]
-#   scripts/redis-cluster.sh usage DIR     CPU seconds and resident bytes of all masters, as JSON
 #   scripts/redis-cluster.sh stop DIR      ends the masters that `start` began; their files stay
 #
 # Masters listen on PORT, PORT+1, … and gossip on as many ports after those. They own equal runs of slots.
@@ -56,13 +55,6 @@ start() {
     echo "ready: $masters masters, appendfsync $fsync, at 127.0.0.1:$first"
 }
 
-usage() {
-    for pid in $(pids); do cat "/proc/$pid/stat"; done |
-        awk -v hz="$(getconf CLK_TCK)" -v page="$(getconf PAGESIZE)" \
-            '{ cpu += $14 + $15 + $16 + $17; resident += $24 }
-             END { printf "{\"cpu_s\": %.2f, \"resident_bytes\": %.0f}\n", cpu / hz, resident * page }'
-}
-
 stop() {
     local running
     running=$(pids)
@@ -71,11 +63,11 @@ stop() {
 }
 
 case ${1:-} in
-start | usage | stop)
+start | stop)
     [[ $# -ge 2 ]] || fail "give a directory"
     [[ $1 != start ]] || mkdir -p "$2"
     dir=$(realpath -e "$2")
     "$1" "${@:3}"
     ;;
-*) sed -n '2,9s/^# \?//p' "$0" >&2; exit 2 ;;
+*) sed -n '2,8s/^# \?//p' "$0" >&2; exit 2 ;;
 esac

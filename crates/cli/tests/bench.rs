@@ -187,7 +187,7 @@ fn a_redis_cluster_passes_the_same_checks() {
     }
     let version = Command::new("redis-server").arg("--version").output();
     if !version.is_ok_and(|output| String::from_utf8_lossy(&output.stdout).contains("v=7.")) {
-        return eprintln!("skipped: this test needs redis-server 7 on the PATH");
+        return common::skip("it needs redis-server 7 on the PATH");
     }
     let place = Cluster::stopped();
     let (masters, port) = (Masters(place.dir()), place.ports.first.to_string());

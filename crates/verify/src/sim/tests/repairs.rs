@@ -7,9 +7,8 @@ use tidemark_dpr::{NodeId, probe};
 use tidemark_log::{CopyState, Limits};
 use tidemark_server::admin::is_spare_copy;
 use tidemark_server::worker::Tuning;
-use tidemark_wire::ClusterStatus;
 
-use super::{allow_rollbacks, cluster, cluster_with, play};
+use super::{allow_rollbacks, cluster, cluster_with, play, status};
 use crate::sim::run::{await_health, finish, note_fault, settle};
 use crate::sim::world::World;
 
@@ -72,10 +71,6 @@ fn files_that_are_meddled_with_under_a_busy_cluster_are_replaced_before_they_are
     }
     let is_lost = |seed| probe::observe(Some("probe only idle copies"), || meddle(seed).is_err()).0;
     assert!(!cfg!(debug_assertions) || (0..200).any(is_lost), "the story needs no probe");
-}
-
-fn status(world: &World) -> &ClusterStatus {
-    &world.env.status.as_ref().unwrap().1
 }
 
 fn copies_on(world: &World, host: usize) -> usize {
