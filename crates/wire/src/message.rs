@@ -103,7 +103,7 @@ pub enum Message {
     Relaying,
     /// A relay to a coordinator, and back.
     Bundle(Bundle),
-    /// A relay to a coordinator, which sends it straight back.
+    /// A relay or a worker to a coordinator, which sends it straight back.
     Echo(Time),
 }
 

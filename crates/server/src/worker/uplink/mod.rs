@@ -19,7 +19,7 @@ use tidemark_wire::{Beat, Feed, Join, Link, Message, Outline, Pulse, Revision, S
 
 use self::detour::Detoured;
 pub use self::lifeline::Lifeline;
-use self::route::Route;
+use self::route::{Route, Way};
 use super::{Exit, Worker};
 
 /// Several beats in a row can be late before a lease lapses.
@@ -172,19 +172,28 @@ impl Worker {
             if route.is_due(now) {
                 let linked = self.uplink.routes.iter().filter(|other| other.link.is_some());
                 let taken: Vec<_> = linked.map(|other| other.dialled).collect();
-                let route = &mut self.uplink.routes[index];
-                let (address, coordinator) = (route.dial(now, relays, &taken), route.coordinator);
-                self.uplink.routes[index].link = Some(self.join(address, coordinator));
+                self.uplink.routes[index].dial(now, relays, &taken);
+                self.uplink.routes[index].link = Some(self.open_route(now, index));
             }
         }
     }
 
-    /// `address` is the coordinator's, or a relay's.
-    fn join(&mut self, address: SocketAddr, coordinator: SocketAddr) -> Link {
-        let link = self.connect(address);
-        if address != coordinator {
+    fn open_route(&mut self, now: Time, index: usize) -> Link {
+        let Route { coordinator, dialled, way, .. } = self.uplink.routes[index];
+        let link = self.connect(dialled);
+        if way == Way::Relayed {
             self.links.send(link, &Message::Via(coordinator));
         }
+        if way != Way::Direct {
+            self.links.send(link, &Message::Echo(now));
+        }
+        if way != Way::Scout {
+            self.join(link);
+        }
+        link
+    }
+
+    fn join(&mut self, link: Link) {
         let join = Join {
             worker: self.config.worker,
             member: self.config.member,
@@ -194,7 +203,6 @@ impl Worker {
             seen: self.view.as_ref().map(|view| (view.cluster, view.revision)),
         };
         self.links.send(link, &Message::Join(join));
-        link
     }
 
     /// A link can stall or die with no word to this end, and TCP takes longer than a lease to
@@ -217,6 +225,7 @@ impl Worker {
                 uplink.unanswered_since = None;
             }
             Message::Relaying => uplink.route_of(link).into_iter().for_each(Route::handle_relaying),
+            Message::Echo(_) => uplink.route_of(link).into_iter().for_each(Route::handle_echo),
             _ if uplink.leader != Some(link) => {}
             Message::Outline(outline) => self.handle_outline(now.time, link, outline),
             Message::Feed(Feed::Step(_)) if !uplink.is_in_step => {}

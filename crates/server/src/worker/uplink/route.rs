@@ -1,8 +1,11 @@
 //! The link to one coordinator: when it is made again, and through which relay.
 //!
 //! Every new link takes the next relay, since the worker cannot tell whose fault the last one's
-//! end was. It goes straight to the coordinator only if the relays themselves do not answer, and
-//! then not for long. So however slow a leader is, a crowd never falls on it.
+//! end was. It goes straight to the coordinator only if the fault is the relays', and then not for
+//! long. So however slow a leader is, a crowd never falls on it.
+//!
+//! The fault is theirs if they do not answer, or if they cannot reach a coordinator that this worker
+//! can. A *scout* finds that out: a direct link that asks only for an echo, and does not join.
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -24,21 +27,36 @@ const MAX_MUTE_RELAYS: usize = 3;
 const UNRELAYED_FOR: Duration = Duration::from_secs(5);
 /// That doubles while none ever answers, since every try holds up commits.
 const MAX_UNRELAYED_DOUBLINGS: u32 = 6;
+/// How many links in a row must bring no echo by a relay before a scout is sent, and how long it has.
+const DEAD_ENDS_PER_SCOUT: u32 = 3;
+const SCOUT_PATIENCE: Duration = Duration::from_millis(200);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Way {
+    Relayed,
+    Direct,
+    Scout,
+}
 
 pub(super) struct Route {
     pub coordinator: SocketAddr,
     pub link: Option<Link>,
     /// Where that link was dialled to.
     pub dialled: SocketAddr,
+    pub way: Way,
     connect_at: Time,
     redial_at: Option<Time>,
     /// Links given up on since there was last a leader.
     dials: u32,
     next_relay: usize,
     mute_relays: usize,
+    /// Links through relays since one last brought an echo.
+    dead_ends: u32,
+    /// Whether a scout has had an echo since then.
+    is_scouted: bool,
     /// When a link that passes the relays over is given up for one that does not.
     unrelayed_until: Option<Time>,
-    /// How many such links have run their time since a relay last answered.
+    /// How many such links have run their time since a relay last brought an echo.
     unrelayed_spells: u32,
 }
 
@@ -48,11 +66,14 @@ impl Route {
             coordinator,
             link: None,
             dialled: coordinator,
+            way: Way::Direct,
             connect_at: Time::default(),
             redial_at: None,
             dials: 0,
             next_relay: 0,
             mute_relays: 0,
+            dead_ends: 0,
+            is_scouted: false,
             unrelayed_until: None,
             unrelayed_spells: 0,
         }
@@ -63,7 +84,15 @@ impl Route {
     }
 
     pub fn handle_relaying(&mut self) {
-        (self.mute_relays, self.unrelayed_spells) = (0, 0);
+        self.mute_relays = 0;
+    }
+
+    pub fn handle_echo(&mut self) {
+        if self.way == Way::Scout {
+            self.is_scouted = true;
+        } else {
+            (self.dead_ends, self.is_scouted, self.unrelayed_spells) = (0, false, 0);
+        }
     }
 
     /// Takes the link, if it is time to make another.
@@ -78,11 +107,15 @@ impl Route {
             return self.link.take();
         }
         self.unrelayed_until.take_if(|until| *until <= now)?;
-        self.unrelayed_spells += 1;
-        if self.unrelayed_spells == 2 {
-            tracing::warn!(
-                "no relay answers; check that every node has the config, and port P+3 open"
-            );
+        if self.way == Way::Direct {
+            self.unrelayed_spells += 1;
+            if self.unrelayed_spells == 2 {
+                tracing::warn!(
+                    "no relay leads to the coordinator at {}; check that every node has the \
+                     config, and ports P+1 and P+3 open",
+                    self.coordinator
+                );
+            }
         }
         self.link.take()
     }
@@ -91,29 +124,52 @@ impl Route {
         self.link.is_none() && now >= self.connect_at
     }
 
-    /// Where to connect to. A detour is no use through the relay that has stalled, so those that are
-    /// `taken` by the worker's other links are avoided, unless that would mean trying the same again.
-    pub fn dial(&mut self, now: Time, relays: &[SocketAddr], taken: &[SocketAddr]) -> SocketAddr {
-        let is_relayed = self.mute_relays < relays.len().min(MAX_MUTE_RELAYS);
-        let first = if is_relayed { FIRST_RELAYED_REDIAL } else { FIRST_REDIAL };
+    /// Chooses the next link's `way`, and where it is `dialled` to.
+    pub fn dial(&mut self, now: Time, relays: &[SocketAddr], taken: &[SocketAddr]) {
+        self.way = self.next_way(relays.len());
+        let first = if self.way == Way::Direct { FIRST_REDIAL } else { FIRST_RELAYED_REDIAL };
         self.redial_at = Some(now + first * (1 << self.dials.min(MAX_REDIAL_DOUBLINGS)));
-        self.unrelayed_until = None;
-        if is_relayed {
-            let turns = self.next_relay..self.next_relay + relays.len();
-            let is_free = |relay| relay != self.dialled && !taken.contains(&relay);
-            let free = turns.clone().find(|turn| is_free(relays[turn % relays.len()]));
-            let turn = free.unwrap_or(turns.start);
-            (self.next_relay, self.mute_relays) = (turn + 1, self.mute_relays + 1);
-            self.dialled = relays[turn % relays.len()];
-        } else {
-            if !relays.is_empty() {
-                reached("worker: passes over relays that do not answer");
-                let spell =
-                    UNRELAYED_FOR * (1 << self.unrelayed_spells.min(MAX_UNRELAYED_DOUBLINGS));
-                (self.mute_relays, self.unrelayed_until) = (0, Some(now + spell));
+        (self.dialled, self.unrelayed_until) = match self.way {
+            Way::Relayed => (self.next_free(relays, taken), None),
+            Way::Direct if relays.is_empty() => (self.coordinator, None),
+            Way::Direct => {
+                reached("worker: passes over relays that are of no use");
+                self.mute_relays = 0;
+                let doublings = self.unrelayed_spells.min(MAX_UNRELAYED_DOUBLINGS);
+                (self.coordinator, Some(now + UNRELAYED_FOR * (1 << doublings)))
             }
-            self.dialled = self.coordinator;
+            Way::Scout => {
+                reached("worker: sends a scout");
+                (self.coordinator, Some(now + SCOUT_PATIENCE))
+            }
+        };
+    }
+
+    /// A relay always has its turn after a scout, in case the coordinator has only just come back.
+    fn next_way(&self, relays: usize) -> Way {
+        if self.mute_relays >= relays.min(MAX_MUTE_RELAYS) {
+            Way::Direct
+        } else if self.way != Way::Relayed || self.dead_ends == 0 {
+            Way::Relayed
+        } else if self.is_scouted {
+            Way::Direct
+        } else if self.dead_ends.is_multiple_of(DEAD_ENDS_PER_SCOUT) {
+            Way::Scout
+        } else {
+            Way::Relayed
         }
-        self.dialled
+    }
+
+    /// A detour is no use through the relay that has stalled, so those that are `taken` by the
+    /// worker's other links are avoided, unless that would mean trying the same again.
+    fn next_free(&mut self, relays: &[SocketAddr], taken: &[SocketAddr]) -> SocketAddr {
+        let turns = self.next_relay..self.next_relay + relays.len();
+        let is_free = |relay| relay != self.dialled && !taken.contains(&relay);
+        let free = turns.clone().find(|turn| is_free(relays[turn % relays.len()]));
+        let turn = free.unwrap_or(turns.start);
+        self.next_relay = turn + 1;
+        // It counts as both until it shows otherwise.
+        (self.mute_relays, self.dead_ends) = (self.mute_relays + 1, self.dead_ends + 1);
+        relays[turn % relays.len()]
     }
 }

@@ -66,6 +66,7 @@ fn a_workers_links_take_different_relays_whichever_of_them_have_been_made_again(
         let [a, b, c] = [0, 1, 2].map(|rank| worker.uplink.routes[rank].dialled.port());
         assert!(a.min(b).min(c) >= 10 && a != b && b != c && a != c, "{a} {b} {c}");
         worker.uplink.routes.iter_mut().for_each(Route::handle_relaying);
+        worker.uplink.routes.iter_mut().for_each(Route::handle_echo);
         worker.close(now, worker.uplink.routes[broken].link.unwrap());
     }
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tidemark_dpr::probe;
 
-use super::{cluster_with, play, status, worker_on};
+use super::{allow_rollbacks, cluster_with, play, status, worker_on};
 use crate::sim::env::COORDINATOR_PORT;
 use crate::sim::network::{Host, Pid};
 use crate::sim::run::finish;
@@ -89,6 +89,46 @@ fn workers_do_without_relays_while_all_are_down_and_then_go_back_to_them() {
         commits_within(world, 1000);
         play(world, 500);
         await_only_relays(world);
+        end(world);
+    }
+}
+
+#[test]
+fn workers_do_without_relays_that_cannot_reach_the_coordinator_and_then_go_back_to_them() {
+    for seed in 0..4 {
+        let world = &mut cluster_with(seed, 6, 1, 1, |shape| {
+            (shape.is_crowd, shape.settings.shards) = (true, 6);
+        });
+        let relays = world.env.relays();
+        await_only_relays(world);
+        allow_rollbacks(world);
+        world.env.network.cuts.extend(relays.iter().flat_map(|&host| [(host, 0), (0, host)]));
+        play(world, 9000);
+        // Long enough for the relays to be tried again.
+        for _ in 0..12 {
+            commits_within(world, 1500);
+        }
+        world.env.network.cuts.clear();
+        play(world, 20_000);
+        await_only_relays(world);
+        end(world);
+    }
+}
+
+#[test]
+fn no_worker_joins_a_coordinator_directly_because_it_has_been_gone_for_long() {
+    for seed in 0..12 {
+        let world = &mut cluster_with(seed, 6, 1, 1, |shape| shape.is_crowd = true);
+        await_only_relays(world);
+        let millis = 2000 + 700 * seed;
+        let coordinator = process(world, 0, Role::Coordinator);
+        match seed % 2 {
+            0 => world.kill(coordinator, true, Duration::from_millis(millis)),
+            _ => pause(world, 0, Role::Coordinator, millis),
+        }
+        let ((), reached) = probe::observe(None, || play(world, millis + 8000));
+        assert!(reached.contains_key("worker: sends a scout") || seed == 0, "seed {seed}");
+        assert!(!reached.keys().any(|it| it.contains("worker: passes over")), "seed {seed}");
         end(world);
     }
 }
