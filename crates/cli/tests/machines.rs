@@ -164,6 +164,22 @@ fn nodes_join_drain_and_return_under_load_with_no_rollback() {
 }
 
 #[test]
+fn a_node_that_is_drained_stopped_and_deleted_from_the_config_is_no_longer_listed() {
+    let fleet = Fleet(Cluster::stopped());
+    fleet.configure("founders = 3", 4);
+    let mut nodes = fleet.start(4);
+    fleet.wait_until_it_owns_shards(3);
+    fleet.run("drain 3");
+    nodes[3].stop();
+    assert_eq!(fleet.status().0["draining"][0], 3);
+
+    fleet.configure("", 3);
+    let is_forgotten = |status: &Status| status.is_healthy() && status.0["draining"][0].is_null();
+    let status = wait_for("it to be forgotten", || Some(fleet.status()).filter(is_forgotten));
+    assert_eq!(status.worldline(), 1);
+}
+
+#[test]
 fn restarting_each_node_in_turn_under_load_loses_nothing() {
     let fleet = Fleet(Cluster::stopped());
     fleet.configure("", 3);

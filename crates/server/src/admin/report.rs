@@ -42,7 +42,12 @@ impl Report {
     /// Of a cluster on many machines. Every node's supervisor is asked at once.
     pub fn of_cluster(cluster: &Cluster) -> io::Result<Report> {
         // The lists come second, or they could be from before the processes that it speaks for.
-        let status = Admin::new(cluster).status().map_err(|error| error.to_string());
+        let mut status = Admin::new(cluster).status().map_err(|error| error.to_string());
+        if let Ok(ClusterStatus { draining, workers, .. }) = &mut status {
+            // A node that was drained, switched off and deleted from the config has been removed.
+            let is_member = |node: &NodeId| workers.iter().any(|it| it.worker.node == *node);
+            draining.retain(|node| cluster.machines.contains_key(node) || is_member(node));
+        }
         let lists = http::runtime()?.block_on(ask_supervisors(cluster));
         let (mut processes, mut silent) = (Vec::new(), Vec::new());
         for (node, list) in lists {

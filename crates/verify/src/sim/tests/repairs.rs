@@ -8,7 +8,7 @@ use tidemark_log::{CopyState, Limits};
 use tidemark_server::admin::is_spare_copy;
 use tidemark_server::worker::Tuning;
 
-use super::{allow_rollbacks, cluster, cluster_with, play, status};
+use super::{allow_rollbacks, cluster, cluster_with, play, status, worker_on};
 use crate::sim::run::{await_health, finish, note_fault, settle};
 use crate::sim::world::World;
 
@@ -197,4 +197,29 @@ fn a_drained_nodes_copy_is_not_called_spare_while_its_replacement_is_being_fille
     assert!(shard.placement.copies.len() == 4 && shard.serves(), "{shard:?}");
     assert!(shard.placement.owner != node && !is_spare_copy(status, shard, node), "{shard:?}");
     finish(world).unwrap();
+}
+
+#[test]
+fn a_drained_worker_that_is_stopped_leaves_the_view_and_may_come_back() {
+    for seed in 0..6 {
+        let (world, node) = (&mut cluster(seed, 4, 1 + seed as usize % 2, 1), NodeId(1));
+        world.env.draining = Some(node);
+        await_health(world).unwrap();
+        let is_member =
+            |world: &World| status(world).workers.iter().any(|it| it.worker.node == node);
+        play(world, 6000);
+        assert!(is_member(world));
+        // Its gateway stays, so that every request must be served.
+        let (worker, away) = (worker_on(world, 1), Duration::from_secs(8));
+        match seed / 2 {
+            0 => world.pause(worker, world.env.now + away),
+            _ => world.kill(worker, true, away),
+        }
+        let ((), reached) = probe::observe(None, || play(world, 7000));
+        assert!(!is_member(world) && reached["coordinator: dismisses a drained worker"] == 1);
+        play(world, 2000);
+        assert!(is_member(world) && status(world).draining == [node]);
+        world.env.draining = None;
+        finish(world).unwrap();
+    }
 }

@@ -8,7 +8,7 @@ use tidemark_wire::WorkerId;
 use super::Leader;
 
 /// How long a node may be away before its copies are rebuilt elsewhere.
-const REBUILD_AFTER: Duration = Duration::from_secs(5);
+pub(super) const REBUILD_AFTER: Duration = Duration::from_secs(5);
 /// A worker that keeps failing waits this many times longer for shards that have a good home.
 const MOVE_PENALTY_TIMES: u32 = 4;
 
@@ -59,8 +59,13 @@ impl Leader {
         let layout = &self.view.layout;
         let ids = layout.nodes.last_key_value().map_or(0, |(last, _)| usize::from(last.0) + 1);
         let mut census = Census(vec![Tally::default(); ids]);
+        for placement in &layout.shards {
+            census.of(placement.owner).owned += 1;
+            placement.copies.iter().for_each(|&node| census.of(node).copies += 1);
+        }
         // Evening out can wait for a node to prove itself. An operator should not have to.
-        let is_draining = layout.nodes.values().any(|node| node.is_draining);
+        let is_draining = (layout.nodes.iter())
+            .any(|(&node, record)| record.is_draining && census.get(node).copies > 0);
         let penalty_times = if is_draining { 1 } else { MOVE_PENALTY_TIMES };
         for (&node, record) in &layout.nodes {
             let mut workers =
@@ -80,10 +85,6 @@ impl Leader {
             for &node in layout.nodes.keys() {
                 census.of(node).is_shunned = self.ailments.is_shunned(now, node);
             }
-        }
-        for placement in &layout.shards {
-            census.of(placement.owner).owned += 1;
-            placement.copies.iter().for_each(|&node| census.of(node).copies += 1);
         }
         for (&shard, &to) in &self.plans.moves {
             census.transfer(self.placement(shard).owner, to);

@@ -3,9 +3,9 @@
 //! Each review looks at how things stand and takes the next small step, so a new leader needs no
 //! memory of what the last one intended.
 //!
-//! This file admits workers, and finds an owner for each shard that is out of service. Shards that
-//! serve are sent to other nodes by `moves`, and to other workers of their node by `balance`.
-//! `copies` places their logs, away from the disks that `ailing` has condemned.
+//! This file admits and dismisses workers, and finds an owner for each shard that is out of service.
+//! Shards that serve are sent to other nodes by `moves`, and to other workers of their node by
+//! `balance`. `copies` places their logs, away from the disks that `ailing` has condemned.
 
 mod ailing;
 mod balance;
@@ -18,11 +18,13 @@ use std::time::Duration;
 
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{NodeId, ShardId, Time};
-use tidemark_wire::{Change, Copies, Join, Phase, Placement, Revision, ShardState, Stage};
+use tidemark_wire::{
+    Change, Copies, Join, Phase, Placement, Revision, ShardState, Stage, WorkerId,
+};
 
 pub(super) use self::ailing::Ailments;
 pub(super) use self::balance::Balance;
-use self::census::Census;
+use self::census::{Census, REBUILD_AFTER};
 use super::Leader;
 
 /// How long a load may take before another copy is tried. It doubles with each attempt.
@@ -74,6 +76,7 @@ impl Leader {
         self.admit(now);
         self.review_ailments(now);
         let mut census = self.census(now);
+        self.dismiss_drained(now, &census);
         self.plan_moves(&mut census);
         for shard in ShardId::all(self.view.settings.shards) {
             if self.allowance.is_spent() {
@@ -146,6 +149,27 @@ impl Leader {
             let admitted = self.next_revision();
             self.roster.workers.entry(join.worker).or_default().admitted = admitted;
             affected.into_iter().for_each(|shard| self.assign(now, shard, join.worker.node));
+        }
+    }
+
+    /// Takes the workers of a node that was drained and switched off out of the view, so that
+    /// clients stop trying them. The node stays on record as draining, in case it comes back.
+    fn dismiss_drained(&mut self, now: Time, census: &Census) {
+        let layout = &self.view.layout;
+        // The next leader waits only for members' leases, so none of these may be left.
+        let patience = REBUILD_AFTER.max(self.view.settings.lease * 2);
+        let is_gone = |&(worker, _): &(WorkerId, _)| {
+            layout.nodes[&worker.node].is_draining
+                && census.get(worker.node).copies == 0
+                && self.roster.silent_for(now, worker) > patience
+        };
+        for (worker, _) in layout.members().filter(is_gone).collect::<Vec<_>>() {
+            reached("coordinator: dismisses a drained worker");
+            let mut node = self.view.layout.nodes[&worker.node].clone();
+            node.workers[usize::from(worker.index)] = None;
+            self.decide(Change::Node(worker.node, node));
+            // Its link may still be open, and that alone must not admit it again.
+            self.roster.workers.entry(worker).or_default().has_answered = false;
         }
     }
 
