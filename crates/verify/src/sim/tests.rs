@@ -309,6 +309,24 @@ fn one_stalled_disk_costs_one_rollback_however_many_workers_share_it() {
 }
 
 #[test]
+fn a_lost_machine_costs_one_rollback_however_many_workers_it_had() {
+    for seed in 0..12 {
+        let world = &mut cluster_with(seed, 4, 2, 1, |shape| {
+            (shape.founders, shape.settings.shards) = (vec![3; 4], 12);
+        });
+        allow_rollbacks(world);
+        // Its workers' last words do not all come at the same moment.
+        world.pause(worker_on(world, 3), world.env.now + Duration::from_secs(1));
+        play(world, 10 * seed);
+        world.power_off(3);
+        world.env.lost = Some(3);
+        play(world, 3000);
+        assert_eq!(status(world).worldline, WorldLine(2), "seed {seed}");
+        finish(world).unwrap();
+    }
+}
+
+#[test]
 fn a_retiring_copy_is_kept_after_all_if_another_is_lost() {
     let is_called_off = |delay_ms: u64| {
         let world = &mut cluster(delay_ms, 4, 2, 1);

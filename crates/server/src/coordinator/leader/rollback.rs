@@ -66,11 +66,8 @@ impl Leader {
     /// The shards in service whose memory is gone, or out of reach, or cannot be made durable.
     fn failed_shards(&self, now: Time) -> Vec<(ShardId, &'static str)> {
         let layout = &self.view.layout;
-        let mut causes = BTreeMap::new();
-        for (worker, _) in layout.members().filter(|&(worker, _)| self.roster.is_lost(now, worker))
-        {
-            causes.insert(worker, "went silent");
-        }
+        let mut causes: BTreeMap<_, _> =
+            self.silent_workers(now).map(|worker| (worker, "went silent")).collect();
         for join in self.unadmitted().filter(|_| !planted("rejoin with no rollback")) {
             causes.insert(join.worker, "restarted");
             let workers = layout.nodes.get(&join.worker.node).map_or(0, |node| node.workers.len());
@@ -90,6 +87,17 @@ impl Leader {
             of_worker.copied().or(is_stalled.then_some("could not persist its log"))
         };
         self.in_service().filter_map(|shard| Some((shard, cause_of(shard)?))).collect()
+    }
+
+    /// Once a worker of a silent machine is lost, the others go with it. They only spoke a little
+    /// later, and would each cost a rollback of their own.
+    fn silent_workers(&self, now: Time) -> impl Iterator<Item = WorkerId> + '_ {
+        let members = || self.view.layout.members().map(|(worker, _)| worker);
+        let lost: BTreeSet<_> = members().filter(|&it| self.roster.is_lost(now, it)).collect();
+        let nodes: BTreeSet<_> = lost.iter().map(|worker| worker.node).collect();
+        members().filter(move |&it| {
+            lost.contains(&it) || (nodes.contains(&it.node) && self.roster.is_fading(now, it))
+        })
     }
 
     /// Once one shard has stalled for too long, those that are halfway there go with it. They share

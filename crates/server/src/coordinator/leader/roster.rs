@@ -170,16 +170,23 @@ impl Roster {
     pub fn is_lost(&self, now: Time, worker: WorkerId) -> bool {
         let alive = self.workers.get(&worker).map_or(Time::default(), |presence| presence.alive);
         let lifeless = now - alive.max(self.amnesty);
-        let siblings = WorkerId { index: 0, ..worker }..=WorkerId { index: u16::MAX, ..worker };
-        let is_talking = |(_, sibling): (_, &Presence)| now - sibling.alive < self.lease / 2;
         if now - self.began < self.lease / WELCOME_SHARE_OF_LEASE {
             false
         } else if lifeless <= self.lease {
             self.silent_for(now, worker) > self.lease * LEASES_FOR_A_LIVE_PROCESS
         } else {
-            lifeless > self.lease * LEASES_FOR_A_LIVE_NODE
-                || !(self.workers.range(siblings).any(is_talking) || self.is_detouring(now, worker))
+            lifeless > self.lease * LEASES_FOR_A_LIVE_NODE || self.is_fading(now, worker)
         }
+    }
+
+    /// Whether nothing at all has come from its machine for half a lease.
+    pub fn is_fading(&self, now: Time, worker: WorkerId) -> bool {
+        !self.is_node_talking(now, worker.node) && !self.is_detouring(now, worker)
+    }
+
+    fn is_node_talking(&self, now: Time, node: NodeId) -> bool {
+        let workers = WorkerId { node, index: 0 }..=WorkerId { node, index: u16::MAX };
+        self.workers.range(workers).any(|(_, presence)| now - presence.alive < self.lease / 2)
     }
 
     /// Only the path from its machine to the leader's is down, and such a stall seldom lasts.
