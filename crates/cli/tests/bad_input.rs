@@ -152,6 +152,8 @@ fn assert_refuses_until_restored(spoil: impl Fn(&Path)) {
     spoil(&dir);
     let mut up = cluster.spawn("--op-timeout-ms 300");
     eventually("the reason", || up.output().contains("restore this disk"));
+    // The worker may say that before the gateway has started.
+    eventually("the gateway", || std::net::TcpStream::connect(cluster.gateway(0)).is_ok());
     let get = |shard| cluster.connect().call::<u64>(&format!("GET {}", key_on(shard, 2)));
     eventually("the other shard", || get(1) == Ok(3));
     assert_eq!(get(0).unwrap_err().code(), Some("TRYAGAIN"));

@@ -35,7 +35,10 @@ impl Redis {
     fn start() -> Option<Redis> {
         let version = process::Command::new("redis-server").arg("--version").output();
         if !version.is_ok_and(|output| String::from_utf8_lossy(&output.stdout).contains("v=7.0.")) {
-            eprintln!("skipped: this test needs redis-server 7.0 on the PATH");
+            // The test runner would hide an `eprintln!`.
+            let test = std::thread::current().name().unwrap_or_default().to_owned();
+            let said = format!("SKIPPED {test}: redis-server 7.0 is not on the PATH\n");
+            std::io::stderr().write_all(said.as_bytes()).unwrap();
             return None;
         }
         let dir = tempfile::tempdir().unwrap();
