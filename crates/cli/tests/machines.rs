@@ -194,6 +194,21 @@ fn restarting_each_node_in_turn_under_load_loses_nothing() {
 }
 
 #[test]
+fn an_etcd_that_asks_for_no_certificate_needs_only_its_authority_named() {
+    let fleet = Fleet(Cluster::stopped());
+    fleet.configure("etcd_tls = { ca = 'ca.pem', cert = 'cert.pem' }", 1);
+    assert!(fleet.spawn(0).refusal().contains("both `cert` and `key`, or neither"));
+
+    write_certificates(fleet.0.scratch());
+    let Some(etcd) = Etcd::start_with(Some(fleet.0.scratch()), &[]) else { return };
+    fleet.configure(&format!("etcd = {:?}\netcd_tls = {{ ca = 'ca.pem' }}", etcd.urls), 1);
+    let _node = fleet.start(1);
+    let mut client = fleet.0.connect();
+    client.count(SHARDS);
+    client.commit();
+}
+
+#[test]
 fn the_example_config_is_valid() {
     let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/tidemark.toml");
     tidemark_server::node::Config::load(path.as_ref()).unwrap().validate().unwrap();

@@ -196,7 +196,8 @@ fn etcds_old_history_is_compacted_away() {
 fn etcd_is_reached_over_tls_with_a_client_certificate() {
     let [ours, theirs] = [(); 2].map(|()| tempfile::tempdir().unwrap());
     [&ours, &theirs].iter().for_each(|dir| write_certificates(dir.path()));
-    let Some(etcd) = Etcd::start_with(Some(ours.path())) else { return };
+    let flags = ["--client-cert-auth", "--trusted-ca-file=ca.pem"];
+    let Some(etcd) = Etcd::start_with(Some(ours.path()), &flags) else { return };
     let swap = |dir: &Path| {
         let [ca, cert, key] = ["ca.pem", "cert.pem", "key.pem"].map(|name| dir.join(name));
         let options =

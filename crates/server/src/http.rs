@@ -46,8 +46,8 @@ impl Endpoint {
             Some(sender) if !sender.is_closed() => sender,
             _ => self.connect().await?,
         };
-        sender.ready().await.map_err(io::Error::other)?;
-        let response = sender.send_request(request).await.map_err(io::Error::other)?;
+        sender.ready().await.map_err(with_cause)?;
+        let response = sender.send_request(request).await.map_err(with_cause)?;
         let status = response.status();
         let body = Limited::new(response.into_body(), MAX_RESPONSE_BYTES).collect().await;
         let body = body.map_err(io::Error::other)?.to_bytes();
@@ -91,10 +91,38 @@ impl Endpoint {
     }
 }
 
+/// Under TLS 1.3 a refused certificate shows only after the handshake, where hyper would say no
+/// more than "connection error".
+fn with_cause(error: hyper::Error) -> io::Error {
+    match std::error::Error::source(&error) {
+        Some(cause) => io::Error::other(format!("{error}: {cause}")),
+        None => io::Error::other(error),
+    }
+}
+
 async fn speak(
     stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
 ) -> io::Result<SendRequest<Full<Bytes>>> {
     let (sender, connection) = handshake(TokioIo::new(stream)).await.map_err(io::Error::other)?;
     tokio::spawn(connection);
     Ok(sender)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Read;
+    use std::net::TcpListener;
+
+    use super::*;
+
+    #[test]
+    fn a_broken_connection_is_reported_with_its_cause() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap()).parse().unwrap();
+        // Closing with most of the request unread resets the connection.
+        std::thread::spawn(move || listener.accept().unwrap().0.read_exact(&mut [0]).unwrap());
+        let mut endpoint = Endpoint::new(url, None, None);
+        let error = runtime().unwrap().block_on(endpoint.send(Request::default())).unwrap_err();
+        assert!(error.to_string().contains("reset"), "{error}");
+    }
 }

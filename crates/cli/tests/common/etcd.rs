@@ -20,11 +20,11 @@ pub struct Etcd {
 impl Etcd {
     /// `None`, having said so, if etcd is not installed.
     pub fn start() -> Option<Etcd> {
-        Etcd::start_with(None)
+        Etcd::start_with(None, &[])
     }
 
-    /// With `tls`, a directory of `ca.pem`, `cert.pem` and `key.pem`, clients need a certificate.
-    pub fn start_with(tls: Option<&Path>) -> Option<Etcd> {
+    /// With `tls`, a directory of `ca.pem`, `cert.pem` and `key.pem`, `urls` are https.
+    pub fn start_with(tls: Option<&Path>, flags: &[&str]) -> Option<Etcd> {
         if Command::new("etcd").arg("--version").output().is_err() {
             skip("etcd is not installed; on Debian it is `etcd-server`");
             return None;
@@ -40,12 +40,12 @@ impl Etcd {
             let mut listen = plain[i].clone();
             if let Some(tls) = tls {
                 listen = format!("{listen},{}", secure[i]);
-                etcd.current_dir(tls).args(["--client-cert-auth", "--trusted-ca-file=ca.pem"]);
-                etcd.args(["--cert-file=cert.pem", "--key-file=key.pem"]);
+                etcd.current_dir(tls).args(["--cert-file=cert.pem", "--key-file=key.pem"]);
             }
             etcd.args(["--name", &format!("m{i}"), "--initial-cluster", &founders])
                 .args(["--listen-client-urls", &listen, "--advertise-client-urls", &listen])
                 .args(["--listen-peer-urls", &peers[i], "--initial-advertise-peer-urls", &peers[i]])
+                .args(flags)
                 .arg("--data-dir")
                 .arg(dir.path().join(i.to_string()))
                 .stderr(Stdio::null());

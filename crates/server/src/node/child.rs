@@ -129,7 +129,7 @@ fn coordinate(cluster: &Cluster, node: NodeId) -> Result<(), Failure> {
             urls: config.etcd.clone(),
             cluster_name: config.name.clone(),
             source_ip: machine.source_ip(),
-            tls: config.etcd_tls.as_ref().or(config.tls.as_ref()).map(Into::into),
+            tls: config.etcd_tls.as_ref().map(Into::into).or(cluster.security().tls),
         })?)
     };
     let workers_on = |id: usize| {

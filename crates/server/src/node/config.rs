@@ -41,7 +41,7 @@ pub struct Config {
     pub password_file: Option<PathBuf>,
     pub tls: Option<TlsPaths>,
     /// By default the same files as `tls`.
-    pub etcd_tls: Option<TlsPaths>,
+    pub etcd_tls: Option<EtcdTlsPaths>,
     pub tuning: Knobs,
     #[serde(rename = "node")]
     pub nodes: Vec<NodeConfig>,
@@ -75,6 +75,24 @@ pub struct TlsPaths {
 impl From<&TlsPaths> for TlsFiles {
     fn from(TlsPaths { ca, cert, key }: &TlsPaths) -> TlsFiles {
         TlsFiles { ca: ca.clone(), cert: cert.clone(), key: key.clone() }
+    }
+}
+
+/// `cert` and `key` are for an etcd that asks its clients for a certificate.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct EtcdTlsPaths {
+    pub ca: PathBuf,
+    pub cert: Option<PathBuf>,
+    pub key: Option<PathBuf>,
+}
+
+impl From<&EtcdTlsPaths> for TlsFiles {
+    fn from(paths: &EtcdTlsPaths) -> TlsFiles {
+        match paths.clone() {
+            EtcdTlsPaths { ca, cert: Some(cert), key: Some(key) } => TlsFiles { ca, cert, key },
+            EtcdTlsPaths { ca, .. } => TlsFiles::trusting(ca),
+        }
     }
 }
 
@@ -185,11 +203,15 @@ impl Config {
     }
 
     pub(super) fn anchor_at(&mut self, base: &Path) {
-        let tls = self.tls.iter_mut().chain(&mut self.etcd_tls);
+        let etcd_tls = self
+            .etcd_tls
+            .iter_mut()
+            .flat_map(|EtcdTlsPaths { ca, cert, key }| std::iter::once(ca).chain(cert).chain(key));
         let paths = std::iter::once(&mut self.dir)
             .chain(&mut self.peer_secret_file)
             .chain(&mut self.password_file)
-            .chain(tls.flat_map(|tls| [&mut tls.ca, &mut tls.cert, &mut tls.key]))
+            .chain(self.tls.iter_mut().flat_map(|tls| [&mut tls.ca, &mut tls.cert, &mut tls.key]))
+            .chain(etcd_tls)
             .chain(self.nodes.iter_mut().flat_map(|n| n.dir.iter_mut().chain(&mut n.data_dir)));
         for path in paths {
             *path = base.join(&*path).components().collect();
@@ -232,6 +254,10 @@ impl Config {
         for url in &self.etcd {
             etcd::parse_url(url)?;
         }
+        require(
+            self.etcd_tls.iter().all(|tls| tls.cert.is_some() == tls.key.is_some()),
+            "give `etcd_tls` both `cert` and `key`, or neither",
+        )?;
         self.tuning.validate()?;
         self.validate_nodes()
     }

@@ -22,7 +22,7 @@ use std::{fmt, io};
 
 pub use child::{serve, spawn_coordinator};
 pub use cluster::{Cluster, Machine};
-pub use config::{Config, DEFAULT_PORT, Knobs, NodeConfig, TlsPaths};
+pub use config::{Config, DEFAULT_PORT, EtcdTlsPaths, Knobs, NodeConfig, TlsPaths};
 pub use processes::{Process, ProcessList, State};
 use serde::{Deserialize, Serialize};
 use tidemark_dpr::NodeId;
@@ -104,8 +104,10 @@ pub fn run(cluster: Cluster, node: NodeId) -> Result<(), NodeError> {
 
 /// Finds what would stop a process from starting, while there is still one place to say it.
 fn preflight(cluster: &Cluster, nodes: &[NodeId]) -> Result<(), NodeError> {
-    let tls = cluster.config.tls.iter().chain(&cluster.config.etcd_tls);
-    for path in tls.flat_map(|tls| [&tls.ca, &tls.cert, &tls.key]) {
+    let Config { tls, etcd_tls, .. } = &cluster.config;
+    let own = tls.iter().flat_map(|tls| [&tls.ca, &tls.cert, &tls.key]);
+    let etcds = etcd_tls.iter().flat_map(|tls| tls.cert.iter().chain(&tls.key).chain([&tls.ca]));
+    for path in own.chain(etcds) {
         std::fs::File::open(path).map_err(NodeError::file("read", path))?;
     }
     if let Some(files) = &cluster.security().tls {

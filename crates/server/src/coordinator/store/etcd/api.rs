@@ -111,12 +111,14 @@ fn tls_config(
     for certificate in CertificateDer::pem_file_iter(&files.ca)? {
         roots.add(certificate?)?;
     }
-    let chain = CertificateDer::pem_file_iter(&files.cert)?.collect::<Result<_, _>>()?;
     let config = ClientConfig::builder_with_provider(crypto::ring::default_provider().into())
         .with_safe_default_protocol_versions()?
-        .with_root_certificates(roots)
-        .with_client_auth_cert(chain, PrivateKeyDer::from_pem_file(&files.key)?)?;
-    Ok(config.into())
+        .with_root_certificates(roots);
+    if *files == TlsFiles::trusting(&files.ca) {
+        return Ok(config.with_no_client_auth().into());
+    }
+    let chain = CertificateDer::pem_file_iter(&files.cert)?.collect::<Result<_, _>>()?;
+    Ok(config.with_client_auth_cert(chain, PrivateKeyDer::from_pem_file(&files.key)?)?.into())
 }
 
 pub fn key(key: &str) -> Value {

@@ -43,7 +43,7 @@ pub struct EtcdOptions {
     /// Keeps apart the clusters that share an etcd.
     pub cluster_name: String,
     pub source_ip: Option<IpAddr>,
-    /// For `https` URLs.
+    /// For `https` URLs. With [`TlsFiles::trusting`], no certificate is shown to etcd.
     pub tls: Option<TlsFiles>,
 }
 
@@ -51,7 +51,7 @@ pub struct EtcdOptions {
 pub enum EtcdError {
     #[error("`{0}` is not an etcd URL; give one like http://10.0.0.1:2379")]
     Url(String),
-    #[error("etcd at {0} needs TLS; give a CA, a certificate and a key")]
+    #[error("etcd at {0} needs TLS; name its authority in `etcd_tls`, or give `up` the TLS flags")]
     NoTlsFiles(String),
     #[error("cannot load the TLS files for etcd: {0}")]
     Tls(Box<dyn std::error::Error + Send + Sync>),
