@@ -71,6 +71,11 @@ class Rules:
         with self.assertRaises(tidemark.BadTokenError):
             self.client.resume("forged")
 
+    def test_an_errors_code_is_not_taken_from_its_words(self):
+        with self.assertRaises(tidemark.CommandError) as failed:
+            self.start().execute("ZADD", "board", "NX", "XX", 1, "ann")
+        self.assertEqual(failed.exception.code, "ERR")
+
     def test_a_killed_gateway_costs_nothing_and_repeats_nothing(self):
         session = self.start()
         killer = threading.Timer(0.02, os.kill, [self.cluster.pid("gateway", 0), signal.SIGKILL])

@@ -34,6 +34,8 @@ TRIM_EVERY = 256
 # A long wait is made of short ones, so that a dead gateway is noticed.
 WAIT_SLICE_S = 1.0
 FIRST_PAUSE_S, LONGEST_PAUSE_S = 0.01, 0.5
+# A command's own error has one of these codes, or else ERR, which redis-py strips.
+KEPT_CODES = ("INSUFFICIENT", "WRONGTYPE")
 
 _ROLLBACK = re.compile(r"ROLLBACK worldline=(\d+) kept=(\d+) issued=(\d+)")
 
@@ -176,8 +178,7 @@ class SessionState:
         self.issued += 1
         self._uncommitted.append(Operation(self.issued, command))
         if isinstance(result, Exception):
-            # redis-py strips the code ERR, and keeps the ones that it has not heard of.
-            raise CommandError(str(result) if _code(result).isupper() else f"ERR {result}")
+            raise CommandError(str(result) if _code(result) in KEPT_CODES else f"ERR {result}")
         return result
 
     def _adopt(self, token: bytes | str) -> None:
