@@ -51,12 +51,6 @@ fn view_of(workers: &[SocketAddr]) -> View {
     view
 }
 
-fn framed(message: &Message) -> Vec<u8> {
-    let mut frame = Vec::new();
-    message.encode(&mut frame);
-    frame
-}
-
 fn answer(frames: &[u8], view: &View, out: &mut Vec<u8>) {
     for frame in Frames(frames).flatten() {
         match frame {
@@ -142,7 +136,7 @@ fn cut_with_a_million_waiting() -> Duration {
     for revision in (2..1002).map(Revision) {
         let changes = vec![Change::Cut(view.frontier.cut.clone())];
         let step = Feed::Step(Step { revision, changes, fenced: view.frontier.fenced });
-        core.handle_event(now, Event::Received(feed, framed(&Message::Feed(step)).into()));
+        core.handle_event(now, Event::Received(feed, Message::Feed(step).to_frame()));
     }
     (processor_time() - start) / 1000
 }

@@ -183,9 +183,7 @@ mod tests {
     use crate::{Action, Message};
 
     fn frame(number: u64) -> Vec<u8> {
-        let mut frame = Vec::new();
-        Message::Confirm(number).encode(&mut frame);
-        frame
+        Message::Confirm(number).to_frame().into()
     }
 
     fn on_channels(parts: &[(u16, u64)]) -> Vec<u8> {

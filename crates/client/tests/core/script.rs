@@ -185,9 +185,7 @@ impl Script {
     }
 
     pub fn tell(&mut self, link: Link, message: &Message) {
-        let mut frame = Vec::new();
-        message.encode(&mut frame);
-        self.core.handle_event(self.now, Event::Received(link, frame.into()));
+        self.core.handle_event(self.now, Event::Received(link, message.to_frame()));
     }
 
     pub fn tell_feed(&mut self, message: &Message) {

@@ -177,9 +177,7 @@ impl Rig {
     }
 
     fn tell(&mut self, message: &Message) {
-        let mut frame = Vec::new();
-        message.encode(&mut frame);
-        self.core.handle_event(self.now, Event::Received(self.feed.unwrap(), frame.into()));
+        self.core.handle_event(self.now, Event::Received(self.feed.unwrap(), message.to_frame()));
         self.settle();
     }
 
