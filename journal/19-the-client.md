@@ -46,3 +46,11 @@ the reference count on each reply's `Bytes`, which a borrowed reply would remove
 
 For the same reason the async API has no timeouts of its own, so there is no "in doubt" to handle. Waits run on a copy of the
 session and can be dropped freely. `export` ends the local session, since two holders would both use the next number.
+
+**Two leaks, found by reading** for the release. Each has a test that failed first. Neither fix was timed.
+
+- *Slots do not bound a link's buffer.* A request that times out gives its slot to the next, but its bytes stay behind the two
+  unanswered batches. A paused worker's kernel keeps the connection alive, so with the coordinator gone too, nothing ended that.
+  Leaving the link at the first timeout would put every other request in doubt for one hasty caller. It is left once 4 MiB
+  have timed out with no answer in between.
+- *A link that a courier carries kept its largest buffer,* up to 64 MiB for each thread and worker. It now keeps 1 MiB.

@@ -1,7 +1,8 @@
 //! One shard's requests: the slots that they are sent in, and the queue for those slots.
 //!
 //! A lane is open until its shard says `Busy` or its link breaks. Then it pauses, and *probes* with
-//! one request at a time until one is served, so a struggling shard is not buried in repeats.
+//! one request at a time until one is served, so a struggling shard is not buried in repeats. News
+//! of a commit ends a pause that `Busy` caused.
 
 use std::time::Duration;
 

@@ -219,7 +219,7 @@ impl<T> Core<T> {
         // Lanes move only once all that is overdue has gone, so none of that is sent.
         let mut freed = Vec::new();
         while let Some((_, key)) = self.deadlines.first().filter(|&(due, _)| due <= now) {
-            freed.extend(self.expire(key));
+            freed.extend(self.expire(now, key));
         }
         while let Some(&(_, shard)) = self.pauses.first().filter(|&&(until, _)| until <= now) {
             self.end_pause(shard);

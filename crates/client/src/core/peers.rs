@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use slab::Slab;
 use tidemark_dpr::{ClientId, ClusterId, Incarnation, Time};
+use tidemark_wire::trunk::entry;
 use tidemark_wire::{Link, Links, Member, Message, Release, RestoreId};
 
 const FIRST_RECONNECT: Duration = Duration::from_millis(1);
@@ -18,6 +19,11 @@ const RELEASE_GATHER: Duration = Duration::from_millis(1);
 /// They wait no longer than this for one.
 const RELEASE_DELAY: Duration = Duration::from_millis(50);
 const MAX_RELEASES: usize = 1024;
+/// A request that is given up stays in its link's buffer, though its slot goes to the next. So a
+/// link is left once this much has been given up on it with no answer in between.
+const MAX_FORSAKEN_BYTES: usize = 4 << 20;
+/// About what a request takes beyond its commands.
+const REQUEST_HEAD_BYTES: usize = 64;
 
 /// How long to wait before connecting again, after `failures` in a row.
 pub fn reconnect_delay(failures: u32) -> Duration {
@@ -33,6 +39,7 @@ struct Peer {
     /// Of the kind that new requests do not take.
     resting: Option<Link>,
     failures: u32,
+    forsaken_bytes: usize,
     releases: Vec<Release>,
     releases_ride_at: Time,
 }
@@ -82,10 +89,15 @@ impl Peers {
     /// A new process at an old address is a new peer: a machine that lost power never hung up.
     pub fn meet(&mut self, Member { address, incarnation }: Member) -> PeerId {
         *self.by_member.entry((address, incarnation)).or_insert_with(|| {
-            let (releases, releases_ride_at) = (Vec::new(), Time(0));
-            let (link, resting) = (None, None);
-            let peer = Peer { address, link, resting, failures: 0, releases, releases_ride_at };
-            PeerId(self.peers.insert(peer))
+            PeerId(self.peers.insert(Peer {
+                address,
+                link: None,
+                resting: None,
+                failures: 0,
+                forsaken_bytes: 0,
+                releases: Vec::new(),
+                releases_ride_at: Time(0),
+            }))
         })
     }
 
@@ -140,8 +152,7 @@ impl Peers {
             if let Some(id) = self.restore {
                 links.send(link, &Message::Restoring(id));
             }
-            self.by_link.resize(self.by_link.len().max(link.index() + 1), None);
-            self.by_link[link.index()] = Some(id);
+            *entry(&mut self.by_link, link) = Some(id);
             *self.peer(id).link.insert(link)
         });
         let releases = std::mem::take(&mut self.peer(id).releases);
@@ -152,7 +163,16 @@ impl Peers {
     }
 
     pub fn answered(&mut self, id: PeerId) {
-        self.peer(id).failures = 0;
+        let peer = self.peer(id);
+        (peer.failures, peer.forsaken_bytes) = (0, 0);
+    }
+
+    /// A request on `link` has been given up. Returns whether the link should be too.
+    pub fn forsake(&mut self, link: Link, command_bytes: usize) -> bool {
+        let Some(id) = self.at(link) else { return false };
+        let peer = self.peer(id);
+        peer.forsaken_bytes += REQUEST_HEAD_BYTES + command_bytes;
+        peer.forsaken_bytes > MAX_FORSAKEN_BYTES
     }
 
     /// Gives up the peer's links. Returns how long to wait before making another.
@@ -160,6 +180,7 @@ impl Peers {
         let peer = self.peer(id);
         peer.hang_up(links);
         peer.releases.clear();
+        peer.forsaken_bytes = 0;
         peer.failures = peer.failures.saturating_add(1);
         reconnect_delay(peer.failures - 1)
     }

@@ -227,7 +227,13 @@ impl<T> Core<T> {
     }
 
     /// Fails an entry whose deadline has passed. Returns the lane that may now have room.
-    pub(super) fn expire(&mut self, key: Key) -> Option<ShardId> {
+    pub(super) fn expire(&mut self, now: Time, key: Key) -> Option<ShardId> {
+        if let (&mut Pending { place: Place::InFlight(link, _), .. }, commands) =
+            self.table.with_commands(key)
+            && self.peers.forsake(link, commands.len())
+        {
+            self.lose(now, link);
+        }
         let pending = &mut self.table[key];
         let place = pending.place;
         let mut shard = None;

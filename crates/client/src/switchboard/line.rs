@@ -9,7 +9,7 @@ use tidemark_wire::trunk::entry;
 use tidemark_wire::{Event, Link, Links};
 
 use super::Switchboard;
-use super::mail::{Bell, Jack, Mail, Mailbox, Note};
+use super::mail::{Bell, Jack, MAX_IDLE_BYTES, Mail, Mailbox, Note};
 use crate::Core;
 
 /// A thread that is owed replies waits this long for one before it sleeps. Waking it would cost a
@@ -76,6 +76,7 @@ impl Line {
             } else {
                 self.cords[desk].outgoing.frames(link, out, requests);
                 out.clear();
+                out.shrink_to(MAX_IDLE_BYTES);
             }
         }
         for (link, requests) in self.kept.drain(..) {
@@ -131,5 +132,30 @@ impl Drop for Line {
     fn drop(&mut self) {
         self.cords.iter_mut().for_each(|cord| cord.outgoing.note(Note::HangUp));
         self.post();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::num::NonZero;
+
+    use tidemark_wire::Trust;
+    use tidemark_wire::net::Hub;
+
+    use super::*;
+    use crate::Options;
+
+    #[test]
+    fn a_large_request_leaves_no_large_buffer_behind() {
+        let options = Options::default();
+        let switchboard = Switchboard::start(Trust::Client, &options, NonZero::<usize>::MIN);
+        let hub = Hub::new(None, &options.security, Trust::Client).unwrap();
+        let (mut line, mut links) =
+            (Line::new(&switchboard.unwrap(), hub.waker()), Links::default());
+        links.carry_requests(true);
+        let link = links.connect_for_requests(([127, 0, 0, 1], 1).into());
+        links.request(link).resize(16 << 20, 0);
+        line.flush(&mut links);
+        assert!(links.out(link).capacity() < 2 << 20);
     }
 }

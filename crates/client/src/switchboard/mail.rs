@@ -11,7 +11,7 @@ use tidemark_dpr::cache::prefetch_bytes;
 use tidemark_wire::Link;
 
 /// An empty buffer larger than this is given back.
-const MAX_IDLE_BYTES: usize = 1 << 20;
+pub const MAX_IDLE_BYTES: usize = 1 << 20;
 /// Mail was written on another core. This much of it is asked for at once.
 const PREFETCH_BYTES: usize = 1024;
 
@@ -93,11 +93,11 @@ impl Mailbox {
         self.has_mail.load(Relaxed)
     }
 
-    /// Swaps what the box holds for `empty`. Returns whether there was anything.
+    /// Swaps what the box holds for `empty`.
     #[inline]
-    pub fn collect(&self, empty: &mut Mail) -> bool {
+    pub fn collect(&self, empty: &mut Mail) {
         if !self.has_mail() {
-            return false;
+            return;
         }
         let mut held = self.mail.lock().expect("no holder panics");
         std::mem::swap(&mut *held, empty);
@@ -105,7 +105,6 @@ impl Mailbox {
         drop(held);
         prefetch_bytes(empty.notes.as_ptr(), size_of_val(&empty.notes[..]).min(PREFETCH_BYTES));
         prefetch_bytes(empty.bytes.as_ptr(), empty.bytes.len().min(PREFETCH_BYTES));
-        true
     }
 }
 

@@ -43,7 +43,8 @@ struct Desk {
 }
 
 impl Switchboard {
-    /// One courier for every six busy threads is about right.
+    /// One courier for every six busy threads is about right, or half as many if the threads also
+    /// serve sockets of their own.
     pub fn start(
         trust: Trust,
         options: &Options,

@@ -1,7 +1,7 @@
 //! Requests that went unanswered.
 
-use tidemark_client::{Failure, Mode};
-use tidemark_dpr::{Attempt, Incarnation, NodeId, Recovery, Stamp, Version, WorldLine};
+use tidemark_client::{Call, Failure, Mode};
+use tidemark_dpr::{Attempt, Incarnation, NodeId, Recovery, ShardId, Stamp, Version, WorldLine};
 use tidemark_wire::{Change, Outcome, Request};
 
 use crate::script::{Script, Sent, ran};
@@ -150,6 +150,41 @@ fn a_late_reply_is_not_taken_for_the_next_request_in_its_slot() {
     assert_eq!(script.one_sent().request.slot, late.request.slot);
     script.answer(late, ran(1));
     script.assert_quiet();
+}
+
+/// Starts a request of a megabyte, which is given up after a millisecond.
+fn start_large_and_hasty(script: &mut Script) {
+    let commands = &vec![0; 1 << 20];
+    let (session, deadline) = (script.core.new_session(), script.in_ms(1));
+    let call = Call { shard: ShardId(0), commands, operations: 1, mode: RETRY, deadline };
+    script.core.submit(script.now, session, call, 0);
+}
+
+#[test]
+fn requests_that_were_given_up_do_not_pile_up_on_a_silent_link() {
+    let mut script = Script::new();
+    script.start(0, Mode::Native, None);
+    let patient = script.one_sent();
+    for _ in 0..32 {
+        start_large_and_hasty(&mut script);
+        script.pass(1);
+        assert_eq!(script.failure(), Failure::InDoubt);
+    }
+    assert!(script.core.links().out(patient.link).len() < 8 << 20);
+    let again = script.sent().pop().unwrap();
+    assert_eq!(again.request, Request { attempt: Attempt::Again, ..patient.request });
+}
+
+#[test]
+fn a_link_that_answers_late_is_kept() {
+    let mut script = Script::new();
+    for _ in 0..8 {
+        start_large_and_hasty(&mut script);
+        let late = script.one_sent();
+        script.pass(1);
+        script.answer(late, ran(1));
+        assert!(script.core.links().is_open(late.link));
+    }
 }
 
 #[test]
