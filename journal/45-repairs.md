@@ -65,3 +65,21 @@ puts the time back, as rot would leave it. Their assertions are unchanged.
 among the shard's copies. On four nodes that is also so while the replacement is being filled. Stopping the node then would have left
 two copies, not three. It now also requires that fewer than three other nodes are up. A test on real processes could not fail (the old
 code passed five times in five, since a small copy fills between two polls), so the test is a story with the new copy's disk held.
+
+## Three more, found by reading before the release
+
+The first two need a disk that stays too slow, and no node to spare. The figures are from the story in
+`crates/verify/src/sim/tests/compaction.rs`: twelve shards on three nodes, four seeds, sixty simulated seconds.
+
+**Refills starved compaction.** A worker takes one snapshot at a time, a refill always went first, and a refill shortens nobody's log. Some
+shard always wanted one, so the *sound* disks grew steadily, to 29–40 MB. Now a compaction that is due goes between two refills, and they stay
+under 3 MB. It goes to every open copy, so it is a refill too. A shard that cannot serve or commit still goes first. Making refills back off was
+only argued: it would also delay a disk that has been mended.
+
+**Refills that never ended stayed on the slow disk.** Their snapshot was deleted, but not the blocks that came with it, and only a refill that ends
+is followed by a prune. That disk grew steadily to 1.7–2.4 MB, and once full it could never have been refilled. No owner counts on those blocks, so
+they now go with the snapshot, and it stays at about 0.4 MB. One that a crash cuts short still waits for the next prune.
+
+**A failed sync was remembered after the shard had shifted away.** A worker reads nothing of a file past a failed write, but the next keeper
+knows of no failure and may rely on what it reads back. Given the shard again, the first could not load it. We have only seen this in a story of
+the log alone. The memory of failures now goes with the directory.

@@ -64,10 +64,6 @@ impl Job {
         self.work.bytes()
     }
 
-    pub fn tenure(&self) -> Tenure {
-        self.stream.tenure
-    }
-
     /// Whether it opens a stream, for which a copy may have to read all its files.
     pub fn is_open(&self) -> bool {
         matches!(self.work, Work::Open { .. })
@@ -218,13 +214,6 @@ impl std::fmt::Debug for Payload {
 pub struct Ack {
     pub(crate) stream: StreamId,
     pub(crate) reply: Reply,
-}
-
-impl Ack {
-    /// The tenure of the owner that this is for.
-    pub fn tenure(&self) -> Tenure {
-        self.stream.tenure
-    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -90,7 +90,8 @@ fn a_torn_tail_loses_only_itself_and_is_left_in_place() {
 
     let error = dir.load(c).unwrap_err().to_string();
     assert!(error.starts_with("shard 17: the log in"), "{error}");
-    assert!(error.contains("ends at byte 2 but 3 is committed; restore this disk"), "{error}");
+    let parts = ["ends at byte 2 but 3 is committed", "may only have lagged", "restore this disk"];
+    assert!(parts.iter().all(|part| error.contains(part)), "{error}");
 }
 
 #[test]

@@ -267,3 +267,27 @@ fn blocks_stop_counting_if_their_marker_goes_or_their_spool_goes_and_they_cannot
         assert_eq!(process.shards[4].0.is_persisted(tip), !is_lost, "{dir}");
     }
 }
+
+#[test]
+fn what_was_spooled_during_a_refill_that_never_ended_is_not_filed() {
+    let disk = MemDisk::new();
+    let mut process = Process::founding(&disk);
+    let (writer, _) = &mut process.shards[4];
+    let elsewhere = Position { offset: 100, checksum: 1 };
+    *writer = Writer::new(Tenure(2), elsewhere, Footprint::default(), 1);
+    writer.set_copies(&[NODE], Time(0));
+    for attempt in 1..=5 {
+        process.pump();
+        process.shards[4].0.begin_snapshot(process.now);
+        process.pump();
+        process.checkpoint("a");
+        process.checkpoint("b");
+        assert!(process.shards[4].1.pin().is_some());
+        process.shards[4].0.handle_link_down(NODE, process.now);
+        process.now = Time(attempt * 100_000_000);
+        process.shards[4].0.tick(process.now);
+    }
+    process.pump();
+    process.shards[4].1.let_go();
+    assert_eq!(disk.shard(ShardId(4)).list().unwrap(), []);
+}

@@ -469,3 +469,43 @@ fn a_new_owner_sends_a_copy_the_recent_blocks_that_it_lacks_and_refills_one_furt
         assert!(is_refilled || recover(&disk, d).unwrap() == ["a", "b", "c", "d"]);
     }
 }
+
+#[test]
+fn a_copy_that_is_taken_back_is_read_whole_though_a_sync_failed_in_it_before_it_was_let_go() {
+    let (mut rig, [disk]) = Rig::in_memory(1);
+    rig.commit("a");
+    // The write reaches the disk, and its sync is reported as failed.
+    disk.fail_after(1);
+    let b = rig.write("b");
+    disk.heal();
+    rig.replicas[0].let_go();
+    let mut first_keeper = std::mem::replace(&mut rig.replicas[0], replica(disk.fs(DIR)));
+    rig.wait_ms(100);
+    assert!(rig.writer.is_persisted(b));
+    rig.replicas[0].let_go();
+    assert_eq!(load(&mut first_keeper, b).unwrap(), ["a", "b"]);
+}
+
+/// Or they would fill the disk, and then no refill could ever end and let them be pruned.
+#[test]
+fn refills_that_never_end_leave_nothing_behind_and_take_nothing_older_with_them() {
+    let (mut rig, [_, _, disk]) = Rig::in_memory(2);
+    rig.take_over(Tenure(2), Position::default(), SMALL);
+    let a = rig.commit("a");
+    let fall_behind = |rig: &mut Rig| {
+        rig.stalled = Some(2);
+        (0..100).for_each(|_| _ = rig.commit("x"));
+        rig.stalled = None;
+        rig.pump();
+        assert!(rig.writer.needs_refill());
+    };
+    fall_behind(&mut rig);
+    let bytes = disk.bytes_used();
+    for _ in 0..5 {
+        rig.writer.begin_snapshot(rig.now);
+        rig.commit("meanwhile");
+        fall_behind(&mut rig);
+    }
+    assert_eq!(disk.bytes_used(), bytes);
+    assert_eq!(recover(&disk, a).unwrap(), ["a"]);
+}

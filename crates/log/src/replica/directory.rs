@@ -35,6 +35,8 @@ pub(super) struct Directory {
     last_number: u64,
     segment: Option<Appender>,
     snapshot: Option<Appender>,
+    /// The first file of a refill that has not ended. No owner counts on it or on any later file.
+    refill: Option<FileName>,
     /// Files in which a write or sync failed, and how much of each had been synced before.
     failed: BTreeMap<FileName, u64>,
 }
@@ -56,6 +58,7 @@ impl Directory {
             last_number: 0,
             segment: None,
             snapshot: None,
+            refill: None,
             failed: BTreeMap::new(),
         }
     }
@@ -149,10 +152,12 @@ impl Directory {
     }
 
     /// Starts a snapshot's file. Later blocks go to later files, so that the earlier ones can go.
-    pub fn begin_snapshot(&mut self) -> Result<()> {
+    pub fn begin_snapshot(&mut self, is_refill: bool) -> Result<()> {
         self.file_spooled()?;
         self.segment = None;
-        self.snapshot = Some(self.create(FileKind::Snapshot)?);
+        let snapshot = self.create(FileKind::Snapshot)?;
+        self.refill = is_refill.then_some(snapshot.name);
+        self.snapshot = Some(snapshot);
         Ok(())
     }
 
@@ -172,6 +177,7 @@ impl Directory {
             let (size, stamp) = (snapshot.size, snapshot.stamp());
             let contents = Contents { size, stamp, span: whole, ..Contents::default() };
             self.index.files.insert(snapshot.name, contents);
+            self.refill = None;
         } else {
             self.snapshot = Some(snapshot);
         }
@@ -182,6 +188,17 @@ impl Directory {
         if let Some(snapshot) = self.snapshot.take() {
             // If this fails, the next sweep tries again.
             let _ = self.remove(snapshot.name);
+        }
+        // Only a refill that ends is followed by a prune, so those that fail would fill the disk.
+        if let Some(first) = self.refill.take()
+            && self.is_as_indexed().unwrap_or(false)
+        {
+            reached("log: an unfinished refill is deleted");
+            self.drop_spooled();
+            self.segment = None;
+            let names: Vec<_> = self.index.files.range(first..).map(|(&name, _)| name).collect();
+            // What stays goes with the next prune.
+            let _ = names.into_iter().try_for_each(|name| self.remove(name));
         }
     }
 
@@ -236,6 +253,13 @@ impl Directory {
     pub fn forget(&mut self) {
         self.markers.known.clear();
         (self.index, self.segment, self.snapshot) = (Index::default(), None, None);
+        self.refill = None;
+    }
+
+    /// The next keeper knows nothing of what failed here. It may rely on whatever it reads back.
+    pub fn let_go(&mut self) {
+        self.forget();
+        self.failed.clear();
     }
 
     /// Syncs a file and checks whose it is.

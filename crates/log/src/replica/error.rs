@@ -6,18 +6,22 @@ use tidemark_dpr::{ClusterId, Position, ShardId};
 
 use crate::format::FORMAT_VERSION;
 
+/// A commit does not wait for every copy, so a sound disk may lack one.
+const IF_LACKING: &str = "if the shard has other copies this one may only have lagged, so start or \
+                          reconnect their nodes; if none has it all, restore this disk";
+
 /// Why [`Replica::load`](crate::Replica::load) failed. Whatever it had applied must be thrown away.
 #[derive(Debug, thiserror::Error)]
 pub enum LoadError {
     #[error(
-        "shard {shard}: the log in {dir} ends at byte {ends_at} but {} is committed; restore this \
-         disk or start a node that holds a copy", target.offset
+        "shard {shard}: the log in {dir} ends at byte {ends_at} but {} is committed; {IF_LACKING}",
+        target.offset
     )]
     Behind { shard: ShardId, dir: String, ends_at: u64, target: Position },
 
     #[error(
         "shard {shard}: the log in {dir} is damaged or incomplete: nothing intact leads to byte \
-         {breaks_at}, and {} is committed; restore this disk or start a node that holds a copy",
+         {breaks_at}, and {} is committed; {IF_LACKING}",
         target.offset
     )]
     Broken { shard: ShardId, dir: String, breaks_at: u64, target: Position },

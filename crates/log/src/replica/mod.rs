@@ -230,7 +230,7 @@ impl Stream {
             }
             (Work::BeginSnapshot { begin }, None) if self.tip.is_none_or(|tip| tip == begin) => {
                 self.flush(directory)?;
-                directory.begin_snapshot()?;
+                directory.begin_snapshot(self.tip.is_none())?;
                 let records = vec![record(Kind::Begin, begin, Payload::new(Vec::new()))];
                 self.snapshot = Some(Snapshot { begin, chunks: Position::default(), records });
                 self.tip = Some(begin);

@@ -31,6 +31,6 @@ impl Replica {
     pub fn let_go(&mut self) {
         self.close();
         self.leave_spool();
-        self.directory.forget();
+        self.directory.let_go();
     }
 }

@@ -119,10 +119,15 @@ impl Directory {
         Ok(Some(marker))
     }
 
-    /// Every spooled block is now synced in a segment, and so is `marker` if there is one.
-    pub(super) fn note_filed(&mut self, marker: Option<Box<dyn WriteFile>>) {
+    /// Stops holding the spooled blocks, and the spool for their sake.
+    pub(super) fn drop_spooled(&mut self) {
         (self.index.spooled, self.markers.pin) = (Vec::new(), None);
         (self.markers.is_bequeathed, self.markers.is_overdue) = (false, false);
+    }
+
+    /// Every spooled block is now synced in a segment, and so is `marker` if there is one.
+    pub(super) fn note_filed(&mut self, marker: Option<Box<dyn WriteFile>>) {
+        self.drop_spooled();
         self.markers.own = marker.or(self.markers.own.take());
         let in_use = self.markers.own.as_ref().and(self.markers.shelf.as_ref()).map(|s| s.id);
         for id in self.markers.known.clone().into_iter().filter(|&id| Some(id) != in_use) {

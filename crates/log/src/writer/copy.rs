@@ -103,7 +103,9 @@ impl Follower {
             (_, Some(reason)) => CopyState::Failed(reason.clone()),
             (None, _) => CopyState::Opening,
             (Some(stream), _) if stream.is_waiting() && now - stream.heard_at > FROZEN_AFTER => {
-                CopyState::Failed("it has stopped acknowledging writes; check its disk".to_owned())
+                CopyState::Failed(
+                    "it has stopped acknowledging writes; check its disk and its link".to_owned(),
+                )
             }
             (Some(stream), _) if settled(stream) => CopyState::Current,
             (Some(_), _) => CopyState::Refilling,

@@ -293,12 +293,20 @@ impl Writer {
     /// # Panics
     /// If one is being produced.
     pub fn begin_snapshot(&mut self, now: Time) {
+        self.begin(self.needs_refill(), now);
+    }
+
+    /// The same, but for all that are open even if some need a refill, so that the log is cut.
+    pub fn begin_snapshot_for_all(&mut self, now: Time) {
+        self.begin(false, now);
+    }
+
+    fn begin(&mut self, only_refills: bool, now: Time) {
         assert!(self.producing.is_none(), "one snapshot is produced at a time");
         self.now = now;
-        let (begin, refill) = (self.tip(), self.needs_refill());
-        let mut for_all = true;
+        let (begin, mut for_all) = (self.tip(), true);
         for stream in self.copies.iter_mut().filter_map(Follower::stream_mut) {
-            if refill && stream.progress.is_some() {
+            if only_refills && stream.progress.is_some() {
                 reached("log: a copy is refilled");
                 for_all = false;
             } else {

@@ -14,6 +14,7 @@ use super::world::{Role, World};
 use super::{Campaign, cores};
 use crate::history::Fault;
 
+mod compaction;
 mod relays;
 mod repairs;
 

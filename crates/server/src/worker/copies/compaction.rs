@@ -43,6 +43,8 @@ const RECEIPT_BYTES: usize = 48;
 #[derive(Default)]
 pub(in crate::worker) struct Compactor {
     current: Option<Snapshot>,
+    /// Whether the last snapshot to begin was only a refill.
+    was_refill: bool,
 }
 
 struct Snapshot {
@@ -132,35 +134,15 @@ impl Worker {
             snapshot.pace.bytes_per_s = snapshot.pace.bytes_per_s.max(bytes_per_s);
             return;
         }
-        let idle = self.shards.iter().filter(|s| s.writer.snapshot_phase() == SnapshotPhase::Idle);
-        let refill = idle.clone().filter(|shard| shard.writer.needs_refill());
-        // A shard that is not serving for want of a copy comes first.
-        let chosen = refill.min_by_key(|shard| shard.is_in_service()).or_else(|| {
-            let sizes = self.shards.iter().map(files_and_live_bytes);
-            let (files, live) =
-                sizes.fold((0.0, 0.0), |sum, size| (sum.0 + size.0, sum.1 + size.1));
-            let worthwhile = idle.filter(|shard| {
-                let (files, live) = files_and_live_bytes(shard);
-                shard.is_serving()
-                    && shard.writer.footprint().log_bytes > 0
-                    && files - live > self.config.tuning.min_log_bytes as f64
-            });
-            let gain = |shard: &Shard| {
-                let (files, live) = files_and_live_bytes(shard);
-                files / (live + 1.0)
-            };
-            let slow = worthwhile.clone().find(|shard| is_slow_to_load(shard, &self.config.tuning));
-            let best = worthwhile.max_by(|a, b| gain(a).total_cmp(&gain(b)));
-            let trigger = trigger(self.config.worker.index, self.config.node_workers);
-            slow.or(best.filter(|_| files > live * trigger))
-        });
+        let Some((id, is_refill)) = self.next_snapshot() else { return };
         let logged = self.logged_bytes();
-        let Some(shard) = chosen.map(|shard| shard.id).and_then(|id| self.shards.get_mut(id))
-        else {
-            return;
-        };
+        let shard = self.shards.get_mut(id).expect("it has just been chosen");
         let (share, step_at) = (share_of_growth(files_and_live_bytes(shard)), now + BLOCKED_RETRY);
-        shard.writer.begin_snapshot(now);
+        match is_refill {
+            true => shard.writer.begin_snapshot(now),
+            false => shard.writer.begin_snapshot_for_all(now),
+        }
+        self.compactor.was_refill = is_refill;
         self.compactor.current = Some(Snapshot {
             shard: shard.id,
             tenure: shard.tenure,
@@ -171,6 +153,46 @@ impl Worker {
             read_in: None,
             pace: Pace { bytes_per_s, share, stepped_at: now, step_at, logged },
         });
+    }
+
+    /// The shard to take a snapshot of, and whether that is only to refill its copies.
+    ///
+    /// A disk that is too slow or too full wants refills for ever, and they shorten no log. So they
+    /// take turns with compaction, unless a shard cannot serve or commit for want of one.
+    fn next_snapshot(&self) -> Option<(ShardId, bool)> {
+        let idle = self.shards.iter().filter(|s| s.writer.snapshot_phase() == SnapshotPhase::Idle);
+        let can_wait = |shard: &Shard| {
+            shard.is_in_service() && shard.writer.is_persisted(shard.writer.committed())
+        };
+        let refills = idle.clone().filter(|shard| shard.writer.needs_refill());
+        let refill = refills.min_by_key(|shard| (shard.is_in_service(), can_wait(shard)));
+        let may_compact = refill.is_none_or(|shard| self.compactor.was_refill && can_wait(shard));
+        let overgrown = may_compact.then(|| self.overgrown(idle)).flatten();
+        overgrown.map(|shard| (shard.id, false)).or(refill.map(|shard| (shard.id, true)))
+    }
+
+    /// The one of `idle` whose log should be cut now, if any.
+    fn overgrown<'a>(&self, idle: impl Iterator<Item = &'a Shard> + Clone) -> Option<&'a Shard> {
+        let sizes = self.shards.iter().map(files_and_live_bytes);
+        let (files, live) = sizes.fold((0.0, 0.0), |sum, size| (sum.0 + size.0, sum.1 + size.1));
+        let mut worthwhile = idle.filter(|shard| {
+            let (files, live) = files_and_live_bytes(shard);
+            shard.is_serving()
+                && shard.writer.footprint().log_bytes > 0
+                && files - live > self.config.tuning.min_log_bytes as f64
+        });
+        let gain = |shard: &Shard| {
+            let (files, live) = files_and_live_bytes(shard);
+            files / (live + 1.0)
+        };
+        let trigger = trigger(self.config.worker.index, self.config.node_workers);
+        let best = worthwhile.clone().max_by(|a, b| gain(a).total_cmp(&gain(b)));
+        let best = best.filter(|_| files > live * trigger);
+        let slow = worthwhile.find(|shard| is_slow_to_load(shard, &self.config.tuning));
+        if slow.is_some() && best.is_none() {
+            reached("worker: cuts a log only for its effects");
+        }
+        slow.or(best)
     }
 
     /// Takes the steps that are due.
