@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use common::*;
+use tidemark_server::coordinator::embedded::EmbeddedStore;
 
 const SMALL: &str = "--shards 2 --workers 2";
 
@@ -126,6 +127,19 @@ fn a_damaged_store_is_refused() {
     }
     fs::write(&path, intact).unwrap();
     assert_intact(&mut cluster);
+}
+
+#[test]
+fn damage_that_makes_the_stores_database_panic_is_still_called_damage() {
+    let cluster = with_data();
+    // redb trusts a file that was closed cleanly.
+    drop(EmbeddedStore::open(&cluster.dir().join("coordinator")).unwrap());
+    let path = cluster.dir().join("coordinator/store.redb");
+    let mut bytes = fs::read(&path).unwrap();
+    // After the header, each page begins with its kind.
+    bytes.chunks_mut(4096).skip(1).for_each(|page| page[0] = 0x5a);
+    fs::write(&path, bytes).unwrap();
+    assert_says(&cluster.refusal(""), "is damaged: redb panicked");
 }
 
 #[test]

@@ -7,6 +7,8 @@ use std::error::Error;
 use std::fs::File;
 use std::io::{self, Seek, Write};
 use std::os::unix::process::{CommandExt, parent_id};
+use std::panic::{set_hook, take_hook};
+use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
@@ -17,7 +19,7 @@ use tidemark_dpr::{Incarnation, NodeId};
 use tidemark_wire::WorkerId;
 
 use super::{Cluster, Role};
-use crate::coordinator::embedded::EmbeddedStore;
+use crate::coordinator::embedded::{EmbeddedError, EmbeddedStore};
 use crate::coordinator::etcd::{EtcdOptions, EtcdStore};
 use crate::coordinator::{self, CROWD, CoordinatorConfig, CoordinatorOptions, CoordinatorStore};
 use crate::gateway::{self, GatewayOptions};
@@ -123,7 +125,7 @@ fn serve_shards(cluster: &Cluster, orders: Orders, index: u16) -> Result<(), Fai
 fn coordinate(cluster: &Cluster, node: NodeId) -> Result<(), Failure> {
     let (machine, config) = (cluster.machine(node)?, &cluster.config);
     let store: Box<dyn CoordinatorStore> = if config.etcd.is_empty() {
-        Box::new(EmbeddedStore::open(&machine.store_dir())?)
+        Box::new(open_store(&machine.store_dir())?)
     } else {
         Box::new(EtcdStore::new(&EtcdOptions {
             urls: config.etcd.clone(),
@@ -160,6 +162,20 @@ fn coordinate(cluster: &Cluster, node: NodeId) -> Result<(), Failure> {
         CoordinatorOptions { config, listen, source_ip: machine.source_ip(), security },
         store,
     )?)
+}
+
+/// redb panics on some damaged files, such as one cut short at the wrong page. A release build
+/// cannot catch a panic, so a hook says what it means.
+fn open_store(dir: &Path) -> Result<EmbeddedStore, EmbeddedError> {
+    let (usual_hook, named) = (take_hook(), dir.to_owned());
+    set_hook(Box::new(move |panic| {
+        let why = format!("redb panicked on reading it ({})", panic.to_string().replace('\n', " "));
+        eprintln!("error: {}", EmbeddedError::Damaged { dir: named.clone(), why });
+        std::process::exit(1);
+    }));
+    let store = EmbeddedStore::open(dir);
+    set_hook(usual_hook);
+    store
 }
 
 fn serve_redis(cluster: &Cluster, node: NodeId) -> Result<(), Failure> {
