@@ -106,6 +106,17 @@ class Rules:
             wake()
         self.assertEqual((session.resolve(), session.execute("GET", "n")), (1, b"1"))
 
+    def test_an_error_in_connecting_does_not_settle_a_command_in_doubt(self):
+        self.start()
+        sound, other = self.cluster.urls
+        client = self.connect(sound, f"{other}/1", socket_timeout=2, patience_s=0)
+        self.addCleanup(client.close)
+        session = client.session()
+        wake = self.pause("gateway", 0)
+        self.assertRaises(tidemark.InDoubtError, session.execute, "INCR", "n")
+        wake()
+        self.assertEqual((session.resolve(), session.execute("GET", "n")), (1, b"1"))
+
     def test_a_killed_worker_raises_a_rollback_that_lists_the_lost_commands(self):
         session = self.start(*RARE_CHECKPOINTS)
         worker = self.cluster.pid("worker", 1)

@@ -47,6 +47,15 @@ def is_gateways_fault(error: exceptions.RedisError) -> bool:
     return isinstance(error, (*BROKEN, exceptions.TryAgainError)) or _code(error) == "INDOUBT"
 
 
+@contextmanager
+def connecting() -> Iterator[None]:
+    """An error in setting up a connection must not pass for the answer to a command."""
+    try:
+        yield
+    except exceptions.ResponseError as error:
+        raise exceptions.ConnectionError(f"cannot set up a connection: {error}") from error
+
+
 def _code(error: Exception) -> str:
     return str(error).partition(" ")[0]
 

@@ -8,7 +8,12 @@ from redis.asyncio.retry import Retry
 from redis.backoff import NoBackoff
 
 from ._errors import Command
-from ._protocol import BaseSession, SessionState, Steps, T, is_gateways_fault
+from ._protocol import BaseSession, SessionState, Steps, T, connecting, is_gateways_fault
+
+
+async def _set_up(connection: Any) -> None:
+    with connecting():
+        await connection.on_connect()
 
 
 class Client:
@@ -23,6 +28,7 @@ class Client:
             raise ValueError("give at least one gateway's URL")
         # redis-py would resend a command after a broken connection, and so might run it twice.
         options = {"socket_timeout": 10.0, **options, "retry": Retry(NoBackoff(), 0)}
+        options["redis_connect_func"] = _set_up
         self._gateways = [redis.asyncio.Redis.from_url(url, **options) for url in urls]
         self._current = 0
         self._patience_s = patience_s

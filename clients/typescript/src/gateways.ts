@@ -92,6 +92,8 @@ export class Gateways {
       return connection;
     } catch (error) {
       connection.disconnect();
+      // It must not pass for the answer to a command.
+      if (codeOf(error) === "ERR") throw new Error("cannot set up a connection", { cause: error });
       throw error;
     }
   }

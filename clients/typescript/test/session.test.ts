@@ -83,6 +83,18 @@ test("a session in doubt does nothing else until it is resolved", async (t) => {
   assert.deepEqual([await session.resolve(), await session.execute("GET", "n")], [1, "1"]);
 });
 
+test("an error in connecting does not settle a command in doubt", async (t) => {
+  const cluster = await startCluster(t, []);
+  const options = { patienceMs: 0, redis: { commandTimeout: 2000 } };
+  const client = new Client([cluster.urls[0], `${cluster.urls[1]}/1`], options);
+  t.after(() => client.close());
+  const session = await client.session();
+  const wake = await pause(cluster.pid("gateway", 0));
+  await assert.rejects(session.execute("INCR", "n"), { name: "InDoubtError" });
+  wake();
+  assert.deepEqual([await session.resolve(), await session.execute("GET", "n")], [1, "1"]);
+});
+
 test("a killed worker throws a rollback that lists the lost commands", async (t) => {
   const { cluster, session } = await start(t, RARE_CHECKPOINTS);
   const worker = cluster.pid("worker", 1);
