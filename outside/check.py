@@ -8,6 +8,7 @@ import math
 import re
 from collections import Counter, defaultdict
 
+from ledger import Ledger, is_debit, is_goods
 from record import SILENCE
 from resp import code
 
@@ -41,12 +42,12 @@ class Checker:
     """`history` has `sessions`, `lists`, `statuses`, `max_loss_s`, `calm` (the spans of time with no fault), and
     `backups`: when each began, and the lists that were restored from it. If locks were taken, `epoch` is the Unix time
     at which the record's clock read zero. If relays were harmed, `blames` has for each fault the workers that it
-    touched, and the reasons that were logged for its rollbacks."""
+    touched, and the reasons that were logged for its rollbacks. If goods were kept, `ledger.Ledger` checks `goods`."""
 
     def __init__(self, history):
         self.history, self.violations, self.counts = history, [], Counter()
         self.widest_loss_s = 0
-        self.places = {}
+        self.places, self.ledger = {}, Ledger(self)
         self.by_key, self.locks = defaultdict(list), defaultdict(list)
         for key, names in history["lists"].items():
             for place, name in enumerate(names, 1):
@@ -65,6 +66,8 @@ class Checker:
             self.check_lock(attempts)
         self.check_statuses()
         self.check_blames()
+        if "goods" in history:
+            self.ledger.check(history)
 
     def require(self, holds, promise, complaint):
         if not holds:
@@ -101,7 +104,7 @@ class Checker:
                 promise = ORPHAN if isinstance(reply, int) and reply > place else LINEARIZABLE
                 self.require(reply == place, promise, f"{operation.name} was told place {reply} of {key}, has {place}")
             return place and 2 * place
-        if operation.replies is None:
+        if operation.replies is None or is_goods(key):
             return None
         if verb == "DEBIT":
             self.require(code(reply) == "INSUFFICIENT", LINEARIZABLE, f"{operation.name} debited nothing: {reply}")
@@ -247,6 +250,8 @@ class Replay:
         self.check_loss(lost)
         for start, end in self.checker.history["calm"] if lost else []:
             self.expect(not start < lost[0].sent < self.exchange.replied < end, NEEDLESS, "nothing had failed")
+        for last in self.live[:kept][-1:]:
+            self.checker.counts["debits that outlived their credits"] += is_debit(last.commands[0], last.replies[0])
         self.checker.counts.update({"sessions rolled back": 1, "operations lost": len(lost)})
         self.live, self.unknown, self.committed, self.told = self.live[:kept], [], kept, text
 
@@ -274,6 +279,7 @@ class Replay:
             self.require(self.committed == len(issued) and not self.told, PROGRESS, "its last operations never committed")
         self.checker.counts["operations survived"] += kept
         self.checker.check_survivors(issued[:kept])
+        self.checker.ledger.note(issued[:kept])
         for began, lists in self.checker.history["backups"]:
             self.check_backup(issued[:kept], self.owed_to_backup[began], lists)
 

@@ -24,8 +24,9 @@ def rule(**flags):
     return lambda body: RULES.append((body, dict(shards=4, workers=2) | flags))
 
 
-def check(binary, root, pattern):
-    failures, rules = 0, [(body, flags) for body, flags in RULES if re.search(pattern, body.__name__)]
+def check(binary, root, pattern, modules):
+    failures = 0
+    rules = [(body, flags) for body, flags in RULES if body.__module__ in modules and re.search(pattern, body.__name__)]
     for body, flags in rules:
         cluster = Cluster(binary, f"{root}/{body.__name__}", **flags)
         try:

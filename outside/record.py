@@ -80,10 +80,16 @@ class TokenSession(Session):
             self.think()
         deadline = time.monotonic() + SETTLE_S
         while time.monotonic() < deadline:
+            if self.owes():
+                self.operate(*self.operation(), doubt=False)
             self.ask("WAIT", 1000)
             info = self.ask("INFO")
-            if isinstance(info, dict) and info["committed"] == info["issued"]:
+            if isinstance(info, dict) and info["committed"] == info["issued"] and not self.owes():
                 break
+
+    def owes(self):
+        """Whether it has begun something that it must finish before it stops."""
+        return False
 
     def step(self):
         dice = self.random.random()
@@ -219,7 +225,7 @@ class ConnectionSessions(Session):
 class Load:
     """The sessions, a watcher of `status`, and unchecked ballast that makes the shards take snapshots."""
 
-    def __init__(self, cluster, seed, tokens=32, connections=16, lockers=0):
+    def __init__(self, cluster, seed, tokens=32, connections=16, lockers=0, more=lambda load: []):
         self.cluster, self.seed = cluster, seed
         self.tags, self.epoch = tags_of(cluster), time.time() - time.monotonic()
         self.stopping = threading.Event()
@@ -228,6 +234,7 @@ class Load:
         self.threads = [TokenSession(self, f"t{n}") for n in range(tokens)]
         self.threads += [ConnectionSessions(self, f"c{n}") for n in range(connections)]
         self.threads += [LockSession(self, f"l{n}") for n in range(lockers)]
+        self.threads += more(self)
         self.threads += [threading.Thread(target=work, daemon=True) for work in (self.watch, self.ballast)]
         for thread in self.threads:
             thread.start()

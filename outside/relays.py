@@ -4,22 +4,73 @@ A relay is known by the port that it listens on. Each of these faults starts fro
 it harms, so that the checker can compare them with those that the coordinator's log gives up on.
 """
 
+import os
 import re
 import time
 from contextlib import contextmanager
 
-from cluster import drop, firewall, host, kill, sh
+from cluster import drop, firewall, host, kill, sh, until
 from faults import EVERYONE, Faults
+from record import tags_of
+from resp import code
 
 COORDINATOR, RELAY, FIRST_WORKER = 1, 3, 10
 # Longer than the three leases for which a worker may go unheard while others of its node are heard.
 CUT_S = 3
+# A relay shares its address with workers, so the firewall can single it out only if its packets are marked.
+MARKER = """
+#define _GNU_SOURCE
+#include <netinet/in.h>
+#include <string.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int connect(int socket, const struct sockaddr *address, socklen_t length) {
+    char thread[16];
+    int cs1 = 0x20;
+    if (!prctl(PR_GET_NAME, thread) && !strcmp(thread, "relay")) setsockopt(socket, IPPROTO_IP, IP_TOS, &cs1, sizeof cs1);
+    return syscall(SYS_connect, socket, address, length);
+}
+"""
+# For commits to find a way round the relays, and then for how long they must go on.
+DETOUR_S, STRANDED_S = 5, 8
 
 
 def listeners(port):
     """The processes of this machine that listen on `port`, by their address."""
     lines = sh("ss", "-Hntlp", f"sport = :{port}", capture_output=True, text=True).stdout
     return {address: int(pid) for address, pid in re.findall(rf"(\S+):{port} .*?pid=(\d+)", lines)}
+
+
+def marking(path):
+    """The environment in which a thread named `relay` marks the connections that it opens."""
+    sh("cc", "-shared", "-fPIC", "-xc", "-o", path, "-", input=MARKER, text=True)
+    return dict(LD_PRELOAD=path)
+
+
+def commits(cluster):
+    """Whether a write to every shard is committed within a second of the last."""
+    try:
+        connection, tags = cluster.connect(cluster.nodes - 1, timeout=2), tags_of(cluster, "probe")
+        connection.send(*(("INCR", tag) for tag in tags), ("SESSION", "WAIT", 1000))
+        return not any(code(connection.read()) for _ in tags) and connection.read() == len(tags)
+    except OSError:
+        return False
+
+
+def strand_relays(cluster):
+    """Every relay answers its workers, and none reaches a coordinator, though all else does. Commits must go on."""
+    firewall([f"ip dscp cs1 tcp dport {cluster.port + COORDINATOR} counter drop;"])
+    try:
+        until(lambda: commits(cluster), DETOUR_S, "a commit while no relay reaches a coordinator")
+        # This outlasts the 5 s after which a worker tries the relays again.
+        started = time.monotonic()
+        while time.monotonic() < started + STRANDED_S:
+            until(lambda: commits(cluster), DETOUR_S, "commits to go on while no relay reaches a coordinator")
+            time.sleep(0.1)
+        assert not re.search(r"packets 0\b", sh("nft", "list", "ruleset", capture_output=True, text=True).stdout), "no packet was marked"
+    finally:
+        drop()
 
 
 class RelayFaults(Faults):
@@ -103,3 +154,20 @@ class RelayFaults(Faults):
             drop(([address], EVERYONE), (EVERYONE, [address]))
             time.sleep(CUT_S)
             drop()
+
+
+class CrowdFaults(RelayFaults):
+    """One more fault, which needs the relays to mark their packets."""
+
+    def __init__(self, cluster, root, seed):
+        super().__init__(cluster, root, seed)
+        os.environ.update(marking(f"{root}/marker.so"))
+
+    def deck(self):
+        deck = super().deck() + [self.strand_every_relay]
+        self.random.shuffle(deck)
+        return deck
+
+    def strand_every_relay(self):
+        with self.harming(every=True, only_links=True):
+            strand_relays(self.cluster)

@@ -2,6 +2,7 @@
 """Checks Tidemark from outside. Each shape runs in namespaces of its own, so this needs root. See README.md."""
 
 import argparse
+import importlib
 import os
 import pickle
 import re
@@ -13,19 +14,25 @@ import time
 import traceback
 from concurrent.futures import ThreadPoolExecutor
 
+import goods
+import letter
 from check import NEEDLESS, Checker
 from cluster import Cluster, Etcd, certify, sh
 from faults import Faults
 from record import Load, read_lists
-from relays import RelayFaults
+from relays import CrowdFaults, RelayFaults
 from shifts import Shifts
 
 CALM_S = 5
 SHAPES = {
-    # The longest come first. `tls` and `lockers` are not flags of `up`: the second counts sessions whose keys expire.
+    # The longest come first. `tls`, `lockers` and `goods` are not flags of `up`: the last two add sessions whose keys expire,
+    # and sessions that trade and keep every type.
+    "crowd": dict(shards=132, nodes=4, workers=132, copies=2, relay_above=128, etcd=Etcd.URLS, goods=True),
     "relays": dict(shards=30, nodes=5, workers=15, copies=2, relay_above=4, etcd=Etcd.URLS, lockers=8),
     "relays-one-copy": dict(shards=12, nodes=3, workers=9, copies=1, relay_above=4, tls=True, lockers=8),
     "forty-eight-workers": dict(shards=48, nodes=4, workers=48, copies=2, tls=True, lockers=8),
+    "goods": dict(shards=12, nodes=3, workers=6, copies=2, etcd=Etcd.URLS, goods=True),
+    "goods-one-copy": dict(shards=16, nodes=2, workers=4, copies=1, balance_above=100, gateway_threads=8, goods=True),
     "one-node": dict(shards=8, nodes=1, workers=2, copies=1),
     "one-copy": dict(shards=8, nodes=3, workers=3, copies=1, max_loss_ms=400, op_timeout_ms=1500),
     "two-copies": dict(shards=12, nodes=3, workers=6, copies=2),
@@ -37,13 +44,17 @@ SHAPES = {
     "shifts-two-copies": dict(shards=24, nodes=3, workers=9, copies=2, balance_above=100, gateway_threads=8, etcd=Etcd.URLS),
 }
 # What a shape with each setting must show to have happened.
-PROOFS = dict(balance_above=["shifts", "shifts in calm"], lockers=["locks that expired"], relay_above=["rollbacks for relays"])
+PROOFS = dict(balance_above=["shifts", "shifts in calm"], lockers=["locks that expired"], relay_above=["rollbacks for relays"],
+              goods=["transactions replayed", "debits refused", "debits that outlived their credits"])
+# Rules that take one case at a time, by the modules that hold them.
+RULEBOOKS = {"letter": ["letter", "disks", "expiry", "guide", "tls"], "limits": ["limits", "upkeep"]}
 
 
-def record(cluster, faults, lockers, options):
+def record(cluster, faults, lockers, with_goods, options):
     """Calm, faults, calm. Then the lists are read, and read again after a last power cut."""
     first = cluster.start().wait_healthy()
-    load, started = Load(cluster, options.seed, lockers=lockers), time.monotonic()
+    load = Load(cluster, options.seed, lockers=lockers, more=goods.sessions if with_goods else lambda load: [])
+    started = time.monotonic()
     shifts = Shifts(load) if "balance_above" in cluster.flags else None
     time.sleep(CALM_S)
     # A drain is no fault.
@@ -68,7 +79,7 @@ def record(cluster, faults, lockers, options):
     last, started = cluster.wait_healthy(), time.monotonic()
     time.sleep(CALM_S)
     load.stop()
-    lists = read_lists(cluster)
+    lists, kept = read_lists(cluster), goods.read_goods(cluster, load.tags)
     calm.append((started, time.monotonic()))
     assert cluster.status()["worldline"] == last["worldline"], NEEDLESS
     if shifts:
@@ -77,18 +88,20 @@ def record(cluster, faults, lockers, options):
     faults.counts["rollbacks"] = last["worldline"] - first["worldline"]
     faults.power_off_everything()
     assert read_lists(cluster) == lists, "a power cut changed a cluster at rest"
+    assert goods.read_goods(cluster, load.tags) == kept, "a power cut changed the goods of a cluster at rest"
     max_loss_s = cluster.flags.get("max_loss_ms", 1000) / 1000
-    backups = [(began, restore(cluster.binary, directory, load.tags)) for began, directory in faults.backups]
+    restored = [(began, *restore(cluster.binary, directory, load.tags)) for began, directory in faults.backups]
+    backups = [(began, saved) for began, saved, _ in restored]
     return dict(sessions=load.sessions, lists=lists, statuses=load.statuses, calm=calm, max_loss_s=max_loss_s, backups=backups,
-                epoch=load.epoch, blames=faults.blames)
+                epoch=load.epoch, blames=faults.blames, goods=[kept, *(saved for _, _, saved in restored)])
 
 
 def restore(binary, backup, tags):
-    """The lists that a backup gives to a new cluster of another shape."""
+    """The lists and goods that a backup gives to a new cluster of another shape."""
     fresh = Cluster(binary, f"{backup}-restored", shards=3, workers=1, port=9000)
     try:
         sh(binary, "restore", backup, "--dir", fresh.start().dir, stdout=sys.stderr, timeout=60)
-        return read_lists(fresh, tags=tags)
+        return read_lists(fresh, tags=tags), goods.read_goods(fresh, tags)
     finally:
         fresh.destroy()
 
@@ -96,10 +109,12 @@ def restore(binary, backup, tags):
 def check_shape(shape, root, options):
     flags = dict(SHAPES[shape])
     lockers, keys = flags.pop("lockers", 0), certify(f"{root}/keys") if flags.pop("tls", False) else {}
+    with_goods = flags.pop("goods", False)
     cluster = Cluster(options.binary, f"{root}/cluster", **flags, **keys)
-    faults = (RelayFaults if "relay_above" in flags else Faults)(cluster, root, f"{options.seed}/{shape}")
+    kind = CrowdFaults if shape == "crowd" else RelayFaults if "relay_above" in flags else Faults
+    faults = kind(cluster, root, f"{options.seed}/{shape}")
     try:
-        history = record(cluster, faults, lockers, options)
+        history = record(cluster, faults, lockers, with_goods, options)
     finally:
         faults.close()
     checker = Checker(history)
@@ -118,11 +133,10 @@ def check_shape(shape, root, options):
 
 def inside(shape, root, options):
     sh("ip", "link", "set", "lo", "up")
-    if shape == "letter":
-        import disks, expiry, guide, tls  # They add their rules to the letter's.
-        import letter
-
-        return letter.check(options.binary, root, options.faults)
+    if shape in RULEBOOKS:
+        for module in RULEBOOKS[shape]:
+            importlib.import_module(module)
+        return letter.check(options.binary, root, options.faults, RULEBOOKS[shape])
     return check_shape(shape, root, options)
 
 
@@ -131,17 +145,18 @@ def launch(shape, options):
     command = ["unshare", "--net", "--mount", sys.executable, __file__, shape, f"--inside={root}",
                f"--binary={options.binary}", f"--seed={options.seed}", f"--rounds={options.rounds}",
                f"--faults={options.faults}"]
+    started = time.monotonic()
     with open(f"{root}/faults.log", "w") as log:
         done = subprocess.run(command, stdout=subprocess.PIPE, stderr=log, text=True)
     passed = done.returncode == 0
-    print(f"== {shape}: {'passed' if passed else f'FAILED, see {root}'}\n{done.stdout}", flush=True)
+    print(f"== {shape}: {'passed' if passed else f'FAILED, see {root}'} ({time.monotonic() - started:.0f} s)\n{done.stdout}", flush=True)
     if passed:
         shutil.rmtree(root)
     return passed
 
 
 def main():
-    every = ["letter", *SHAPES]
+    every = ["letter", *SHAPES, "limits"]
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("shapes", nargs="*", default=every, help=f"of {', '.join(every)}; by default all")
     parser.add_argument("--binary", type=os.path.abspath, default=f"{sys.path[0]}/../target/release/tidemark")
