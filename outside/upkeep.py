@@ -1,4 +1,4 @@
-"""More of the operations guide: relays that are stranded, the metrics, the tuning, wrong clocks, and TLS to etcd."""
+"""More of the operations guide: relays that are stranded, nodes and coordinators that go, the metrics, the tuning, wrong clocks, and TLS to etcd."""
 
 import os
 import re
@@ -12,10 +12,12 @@ import urllib.request
 from contextlib import ExitStack
 from unittest import mock
 
-from cluster import Cluster, Disk, certify, host, send_signal, sh, until
+from cluster import Cluster, Disk, Etcd, certify, drop, host, kill, send_signal, sh, until
 from expiry import AN_HOUR_BEHIND
-from guide import PASSWORD, configure, start_node
+from faults import EVERYONE
+from guide import PASSWORD, SECRETS, configure, start_node
 from letter import A, B, rule, same, tidemark, worker_of
+from record import tags_of
 from relays import commits, marking, strand_relays
 from resp import code
 
@@ -26,6 +28,14 @@ def on_disks(cluster):
     shutil.rmtree(cluster.dir)
     disks = [Disk(f"{cluster.dir}-{n}.img", f"{cluster.dir}/node-{n}") for n in range(cluster.nodes)]
     return disks[cluster.start().status()["shards"][0]["node"]]
+
+
+def rewrite(machines, old, new):
+    with open(machines.path) as file:
+        config = file.read()
+    assert old in config
+    with open(machines.path, "w") as file:
+        file.write(config.replace(old, new))
 
 
 def fetch(url, token=None):
@@ -53,6 +63,85 @@ def commits_go_on_when_no_relay_reaches_the_coordinator(cluster):
     strand_relays(cluster)
     time.sleep(2)
     same((commits(cluster), cluster.wait_healthy()["worldline"]), (True, before))
+
+
+@rule(shards=64, nodes=4, workers=64, copies=2, relay_above=4)
+def a_lost_machine_costs_one_rollback_however_many_workers_it_had(cluster):
+    for node in (1, 2, 1, 2):
+        cluster.wait_healthy()
+        time.sleep(2)
+        before = cluster.wait_healthy()
+        assert commits(cluster) and any(shard["node"] == node for shard in before["shards"])
+        drop(([host(node)], EVERYONE), (EVERYONE, [host(node)]))
+        until(lambda: commits(cluster), 30, "every shard to commit without the machine")
+        same(cluster.status()["worldline"], before["worldline"] + 1)
+        drop()
+        until(lambda: any(shard["node"] == node for shard in cluster.status()["shards"]), 30, "a shard to come back")
+
+
+@rule()
+def a_coordinator_is_moved_with_no_rollback(cluster):
+    """The one that leads is moved. The new one must then be able to lead alone."""
+    settings = f"{SECRETS}etcd = {Etcd.URLS.split(',')}\n"
+    old, new = configure(cluster, "old", 4, settings), configure(cluster, "new", 4, settings)
+    with ExitStack() as stack:
+        etcd = Etcd(f"{cluster.dir}-old")
+        for member in range(3):
+            stack.callback(etcd.stop, member)
+        nodes = [start_node(stack, old, node) for node in range(4)]
+        leader, tags = old.wait_healthy()["leader"], tags_of(old)
+        for node, runs_one in [(leader, "false"), (3, "true")]:
+            rewrite(new, f"id = {node}\n", f"id = {node}\ncoordinator = {runs_one}\n")
+        stayers, token = sorted({0, 1, 2} - {leader}), old.connect().call("SESSION", "NEW")
+        for count, node in enumerate([leader, *stayers, 3], 1):
+            c = old.connect()
+            for tag in tags:
+                token, reply = c.call("SESSION", "DO", token, "INCR", tag)
+                same(reply, count)
+            nodes[node].terminate()
+            same(nodes[node].wait(30), 0)
+            nodes[node] = start_node(stack, new, node)
+            until(lambda: any(p["node"] == node and p["role"] == "gateway" for p in new.wait_healthy()["processes"]), 30, "the node")
+        coordinators = {p["node"]: p["pid"] for p in new.wait_healthy()["processes"] if p["role"] == "coordinator"}
+        same((sorted(coordinators), new.status()["worldline"]), ([*stayers, 3], 1))
+        send_signal([coordinators[node] for node in stayers], signal.SIGSTOP)
+        stack.callback(send_signal, coordinators.values(), signal.SIGCONT)
+        until(lambda: commits(new), 10, "the new coordinator to lead")
+        same(new.connect().call("SESSION", "WAIT", 5000, token), 4 * len(tags))
+
+
+@rule()
+def a_removed_node_leaves_status_and_its_id_stays_drained(cluster):
+    machines, without = configure(cluster, "four", 4), configure(cluster, "without", 4)
+    rewrite(without, f'[[node]]\nid = 1\naddress = "{host(1)}"\n', "")
+    holders = lambda: {node for shard in machines.status()["shards"] for node in [shard["node"], *shard["copies"]]}
+
+    def is_forgotten():
+        status, text = without.wait_healthy(), tidemark(cluster, "status", "--config", without.path).stdout
+        return not (status["draining"] or re.search("drain|node.1", text) or any(p["node"] == 1 for p in status["processes"]))
+
+    with ExitStack() as stack:
+        nodes = [start_node(stack, machines, node) for node in range(4)]
+        machines.wait_healthy()
+        until(lambda: 3 in holders(), 30, "a shard to move to the fourth node")
+        c, tags = machines.connect(), tags_of(machines)
+        same([c.call("INCR", tag) for tag in tags], [1] * 8)
+        same((tidemark(cluster, "drain", 1, "--config", machines.path).returncode, holders()), (0, {0, 2, 3}))
+        time.sleep(6)
+        same(machines.status()["draining"], [1])
+        nodes[1].terminate()
+        same(nodes[1].wait(30), 0)
+        until(is_forgotten, 8, "`status` to stop listing a node that stopped")
+        kill([p["pid"] for p in without.status()["processes"] if p["role"] == "coordinator"])
+        until(is_forgotten, 8, "a new coordinator to stop listing it too")
+        shutil.rmtree(f"{cluster.dir}-data/node-1")
+        start_node(stack, machines, 1)
+        until(lambda: machines.status()["draining"] == [1], 10, "a new machine with its id to be listed as draining")
+        time.sleep(3)
+        same(holders(), {0, 2, 3})
+        same(tidemark(cluster, "drain", 1, "--undo", "--config", machines.path).returncode, 0)
+        until(lambda: 1 in holders(), 30, "a shard to move to the new machine")
+        same(([c.call("INCR", tag) for tag in tags], machines.wait_healthy()["worldline"]), ([2] * 8, 1))
 
 
 @rule(nodes=2)
@@ -141,10 +230,7 @@ def a_clock_that_is_wrong_by_more_than_a_tokens_life_never_debits_twice(cluster)
 @rule()
 def beyond_loopback_the_metrics_need_their_token_which_opens_nothing_else(cluster):
     machines = configure(cluster, "open", 3)
-    with open(machines.path) as file:
-        config = file.read()
-    with open(machines.path, "w") as file:
-        file.write(config.replace(host(0), "10.9.0.1"))
+    rewrite(machines, host(0), "10.9.0.1")
     sh("ip", "address", "add", "10.9.0.1/32", "dev", "lo")
     with ExitStack() as stack:
         stack.callback(sh, "ip", "address", "delete", "10.9.0.1/32", "dev", "lo")
