@@ -157,14 +157,17 @@ class RelayFaults(Faults):
 
 
 class CrowdFaults(RelayFaults):
-    """One more fault, which needs the relays to mark their packets."""
+    """One more fault, which needs the relays to mark their packets. A crowd is slow to refill, so it leaves most of the faults
+    of a single disk to the other shapes."""
+
+    LEFT_OUT = re.compile("full_disk|fill_disk|old_disk|damaged_disk|in_turn|erase|unattended")
 
     def __init__(self, cluster, root, seed):
         super().__init__(cluster, root, seed)
         os.environ.update(marking(f"{root}/marker.so"))
 
     def deck(self):
-        deck = super().deck() + [self.strand_every_relay]
+        deck = [fault for fault in super().deck() if not self.LEFT_OUT.search(fault.__name__)] + [self.strand_every_relay]
         self.random.shuffle(deck)
         return deck
 

@@ -31,17 +31,17 @@ SHAPES = {
     "relays": dict(shards=30, nodes=5, workers=15, copies=2, relay_above=4, etcd=Etcd.URLS, lockers=8),
     "relays-one-copy": dict(shards=12, nodes=3, workers=9, copies=1, relay_above=4, tls=True, lockers=8),
     "forty-eight-workers": dict(shards=48, nodes=4, workers=48, copies=2, tls=True, lockers=8),
-    "goods": dict(shards=12, nodes=3, workers=6, copies=2, etcd=Etcd.URLS, goods=True),
-    "goods-one-copy": dict(shards=16, nodes=2, workers=4, copies=1, balance_above=100, gateway_threads=8, goods=True),
-    "one-node": dict(shards=8, nodes=1, workers=2, copies=1),
-    "one-copy": dict(shards=8, nodes=3, workers=3, copies=1, max_loss_ms=400, op_timeout_ms=1500),
-    "two-copies": dict(shards=12, nodes=3, workers=6, copies=2),
-    "five-nodes": dict(shards=16, nodes=5, workers=5, copies=2, checkpoint_ms=200),
     "etcd": dict(shards=8, nodes=3, workers=3, copies=2, etcd=Etcd.URLS),
+    "goods": dict(shards=12, nodes=3, workers=6, copies=2, etcd=Etcd.URLS, goods=True),
     "process-per-shard": dict(shards=12, nodes=4, workers=12, copies=2, checkpoint_ms=20, port=7100),
-    # Shards shift between a node's workers at this load, and each gateway's threads share their connections.
-    "shifts": dict(shards=20, nodes=2, workers=6, copies=1, balance_above=100, gateway_threads=8),
+    "five-nodes": dict(shards=16, nodes=5, workers=5, copies=2, checkpoint_ms=200),
+    "two-copies": dict(shards=12, nodes=3, workers=6, copies=2),
+    # In the next three, shards shift between a node's workers at this load, and each gateway's threads share their connections.
+    "goods-one-copy": dict(shards=16, nodes=2, workers=4, copies=1, balance_above=100, gateway_threads=8, goods=True),
     "shifts-two-copies": dict(shards=24, nodes=3, workers=9, copies=2, balance_above=100, gateway_threads=8, etcd=Etcd.URLS),
+    "shifts": dict(shards=20, nodes=2, workers=6, copies=1, balance_above=100, gateway_threads=8),
+    "one-copy": dict(shards=8, nodes=3, workers=3, copies=1, max_loss_ms=400, op_timeout_ms=1500),
+    "one-node": dict(shards=8, nodes=1, workers=2, copies=1),
 }
 # What a shape with each setting must show to have happened.
 PROOFS = dict(balance_above=["shifts", "shifts in calm"], lockers=["locks that expired"], relay_above=["rollbacks for relays"],
@@ -156,7 +156,7 @@ def launch(shape, options):
 
 
 def main():
-    every = ["letter", *SHAPES, "limits"]
+    every = [*RULEBOOKS, *SHAPES]
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("shapes", nargs="*", default=every, help=f"of {', '.join(every)}; by default all")
     parser.add_argument("--binary", type=os.path.abspath, default=f"{sys.path[0]}/../target/release/tidemark")
