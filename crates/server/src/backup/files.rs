@@ -11,6 +11,7 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use tidemark_dpr::{ShardId, Version};
+use tidemark_log::{DiskFs, Fs};
 use tidemark_store::{Loader, Store};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
@@ -53,7 +54,16 @@ fn checksum(file: &Xxh3, version: Version) -> u64 {
 pub(super) fn claim_directory(dir: &Path) -> Result<(), BackupError> {
     let made = fs::DirBuilder::new().recursive(true).mode(0o700).create(dir);
     let mut entries = made.and_then(|()| fs::read_dir(dir)).map_err(BackupError::file(dir))?;
-    entries.next().map_or(Ok(()), |_| Err(BackupError::DirectoryInUse(dir.into())))
+    // Of two backups that both find it empty, only one can make the first file.
+    let first = shard_path(dir, ShardId(0));
+    let make_first = || File::options().write(true).create_new(true).mode(0o600).open(&first);
+    match entries.next().is_none().then(make_first) {
+        Some(Ok(_)) => Ok(()),
+        Some(Err(error)) if error.kind() != io::ErrorKind::AlreadyExists => {
+            Err(BackupError::file(&first)(error))
+        }
+        _ => Err(BackupError::DirectoryInUse(dir.into())),
+    }
 }
 
 pub(super) struct ShardFile {
@@ -101,7 +111,7 @@ impl Manifest {
             file.sync_all()?;
             File::open(dir)?.sync_all()?;
             fs::rename(&draft, &path)?;
-            [dir, &dir.join("..")].into_iter().try_for_each(|dir| File::open(dir)?.sync_all())
+            DiskFs::new(dir.into()).sync_dir()
         };
         write().map_err(BackupError::file(&path))?;
         Ok(manifest)

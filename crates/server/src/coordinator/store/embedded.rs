@@ -17,6 +17,7 @@ use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
+use tidemark_log::{DiskFs, Fs};
 use tidemark_wire::Revision;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -196,7 +197,6 @@ fn rewrite(dir: &Path, contents: &Contents) -> Result<Database, redb::Error> {
     let swap = Swap { expected: Revision(0), next: contents.revision, puts, deletes: Vec::new() };
     commit(&database, &swap)?;
     fs::rename(fresh, dir.join(STORE_FILE))?;
-    File::open(dir)?.sync_all()?;
-    File::open(dir.join(".."))?.sync_all()?;
+    DiskFs::new(dir.into()).sync_dir()?;
     Ok(database)
 }
