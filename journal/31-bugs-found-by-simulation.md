@@ -126,3 +126,13 @@ before its next one. Nothing was lost, but it could have starved for ever. We fi
 
 A lane that was refused now probes as soon as its client hears of a new cut. That gives every client the same start, and is still no queue: a client
 that is always farther away can lose every time. A worker that [queued](02-busy-instead-of-queues.md) would be fair, and was not built.
+
+## A lifeline that was dead before it was needed
+
+Seed 5112742 at `14e3075`, the only one of 200,000 new seeds, rolled back with no fault to excuse it. One harmless fault cut a lifeline's connection
+in silence. The next, 0.4 s later, held up that worker's event loop, which is just what a lifeline is for. It only ever wrote, so it could not know. On a real
+network a firewall that forgets a connection would do the same, and for minutes.
+
+It now asks for an echo with each sign. We did not want it to hang up on a link that is merely slow, since a starved coordinator would then hear
+nobody at all. So it dials a spare, signs on both, and keeps whichever answers first. The story is `a_lifeline_that_has_died_in_silence…`, and failed
+before. A crowd's lifelines already use two relays at once, and are unchanged.

@@ -138,6 +138,13 @@ fn play(world: &mut World, millis: u64) {
     world.run_for(Duration::from_millis(millis));
 }
 
+/// Returns when the servers have taken that path, which must be within two seconds.
+#[track_caller]
+fn play_until(world: &mut World, path: &str) -> Time {
+    assert!((0..2000).any(|_| probe::observe(None, || play(world, 1)).1.contains_key(path)));
+    world.env.now
+}
+
 fn allow_rollbacks(world: &mut World) {
     world.env.shape.weather = Weather::Storm;
     world.env.history.faults[0].may_roll_back = true;
@@ -253,8 +260,14 @@ fn losing_the_leaders_machine_costs_one_wait_and_not_two() {
         play(world, 1000);
         let host = usize::from(status(world).leader.0);
         world.power_off(host);
-        let (_, reached) = probe::observe(None, || play(world, 900));
-        assert!(reached.contains_key("coordinator: fences a world-line"), "seed {seed}");
+        // A write that was on its way may land until a standby leads. Nobody can tell it from a
+        // live leader's, which could have granted leases, so the wait then runs from there.
+        let (died, landing) = (world.env.now, world.env.store.late.last().map(|&(at, _)| at));
+        let led = play_until(world, "coordinator: takes the lead");
+        let quiet = landing.filter(|&at| at < led).unwrap_or(died);
+        let fenced = play_until(world, "coordinator: fences a world-line");
+        assert!(fenced - quiet <= Duration::from_millis(900), "seed {seed}");
+        world.run_for(quiet + Duration::from_millis(900) - fenced);
         // No shard may have been stopped in order to move it to the dead machine.
         let (_, reached) = probe::observe(None, || play(world, 1000));
         assert!(!reached.contains_key("coordinator: calls off a move"), "seed {seed}");
@@ -305,6 +318,19 @@ fn one_stalled_disk_costs_one_rollback_however_many_workers_share_it() {
         play(world, 6000);
         await_health(world).unwrap();
         assert_eq!(worldline(world), before.next(), "seed {seed}");
+        finish(world).unwrap();
+    }
+}
+
+#[test]
+fn a_lifeline_that_has_died_in_silence_is_replaced_before_it_is_needed() {
+    for seed in 0..8 {
+        let world = &mut cluster(seed, 3, 1, 1);
+        world.env.network.black_hole(1, world.env.now + Duration::from_secs(5));
+        play(world, 100 * seed);
+        world.hold(worker_on(world, 1), world.env.now + Duration::from_secs(2));
+        play(world, 5000);
+        world.env.history.faults[0].ended = world.env.now;
         finish(world).unwrap();
     }
 }

@@ -6,8 +6,9 @@
 //! it: it only persuades the leader to wait. Standbys hear it too, so that one which takes over
 //! already knows who is gone.
 //!
-//! In a large cluster it speaks through two relays at once, so that losing one silences nobody.
-//! While neither answers, it goes straight to the coordinators as well.
+//! Its own links can die with no word to this end, so it asks for echoes, and puts a spare beside a
+//! link that brings none. In a large cluster it speaks through two relays at once instead, so that
+//! losing one silences nobody. While neither answers, it goes straight to the coordinators as well.
 
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
@@ -23,13 +24,59 @@ const RELAYS: usize = 2;
 /// Links that pass the relays over are kept this long, in case they are needed again.
 const KEEP_UNUSED_FOR: Duration = Duration::from_secs(10);
 
-type Hearers = Vec<(SocketAddr, Option<Link>)>;
+/// A coordinator or a relay.
+struct Hearer {
+    address: SocketAddr,
+    link: Option<Link>,
+    /// The first is kept too, until either answers: it may only be slow, and a new one slower.
+    spare: Option<Link>,
+    owes_echo: bool,
+}
+
+impl Hearer {
+    fn new(&address: &SocketAddr) -> Hearer {
+        Hearer { address, link: None, spare: None, owes_echo: false }
+    }
+
+    fn tell(&mut self, message: &Message, links: &mut Links) {
+        self.link.get_or_insert_with(|| links.connect(self.address));
+        links.broadcast(self.link.into_iter().chain(self.spare), message);
+    }
+
+    fn ask_for_echo(&mut self, now: Time, links: &mut Links) {
+        if std::mem::replace(&mut self.owes_echo, true) && self.link.is_some() {
+            self.spare.get_or_insert_with(|| {
+                reached("lifeline: doubts a silent link");
+                links.connect(self.address)
+            });
+        }
+        self.tell(&Message::Echo(now), links);
+    }
+
+    /// Returns whether it has answered.
+    fn handle_event(&mut self, event: &Event, links: &mut Links) -> bool {
+        let (&Event::Received(link, _) | &Event::Closed(link)) = event else { return false };
+        let other = match Some(link) {
+            it if it == self.link => self.spare.take(),
+            it if it == self.spare => self.spare.take().and(self.link),
+            _ => return false,
+        };
+        let has_answered = matches!(event, Event::Received(..));
+        if has_answered {
+            other.into_iter().for_each(|other| links.close(other));
+            (self.link, self.owes_echo) = (Some(link), false);
+        } else {
+            self.link = other;
+        }
+        has_answered
+    }
+}
 
 pub struct Lifeline {
     worker: WorkerId,
     links: Links,
-    coordinators: Hearers,
-    relays: Hearers,
+    coordinators: Vec<Hearer>,
+    relays: Vec<Hearer>,
     /// Whether a relay has answered since the last sign.
     is_relayed: bool,
     unrelayed_at: Time,
@@ -47,8 +94,8 @@ impl Lifeline {
         Lifeline {
             worker,
             links: Links::default(),
-            coordinators: coordinators.iter().map(|&address| (address, None)).collect(),
-            relays: relays.iter().take(RELAYS).map(|&address| (address, None)).collect(),
+            coordinators: coordinators.iter().map(Hearer::new).collect(),
+            relays: relays.iter().take(RELAYS).map(Hearer::new).collect(),
             is_relayed: !relays.is_empty(),
             unrelayed_at: Time::default(),
             interval: lease / SIGNS_PER_LEASE,
@@ -61,10 +108,11 @@ impl Lifeline {
     }
 
     pub fn handle_event(&mut self, event: &Event) {
-        // Only relays answer, and they have only one thing to say.
-        self.is_relayed |= matches!(event, Event::Received(..));
-        for (_, link) in self.coordinators.iter_mut().chain(&mut self.relays) {
-            link.take_if(|link| matches!(event, Event::Closed(closed) if closed == link));
+        for coordinator in &mut self.coordinators {
+            coordinator.handle_event(event, &mut self.links);
+        }
+        for relay in &mut self.relays {
+            self.is_relayed |= relay.handle_event(event, &mut self.links);
         }
     }
 
@@ -73,16 +121,19 @@ impl Lifeline {
             return;
         }
         self.sign_at = now + self.interval;
-        sign(self.worker, &mut self.relays, &mut self.links);
+        let (sign, links) = (Message::Alive(self.worker), &mut self.links);
+        self.relays.iter_mut().for_each(|relay| relay.tell(&sign, links));
         if !std::mem::take(&mut self.is_relayed) {
-            if !self.relays.is_empty() {
+            if self.relays.is_empty() {
+                self.coordinators.iter_mut().for_each(|it| it.ask_for_echo(now, links));
+            } else {
                 reached("lifeline: passes over relays that do not answer");
             }
             self.unrelayed_at = now;
-            sign(self.worker, &mut self.coordinators, &mut self.links);
+            self.coordinators.iter_mut().for_each(|it| it.tell(&sign, links));
         } else if now - self.unrelayed_at > KEEP_UNUSED_FOR {
-            let unused = self.coordinators.iter_mut().filter_map(|(_, link)| link.take());
-            unused.for_each(|link| self.links.close(link));
+            let unused = self.coordinators.iter_mut().filter_map(|it| it.link.take());
+            unused.for_each(|link| links.close(link));
         }
     }
 
@@ -111,12 +162,5 @@ impl Lifeline {
             events.drain(..).for_each(|event| self.handle_event(&event));
         };
         thread::Builder::new().name("lifeline".to_owned()).spawn(run).map(drop)
-    }
-}
-
-fn sign(worker: WorkerId, hearers: &mut Hearers, links: &mut Links) {
-    for (address, link) in hearers {
-        let link = *link.get_or_insert_with(|| links.connect(*address));
-        links.send(link, &Message::Alive(worker));
     }
 }
