@@ -17,6 +17,14 @@ are in use, only a coordinator that is in both may lead, and one order ensures t
 **The choice.** The guide now gives that order. Having standbys tell workers who leads would allow any order. That was only argued:
 it changes the protocol, for something that is seldom done.
 
-**What is left.** Copying the store leaves an old one behind. We started the whole cluster from it, and it came up without a key
-that had been committed since. Workers refuse an old store only while they remember a newer one, so not after they have all
-restarted. The [guarantees](../docs/guarantees.md) assume that this is not done, and the guide now warns of it.
+**What it led to.** Copying the store leaves an old one behind. We started the whole cluster from it, and it said `ready`, without a key
+that had been committed since. Workers refused an old store only while they remembered a newer one, so not after they had all
+restarted. The guarantees assumed that nobody does this, but a slip should not lose data in silence. The options were only argued:
+
+1. *The committed position in each block of the log.* Exact to a version, but it changes the format, and an idle shard writes nothing.
+2. *The store's revision in a file on each node.* A coordinator that is refused has already claimed the store, so each try moves the revision on, and
+   in the end the old store would pass.
+3. *The highest committed version in such a file.* Only a real commit moves that. Chosen.
+
+The file is written once a second and at a clean stop, and is never synced. So it catches a store from yesterday, but not one from the last second
+before a crash, or from the half minute that a power cut can take from the page cache. `an_old_store_is_refused_though…` tries twenty times.

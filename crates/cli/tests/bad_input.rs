@@ -117,6 +117,28 @@ fn a_missing_store_is_never_taken_for_a_new_cluster() {
 }
 
 #[test]
+fn an_old_store_is_refused_though_every_worker_has_restarted() {
+    let mut cluster = with_data();
+    let (store, scratch) = (cluster.dir().join("coordinator"), cluster.scratch().to_owned());
+    let (old, newest) = (scratch.join("old"), scratch.join("newest"));
+    assert!(Command::new("cp").arg("-a").args([&store, &old]).status().unwrap().success());
+    cluster.start("");
+    let mut client = cluster.connect();
+    client.count(2);
+    client.commit();
+    cluster.stop();
+
+    fs::rename(&store, &newest).unwrap();
+    fs::rename(&old, &store).unwrap();
+    // Each try moves the store's revision on.
+    (0..20).for_each(|_| assert_says(&cluster.refusal(""), "it is an old copy"));
+    fs::rename(&store, &old).unwrap();
+    fs::rename(&newest, &store).unwrap();
+    cluster.start("");
+    assert_eq!(cluster.connect().counters(2), [4; 2]);
+}
+
+#[test]
 fn a_damaged_store_is_refused() {
     let mut cluster = with_data();
     let path = cluster.dir().join("coordinator/store.redb");

@@ -12,7 +12,7 @@ use tidemark_dpr::{
 use tidemark_log::{Ack, CopyStatus, Job};
 
 use crate::{
-    Bundle, Feed, Member, Outline, Phase, Placement, Readings, RestoreId, Revision, Settings,
+    Bundle, Feed, Member, Outline, Phase, Placement, Readings, RestoreId, Revision, Settings, View,
     WorkerId,
 };
 
@@ -170,6 +170,25 @@ pub struct Join {
     pub is_blank: bool,
     /// The cluster that it has heard from, and the newest revision that it heard.
     pub seen: Option<(ClusterId, Revision)>,
+    /// Unlike `seen`, this outlives the process.
+    pub high_water: Option<HighWater>,
+}
+
+/// A cut of `cluster` that reached `version` has been announced, so its store must have one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HighWater {
+    pub cluster: ClusterId,
+    pub version: Version,
+}
+
+impl HighWater {
+    pub fn of(view: &View) -> HighWater {
+        HighWater { cluster: view.cluster, version: view.frontier.cut.highest() }
+    }
+
+    pub fn is_above(&self, view: &View) -> bool {
+        self.cluster == view.cluster && self.version > view.frontier.cut.highest()
+    }
 }
 
 /// A request for a lease, which the grant repeats. The lease runs from `sent`.

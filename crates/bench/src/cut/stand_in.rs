@@ -78,6 +78,7 @@ impl StandIn {
             dead: Vec::new(),
             is_blank: true,
             seen: None,
+            high_water: None,
         }
     }
 

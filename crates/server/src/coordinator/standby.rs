@@ -3,11 +3,11 @@
 //! Timing here is only a courtesy. Two coordinators that both think it is their turn meet at the
 //! swap, and one loses.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidemark_dpr::{ClusterId, NodeId, Now, Time};
-use tidemark_wire::{Join, Revision, WorkerId};
+use tidemark_wire::{HighWater, Join, Revision, WorkerId};
 
 use super::leader::Vigil;
 use super::record::Record;
@@ -58,6 +58,7 @@ struct Evidence {
     joined: BTreeSet<NodeId>,
     has_data: Option<WorkerId>,
     newest: Option<(ClusterId, Revision)>,
+    high_water: BTreeMap<NodeId, HighWater>,
 }
 
 enum Step {
@@ -113,6 +114,10 @@ impl Standby {
         evidence.joined.insert(join.worker.node);
         if !join.is_blank || join.seen.is_some() {
             evidence.has_data = Some(join.worker);
+        }
+        if let Some(mark) = join.high_water {
+            let known = evidence.high_water.entry(join.worker.node).or_insert(mark);
+            *known = std::cmp::max_by_key(*known, mark, |it| it.version);
         }
         let both = evidence.newest.into_iter().chain(join.seen);
         evidence.newest = both.max_by_key(|&(_, revision)| revision);
@@ -247,6 +252,15 @@ impl Standby {
             return Err(format!(
                 "this cluster was made with {} shards and {} copies, not {} and {}; start it with those",
                 stored.shards, stored.copies, asked.shards, asked.copies
+            ));
+        }
+        let mut marks = self.evidence.high_water.iter();
+        if let Some((node, mark)) = marks.find(|(_, mark)| mark.is_above(view)) {
+            return Err(format!(
+                "the coordinator's store has committed version {} but node {node} has heard of {}; \
+                 it is an old copy, so restore the newest",
+                view.frontier.cut.highest(),
+                mark.version
             ));
         }
         match self.evidence.newest {

@@ -10,6 +10,7 @@
 mod copies;
 mod disk;
 mod effort;
+mod high_water;
 mod ownership;
 mod payload;
 mod rehearsals;
@@ -29,7 +30,9 @@ use std::time::Duration;
 use tidemark_dpr::probe::planted;
 use tidemark_dpr::{ClientId, ClusterId, Incarnation, Now, ShardId, Time, Version, WallWatch};
 use tidemark_log::{Limits, SpoolLimits};
-use tidemark_wire::{Event, Link, Links, Member, Message, RestoreId, Trust, View, WorkerId};
+use tidemark_wire::{
+    Event, HighWater, Link, Links, Member, Message, RestoreId, Trust, View, WorkerId,
+};
 
 use self::copies::{Compactor, Copies, Scrubber};
 pub use self::disk::{DiskDone, DiskTask, Disks, Errand, Finished, ShardDisk};
@@ -107,6 +110,8 @@ pub struct WorkerConfig {
     pub relays: Vec<SocketAddr>,
     /// The shards that had a directory on this node's disk at start-up.
     pub on_disk: Vec<ShardId>,
+    /// The mark that was there.
+    pub high_water: Option<HighWater>,
     pub tuning: Tuning,
 }
 
@@ -302,6 +307,10 @@ impl Worker {
             *visitor = None;
         }
         link
+    }
+
+    fn high_water(&self) -> Option<HighWater> {
+        self.view.as_ref().map(HighWater::of).or(self.config.high_water)
     }
 
     fn visitor(&self, link: Link) -> Option<Visitor> {

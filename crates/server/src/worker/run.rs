@@ -1,5 +1,5 @@
 //! The worker as a process: one thread for the event loop, a few for its disk, one that frees large
-//! things, and the lifeline.
+//! things, the lifeline, and in a node's first worker one that keeps its high-water mark.
 
 use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
@@ -15,6 +15,7 @@ use tidemark_wire::trunk::Trunks;
 use tidemark_wire::{Member, Trust, WorkerId};
 
 use super::disk::DiskThreads;
+use super::high_water::{self, Gauge};
 use super::{Disks, Exit, Lifeline, Tuning, Worker, WorkerConfig};
 use crate::cores::{Seating, Slice};
 use crate::signals::StopSignal;
@@ -57,12 +58,23 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
     hub.listen(options.listen).map_err(|error| WorkerError::Listen(options.listen, error))?;
     let stop = StopSignal::watch(hub.waker())?;
     let volume = Arc::new(DiskVolume(dir.clone()));
-    let on_disk = volume.shards().map_err(|error| WorkerError::Directory(dir, error))?;
+    let on_disk = volume.shards().map_err(|error| WorkerError::Directory(dir.clone(), error))?;
+    let high_water = high_water::read(&dir);
+    let mut gauge = (worker.index == 0).then(|| Gauge::start(dir)).transpose()?;
     Lifeline::new(worker, &coordinators, &relays, options.lease)
         .spawn(options.source_ip, &options.security)?;
     let member = Member { address: options.advertise, incarnation: options.incarnation };
-    let config =
-        WorkerConfig { worker, member, node_workers, dead, coordinators, relays, on_disk, tuning };
+    let config = WorkerConfig {
+        worker,
+        member,
+        node_workers,
+        dead,
+        coordinators,
+        relays,
+        on_disk,
+        high_water,
+        tuning,
+    };
 
     let clock = Clock::new();
     let disks = DiskThreads::start(Disks::new(volume, &config), hub.waker())?;
@@ -86,10 +98,12 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
         while let Some(thing) = worker.take_garbage() {
             dustbin.send(thing).expect("the freeing thread lives as long as the process");
         }
+        gauge.iter_mut().for_each(|gauge| gauge.review(now.time, || worker.high_water()));
         match worker.exit() {
             None => {}
             Some(Exit::Refused(reason)) => return Err(WorkerError::Refused(reason)),
             Some(Exit::Stopped) => {
+                gauge.iter().for_each(|gauge| gauge.finish(worker.high_water()));
                 // The process is about to end, which frees gigabytes faster than we could.
                 std::mem::forget(worker);
                 return Ok(());

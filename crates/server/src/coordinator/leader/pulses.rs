@@ -24,11 +24,11 @@ pub(super) struct LeaseRequest {
 }
 
 impl Leader {
-    /// Whether a worker has heard of a revision that this leader never wrote.
+    /// Whether a worker has heard of a revision or a cut that this leader never wrote.
     pub fn is_behind(&self, join: &Join) -> bool {
         join.seen.is_some_and(|(cluster, revision)| {
             cluster == self.view.cluster && revision > self.announced.revision
-        })
+        }) || join.high_water.is_some_and(|mark| mark.is_above(&self.announced))
     }
 
     /// Returns a link that this one replaces.

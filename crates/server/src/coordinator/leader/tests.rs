@@ -57,8 +57,15 @@ impl Rig {
             let (link, worker) = (links.accept(), WorkerId { node: NodeId(node), index: 0 });
             let address = ([10, 0, 0, 1], node).into();
             let member = Member { address, incarnation: Incarnation(u64::MAX - u64::from(node)) };
-            let join =
-                Join { worker, member, node_workers: 1, dead: vec![], is_blank: true, seen: None };
+            let join = Join {
+                worker,
+                member,
+                node_workers: 1,
+                dead: vec![],
+                is_blank: true,
+                seen: None,
+                high_water: None,
+            };
             leader.handle_join(now.time, link, join, &mut links);
             (link, worker)
         };

@@ -201,6 +201,7 @@ impl Worker {
             dead: self.config.dead.clone(),
             is_blank: self.config.on_disk.is_empty(),
             seen: self.view.as_ref().map(|view| (view.cluster, view.revision)),
+            high_water: self.high_water(),
         };
         self.links.send(link, &Message::Join(join));
     }

@@ -51,6 +51,7 @@ impl WorkerProcess {
                 env.relays().into_iter().map(|host| network::address(host, RELAY_PORT)).collect(),
             ),
             on_disk: ShardId::all(env.shape.settings.shards).filter(has_files).collect(),
+            high_water: None,
             tuning: (env.shape.retune)(draw_tuning(&mut env.dice)),
         };
         env.network.listen(address, me.pid);

@@ -28,6 +28,7 @@ impl Rig {
             coordinators: Vec::new(),
             relays: Vec::new(),
             on_disk: Vec::new(),
+            high_water: None,
             tuning: Tuning { spool, ..Tuning::default() },
         };
         let writer = |_| {

@@ -1,0 +1,101 @@
+//! A node's note of how far the cluster has committed, so that an old store is refused.
+//!
+//! Only the coordinator's store knows what is committed. If an old copy were put in its place, the
+//! shards would take all that came since for an uncommitted tail, and drop it. So workers show the
+//! coordinator this mark when they join. It is only ever a lower bound, and needs no sync: a mark
+//! that is stale, damaged or missing just proves less.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::mpsc::{SyncSender, sync_channel};
+use std::time::Duration;
+use std::{io, thread};
+
+use tidemark_dpr::Time;
+use tidemark_wire::HighWater;
+use xxhash_rust::xxh3::xxh3_64;
+
+const FILE: &str = "high-water";
+const NOTE_EVERY: Duration = Duration::from_secs(1);
+
+pub(super) fn read(dir: &Path) -> Option<HighWater> {
+    let bytes = fs::read(dir.join(FILE)).ok()?;
+    let (mark, _) = postcard::take_from_bytes(&bytes).ok()?;
+    (encode(mark) == bytes).then_some(mark)
+}
+
+fn encode(mark: HighWater) -> Vec<u8> {
+    let mut bytes = postcard::to_stdvec(&mark).expect("it is only numbers");
+    bytes.extend(xxh3_64(&bytes).to_le_bytes());
+    bytes
+}
+
+/// In place, so that it goes on working on a full disk.
+fn write(dir: &Path, mark: HighWater) {
+    let bytes = encode(mark);
+    let write = |file: File| {
+        file.write_all_at(&bytes, 0)?;
+        file.set_len(bytes.len() as u64)
+    };
+    let file = File::options().write(true).create(true).truncate(false).open(dir.join(FILE));
+    if let Err(error) = file.and_then(write) {
+        tracing::debug!("cannot note how far the cluster has committed: {error}");
+    }
+}
+
+/// Keeps the file up to date from a thread of its own, since the disk may stall.
+pub(super) struct Gauge {
+    dir: PathBuf,
+    marks: SyncSender<HighWater>,
+    noted: Option<HighWater>,
+    note_at: Time,
+}
+
+impl Gauge {
+    pub fn start(dir: PathBuf) -> io::Result<Gauge> {
+        let ((marks, inbox), its_dir) = (sync_channel(1), dir.clone());
+        let run = move || inbox.into_iter().for_each(|mark| write(&its_dir, mark));
+        thread::Builder::new().name("high-water".to_owned()).spawn(run)?;
+        Ok(Gauge { dir, marks, noted: None, note_at: Time::default() })
+    }
+
+    #[inline]
+    pub fn review(&mut self, now: Time, mark: impl FnOnce() -> Option<HighWater>) {
+        if now >= self.note_at {
+            self.note_at = now + NOTE_EVERY;
+            let is_sent = |&it: &_| Some(it) != self.noted && self.marks.try_send(it).is_ok();
+            self.noted = mark().filter(is_sent).or(self.noted);
+        }
+    }
+
+    /// Notes the last mark before the process ends.
+    pub fn finish(&self, mark: Option<HighWater>) {
+        mark.into_iter().for_each(|mark| write(&self.dir, mark));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_dpr::{ClusterId, Version};
+
+    use super::*;
+
+    #[test]
+    fn a_damaged_mark_proves_nothing_and_is_written_again() {
+        let dir = tempfile::tempdir().unwrap();
+        let (dir, mark) = (dir.path(), HighWater { cluster: ClusterId(7), version: Version(9) });
+        let intact = encode(mark);
+        let flipped = (0..intact.len()).map(|at| {
+            let mut bytes = intact.clone();
+            bytes[at] ^= 0x10;
+            bytes
+        });
+        for damaged in flipped.chain([Vec::new(), intact[..2].to_vec(), intact.repeat(2)]) {
+            fs::write(dir.join(FILE), damaged).unwrap();
+            assert_eq!(read(dir), None);
+            write(dir, mark);
+            assert_eq!(read(dir), Some(mark));
+        }
+    }
+}
