@@ -10,7 +10,7 @@ use super::env::{COORDINATOR_PORT, Env};
 use super::network::{Host, Pid};
 use super::run::{add_players, await_health, finish, found};
 use super::shape::{Shape, Weather};
-use super::world::{Role, World};
+use super::world::{Process, Role, World};
 use super::{Campaign, cores};
 use crate::history::Fault;
 
@@ -347,6 +347,26 @@ fn a_lost_machine_costs_one_rollback_however_many_workers_it_had() {
         play(world, 10 * seed);
         world.power_off(3);
         world.env.lost = Some(3);
+        play(world, 3000);
+        assert_eq!(status(world).worldline, WorldLine(2), "seed {seed}");
+        finish(world).unwrap();
+    }
+}
+
+#[test]
+fn a_worker_that_was_lost_earlier_does_not_shorten_the_wait_for_its_machine() {
+    for seed in 0..6 {
+        let world = &mut cluster_with(seed, 4, 1, 1, |shape| {
+            (shape.founders, shape.settings.shards) = (vec![2; 4], 8);
+        });
+        allow_rollbacks(world);
+        let is_its_worker = |it: &&Process| it.me.host == 3 && matches!(it.role, Role::Worker(_));
+        let workers: Vec<_> = world.processes().filter(is_its_worker).map(|it| it.me.pid).collect();
+        world.pause(workers[0], world.env.now + Duration::from_secs(5));
+        play(world, 3000);
+        assert_eq!(status(world).worldline, WorldLine(2), "seed {seed}");
+        // The whole machine is now silent, for over half a lease but under one.
+        world.pause(workers[1], world.env.now + Duration::from_millis(450));
         play(world, 3000);
         assert_eq!(status(world).worldline, WorldLine(2), "seed {seed}");
         finish(world).unwrap();

@@ -89,12 +89,14 @@ impl Leader {
         self.in_service().filter_map(|shard| Some((shard, cause_of(shard)?))).collect()
     }
 
-    /// Once a worker of a silent machine is lost, the others go with it. They only spoke a little
-    /// later, and would each cost a rollback of their own.
+    /// Once a worker of a silent machine costs a rollback, the others go with it. They only spoke a
+    /// little later, and would each cost one of their own. A worker that serves nothing costs none.
     fn silent_workers(&self, now: Time) -> impl Iterator<Item = WorkerId> + '_ {
-        let members = || self.view.layout.members().map(|(worker, _)| worker);
+        let layout = &self.view.layout;
+        let members = || layout.members().map(|(worker, _)| worker);
         let lost: BTreeSet<_> = members().filter(|&it| self.roster.is_lost(now, it)).collect();
-        let nodes: BTreeSet<_> = lost.iter().map(|worker| worker.node).collect();
+        let owners = self.in_service().take_while(|_| !lost.is_empty()).map(|it| layout.owner(it));
+        let nodes: BTreeSet<_> = owners.filter(|it| lost.contains(it)).map(|it| it.node).collect();
         members().filter(move |&it| {
             lost.contains(&it) || (nodes.contains(&it.node) && self.roster.is_fading(now, it))
         })

@@ -9,6 +9,7 @@ use tidemark_server::admin::is_spare_copy;
 use tidemark_server::worker::Tuning;
 
 use super::{allow_rollbacks, cluster, cluster_with, play, status, worker_on};
+use crate::history::Fault;
 use crate::sim::run::{await_health, finish, note_fault, settle};
 use crate::sim::world::World;
 
@@ -219,6 +220,30 @@ fn a_drained_worker_that_is_stopped_leaves_the_view_and_may_come_back() {
         assert!(!is_member(world) && reached["coordinator: dismisses a drained worker"] == 1);
         play(world, 2000);
         assert!(is_member(world) && status(world).draining == [node]);
+        world.env.draining = None;
+        finish(world).unwrap();
+    }
+}
+
+#[test]
+fn a_drained_node_that_loses_power_leaves_the_view_and_comes_back_with_no_rollback() {
+    for seed in 0..12 {
+        let (world, node) = (&mut cluster(seed, 4, 1 + seed as usize % 2, 1), NodeId(1));
+        world.env.draining = Some(node);
+        await_health(world).unwrap();
+        let is_member =
+            |world: &World| status(world).workers.iter().any(|it| it.worker.node == node);
+        play(world, 1000);
+        let began = world.env.now;
+        world.power_off(1);
+        play(world, 7000);
+        assert!(!is_member(world) && status(world).healthy, "seed {seed}");
+        world.boot(1);
+        play(world, 2000);
+        assert!(is_member(world) && status(world).draining == [node], "seed {seed}");
+        // Its gateway's clients may go unanswered meanwhile, but nobody may lose anything.
+        let (what, ended) = ("a drained node is off".into(), world.env.now);
+        world.env.history.faults.push(Fault { what, began, ended, may_roll_back: false });
         world.env.draining = None;
         finish(world).unwrap();
     }
