@@ -189,10 +189,11 @@ impl Worker {
         let best = worthwhile.clone().max_by(|a, b| gain(a).total_cmp(&gain(b)));
         let best = best.filter(|_| files > live * trigger);
         let slow = worthwhile.find(|shard| is_slow_to_load(shard, &self.config.tuning));
-        if slow.is_some() && best.is_none() {
+        let chosen = slow.or(best);
+        if chosen.is_some() && best.is_none() {
             reached("worker: cuts a log only for its effects");
         }
-        slow.or(best)
+        chosen
     }
 
     /// Takes the steps that are due.
