@@ -32,6 +32,10 @@ paused, or one link to it stalls. 20,000 seeds were clean. With the lifeline's t
 stories failed. Two runs of `tidemark chaos --relay-above 0 --copies 2 --etcd`, with 93 faults, found no violation.
 The runner's `stall-link` reached a relay's link to the leader only if it drew that relay's own node. It now goes on to stall the relays that the node uses.
 
+**A scout at first asked for one echo,** and its word stood until a relay brought one. In the simulator, a coordinator that ran for 5 ms in every 305 then
+drew 245 direct links from six workers, in eight runs of 30 s. A scout now needs eight echoes in a row, and a direct link that fails ends its word. The same
+runs draw none, nor do thirteen other rhythms. Scouts are still connections, one from each worker for every three dead ends. No real crowd has been tried so.
+
 **Cost.** A report waits up to 5 ms and takes one more hop. Its path has two legs that can stall, and one of them holds up 32 workers. A node has one more port.
 A dead relay stays in everyone's list until the config changes, and costs a worker one try now and then. Supervisors still ask the coordinators directly, while
 they start and when `/health` is read. `bench-cut` does not use relays. [Journal 55](55-relays-on-real-machines.md) has the measurements.

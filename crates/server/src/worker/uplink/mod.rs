@@ -169,6 +169,9 @@ impl Worker {
                 self.links.close(stale);
                 self.uplink.leader.take_if(|leader| *leader == stale);
             }
+            if let Some(scout) = route.poll_echo(now) {
+                self.links.send(scout, &Message::Echo(now));
+            }
             if route.is_due(now) {
                 let linked = self.uplink.routes.iter().filter(|other| other.link.is_some());
                 let taken: Vec<_> = linked.map(|other| other.dialled).collect();
@@ -226,7 +229,9 @@ impl Worker {
                 uplink.unanswered_since = None;
             }
             Message::Relaying => uplink.route_of(link).into_iter().for_each(Route::handle_relaying),
-            Message::Echo(_) => uplink.route_of(link).into_iter().for_each(Route::handle_echo),
+            Message::Echo(_) => {
+                uplink.route_of(link).into_iter().for_each(|route| route.handle_echo(now.time));
+            }
             _ if uplink.leader != Some(link) => {}
             Message::Outline(outline) => self.handle_outline(now.time, link, outline),
             Message::Feed(Feed::Step(_)) if !uplink.is_in_step => {}

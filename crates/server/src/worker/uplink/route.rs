@@ -2,10 +2,10 @@
 //!
 //! Every new link takes the next relay, since the worker cannot tell whose fault the last one's
 //! end was. It goes straight to the coordinator only if the fault is the relays', and then not for
-//! long. So however slow a leader is, a crowd never falls on it.
+//! long. So a crowd does not fall on a leader because it is slow.
 //!
 //! The fault is theirs if they do not answer, or if they cannot reach a coordinator that this worker
-//! can. A *scout* finds that out: a direct link that asks only for an echo, and does not join.
+//! can. A *scout* finds that out: a direct link that asks only for echoes, and does not join.
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -27,8 +27,12 @@ const MAX_MUTE_RELAYS: usize = 3;
 const UNRELAYED_FOR: Duration = Duration::from_secs(5);
 /// That doubles while none ever answers, since every try holds up commits.
 const MAX_UNRELAYED_DOUBLINGS: u32 = 6;
-/// How many links in a row must bring no echo by a relay before a scout is sent, and how long it has.
+/// How many links in a row must bring no echo by a relay before a scout is sent.
 const DEAD_ENDS_PER_SCOUT: u32 = 3;
+/// A leader that answers in fits breaks the relays' connections, and yet one echo may be in luck.
+/// So a scout needs a run of them, with no silence as long as a relay would put up with.
+const SCOUT_ECHOES: u32 = 8;
+const SCOUT_ECHO_GAP: Duration = Duration::from_millis(50);
 const SCOUT_PATIENCE: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -52,8 +56,11 @@ pub(super) struct Route {
     mute_relays: usize,
     /// Links through relays since one last brought an echo.
     dead_ends: u32,
-    /// Whether a scout has had an echo since then.
+    /// Whether a scout has had its echoes since then, and no direct link has failed after it.
     is_scouted: bool,
+    /// How many this link has had as a scout, and when it asks for the next.
+    scout_echoes: u32,
+    echo_at: Option<Time>,
     /// When a link that passes the relays over is given up for one that does not.
     unrelayed_until: Option<Time>,
     /// How many such links have run their time since a relay last brought an echo.
@@ -74,6 +81,8 @@ impl Route {
             mute_relays: 0,
             dead_ends: 0,
             is_scouted: false,
+            scout_echoes: 0,
+            echo_at: None,
             unrelayed_until: None,
             unrelayed_spells: 0,
         }
@@ -87,12 +96,23 @@ impl Route {
         self.mute_relays = 0;
     }
 
-    pub fn handle_echo(&mut self) {
-        if self.way == Way::Scout {
-            self.is_scouted = true;
-        } else {
+    pub fn handle_echo(&mut self, now: Time) {
+        if self.way != Way::Scout {
             (self.dead_ends, self.is_scouted, self.unrelayed_spells) = (0, false, 0);
+            return;
         }
+        self.scout_echoes += 1;
+        if self.scout_echoes == SCOUT_ECHOES {
+            (self.is_scouted, self.unrelayed_until) = (true, Some(now));
+        } else {
+            (self.echo_at, self.redial_at) = (Some(now + SCOUT_ECHO_GAP), None);
+            self.unrelayed_until = Some(now + SCOUT_PATIENCE);
+        }
+    }
+
+    /// The link, if it is a scout that should now ask for another echo.
+    pub fn poll_echo(&mut self, now: Time) -> Option<Link> {
+        self.echo_at.take_if(|at| *at <= now).and(self.link)
     }
 
     /// Takes the link, if it is time to make another.
@@ -126,7 +146,12 @@ impl Route {
 
     /// Chooses the next link's `way`, and where it is `dialled` to.
     pub fn dial(&mut self, now: Time, relays: &[SocketAddr], taken: &[SocketAddr]) {
-        self.way = self.next_way(relays.len());
+        let has_direct_failed = self.way == Way::Direct && self.unrelayed_until.is_some();
+        if has_direct_failed && self.is_scouted {
+            // The fault may be the coordinator's after all. One more dead end sends another scout.
+            (self.is_scouted, self.dead_ends) = (false, DEAD_ENDS_PER_SCOUT - 1);
+        }
+        (self.way, self.scout_echoes, self.echo_at) = (self.next_way(relays.len()), 0, None);
         let first = if self.way == Way::Direct { FIRST_REDIAL } else { FIRST_RELAYED_REDIAL };
         self.redial_at = Some(now + first * (1 << self.dials.min(MAX_REDIAL_DOUBLINGS)));
         (self.dialled, self.unrelayed_until) = match self.way {

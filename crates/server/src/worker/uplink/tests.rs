@@ -67,7 +67,7 @@ fn a_workers_links_take_different_relays_whichever_of_them_have_been_made_again(
         let [a, b, c] = [0, 1, 2].map(|rank| worker.uplink.routes[rank].dialled.port());
         assert!(a.min(b).min(c) >= 10 && a != b && b != c && a != c, "{a} {b} {c}");
         worker.uplink.routes.iter_mut().for_each(Route::handle_relaying);
-        worker.uplink.routes.iter_mut().for_each(Route::handle_echo);
+        worker.uplink.routes.iter_mut().for_each(|route| route.handle_echo(now));
         worker.close(now, worker.uplink.routes[broken].link.unwrap());
     }
 }
@@ -81,4 +81,22 @@ fn a_link_on_which_no_leader_speaks_is_made_again_within_a_lease_and_then_less_o
         actions.filter(|action| matches!(action, Action::Connect(..))).count() > 0
     };
     assert_eq!((0..2000).filter(dials).collect::<Vec<_>>(), [0, 100, 300, 700, 1500]);
+}
+
+#[test]
+fn a_direct_link_that_fails_is_not_made_again_on_an_old_scouts_word() {
+    let relays = [10, 11, 12].map(|port| SocketAddr::from(([127, 0, 0, 1], port)));
+    let (mut route, now) = (Route::new(([127, 0, 0, 1], 1).into()), Time(0));
+    let mut next_way = |scouts_echoes| {
+        route.dial(now, &relays, &[]);
+        match route.way {
+            Way::Relayed => route.handle_relaying(),
+            Way::Scout => (0..scouts_echoes).for_each(|_| route.handle_echo(now)),
+            Way::Direct => {}
+        }
+        route.handle_closed(now);
+        route.way
+    };
+    assert!((0..10).any(|_| next_way(8) == Way::Direct));
+    assert!((0..100).all(|_| next_way(0) != Way::Direct));
 }

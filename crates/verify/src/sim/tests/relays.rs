@@ -133,6 +133,25 @@ fn no_worker_joins_a_coordinator_directly_because_it_has_been_gone_for_long() {
     }
 }
 
+/// Each pause is just long enough to break the relays' connections.
+#[test]
+fn no_worker_joins_a_coordinator_directly_because_it_answers_only_in_fits() {
+    let ((), reached) = probe::observe(None, || {
+        for seed in 0..8 {
+            let world = &mut cluster_with(seed, 6, 1, 1, |shape| shape.is_crowd = true);
+            await_only_relays(world);
+            allow_rollbacks(world);
+            for _ in 0..100 {
+                pause(world, 0, Role::Coordinator, 300);
+                play(world, 305);
+            }
+            end(world);
+        }
+    });
+    assert!(reached["worker: sends a scout"] >= 10);
+    assert!(!reached.keys().any(|it| it.contains("worker: passes over")));
+}
+
 #[test]
 fn no_worker_passes_the_relays_over_because_the_leader_is_gone() {
     for seed in 0..6 {
