@@ -24,3 +24,7 @@ newer one.
 
 **Serving.** A loaded shard does not serve until enough copies hold its committed position. Otherwise a node that is cut
 off from its peers could take a shard, and stall everyone who came to depend on it.
+
+**Removing a node.** A drained node stayed in the view for ever, so clients went on trying its addresses, and the leader went on hurrying every move as if
+a drain were under way. Deleting its record would forget the drain of a node that is only off for repair, and a command to forget it is one more step to miss.
+So once it holds nothing and has been silent for five seconds, and for two leases, only its workers leave the view. `status` lists it while the config does.

@@ -58,3 +58,7 @@ simulator's new stories at first passed with their fixes taken out, and were sha
 **Cost, and what is left.** A wedged event loop now holds up commits for 10 s and not 0.7. A command that runs longer than that is still
 rolled back; a `ZUNIONSTORE` of three million members was, on the overloaded VM. A machine that is frozen whole for a lease cannot be told
 from a dead one. Each coordinator has twice the links, and seven more small messages a second from each worker, which `bench-cut` does not imitate.
+
+**One machine, one rollback.** A machine's workers last speak at slightly different moments, so on real machines one power cut cost two rollbacks, 20 ms
+apart. Waiting for the last of them would add up to a quarter of a lease to every loss, so instead the rest go with the first. Our first version went too far: a worker
+that had been lost long before made its neighbours go after only half a lease. Review caught that. Now only a worker that is costing a rollback takes others along.

@@ -32,6 +32,11 @@ paused, or one link to it stalls. 20,000 seeds were clean. With the lifeline's t
 stories failed. Two runs of `tidemark chaos --relay-above 0 --copies 2 --etcd`, with 93 faults, found no violation.
 The runner's `stall-link` reached a relay's link to the leader only if it drew that relay's own node. It now goes on to stall the relays that the node uses.
 
+**Relays that cannot reach the coordinator.** Since only a relay's own silence counted, workers would wait at relays that were all cut off from a sound
+coordinator, and nothing committed. We found that by reading, and the story `workers_do_without_relays_that_cannot_reach…` fails without the cure.
+Having such a relay keep silent, or going direct after a few seconds with no leader, would each bring the crowd down on a leader that is only slow. Those were
+argued and not built. A *scout* tells the two cases apart: a direct link that asks for echoes and does not join.
+
 **A scout at first asked for one echo,** and its word stood until a relay brought one. In the simulator, a coordinator that ran for 5 ms in every 305 then
 drew 245 direct links from six workers, in eight runs of 30 s. A scout now needs eight echoes in a row, and a direct link that fails ends its word. The same
 runs draw none, nor do thirteen other rhythms. Scouts are still connections, one from each worker for every three dead ends. No real crowd has been tried so.

@@ -66,4 +66,4 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 59 | [Compaction and the commit tail](59-compaction-and-the-commit-tail.md) |
 | 60 | [The gateway waits less](60-the-gateway-waits-less.md) |
 | 61 | [The tail: seats, a courier's backlog, and a generator that helps itself](61-the-tail.md) |
-| 67 | [Moving a coordinator](67-moving-a-coordinator.md) |
+| 62 | [Moving a coordinator, and refusing an old store](62-moving-a-coordinator.md) |

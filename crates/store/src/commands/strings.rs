@@ -8,8 +8,8 @@ use crate::data::{Deadline, Key, MAX_STRING_BYTES, Scalar};
 use crate::db::{Db, Held};
 use crate::effect::Effect;
 
-pub const DECIMAL: &str = "Adds exactly, to 17 decimals, where Redis's long doubles can leave \
-    noise in the last digits.";
+pub const DECIMAL: &str = "Adds exactly below 1e21, to 17 decimals, where Redis's long doubles \
+    can leave noise in the last digits.";
 
 pub const FAMILY: Family = Family {
     title: "Strings and counters",

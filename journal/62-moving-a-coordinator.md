@@ -1,4 +1,4 @@
-# Moving a coordinator
+# Moving a coordinator, and refusing an old store
 
 **The problem.** The guide said to change the config and restart each node in turn. Nobody had tried it. We did, with
 `tidemark node` in a network namespace for each machine, a real etcd, and 16 token sessions that checked every answer.
