@@ -251,7 +251,7 @@ fn a_wedged_worker_is_given_up_on_in_the_end_and_a_stopped_one_at_once() {
 
 #[test]
 fn losing_the_leaders_machine_costs_one_wait_and_not_two() {
-    for seed in 0..20 {
+    for (seed, may_write_land) in (0..20).flat_map(|seed| [(seed, false), (seed, true)]) {
         let world = &mut cluster_with(seed, 3, 2, 3, |shape| {
             (shape.settings.shards, shape.roaming) = if seed % 2 == 0 { (3, 3) } else { (24, 1) };
             (shape.max_latency_us, shape.max_disk_us, shape.max_store_us) = (1000, 4000, 4000);
@@ -260,6 +260,7 @@ fn losing_the_leaders_machine_costs_one_wait_and_not_two() {
         play(world, 1000);
         let host = usize::from(status(world).leader.0);
         world.power_off(host);
+        world.env.store.late.retain(|_| may_write_land);
         // A write that was on its way may land until a standby leads. Nobody can tell it from a
         // live leader's, which could have granted leases, so the wait then runs from there.
         let (died, landing) = (world.env.now, world.env.store.late.last().map(|&(at, _)| at));
