@@ -131,8 +131,12 @@ that is always farther away can lose every time. A worker that [queued](02-busy-
 
 Seed 5112742 at `14e3075`, the only one of 200,000 new seeds, rolled back with no fault to excuse it. One harmless fault cut a lifeline's connection
 in silence. The next, 0.4 s later, held up that worker's event loop, which is just what a lifeline is for. It only ever wrote, so it could not know. On a real
-network a firewall that forgets a connection would do the same, and for minutes.
+network a firewall that forgets a connection would do the same, until TCP gave up two seconds later.
 
 It now asks for an echo with each sign. We did not want it to hang up on a link that is merely slow, since a starved coordinator would then hear
 nobody at all. So it dials a spare, signs on both, and keeps whichever answers first. The story is `a_lifeline_that_has_died_in_silence…`, and failed
 before. A crowd's lifelines already use two relays at once, and are unchanged.
+
+That change moved the dice, and seed 5 of `losing_the_leaders_machine…` then missed its 900 ms. The story was wrong: the store may apply a dead leader's
+last write late, and a lease must run from there. At `14e3075`, 3 of 400 seeds missed it too, just those whose write landed 225 to 345 ms late, and
+no run without a late write took over 749 ms. The limit is now the later of those 900 ms and 775 ms from such a write. Undoing either half of the overlap fails every run that has none.

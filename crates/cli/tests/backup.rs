@@ -243,6 +243,19 @@ fn nothing_is_overwritten_and_nothing_damaged_is_restored() {
 }
 
 #[test]
+fn a_backup_that_never_reached_its_cluster_leaves_the_directory_for_the_next() {
+    let mut cluster = Cluster::up("--shards 2 --workers 1");
+    cluster.stop();
+    let dir = cluster.scratch().join("backup");
+    let backup = spawn(&cluster, "backup", &dir);
+    eventually("the directory", || dir.exists());
+    thread::sleep(std::time::Duration::from_millis(200));
+    drop(backup);
+    cluster.start("");
+    succeed(&cluster, "backup", &dir);
+}
+
+#[test]
 fn an_interrupted_restore_serves_nobody_until_another_finishes() {
     let source = Cluster::up("--shards 8 --workers 1");
     add_ballast(&source);

@@ -51,19 +51,20 @@ fn checksum(file: &Xxh3, version: Version) -> u64 {
     file.digest() ^ xxh3_64(&version.0.to_le_bytes())
 }
 
-pub(super) fn claim_directory(dir: &Path) -> Result<(), BackupError> {
+pub(super) fn make_empty_directory(dir: &Path) -> Result<(), BackupError> {
     let made = fs::DirBuilder::new().recursive(true).mode(0o700).create(dir);
     let mut entries = made.and_then(|()| fs::read_dir(dir)).map_err(BackupError::file(dir))?;
-    // Of two backups that both find it empty, only one can make the first file.
+    entries.next().map_or(Ok(()), |_| Err(BackupError::DirectoryInUse(dir.into())))
+}
+
+/// Of two backups that both found it empty, only one can make the first file.
+pub(super) fn claim_directory(dir: &Path) -> Result<(), BackupError> {
     let first = shard_path(dir, ShardId(0));
-    let make_first = || File::options().write(true).create_new(true).mode(0o600).open(&first);
-    match entries.next().is_none().then(make_first) {
-        Some(Ok(_)) => Ok(()),
-        Some(Err(error)) if error.kind() != io::ErrorKind::AlreadyExists => {
-            Err(BackupError::file(&first)(error))
-        }
-        _ => Err(BackupError::DirectoryInUse(dir.into())),
-    }
+    let made = File::options().write(true).create_new(true).mode(0o600).open(&first);
+    made.map(drop).map_err(|error| match error.kind() {
+        io::ErrorKind::AlreadyExists => BackupError::DirectoryInUse(dir.into()),
+        _ => BackupError::file(&first)(error),
+    })
 }
 
 pub(super) struct ShardFile {

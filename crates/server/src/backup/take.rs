@@ -15,7 +15,7 @@ use tidemark_wire::{
 };
 
 use super::BackupError::{self, Interrupted};
-use super::files::{CHUNK, Manifest, ShardFile, claim_directory};
+use super::files::{CHUNK, Manifest, ShardFile, claim_directory, make_empty_directory};
 use crate::node::Cluster;
 
 const MAX_ATTEMPTS: usize = 5;
@@ -36,12 +36,16 @@ pub fn take(
     bytes_per_s: u64,
     mut progress: impl FnMut(usize, usize),
 ) -> Result<Manifest, BackupError> {
-    claim_directory(dir)?;
+    make_empty_directory(dir)?;
     let mut attempts = 0;
     loop {
         attempts += 1;
-        let attempt = Net::subscribe(cluster)
-            .and_then(|(net, view)| Attempt::new(net, view, dir, bytes_per_s))
+        let (net, view) = Net::subscribe(cluster)?;
+        // No sooner, so that a backup which cannot begin leaves the directory fit for another.
+        if attempts == 1 {
+            claim_directory(dir)?;
+        }
+        let attempt = Attempt::new(net, view, dir, bytes_per_s)
             .and_then(|attempt| attempt.run(dir, &mut progress));
         match attempt {
             Err(Interrupted(why)) if attempts < MAX_ATTEMPTS => {

@@ -8,7 +8,7 @@
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::mpsc::{SyncSender, sync_channel};
+use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::time::Duration;
 use std::{io, thread};
 
@@ -18,6 +18,10 @@ use xxhash_rust::xxh3::xxh3_64;
 
 const FILE: &str = "high-water";
 const NOTE_EVERY: Duration = Duration::from_secs(1);
+/// How long a worker that is ending waits for its last mark to be written.
+const FINISH_PATIENCE: Duration = Duration::from_millis(500);
+/// One from the last review, and the last of all.
+const MAX_UNWRITTEN_MARKS: usize = 2;
 
 pub(super) fn read(dir: &Path) -> Option<HighWater> {
     let bytes = fs::read(dir.join(FILE)).ok()?;
@@ -31,8 +35,12 @@ fn encode(mark: HighWater) -> Vec<u8> {
     bytes
 }
 
-/// In place, so that it goes on working on a full disk.
+/// In place, so that it goes on working on a full disk. And only if it is news, since a process
+/// that writes to a frozen disk cannot even be killed.
 fn write(dir: &Path, mark: HighWater) {
+    if read(dir) == Some(mark) {
+        return;
+    }
     let bytes = encode(mark);
     let write = |file: File| {
         file.write_all_at(&bytes, 0)?;
@@ -46,18 +54,21 @@ fn write(dir: &Path, mark: HighWater) {
 
 /// Keeps the file up to date from a thread of its own, since the disk may stall.
 pub(super) struct Gauge {
-    dir: PathBuf,
     marks: SyncSender<HighWater>,
+    ended: Receiver<()>,
     noted: Option<HighWater>,
     note_at: Time,
 }
 
 impl Gauge {
     pub fn start(dir: PathBuf) -> io::Result<Gauge> {
-        let ((marks, inbox), its_dir) = (sync_channel(1), dir.clone());
-        let run = move || inbox.into_iter().for_each(|mark| write(&its_dir, mark));
+        let ((marks, inbox), (end, ended)) = (sync_channel(MAX_UNWRITTEN_MARKS), sync_channel(0));
+        let run = move || {
+            inbox.into_iter().for_each(|mark| write(&dir, mark));
+            drop(end);
+        };
         thread::Builder::new().name("high-water".to_owned()).spawn(run)?;
-        Ok(Gauge { dir, marks, noted: None, note_at: Time::default() })
+        Ok(Gauge { marks, ended, noted: None, note_at: Time::default() })
     }
 
     #[inline]
@@ -69,22 +80,30 @@ impl Gauge {
         }
     }
 
-    /// Notes the last mark before the process ends.
-    pub fn finish(&self, mark: Option<HighWater>) {
-        mark.into_iter().for_each(|mark| write(&self.dir, mark));
+    /// Notes the last mark before the process ends, unless the disk has stalled.
+    pub fn finish(self, mark: Option<HighWater>) {
+        if mark.is_some_and(|mark| self.marks.try_send(mark).is_ok()) {
+            drop(self.marks);
+            let _ = self.ended.recv_timeout(FINISH_PATIENCE);
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::process::Command;
+    use std::time::UNIX_EPOCH;
+
     use tidemark_dpr::{ClusterId, Version};
 
     use super::*;
 
+    const MARK: HighWater = HighWater { cluster: ClusterId(7), version: Version(9) };
+
     #[test]
     fn a_damaged_mark_proves_nothing_and_is_written_again() {
         let dir = tempfile::tempdir().unwrap();
-        let (dir, mark) = (dir.path(), HighWater { cluster: ClusterId(7), version: Version(9) });
+        let (dir, mark) = (dir.path(), MARK);
         let intact = encode(mark);
         let flipped = (0..intact.len()).map(|at| {
             let mut bytes = intact.clone();
@@ -97,5 +116,29 @@ mod tests {
             write(dir, mark);
             assert_eq!(read(dir), Some(mark));
         }
+    }
+
+    #[test]
+    fn a_disk_that_never_answers_does_not_keep_a_worker_from_ending() {
+        let dir = tempfile::tempdir().unwrap();
+        // Opening a pipe waits for its other end.
+        assert!(Command::new("mkfifo").arg(dir.path().join(FILE)).status().unwrap().success());
+        let gauge = Gauge::start(dir.path().into()).unwrap();
+        let ending = thread::spawn(move || gauge.finish(Some(MARK)));
+        let has_ended = |_| {
+            thread::sleep(Duration::from_millis(10));
+            ending.is_finished()
+        };
+        assert!((0..2000).any(has_ended));
+    }
+
+    #[test]
+    fn a_mark_that_has_not_moved_is_not_written_again() {
+        let dir = tempfile::tempdir().unwrap();
+        write(dir.path(), MARK);
+        let file = File::open(dir.path().join(FILE)).unwrap();
+        file.set_modified(UNIX_EPOCH).unwrap();
+        Gauge::start(dir.path().into()).unwrap().finish(Some(MARK));
+        assert_eq!(file.metadata().unwrap().modified().unwrap(), UNIX_EPOCH);
     }
 }

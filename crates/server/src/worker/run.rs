@@ -103,7 +103,7 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
             None => {}
             Some(Exit::Refused(reason)) => return Err(WorkerError::Refused(reason)),
             Some(Exit::Stopped) => {
-                gauge.iter().for_each(|gauge| gauge.finish(worker.high_water()));
+                gauge.into_iter().for_each(|gauge| gauge.finish(worker.high_water()));
                 // The process is about to end, which frees gigabytes faster than we could.
                 std::mem::forget(worker);
                 return Ok(());

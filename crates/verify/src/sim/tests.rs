@@ -262,13 +262,15 @@ fn losing_the_leaders_machine_costs_one_wait_and_not_two() {
         world.power_off(host);
         world.env.store.late.retain(|_| may_write_land);
         // A write that was on its way may land until a standby leads. Nobody can tell it from a
-        // live leader's, which could have granted leases, so the wait then runs from there.
+        // live leader's, which could have granted leases, so a lease must then run from there.
         let (died, landing) = (world.env.now, world.env.store.late.last().map(|&(at, _)| at));
         let led = play_until(world, "coordinator: takes the lead");
         let quiet = landing.filter(|&at| at < led).unwrap_or(died);
+        // 50 ms to see that write, 675 for the lease, and 50 to act.
+        let due = (died + Duration::from_millis(900)).max(quiet + Duration::from_millis(775));
         let fenced = play_until(world, "coordinator: fences a world-line");
-        assert!(fenced - quiet <= Duration::from_millis(900), "seed {seed}");
-        world.run_for(quiet + Duration::from_millis(900) - fenced);
+        assert!(fenced <= due, "seed {seed}");
+        world.run_for(due - fenced);
         // No shard may have been stopped in order to move it to the dead machine.
         let (_, reached) = probe::observe(None, || play(world, 1000));
         assert!(!reached.contains_key("coordinator: calls off a move"), "seed {seed}");
