@@ -175,8 +175,10 @@ def main():
         except Exception:
             traceback.print_exc(file=sys.stdout)
             return False
-    with ThreadPoolExecutor(options.jobs) as pool:
-        return all(list(pool.map(lambda shape: launch(shape, options), options.shapes)))
+    # Rules put no load on their clusters, so they run one at a time beside the shapes.
+    with ThreadPoolExecutor(options.jobs) as shapes, ThreadPoolExecutor(1) as rules:
+        runs = [(rules if shape in RULEBOOKS else shapes).submit(launch, shape, options) for shape in options.shapes]
+    return all(run.result() for run in runs)
 
 
 if __name__ == "__main__":
