@@ -214,7 +214,11 @@ class Cluster:
         return json.loads(done.stdout) if done.stdout else {"healthy": False, "processes": [], "shards": []}
 
     def wait_healthy(self, seconds=30):
-        return until(lambda: (status := self.status())["healthy"] and status, seconds, "`healthy`")
+        try:
+            return until(lambda: (status := self.status())["healthy"] and status, seconds, "`healthy`")
+        except AssertionError as error:
+            error.add_note(f"load average {os.getloadavg()[0]:.0f}, problems: {self.status().get('problems', [])[:5]}")
+            raise
 
     def pids(self, **wanted):
         """The living children of `up` that `status` describes so."""
