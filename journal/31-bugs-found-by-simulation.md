@@ -140,3 +140,8 @@ before. A crowd's lifelines already use two relays at once, and are unchanged.
 That change moved the dice, and seed 5 of `losing_the_leaders_machine…` then missed its 900 ms. The story was wrong: the store may apply a dead leader's
 last write late, and a lease must run from there. At `14e3075`, 3 of 400 seeds missed it too, just those whose write landed 225 to 345 ms late, and
 no run without a late write took over 749 ms. The limit is now the later of those 900 ms and 775 ms from such a write. Undoing either half of the overlap fails every run that has none.
+
+The spare had a price. We paused the coordinator of `up --workers 128`, with TLS, for 20 s (a test build, on a 32-core Xeon VM crowded with other work). It
+woke to thousands of callers that had given up, and signed a handshake for each while the live ones gave up too. The cluster was healthy after 7.8 s in one
+run, and after more than a minute in another, beside which one without spares took 12.5 s. Now spares are dialled ever more seldom, and a caller that has already
+hung up is not read. That took 0.7 s, beside the run of 7.8. None of them rolled back.

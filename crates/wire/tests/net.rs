@@ -1,7 +1,7 @@
 //! Two hubs on loopback, turned by one thread.
 
 use std::io::{Read, Write};
-use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -189,6 +189,16 @@ fn a_stranger_is_hung_up_on_and_never_seen_by_the_state_machine() {
     assert!(pair.server.hub.last_failure().unwrap().contains("native protocol"));
     stranger.read_to_end(&mut Vec::new()).unwrap();
     assert_eq!((pair.server.accepted.len(), pair.server.closed.len()), (1, 0));
+}
+
+#[test]
+fn a_caller_that_gave_up_while_it_waited_to_be_accepted_is_not_even_read() {
+    let mut pair = Pair::open();
+    let mut caller = TcpStream::connect(pair.address).unwrap();
+    caller.write_all(b"PING\r\n").unwrap();
+    caller.shutdown(Shutdown::Write).unwrap();
+    pair.server.until(|server| server.hub.last_failure().is_some());
+    assert!(pair.server.hub.last_failure().unwrap().contains("gave up"));
 }
 
 #[test]

@@ -35,6 +35,7 @@ pub(super) struct Connection {
     stream: Stream,
     handshake: Option<Box<Handshake>>,
     is_dialled: bool,
+    has_been_read: bool,
     is_readable: bool,
     is_writable: bool,
     is_closing: bool,
@@ -55,6 +56,7 @@ impl Connection {
             stream,
             handshake: Some(Box::new(Handshake::start(keys, dial_as, &mut preamble))),
             is_dialled: dial_as.is_some(),
+            has_been_read: false,
             is_readable: false,
             is_writable: false,
             is_closing: false,
@@ -117,6 +119,11 @@ impl Connection {
     /// Takes the handshake a step on. Returns the dialler's trust if that step ended it.
     pub fn shake_hands(&mut self) -> io::Result<Option<Trust>> {
         let Some(handshake) = &mut self.handshake else { return Ok(None) };
+        // A stall leaves thousands of these. Signing for each would make the live ones give up too.
+        if !std::mem::replace(&mut self.has_been_read, true) && self.is_closing && !self.is_dialled
+        {
+            return Err(io::Error::new(UnexpectedEof, "it gave up before it was answered"));
+        }
         let mut step = vec![0; handshake.wanted()];
         let Some(count) = received(self.stream.read(&mut step))? else {
             self.is_readable = false;

@@ -30,12 +30,12 @@ struct Hearer {
     link: Option<Link>,
     /// The first is kept too, until either answers: it may only be slow, and a new one slower.
     spare: Option<Link>,
-    owes_echo: bool,
+    echoes_owed: u64,
 }
 
 impl Hearer {
     fn new(&address: &SocketAddr) -> Hearer {
-        Hearer { address, link: None, spare: None, owes_echo: false }
+        Hearer { address, link: None, spare: None, echoes_owed: 0 }
     }
 
     fn tell(&mut self, message: &Message, links: &mut Links) {
@@ -44,12 +44,14 @@ impl Hearer {
     }
 
     fn ask_for_echo(&mut self, now: Time, links: &mut Links) {
-        if std::mem::replace(&mut self.owes_echo, true) && self.link.is_some() {
+        // Ever more seldom: a stalled coordinator will have to work through every attempt.
+        if self.echoes_owed.is_power_of_two() && self.link.is_some() {
             self.spare.get_or_insert_with(|| {
                 reached("lifeline: doubts a silent link");
                 links.connect(self.address)
             });
         }
+        self.echoes_owed += 1;
         self.tell(&Message::Echo(now), links);
     }
 
@@ -64,7 +66,7 @@ impl Hearer {
         let has_answered = matches!(event, Event::Received(..));
         if has_answered {
             other.into_iter().for_each(|other| links.close(other));
-            (self.link, self.owes_echo) = (Some(link), false);
+            (self.link, self.echoes_owed) = (Some(link), 0);
         } else {
             self.link = other;
         }

@@ -2,7 +2,7 @@
 
 use tidemark_dpr::{ClusterId, Frontier, Incarnation, NodeId, WorldLine};
 use tidemark_wire::{
-    Action, Change, Layout, Member, Node, Settings, Step, TokenKey, View, WorkerId,
+    Action, Change, Event, Layout, Member, Node, Settings, Step, TokenKey, View, WorkerId,
 };
 
 use super::*;
@@ -99,4 +99,21 @@ fn a_direct_link_that_fails_is_not_made_again_on_an_old_scouts_word() {
     };
     assert!((0..10).any(|_| next_way(8) == Way::Direct));
     assert!((0..100).all(|_| next_way(0) != Way::Direct));
+}
+
+#[test]
+fn a_lifeline_dials_ever_fewer_spares_to_a_coordinator_that_is_stalled() {
+    let WorkerConfig { worker, coordinators, .. } = new_worker().config;
+    let mut lifeline = Lifeline::new(worker, &coordinators, &[], Duration::from_millis(600));
+    let mut dials = 0;
+    for _ in 0..1000 {
+        lifeline.tick(lifeline.next_deadline());
+        while let Some(Action::Connect(link, _)) = lifeline.links().poll_action() {
+            dials += 1;
+            if dials > 1 {
+                lifeline.handle_event(&Event::Closed(link));
+            }
+        }
+    }
+    assert!((3..12).contains(&dials), "{dials}");
 }
