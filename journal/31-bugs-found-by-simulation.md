@@ -145,3 +145,12 @@ The spare had a price. We paused the coordinator of `up --workers 128`, with TLS
 woke to thousands of callers that had given up, and signed a handshake for each while the live ones gave up too. The cluster was healthy after 7.8 s in one
 run, and after more than a minute in another, beside which one without spares took 12.5 s. Now spares are dialled ever more seldom, and a caller that has already
 hung up is not read. That took 0.7 s, beside the run of 7.8. None of them rolled back.
+
+## A good link given up for a dead one
+
+Seed 6231107 at `ac03508`, the only one of 400,000 more, stopped commits for 0.8 s, five seconds after its last fault. One of its two relays was gone for good,
+and the other had been paused, so workers had gone straight to the leader. When it was time to go back they hung up first, and then tried the dead relay
+twice. We had known that every such try held up commits, and had only made the tries ever rarer.
+
+A worker now keeps its direct link while it puts one relay after another on *trial*, and changes only to one that has brought the leader's echo. Tries are
+free, so they no longer grow rarer, and a crowd goes back sooner. The story is `trying_relays_that_are_still_down…`, and failed before.

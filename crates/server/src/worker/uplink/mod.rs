@@ -113,6 +113,9 @@ impl Uplink {
 
     pub fn handle_closed(&mut self, now: Time, link: Link) {
         self.route_of(link).into_iter().for_each(|route| route.handle_closed(now));
+        for route in &mut self.routes {
+            route.trial.take_if(|(trial, _)| *trial == link);
+        }
         self.leader.take_if(|leader| *leader == link);
     }
 
@@ -163,6 +166,7 @@ impl Worker {
         self.uplink.note_hold_up(now);
         self.leave_silent_leader(now);
         for index in 0..self.uplink.routes.len() {
+            self.review_trial(now, index);
             let (has_leader, relays) = (self.uplink.has_leader(), &self.config.relays);
             let route = &mut self.uplink.routes[index];
             if let Some(stale) = route.take_stale(now, has_leader, !relays.is_empty()) {
@@ -183,10 +187,10 @@ impl Worker {
 
     fn open_route(&mut self, now: Time, index: usize) -> Link {
         let Route { coordinator, dialled, way, .. } = self.uplink.routes[index];
-        let link = self.connect(dialled);
-        if way == Way::Relayed {
-            self.links.send(link, &Message::Via(coordinator));
-        }
+        let link = match way {
+            Way::Relayed => self.connect_via(dialled, coordinator),
+            Way::Direct | Way::Scout => self.connect(dialled),
+        };
         if way != Way::Direct {
             self.links.send(link, &Message::Echo(now));
         }
@@ -194,6 +198,35 @@ impl Worker {
             self.join(link);
         }
         link
+    }
+
+    fn connect_via(&mut self, relay: SocketAddr, coordinator: SocketAddr) -> Link {
+        let link = self.connect(relay);
+        self.links.send(link, &Message::Via(coordinator));
+        link
+    }
+
+    /// Ends a trial that has had its time, or lost its point, and begins the next.
+    fn review_trial(&mut self, now: Time, index: usize) {
+        let route = &mut self.uplink.routes[index];
+        let is_leaders = route.link.is_some() && route.link == self.uplink.leader;
+        let next = is_leaders.then(|| route.poll_trial(now, &self.config.relays)).flatten();
+        if let Some((over, _)) = route.trial.take_if(|_| next.is_some() || !is_leaders) {
+            self.links.close(over);
+        }
+        if let Some(relay) = next {
+            let link = self.connect_via(relay, self.uplink.routes[index].coordinator);
+            self.links.send(link, &Message::Echo(now));
+            self.uplink.routes[index].trial = Some((link, relay));
+        }
+    }
+
+    fn handle_echo(&mut self, now: Time, link: Link) {
+        if let Some(direct) = self.uplink.routes.iter_mut().find_map(|it| it.end_trial(now, link)) {
+            self.close(now, direct);
+            self.join(link);
+        }
+        self.uplink.route_of(link).into_iter().for_each(|route| route.handle_echo(now));
     }
 
     fn join(&mut self, link: Link) {
@@ -229,9 +262,7 @@ impl Worker {
                 uplink.unanswered_since = None;
             }
             Message::Relaying => uplink.route_of(link).into_iter().for_each(Route::handle_relaying),
-            Message::Echo(_) => {
-                uplink.route_of(link).into_iter().for_each(|route| route.handle_echo(now.time));
-            }
+            Message::Echo(_) => self.handle_echo(now.time, link),
             _ if uplink.leader != Some(link) => {}
             Message::Outline(outline) => self.handle_outline(now.time, link, outline),
             Message::Feed(Feed::Step(_)) if !uplink.is_in_step => {}

@@ -1,11 +1,12 @@
 //! The link to one coordinator: when it is made again, and through which relay.
 //!
 //! Every new link takes the next relay, since the worker cannot tell whose fault the last one's
-//! end was. It goes straight to the coordinator only if the fault is the relays', and then not for
-//! long. So a crowd does not fall on a leader because it is slow.
+//! end was. It goes straight to the coordinator only if the fault is the relays', and then only
+//! until one works. So a crowd does not fall on a leader because it is slow.
 //!
 //! The fault is theirs if they do not answer, or if they cannot reach a coordinator that this worker
 //! can. A *scout* finds that out: a direct link that asks only for echoes, and does not join.
+//! A *trial* is the same through a relay. A direct link to the leader is kept until one succeeds.
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -25,8 +26,9 @@ const TAKEOVER_PATIENCE: Duration = Duration::from_millis(700);
 /// How many relays in a row must fail to answer before they are passed over, and for how long.
 const MAX_MUTE_RELAYS: usize = 3;
 const UNRELAYED_FOR: Duration = Duration::from_secs(5);
-/// That doubles while none ever answers, since every try holds up commits.
-const MAX_UNRELAYED_DOUBLINGS: u32 = 6;
+/// How long each relay then has for its trial, and how many fail before the operator is told.
+const TRIAL_PATIENCE: Duration = Duration::from_secs(1);
+const NOTABLE_TRIALS: u32 = 5;
 /// How many links in a row must bring no echo by a relay before a scout is sent.
 const DEAD_ENDS_PER_SCOUT: u32 = 3;
 /// A leader that answers in fits breaks the relays' connections, and yet one echo may be in luck.
@@ -61,10 +63,12 @@ pub(super) struct Route {
     /// How many this link has had as a scout, and when it asks for the next.
     scout_echoes: u32,
     echo_at: Option<Time>,
-    /// When a link that passes the relays over is given up for one that does not.
+    /// When a link that passes the relays over is given up, or the next trial begins.
     unrelayed_until: Option<Time>,
-    /// How many such links have run their time since a relay last brought an echo.
-    unrelayed_spells: u32,
+    /// With its relay.
+    pub trial: Option<(Link, SocketAddr)>,
+    /// How many there have been since a relay last brought an echo.
+    trials: u32,
 }
 
 impl Route {
@@ -84,7 +88,8 @@ impl Route {
             scout_echoes: 0,
             echo_at: None,
             unrelayed_until: None,
-            unrelayed_spells: 0,
+            trial: None,
+            trials: 0,
         }
     }
 
@@ -98,7 +103,7 @@ impl Route {
 
     pub fn handle_echo(&mut self, now: Time) {
         if self.way != Way::Scout {
-            (self.dead_ends, self.is_scouted, self.unrelayed_spells) = (0, false, 0);
+            (self.dead_ends, self.is_scouted, self.trials) = (0, false, 0);
             return;
         }
         self.scout_echoes += 1;
@@ -115,6 +120,33 @@ impl Route {
         self.echo_at.take_if(|at| *at <= now).and(self.link)
     }
 
+    /// The relay to put on trial, if it is time for the next. Only for the link to the leader, since
+    /// commits would stop while it was made again through a relay that is still down.
+    pub fn poll_trial(&mut self, now: Time, relays: &[SocketAddr]) -> Option<SocketAddr> {
+        self.unrelayed_until.filter(|&until| self.way == Way::Direct && until <= now)?;
+        self.unrelayed_until = Some(now + TRIAL_PATIENCE);
+        if self.trials == NOTABLE_TRIALS {
+            tracing::warn!(
+                "no relay leads to the coordinator at {}; check that every node has the config, \
+                 and ports P+1 and P+3 open",
+                self.coordinator
+            );
+        }
+        self.trials = self.trials.saturating_add(1);
+        self.next_relay += 1;
+        Some(relays[(self.next_relay - 1) % relays.len()])
+    }
+
+    /// If `link` is the trial, its echo makes it the route's link. Returns the one that it replaces.
+    pub fn end_trial(&mut self, now: Time, link: Link) -> Option<Link> {
+        self.link?;
+        let (_, relay) = self.trial.take_if(|(trial, _)| *trial == link)?;
+        reached("worker: goes back to a relay that has passed its trial");
+        (self.way, self.dialled, self.unrelayed_until) = (Way::Relayed, relay, None);
+        self.redial_at = Some(now + FIRST_RELAYED_REDIAL);
+        self.link.replace(link)
+    }
+
     /// Takes the link, if it is time to make another.
     pub fn take_stale(&mut self, now: Time, has_leader: bool, has_relays: bool) -> Option<Link> {
         if has_leader {
@@ -127,16 +159,6 @@ impl Route {
             return self.link.take();
         }
         self.unrelayed_until.take_if(|until| *until <= now)?;
-        if self.way == Way::Direct {
-            self.unrelayed_spells += 1;
-            if self.unrelayed_spells == 2 {
-                tracing::warn!(
-                    "no relay leads to the coordinator at {}; check that every node has the \
-                     config, and ports P+1 and P+3 open",
-                    self.coordinator
-                );
-            }
-        }
         self.link.take()
     }
 
@@ -160,8 +182,7 @@ impl Route {
             Way::Direct => {
                 reached("worker: passes over relays that are of no use");
                 self.mute_relays = 0;
-                let doublings = self.unrelayed_spells.min(MAX_UNRELAYED_DOUBLINGS);
-                (self.coordinator, Some(now + UNRELAYED_FOR * (1 << doublings)))
+                (self.coordinator, Some(now + UNRELAYED_FOR))
             }
             Way::Scout => {
                 reached("worker: sends a scout");
@@ -189,7 +210,8 @@ impl Route {
     /// worker's other links are avoided, unless that would mean trying the same again.
     fn next_free(&mut self, relays: &[SocketAddr], taken: &[SocketAddr]) -> SocketAddr {
         let turns = self.next_relay..self.next_relay + relays.len();
-        let is_free = |relay| relay != self.dialled && !taken.contains(&relay);
+        let last = self.next_relay.checked_sub(1).map(|turn| relays[turn % relays.len()]);
+        let is_free = |relay| Some(relay) != last && !taken.contains(&relay);
         let free = turns.clone().find(|turn| is_free(relays[turn % relays.len()]));
         let turn = free.unwrap_or(turns.start);
         self.next_relay = turn + 1;

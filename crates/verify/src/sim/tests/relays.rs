@@ -94,6 +94,30 @@ fn workers_do_without_relays_while_all_are_down_and_then_go_back_to_them() {
 }
 
 #[test]
+fn trying_relays_that_are_still_down_holds_up_no_commit() {
+    for seed in 0..4 {
+        let world = &mut crowd(seed);
+        // One comes back long before the rest, and each worker has to find it.
+        (3..5).for_each(|host| pause(world, host, Role::Relay, 30_000));
+        pause(world, 5, Role::Relay, 11_000);
+        play(world, 3500);
+        let committed = |world: &World| status(world).shards.iter().map(|it| it.committed).min();
+        let ((), reached) = probe::observe(None, || {
+            for _ in 0..30 {
+                let before = committed(world);
+                play(world, 500);
+                assert!(committed(world) > before, "seed {seed}");
+            }
+        });
+        assert_eq!(reached["worker: goes back to a relay that has passed its trial"], 6);
+        // A lifeline keeps to its two relays, so some stay direct until those are back.
+        play(world, 11_500);
+        await_only_relays(world);
+        end(world);
+    }
+}
+
+#[test]
 fn workers_do_without_relays_that_cannot_reach_the_coordinator_and_then_go_back_to_them() {
     for seed in 0..4 {
         let world = &mut cluster_with(seed, 6, 1, 1, |shape| {
