@@ -154,3 +154,10 @@ twice. We had known that every such try held up commits, and had only made the t
 
 A worker now keeps its direct link while it puts one relay after another on *trial*, and changes only to one that has brought the leader's echo. Tries are
 free, so they no longer grow rarer, and a crowd goes back sooner. The story is `trying_relays_that_are_still_down…`, and failed before.
+
+## A failure that was the simulator's
+
+Seed 7124925 at `27cbf64`, one of 300,000 more, had no fault and never became healthy: a copy was "slower than the shard's writes". That was true. The
+owner had drawn a window of two blocks and a retention of five, at a hundred blocks a second, over disks that take up to 30 ms a turn. The real limits are 2,048
+and 8,192 blocks, and cannot be set. The simulator already refused to draw a copy that could not keep up, but its rule missed this corner. It now draws again there,
+and a story, `copies_that_are_all_outrun…`, holds the corner to every promise and to health once the writes stop. The product was not changed.

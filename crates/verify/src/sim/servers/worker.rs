@@ -52,7 +52,7 @@ impl WorkerProcess {
             ),
             on_disk: ShardId::all(env.shape.settings.shards).filter(has_files).collect(),
             high_water: None,
-            tuning: (env.shape.retune)(draw_tuning(&mut env.dice)),
+            tuning: (env.shape.retune)(draw_tuning(&mut env.dice, env.shape.max_disk_us)),
         };
         env.network.listen(address, me.pid);
         WorkerProcess {

@@ -145,6 +145,35 @@ fn a_disk_that_is_merely_slow_loses_its_copies_with_no_rollback_unless_it_keeps_
     }
 }
 
+/// Random runs do not draw these limits, since they must end healthy while still under load.
+#[test]
+fn copies_that_are_all_outrun_break_no_promise_and_are_whole_once_the_writes_stop() {
+    let ((), reached) = probe::observe(None, || {
+        for seed in 0..16 {
+            let world = &mut cluster_with(seed, 4, 2, 1, |shape| {
+                (shape.settings.shards, shape.roaming, shape.max_disk_us) = (1, 1, 30_000);
+                shape.retune = |tuning| Tuning {
+                    checkpoint: Duration::from_millis(10),
+                    log: Limits { log_window_bytes: 8192, retained_bytes: 20_000, ..tuning.log },
+                    ..tuning
+                };
+            });
+            play(world, 6000);
+            if seed % 2 == 1 {
+                allow_rollbacks(world);
+                let owner = status(world).shards[0].placement.owner.0.into();
+                world.power_off(owner);
+                world.boot(owner);
+                play(world, 3000);
+                world.env.history.faults[0].ended = world.env.now;
+            }
+            settle(world).unwrap();
+            finish(world).unwrap();
+        }
+    });
+    assert!(reached["log: a copy falls too far behind"] >= 16);
+}
+
 #[test]
 fn a_node_whose_disk_stays_full_is_tried_ever_less_often_and_is_used_again_once_mended() {
     let world = &mut cluster_with(0, 4, 2, 1, |shape| {
