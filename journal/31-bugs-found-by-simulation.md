@@ -159,5 +159,7 @@ free, so they no longer grow rarer, and a crowd goes back sooner. The story is `
 
 Seed 7124925 at `27cbf64`, one of 300,000 more, had no fault and never became healthy: a copy was "slower than the shard's writes". That was true. The
 owner had drawn a window of two blocks and a retention of five, at a hundred blocks a second, over disks that take up to 30 ms a turn. The real limits are 2,048
-and 8,192 blocks, and cannot be set. The simulator already refused to draw a copy that could not keep up, but its rule missed this corner. It now draws again there,
-and a story, `copies_that_are_all_outrun…`, holds the corner to every promise and to health once the writes stop. The product was not changed.
+and 8,192 blocks, and cannot be set. The simulator already refused to draw a copy that could not keep up, but its rule missed this corner. Our first answer was to draw again
+there, but a review found that this took one worker's draw in 300 away from every fault and every check, to excuse only one check. So the draws are as they were.
+If a worker has drawn that corner, and after ten seconds the status says that a copy is outrun, the writes stop and the cluster must then become healthy. A story,
+`copies_that_are_all_outrun…`, gives the corner to every worker. The product was not changed.

@@ -81,6 +81,8 @@ pub struct Env {
     pub is_storming: bool,
     /// The faults are over, and players do only what it takes to learn their operations' fate.
     pub is_settling: bool,
+    /// Some worker has had limits with which a sound copy may never keep up.
+    pub may_outrun: bool,
     /// The operator's latest answer, and when it was asked for.
     pub status: Option<(Time, ClusterStatus)>,
     /// The node that the operator wants drained.
@@ -117,6 +119,7 @@ impl Env {
             history,
             is_storming: false,
             is_settling: false,
+            may_outrun: false,
             status: None,
             draining: None,
             lost: None,

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tidemark_dpr::probe::reached;
 use tidemark_dpr::{Time, WorldLine};
 use tidemark_wire::Trust;
 use xxhash_rust::xxh3::xxh3_64;
@@ -25,6 +26,8 @@ const LONGEST_COMMIT: Duration = Duration::from_millis(500);
 /// One seed in this many runs its cluster as a crowd.
 const CROWD_EVERY: u64 = 4;
 const LOOK_EVERY: Duration = Duration::from_millis(20);
+/// What the status says of a copy that has been left behind twice running.
+const OUTRUN: &str = "slower than the shard's writes";
 
 /// What a clean run came to.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -162,7 +165,19 @@ fn audit(world: &mut World, reads: bool) -> Result<(), String> {
     wait(world, "every shard has committed a new write", World::are_clients_done).map(drop)
 }
 
+/// Under load, unless the limits drawn let a copy be outrun and one is. Then the writes stop first.
 pub fn await_health(world: &mut World) -> Result<Duration, String> {
+    match wait_until_healthy(world) {
+        Err(why) if world.env.may_outrun && !world.env.is_settling && why.contains(OUTRUN) => {
+            reached("sim: the writes stop for a copy that is outrun");
+            settle(world)?;
+            Ok(PATIENCE + wait_until_healthy(world)?)
+        }
+        result => result,
+    }
+}
+
+fn wait_until_healthy(world: &mut World) -> Result<Duration, String> {
     let since = world.env.now;
     wait(world, "the cluster is healthy", |world| {
         let Some((asked, status)) = &world.env.status else { return false };

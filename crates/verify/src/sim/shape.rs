@@ -105,7 +105,7 @@ impl Shape {
 }
 
 /// Each worker process gets its own.
-pub fn draw_tuning(dice: &mut Dice, max_disk_us: u64) -> Tuning {
+pub fn draw_tuning(dice: &mut Dice) -> Tuning {
     let usual = Tuning::default();
     let tuning = Tuning {
         checkpoint: dice.millis(10..160),
@@ -133,9 +133,14 @@ pub fn draw_tuning(dice: &mut Dice, max_disk_us: u64) -> Tuning {
     // With the least of both, a snapshot would take longer than the run.
     let is_too_slow = (tuning.snapshot_chunk_bytes, snapshot_window_bytes) == (64, 4096);
     // A copy can keep up only if the log is retained for as long as its window may hold it back.
-    // The small window and the small retention are seven blocks, and a job may take four turns of a disk.
-    let is_outrun = tuning.checkpoint * 7 < Duration::from_micros(4 * max_disk_us);
-    let is_left_behind = log_window_bytes == 8192
-        && (retained_bytes == 0 || (retained_bytes == 20_000 && is_outrun));
-    if is_too_slow || is_left_behind { draw_tuning(dice, max_disk_us) } else { tuning }
+    let is_left_behind = (retained_bytes, log_window_bytes) == (0, 8192);
+    if is_too_slow || is_left_behind { draw_tuning(dice) } else { tuning }
+}
+
+/// Whether an owner with this tuning may outrun a sound copy for as long as the writes go on.
+///
+/// The small window and the small retention are seven blocks, and a job may take four turns of a disk.
+pub fn may_outrun(tuning: &Tuning, max_disk_us: u64) -> bool {
+    (tuning.log.log_window_bytes, tuning.log.retained_bytes) == (8192, 20_000)
+        && tuning.checkpoint * 7 < Duration::from_micros(4 * max_disk_us)
 }

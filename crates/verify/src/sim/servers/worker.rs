@@ -12,7 +12,7 @@ use tidemark_wire::{Member, WorkerId};
 use crate::sim::env::{Env, RELAY_PORT, worker_address};
 use crate::sim::network::{self, Arrival, Me, Socket};
 use crate::sim::process::{Inbox, Program, Wires};
-use crate::sim::shape::draw_tuning;
+use crate::sim::shape::{draw_tuning, may_outrun};
 
 pub struct WorkerProcess {
     worker: Worker,
@@ -52,8 +52,9 @@ impl WorkerProcess {
             ),
             on_disk: ShardId::all(env.shape.settings.shards).filter(has_files).collect(),
             high_water: None,
-            tuning: (env.shape.retune)(draw_tuning(&mut env.dice, env.shape.max_disk_us)),
+            tuning: (env.shape.retune)(draw_tuning(&mut env.dice)),
         };
+        env.may_outrun |= may_outrun(&config.tuning, env.shape.max_disk_us);
         env.network.listen(address, me.pid);
         WorkerProcess {
             lifeline: Lifeline::new(

@@ -145,7 +145,7 @@ fn a_disk_that_is_merely_slow_loses_its_copies_with_no_rollback_unless_it_keeps_
     }
 }
 
-/// Random runs do not draw these limits, since they must end healthy while still under load.
+/// Random runs seldom draw these limits, and then only for some workers.
 #[test]
 fn copies_that_are_all_outrun_break_no_promise_and_are_whole_once_the_writes_stop() {
     let ((), reached) = probe::observe(None, || {
