@@ -160,3 +160,25 @@ seeds and limits, and nothing failed. [guarantees.md](../docs/guarantees.md) has
   slowest was healthy 7.8 simulated seconds after its last fault.
 
 The fault runner's long run, the fuzzers, the planted bugs and the doctored histories were not part of this repeat.
+
+## The release check, at 6cccd42
+
+The check gained trades with every type, a crowd of 132 workers, and 20 rules on limits and upkeep. Three of the new rules failed on 14e3075, and pass
+now: relays that cannot reach the coordinator, a removed node, and one rollback for a lost machine.
+
+**The crowd once missed its 30 s for `healthy`,** on a build of f444b09. Other work had loaded the machine to about 140, and reports ran up to 1.6 s late
+throughout. Starvation is the likely cause, but it is not proved. Such a failure now records the load and what `status` said was wrong.
+
+Both halves then ran once on the frozen commit, with the same seeds and limits, by someone who had written neither Tidemark nor this check.
+[guarantees.md](../docs/guarantees.md) has the figures.
+
+- **One machine,** with nothing else running. All 14 shapes and 53 rules passed. The crowd was `healthy` 44 ms after its last fault, and the slowest shape after 3.2 s.
+- **Several machines.** The eight records had no violation, but **two steps of the 83 failed**: the power cut of all four machines under slow disks, and
+  lifting that limit. Each timed out after 30 s. The kernels' logs show that two machines lost power on time, one 13 s late, and one not at all. Its processes
+  logged throughout, so they were never killed: the failure was the injector's, probably starved by the same limit. The kill under slow disks, and every other
+  step, happened. The run was not repeated. The records hold about half as many operations as last time, with the same clients; why was not looked into.
+
+**A fault test that its author changed:** the simulator's wait for health, [when a copy may be outrun](31-bugs-found-by-simulation.md#a-failure-that-was-the-simulators). By
+reading, it draws the same dice, and a seed that passed runs exactly as before. No check of safety is looser, and a cluster that stays stuck still fails. But the
+excuse is wider than the corner. It holds once *any* worker of the run has drawn those limits, even one long dead, and if *any* shard names a slow copy. It could then
+hide another shard that heals only when the writes stop. And if it is used between gentle faults, the rest of them meet no load. `tidemark sim` counts the seeds that use it.
