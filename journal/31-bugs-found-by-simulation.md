@@ -163,3 +163,16 @@ and 8,192 blocks, and cannot be set. The simulator already refused to draw a cop
 there, but a review found that this took one worker's draw in 300 away from every fault and every check, to excuse only one check. So the draws are as they were.
 If a worker has drawn that corner, and after ten seconds the status says that a copy is outrun, the writes stop and the cluster must then become healthy. A story,
 `copies_that_are_all_outrun…`, gives the corner to every worker. The product was not changed.
+
+A second reader found that waiver too wide. It now needs every troubled shard to have that one problem and an owner with those limits, and the players come back after it.
+
+## Two more, in another 300,000
+
+**A clean stop that rolled back** (seed 8074066 at `0cb793a`). Every worker was stopping. One shard's last version depended on an idle shard, which was
+released without reporting its own empty version. That is sound, since a shard out of service holds nothing back. But the leader looked for a new cut only when a
+report came, and none ever did. After four seconds the workers left, and answered operations were lost, though the sessions were told. A shard that leaves service now prompts a search.
+
+**A slow recovery behind a dead relay** (seed 8044739). While a worker had a leader, its links to the standbys could wait at a dead relay for ever. So a new leader
+heard from under half the nodes and gave way, and with the backoffs that followed the cluster missed its 10 s by a little. Such a link is now made again after 700 ms.
+
+Both have a unit test that failed before. In 1.2 million new seeds, the simulator found five failures, none of them a wrong answer or a lost commit. That rate has not yet fallen.

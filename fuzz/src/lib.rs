@@ -78,6 +78,7 @@ fn worker() -> Worker {
         coordinators: vec![address(Process::Coordinator)],
         relays: Vec::new(),
         on_disk: Vec::new(),
+        high_water: None,
         tuning: Tuning { max_memory_bytes: Some(16 << 20), ..Tuning::default() },
     };
     Worker::new(config, START)

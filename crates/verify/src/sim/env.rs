@@ -1,5 +1,6 @@
 //! All that lies outside the processes: the true time, machines, the network and the store.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -81,8 +82,8 @@ pub struct Env {
     pub is_storming: bool,
     /// The faults are over, and players do only what it takes to learn their operations' fate.
     pub is_settling: bool,
-    /// Some worker has had limits with which a sound copy may never keep up.
-    pub may_outrun: bool,
+    /// Whether each worker's newest process has limits with which a sound copy may never keep up.
+    pub may_outrun: BTreeMap<WorkerId, bool>,
     /// The operator's latest answer, and when it was asked for.
     pub status: Option<(Time, ClusterStatus)>,
     /// The node that the operator wants drained.
@@ -119,7 +120,7 @@ impl Env {
             history,
             is_storming: false,
             is_settling: false,
-            may_outrun: false,
+            may_outrun: BTreeMap::new(),
             status: None,
             draining: None,
             lost: None,

@@ -165,16 +165,27 @@ fn audit(world: &mut World, reads: bool) -> Result<(), String> {
     wait(world, "every shard has committed a new write", World::are_clients_done).map(drop)
 }
 
-/// Under load, unless the limits drawn let a copy be outrun and one is. Then the writes stop first.
+/// Under load, unless the limits drawn let a copy be outrun and one is. Then the writes pause.
 pub fn await_health(world: &mut World) -> Result<Duration, String> {
     match wait_until_healthy(world) {
-        Err(why) if world.env.may_outrun && !world.env.is_settling && why.contains(OUTRUN) => {
+        Err(_) if !world.env.is_settling && is_only_outrun(&world.env) => {
             reached("sim: the writes stop for a copy that is outrun");
             settle(world)?;
-            Ok(PATIENCE + wait_until_healthy(world)?)
+            let healed_in = PATIENCE + wait_until_healthy(world)?;
+            world.env.is_settling = false;
+            add_players(world);
+            Ok(healed_in)
         }
         result => result,
     }
+}
+
+/// Whether all that is wrong is slow copies, of shards whose owners have such limits.
+fn is_only_outrun(env: &Env) -> bool {
+    let shards = env.status.iter().flat_map(|(_, status)| &status.shards);
+    let mut troubled = shards.filter_map(|it| Some((it.worker, it.problem.as_ref()?))).peekable();
+    troubled.peek().is_some()
+        && troubled.all(|(owner, problem)| env.may_outrun[&owner] && problem.contains(OUTRUN))
 }
 
 fn wait_until_healthy(world: &mut World) -> Result<Duration, String> {

@@ -295,3 +295,30 @@ fn with_relays_a_stalled_worker_does_not_make_the_others_cuts_rarer() {
     let (cuts, bytes) = rig.report_for(4000, lag);
     assert!(cuts.len() > 70 && bytes < 20_000_000, "{} cuts in {bytes} bytes", cuts.len());
 }
+
+#[test]
+fn a_version_commits_once_the_shard_that_it_waits_for_leaves_service() {
+    let mut rig = Rig::founded();
+    while rig.serving() < SHARDS {
+        rig.turn();
+    }
+    rig.leader.config.crowd_above = usize::MAX;
+    let (waiting, idle) = (ShardId(0), ShardId(1));
+    let (after, tenure) = (Version(0), rig.leader.placement(waiting).tenure);
+    let (through, position) = (after.next(), Position { offset: 1, checksum: 0 });
+    let report =
+        Report { after, through, needs: through, deps: [idle].into_iter().collect(), position };
+    let reports = vec![ShardReport { shard: waiting, tenure, report }];
+    let pulse =
+        Pulse { worldline: rig.leader.view.frontier.worldline, reports, ..Pulse::default() };
+    let (link, worker) = rig.workers[0];
+    rig.leader.handle_pulse(rig.now.time, link, worker, pulse, &mut rig.links);
+    rig.turn();
+    assert_eq!(rig.leader.announced.frontier.cut[waiting], after);
+
+    // As when every worker is stopping, so that no other report will ever come.
+    rig.leader.assign(rig.now.time, idle, NodeId(0));
+    rig.now.time = rig.now.time + TURN;
+    rig.leader.poll_swap(rig.now.time);
+    assert_eq!(rig.leader.view.frontier.cut[waiting], through);
+}

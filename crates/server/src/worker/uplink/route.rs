@@ -22,6 +22,7 @@ const FIRST_REDIAL: Duration = Duration::from_millis(100);
 const FIRST_RELAYED_REDIAL: Duration = Duration::from_millis(200);
 const MAX_REDIAL_DOUBLINGS: u32 = 6;
 /// A relay that is paused breaks no link. One that has brought no new leader by now is left.
+/// So is one that has not answered at all, or the link to a standby would be dead when it led.
 const TAKEOVER_PATIENCE: Duration = Duration::from_millis(700);
 /// How many relays in a row must fail to answer before they are passed over, and for how long.
 const MAX_MUTE_RELAYS: usize = 3;
@@ -56,6 +57,8 @@ pub(super) struct Route {
     dials: u32,
     next_relay: usize,
     mute_relays: usize,
+    /// When the link's relay must have answered by, if it has not yet.
+    answer_by: Option<Time>,
     /// Links through relays since one last brought an echo.
     dead_ends: u32,
     /// Whether a scout has had its echoes since then, and no direct link has failed after it.
@@ -83,6 +86,7 @@ impl Route {
             dials: 0,
             next_relay: 0,
             mute_relays: 0,
+            answer_by: None,
             dead_ends: 0,
             is_scouted: false,
             scout_echoes: 0,
@@ -98,7 +102,7 @@ impl Route {
     }
 
     pub fn handle_relaying(&mut self) {
-        self.mute_relays = 0;
+        (self.mute_relays, self.answer_by) = (0, None);
     }
 
     pub fn handle_echo(&mut self, now: Time) {
@@ -151,6 +155,9 @@ impl Route {
     pub fn take_stale(&mut self, now: Time, has_leader: bool, has_relays: bool) -> Option<Link> {
         if has_leader {
             (self.redial_at, self.dials) = (None, 0);
+            if self.answer_by.take_if(|by| *by <= now).is_some() {
+                return self.link.take();
+            }
         } else if has_relays {
             self.redial_at.get_or_insert(now + TAKEOVER_PATIENCE);
         }
@@ -174,6 +181,7 @@ impl Route {
             (self.is_scouted, self.dead_ends) = (false, DEAD_ENDS_PER_SCOUT - 1);
         }
         (self.way, self.scout_echoes, self.echo_at) = (self.next_way(relays.len()), 0, None);
+        self.answer_by = (self.way == Way::Relayed).then_some(now + TAKEOVER_PATIENCE);
         let first = if self.way == Way::Direct { FIRST_REDIAL } else { FIRST_RELAYED_REDIAL };
         self.redial_at = Some(now + first * (1 << self.dials.min(MAX_REDIAL_DOUBLINGS)));
         (self.dialled, self.unrelayed_until) = match self.way {

@@ -117,3 +117,19 @@ fn a_lifeline_dials_ever_fewer_spares_to_a_coordinator_that_is_stalled() {
     }
     assert!((3..12).contains(&dials), "{dials}");
 }
+
+#[test]
+fn a_link_to_a_standby_does_not_wait_at_a_dead_relay_until_it_is_needed() {
+    let relays = [10, 11, 12].map(|port| SocketAddr::from(([127, 0, 0, 1], port)));
+    for is_answered in [false, true] {
+        let mut route = Route::new(([127, 0, 0, 1], 1).into());
+        route.dial(Time(0), &relays, &[]);
+        route.link = Some(new_worker().connect(route.dialled));
+        if is_answered {
+            route.handle_relaying();
+        }
+        let is_left_at =
+            |ms| route.take_stale(Time(0) + Duration::from_millis(ms), true, true).is_some();
+        assert_eq!([500, 1000].map(is_left_at), [false, !is_answered]);
+    }
+}

@@ -54,7 +54,7 @@ impl WorkerProcess {
             high_water: None,
             tuning: (env.shape.retune)(draw_tuning(&mut env.dice)),
         };
-        env.may_outrun |= may_outrun(&config.tuning, env.shape.max_disk_us);
+        env.may_outrun.insert(config.worker, may_outrun(&config.tuning, env.shape.max_disk_us));
         env.network.listen(address, me.pid);
         WorkerProcess {
             lifeline: Lifeline::new(

@@ -93,6 +93,8 @@ impl Leader {
     /// Takes a shard out of service, if it is in, and gives it to `owner` under a new tenure.
     pub(super) fn assign(&mut self, now: Time, shard: ShardId, owner: NodeId) {
         self.finder.set_in_service(shard, false);
+        // Whatever waited for it can now commit, and no other report may come to prompt a search.
+        self.unsearched_since.get_or_insert(now);
         let state = self.heard[shard.index()].state.take();
         let attempt = self.plans.attempts.entry(shard).or_default();
         attempt.since = now;
