@@ -182,3 +182,26 @@ Both halves then ran once on the frozen commit, with the same seeds and limits, 
 reading, it draws the same dice, and a seed that passed runs exactly as before. No check of safety is looser, and a cluster that stays stuck still fails. But the
 excuse is wider than the corner. It holds once *any* worker of the run has drawn those limits, even one long dead, and if *any* shard names a slow copy. It could then
 hide another shard that heals only when the writes stop. And if it is used between gentle faults, the rest of them meet no load. `tidemark sim` counts the seeds that use it.
+
+## Repeated at 10bbbb0
+
+[Two more fixes](31-bugs-found-by-simulation.md#two-more-in-another-300000) landed, so both halves ran again: once, with the same seeds and limits, by someone who had
+written neither Tidemark nor this check. Nothing failed. The figures in [guarantees.md](../docs/guarantees.md) are now these.
+
+- **One machine** (32-core Xeon VM, with nothing else running). All 14 shapes and 53 rules passed. The slowest shape was `healthy` 0.9 s after its last fault.
+- **Several machines.** All 83 steps ran, the eight records had no violation, and `bench` had no wrong answer. The power cut under slow disks took 0.9 s this
+  time, and the disks were slow for the 16 s planned.
+
+**The records again hold under two thirds of d199e7d's operations, and it does not seem to be the product.** The clients wait for each reply, so their rate follows
+the VMs and their network. After the check, the same clients ran for 8 s with no faults on the same five VMs, against this build and one from half an hour
+before d199e7d, whose own build was not kept. In the order old, new, new, old, they made 12,003, 11,329, 11,391 and 11,340 operations a second over the four clusters.
+On one machine there was no such fall. That the earlier VMs were faster is inferred, not measured.
+
+**A gap, now admitted.** The check stops the whole cluster under load, but counts that as a fault. So a clean stop that rolled back, as the simulator's did, would pass there.
+
+**The two fixes,** by reading, are sound. The first only prompts a search that any report could have prompted. The second cannot drop a link to the leader, since
+a relay answers before it passes anything on. It does not help when a relay hangs *after* answering; that link is still replaced only once the leader is lost.
+
+**The simulator's waiver,** by reading, is strictly narrower than at 6cccd42: whenever it applies the old one did, and the players come back after it. It draws no dice
+unless it applies, so every other seed runs and is judged as at 27cbf64. Inside the corner it judges by the last `status` and matches part of a shard's problem.
+So a second fault of that same shard, or an unfinished drain, gets the same pause in the writes. The cluster must still become wholly healthy.
