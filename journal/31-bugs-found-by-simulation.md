@@ -164,7 +164,7 @@ there, but a review found that this took one worker's draw in 300 away from ever
 If a worker has drawn that corner, and after ten seconds the status says that a copy is outrun, the writes stop and the cluster must then become healthy. A story,
 `copies_that_are_all_outrun…`, gives the corner to every worker. The product was not changed.
 
-A second reader found that waiver too wide. It now needs every troubled shard to have that one problem and an owner with those limits, and the players come back after it.
+A second reader found that waiver too wide. It now needs every troubled shard to name that problem and to have an owner with those limits, and the players come back after it.
 
 ## Two more, in another 300,000
 
@@ -175,4 +175,5 @@ report came, and none ever did. After four seconds the workers left, and answere
 **A slow recovery behind a dead relay** (seed 8044739). While a worker had a leader, its links to the standbys could wait at a dead relay for ever. So a new leader
 heard from under half the nodes and gave way, and with the backoffs that followed the cluster missed its 10 s by a little. Such a link is now made again after 700 ms.
 
-Both have a unit test that failed before. In 1.2 million new seeds, the simulator found five failures, none of them a wrong answer or a lost commit. That rate has not yet fallen.
+Both have a unit test that failed before. So 1.2 million new seeds gave five failures, none of them a wrong answer or a lost commit. The next 200,000, at `10bbbb0`, were
+clean, which is too few to say that the rate has fallen.
