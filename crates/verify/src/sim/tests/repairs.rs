@@ -229,14 +229,23 @@ fn a_drained_nodes_copy_is_not_called_spare_while_its_replacement_is_being_fille
     finish(world).unwrap();
 }
 
+const DRAINED: NodeId = NodeId(1);
+
+fn with_a_drained_node(seed: u64) -> World {
+    let mut world = cluster(seed, 4, 1 + seed as usize % 2, 1);
+    world.env.draining = Some(DRAINED);
+    await_health(&mut world).unwrap();
+    world
+}
+
+fn is_member(world: &World) -> bool {
+    status(world).workers.iter().any(|it| it.worker.node == DRAINED)
+}
+
 #[test]
 fn a_drained_worker_that_is_stopped_leaves_the_view_and_may_come_back() {
     for seed in 0..6 {
-        let (world, node) = (&mut cluster(seed, 4, 1 + seed as usize % 2, 1), NodeId(1));
-        world.env.draining = Some(node);
-        await_health(world).unwrap();
-        let is_member =
-            |world: &World| status(world).workers.iter().any(|it| it.worker.node == node);
+        let world = &mut with_a_drained_node(seed);
         play(world, 6000);
         assert!(is_member(world));
         // Its gateway stays, so that every request must be served.
@@ -248,7 +257,7 @@ fn a_drained_worker_that_is_stopped_leaves_the_view_and_may_come_back() {
         let ((), reached) = probe::observe(None, || play(world, 7000));
         assert!(!is_member(world) && reached["coordinator: dismisses a drained worker"] == 1);
         play(world, 2000);
-        assert!(is_member(world) && status(world).draining == [node]);
+        assert!(is_member(world) && status(world).draining == [DRAINED]);
         world.env.draining = None;
         finish(world).unwrap();
     }
@@ -257,11 +266,7 @@ fn a_drained_worker_that_is_stopped_leaves_the_view_and_may_come_back() {
 #[test]
 fn a_drained_node_that_loses_power_leaves_the_view_and_comes_back_with_no_rollback() {
     for seed in 0..12 {
-        let (world, node) = (&mut cluster(seed, 4, 1 + seed as usize % 2, 1), NodeId(1));
-        world.env.draining = Some(node);
-        await_health(world).unwrap();
-        let is_member =
-            |world: &World| status(world).workers.iter().any(|it| it.worker.node == node);
+        let world = &mut with_a_drained_node(seed);
         play(world, 1000);
         let began = world.env.now;
         world.power_off(1);
@@ -269,7 +274,7 @@ fn a_drained_node_that_loses_power_leaves_the_view_and_comes_back_with_no_rollba
         assert!(!is_member(world) && status(world).healthy, "seed {seed}");
         world.boot(1);
         play(world, 2000);
-        assert!(is_member(world) && status(world).draining == [node], "seed {seed}");
+        assert!(is_member(world) && status(world).draining == [DRAINED], "seed {seed}");
         // Its gateway's clients may go unanswered meanwhile, but nobody may lose anything.
         let (what, ended) = ("a drained node is off".into(), world.env.now);
         world.env.history.faults.push(Fault { what, began, ended, may_roll_back: false });
