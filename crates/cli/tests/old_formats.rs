@@ -1,0 +1,112 @@
+//! What an earlier release wrote must open for ever: a data directory with its coordinator's store,
+//! a backup, and tokens. `fixtures/make.py` says what the archive holds.
+
+mod common;
+
+use std::collections::HashMap;
+use std::process::Command;
+use std::time::UNIX_EPOCH;
+
+use common::{Client, Cluster, Running, skip};
+use redis::{Value, from_redis_value};
+
+const OLD_FLAGS: &str = "--workers 3 --session-ttl 365days";
+
+/// A stopped cluster whose scratch directory holds the archive's files.
+fn unpack() -> Cluster {
+    let cluster = Cluster::stopped();
+    let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/13c9553.tar.gz");
+    let tar = Command::new("tar").args(["-xzf", archive, "-C"]).arg(cluster.scratch()).status();
+    assert!(tar.unwrap().success());
+    cluster
+}
+
+/// Keys named `snapshot:…` are in the archive's snapshots, and those named `log:…` only in its logs.
+fn assert_holds_the_old_data(client: &mut Client) {
+    let numbered = |prefix: &'static str| (0..300).map(move |n| format!("{prefix}{n}"));
+    for era in ["snapshot", "log"] {
+        let mut ask = |command: &str| -> Vec<String> {
+            let reply: Value = client.call(&command.replace('@', &format!("{era}:"))).unwrap();
+            let items = reply.into_sequence().unwrap_or_else(|single| vec![single]);
+            items.iter().map(|item| from_redis_value(item).unwrap()).collect()
+        };
+        assert_eq!(ask("GET @text"), ["hello"]);
+        assert_eq!(ask("GET @long"), ["x".repeat(5000)]);
+        assert_eq!(ask("GET @gold"), ["70"]);
+        assert_eq!(ask("PEXPIRETIME @expiring"), ["32503680000000"]);
+        assert_eq!(ask("EXISTS @deleted"), ["0"]);
+        assert_eq!(ask("HMGET @small-hash sword name"), ["1", "ann"]);
+        assert_eq!(ask("HLEN @hash"), ["300"]);
+        assert_eq!(ask("HMGET @hash f0 f299"), ["0", "299"]);
+        assert_eq!(ask("SCARD @set"), ["299"]);
+        assert_eq!(ask("SMISMEMBER @set m0 m1 m299"), ["0", "1", "1"]);
+        assert_eq!(ask("ZREVRANGE @board 0 1 WITHSCORES"), ["m7", "1007.5", "m299", "299.5"]);
+        let board: Vec<_> = numbered("m").filter(|member| member != "m7").collect();
+        assert_eq!(ask("ZRANGE @board 0 -2"), board);
+        let mut list: Vec<_> = numbered("e").skip(1).collect();
+        list[1] = "changed".to_owned();
+        assert_eq!(ask("LRANGE @list 0 -1"), list);
+    }
+    assert_eq!(client.call("GET kept"), Ok(1));
+    assert_eq!(client.call("EXISTS lost"), Ok(0));
+    assert_eq!(client.call("GET retried"), Ok(5));
+}
+
+#[test]
+fn an_old_data_directory_opens_and_goes_on_through_a_crash() {
+    let mut cluster = unpack();
+    cluster.start(OLD_FLAGS);
+    cluster.wait_until_healthy();
+    let mut client = cluster.connect();
+    assert_holds_the_old_data(&mut client);
+    let counts = client.count(4);
+    client.commit();
+
+    cluster.crash();
+    cluster.start(OLD_FLAGS);
+    assert_holds_the_old_data(&mut cluster.connect());
+    assert_eq!(cluster.connect().counters(4), counts);
+}
+
+#[test]
+fn old_tokens_keep_their_place_their_losses_and_their_receipts() {
+    let library =
+        format!("/usr/lib/{}-linux-gnu/faketime/libfaketime.so.1", std::env::consts::ARCH);
+    if !std::fs::exists(&library).unwrap() {
+        return skip("libfaketime is not installed");
+    }
+    let cluster = unpack();
+    let tokens = std::fs::read(cluster.scratch().join("tokens.json")).unwrap();
+    let tokens: HashMap<String, String> = serde_json::from_slice(&tokens).unwrap();
+    // Tokens expire, so the cluster's clock is set to an hour after they were made.
+    let then = tokens["made-at"].parse::<i64>().unwrap() + 3600;
+    let offset = then - UNIX_EPOCH.elapsed().unwrap().as_secs() as i64;
+    let mut up = cluster.command(&format!("up --port {} {OLD_FLAGS}", cluster.ports.first));
+    up.env("LD_PRELOAD", library).env("FAKETIME", format!("{offset:+}"));
+    up.env("FAKETIME_DONT_FAKE_MONOTONIC", "1").env("NO_FAKE_STAT", "1");
+    let mut running = Running::spawn(up);
+    running.wait_until_ready();
+    let mut client = cluster.connect();
+
+    let retry = format!("SESSION RETRY {} INCRBY retried 5", tokens["retried"]);
+    assert_eq!(client.call::<(String, i64)>(&retry).unwrap().1, 5, "it must not run again");
+
+    let next = format!("SESSION DO {} INCRBY retried 1", tokens["committed"]);
+    let (token, balance): (String, i64) = client.call(&next).unwrap();
+    assert_eq!(balance, 6);
+    assert_eq!(client.call(&format!("SESSION WAIT 60000 {token}")), Ok(2));
+
+    let refusal = client.call::<()>(&format!("SESSION DO {} GET kept", tokens["rolled-back"]));
+    let refusal = refusal.unwrap_err();
+    assert_eq!(refusal.code(), Some("ROLLBACK"));
+    assert!(refusal.detail().unwrap().contains("kept=1 issued=2"), "{refusal}");
+}
+
+#[test]
+fn an_old_backup_restores() {
+    let old = unpack();
+    let cluster = Cluster::up("--shards 3 --workers 2");
+    let restore = cluster.command("restore").arg(old.scratch().join("backup")).output().unwrap();
+    assert!(restore.status.success(), "{}", String::from_utf8_lossy(&restore.stderr));
+    assert_holds_the_old_data(&mut cluster.connect());
+}
