@@ -67,3 +67,4 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 60 | [The gateway waits less](60-the-gateway-waits-less.md) |
 | 61 | [The tail: seats, a courier's backlog, and a generator that helps itself](61-the-tail.md) |
 | 62 | [Moving a coordinator, and refusing an old store](62-moving-a-coordinator.md) |
+| 86 | [Stopping in any order, hung workers, and callers that never log in](86-stops-hangs-and-strangers.md) |

@@ -193,6 +193,71 @@ fn restarting_each_node_in_turn_under_load_loses_nothing() {
     }
 }
 
+/// Stops the nodes under load, in an order that counts from the leader's, and starts them again.
+/// Every session must keep all that it was answered. Returns the world-line.
+fn stop_one_after_another(top: &str, order: [usize; 3], gap_ms: u64) -> u64 {
+    let fleet = Fleet(Cluster::stopped());
+    fleet.configure(top, 3);
+    let mut nodes = fleet.start(3);
+    let leader = Status::wait_until_healthy(|| fleet.status()).0["leader"].as_u64().unwrap();
+    let order = order.map(|place| (leader as usize + place) % 3);
+    let play = |shard| {
+        let mut client = Client::connect(&fleet.0.gateway(order[2] as u16));
+        let mut token: String = client.call("SESSION NEW").unwrap();
+        let (key, mut count) = (key_on(shard, SHARDS), 0);
+        std::thread::spawn(move || {
+            while let Ok(reply) = client.call(&format!("SESSION DO {token} INCR {key}")) {
+                (token, count) = reply;
+            }
+            (token, count)
+        })
+    };
+    let players: Vec<_> = (0..SHARDS).map(play).collect();
+    for id in order {
+        std::thread::sleep(std::time::Duration::from_millis(gap_ms));
+        signal(nodes[id].pid(), Signal::TERM);
+    }
+    nodes.iter_mut().for_each(|node| assert!(node.wait_for_exit().success()));
+
+    let _nodes = fleet.start(3);
+    let mut client = fleet.0.connect();
+    for player in players {
+        let (token, count): (String, u64) = player.join().unwrap();
+        assert_eq!(client.call(&format!("SESSION WAIT 30000 {token}")), Ok(count));
+    }
+    fleet.status().worldline()
+}
+
+#[test]
+fn stopping_every_node_loses_nothing_when_the_coordinator_goes_first() {
+    stop_one_after_another("copies = 1", [0, 1, 2], 300);
+    stop_one_after_another("copies = 2", [0, 1, 2], 300);
+}
+
+#[test]
+fn stopping_every_node_loses_nothing_when_the_last_is_left_with_one_copy() {
+    assert_eq!(stop_one_after_another("copies = 2", [2, 1, 0], 300), 1);
+}
+
+#[test]
+fn stopping_every_node_loses_nothing_when_the_lead_passes_from_each_to_the_next() {
+    let Some(etcd) = Etcd::start() else { return };
+    stop_one_after_another(&format!("copies = 2\netcd = {:?}", etcd.urls), [0, 1, 2], 100);
+}
+
+#[test]
+fn a_worker_that_hangs_is_replaced() {
+    let cluster = Cluster::up("--shards 2 --workers 2");
+    let mut client = cluster.connect();
+    let counts = client.count(2);
+    client.commit();
+    let worker = cluster.status().pids("worker")[0];
+    signal(worker, Signal::STOP);
+    eventually("it to be killed", || !is_alive(worker));
+    cluster.wait_until_healthy();
+    assert_eq!(cluster.connect().counters(2), counts);
+}
+
 #[test]
 fn an_etcd_that_asks_for_no_certificate_needs_only_its_authority_named() {
     let fleet = Fleet(Cluster::stopped());

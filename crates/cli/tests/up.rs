@@ -3,6 +3,8 @@
 mod common;
 
 use std::net::TcpStream;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Instant;
 
 use common::*;
 
@@ -247,6 +249,33 @@ fn a_busy_workers_shards_shift_with_no_rollback_and_stay_shifted_through_a_resta
     cluster.start(flags);
     assert_eq!(shares(&cluster), [1, 3]);
     count(&mut cluster.connect());
+}
+
+#[test]
+fn the_cluster_stays_healthy_while_shards_move_between_the_workers_of_a_node() {
+    // The long lease spares a starved worker.
+    let cluster = Cluster::up("--shards 8 --workers 2 --balance-above 100 --lease-ms 3000");
+    let workers = cluster.wait_until_healthy().column("worker");
+    let is_over = AtomicBool::new(false);
+    std::thread::scope(|scope| {
+        let mut client = cluster.connect();
+        let is_over = &is_over;
+        scope.spawn(move || {
+            for shard in (0..4).cycle().take_while(|_| !is_over.load(Relaxed)) {
+                client.call::<u64>(&format!("INCR {}", key_on(shard, 8))).unwrap();
+            }
+        });
+        let (start, mut problems) = (Instant::now(), Vec::new());
+        let mut settled_polls = 0;
+        while settled_polls < 50 && start.elapsed() < PATIENCE {
+            let status = cluster.status();
+            problems.extend((!status.is_healthy()).then(|| status.0["problems"].clone()));
+            settled_polls += usize::from(status.column("worker") != workers);
+        }
+        is_over.store(true, Relaxed);
+        assert!(problems.is_empty(), "{problems:?}");
+        assert_eq!(settled_polls, 50, "no shard moved");
+    });
 }
 
 #[test]

@@ -9,4 +9,5 @@ mod http;
 pub mod node;
 pub mod relay;
 mod signals;
+mod watchdog;
 pub mod worker;

@@ -105,6 +105,11 @@ pub enum Message {
     Bundle(Bundle),
     /// A relay or a worker to a coordinator, which sends it straight back.
     Echo(Time),
+
+    /// A leader that is stopping, to the standbys: this revision was its last, so they need not wait.
+    Resigned(Revision),
+    /// A worker that is stopping, to the owners of the shards whose copies it holds.
+    Stopping,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -316,12 +321,15 @@ pub struct ShardStatus {
     pub state: Option<ShardState>,
     /// What is wrong, in words, if anything is.
     pub problem: Option<String>,
+    /// Whether a sound shard is passing to another worker of its node, which only delays requests.
+    pub is_migrating: bool,
 }
 
 impl ShardStatus {
     /// Whether the coordinator and the shard's owner agree that it is in service.
     pub fn serves(&self) -> bool {
-        self.placement.phase == Phase::Serving
-            && self.state.as_ref().is_some_and(|state| state.stage == Stage::Serving)
+        let is_serving = self.placement.phase == Phase::Serving
+            && self.state.as_ref().is_some_and(|state| state.stage == Stage::Serving);
+        is_serving || self.is_migrating
     }
 }

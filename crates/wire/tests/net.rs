@@ -202,6 +202,26 @@ fn a_caller_that_gave_up_while_it_waited_to_be_accepted_is_not_even_read() {
 }
 
 #[test]
+fn callers_that_never_log_in_make_way_for_one_that_does() {
+    let mut server = End::new(&Security::default(), Trust::Peer);
+    let address = server.hub.listen(([127, 0, 0, 1], 0).into()).unwrap();
+    let files = rustix::process::getrlimit(rustix::process::Resource::Nofile);
+    let raised = rustix::process::Rlimit { current: files.maximum, ..files };
+    rustix::process::setrlimit(rustix::process::Resource::Nofile, raised).unwrap();
+    // They wait in the kernel's queue, ahead of the real caller. Every other one says a little.
+    let stranger = |number: usize| {
+        let mut socket = TcpStream::connect(address).unwrap();
+        socket.write_all(&b"TIDE"[..number % 2]).unwrap();
+        socket
+    };
+    let _strangers: Vec<_> = (0..3500).map(stranger).collect();
+    let mut client = End::new(&Security::default(), Trust::Client);
+    let link = client.links.connect(address);
+    let mut pair = Pair { server, client, address, link };
+    pair.outcome().unwrap();
+}
+
+#[test]
 fn a_link_comes_from_the_source_address_and_closes_if_nobody_answers() {
     let silent = TcpListener::bind("127.0.0.1:0").unwrap();
     let mut client = End::new(&Security::default(), Trust::Client);

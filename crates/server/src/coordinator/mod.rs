@@ -33,6 +33,8 @@ pub use self::store::{Contents, CoordinatorStore, StoreReply, StoreRequest, Swap
 /// A leader that hears from few nodes gives way to a standby, but no more often than this. If the
 /// next one hears no better, the nodes really are down.
 const ABDICATE_AT_MOST_EVERY: Duration = Duration::from_secs(30);
+/// How long a leader that has resigned stays, for its last messages to leave.
+const RESIGNED_LINGER: Duration = Duration::from_millis(50);
 /// With more workers than this, a cluster is a *crowd*, unless it is told to be one sooner.
 pub const CROWD: usize = 128;
 
@@ -80,6 +82,9 @@ pub struct Coordinator {
     may_abdicate_at: Time,
     setbacks: Setbacks,
     refusal: Option<String>,
+    is_stopping: bool,
+    /// Set once it is stopping and does not lead.
+    exit_at: Option<Time>,
 }
 
 impl Coordinator {
@@ -97,6 +102,8 @@ impl Coordinator {
             may_abdicate_at: now.time,
             setbacks: Setbacks::default(),
             refusal: None,
+            is_stopping: false,
+            exit_at: None,
         }
     }
 
@@ -107,6 +114,27 @@ impl Coordinator {
     /// Why it will never lead, if it has found that it must not.
     pub fn refusal(&self) -> Option<&str> {
         self.refusal.as_deref()
+    }
+
+    /// A leader first commits all that has been answered.
+    pub fn stop(&mut self, now: Now) {
+        self.is_stopping = true;
+        if let Role::Leader(leader) = &mut self.role {
+            leader.resign(now.time);
+        }
+    }
+
+    pub fn has_stopped(&self, now: Now) -> bool {
+        self.exit_at.is_some_and(|at| now.time >= at)
+    }
+
+    fn review_stop(&mut self, now: Time) {
+        let Role::Leader(leader) = &mut self.role else { return self.exit_at = Some(now) };
+        if let Some(revision) = leader.has_resigned(now) {
+            reached("coordinator: resigns");
+            self.colleagues.tell(now, &Message::Resigned(revision), &mut self.links);
+            self.exit_at = Some(now + RESIGNED_LINGER);
+        }
     }
 
     pub fn handle_event(&mut self, now: Now, event: Event) {
@@ -170,8 +198,12 @@ impl Coordinator {
 
     /// Does whatever is due. Call it after each batch of events.
     pub fn tick(&mut self, now: Now) {
+        if self.is_stopping && self.exit_at.is_none() {
+            self.review_stop(now.time);
+        }
         let may_ask = !self.is_store_busy && self.refusal.is_none();
         let request = match &mut self.role {
+            _ if self.exit_at.is_some() => None,
             Role::Standby(standby) if may_ask => {
                 standby.poll_store(now.time, self.visitors.values().flatten())
             }
@@ -202,6 +234,7 @@ impl Coordinator {
 
     pub fn next_deadline(&self) -> Option<Time> {
         match &self.role {
+            _ if self.exit_at.is_some() => self.exit_at,
             Role::Standby(_) if self.is_store_busy || self.refusal.is_some() => None,
             Role::Standby(standby) => Some(standby.next_deadline()),
             Role::Leader(leader) => Some(leader.next_deadline(self.is_store_busy)),
@@ -232,7 +265,8 @@ impl Coordinator {
             (Message::Detour(detour), Role::Standby(_)) => {
                 self.colleagues.tell(now, &Message::Detoured(detour), &mut self.links);
             }
-            (Message::Detoured(_), Role::Standby(_)) => {}
+            (Message::Detoured(_), Role::Standby(_)) | (Message::Resigned(_), Role::Leader(_)) => {}
+            (Message::Resigned(last), Role::Standby(standby)) => standby.handle_resigned(now, last),
             (Message::Detour(detour) | Message::Detoured(detour), Role::Leader(leader)) => {
                 leader.handle_detour(now, detour);
             }

@@ -33,7 +33,7 @@ pub enum CoordinatorError {
     Io(#[from] io::Error),
 }
 
-/// Runs until SIGTERM or SIGINT. It has nothing to save: all that it announced is in the store.
+/// Runs until SIGTERM or SIGINT, and then until what has been answered is committed.
 pub fn run(
     CoordinatorOptions { config, listen, source_ip, security }: CoordinatorOptions,
     mut store: Box<dyn CoordinatorStore>,
@@ -53,10 +53,13 @@ pub fn run(
     let clock = Clock::new();
     let mut coordinator = Coordinator::new(config, clock.now());
     let (mut events, mut shrink_at) = (Vec::new(), clock.now().time);
-    while !stop.take() {
+    while !coordinator.has_stopped(clock.now()) {
         let now = clock.now();
         events.drain(..).for_each(|event| coordinator.handle_event(now, event));
         replies.try_iter().for_each(|reply| coordinator.handle_store(clock.now(), reply));
+        if stop.take() {
+            coordinator.stop(now);
+        }
         coordinator.tick(now);
         if let Some(reason) = coordinator.refusal() {
             return Err(CoordinatorError::Refused(reason.to_owned()));

@@ -72,6 +72,8 @@ enum Step {
 pub(super) struct Standby {
     step: Step,
     ask_at: Time,
+    /// The last revision of a leader that said it was leaving.
+    resigned_at: Option<Revision>,
     began: Time,
     /// The revision that the store last showed, and when it first did.
     shown: Option<(Revision, Time)>,
@@ -87,6 +89,7 @@ impl Standby {
         Standby {
             step: Step::Read,
             ask_at: now,
+            resigned_at: None,
             began: now,
             shown: None,
             has_asked: false,
@@ -106,6 +109,10 @@ impl Standby {
 
     pub fn next_deadline(&self) -> Time {
         self.ask_at
+    }
+
+    pub fn handle_resigned(&mut self, now: Time, last: Revision) {
+        (self.resigned_at, self.ask_at) = (Some(last), now);
     }
 
     /// Must not be called while a request is out.
@@ -168,8 +175,11 @@ impl Standby {
                 }
             }
             (_, StoreReply::Revision(revision)) => {
-                let patience =
-                    PATIENCE * (1 << setbacks.at(now)) + PATIENCE_PER_RANK * config.rank as u32;
+                let patience = if self.resigned_at == Some(revision) {
+                    Duration::ZERO
+                } else {
+                    PATIENCE * (1 << setbacks.at(now)) + PATIENCE_PER_RANK * config.rank as u32
+                };
                 let due = self.note_revision(now, revision) + patience;
                 self.step = if now < due { Step::Watch } else { Step::Check(revision) };
                 self.ask_at = self.ask_at.min(due);

@@ -44,6 +44,7 @@ pub(super) struct Orders {
 pub(super) fn spawn(
     cluster: &Cluster,
     orders: &Orders,
+    stdout: Stdio,
     stderr: impl Into<Stdio>,
 ) -> io::Result<Child> {
     let mut stdin = File::from(memfd_create("tidemark-orders", MemfdFlags::CLOEXEC)?);
@@ -54,7 +55,7 @@ pub(super) fn spawn(
         .arg0(std::env::args_os().next().unwrap_or("tidemark".into()))
         .args(["serve", &format!("node-{}/{}", orders.node, orders.role)])
         .stdin(stdin)
-        .stdout(Stdio::null())
+        .stdout(stdout)
         .stderr(stderr)
         // Ctrl-C must reach only the supervisor, which stops the others in order.
         .process_group(0)
@@ -70,7 +71,7 @@ pub fn spawn_coordinator(cluster: &Cluster) -> io::Result<Child> {
         incarnation: Incarnation(rand::random()),
         dead: Vec::new(),
     };
-    spawn(cluster, &orders, Stdio::inherit())
+    spawn(cluster, &orders, Stdio::null(), Stdio::inherit())
 }
 
 /// The whole life of a process that a supervisor started. Call it on the main thread.

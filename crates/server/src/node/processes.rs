@@ -28,7 +28,7 @@ const CALL_TIMEOUT: Duration = Duration::from_millis(20);
 /// The file is written in place and padded to this for each process, so a full disk is harmless.
 const BYTES_PER_PROCESS: usize = 1024;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Process {
     pub role: Role,
     /// `None` for the supervisor of `up`, which belongs to no one node.
@@ -150,8 +150,11 @@ impl ProcessList {
 
     /// Never waits for the disk.
     pub(super) fn publish(&self, processes: Vec<Process>) {
-        *self.shared.0.lock().unwrap() = Listing { processes, is_written: false };
-        self.shared.1.notify_one();
+        let mut listing = self.shared.0.lock().unwrap();
+        if listing.processes != processes {
+            *listing = Listing { processes, is_written: false };
+            self.shared.1.notify_one();
+        }
     }
 
     /// The supervisor first, and each as it is now.

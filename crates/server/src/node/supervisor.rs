@@ -1,12 +1,12 @@
-//! Starts processes, starts them again when they die, and stops them in order.
+//! Starts processes, starts them again when they die or hang, and stops them in order.
 //!
-//! It sleeps until a signal comes, so it hears of a death as soon as the kernel does. It tells each
+//! A signal wakes it, so it hears of a death as soon as the kernel does. It tells each
 //! new worker which earlier ones it saw exit, and the coordinator need not wait out their leases.
 //! Its thread touches no disk and writes to no pipe.
 
 use std::collections::VecDeque;
 use std::os::unix::process::ExitStatusExt;
-use std::process::{Child, ExitStatus};
+use std::process::{Child, ExitStatus, Stdio};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{Receiver, sync_channel};
@@ -21,6 +21,7 @@ use tidemark_dpr::{Incarnation, NodeId};
 use super::{
     Cluster, NodeError, Process, ProcessList, Role, Scribe, State, announce, child, monitor,
 };
+use crate::watchdog::Watchdog;
 
 const MAX_QUEUED_SIGNALS: usize = 16;
 /// A worker may die again before the coordinator has heard of its predecessor.
@@ -32,13 +33,17 @@ const FIRST_BACKOFF: Duration = Duration::from_millis(100);
 const MAX_BACKOFF: Duration = Duration::from_secs(3);
 /// One that ran for this long starts with a clean record.
 const STEADY_AFTER: Duration = Duration::from_secs(10);
+/// A worker whose event loop stands still for this many leases is killed. The coordinator has given
+/// up on it by then, so this costs no rollback of its own.
+const LEASES_FOR_A_HUNG_WORKER: u32 = 17;
 
 /// Gateways go first, so that no new work comes; coordinators last, since the workers' last
-/// versions need one to commit. Each kind has this long before it is killed.
+/// versions need one to commit. Each kind has this long before it is killed. A worker may be saving
+/// a shard that no disk holds, so for it only the time without progress counts.
 const STOP_ORDER: [(&str, Duration); 3] = [
     ("gateway", Duration::from_secs(2)),
     ("worker", Duration::from_secs(6)),
-    ("coordinator", Duration::from_secs(1)),
+    ("coordinator", Duration::from_secs(4)),
 ];
 /// A process that is inside a frozen filesystem outlives even SIGKILL.
 const KILL_PATIENCE: Duration = Duration::from_secs(2);
@@ -47,6 +52,9 @@ struct Running {
     child: Child,
     since: Instant,
     last_words: JoinHandle<String>,
+    /// Only workers have one.
+    watchdog: Option<Watchdog>,
+    was_killed_as_hung: bool,
 }
 
 /// One role on one node, and whichever process fills it.
@@ -121,7 +129,9 @@ impl Supervisor {
 
     /// Buries the dead, and starts whatever is due.
     fn tend(&mut self) {
+        let hung_after = self.cluster.config.settings().lease * LEASES_FOR_A_HUNG_WORKER;
         for post in &mut self.posts {
+            post.kill_if_hung(hung_after);
             post.reap();
             if post.due().is_some_and(|due| due <= Instant::now()) {
                 post.start(&self.cluster, &self.scribe);
@@ -132,7 +142,8 @@ impl Supervisor {
     }
 
     fn sleep(&mut self, until: Instant) {
-        let until = self.posts.iter().filter_map(Post::due).fold(until, Instant::min);
+        let checks = self.posts.iter().filter_map(Post::watchdog).map(Watchdog::next_deadline);
+        let until = self.posts.iter().filter_map(Post::due).chain(checks).fold(until, Instant::min);
         let signal = self.signals.recv_timeout(until.saturating_duration_since(Instant::now()));
         self.is_told_to_stop |= matches!(signal, Ok(SIGINT | SIGTERM));
     }
@@ -160,12 +171,24 @@ impl Supervisor {
             post.start_at = None;
             post.signal(signal);
         }
-        let deadline = Instant::now() + patience;
+        let (mut deadline, mut has_warned) = (Instant::now() + patience, false);
         loop {
             self.tend();
-            let have_ended = !self.posts.iter().any(|post| which(post) && post.running.is_some());
-            if have_ended || Instant::now() >= deadline {
-                return have_ended;
+            let left = || self.posts.iter().filter(|post| which(post) && post.running.is_some());
+            if left().next().is_none() {
+                return true;
+            }
+            if Instant::now() >= deadline {
+                let is_at_work = |watchdog: &Watchdog| watchdog.silent_for() < patience / 2;
+                let is_forced = signal == Signal::KILL || (has_warned && self.is_told_to_stop);
+                if is_forced || !left().filter_map(Post::watchdog).any(is_at_work) {
+                    return false;
+                }
+                if !std::mem::replace(&mut has_warned, true) {
+                    tracing::warn!("a worker is still saving shards; signal again to kill it");
+                    self.is_told_to_stop = false;
+                }
+                deadline = Instant::now() + Duration::from_secs(1);
             }
             self.sleep(deadline);
         }
@@ -181,6 +204,22 @@ impl Post {
 
     fn due(&self) -> Option<Instant> {
         self.start_at.filter(|_| self.running.is_none())
+    }
+
+    fn watchdog(&self) -> Option<&Watchdog> {
+        self.running.as_ref()?.watchdog.as_ref()
+    }
+
+    fn kill_if_hung(&mut self, hung_after: Duration) {
+        let Some(Running { watchdog: Some(watchdog), was_killed_as_hung, .. }) = &mut self.running
+        else {
+            return;
+        };
+        watchdog.tick(Instant::now());
+        if watchdog.silent_for() >= hung_after {
+            *was_killed_as_hung = true;
+            self.signal(Signal::KILL);
+        }
     }
 
     fn is_failed_coordinator(&self) -> bool {
@@ -205,8 +244,11 @@ impl Post {
         };
         let started = std::io::pipe().and_then(|(output, stderr)| {
             let last_words = scribe.follow(self.process.name(), output)?;
-            let child = child::spawn(cluster, &orders, stderr)?;
-            Ok(Running { child, since: Instant::now(), last_words })
+            let is_worker = matches!(orders.role, Role::Worker(_));
+            let (watchdog, stdout) = is_worker.then(Watchdog::new).transpose()?.unzip();
+            let child = child::spawn(cluster, &orders, stdout.unwrap_or(Stdio::null()), stderr)?;
+            let since = Instant::now();
+            Ok(Running { child, since, last_words, watchdog, was_killed_as_hung: false })
         });
         match started {
             Ok(running) => {
@@ -221,7 +263,8 @@ impl Post {
         let Some(status) = self.running.as_mut().and_then(|r| r.child.try_wait().ok()?) else {
             return;
         };
-        let Running { since, last_words, .. } = self.running.take().expect("it was running");
+        let Running { since, last_words, was_killed_as_hung, .. } =
+            self.running.take().expect("it was running");
         self.process.state = State::Gone;
         self.dead.push_front(self.process.incarnation);
         self.dead.truncate(MAX_REMEMBERED_DEAD);
@@ -230,6 +273,9 @@ impl Post {
         }
         if self.start_at.is_none() {
             return;
+        }
+        if was_killed_as_hung {
+            return self.start_again("it hung or stayed paused, and was killed".into(), false);
         }
         if was_ended_from_outside(status) {
             return self.start_again(format!("it was ended ({status})"), false);

@@ -275,6 +275,7 @@ impl Worker {
     pub fn stop(&mut self, now: Now) {
         self.stop_at.get_or_insert(now.time + STOP_PATIENCE);
         self.loads.clear();
+        self.tell_owners_of_stop();
         self.uplink.send_states_soon();
         (self.tend_at, self.chores_at) = (now.time, now.time);
     }
@@ -321,6 +322,7 @@ impl Worker {
         let Some(visitor) = self.visitor(link) else {
             return match message {
                 Message::Ack(shard, ack) => self.handle_ack(now.time, link, shard, ack),
+                Message::Stopping => self.handle_keeper_stopping(now.time, link),
                 message => self.handle_coordinator(now, link, message),
             };
         };
@@ -369,7 +371,7 @@ impl Worker {
     fn tend(&mut self, now: Time) {
         let is_due = |shard: &Shard| {
             // A shard that is being wound up has nothing to wait for.
-            let is_working = self.is_open_for_work() && shard.is_serving();
+            let is_working = self.is_open_for_work() && shard.is_serving() && !shard.is_paused;
             let interval = if is_working { self.config.tuning.checkpoint } else { Duration::ZERO };
             shard.versions.open() == self.highest
                 && shard.versions.seal_due(interval).is_some_and(|due| due <= now)

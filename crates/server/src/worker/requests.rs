@@ -198,6 +198,7 @@ impl Worker {
         let shard = self.shards.get_mut(request.shard).filter(|shard| {
             is_welcome
                 && shard.is_serving()
+                && !shard.is_paused
                 && shard.has_room(now.time, view.settings.max_loss, tuning.max_uncommitted_bytes)
         });
         let unsent_bytes = out.len();

@@ -19,6 +19,7 @@ use super::high_water::{self, Gauge};
 use super::{Disks, Exit, Lifeline, Tuning, Worker, WorkerConfig};
 use crate::cores::{Seating, Slice};
 use crate::signals::StopSignal;
+use crate::watchdog::WatchdogFeeder;
 
 #[derive(Clone, Debug)]
 pub struct WorkerOptions {
@@ -85,8 +86,10 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
     let mut trunks = Trunks::default();
     let mut seating = Seating::new(clock.now().time, node_workers.into())?;
     let mut slice = Slice::new(node_workers.into());
+    let mut watchdog = WatchdogFeeder::default();
     loop {
         let now = clock.now();
+        watchdog.tick(now.time);
         for (shard, done) in disks.finished() {
             worker.handle_disk(now, shard, done);
         }

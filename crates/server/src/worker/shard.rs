@@ -63,6 +63,8 @@ pub(super) struct Shard {
     pub id: ShardId,
     pub tenure: Tenure,
     pub duty: Duty,
+    /// Whether it holds requests back, because too many of its copies' nodes have been stopped.
+    pub is_paused: bool,
     pub store: Store,
     pub receipts: Receipts,
     pub versions: Versions<VersionUndo>,
@@ -96,6 +98,7 @@ impl Shard {
             id,
             tenure,
             duty,
+            is_paused: false,
             store,
             receipts,
             versions,

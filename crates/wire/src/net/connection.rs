@@ -75,6 +75,10 @@ impl Connection {
         self.handshake.is_none()
     }
 
+    pub fn has_been_read(&self) -> bool {
+        self.has_been_read
+    }
+
     /// A dialled link is always read, so two ends can never both be waiting for the other.
     pub fn wants_read(&self) -> bool {
         let is_paused = !self.is_dialled && self.backlog.len() >= PAUSE_BACKLOG_BYTES;

@@ -5,6 +5,8 @@
 //! poll, so a table by index is safe. An event may name a link that an earlier event of the same
 //! batch led the state machine to close.
 
+use std::cmp::Reverse;
+use std::collections::HashMap;
 use std::io;
 use std::io::ErrorKind::{ConnectionAborted, InvalidData, TimedOut, WouldBlock};
 use std::net::{IpAddr, SocketAddr};
@@ -24,9 +26,12 @@ use crate::{Action, Event, Link, Links, Trust};
 
 /// For connecting and the handshake together.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(1);
-/// Past this many unfinished handshakes, new connections wait in the kernel's queue.
-const MAX_HANDSHAKES: usize = 1024;
-/// How soon to accept again after running out of descriptors or of room for handshakes.
+/// At this many callers with unfinished handshakes, a quarter of them are closed to make room.
+const MAX_CALLERS: usize = 1024;
+/// So few that established links are served in between, and new callers are read before they could
+/// be closed for their silence.
+const MAX_ACCEPTS_PER_POLL: usize = 64;
+/// How soon to accept again after running out of descriptors.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(20);
 /// A process with the wrong secret tries many times a second. One line says as much.
 const WARNING_INTERVAL: Duration = Duration::from_secs(5);
@@ -45,6 +50,8 @@ pub struct Hub {
     server_tls: Option<Tls>,
     listeners: Vec<TcpListener>,
     accept_at: Option<Instant>,
+    /// [`MAX_CALLERS`], or fewer if they would take descriptors that files and links need.
+    max_callers: usize,
     /// A connection's key is its mio token.
     connections: Slab<Connection>,
     key_by_link: Vec<usize>,
@@ -85,6 +92,7 @@ impl Hub {
             server_tls: None,
             listeners: Vec::new(),
             accept_at: None,
+            max_callers: MAX_CALLERS.min(os::max_descriptors() / 4),
             connections: Slab::new(),
             key_by_link: Vec::new(),
             handshakes: Vec::new(),
@@ -276,24 +284,54 @@ impl Hub {
         }
         if self.accept_at.take_if(|due| *due <= now).is_some() {
             for listener in 0..self.listeners.len() {
-                if let Err(error) = self.accept_all(listener) {
-                    self.warn(format_args!("accepting no links for now: {error}"));
-                    self.accept_at = Some(now + ACCEPT_PAUSE);
+                match self.accept_some(listener) {
+                    Ok(()) => self.accept_at = self.accept_at.or(Some(now)),
+                    Err(error) if error.kind() == WouldBlock => {}
+                    Err(error) => {
+                        self.warn(format_args!("accepting no links for now: {error}"));
+                        self.accept_at = Some(now + ACCEPT_PAUSE);
+                    }
                 }
             }
         }
     }
 
-    fn accept_all(&mut self, listener: usize) -> io::Result<()> {
-        while self.handshakes.len() < MAX_HANDSHAKES {
+    /// Ends in `WouldBlock` if nobody is left in the kernel's queue.
+    fn accept_some(&mut self, listener: usize) -> io::Result<()> {
+        for _ in 0..MAX_ACCEPTS_PER_POLL.min(self.max_callers / 8).max(1) {
             match self.listeners[listener].accept() {
                 Ok((socket, from)) => drop(self.add(socket, from, None)?),
-                Err(error) if error.kind() == WouldBlock => return Ok(()),
                 Err(error) if error.kind() == ConnectionAborted => {}
                 Err(error) => return Err(error),
             }
+            if self.handshakes.len() >= self.max_callers {
+                self.shed_callers();
+            }
         }
-        Err(io::Error::other("too many unfinished handshakes"))
+        Ok(())
+    }
+
+    /// Strangers must not keep a real caller waiting in the kernel's queue, so it is never left to
+    /// fill. A flood is many callers that are alike, in their address and in having spoken or not.
+    /// So the oldest of the commonest kind go first.
+    fn shed_callers(&mut self) {
+        let kind = |key: usize| {
+            let connection = &self.connections[key];
+            (connection.address.ip(), connection.has_been_read())
+        };
+        let pending = self.handshakes.iter().map(|&(key, _)| key);
+        let mut callers: Vec<_> =
+            pending.filter(|&key| self.connections[key].link.is_none()).collect();
+        if callers.len() < self.max_callers {
+            return;
+        }
+        let mut alike = HashMap::<_, usize>::new();
+        callers.iter().for_each(|&key| *alike.entry(kind(key)).or_default() += 1);
+        callers.sort_by_cached_key(|&key| Reverse(alike[&kind(key)]));
+        let (from, _) = kind(callers[0]);
+        self.warn(format_args!("closing connections that do not log in, most from {from}"));
+        callers.truncate(callers.len().div_ceil(4));
+        callers.into_iter().for_each(|key| drop(self.remove(key)));
     }
 
     fn add(

@@ -31,6 +31,12 @@ pub(super) fn since_boot_ns() -> u64 {
     time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64
 }
 
+/// How many files and sockets this process may have open.
+pub(super) fn max_descriptors() -> usize {
+    let limit = rustix::process::getrlimit(rustix::process::Resource::Nofile);
+    limit.current.map_or(usize::MAX, |limit| limit as usize)
+}
+
 /// A non-blocking listener that a restarted process can bind again at once.
 pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     let bind = || {

@@ -12,6 +12,7 @@ mod delays;
 mod operator;
 mod placement;
 mod pulses;
+mod resignation;
 mod rollback;
 mod roster;
 mod status;
@@ -31,6 +32,7 @@ use self::crowd::{Allowance, Greetings, HealthAskers, LevelWatch, Stragglers};
 use self::delays::Delays;
 use self::placement::{Ailments, Balance, Plans};
 use self::pulses::LeaseRequest;
+use self::resignation::Resignation;
 use self::rollback::Failure;
 use self::roster::Roster;
 pub(super) use self::roster::{SignsOfLife, Vigil};
@@ -81,6 +83,7 @@ pub(super) struct Leader {
     heard: Vec<Heard>,
     ailments: Ailments,
     failure: Option<Failure>,
+    resignation: Option<Resignation>,
     plans: Plans,
     balance: Balance,
     readings: Readings,
@@ -131,6 +134,7 @@ impl Leader {
             ailments: Ailments::default(),
             heard: vec![Heard::default(); view.settings.shards],
             failure: None,
+            resignation: None,
             balance: Balance::default(),
             plans: Plans::default(),
             readings: Readings::default(),
@@ -230,6 +234,7 @@ impl Leader {
             self.allowance.renew(now.time);
             self.send_views(links);
             self.review_failures(now, links);
+            self.review_resignation(links);
             if self.failure.is_none() {
                 self.review_placement(now.time);
                 self.review_balance(now.time);

@@ -87,7 +87,7 @@ impl Leader {
     /// These mean nothing to a worker until it has the view.
     fn repeat_orders(&self, link: Link, links: &mut Links) {
         links.send(link, &Message::Highest(self.view.frontier.worldline, self.highest));
-        if self.failure.as_ref().is_some_and(Failure::is_flushing) {
+        if self.failure.as_ref().is_some_and(Failure::is_flushing) || self.resignation.is_some() {
             links.send(link, &Message::Flush(self.view.frontier.worldline));
         }
     }
@@ -134,6 +134,9 @@ impl Leader {
         self.handle_reports(now, worker, pulse.highest, pulse.reports);
         if pulse.highest == self.highest {
             self.stragglers.excuse(link);
+        }
+        if let Some(resignation) = self.resignation.as_mut().filter(|_| pulse.is_flushed) {
+            resignation.note_flushed(worker);
         }
         if let Some(failure) = self.failure.as_mut().filter(|_| pulse.is_flushed) {
             failure.note_flushed(worker);

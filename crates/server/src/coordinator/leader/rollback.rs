@@ -114,7 +114,7 @@ impl Leader {
         reached.into_iter().flat_map(|limit| stalled_past(limit / 2)).collect()
     }
 
-    fn in_service(&self) -> impl Iterator<Item = ShardId> + '_ {
+    pub(super) fn in_service(&self) -> impl Iterator<Item = ShardId> + '_ {
         let placements = ShardId::all(self.view.settings.shards).zip(&self.view.layout.shards);
         placements.filter(|(_, at)| !matches!(at.phase, Phase::Loading(_))).map(|(shard, _)| shard)
     }

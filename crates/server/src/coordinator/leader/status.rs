@@ -64,22 +64,55 @@ impl Leader {
     }
 
     fn shard_status(&self, now: Time, shard: ShardId) -> ShardStatus {
-        let state = self.heard[shard.index()].state.clone();
+        let (problem, placement) =
+            (self.problem(now, shard), &self.announced.layout.shards[shard.index()]);
+        let is_settled = problem.is_none() && placement.phase == Phase::Serving;
+        let before_migration = self.state_before_migration(now, shard).filter(|_| !is_settled);
+        let is_migrating = before_migration.is_some();
+        let state = before_migration.or(self.heard[shard.index()].state.as_ref()).cloned();
         let committed = self.announced.frontier.cut[shard];
         let persisted = self.finder.persisted(shard);
         ShardStatus {
             shard,
             worker: self.announced.layout.owner(shard),
-            placement: self.announced.layout.shards[shard.index()].clone(),
+            placement: placement.clone(),
             version: state.as_ref().map_or(persisted, |state| state.version).max(persisted.next()),
             persisted,
             committed,
             state,
-            problem: self.problem(now, shard),
+            problem: problem.filter(|_| !is_migrating),
+            is_migrating,
         }
     }
 
-    fn problem(&self, now: Time, shard: ShardId) -> Option<String> {
+    /// A local migration takes a shard out of service for some milliseconds, and its new owner then
+    /// opens the copies again. That is no problem if the shard had none before, unless it drags on
+    /// or something else happens to one of its copies.
+    fn state_before_migration(&self, now: Time, shard: ShardId) -> Option<&ShardState> {
+        let start = self.balance.routine_migration(now, shard)?;
+        let layout = &self.view.layout;
+        let is_undisturbed = |&node: &NodeId| {
+            let worker = layout.worker_on(node, shard);
+            self.roster.is_up(now, layout, worker)
+                && self
+                    .roster
+                    .admitted(layout, worker)
+                    .is_some_and(|it| it.admitted < start.revision)
+        };
+        let is_bad =
+            |copy: &CopyStatus| matches!(copy.state, CopyState::Failed(_) | CopyState::Refilling);
+        let has_failed = |state: &ShardState| {
+            matches!(state.stage, Stage::Unloadable(_))
+                || state.stalled_for > NOTABLE_STALL
+                || state.copies.iter().any(is_bad)
+        };
+        let is_routine = self.announced.restore.is_none()
+            && self.placement(shard).copies.iter().all(is_undisturbed)
+            && !self.heard[shard.index()].state.as_ref().is_some_and(has_failed);
+        is_routine.then_some(&start.state)
+    }
+
+    pub(super) fn problem(&self, now: Time, shard: ShardId) -> Option<String> {
         let layout = &self.view.layout;
         let (placement, worker) = (&layout.shards[shard.index()], layout.owner(shard));
         if !self.roster.is_up(now, layout, worker) {

@@ -5,13 +5,13 @@
 mod compaction;
 mod scrubbing;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidemark_dpr::probe::reached;
 use tidemark_dpr::{NodeId, ShardId, Time};
 use tidemark_log::{Ack, Job};
-use tidemark_wire::{Link, Member, Message, Phase, Revision, WorkerId};
+use tidemark_wire::{Link, Member, Message, Phase, Revision, View, WorkerId};
 
 pub(super) use self::compaction::Compactor;
 pub(super) use self::scrubbing::Scrubber;
@@ -28,6 +28,10 @@ pub(super) struct Copies {
     keepers: BTreeMap<WorkerId, (Link, Member)>,
     /// The shards that may have files here, each with the newest revision known to want them.
     on_disk: BTreeMap<ShardId, Revision>,
+    /// The links on which owners have sent jobs here.
+    owners: BTreeSet<Link>,
+    /// The keepers that have said that they are stopping, until others take their place.
+    stopped: BTreeMap<WorkerId, Member>,
     tidy_at: Time,
     /// Once the worker is stopping: how many directories are still open, and when to give up.
     closing: Option<(usize, Time)>,
@@ -36,7 +40,8 @@ pub(super) struct Copies {
 impl Copies {
     pub fn new(on_disk: &[ShardId]) -> Copies {
         let on_disk = on_disk.iter().map(|&shard| (shard, Revision::default())).collect();
-        Copies { keepers: BTreeMap::new(), on_disk, tidy_at: Time::default(), closing: None }
+        let (keepers, owners, stopped) = Default::default();
+        Copies { keepers, on_disk, owners, stopped, tidy_at: Time::default(), closing: None }
     }
 
     pub fn note_files(&mut self, shard: ShardId, wanted_at: Revision) {
@@ -91,6 +96,31 @@ impl Worker {
         }
     }
 
+    pub(super) fn handle_keeper_stopping(&mut self, now: Time, link: Link) {
+        if let Some(keeper) = self.copies.keeper_on(link) {
+            self.copies.stopped.insert(keeper, self.copies.keepers[&keeper].1);
+            self.review_pauses();
+            self.tend_at = now;
+        }
+    }
+
+    /// A shard pauses when clean stops are about to leave it too few copies to commit. What it has
+    /// answered still reaches the keeper in time, and anything more would be lost at its own stop.
+    fn review_pauses(&mut self) {
+        let Some(View { layout, settings, .. }) = &self.view else { return };
+        let stopped = &mut self.copies.stopped;
+        stopped.retain(|&keeper, member| layout.member(keeper) == Some(*member));
+        for shard in self.shards.iter_mut() {
+            let placement = &layout.shards[shard.id.index()];
+            let stays = |&&node: &&NodeId| {
+                Some(node) != placement.retiring
+                    && !stopped.contains_key(&layout.worker_on(node, shard.id))
+            };
+            shard.is_paused = !stopped.is_empty()
+                && placement.copies.iter().filter(stays).count() < settings.copies;
+        }
+    }
+
     /// The keeper may come back with any disk, so its copies count for nothing until reopened.
     pub(super) fn handle_keeper_closed(&mut self, now: Time, link: Link) {
         let Some((keeper, view)) = self.copies.keeper_on(link).zip(self.view.as_ref()) else {
@@ -117,6 +147,7 @@ impl Worker {
         for link in replaced.map(|(_, (link, _))| *link).collect::<Vec<_>>() {
             self.close(now, link);
         }
+        self.review_pauses();
         self.discard_unwanted_copies();
     }
 }
@@ -139,12 +170,21 @@ impl Worker {
         }) else {
             return self.close(now, link);
         };
+        let is_new_owner = !self.copies.owners.contains(&link);
         // The owner's view may be ahead of ours. If it is behind, the copy may be gone for good.
         if revision > view.revision || view.layout.shards[shard.index()].copies.contains(&me.node) {
             let work = Work::Job { origin: Some(link), job };
             self.disk.push_back(DiskTask { cluster: view.cluster, shard, work });
             self.copies.note_files(shard, revision);
         }
+        if is_new_owner {
+            self.copies.owners.retain(|&owner| self.links.is_open(owner));
+            self.copies.owners.insert(link);
+        }
+    }
+
+    pub(super) fn tell_owners_of_stop(&mut self) {
+        self.links.broadcast(self.copies.owners.iter().copied(), &Message::Stopping);
     }
 
     pub(super) fn forward_acks(

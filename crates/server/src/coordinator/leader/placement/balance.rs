@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use tidemark_dpr::probe::reached;
 use tidemark_dpr::{NodeId, Position, ShardId, Time};
-use tidemark_wire::{Heir, Phase, WorkerId};
+use tidemark_wire::{Heir, Phase, Revision, ShardState, WorkerId};
 
 use super::Leader;
 
@@ -26,6 +26,15 @@ const REHEARSAL_PATIENCE: Duration = Duration::from_secs(60);
 /// only one in this long, beyond a burst.
 const SHIFT_EVERY: Duration = Duration::from_secs(3);
 const SHIFT_BURST: u32 = 48;
+/// A local migration that takes longer than this is shown as a problem.
+const ROUTINE_MIGRATION: Duration = Duration::from_secs(3);
+
+/// How a shard stood when its owner was asked to leave it to another worker of its node.
+pub struct MigrationStart {
+    at: Time,
+    pub revision: Revision,
+    pub state: ShardState,
+}
 
 #[derive(Default)]
 pub struct Balance {
@@ -37,9 +46,15 @@ pub struct Balance {
     efforts: BTreeMap<ShardId, u64>,
     /// What each worker last said that it had rehearsed.
     rehearsed: BTreeMap<WorkerId, Vec<(ShardId, Option<Position>)>>,
+    /// Each shard's latest local migration, if nothing was wrong with it then.
+    sound_migrations: BTreeMap<ShardId, MigrationStart>,
 }
 
 impl Balance {
+    pub fn routine_migration(&self, now: Time, shard: ShardId) -> Option<&MigrationStart> {
+        self.sound_migrations.get(&shard).filter(|start| now - start.at < ROUTINE_MIGRATION)
+    }
+
     pub fn note_rehearsed(&mut self, worker: WorkerId, shards: Vec<(ShardId, Option<Position>)>) {
         self.rehearsed.insert(worker, shards);
     }
@@ -96,6 +111,15 @@ impl Leader {
             reached("coordinator: gives up a shift");
             self.update(shard, |placement| placement.heir = None);
         } else if outcome == Some(Some(heir.position)) {
+            self.balance.sound_migrations.remove(&shard);
+            if let (Some(state), None) =
+                (&self.heard[shard.index()].state, self.problem(now, shard))
+            {
+                let (revision, state) = (self.next_revision(), state.clone());
+                self.balance
+                    .sound_migrations
+                    .insert(shard, MigrationStart { at: now, revision, state });
+            }
             self.update(shard, |placement| placement.phase = Phase::Leaving { to: node });
         }
     }
