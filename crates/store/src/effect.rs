@@ -250,6 +250,14 @@ impl Writer {
         }
         effect.put_operands(out);
     }
+
+    /// For a caller that knows the key to be the last effect's, which spares comparing the names.
+    #[inline(always)]
+    pub fn write_for_same_key(&mut self, out: &mut Vec<u8>, effect: Effect) {
+        debug_assert!(self.last_key.is_some(), "a writer starts by naming a key");
+        out.push(effect.opcode() | op::SAME_KEY);
+        effect.put_operands(out);
+    }
 }
 
 /// Yields each effect with its key, and ends after the first error.

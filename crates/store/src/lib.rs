@@ -23,6 +23,7 @@ mod keyspace;
 mod loader;
 #[cfg(test)]
 mod manual;
+mod replay;
 pub mod reply;
 mod slot;
 mod snapshot;
@@ -38,5 +39,5 @@ pub use hint::Hint;
 pub use loader::Loader;
 pub use reply::{Reply, format_double};
 pub use slot::{SLOTS, shard_of, slot_of};
-pub use snapshot::SnapshotCursor;
+pub use snapshot::{ExportedKey, SnapshotCursor};
 pub use store::Store;

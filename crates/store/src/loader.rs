@@ -1,9 +1,10 @@
 //! Building a store from a snapshot and redo, while nobody reads it yet.
 
 use crate::changes::Garbage;
-use crate::data::Key;
+use crate::data::{Key, Kind};
 use crate::effect::{Corrupt, Effect, Reader};
 use crate::keyspace::{Keyspace, NewScore};
+use crate::replay::Replay;
 use crate::store::{BATCH, Store};
 
 /// The most scores that are read before any is applied.
@@ -31,15 +32,18 @@ impl Loader {
     pub fn apply(&mut self, bytes: &[u8]) -> Result<(), Corrupt> {
         let (mut reader, mut garbage) = (Reader::new(bytes), Garbage::default());
         let (mut steps, mut scores) = (Vec::with_capacity(BATCH), Vec::new());
-        while self.read_batch(&mut reader, &mut steps, &mut scores)? {
+        let mut replay = Replay::default();
+        while self.read_batch(&mut reader, &mut replay, &mut steps, &mut scores)? {
             steps.iter().for_each(|(key, _)| self.keyspace.table().prefetch_item(key.hash));
             let mut rest = &scores[..];
             for (key, step) in steps.drain(..) {
-                let at = self.keyspace.locate(key);
                 match step {
-                    Step::Effect(effect) => self.keyspace.apply(at, effect, &mut garbage),
+                    Step::Effect(effect) => {
+                        replay.apply(&mut self.keyspace, key, effect, &mut garbage)
+                    }
                     Step::Scores(count) => {
                         let run = rest.split_off(..count).expect("they were read together");
+                        let at = replay.locate(&self.keyspace, key, Some(Kind::Zset));
                         self.keyspace.score_unsorted(at, run, &mut garbage);
                     }
                 }
@@ -54,6 +58,7 @@ impl Loader {
     fn read_batch<'a>(
         &self,
         reader: &mut Reader<'a>,
+        replay: &mut Replay<'a>,
         steps: &mut Vec<(Key<'a>, Step<'a>)>,
         scores: &mut Vec<NewScore<'a>>,
     ) -> Result<bool, Corrupt> {
@@ -74,7 +79,7 @@ impl Loader {
                 }
                 _ => Step::Effect(effect),
             };
-            let key = self.keyspace.table().key(name);
+            let key = replay.key(&self.keyspace, name);
             self.keyspace.table().prefetch_slot(key.hash);
             steps.push((key, step));
         }

@@ -8,125 +8,167 @@
 //!   either assigned by the redo, whose last word is right, or never changed, and the walks here
 //!   cannot miss a cell that stays put.
 //!
+//! A snapshot ends, because every walk is in an order that no write can change: keys, fields and
+//! members by the hash of their name, and a list by the indexes that it had when the walk reached
+//! it. So no name is written twice. A new name lands at a random place, and the walk meets its
+//! share of whatever the store holds as it passes.
+//!
 //! An undo is not in the redo, so a snapshot that was under way during one must be abandoned.
 
 use std::ops::Range;
 
-use crate::data::{Collection, Entry, Fields, Scored};
+use crate::data::{Collection, Entry, Key, Slot, Walk};
 use crate::effect::{Effect, Writer};
 use crate::keyspace::Keyspace;
-
-/// How many members of a sorted set are written between looks at the budget.
-const MEMBERS_AT_ONCE: usize = if cfg!(test) { 2 } else { 256 };
 
 /// How far a snapshot has come. The default is the start.
 #[derive(Default)]
 pub struct SnapshotCursor {
-    keys: u64,
-    keys_done: bool,
-    /// Collections that the walk over keys has opened. It goes no further until they are written.
-    opened: Vec<(Box<[u8]>, Progress)>,
+    keys: Walk,
+    /// Collections that the walk over keys has reached. It goes no further until they are written.
+    reached: Vec<Reached>,
 }
 
-/// How far the walk inside one collection has come.
-enum Progress {
-    Fields(u64),
-    /// What is left of the indexes that the list had at first. Later pushes are in the redo.
-    List(Range<i64>),
-    /// The last member written. Walking in order makes loading a run of appends.
-    Zset(Option<Scored>),
+struct Reached {
+    name: Box<[u8]>,
+    hash: u64,
+    progress: Progress,
 }
 
 impl SnapshotCursor {
     pub(crate) fn step(&mut self, keyspace: &Keyspace, out: &mut Vec<u8>, budget: usize) -> bool {
         let (table, end) = (keyspace.table(), out.len().saturating_add(budget));
-        let mut writer = Writer::default();
-        let mut emit = |key: &[u8], effect: Effect| {
-            writer.write(out, key, effect);
-            out.len() < end
-        };
-        let mut room = true;
-        while room {
-            if let Some((key, progress)) = self.opened.last_mut() {
-                let collection = table.get(table.key(key)).and_then(Entry::collection);
-                let emit = |effect: Effect| {
-                    room = emit(key, effect);
-                    room
-                };
-                if collection.is_none_or(|collection| progress.advance(collection, emit)) {
-                    self.opened.pop();
+        loop {
+            if let Some(Reached { name, hash, progress }) = self.reached.last_mut() {
+                let entry = table.get(Key { name, hash: *hash });
+                if entry.is_none_or(|entry| progress.write(entry, out, end)) {
+                    self.reached.pop();
                 }
-            } else if self.keys_done {
-                break;
             } else {
-                let next = table.scan(self.keys, |entry| {
-                    let progress = begin(entry, |effect| room = emit(entry.key(), effect));
-                    self.opened.extend(progress.map(|progress| (entry.key().into(), progress)));
-                    room && self.opened.is_empty()
+                table.walk(&mut self.keys, Slot::prefetch, |entry| {
+                    if let Some(whole) = Effect::recreating(entry) {
+                        Writer::default().write(out, entry.key(), whole);
+                    } else {
+                        let (Key { name, hash }, progress) = (table.key(entry.key()), start(entry));
+                        self.reached.push(Reached { name: name.into(), hash, progress });
+                    }
+                    out.len() < end && self.reached.is_empty()
                 });
-                (self.keys, self.keys_done) = (next.unwrap_or(0), next.is_none());
+            }
+            let is_done = self.keys.is_done() && self.reached.is_empty();
+            if is_done || out.len() >= end {
+                return is_done;
             }
         }
-        self.keys_done && self.opened.is_empty()
+    }
+}
+
+/// One key of a store that nobody changes, to be written as effects for another store.
+pub struct ExportedKey<'a> {
+    entry: &'a Entry,
+    progress: Progress,
+}
+
+impl<'a> ExportedKey<'a> {
+    pub(crate) fn new(entry: &'a Entry) -> Self {
+        ExportedKey { entry, progress: start(entry) }
+    }
+
+    pub fn name(&self) -> &'a [u8] {
+        self.entry.key()
+    }
+
+    /// Appends whole effects until the key is complete, and returns true, or until `out` holds at
+    /// least `full_bytes`.
+    pub fn write(&mut self, out: &mut Vec<u8>, full_bytes: usize) -> bool {
+        match Effect::recreating(self.entry) {
+            Some(whole) => Writer::default().write(out, self.name(), whole),
+            None => return self.progress.write(self.entry, out, full_bytes),
+        }
+        true
     }
 }
 
 /// Emits all the effects that make an absent key hold what `entry` does.
 pub(crate) fn describe(entry: &Entry, mut emit: impl FnMut(Effect)) {
-    if let (Some(mut progress), Some(collection)) = (begin(entry, &mut emit), entry.collection()) {
-        progress.advance(collection, |effect| {
-            emit(effect);
-            true
-        });
-    }
-}
-
-/// Emits all of a small entry, or all but the cells of a collection.
-#[inline(always)]
-fn begin(entry: &Entry, mut emit: impl FnMut(Effect)) -> Option<Progress> {
-    if let Some(whole) = Effect::recreating(entry) {
-        emit(whole);
-    }
-    let collection = entry.collection()?;
+    let Some(collection) = entry.collection() else {
+        return emit(Effect::recreating(entry).expect("it is not a collection"));
+    };
     emit(Effect::Open(collection.kind()));
+    match collection {
+        // Nothing moves meanwhile, and a copy is built fastest in order.
+        Collection::Zset(zset) => zset.visit(0..zset.len(), false, |item| {
+            emit(Effect::Score(item.member.as_bytes(), Some(item.score)));
+        }),
+        _ => {
+            start(entry).advance(collection, |effect| {
+                emit(effect);
+                true
+            });
+        }
+    }
     if let Some(deadline) = entry.deadline() {
         emit(Effect::Expire(Some(deadline)));
     }
-    Some(match collection {
-        Collection::Fields(..) => Progress::Fields(0),
-        Collection::List(list) => Progress::List(list.span()),
-        Collection::Zset(_) => Progress::Zset(None),
-    })
+}
+
+/// How far the walk inside one collection has come.
+enum Progress {
+    /// Of a hash, a set or a sorted set.
+    Names(Walk),
+    /// What is left of the indexes that a list had at first. Later pushes are in the redo.
+    Indexes(Range<i64>),
+}
+
+fn start(entry: &Entry) -> Progress {
+    match entry.collection() {
+        Some(Collection::List(list)) => Progress::Indexes(list.span()),
+        _ => Progress::Names(Walk::default()),
+    }
+}
+
+/// Each run of a collection's cells begins with the key's name, so a longer name has longer runs.
+/// Repeats of a name then add an eighth to a snapshot, and at worst double it if the name is huge.
+fn min_run_bytes(name: &[u8]) -> usize {
+    (name.len() * 8).min(name.len() + (1 << 20))
 }
 
 impl Progress {
+    /// Writes a run of cells, until `out` reaches `end`. Returns whether none are left.
+    fn write(&mut self, entry: &Entry, out: &mut Vec<u8>, end: usize) -> bool {
+        // Otherwise the key was deleted and made again, so the redo has all of it.
+        let Some(collection) = entry.collection() else { return true };
+        let mut writer = Writer::default();
+        writer.write(out, entry.key(), Effect::Open(collection.kind()));
+        let end = end.max(out.len() + min_run_bytes(entry.key()));
+        let is_done = self.advance(collection, |effect| {
+            writer.write_for_same_key(out, effect);
+            out.len() < end
+        });
+        // It comes last, or a store that imports the key might expire it when it is half written.
+        if let Some(deadline) = entry.deadline().filter(|_| is_done) {
+            writer.write_for_same_key(out, Effect::Expire(Some(deadline)));
+        }
+        is_done
+    }
+
     /// Emits cells until soon after `emit` returns false. Returns whether none are left.
     fn advance(&mut self, collection: &Collection, mut emit: impl FnMut(Effect) -> bool) -> bool {
         match (self, collection) {
-            (Progress::Fields(cursor), Collection::Fields(kind, fields)) => Fields::Large(fields)
-                .scan(*cursor, |(name, value)| emit(Effect::Field(*kind, name, Some(value))))
-                .map(|next| *cursor = next)
-                .is_none(),
-            (Progress::List(left), Collection::List(list)) => {
-                list.range(left.clone()).all(|(index, element)| {
+            (Progress::Names(walk), Collection::Fields(kind, fields)) => {
+                fields.walk(walk, |(name, value)| emit(Effect::Field(*kind, name, Some(value))));
+                walk.is_done()
+            }
+            (Progress::Names(walk), Collection::Zset(zset)) => {
+                zset.walk(walk, |it| emit(Effect::Score(it.member.as_bytes(), Some(it.score))));
+                walk.is_done()
+            }
+            (Progress::Indexes(left), Collection::List(list)) => {
+                let has_room = list.range(left.clone()).all(|(index, element)| {
                     left.start = index + 1;
                     emit(Effect::Element(index, Some(element)))
-                })
-            }
-            (Progress::Zset(last), Collection::Zset(zset)) => {
-                let written = |last: &Scored| zset.count_while(|item| !last.precedes(item));
-                let (mut rank, mut room) = (last.as_ref().map_or(0, written), true);
-                let mut newest = None;
-                while room && rank < zset.len() {
-                    let ranks = rank..zset.len().min(rank + MEMBERS_AT_ONCE);
-                    rank = ranks.end;
-                    zset.visit(ranks, false, |item| {
-                        room = emit(Effect::Score(item.member.as_bytes(), Some(item.score)));
-                        newest = Some(item);
-                    });
-                }
-                *last = newest.cloned();
-                rank == zset.len()
+                });
+                has_room || left.is_empty()
             }
             // The key was deleted and made again, so the redo has all of it.
             _ => true,

@@ -10,7 +10,8 @@ use crate::db::{Db, Dice};
 use crate::effect::{Corrupt, Effect, Reader};
 use crate::hint::{Hint, Reach};
 use crate::keyspace::Keyspace;
-use crate::snapshot::SnapshotCursor;
+use crate::replay::Replay;
+use crate::snapshot::{ExportedKey, SnapshotCursor};
 
 /// How many effects or expiring keys are prefetched together.
 pub(crate) const BATCH: usize = 32;
@@ -88,14 +89,14 @@ impl Store {
     /// error some of the effects may have been applied, so the store should be dropped. A
     /// [`Loader`](crate::Loader) is quicker for a store that is not yet in use.
     pub fn apply(&mut self, bytes: &[u8]) -> Result<(), Corrupt> {
-        let mut reader = Reader::new(bytes);
+        let (mut reader, mut replay) = (Reader::new(bytes), Replay::default());
         let (mut batch, mut hints) = (Vec::with_capacity(BATCH), Vec::with_capacity(BATCH));
         loop {
             let table = self.keyspace.table();
             while batch.len() < BATCH {
                 let offset = reader.offset();
                 let Some((name, effect)) = reader.next().transpose()? else { break };
-                let key = table.key(name);
+                let key = replay.key(&self.keyspace, name);
                 hints.push(match effect {
                     Effect::Restore => return Err(Corrupt { offset }),
                     Effect::Score(member, Some(score)) => {
@@ -115,7 +116,7 @@ impl Store {
                 hints.retain_mut(|hint| hint.advance(&self.keyspace));
             }
             for (key, effect) in batch.drain(..) {
-                self.keyspace.apply(self.keyspace.locate(key), effect, &mut self.garbage);
+                replay.apply(&mut self.keyspace, key, effect, &mut self.garbage);
             }
         }
     }
@@ -130,6 +131,11 @@ impl Store {
         budget_bytes: usize,
     ) -> bool {
         cursor.step(&self.keyspace, out, budget_bytes)
+    }
+
+    /// Every key, expired or not, for a restore to send to the shard that is to hold it.
+    pub fn export(&self) -> impl Iterator<Item = ExportedKey<'_>> {
+        self.keyspace.table().iter().map(ExportedKey::new)
     }
 
     /// Deletes keys that have expired, looking at no more than `max_keys`. Returns whether more

@@ -1,6 +1,6 @@
 //! Hashes and sets. A set is a hash whose values nobody reads.
 
-use super::{Entry, Packed, Region, Scalar, Table, Value};
+use super::{Entry, Packed, Region, Scalar, Slot, Table, Value, Walk};
 
 pub type Field<'a> = (&'a [u8], Scalar<'a>);
 
@@ -21,6 +21,11 @@ impl FieldTable {
 
     pub fn memory_bytes(&self) -> usize {
         self.table.memory_bytes() + self.entry_bytes
+    }
+
+    /// See [`Table::walk`].
+    pub fn walk<'a>(&'a self, walk: &mut Walk, mut visit: impl FnMut(Field<'a>) -> bool) {
+        self.table.walk(walk, Slot::prefetch, |entry| visit(field(entry)));
     }
 
     /// Sets or removes a field, first showing `replacing` what it was.

@@ -24,7 +24,7 @@ pub use packed::Packed;
 pub use region::Region;
 pub use scalar::{Scalar, parse_int};
 pub use score::{Score, Scored};
-pub use table::{Key, Place, Table, same};
+pub use table::{Key, Place, Slot, Table, Walk, same};
 pub use text::Text;
 pub use tidemark_dpr::cache::prefetch_bytes as prefetch;
 pub use timers::{Deadline, Timers};

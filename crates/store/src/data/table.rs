@@ -6,10 +6,13 @@
 //! without following a pointer, and (top bits, tag) is a cursor that survives every resize.
 //! Segments split but never merge; an empty one costs some tens of bytes.
 
+mod walk;
+
 use allocator_api2::boxed::Box as BoxIn;
 use allocator_api2::vec::Vec as VecIn;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+pub use self::walk::Walk;
 use super::{Entry, Region, prefetch};
 
 /// A segment that fills with this many items or more splits, which bounds the longest pause. The

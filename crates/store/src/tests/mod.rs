@@ -6,6 +6,7 @@ mod encodings;
 mod generate;
 mod model;
 mod recovery;
+mod snapshots;
 mod stories;
 
 use tidemark_dpr::WallTime;

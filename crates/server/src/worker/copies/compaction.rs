@@ -37,6 +37,9 @@ const WORK_OFF_S: f64 = 0.25;
 const REFILL_BYTES_PER_S: u64 = 512 << 20;
 /// The most steps taken between two batches of requests, however far behind the snapshot is.
 const MAX_STEPS: u64 = 8;
+/// But a long batch may be followed by a step for each this much of its time, or a worker whose
+/// batches are all long would log many times its data before a snapshot ended.
+const BATCH_TIME_A_STEP: Duration = Duration::from_micros(200);
 const BLOCKED_RETRY: Duration = Duration::from_millis(1);
 const RECEIPT_BYTES: usize = 48;
 
@@ -88,7 +91,9 @@ impl Pace {
     fn take_steps(&mut self, now: Time, logged: u64, step_bytes: usize) -> u64 {
         let growth_per_s = logged.saturating_sub(self.logged) as f64 / WORK_OFF_S;
         let step_s = step_bytes as f64 / (self.bytes_per_s as f64 + self.share * growth_per_s);
-        let steps = (((now - self.stepped_at).as_secs_f64() / step_s) as u64).clamp(1, MAX_STEPS);
+        let elapsed = now - self.stepped_at;
+        let most = MAX_STEPS.max(elapsed.div_duration_f64(BATCH_TIME_A_STEP) as u64);
+        let steps = ((elapsed.as_secs_f64() / step_s) as u64).clamp(1, most);
         self.logged = logged.min(self.logged + (steps as f64 * step_s * growth_per_s) as u64);
         (self.stepped_at, self.step_at) = (now, now + Duration::from_secs_f64(step_s));
         steps
@@ -304,6 +309,17 @@ mod tests {
             assert!(files - live >= HEADWAY * live / share_of_growth((files, live)));
         }
         assert_eq!(share_of_growth((4e9, 1e9)), 0.5, "the usual case with many shards");
+    }
+
+    #[test]
+    fn a_snapshot_keeps_up_with_the_logs_although_every_batch_is_long() {
+        let (step_bytes, batch, logged_a_batch) = (16 << 10, Duration::from_millis(50), 4 << 20);
+        let (bytes_per_s, zero) = (COPIED_BYTES_PER_S, Time(0));
+        let mut pace = Pace { bytes_per_s, share: 0.5, stepped_at: zero, step_at: zero, logged: 0 };
+        let steps =
+            |n| pace.take_steps(zero + batch * n, logged_a_batch * u64::from(n), step_bytes);
+        let read = (1..=200).map(steps).sum::<u64>() * step_bytes as u64;
+        assert!(read >= 90 * logged_a_batch, "{read} bytes");
     }
 
     #[test]

@@ -9,7 +9,7 @@ use std::ops::Range;
 use self::pile::Pile;
 use super::table::Slot;
 use super::tree::{Handle, Lead, Moved, Tree};
-use super::{Key, Place, Region, Score, Scored, Table, Text, same};
+use super::{Key, Place, Region, Score, Scored, Table, Text, Walk, prefetch, same};
 
 /// Enough that the members of one batch of commands seldom share a lead.
 const LEADS: usize = 256;
@@ -131,6 +131,13 @@ impl Zset {
         mut visit: impl FnMut(&'a Scored) -> bool,
     ) -> Option<u64> {
         self.members.scan(cursor, |member| visit(self.order.get(member.handle)))
+    }
+
+    /// See [`Table::walk`].
+    pub fn walk<'a>(&'a self, walk: &mut Walk, mut visit: impl FnMut(&'a Scored) -> bool) {
+        let item = |member: &Member| self.order.get(member.handle);
+        let ahead = |member: &Member| prefetch(item(member), size_of::<Scored>());
+        self.members.walk(walk, ahead, |member| visit(item(member)));
     }
 
     /// Sets a member's score or removes the member, and returns the score that it had.

@@ -1,0 +1,55 @@
+//! Applying many effects that were read from one buffer.
+//!
+//! A run of effects for one key names it once, and that name may be megabytes long. So it is
+//! hashed and looked up once too. The effects of a run share the name's very bytes, which makes
+//! their address enough to tell that the key is the same.
+
+use std::ptr;
+
+use crate::data::{Key, Kind};
+use crate::effect::Effect;
+use crate::keyspace::{Keyspace, Located, Past};
+
+/// While it lives, only it may change the keyspace.
+#[derive(Default)]
+pub struct Replay<'k> {
+    hashed: Option<Key<'k>>,
+    /// Only while no key has come or gone since.
+    located: Option<Located<'k>>,
+}
+
+impl<'k> Replay<'k> {
+    #[inline(always)]
+    pub fn key(&mut self, keyspace: &Keyspace, name: &'k [u8]) -> Key<'k> {
+        let known = self.hashed.filter(|key| ptr::eq(key.name, name));
+        *self.hashed.insert(known.unwrap_or_else(|| keyspace.table().key(name)))
+    }
+
+    /// For a change to a cell of a value of this kind, or else to the key as a whole.
+    #[inline(always)]
+    pub fn locate(&mut self, keyspace: &Keyspace, key: Key<'k>, kind: Option<Kind>) -> Located<'k> {
+        let known = self.located.filter(|at| ptr::eq(at.key.name, key.name));
+        let at = known.unwrap_or_else(|| keyspace.locate(key));
+        let held = |place| keyspace.table().item(place).kind();
+        self.located = (kind.is_some() && at.place.map(held) == kind).then_some(at);
+        at
+    }
+
+    #[inline(always)]
+    pub fn apply(
+        &mut self,
+        keyspace: &mut Keyspace,
+        key: Key<'k>,
+        effect: Effect,
+        past: &mut impl Past,
+    ) {
+        let kind = match effect {
+            Effect::Field(kind, ..) => Some(kind),
+            Effect::Score(..) => Some(Kind::Zset),
+            Effect::Element(..) => Some(Kind::List),
+            _ => None,
+        };
+        let at = self.locate(keyspace, key, kind);
+        keyspace.apply(at, effect, past);
+    }
+}
