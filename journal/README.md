@@ -68,3 +68,4 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 61 | [The tail: seats, a courier's backlog, and a generator that helps itself](61-the-tail.md) |
 | 62 | [Moving a coordinator, and refusing an old store](62-moving-a-coordinator.md) |
 | 86 | [Stopping in any order, hung workers, and callers that never log in](86-stops-hangs-and-strangers.md) |
+| 79 | [A halted connection, and what stock clients hide](79-a-halted-connection.md) |

@@ -28,7 +28,7 @@ SPARED = "no worker is given up on for its relay's fault"
 # Deadlines are whole milliseconds, and a server may read a clock that ticks every few.
 TICK_S = 0.005
 
-ROLLBACK = re.compile(r"ROLLBACK worldline=(\d+) kept=(\d+) issued=(\d+)")
+ROLLBACK = re.compile(r"ROLLBACK worldline=(\d+) kept=(\d+) issued=(\d+) .*SESSION ACK \1\b.*")
 
 
 class Operation:
@@ -177,7 +177,7 @@ class Replay:
         self.checker, self.name, self.is_token = checker, name, session["kind"] == "token"
         self.operations, self.live, self.unknown = {}, [], []
         self.committed, self.told, self.refused, self.worldline = 0, None, False, 0
-        self.owed_to_backup = Counter()
+        self.owed_to_backup, self.halted_by = Counter(), None
         for self.exchange in session["log"]:
             self.step(self.exchange)
             for began, _ in checker.history["backups"]:
@@ -194,13 +194,21 @@ class Replay:
     def step(self, exchange):
         verb, reply, error = exchange.verb, exchange.reply, code(exchange.reply)
         self.checker.counts[f"{verb} {error or ('silence' if reply == SILENCE else 'answered')}"] += 1
-        self.expect(verb != "CLOSED", PROTOCOL, "the connection stayed open")
         allowed = {"RETRY": ["INDOUBT"], "DO": ["INDOUBT", "TRYAGAIN"]}.get(verb, ["TRYAGAIN"])
+        if self.halted_by and verb in ("DO", "WAIT"):
+            self.expect(error or reply == SILENCE, PREFIX, "a halted session was served")
+            # Only what was sent before the first INDOUBT came can have run together with it.
+            is_together = verb == "DO" and code(self.halted_by.reply) == "INDOUBT" and exchange.sent < self.halted_by.replied
+            allowed = ["HALTED", "INDOUBT"] if is_together else ["HALTED"]
+        elif verb == "DO" and error in ("TRYAGAIN", "INDOUBT") and not self.is_token:
+            self.halted_by = exchange
         self.expect(error in (None, *allowed) or error == "ROLLBACK" and verb != "ACK", PROTOCOL, "a wrong error")
         if error == "ROLLBACK":
             self.hear_rollback(reply.text)
         if verb in ("DO", "RETRY"):
             self.operate(exchange)
+        elif verb == "RESET":
+            self.expect(reply == "OK", PROTOCOL, "a wrong reply")
         elif error or reply == SILENCE:
             pass
         elif verb == "ACK":

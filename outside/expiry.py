@@ -66,7 +66,7 @@ def a_rollback_undoes_deadlines_and_expiries_and_a_power_cut_keeps_them(cluster)
     finally:
         disk.thaw()
     told = c.call("SESSION", "WAIT", 10_000)
-    assert code(told) == "ROLLBACK" and told.text.endswith("kept=14 issued=28"), told
+    assert code(told) == "ROLLBACK" and " kept=14 issued=28 " in told.text, told
     cluster.wait_healthy()
     c = cluster.connect()
     expect_deadlines(c, wanted)

@@ -174,14 +174,15 @@ def a_rollback_is_told_exactly_and_only_to_the_losers(cluster):
         disk.thaw()
     told = c.call("SESSION", "WAIT", 10_000, token)
     worldline = cluster.wait_healthy()["worldline"]
-    same(told, Error(f"ROLLBACK worldline={worldline} kept=1 issued=3"))
+    same(told.text.split()[:4], ["ROLLBACK", f"worldline={worldline}", "kept=1", "issued=3"])
+    assert f"SESSION ACK {worldline}" in told.text
     same([spared.call("GET", A), spared.call("GET", B), info(spared)["issued"]], ["10", None, 3])
     for wrong in (worldline - 1, worldline + 5):
         if isinstance(reply := c.call("SESSION", "ACK", wrong, token), str):
             same(c.call("SESSION", "INFO", reply), told)
         own.call("SESSION", "ACK", wrong)
     for words in [("GET", A), ("SET", B, 1), ("DBSIZE",), ("SESSION", "INFO"), ("SESSION", "WAIT", 1)]:
-        same(own.call(*words), Error(f"ROLLBACK worldline={worldline} kept=1 issued=2"))
+        same(own.call(*words).text.split()[:4], ["ROLLBACK", f"worldline={worldline}", "kept=1", "issued=2"])
     same([own.call("SESSION", "ACK", worldline) for _ in range(2)] + [info(own)["issued"]], ["OK", "OK", 1])
     kill([worker_of(cluster, 3)])
     cluster.wait_healthy()
@@ -205,26 +206,28 @@ def without_a_coordinator_nothing_wrong_is_said(cluster):
     started = time.monotonic()
     own.send(("INCR", f"{A}debit"), ("INCR", f"{B}credit"))
     refusal = code(own.read())
-    assert refusal in ("TRYAGAIN", "INDOUBT") and own.is_closed_by_peer() and time.monotonic() - started < 1.5
+    assert refusal in ("TRYAGAIN", "INDOUBT") and code(own.read()) == "HALTED" and time.monotonic() - started < 1.5
     same([code(c.call("SESSION", *words, token)) for words in [("INFO",), ("WAIT", 10)]], ["TRYAGAIN"] * 2)
     same([code(c.call("SESSION", "RETRY", token, "INCR", A)), c.call("PING")], ["INDOUBT", "PONG"])
     status = cluster.status()
     assert not status["healthy"] and coordinator[0] in [p["pid"] for p in status["processes"]]
     send_signal(coordinator, signal.SIGCONT)
     cluster.wait_healthy()
+    same(code(own.call("INCR", f"{B}credit")), "HALTED")
     same((c.call("SESSION", "RETRY", token, "INCR", A)[1], c.call("GET", f"{B}credit")), (2, None))
     assert refusal == "INDOUBT" or c.call("GET", f"{A}debit") is None
 
 
 @rule(max_memory="4MiB")
-def oom_closes_a_connections_own_session(cluster):
+def oom_halts_a_connections_own_session(cluster):
     c, own = cluster.connect(), cluster.connect()
     token = c.call("SESSION", "NEW")
     while isinstance(reply := c.call("SESSION", "DO", token, "RPUSH", A, "x" * 100_000), list):
         token = reply[0]
     same((code(reply), info(c, token)["issued"]), ("OOM", c.call("LLEN", A)))
     own.send(("RPUSH", A, "x"), ("DEL", A))
-    same((code(own.read()), own.is_closed_by_peer(), c.call("EXISTS", A)), ("OOM", True, 1))
+    same((code(own.read()), code(own.read()), c.call("EXISTS", A)), ("OOM", "HALTED", 1))
+    same([code(own.call("SESSION", "WAIT", 0)), own.call("SESSION", "RESET"), own.call("DEL", A)], ["HALTED", "OK", 1])
 
 
 @rule(nodes=3, copies=2, workers=4, port=7200)

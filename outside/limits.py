@@ -23,6 +23,11 @@ def is_cut_off(connection, *command):
     return code(reply) == "ERR" and "protocol" in reply.text.lower() and connection.is_closed_by_peer()
 
 
+def is_refused(connection, *command):
+    """Whether the command gets one error, and the connection goes on."""
+    return code(connection.call(*command)) == "ERR" and connection.call("PING") == "PONG"
+
+
 def expect_unharmed(cluster, pids):
     same((cluster.wait_healthy()["worldline"], cluster.pids()), (1, pids))
 
@@ -31,8 +36,8 @@ def expect_unharmed(cluster, pids):
 def the_largest_value_survives_its_worker_and_a_larger_one_never_runs(cluster):
     pids, c, value = cluster.pids(), cluster.connect(), "0123456789abcdef" * (4 * MIB - 64)
     same([c.call("SET", A, value), c.call("APPEND", A, "x" * KIB), code(c.call("APPEND", A, "x"))], ["OK", 64 * MIB, "ERR"])
-    assert is_cut_off(cluster.connect(), "SET", B, "x" * (64 * MIB + 1))
-    assert is_cut_off(cluster.connect(), "RPUSH", B, *["x" * (33 * MIB)] * 2)
+    assert is_refused(cluster.connect(), "SET", B, "x" * (64 * MIB + 1))
+    assert is_refused(cluster.connect(), "RPUSH", B, *["x" * (33 * MIB)] * 2)
     same([c.call("EXISTS", B), c.call("SESSION", "WAIT", 10_000)], [0, 4])
     expect_unharmed(cluster, pids)
     kill(cluster.pids(role="worker"))
@@ -53,7 +58,7 @@ def a_command_past_the_limit_on_replies_still_runs_and_one_past_the_limit_on_cop
 def a_command_has_a_million_arguments_and_no_more(cluster):
     pids, c = cluster.pids(), cluster.connect()
     same(c.call("RPUSH", A, *["x"] * (MOST - 2)), MOST - 2)
-    assert is_cut_off(cluster.connect(), "RPUSH", A, *["x"] * (MOST - 1))
+    assert is_refused(cluster.connect(), "RPUSH", A, *["x"] * (MOST - 1))
     same(c.call("LLEN", A), MOST - 2)
     expect_unharmed(cluster, pids)
 

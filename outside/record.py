@@ -16,7 +16,7 @@ SILENCE = "(no reply)"
 SETTLE_S = 30
 LOCKS = 8
 
-# `verb` is DO, RETRY, INFO, WAIT, ACK, or CLOSED: whether the gateway hung up when it should.
+# `verb` is DO, RETRY, INFO, WAIT, ACK or RESET.
 Exchange = namedtuple("Exchange", "verb name commands sent replied reply")
 
 
@@ -176,10 +176,11 @@ class ConnectionSessions(Session):
         while not self.load.stopping.is_set():
             try:
                 self.connection = self.connect(self.random.randrange(self.load.cluster.nodes), 8)
-                self.count += 1
-                self.begin("connection", f"{self.name}/{self.count}")
+                self.start_session()
                 while not self.load.stopping.is_set():
                     self.step()
+                    if self.is_halted:
+                        self.reset()
                     self.think()
                 self.converse([("WAIT", None, (("SESSION", "WAIT", 5000),))])
             except OSError:
@@ -209,17 +210,22 @@ class ConnectionSessions(Session):
                     reply = [reply]
                 replies.append(reply)
                 self.log.append(Exchange(verb, name, commands, sent, time.monotonic(), reply))
-                if verb == "DO" and code(reply) in ("TRYAGAIN", "INDOUBT", "OOM"):
-                    self.expect_close()
+                self.is_halted |= verb == "DO" and code(reply) in ("TRYAGAIN", "INDOUBT", "OOM")
             return replies
         finally:
             self.log.extend(Exchange(*request, sent, sent, SILENCE) for request in requests[len(replies) :])
 
-    def expect_close(self):
-        """Reading raises if the gateway hung up, as it must. Anything else that it says is recorded."""
-        reply = self.connection.read()
-        self.log.append(Exchange("CLOSED", None, None, time.monotonic(), time.monotonic(), reply))
-        raise ConnectionError
+    def start_session(self):
+        self.count, self.is_halted = self.count + 1, False
+        self.begin("connection", f"{self.name}/{self.count}")
+
+    def reset(self):
+        """First tries to slip past the halt, late enough for the fault to be over at times."""
+        time.sleep(self.random.choice([0, 0.1, 1]))
+        self.step()
+        sent, reply = time.monotonic(), self.connection.call("SESSION", "RESET")
+        self.log.append(Exchange("RESET", None, None, sent, time.monotonic(), reply))
+        self.start_session()
 
 
 class Load:

@@ -6,7 +6,12 @@ import check
 from record import SILENCE, Exchange
 from resp import Error
 
-TOLD = Error("ROLLBACK worldline=2 kept=1 issued=3")
+
+def rollback(worldline, kept, issued):
+    return Error(f"ROLLBACK worldline={worldline} kept={kept} issued={issued} so send SESSION ACK {worldline}")
+
+
+TOLD = rollback(2, 1, 3)
 
 
 def push(key, name, at, reply, verb="DO"):
@@ -50,7 +55,8 @@ class DoctoredHistories(unittest.TestCase):
             push("b", "bob2", 5.1, [1]),
             Exchange("DO", "bob3", both, 5.2, 5.3, [["bob2", 2, 1]]),
             push("a", "bob4", 5.4, Error("TRYAGAIN")),
-            push("b", "bob5", 5.4, SILENCE),
+            push("b", "bob5", 5.4, Error("HALTED")),
+            push("b", "bob6", 5.4, SILENCE),
         ]
         self.cat = [swap("cat1", 1.0, 1, None), swap("cat2", 2.0, 2, "cat1")]
         self.lists = {"a": ["ann1", "ann5"], "b": ["bob2", "bob3"], "c": ["bob3"], "xa": ["cat1", "cat2"], "xb": ["cat1", "cat2"]}
@@ -83,7 +89,7 @@ class DoctoredHistories(unittest.TestCase):
         self.breaks(check.COMMITTED)
 
     def test_a_retry_that_was_answered_and_then_lost(self):
-        self.ann.append(ask("INFO", 4.2, Error("ROLLBACK worldline=3 kept=1 issued=2")))
+        self.ann.append(ask("INFO", 4.2, rollback(3, 1, 2)))
         self.breaks(check.COMMITTED)
 
     def test_a_hole_in_a_session(self):
@@ -119,7 +125,7 @@ class DoctoredHistories(unittest.TestCase):
         self.breaks(check.TOLD)
 
     def test_a_rollback_told_to_a_session_that_lost_nothing(self):
-        self.bob[3:] = [ask("INFO", 6, Error("ROLLBACK worldline=2 kept=3 issued=3"))]
+        self.bob[3:] = [ask("INFO", 6, rollback(2, 3, 3))]
         self.breaks(check.TOLD)
 
     def test_a_commit_point_that_moves_backward(self):
@@ -150,6 +156,14 @@ class DoctoredHistories(unittest.TestCase):
         self.lists["b"].append("bob5")
         self.breaks(check.PROTOCOL)
 
+    def test_a_halted_session_that_is_served(self):
+        self.bob.append(read("a", "bob7", 6, "ann5"))
+        self.breaks(check.PREFIX)
+
+    def test_a_session_that_is_halted_for_no_reason(self):
+        self.cat.append(push("a", "cat3", 6, Error("HALTED")))
+        self.breaks(check.PROTOCOL)
+
     def test_a_retry_told_to_try_again(self):
         self.ann.insert(8, push("a", "ann5", 4.05, Error("TRYAGAIN"), "RETRY"))
         self.breaks(check.PROTOCOL)
@@ -171,7 +185,7 @@ class DoctoredHistories(unittest.TestCase):
         self.breaks(check.LINEARIZABLE)
 
     def test_a_second_loss_in_a_world_line_that_was_acknowledged(self):
-        self.ann += [read("a", "ann6", 6, "ann5"), ask("INFO", 6.1, Error("ROLLBACK worldline=2 kept=2 issued=3"))]
+        self.ann += [read("a", "ann6", 6, "ann5"), ask("INFO", 6.1, rollback(2, 2, 3))]
         self.breaks(check.TOLD)
 
     def test_a_wait_that_gives_up_early(self):

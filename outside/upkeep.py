@@ -158,7 +158,7 @@ def the_metrics_count_a_rollback_and_just_what_it_lost(cluster):
         send_signal([victim], signal.SIGKILL)
     finally:
         disk.thaw()
-    assert c.call("SESSION", "WAIT", 10_000).text.endswith("kept=2 issued=7")
+    assert " kept=2 issued=7 " in c.call("SESSION", "WAIT", 10_000).text
     cluster.wait_healthy()
     time.sleep(2)
     same(metrics(cluster, *names), [1, 1, 5, 2, 2, 4])

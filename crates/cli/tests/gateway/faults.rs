@@ -41,7 +41,8 @@ fn a_killed_workers_losses_are_told_exactly_by_every_gateway_until_acknowledged(
     gateways[1].with_token("DO", &mut token, "INCR {b}token");
     signal(worker, Signal::KILL);
 
-    let told = "-ROLLBACK worldline=2 kept=1 issued=3";
+    let told = "-ROLLBACK worldline=2 kept=1 issued=3 means that this session's operations after \
+                number 1 are lost; send SESSION ACK 2 to go on";
     for command in ["SESSION WAIT 60000", "SESSION INFO", "GET {b}", "INCR {b}own", "DBSIZE"] {
         assert_eq!(own.call(command), told);
     }
@@ -120,7 +121,7 @@ fn a_token_outlives_the_gateway_that_ran_its_command() {
 }
 
 #[test]
-fn a_command_in_doubt_closes_its_connection_and_a_tokens_can_be_retried() {
+fn a_command_in_doubt_halts_its_connection_and_a_tokens_can_be_retried() {
     let cluster = Cluster::up(&format!("{TWO_NODES} {LONG_LEASE}"));
     let (mut own, mut pooled) = (Raw::to(&cluster, 0), Raw::to(&cluster, 0));
     let (mut token, worker) = (pooled.call("SESSION NEW"), pid(&cluster, "worker", 1));
@@ -128,11 +129,11 @@ fn a_command_in_doubt_closes_its_connection_and_a_tokens_can_be_retried() {
     pooled.with_token("DO", &mut token, "SET {a}token 100");
     pause(worker);
 
-    // So much is pipelined that the gateway has unread input when it closes.
+    // So much is pipelined that most of it is read only after the halt.
     own.send("DEBIT {a} 5");
     own.0.get_mut().write_all(&b"INCRBY {b} 5\r\n".repeat(500_000)).unwrap();
     assert_starts(own.read(), "-INDOUBT");
-    assert!(own.is_closed());
+    (0..500_000).for_each(|_| assert_starts(own.read(), "-HALTED"));
     for verb in ["DO", "RETRY"] {
         let reply = pooled.with_token(verb, &mut token, "DEBIT {a}token 5");
         assert_starts(reply, "top-level -INDOUBT");
@@ -143,7 +144,8 @@ fn a_command_in_doubt_closes_its_connection_and_a_tokens_can_be_retried() {
         (!reply.starts_with("top-level -INDOUBT")).then_some(reply)
     });
     assert_eq!(reply, ":95");
-    assert_eq!(pooled.call("GET {a}token; GET {b}"), "95; $-1");
+    assert_starts(own.call("INCRBY {b} 5"), "-HALTED");
+    assert_eq!(own.call("SESSION RESET; GET {a}token; GET {b}"), "+OK; 95; $-1");
 }
 
 #[test]
@@ -166,14 +168,15 @@ fn without_a_coordinator_nothing_runs_and_nothing_is_guessed() {
     let mut own = Raw::to(&cluster, 0);
     own.send("DEBIT {a} 5; INCRBY {b} 5");
     assert_starts(own.read(), "-TRYAGAIN");
-    assert!(own.is_closed());
+    assert_starts(own.read(), "-HALTED");
     signal(coordinator, Signal::CONT);
     cluster.wait_until_healthy();
+    assert_starts(own.call("INCRBY {b} 5"), "-HALTED");
     assert_eq!(Raw::to(&cluster, 1).call("GET {a}; GET {b}"), "100; $-1");
 }
 
 #[test]
-fn at_the_memory_limit_a_write_gets_oom_and_closes_only_its_own_session() {
+fn at_the_memory_limit_a_write_gets_oom_and_halts_only_its_own_session() {
     let cluster = Cluster::up("--shards 1 --max-memory 8MiB");
     let (mut own, mut pooled) = (Raw::to(&cluster, 0), Raw::to(&cluster, 0));
     let (value, mut keys) = ("x".repeat(500_000), 0..);
@@ -181,7 +184,7 @@ fn at_the_memory_limit_a_write_gets_oom_and_closes_only_its_own_session() {
         Some(own.call(&format!("SET {} {value}", keys.next()?))).filter(|reply| reply != "+OK")
     });
     assert_starts(refusal, "-OOM");
-    assert!(own.is_closed());
+    assert_starts(own.call("DEL 0"), "-HALTED");
     let mut token = pooled.call("SESSION NEW");
     assert_starts(pooled.with_token("DO", &mut token, "SET more 1"), "top-level -OOM");
     assert_starts(pooled.with_token("RETRY", &mut token, "SET more 1"), "top-level -INDOUBT");

@@ -12,7 +12,8 @@ use tidemark_dpr::{Frontier, Session, Time};
 use super::buffer::Buffer;
 use super::conversation::{Conversation, Step, Turn};
 use super::data::Run;
-use super::resp::{Limits, Parser};
+use super::deadlines::{Deadlines, with_grace};
+use super::resp::{Limits, Parser, ProtocolError};
 
 /// How many commands a connection may run before the others have had a turn.
 const COMMANDS_PER_TURN: usize = 64;
@@ -28,6 +29,7 @@ const MAX_CORKED_BYTES: usize = 16 << 10;
 pub struct Connection {
     input: Buffer,
     parser: Parser,
+    deadlines: Deadlines,
     /// The input holds no whole command.
     is_starved: bool,
     has_input_ended: bool,
@@ -45,6 +47,7 @@ impl Connection {
         Connection {
             input: Buffer::default(),
             parser: Parser::default(),
+            deadlines: Deadlines::default(),
             is_starved: true,
             has_input_ended: false,
             is_abandoned: false,
@@ -67,7 +70,7 @@ impl Connection {
     }
 
     pub fn abandon(&mut self) {
-        (self.input, self.parser) = Default::default();
+        (self.input, self.parser, self.deadlines) = Default::default();
         (self.is_abandoned, self.parked_until) = (true, None);
         self.conversation.abandon();
     }
@@ -77,7 +80,11 @@ impl Connection {
     pub fn sent(&mut self, count: usize) -> bool {
         let was_backlogged = self.is_backlogged();
         self.conversation.output.take(count);
-        was_backlogged && !self.is_backlogged()
+        let is_freed = was_backlogged && !self.is_backlogged();
+        if is_freed {
+            self.deadlines.restart();
+        }
+        is_freed
     }
 
     #[inline]
@@ -99,6 +106,7 @@ impl Connection {
         if self.conversation.stranger_until.is_some_and(|until| until <= turn.now.time) {
             self.abandon();
         }
+        self.deadlines.note(self.input.bytes().len(), turn.now.time, turn.config.op_timeout);
         let has_more = (0..COMMANDS_PER_TURN).all(|_| {
             let is_held = self.conversation.pending.is_some() || self.is_backlogged();
             !is_held && !self.conversation.is_over && self.run_next(turn)
@@ -118,36 +126,71 @@ impl Connection {
     /// Returns whether there was a command, and it was taken from the input.
     #[inline]
     fn run_next(&mut self, turn: &mut Turn) -> bool {
-        let conversation = &mut self.conversation;
-        let limits = if conversation.is_stranger() { Limits::STRANGER } else { Limits::TRUSTED };
-        if let Some(until) = self.parked_until.take() {
-            turn.deadline = until;
+        self.parked_until = None;
+        self.try_next(turn).unwrap_or_else(|error| {
+            self.conversation.end_with(error);
+            false
+        })
+    }
+
+    #[inline]
+    fn try_next(&mut self, turn: &mut Turn) -> Result<bool, ProtocolError> {
+        if self.parser.is_skipping() {
+            let skipped = self.parser.skip(self.input.bytes())?;
+            self.take_input(skipped);
         }
-        let step = match self.parser.parse(self.input.bytes(), limits) {
-            Ok(Some(args)) => conversation.execute(turn, &args),
-            Ok(None) => {
-                self.is_starved = true;
-                conversation.is_over = self.has_input_ended;
-                return false;
-            }
-            Err(error) => {
-                conversation.end_with(error);
-                return false;
-            }
+        let Some(due) = self.deadlines.next().filter(|_| !self.parser.is_skipping()) else {
+            self.starve();
+            return Ok(false);
         };
-        if let Step::NeedsView = step {
-            self.parked_until = Some(turn.deadline);
-            return false;
-        }
-        self.input.take(self.parser.finish());
-        if let Step::Run(mut run) = step {
-            while self.extend(turn, &mut run) {
-                self.input.take(self.parser.finish());
+        turn.deadline = match turn.core.view() {
+            Some(_) => with_grace(due, turn.now.time, turn.config.op_timeout),
+            None => due,
+        };
+        let is_stranger = self.conversation.is_stranger();
+        let limits = if is_stranger { Limits::STRANGER } else { Limits::TRUSTED };
+        let step = match self.parser.parse(self.input.bytes(), limits) {
+            Ok(Some(args)) => Some(self.conversation.execute(turn, &args)),
+            Ok(None) => None,
+            Err(ProtocolError::TooLarge) if !is_stranger => Some(self.conversation.refuse_large()),
+            Err(error) => return Err(error),
+        };
+        match step {
+            None => self.starve(),
+            Some(Step::NeedsView) => self.parked_until = Some(turn.deadline),
+            Some(Step::Taken) => {
+                self.take_command();
+                return Ok(true);
             }
-            self.conversation.submit_run(turn, run);
+            Some(Step::Run(mut run)) => {
+                self.take_command();
+                while self.extend(turn, &mut run) {
+                    self.take_command();
+                }
+                self.conversation.submit_run(turn, run);
+                return Ok(true);
+            }
         }
-        turn.restart_clock();
-        true
+        Ok(false)
+    }
+
+    #[inline]
+    fn starve(&mut self) {
+        self.is_starved = true;
+        self.deadlines.restart();
+        self.conversation.is_over = self.has_input_ended;
+    }
+
+    #[inline]
+    fn take_command(&mut self) {
+        let bytes = self.parser.finish();
+        self.take_input(bytes);
+    }
+
+    #[inline]
+    fn take_input(&mut self, bytes: usize) {
+        self.input.take(bytes);
+        self.deadlines.take(bytes);
     }
 
     /// Adds the next command to `run`, if it has arrived and belongs there.
@@ -186,7 +229,8 @@ impl Connection {
 
     #[inline]
     pub fn held_bytes(&self) -> usize {
-        self.input.held_bytes() + self.parser.held_bytes() + self.conversation.held_bytes()
+        let reading = self.input.held_bytes() + self.parser.held_bytes();
+        reading + self.deadlines.held_bytes() + self.conversation.held_bytes()
     }
 
     pub fn peer(&self) -> SocketAddr {

@@ -15,8 +15,8 @@ use tidemark_wire::View;
 use super::buffer::Buffer;
 use super::catalog::Verb;
 use super::data::{Run, Transaction};
-use super::refusal::Refusal;
-use super::resp::{Protocol, Writer};
+use super::refusal::{Halt, Refusal};
+use super::resp::{Limits, Protocol, Writer};
 use super::session::{Errand, Inquiry};
 use super::sweep::Sweep;
 use super::{ConnectionId, GatewayConfig};
@@ -46,11 +46,6 @@ impl<'a> Turn<'a> {
         scratch: &'a mut Vec<u8>,
     ) -> Self {
         Turn { now, deadline: now.time + config.op_timeout, id, core, config, scratch }
-    }
-
-    #[inline]
-    pub fn restart_clock(&mut self) {
-        self.deadline = self.now.time + self.config.op_timeout;
     }
 
     #[inline]
@@ -90,6 +85,8 @@ pub struct Conversation {
     pub protocol: Protocol,
     /// The connection's own session, unless the client has it.
     pub session: Option<Session>,
+    /// Set once one of that session's data commands has failed, until `SESSION RESET`.
+    pub halt: Option<Halt>,
     pub pending: Option<Pending>,
     pub transaction: Option<Box<Transaction>>,
     /// How many commands the next run may hold.
@@ -109,6 +106,7 @@ impl Conversation {
             output: Buffer::default(),
             protocol: Protocol::Resp2,
             session: Some(session),
+            halt: None,
             pending: None,
             transaction: None,
             run_limit: 1,
@@ -141,13 +139,21 @@ impl Conversation {
             Some(Verb::Session) => self.session_command(turn, rest),
             Some(verb) => self.local_command(turn, verb, args),
         };
-        outcome.unwrap_or_else(|refusal| {
-            if let Some(transaction) = &mut self.transaction {
-                transaction.spoil();
-            }
-            self.reply().error(refusal);
-            Step::Taken
-        })
+        outcome.unwrap_or_else(|refusal| self.refuse(refusal))
+    }
+
+    pub fn refuse_large(&mut self) -> Step {
+        let (mib, args) = (Limits::TRUSTED.bytes >> 20, Limits::TRUSTED.args);
+        let why = format!("a command may have at most {mib} MiB and {args} arguments; split it");
+        self.refuse(Refusal::Other(why))
+    }
+
+    fn refuse(&mut self, refusal: Refusal) -> Step {
+        if let Some(transaction) = &mut self.transaction {
+            transaction.spoil();
+        }
+        self.reply().error(refusal);
+        Step::Taken
     }
 
     #[inline]
@@ -170,7 +176,8 @@ impl Conversation {
     pub fn relay(&mut self, replies: &[u8], count: u32) {
         let (mut replies, mut writer) = (Reader::new(replies), self.reply());
         if let Err(error) = (0..count).try_for_each(|_| writer.value(&mut replies)) {
-            // Half a reply may have been written, and no error can follow that.
+            // Half a reply may have been written, and no error can follow that. Only a broken
+            // worker does this.
             tracing::error!(%error, "dropped a client; is a worker another version of Tidemark?");
             self.abandon();
         }

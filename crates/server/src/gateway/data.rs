@@ -2,13 +2,13 @@
 
 use tidemark_client::{Answer, Call, Failure, Mode};
 use tidemark_dpr::probe::planted;
-use tidemark_dpr::{Session, ShardId};
+use tidemark_dpr::{Session, ShardId, Standing};
 use tidemark_store::{Command, Route, encode_command, shard_of};
 use tidemark_wire::{MAX_REQUEST_BYTES, View};
 
 use super::catalog::Verb;
 use super::conversation::{Conversation, Pending, Step, Turn};
-use super::refusal::Refusal;
+use super::refusal::{Halt, Refusal};
 
 const MAX_RUN_OPERATIONS: u32 = 64;
 /// Bounds a run's commands. Nothing can bound its replies beforehand, so runs start short, and
@@ -114,7 +114,7 @@ impl Conversation {
         turn.scratch.clear();
         let command = encode(turn.scratch, args)?;
         let (route, may_grow) = (command.route()?, command.may_grow());
-        if let Some(outcome) = self.data_without_view(turn) {
+        if let Some(outcome) = self.hold_data(turn) {
             return outcome;
         }
         match shard_for(route, turn.view()) {
@@ -125,11 +125,26 @@ impl Conversation {
         }
     }
 
+    /// What becomes of a data command that may not be sent to a shard now.
     #[inline]
-    fn data_without_view(&mut self, turn: &Turn) -> Option<Result<Step, Refusal>> {
+    fn hold_data(&mut self, turn: &Turn) -> Option<Result<Step, Refusal>> {
+        if let Some(refusal) = self.refusal_if_halted(turn) {
+            return Some(Err(refusal));
+        }
         let outcome = turn.without_view(Refusal::NotRun)?;
-        self.is_over = outcome.is_err();
+        self.halt = outcome.as_ref().err().map(Halt::after);
         Some(outcome)
+    }
+
+    /// A halted session that has lost operations is told that first.
+    #[inline]
+    pub fn refusal_if_halted(&mut self, turn: &Turn) -> Option<Refusal> {
+        let halt = self.halt.filter(|_| !planted("go on after a halt"))?;
+        let known = self.session.as_mut().zip(turn.core.view());
+        Some(match known.map(|(session, view)| session.catch_up(&view.frontier)) {
+            Some(Standing::Lost(rollback)) => rollback.into(),
+            _ => Refusal::Halted(halt),
+        })
     }
 
     #[inline]
@@ -153,15 +168,22 @@ impl Conversation {
         }
     }
 
-    /// A lost session refuses whatever follows by itself. After any other failure only closing
-    /// keeps a credit from running behind its unexecuted debit.
+    /// Answers each command of a run that failed. A lost session refuses whatever follows by
+    /// itself, and any other failure halts the session.
     #[cold]
     pub fn fail_data(&mut self, failure: Failure, commands: u32) {
-        let Failure::Lost(rollback) = failure else {
-            return self.end_with(Refusal::of_connection(failure));
+        let first = Refusal::of_connection(failure);
+        let halt = Halt::after(&first);
+        if !matches!(first, Refusal::Rollback(_)) {
+            self.halt = Some(halt);
+        }
+        let rest = match first {
+            Refusal::Rollback(_) | Refusal::InDoubt => first.clone(),
+            _ => Refusal::Halted(halt),
         };
-        for _ in 0..commands {
-            self.reply().error(rollback);
+        self.reply().error(first);
+        for _ in 1..commands {
+            self.reply().error(&rest);
         }
     }
 
@@ -199,7 +221,8 @@ impl Conversation {
     }
 
     fn exec(&mut self, turn: &mut Turn) -> Result<Step, Refusal> {
-        if let Some(outcome) = self.data_without_view(turn) {
+        if let Some(outcome) = self.hold_data(turn) {
+            self.transaction.take_if(|_| outcome.is_err());
             return outcome;
         }
         turn.scratch.clear();

@@ -108,7 +108,7 @@ fn serve(
     failed: &mpsc::Sender<io::Error>,
 ) -> io::Result<Door> {
     let (op_timeout, password) = (options.op_timeout, options.security.password.clone());
-    let first_client_id = (index as u64) << 40 | 1;
+    let first_client_id = first_client_id();
     let gateway = Gateway::new(GatewayConfig { op_timeout, password, first_client_id });
     let reactor = match switchboard {
         Some(switchboard) => Reactor::sharing(&options.for_client(), switchboard),
@@ -123,6 +123,12 @@ fn serve(
         .name(format!("gateway-{index}"))
         .spawn(move || failed.send(driver.run()))?;
     Ok(door)
+}
+
+/// An application that sees `CLIENT ID` change knows that its client has reconnected, and so has a
+/// new session. Hence ids start at random, even after a restart. JavaScript's integers have 53 bits.
+fn first_client_id() -> u64 {
+    rand::random_range(1..1 << 52)
 }
 
 fn accept(listener: &TcpListener, doors: &[Door], max_clients: usize) {

@@ -28,10 +28,10 @@ pub struct ConnectionId(pub usize);
 
 #[derive(Clone)]
 pub struct GatewayConfig {
-    /// How long a command may take from when its turn comes.
+    /// How long a command may take from when it arrives.
     pub op_timeout: Duration,
     pub password: Option<String>,
-    /// Where `CLIENT ID` counts from, so that a process's threads give different ones.
+    /// Where `CLIENT ID` counts from, so that threads and processes give different ones.
     pub first_client_id: u64,
 }
 

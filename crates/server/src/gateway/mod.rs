@@ -13,6 +13,7 @@ mod catalog;
 mod connection;
 mod conversation;
 mod data;
+mod deadlines;
 mod driver;
 mod listen;
 mod local;

@@ -5,11 +5,42 @@ use tidemark_dpr::Rollback;
 use tidemark_store::{CommandError, CrossSlot};
 use tidemark_wire::BadToken;
 
+/// Why a connection's own session runs no more data commands. This is what keeps a credit from
+/// running behind its unexecuted debit. Closing the connection would not, since stock clients then
+/// connect again and send the credit on a new session.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Halt {
+    first_error: &'static str,
+}
+
+impl Halt {
+    pub fn after(refusal: &Refusal) -> Halt {
+        let first_error = match refusal {
+            Refusal::NotRun => "TRYAGAIN",
+            Refusal::InDoubt => "INDOUBT",
+            Refusal::OutOfMemory => "OOM",
+            _ => "ERR",
+        };
+        Halt { first_error }
+    }
+}
+
 /// Why a command has no result. It is displayed as the error that the client gets.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Refusal {
-    #[error(transparent)]
+    #[error(
+        "{0} means that this session's operations after number {kept} are lost; \
+         send SESSION ACK {worldline} to go on",
+        kept = .0.kept,
+        worldline = .0.worldline
+    )]
     Rollback(#[from] Rollback),
+    #[error(
+        "HALTED not executed, because an earlier command got {}; send SESSION RESET on this same \
+         connection, or reconnect",
+        .0.first_error
+    )]
+    Halted(Halt),
     #[error("TRYAGAIN the shard could not be reached in time; the command was not executed")]
     NotRun,
     #[error("TRYAGAIN this gateway cannot learn the cluster's state just now")]
@@ -84,7 +115,9 @@ impl Refusal {
     /// For a connection's own session, which has no token to blame.
     pub fn of_connection(failure: Failure) -> Refusal {
         match failure {
-            Failure::Expired => Refusal::other("this connection's session has expired; reconnect"),
+            Failure::Expired => {
+                Refusal::other("this connection's session has expired; send SESSION RESET")
+            }
             Failure::Stale => Refusal::InDoubt,
             failure => Refusal::of_token(failure),
         }

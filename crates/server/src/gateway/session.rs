@@ -103,6 +103,11 @@ impl Conversation {
             (b"DO", [token, _, ..]) => return self.start_errand(turn, false, token, &args[1..]),
             (b"RETRY", [token, _, ..]) => return self.start_errand(turn, true, token, &args[1..]),
             (b"NEW", []) => return self.new_token(turn),
+            (b"RESET", []) => {
+                (self.session, self.halt) = (Some(turn.core.new_session()), None);
+                self.reply().ok();
+                return Ok(Step::Taken);
+            }
             (b"INFO", [] | [_]) => (Question::Info, args.first()),
             (b"WAIT", [limit] | [limit, _]) => {
                 let until = turn.now.time + Duration::from_millis(integer(limit)?);
@@ -114,11 +119,17 @@ impl Conversation {
             (b"DO", _) => return Err(Refusal::arity("session|do")),
             (b"RETRY", _) => return Err(Refusal::arity("session|retry")),
             (b"NEW", _) => return Err(Refusal::arity("session|new")),
+            (b"RESET", _) => return Err(Refusal::arity("session|reset")),
             (b"INFO", _) => return Err(Refusal::arity("session|info")),
             (b"WAIT", _) => return Err(Refusal::arity("session|wait")),
             (b"ACK", _) => return Err(Refusal::arity("session|ack")),
             _ => return Err(Refusal::subcommand("SESSION", subcommand)),
         };
+        if let (Question::Wait { .. }, None) = (question, token)
+            && let Some(refusal) = self.refusal_if_halted(turn)
+        {
+            return Err(refusal);
+        }
         if let Some(outcome) = turn.without_view(Refusal::CannotKnow) {
             return outcome;
         }

@@ -2,11 +2,12 @@
 //! operation of the connection's session. So they see no single moment, and are not atomic.
 
 use tidemark_client::{Answer, Call, Failure, Mode};
-use tidemark_dpr::{Session, ShardId};
+use tidemark_dpr::{Session, ShardId, Time};
 use tidemark_store::encode_command;
 use tidemark_store::reply::{Item, Malformed, Reader};
 
 use super::conversation::{Conversation, Keyword, Pending, Step, Turn, integer};
+use super::deadlines::with_grace;
 use super::refusal::Refusal;
 
 /// A `SCAN` cursor is a shard's own cursor, with the shard above it.
@@ -18,6 +19,8 @@ pub struct Sweep {
     first: usize,
     visited: usize,
     shards: usize,
+    /// For all of its visits together.
+    due: Time,
 }
 
 enum Goal {
@@ -111,7 +114,8 @@ impl Conversation {
             _ => return Err(Refusal::other("this command is only for native clients")),
         };
         let session = self.take_session();
-        self.visit(turn, session, Box::new(Sweep { goal, command, first, visited: 0, shards }));
+        let sweep = Sweep { goal, command, first, visited: 0, shards, due: turn.deadline };
+        self.visit(turn, session, Box::new(sweep));
         Ok(Step::Taken)
     }
 
@@ -126,7 +130,7 @@ impl Conversation {
         match result.map(|answer| sweep.absorb(&answer.replies)) {
             Ok(Ok(None)) => return self.visit(turn, session, sweep),
             Ok(Ok(Some(whole))) => self.relay(&whole, 1),
-            Ok(Err(malformed)) => self.end_with(Refusal::other(malformed.to_string())),
+            Ok(Err(Malformed)) => self.fail_data(Failure::InDoubt, 1),
             // `TRYAGAIN` would say that nothing was done.
             Err(Failure::NotRun) if has_written => self.fail_data(Failure::InDoubt, 1),
             Err(failure) => self.fail_data(failure, 1),
@@ -136,7 +140,8 @@ impl Conversation {
 
     fn visit(&mut self, turn: &mut Turn, session: Session, sweep: Box<Sweep>) {
         let shard = ShardId(((sweep.first + sweep.visited) % sweep.shards) as u16);
-        let (commands, deadline) = (&sweep.command[..], Some(turn.deadline));
+        let deadline = Some(with_grace(sweep.due, turn.now.time, turn.config.op_timeout));
+        let commands = &sweep.command[..];
         let call = Call { shard, commands, operations: 1, mode: Mode::Native, deadline };
         turn.core.submit(turn.now, session, call, turn.id);
         self.pending = Some(Pending::Sweep(sweep));

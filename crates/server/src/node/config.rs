@@ -107,7 +107,8 @@ pub struct Knobs {
     /// The longest stretch of a session's work that one rollback may lose
     #[arg(long, value_name = "MS", default_value_t = Knobs::default().max_loss_ms)]
     pub max_loss_ms: u64,
-    /// How long a gateway tries a command before it answers TRYAGAIN or INDOUBT
+    /// How long a gateway tries a command before it answers TRYAGAIN or INDOUBT. Keep it well
+    /// below the clients' own timeouts, or they will send their commands again
     #[arg(long, value_name = "MS", default_value_t = Knobs::default().op_timeout_ms)]
     pub op_timeout_ms: u64,
     /// How long an idle token stays good: seconds, or a span such as 90m
@@ -145,7 +146,7 @@ impl Default for Knobs {
         Knobs {
             checkpoint_ms: 50,
             max_loss_ms: 1000,
-            op_timeout_ms: 5000,
+            op_timeout_ms: 3000,
             session_ttl: Duration::from_secs(24 * 3600),
             lease_ms: 600,
             evict_stalled_ms: 4000,

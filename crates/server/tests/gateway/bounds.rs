@@ -66,6 +66,26 @@ fn when_all_clients_together_hold_too_much_the_greediest_go() {
 }
 
 #[test]
+fn a_command_that_is_too_large_is_refused_and_passed_over_in_little_memory() {
+    let mut rig = Rig::new();
+    let id = rig.connect();
+    let mib = vec![b'x'; 1 << 20];
+    rig.gateway.handle_input(id, b"GET {a}\r\n*4\r\n$3\r\nSET\r\n$3\r\n{a}\r\n$314572800\r\n");
+    rig.settle();
+    rig.serve();
+    assert_eq!(rig.hear_codes(id), ":1 -ERR");
+    for _ in 0..300 {
+        assert!(rig.gateway.wants_input(id));
+        rig.gateway.handle_input(id, &mib);
+        rig.settle();
+    }
+    assert_eq!(rig.say_codes(id, "\r;$2\r;NX\r;MULTI;*1048577\r"), "+OK -ERR");
+    rig.gateway.handle_input(id, &b"$4\r\nPING\r\n".repeat(1_048_577));
+    assert_eq!(rig.say_codes(id, "EXEC; PING"), "-EXECABORT +PONG");
+    assert!(rig.requests().is_empty());
+}
+
+#[test]
 fn a_stranger_gets_little_room_and_little_time() {
     let mut rig = Rig::without_view(Some("sesame"));
     let [long, flooding, idle, known] = [(); 4].map(|()| rig.connect());

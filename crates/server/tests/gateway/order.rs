@@ -30,29 +30,6 @@ fn a_reply_waits_only_a_moment_for_the_rest_of_its_pipeline() {
 }
 
 #[test]
-fn a_credit_behind_an_unexecuted_debit_never_runs() {
-    type Fault = fn(&mut Rig);
-    let in_doubt: Fault = |rig| rig.pass_ms(OP_TIMEOUT_MS);
-    let out_of_memory: Fault = |rig| rig.respond(Outcome::OutOfMemory, &Reply::Nil);
-    let never_run: Fault = |rig| {
-        rig.respond(Outcome::Busy, &Reply::Nil);
-        rig.pass_ms(OP_TIMEOUT_MS);
-    };
-    for (fault, error) in
-        [(in_doubt, "-INDOUBT"), (out_of_memory, "-OOM"), (never_run, "-TRYAGAIN")]
-    {
-        let mut rig = Rig::new();
-        let id = rig.connect();
-        rig.say(id, "DECRBY {a} 5; INCRBY {b} 5; PING");
-        fault(&mut rig);
-        let heard = rig.say(id, "INCRBY {b} 5");
-        assert!(heard.starts_with(error) && !heard.contains("PONG"), "{heard}");
-        assert!(rig.gateway.is_finished(id));
-        assert!(!rig.requests().concat().contains(&"incrby"));
-    }
-}
-
-#[test]
 fn a_command_that_was_refused_is_not_put_in_doubt_at_the_last_moment() {
     let mut rig = Rig::new();
     let id = rig.connect();
@@ -64,15 +41,41 @@ fn a_command_that_was_refused_is_not_put_in_doubt_at_the_last_moment() {
 }
 
 #[test]
-fn a_commands_time_runs_from_when_its_turn_comes() {
+fn a_commands_time_runs_from_when_it_arrived() {
     let mut rig = Rig::new();
     let id = rig.connect();
-    rig.say(id, "GET {a}; GET {b}");
-    for _ in 0..2 {
-        rig.pass_ms(OP_TIMEOUT_MS - 1);
+    rig.say(id, "GET {a}");
+    rig.pass_ms(100);
+    rig.say(id, "GET {b}");
+    rig.pass_ms(OP_TIMEOUT_MS / 2);
+    rig.serve();
+    rig.pass_ms(OP_TIMEOUT_MS / 2 - 1);
+    assert_eq!(rig.hear(id), ":1");
+    rig.pass_ms(1);
+    assert_starts(rig.hear(id), "-INDOUBT");
+}
+
+#[test]
+fn a_pipeline_that_keeps_moving_may_outlast_the_timeout() {
+    let mut rig = Rig::new();
+    let id = rig.connect();
+    rig.say(id, &["GET {a}; GET {b}"; 10].join(";"));
+    for _ in 0..20 {
+        rig.pass_ms(OP_TIMEOUT_MS / 4 - 1);
         rig.serve();
-        assert_eq!(rig.hear(id), ":1");
     }
+    assert_eq!(rig.hear(id), [":1"; 20].join(" "));
+}
+
+#[test]
+fn a_cluster_wide_command_has_one_timeout_for_all_of_its_shards() {
+    let mut rig = Rig::new();
+    let id = rig.connect();
+    rig.say(id, "DBSIZE");
+    rig.pass_ms(OP_TIMEOUT_MS / 2);
+    rig.serve();
+    rig.pass_ms(OP_TIMEOUT_MS / 2);
+    assert_starts(rig.hear(id), "-INDOUBT");
 }
 
 #[test]
@@ -97,7 +100,9 @@ fn every_command_of_a_lost_run_hears_of_the_rollback() {
     rig.serve();
     rig.roll_back();
     rig.publish();
-    let told = "-ROLLBACK worldline=2 kept=0 issued=1 ".repeat(3);
+    let told = "-ROLLBACK worldline=2 kept=0 issued=1 means that this session's operations after \
+                number 0 are lost; send SESSION ACK 2 to go on "
+        .repeat(3);
     let info = "*6 $9 worldline :2 $6 issued :0 $9 committed :0";
     assert_eq!(rig.hear(id), format!(":1 {told}+OK {info}"));
 }
@@ -135,9 +140,9 @@ fn a_command_waits_for_the_first_view_but_not_past_its_time() {
     rig.pass_ms(OP_TIMEOUT_MS - 1);
     assert_eq!(rig.say(late, "GET {a}") + &rig.say(early, "PING"), "");
     rig.pass_ms(1);
-    assert_starts(rig.hear(early), "-TRYAGAIN");
-    assert!(rig.gateway.is_finished(early));
+    assert_eq!(rig.hear_codes(early), "-TRYAGAIN +PONG");
     rig.publish();
+    assert_eq!(rig.say_codes(early, "GET {a}"), "-HALTED");
     rig.serve();
     assert_eq!(rig.hear(late), ":1");
 }

@@ -16,7 +16,7 @@ use tidemark_wire::{
     Release, Revision, Settings, TokenKey, View,
 };
 
-pub const OP_TIMEOUT_MS: u64 = 5000;
+pub const OP_TIMEOUT_MS: u64 = 3000;
 /// Keys tagged `{b}` are on the first, and `{a}` on the second.
 const SHARDS: usize = 2;
 
@@ -68,7 +68,7 @@ impl Rig {
 
     /// Sends typed commands, separated by semicolons, and returns what comes back at once.
     pub fn say(&mut self, id: ConnectionId, commands: &str) -> String {
-        self.gateway.handle_input(id, (commands.replace(';', "\n") + "\n").as_bytes());
+        self.send(id, commands);
         self.hear(id)
     }
 
@@ -78,6 +78,24 @@ impl Rig {
         let heard = String::from_utf8_lossy(self.gateway.unsent(id)).into_owned();
         self.gateway.handle_sent(id, heard.len());
         heard.replace("\r\n", " ").trim_end().to_owned()
+    }
+
+    /// The first word of each line that the connection has been sent.
+    pub fn hear_codes(&mut self, id: ConnectionId) -> String {
+        self.settle();
+        let heard = String::from_utf8_lossy(self.gateway.unsent(id)).into_owned();
+        self.gateway.handle_sent(id, heard.len());
+        heard.lines().filter_map(|line| line.split(' ').next()).collect::<Vec<_>>().join(" ")
+    }
+
+    pub fn send(&mut self, id: ConnectionId, commands: &str) {
+        self.gateway.handle_input(id, (commands.replace(';', "\n") + "\n").as_bytes());
+        self.settle();
+    }
+
+    pub fn say_codes(&mut self, id: ConnectionId, commands: &str) -> String {
+        self.send(id, commands);
+        self.hear_codes(id)
     }
 
     pub fn new_token(&mut self, id: ConnectionId) -> String {

@@ -86,7 +86,7 @@ fn an_ack_may_be_repeated_and_outlives_later_rollbacks_without_accepting_them() 
     }
     let used = ack(&mut rig, &used);
     let info = rig.say(id, &format!("SESSION INFO {used}"));
-    assert_eq!(info, "-ROLLBACK worldline=3 kept=0 issued=1");
+    assert_starts(info, "-ROLLBACK worldline=3 kept=0 issued=1 ");
 }
 
 #[test]
@@ -105,10 +105,8 @@ fn a_retry_is_never_told_that_it_did_not_run() {
     let mut blind = Rig::without_view(None);
     let id = blind.connect();
     blind.say(id, &format!("{retry}; SESSION DO {token} INCR {{a}}; SESSION NEW"));
-    for error in ["-INDOUBT", "-TRYAGAIN", "-TRYAGAIN"] {
-        blind.pass_ms(OP_TIMEOUT_MS);
-        assert_starts(blind.hear(id), error);
-    }
+    blind.pass_ms(OP_TIMEOUT_MS);
+    assert_eq!(blind.hear_codes(id), "-INDOUBT -TRYAGAIN -TRYAGAIN");
 }
 
 #[test]

@@ -19,6 +19,8 @@ pub(super) struct Dialogue {
     told: Option<(Rollback, At)>,
     acknowledged: WorldLine,
     has_expired: bool,
+    /// The failure that halted a connection's session.
+    halted_by: Option<At>,
 }
 
 impl Dialogue {
@@ -66,6 +68,7 @@ impl Checker<'_> {
             let summary = "a session was served before it acknowledged its rollback";
             return self.flag_events(Rule::ToldExactly, summary, &[told, at]);
         }
+        self.check_halt(dialogue, at);
         match (event.ask, op, &event.outcome) {
             (_, Some(op), &Outcome::Value(value)) => self.answer(dialogue, op, value, at),
             (Ask::Info, _, &Outcome::Progress { committed, issued }) => {
@@ -80,12 +83,34 @@ impl Checker<'_> {
                 self.roll_back(dialogue, rollback, at);
             }
             (Ask::Do(_), Some(op), Outcome::NotRun) => self.refuse(dialogue, op, at),
+            (Ask::Do(_), Some(op), Outcome::Halted) if dialogue.halted_by.is_some() => {
+                self.ops[op as usize].fate = Fate::NotRun;
+                dialogue.in_doubt.pop();
+            }
+            (Ask::Info, _, Outcome::Halted) if dialogue.halted_by.is_some() => {}
             (Ask::Info | Ask::Ack(_), _, Outcome::NotRun) | (_, _, Outcome::Unknown) => {
                 self.expect_fault(at);
             }
             (_, _, Outcome::Dropped) => {}
             (_, _, Outcome::Expired) if self.history.may_expire => dialogue.has_expired = true,
             _ => self.flag_events(Rule::Protocol, "the contract allows no such reply here", &[at]),
+        }
+    }
+
+    /// After an operation of a connection's session fails, no other and no wait may be served.
+    fn check_halt(&mut self, dialogue: &mut Dialogue, at: At) {
+        let event = self.event(at);
+        let is_connection =
+            self.history.sessions[at.session as usize].kind == SessionKind::Connection;
+        match (dialogue.halted_by, event.ask, &event.outcome) {
+            (None, Ask::Do(_), Outcome::NotRun | Outcome::Unknown) if is_connection => {
+                dialogue.halted_by = Some(at);
+            }
+            (Some(halt), Ask::Do(_), Outcome::Value(_) | Outcome::NotRun)
+            | (Some(halt), Ask::Info, Outcome::Progress { issued: None, .. }) => {
+                self.flag_events(Rule::ExactPrefix, "a halted session went on", &[halt, at]);
+            }
+            _ => {}
         }
     }
 

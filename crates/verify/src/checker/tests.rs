@@ -151,6 +151,36 @@ fn nothing_pipelined_behind_an_unexecuted_command_runs() {
 }
 
 #[test]
+fn a_halted_session_is_served_nothing_but_info() {
+    for failure in [Outcome::NotRun, Outcome::Unknown] {
+        guards(Rule::ExactPrefix, &[Connection], |s, broken| {
+            let [debit] = s.on_one_key([ANY_DEBIT]);
+            s.say(0, Ask::Do(debit), failure.clone());
+            s.say(0, Ask::Info, Outcome::Progress { committed: 0, issued: Some(0) });
+            if broken {
+                s.commit(0, 0)
+            } else {
+                s.say(0, Ask::Info, Outcome::Halted)
+            }
+            s.history.sessions[0].is_over = true;
+            s.ends_with(debit, &[]);
+        });
+    }
+}
+
+#[test]
+fn what_got_halted_never_runs() {
+    guards(Rule::NotExecuted, &[Connection], |s, broken| {
+        let ([debit], [credit]) = (s.on_one_key([ANY_DEBIT]), s.on_one_key([ANY_CREDIT]));
+        s.say(0, Ask::Do(debit), Outcome::Unknown);
+        s.say(0, Ask::Do(credit), Outcome::Halted);
+        s.history.sessions[0].is_over = true;
+        s.ends_with(debit, &[]);
+        s.ends_with(credit, &[s.amount(credit)][..usize::from(broken)]);
+    });
+}
+
+#[test]
 fn a_retried_credit_is_applied_once() {
     guards(Rule::ExactPrefix, &[Token], |s, broken| {
         let [credit] = s.on_one_key([ANY_CREDIT]);

@@ -105,7 +105,8 @@ impl FinalRead {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SessionKind {
-    /// It may pipeline, and nothing behind an operation that did not run may run.
+    /// It may pipeline, and nothing behind an operation that did not run may run. After
+    /// `SESSION RESET`, start a new log.
     Connection,
     Token,
     /// Record each operation of a request by itself, with the request's times and fate.
@@ -167,6 +168,8 @@ pub enum Outcome {
     Rollback(#[serde(with = "RollbackFields")] Rollback),
     /// `TRYAGAIN` or `OOM`.
     NotRun,
+    /// `HALTED`: not run, because an earlier operation of a connection's session failed.
+    Halted,
     /// `INDOUBT`, a broken connection, or no reply in time.
     Unknown,
     /// The same, but by the client's own choice, so that it needs no fault to excuse it.
@@ -196,6 +199,7 @@ impl fmt::Display for Outcome {
             Outcome::Acked => f.write_str("OK"),
             Outcome::Rollback(rollback) => rollback.fmt(f),
             Outcome::NotRun => f.write_str("TRYAGAIN"),
+            Outcome::Halted => f.write_str("HALTED"),
             Outcome::Unknown => f.write_str("fate unknown"),
             Outcome::Dropped => f.write_str("reply dropped"),
             Outcome::Expired => f.write_str("BADTOKEN"),

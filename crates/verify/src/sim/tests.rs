@@ -83,6 +83,7 @@ mod planted {
         a_key_read_past_its_deadline_is_caught: "read a key past its deadline",
         a_transaction_counted_twice_is_caught: "count a transaction twice",
         a_doubtful_request_called_not_run_is_caught: "believe OOM of a doubtful request",
+        a_halted_session_that_goes_on_is_caught: "go on after a halt",
         info_from_a_stale_view_is_caught: "answer INFO from a stale view",
     }
 }

@@ -11,6 +11,9 @@ use tidemark_wire::MAX_REQUEST_BYTES;
 /// A sign, the digits of any 64-bit number, and the line's end.
 const MAX_NUMBER_BYTES: usize = 22;
 const MAX_INLINE_BYTES: usize = 64 << 10;
+/// Redis's own limits. Anything past them is not a command from a client that could be helped.
+const MAX_SKIPPED_ARGS: usize = i32::MAX as usize;
+const MAX_SKIPPED_ARG_BYTES: usize = 512 << 20;
 /// What an unusually long command leaves allocated.
 const KEPT_ARGS: usize = 64;
 
@@ -30,9 +33,12 @@ impl Limits {
     pub const STRANGER: Limits = Limits { args: 10, bytes: 16 << 10 };
 }
 
-/// After one of these the next command cannot be found, so the connection must end.
+/// After any of these but the first, the next command cannot be found, so the connection must end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ProtocolError {
+    /// The command is past the [`Limits`]. Call [`Parser::finish`] and then [`Parser::skip`].
+    #[error("ERR Protocol error: the command is too large")]
+    TooLarge,
     #[error("ERR Protocol error: invalid multibulk length")]
     Count,
     #[error("ERR Protocol error: invalid bulk length")]
@@ -54,6 +60,15 @@ pub struct Parser {
     /// Its arguments so far: places in the input, or for a typed line in `unquoted`.
     spans: Vec<Range<u32>>,
     unquoted: Vec<u8>,
+    skipping: Option<Skip>,
+}
+
+/// What has yet to arrive of a command that is too large.
+#[derive(Clone, Copy, Debug)]
+struct Skip {
+    /// Of the current argument, with its line's end.
+    bytes: usize,
+    later_args: usize,
 }
 
 impl Parser {
@@ -75,14 +90,42 @@ impl Parser {
         Ok(Some(self.spans.iter().map(arg).collect()))
     }
 
-    /// Moves on from the command just parsed, and returns how many bytes of input it took.
+    /// Moves on from the command just parsed, and returns how many bytes of input it took. If it
+    /// was too large, the rest of it has yet to be skipped.
     #[inline]
     pub fn finish(&mut self) -> usize {
-        self.count = None;
+        let later_args = self.count.take().map_or(0, |count| count - self.spans.len());
+        self.skipping = (later_args > 0).then_some(Skip { bytes: 0, later_args });
         self.spans.clear();
         self.spans.shrink_to(KEPT_ARGS);
         self.unquoted = Vec::new();
         std::mem::take(&mut self.at)
+    }
+
+    #[inline]
+    pub fn is_skipping(&self) -> bool {
+        self.skipping.is_some()
+    }
+
+    /// Passes over more of a command that is too large, and returns how many bytes of input that
+    /// took. Closing the connection would be simpler, but a stock client would then send its whole
+    /// pipeline again.
+    #[cold]
+    pub fn skip(&mut self, input: &[u8]) -> Result<usize, ProtocolError> {
+        let mut at = 0;
+        while let Some(skip) = &mut self.skipping {
+            let passed = skip.bytes.min(input.len() - at);
+            (skip.bytes, at) = (skip.bytes - passed, at + passed);
+            if (skip.bytes, skip.later_args) == (0, 0) {
+                self.skipping = None;
+            } else if let Some(arg) = bulk_at(input, at)? {
+                *skip = Skip { bytes: arg.len() + 2, later_args: skip.later_args - 1 };
+                at = arg.start;
+            } else {
+                break;
+            }
+        }
+        Ok(at)
     }
 
     pub fn held_bytes(&self) -> usize {
@@ -97,22 +140,18 @@ impl Parser {
             };
             // As in Redis, a negative count is an empty command.
             let count = usize::try_from(count).unwrap_or(0);
-            if count > limits.args {
+            if count > MAX_SKIPPED_ARGS {
                 return Err(ProtocolError::Count);
             }
             (self.count, self.at) = (Some(count), end);
         }
-        while Some(self.spans.len()) < self.count {
-            match input.get(self.at) {
-                None => return Ok(false),
-                Some(b'$') => {}
-                Some(&other) => return Err(ProtocolError::NotBulk(other)),
+        let count = self.count.unwrap_or_default();
+        while self.spans.len() < count {
+            let arg = bulk_at(input, self.at)?;
+            if count > limits.args || arg.as_ref().is_some_and(|arg| arg.end > limits.bytes) {
+                return Err(ProtocolError::TooLarge);
             }
-            let Some((length, start)) = number(input, self.at + 1, ProtocolError::Length)? else {
-                return Ok(false);
-            };
-            let end = usize::try_from(length).ok().and_then(|length| start.checked_add(length));
-            let end = end.filter(|&end| end <= limits.bytes).ok_or(ProtocolError::Length)?;
+            let Some(Range { start, end }) = arg else { return Ok(false) };
             match input.get(end..end + 2) {
                 None => return Ok(false),
                 Some(b"\r\n") => {}
@@ -149,6 +188,21 @@ impl Parser {
         (self.count, self.at) = (Some(self.spans.len()), end + 1);
         Ok(true)
     }
+}
+
+/// Where the bytes will be of the bulk string whose header starts at `at`.
+#[inline]
+fn bulk_at(input: &[u8], at: usize) -> Result<Option<Range<usize>>, ProtocolError> {
+    match input.get(at) {
+        None => return Ok(None),
+        Some(b'$') => {}
+        Some(&other) => return Err(ProtocolError::NotBulk(other)),
+    }
+    let Some((length, start)) = number(input, at + 1, ProtocolError::Length)? else {
+        return Ok(None);
+    };
+    let length = usize::try_from(length).ok().filter(|&length| length <= MAX_SKIPPED_ARG_BYTES);
+    Ok(Some(start..start + length.ok_or(ProtocolError::Length)?))
 }
 
 /// The number on the line that starts at `at`, and where the next line starts.
@@ -256,13 +310,14 @@ mod tests {
 
     #[test]
     fn a_size_over_the_limit_is_refused_before_its_bytes_arrive() {
-        assert_eq!(parse(b"*2000000\r\n").1, Some(ProtocolError::Count));
+        assert_eq!(parse(b"*2000000\r\n").1, Some(ProtocolError::TooLarge));
+        assert_eq!(parse(b"*3000000000\r\n").1, Some(ProtocolError::Count));
         assert_eq!(parse(b"*1\r\n$99999999999\r\n").1, Some(ProtocolError::Length));
         assert_eq!(parse(b"*1\r\n$-1\r\n").1, Some(ProtocolError::Length));
         assert_eq!(parse(b"*000000000000000000000000").1, Some(ProtocolError::Count));
         assert_eq!(parse(&[b'a'; MAX_INLINE_BYTES]).1, Some(ProtocolError::LongLine));
         let as_stranger = parse_in_steps(b"*1\r\n$20000\r\n", 1, Limits::STRANGER);
-        assert_eq!(as_stranger.1, Some(ProtocolError::Length));
+        assert_eq!(as_stranger.1, Some(ProtocolError::TooLarge));
     }
 
     proptest! {

@@ -1,4 +1,5 @@
-//! Sessions that are connections. They pipeline, and sometimes hang up without waiting.
+//! Sessions that are connections. They pipeline, and sometimes hang up without waiting. One that is
+//! halted goes on asking for a while, and then gives its connection to a new session.
 
 use std::thread::sleep;
 use std::time::Duration;
@@ -7,6 +8,7 @@ use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use tidemark_dpr::WorldLine;
+use tidemark_store::Reply;
 
 use super::resp::{PATIENCE, Redis, outcome, session_command};
 use super::{Habit, Shared};
@@ -15,17 +17,22 @@ use crate::history::{Ask, Outcome, SessionKind, SessionLog};
 const MAX_PIPELINE: usize = 16;
 
 pub fn run(shared: &Shared, mut rng: SmallRng) -> Vec<SessionLog> {
-    let mut logs = Vec::new();
+    let (mut logs, mut reused) = (Vec::new(), None);
     while !shared.is_stopping() {
         let gateway = *shared.target.gateways.choose(&mut rng).expect("there is a gateway");
-        let Ok(redis) = Redis::connect(gateway, shared.target.security.password.as_deref()) else {
+        let password = shared.target.security.password.as_deref();
+        let Ok(redis) = reused.take().map_or_else(|| Redis::connect(gateway, password), Ok) else {
             sleep(Duration::from_millis(20));
             continue;
         };
         let habit = Habit::new(&mut rng, shared.workload.shards());
         let log = SessionLog::new(SessionKind::Connection);
-        let mut player = Player { shared, redis, habit, log, told: None, issued: 0, committed: 0 };
+        let (told, issued, committed, is_halted) = Default::default();
+        let mut player = Player { shared, redis, habit, log, told, issued, committed, is_halted };
         player.play(&mut rng);
+        if player.is_halted && player.reset() {
+            reused = Some(player.redis);
+        }
         logs.push(player.log);
     }
     logs
@@ -39,12 +46,15 @@ struct Player<'a> {
     told: Option<WorldLine>,
     issued: u64,
     committed: u64,
+    /// An operation has failed, and the connection is still open.
+    is_halted: bool,
 }
 
 impl Player<'_> {
     fn play(&mut self, rng: &mut SmallRng) {
         let shared = self.shared;
         while !self.log.is_over && !shared.is_stopping() {
+            let was_halted = self.is_halted;
             let batch = match self.told {
                 Some(worldline) if rng.random_bool(0.5) => vec![ack(worldline)],
                 _ if rng.random_bool(0.02) => vec![wait()],
@@ -52,11 +62,25 @@ impl Player<'_> {
             };
             let operations = batch.len();
             self.exchange(batch, rng.random_bool(0.003));
+            self.log.is_over |= was_halted && rng.random_bool(0.5);
             sleep(shared.think(rng, shared.mix.gateway_sessions / 2, operations, 0.15));
         }
+        self.log.is_over |= self.is_halted;
         while !self.log.is_over && self.committed < self.issued && !shared.has_given_up() {
             self.exchange(vec![self.told.map_or_else(wait, ack)], false);
         }
+    }
+
+    fn reset(&mut self) -> bool {
+        let sent = self.shared.now();
+        let asked = self.redis.send(&[session_command(["RESET"])]);
+        let Ok(reply) = asked.and_then(|()| self.redis.receive(PATIENCE)) else { return false };
+        let is_ok = reply == Reply::Status("OK".into());
+        if !is_ok {
+            let error = Outcome::Error(format!("SESSION RESET got {reply:?}").into());
+            self.log.record(sent, self.shared.now(), Ask::Info, error);
+        }
+        is_ok
     }
 
     fn draw(&self, rng: &mut SmallRng) -> (Ask, Vec<String>) {
@@ -85,11 +109,15 @@ impl Player<'_> {
                         (Some(loss.worldline), loss.kept, loss.kept);
                 }
                 (_, Outcome::Acked) => self.told = None,
-                (Ask::Info | Ask::Ack(_), Outcome::NotRun) => {}
+                (Ask::Info | Ask::Ack(_), Outcome::NotRun) | (_, Outcome::Halted) => {}
+                (Ask::Do(_), Outcome::NotRun | Outcome::Unknown) if is_open => {
+                    self.is_halted = true;
+                }
                 _ => self.log.is_over = true,
             }
             self.log.record(sent, self.shared.now(), ask, outcome);
         }
+        self.is_halted &= is_open;
     }
 }
 

@@ -82,6 +82,7 @@ pub fn outcome(ask: Ask, reply: &Reply) -> Outcome {
         (_, Reply::Error(error)) => match error.split(' ').next() {
             Some("ROLLBACK") => rollback(error).map(Outcome::Rollback),
             Some("TRYAGAIN" | "OOM") => Some(Outcome::NotRun),
+            Some("HALTED") => Some(Outcome::Halted),
             Some("INDOUBT") => Some(Outcome::Unknown),
             Some("BADTOKEN") => Some(Outcome::Expired),
             Some("INSUFFICIENT") => Some(Outcome::Value(reply.into())),
@@ -111,6 +112,7 @@ fn field(map: &[Reply], name: &str) -> Option<u64> {
 fn rollback(error: &str) -> Option<Rollback> {
     let (worldline, rest) = error.strip_prefix("ROLLBACK worldline=")?.split_once(" kept=")?;
     let (kept, issued) = rest.split_once(" issued=")?;
+    let (issued, _advice) = issued.split_once(' ')?;
     let worldline = WorldLine(worldline.parse().ok()?);
     Some(Rollback { worldline, kept: kept.parse().ok()?, issued: issued.parse().ok()? })
 }

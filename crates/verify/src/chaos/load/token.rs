@@ -204,7 +204,7 @@ impl Player<'_, '_> {
             }
             Outcome::Acked => self.told = None,
             Outcome::Expired | Outcome::Error(_) => self.log.is_over = true,
-            Outcome::NotRun | Outcome::Unknown | Outcome::Dropped => {}
+            Outcome::NotRun | Outcome::Halted | Outcome::Unknown | Outcome::Dropped => {}
         }
         outcome
     }

@@ -42,6 +42,7 @@ pub struct Player {
     /// When it moves next. `None` while it waits for an answer, and once it has settled.
     pub due: Option<Time>,
     in_doubt: Option<OpId>,
+    is_halted: bool,
     told: Option<WorldLine>,
     issued: u64,
     committed: u64,
@@ -59,6 +60,7 @@ impl Player {
             shards: all.cycle().skip(home).take(reach).collect(),
             due: Some(env.now + env.dice.millis(1..50)),
             in_doubt: None,
+            is_halted: false,
             told: None,
             issued: 0,
             committed: 0,
@@ -111,6 +113,11 @@ impl Player {
                 (self.issued, self.committed) = (loss.kept, loss.kept);
             }
             (_, Outcome::Acked) => self.told = None,
+            (Ask::Do(_), Outcome::NotRun | Outcome::Unknown)
+                if self.kind == SessionKind::Connection =>
+            {
+                self.is_halted = true;
+            }
             (Ask::Do(op), Outcome::Unknown | Outcome::Dropped) => self.in_doubt = Some(op),
             _ => {}
         }

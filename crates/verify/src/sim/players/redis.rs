@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use tidemark_dpr::probe::reached;
 use tidemark_dpr::{Rollback, ShardId, Time, WorldLine};
 use tidemark_store::Reply;
 
@@ -22,7 +23,7 @@ pub struct RedisClient {
     player: Player,
     token: Option<String>,
     socket: Option<Socket>,
-    /// What has been asked on `socket`, oldest first. `None` is `SESSION NEW`.
+    /// What has been asked on `socket`, oldest first. `None` is `SESSION NEW` or `SESSION RESET`.
     asked: VecDeque<(Time, Option<Ask>)>,
     /// When it stops waiting, and what it then records.
     patience: Option<(Time, Outcome)>,
@@ -46,6 +47,14 @@ impl RedisClient {
                 self.send(env, me, vec![(None, render("SESSION NEW"))]);
             }
             return;
+        }
+        // A halted session goes on asking for a while, and must be refused.
+        let is_due = self.player.due.is_some_and(|due| due <= env.now);
+        if self.player.is_halted && is_due && (env.is_settling || env.dice.chance(0.4)) {
+            reached("player: resets a halted connection");
+            self.start_over(env);
+            self.player.due = None;
+            self.send(env, me, vec![(None, render("SESSION RESET"))]);
         }
         let Some(what) = self.player.next(env) else { return };
         let token = self.token.as_deref().unwrap_or_default();
@@ -125,12 +134,7 @@ impl RedisClient {
         let (outcome, token) =
             self.interpret(workload, ask.unwrap_or(Ask::Ack(WorldLine(0))), reply);
         self.token = token.or(self.token.take());
-        let closes = !self.has_token() && matches!(ask, Some(Ask::Do(_)));
-        let is_over = match outcome {
-            Outcome::Expired | Outcome::Error(_) => true,
-            Outcome::NotRun | Outcome::Unknown => closes,
-            _ => false,
-        };
+        let is_over = matches!(outcome, Outcome::Expired | Outcome::Error(_));
         if let Some(ask) = ask {
             self.player.record(env, sent, ask, outcome);
         }
@@ -233,11 +237,12 @@ fn refusal(error: &str) -> Outcome {
     let words: Vec<&str> = error.split([' ', '=']).collect();
     let number = |word: &str| word.parse::<u64>().expect("a rollback gives numbers");
     match words[..] {
-        ["ROLLBACK", "worldline", worldline, "kept", kept, "issued", issued] => {
+        ["ROLLBACK", "worldline", worldline, "kept", kept, "issued", issued, ..] => {
             let worldline = WorldLine(number(worldline) as u32);
             Outcome::Rollback(Rollback { worldline, kept: number(kept), issued: number(issued) })
         }
         ["TRYAGAIN" | "OOM", ..] => Outcome::NotRun,
+        ["HALTED", ..] => Outcome::Halted,
         ["INDOUBT", ..] => Outcome::Unknown,
         ["BADTOKEN", ..] | ["ERR", "this", "connection's", "session", ..] => Outcome::Expired,
         _ => Outcome::Error(error.into()),

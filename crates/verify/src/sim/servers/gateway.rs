@@ -1,6 +1,6 @@
 //! A [`Gateway`] and its native client.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use tidemark_client::Core;
@@ -18,6 +18,8 @@ pub struct GatewayProcess {
     ids: BTreeMap<Socket, ConnectionId>,
     /// By id.
     sockets: Vec<Option<Socket>>,
+    /// Those whose clients have closed them.
+    left: BTreeSet<Socket>,
 }
 
 impl GatewayProcess {
@@ -32,6 +34,7 @@ impl GatewayProcess {
             wires: Wires::default(),
             ids: BTreeMap::new(),
             sockets: Vec::new(),
+            left: BTreeSet::new(),
         }
     }
 
@@ -54,6 +57,10 @@ impl GatewayProcess {
                 env.send(socket, unsent);
             }
             if self.gateway.is_finished(id) {
+                assert!(
+                    self.left.remove(&socket),
+                    "a gateway closed a connection of its own accord"
+                );
                 self.gateway.remove(id);
                 self.ids.remove(&socket);
                 self.sockets[id.0] = None;
@@ -73,8 +80,13 @@ impl Program for GatewayProcess {
                     self.gateway.handle_accept(now, &mut self.core, id, address(0, 0));
                 }
                 (Arrival::Data(bytes), Some(id)) => self.gateway.handle_input(id, &bytes),
-                (Arrival::Closed, Some(id)) if env.dice.chance(0.5) => self.gateway.handle_end(id),
-                (Arrival::Closed, Some(id)) => self.gateway.handle_reset(id),
+                (Arrival::Closed, Some(id)) => {
+                    self.left.insert(socket);
+                    match env.dice.chance(0.5) {
+                        true => self.gateway.handle_end(id),
+                        false => self.gateway.handle_reset(id),
+                    }
+                }
                 (arrival, None) => from_workers.push((socket, arrival)),
             }
         }

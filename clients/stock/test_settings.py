@@ -1,0 +1,88 @@
+"""What stock clients do on the session port, by default and with the settings in README.md."""
+
+import time
+import unittest
+from concurrent.futures import ThreadPoolExecutor
+
+from rig import LIBRARIES, Cluster, Proxy, codes, connect, documented_settings, eventually
+
+# A paused worker is waited for, and costs no rollback.
+LONG_LEASE = ["--lease-ms", "60000", "--max-loss-ms", "60000", "--evict-stalled-ms", "0"]
+
+
+class DefaultSettings(unittest.TestCase):
+    def test_a_refused_credit_does_not_make_its_debit_run_again(self):
+        cluster = Cluster(self, "--max-memory", "8MiB")
+        filler = connect(self, "redis-py", cluster.port)
+        eventually("the limit", lambda: codes(filler("RPUSH {a}filler " + "x" * 500_000)) == ["-OOM"])
+        for library in LIBRARIES:
+            with self.subTest(library):
+                cluster.call("SET gold:{b} 100")
+                call = connect(self, library, cluster.port)
+                replies = call("DEBIT gold:{b} 30", "INCRBY gold:{a} 30", "INCR trades:{b}")
+                self.assertEqual(codes(replies), [70, "-OOM", "-HALTED"])
+                self.assertEqual(codes(call("INCR trades:{b}")), ["-HALTED"])
+                self.assertEqual(call("SESSION RESET", "GET gold:{b}", "GET trades:{b}"), ["OK", "70", None])
+
+    def test_a_silent_shard_is_reported_before_the_client_gives_up_and_sends_again(self):
+        cluster = Cluster(self, *LONG_LEASE)
+        calls = {library: connect(self, library, cluster.port) for library in LIBRARIES}
+        for library, call in calls.items():
+            call(f"INCRBY {library}:{{b}} 100", f"INCRBY {library}:{{a}} 0")
+        cluster.pause(cluster.pid("worker", 1))
+
+        def trade(library):
+            return calls[library](f"DEBIT {library}:{{b}} 30", f"INCRBY {library}:{{a}} 30", "INCR trades:{b}")
+
+        with ThreadPoolExecutor() as threads:
+            replies = [codes(replies) for replies in threads.map(trade, LIBRARIES)]
+        self.assertEqual(replies, [[70, "-INDOUBT", "-HALTED"]] * 3)
+        cluster.resume()
+        self.assertEqual([cluster.call(f"GET {library}:{{b}}") for library in LIBRARIES], ["70"] * 3)
+        self.assertIsNone(cluster.call("GET trades:{b}"))
+
+    def test_a_command_that_is_too_large_does_not_make_its_pipeline_run_again(self):
+        call = connect(self, "redis-py", Cluster(self).port)
+        first, large, last = call("INCR n", "SET large " + "x" * (65 << 20), "INCR n")
+        self.assertEqual((first, last), (1, 2))
+        self.assertIn("at most 64 MiB", large)
+
+
+class BrokenConnections(unittest.TestCase):
+    def setUp(self):
+        self.cluster = Cluster(self)
+        self.proxy = Proxy(self, self.cluster.port)
+
+    def test_by_default_a_client_reconnects_unseen_and_only_its_id_shows_it(self):
+        for library in LIBRARIES:
+            with self.subTest(library):
+                call = connect(self, library, self.proxy.port)
+                before = call("CLIENT ID")
+                self.proxy.cut()
+                time.sleep(0.3)
+                eventually("a new connection", lambda: call("SESSION WAIT 0") == [0])
+                self.assertNotEqual(call("CLIENT ID"), before)
+
+    def test_with_the_settings_a_command_whose_reply_is_lost_runs_once(self):
+        for library in LIBRARIES:
+            with self.subTest(library):
+                call = connect(self, library, self.proxy.port, documented_settings(library))
+                self.assertEqual(call(f"INCR {library}"), [1])
+                self.proxy.cuts_next_reply = True
+                self.expect_ended(call, library)
+                self.assertEqual(self.cluster.call(f"GET {library}"), "2")
+
+    def test_with_the_settings_a_connection_that_broke_while_idle_is_not_replaced(self):
+        for library in LIBRARIES:
+            with self.subTest(library):
+                call = connect(self, library, self.proxy.port, documented_settings(library))
+                self.assertEqual(call(f"INCR {library}"), [1])
+                self.proxy.cut()
+                time.sleep(0.3)
+                self.expect_ended(call, library)
+                self.assertEqual(self.cluster.call(f"GET {library}"), "1")
+
+    def expect_ended(self, call, key):
+        for command in [f"INCR {key}", f"INCR {key}", "SESSION WAIT 0"]:
+            self.assertRegex(str(call(command)[0]), "^-")
+            time.sleep(0.15)
