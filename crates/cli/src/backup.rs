@@ -13,7 +13,7 @@ use crate::target::Target;
 pub struct BackupArgs {
     /// A new or empty directory
     to: PathBuf,
-    /// How much of its data each worker is asked for in a second
+    /// How much of its data each worker is asked for in a second, unless the writes outrun that
     #[arg(long, value_name = "SIZE", default_value = "32MiB")]
     rate: ByteSize,
     #[command(flatten)]
@@ -24,7 +24,7 @@ pub struct BackupArgs {
 pub struct RestoreArgs {
     /// The directory of a backup
     from: PathBuf,
-    /// Only check that the backup is whole. This needs no cluster
+    /// Only check that the backup is whole and would load. This needs no cluster
     #[arg(long)]
     check: bool,
     #[command(flatten)]

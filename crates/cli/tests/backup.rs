@@ -318,3 +318,46 @@ fn no_shard_shifts_under_a_backup_however_uneven_the_traffic_becomes() {
         workers.any(|worker| worker["shards"].as_array().unwrap().len() == 3)
     });
 }
+
+#[test]
+fn a_backup_ends_although_the_writes_outrun_its_rate() {
+    let cluster = Cluster::up("--shards 2 --workers 2");
+    add_ballast(&cluster);
+    let dir = cluster.scratch().join("backup");
+    // At this rate the ballast alone would take a day.
+    let mut backup = spawn(&cluster, "backup --rate 10B", &dir);
+    wait_until_under_way(&dir);
+    let (mut client, element) = (cluster.connect(), "x".repeat(100_000));
+    eventually("the backup to end", || {
+        let keys = [key_on(0, 2), key_on(1, 2)];
+        for key in keys.iter().cycle().take(10) {
+            client.call::<()>(&format!("RPUSH {key} {element}")).unwrap();
+            client.call::<()>(&format!("LTRIM {key} -10 -1")).unwrap();
+        }
+        dir.join("manifest.json").exists()
+    });
+    assert!(backup.wait_for_exit().success());
+    succeed(&cluster, "restore --check", &dir);
+}
+
+#[test]
+fn a_key_that_no_one_command_could_write_comes_back_and_survives_a_crash() {
+    let source = Cluster::up("--shards 2 --workers 1");
+    let (name, element) = (format!("{{k}}{}", "n".repeat(2 << 20)), "x".repeat(63 << 20));
+    let far_off = i64::MAX - 1;
+    let mut client = source.connect();
+    client.call::<()>(&format!("RPUSH {{k}} {element}")).unwrap();
+    client.call::<()>(&format!("RENAME {{k}} {name}")).unwrap();
+    client.call::<()>(&format!("PEXPIREAT {name} {far_off}")).unwrap();
+    client.commit();
+    let backup = back_up(&source, "backup", "1GiB");
+
+    let flags = "--shards 3 --workers 1";
+    let mut target = Cluster::up(flags);
+    succeed(&target, "restore", &backup);
+    target.crash();
+    target.start(flags);
+    let mut client = target.connect();
+    assert!(client.call::<Vec<String>>(&format!("LRANGE {name} 0 -1")).unwrap() == [element]);
+    assert_eq!(client.call::<i64>(&format!("PEXPIRETIME {name}")).unwrap(), far_off);
+}

@@ -2,8 +2,9 @@
 
 use tidemark_dpr::cache::prefetch_bytes;
 
-use crate::effect::{Effect, Reader, Writer};
+use crate::effect::{Corrupt, Effect, Reader, Writer, check_effects};
 use crate::keyspace::{Displaced, Keyspace, Located, Past};
+use crate::replay::Replay;
 
 /// Freeing more than this many bytes of moved values is work for another thread.
 const HEAVY_BYTES: usize = 32 << 10;
@@ -44,6 +45,22 @@ impl Changes {
     #[inline]
     pub fn bytes(&self) -> usize {
         self.redo.len() + self.undo.bytes()
+    }
+
+    /// Applies all of these effects and records them both ways, or else none.
+    pub(crate) fn import(&mut self, keyspace: &mut Keyspace, bytes: &[u8]) -> Result<(), Corrupt> {
+        self.effects += check_effects(bytes)? as u64;
+        self.redo.extend_from_slice(bytes);
+        self.writer = Writer::default();
+        let mut replay = Replay::default();
+        let mut past = ImportUndo { undo: &mut self.undo, name: &[], is_named: false };
+        for (name, effect) in Reader::new(bytes).flatten() {
+            past.is_named &= std::ptr::eq(past.name, name);
+            past.name = name;
+            let key = replay.key(keyspace, name);
+            replay.apply(keyspace, key, effect, &mut past);
+        }
+        Ok(())
     }
 
     /// Hands over the redo and the undo, and starts again with room for a little more than they
@@ -114,6 +131,30 @@ impl Past for Undo {
         self.record(&[], Effect::Restore);
         self.moved_bytes += displaced.memory_bytes();
         self.moved.push(displaced);
+    }
+}
+
+/// Records inverses without comparing a key's name for each, as [`Replay`] applies effects.
+struct ImportUndo<'a> {
+    undo: &'a mut Undo,
+    /// The key of the effect that is being applied, and whether the last inverse was for it too.
+    name: &'a [u8],
+    is_named: bool,
+}
+
+impl Past for ImportUndo<'_> {
+    fn record(&mut self, key: &[u8], inverse: Effect) {
+        let is_same = std::ptr::eq(key, self.name);
+        match is_same && self.is_named {
+            true => self.undo.writer.write_for_same_key(&mut self.undo.inverses, inverse),
+            false => self.undo.record(key, inverse),
+        }
+        self.is_named = is_same;
+    }
+
+    fn keep(&mut self, displaced: Displaced) {
+        self.undo.keep(displaced);
+        self.is_named = false;
     }
 }
 

@@ -260,6 +260,19 @@ impl Writer {
     }
 }
 
+/// Whether a store would take all of these effects. Returns how many there are.
+pub fn check_effects(bytes: &[u8]) -> Result<usize, Corrupt> {
+    let (mut reader, mut count) = (Reader::new(bytes), 0);
+    loop {
+        let offset = reader.offset();
+        match reader.next().transpose()? {
+            Some((_, Effect::Restore)) => return Err(Corrupt { offset }),
+            Some(_) => count += 1,
+            None => return Ok(count),
+        }
+    }
+}
+
 /// Yields each effect with its key, and ends after the first error.
 pub struct Reader<'a> {
     rest: &'a [u8],

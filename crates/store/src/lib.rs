@@ -34,7 +34,7 @@ mod varint;
 
 pub use changes::{Changes, Undo};
 pub use command::{Command, CommandError, CrossSlot, Route, Spec, commands, encode_command};
-pub use effect::Corrupt;
+pub use effect::{Corrupt, check_effects};
 pub use hint::Hint;
 pub use loader::Loader;
 pub use reply::{Reply, format_double};

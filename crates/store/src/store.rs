@@ -138,6 +138,12 @@ impl Store {
         self.keyspace.table().iter().map(ExportedKey::new)
     }
 
+    /// Makes the changes that another store has [exported](Self::export), or none if they are
+    /// damaged. No limit applies: the other store has accepted them.
+    pub fn import(&mut self, effects: &[u8], changes: &mut Changes) -> Result<(), Corrupt> {
+        changes.import(&mut self.keyspace, effects)
+    }
+
     /// Deletes keys that have expired, looking at no more than `max_keys`. Returns whether more
     /// are due.
     pub fn expire(&mut self, now: WallTime, changes: &mut Changes, max_keys: usize) -> bool {

@@ -11,7 +11,7 @@ use crate::Message;
 
 /// The most that one request's commands may take.
 pub const MAX_REQUEST_BYTES: usize = 64 << 20;
-/// The most that any frame may take. A backup is sent each version as one.
+/// The most that any frame may take.
 pub const MAX_FRAME_BYTES: usize = 512 << 20;
 
 const LENGTH_BYTES: usize = 4;

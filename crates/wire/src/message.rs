@@ -126,10 +126,10 @@ pub enum RestoreStep {
 pub enum BackupAsk {
     /// Asks for a `Block` for each version sealed from now on, while these two stay as they are.
     Begin(ShardId, WorldLine, Tenure),
-    /// Asks for the next `Chunk`.
-    Next(ShardId),
+    /// Asks for the next `Chunk`, of this many steps of the snapshot.
+    Next(ShardId, u8),
     Finish(ShardId),
-    /// This many more bytes of blocks have arrived on the link.
+    /// This many more bytes of effects have arrived on the link.
     Received(usize),
 }
 
@@ -138,6 +138,8 @@ pub enum BackupAsk {
 pub enum BackupPart {
     Chunk(Bytes),
     Block(Version, Bytes),
+    /// The front of the next chunk or block on the link, which is too long to send at once.
+    Piece(Bytes),
     /// There are no more chunks, and they show no write of a version after this.
     Ended(Version),
     /// Every version sealed between `Begin` and `Finish` has been sent.
@@ -145,11 +147,13 @@ pub enum BackupPart {
 }
 
 impl BackupPart {
-    /// How much of it the receiver did not ask for, and must acknowledge.
-    pub fn unasked_bytes(&self) -> usize {
+    /// The receiver must acknowledge these bytes.
+    pub fn effects_mut(&mut self) -> Option<&mut Bytes> {
         match self {
-            BackupPart::Block(_, bytes) => bytes.len(),
-            BackupPart::Chunk(_) | BackupPart::Ended(_) | BackupPart::Finished => 0,
+            BackupPart::Chunk(bytes) | BackupPart::Block(_, bytes) | BackupPart::Piece(bytes) => {
+                Some(bytes)
+            }
+            BackupPart::Ended(_) | BackupPart::Finished => None,
         }
     }
 }

@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 use tidemark_dpr::{ShardId, Version};
 use tidemark_log::{DiskFs, Fs};
-use tidemark_store::{Loader, Store};
+use tidemark_store::{Loader, Store, check_effects};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use super::BackupError;
@@ -118,7 +118,8 @@ impl Manifest {
         Ok(manifest)
     }
 
-    /// Reads the manifest, and checks every byte of every file against it.
+    /// Reads the manifest, and checks every byte of every file against it, and that every effect
+    /// is one that a store will take.
     pub fn verify(dir: &Path) -> Result<Manifest, BackupError> {
         let path = dir.join(MANIFEST);
         let text = fs::read(&path).map_err(|error| match error.kind() {
@@ -135,7 +136,9 @@ impl Manifest {
             return Err(BackupError::damaged(&path, "it leaves out a shard"));
         }
         for shard in ShardId::all(manifest.shards.len()) {
-            manifest.read(dir, shard, |_, _| Ok(()))?;
+            manifest.read(dir, shard, |_, effects| {
+                check_effects(effects).map(drop).map_err(|error| error.to_string())
+            })?;
         }
         Ok(manifest)
     }
@@ -214,5 +217,14 @@ mod tests {
         assert_eq!(manifest.load(dir.path(), shard).unwrap().digest(), expected);
         manifest.shards[0].version = Version(8);
         assert!(manifest.load(dir.path(), shard).is_err(), "the checksum covers the cut");
+    }
+
+    #[test]
+    fn a_check_refuses_effects_that_would_not_load_although_their_checksum_is_right() {
+        let (dir, effects) = (tempfile::tempdir().unwrap(), set(&mut Store::new(1), b"value"));
+        let mut file = ShardFile::create(dir.path(), ShardId(0)).unwrap();
+        file.append(CHUNK, &effects[..effects.len() - 1]).unwrap();
+        Manifest::write(dir.path(), String::new(), vec![file.finish(Version(1)).unwrap()]).unwrap();
+        assert!(matches!(Manifest::verify(dir.path()), Err(BackupError::Damaged { .. })));
     }
 }

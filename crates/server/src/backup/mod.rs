@@ -4,8 +4,8 @@
 //! then on. Once all snapshots have ended, any announced cut at or past their ends will do: the
 //! chunks and the versions up to that cut give exactly its state, and a cut has no orphans.
 //!
-//! [`restore()`] is an ordinary client. It rebuilds each shard in its own memory and writes the keys
-//! as commands, so the new cluster may have any number of shards, nodes and copies. The cluster is
+//! [`restore()`] rebuilds each shard in its own memory and sends each key, as effects, to the shard
+//! that is to hold it. So the new cluster may have any number of shards, nodes and copies. It is
 //! closed to everyone else from before the first write until after the last is committed.
 
 mod files;

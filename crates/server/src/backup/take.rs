@@ -8,6 +8,7 @@ use std::net::SocketAddr;
 use std::path::Path;
 use std::time::{Duration, Instant, SystemTime};
 
+use bytes::Bytes;
 use tidemark_dpr::{ClientId, ClusterId, Cut, NodeId, ShardId, Tenure, Version};
 use tidemark_wire::net::Hub;
 use tidemark_wire::{
@@ -26,10 +27,15 @@ const PATIENCE: Duration = Duration::from_secs(20);
 const SEED_PATIENCE: Duration = Duration::from_secs(2);
 /// How many steps of a snapshot a worker may be asked for at once. Requests wait behind them.
 const MAX_STEPS_ASKED: usize = 4;
+/// The rate is set aside while the blocks so far exceed twice the chunks by this much. Otherwise
+/// the backup could be nearly all log, or never overtake data that grows.
+const MAX_EXCESS_BLOCK_BYTES: usize = 16 << 20;
+/// Each request is then for this many steps.
+const STEPS_WHEN_LATE: u8 = 32;
 const IDLE_WAIT: Duration = Duration::from_millis(100);
 
 /// Writes a backup to `dir`, which must be empty. Each worker's snapshots are read at no more than
-/// `bytes_per_s`. `progress` hears how many shards' snapshots have ended, and of how many.
+/// `bytes_per_s`, unless the writes outrun that. `progress` hears how many shards' snapshots have ended, and of how many.
 pub fn take(
     cluster: &Cluster,
     dir: &Path,
@@ -144,6 +150,8 @@ struct Source {
     steps_asked: usize,
     ask_at: Instant,
     unacknowledged_bytes: usize,
+    /// The pieces so far of its next chunk or block.
+    pieces: Vec<u8>,
 }
 
 struct Tapped {
@@ -162,6 +170,8 @@ struct Attempt {
     shards: Vec<Tapped>,
     ended: usize,
     bytes_per_s: u64,
+    chunk_bytes: usize,
+    block_bytes: usize,
     moved_at: Instant,
 }
 
@@ -181,12 +191,23 @@ impl Attempt {
                 steps_asked: 0,
                 ask_at: now,
                 unacknowledged_bytes: 0,
+                pieces: Vec::new(),
             });
             source.unread.push_back(shard);
             let (tenure, file) = (placement.tenure, ShardFile::create(dir, shard)?);
             shards.push(Tapped { link, tenure, file, end: None, is_finished: false });
         }
-        Ok(Attempt { net, view, sources, shards, ended: 0, bytes_per_s, moved_at: Instant::now() })
+        Ok(Attempt {
+            net,
+            view,
+            sources,
+            shards,
+            ended: 0,
+            bytes_per_s,
+            chunk_bytes: 0,
+            block_bytes: 0,
+            moved_at: Instant::now(),
+        })
     }
 
     fn run(
@@ -229,7 +250,7 @@ impl Attempt {
         for (link, message) in self.net.turn(timeout)? {
             match message {
                 Message::Feed(feed) => self.follow(&feed)?,
-                Message::BackupPart(shard, part) => self.handle_part(link, shard, &part)?,
+                Message::BackupPart(shard, part) => self.handle_part(link, shard, part)?,
                 _ => {}
             }
         }
@@ -239,6 +260,8 @@ impl Attempt {
     /// Returns how long it is until there may be more to ask.
     fn ask_for_more(&mut self) -> Duration {
         let (now, mut timeout) = (Instant::now(), IDLE_WAIT);
+        let is_late = self.block_bytes > 2 * self.chunk_bytes + MAX_EXCESS_BLOCK_BYTES;
+        let steps = if is_late { STEPS_WHEN_LATE } else { 1 };
         for (&link, source) in &mut self.sources {
             if source.unacknowledged_bytes > 0 {
                 let bytes = std::mem::take(&mut source.unacknowledged_bytes);
@@ -249,13 +272,16 @@ impl Attempt {
                 let tenure = self.shards[shard.index()].tenure;
                 self.net.ask(link, BackupAsk::Begin(shard, self.view.frontier.worldline, tenure));
             }
-            if now < source.ask_at {
+            if is_late {
+                source.ask_at = now;
+            } else if now < source.ask_at {
                 timeout = timeout.min(source.ask_at - now);
                 self.moved_at = now;
                 continue;
             }
             let asked = std::mem::replace(&mut source.steps_asked, MAX_STEPS_ASKED);
-            (asked..MAX_STEPS_ASKED).for_each(|_| self.net.ask(link, BackupAsk::Next(shard)));
+            (asked..MAX_STEPS_ASKED)
+                .for_each(|_| self.net.ask(link, BackupAsk::Next(shard, steps)));
         }
         timeout
     }
@@ -281,24 +307,40 @@ impl Attempt {
         &mut self,
         link: Link,
         shard: ShardId,
-        part: &BackupPart,
+        mut part: BackupPart,
     ) -> Result<(), BackupError> {
         let tapped = self.shards.get_mut(shard.index()).filter(|tapped| tapped.link == link);
         let Some((tapped, source)) = tapped.zip(self.sources.get_mut(&link)) else {
             return Err(Interrupted(format!("shard {shard} came from the wrong worker")));
         };
-        source.unacknowledged_bytes += part.unasked_bytes();
+        if let Some(effects) = part.effects_mut() {
+            source.unacknowledged_bytes += effects.len();
+        }
+        let mut whole = |last: Bytes| match source.pieces.is_empty() {
+            true => last,
+            false => {
+                source.pieces.extend_from_slice(&last);
+                std::mem::take(&mut source.pieces).into()
+            }
+        };
         match part {
+            BackupPart::Piece(piece) => source.pieces.extend_from_slice(&piece),
             // Blocks keep coming however stuck the backup is.
-            BackupPart::Block(version, effects) => return tapped.file.append(*version, effects),
-            BackupPart::Chunk(effects) => {
-                tapped.file.append(CHUNK, effects)?;
+            BackupPart::Block(version, last) => {
+                let effects = whole(last);
+                self.block_bytes += effects.len();
+                return tapped.file.append(version, &effects);
+            }
+            BackupPart::Chunk(last) => {
+                let effects = whole(last);
+                self.chunk_bytes += effects.len();
+                tapped.file.append(CHUNK, &effects)?;
                 let cost = Duration::from_secs_f64(effects.len() as f64 / self.bytes_per_s as f64);
                 source.ask_at = source.ask_at.max(Instant::now()) + cost;
                 source.steps_asked = source.steps_asked.saturating_sub(1);
             }
             BackupPart::Ended(version) => {
-                (tapped.end, source.has_begun, source.steps_asked) = (Some(*version), false, 0);
+                (tapped.end, source.has_begun, source.steps_asked) = (Some(version), false, 0);
                 source.unread.pop_front();
                 self.ended += 1;
             }

@@ -8,15 +8,18 @@ use std::time::Duration;
 use tidemark_client::{Answer, Call, Failure, Mode, Options, Reactor};
 use tidemark_dpr::{NodeId, Session, SessionId, ShardId, Time};
 use tidemark_store::reply::{Item, Malformed, Reader};
-use tidemark_store::{encode_command, shard_of, slot_of};
+use tidemark_store::{ExportedKey, Reply, encode_command, shard_of, slot_of};
 use tidemark_wire::{Restore, RestoreId, RestoreStep, Trust};
 
 use super::BackupError;
 use crate::admin::{Admin, AdminError};
 use crate::node::Cluster;
+use crate::worker::import::Piece;
 
-/// About the size of a request, and of each piece of a large value.
-pub(super) const BATCH_BYTES: usize = 128 << 10;
+/// A shard is sent its effects once they come to this much. The last may be of any size.
+const BATCH_BYTES: usize = 128 << 10;
+/// The most that one request carries.
+const PIECE_BYTES: usize = 1 << 20;
 const CONNECT_PATIENCE: Duration = Duration::from_secs(10);
 const PATIENCE: Duration = Duration::from_secs(60);
 /// A coordinator may agree to a step and die before it has recorded it.
@@ -29,8 +32,6 @@ pub(super) enum Stop {
     Unannounced,
     #[error("another restore has begun")]
     Replaced,
-    #[error("a key has the unknown type {0}")]
-    UnknownType(String),
     #[error("shard {0} answered {1}")]
     Refused(ShardId, String),
     #[error(transparent)]
@@ -43,12 +44,6 @@ pub(super) enum Stop {
     Io(#[from] io::Error),
 }
 
-#[derive(Default)]
-struct Batch {
-    commands: Vec<u8>,
-    count: u32,
-}
-
 pub(super) struct Target {
     reactor: Reactor<()>,
     admin: Admin,
@@ -56,7 +51,7 @@ pub(super) struct Target {
     id: Option<RestoreId>,
     session: Session,
     shards: usize,
-    batches: BTreeMap<ShardId, Batch>,
+    batches: BTreeMap<ShardId, Vec<u8>>,
 }
 
 impl Target {
@@ -117,42 +112,50 @@ impl Target {
     }
 
     fn on_every_shard(&mut self, command: &[u8]) -> Result<Vec<Answer>, Stop> {
-        let mut batch = Batch { commands: Vec::new(), count: 1 };
-        encode_command(&mut batch.commands, &[command]);
-        ShardId::all(self.shards).map(|shard| self.run(shard, &batch)).collect()
+        let mut commands = Vec::new();
+        encode_command(&mut commands, &[command]);
+        ShardId::all(self.shards).map(|shard| self.run(shard, &commands)).collect()
     }
 
-    /// `args[1]` is the key.
-    pub fn write(&mut self, args: &[&[u8]]) -> Result<(), Stop> {
-        let shard = shard_of(slot_of(args[1]), self.shards);
-        let bytes: usize = args.iter().map(|arg| arg.len()).sum();
-        if self.batches.get(&shard).is_some_and(|batch| batch.commands.len() + bytes > BATCH_BYTES)
-        {
-            self.flush()?;
-        }
-        let batch = self.batches.entry(shard).or_default();
-        encode_command(&mut batch.commands, args);
-        batch.count += 1;
-        Ok(())
-    }
-
-    pub fn flush(&mut self) -> Result<(), Stop> {
-        while let Some((shard, batch)) = self.batches.pop_first() {
-            let answer = self.run(shard, &batch)?;
-            let mut replies = Reader::new(&answer.replies);
-            for _ in 0..batch.count {
-                if let Item::Error(text) = replies.next()? {
-                    return Err(Stop::Refused(shard, text.to_owned()));
-                }
+    pub fn write(&mut self, mut key: ExportedKey) -> Result<(), Stop> {
+        let shard = shard_of(slot_of(key.name()), self.shards);
+        let mut is_written = false;
+        while !is_written {
+            let batch = self.batches.entry(shard).or_default();
+            is_written = key.write(batch, BATCH_BYTES);
+            if batch.len() >= BATCH_BYTES {
+                let batch = std::mem::take(batch);
+                self.send(shard, &batch)?;
             }
         }
         Ok(())
     }
 
-    fn run(&mut self, shard: ShardId, batch: &Batch) -> Result<Answer, Stop> {
+    pub fn flush(&mut self) -> Result<(), Stop> {
+        while let Some((shard, batch)) = self.batches.pop_first() {
+            self.send(shard, &batch)?;
+        }
+        Ok(())
+    }
+
+    fn send(&mut self, shard: ShardId, effects: &[u8]) -> Result<(), Stop> {
+        let (batch, batch_bytes, mut offset) = (rand::random(), effects.len(), 0);
+        while offset < batch_bytes {
+            let bytes = &effects[offset..batch_bytes.min(offset + PIECE_BYTES)];
+            let answer = self.run(shard, &Piece { batch, offset, batch_bytes, bytes }.encode())?;
+            offset = match Reply::decode(&answer.replies)?.0 {
+                reply if reply == Piece::TAKEN => offset + bytes.len(),
+                reply if reply == Piece::START_AGAIN => 0,
+                reply => return Err(Stop::Refused(shard, format!("{reply:?}"))),
+            };
+        }
+        Ok(())
+    }
+
+    /// Runs one operation.
+    fn run(&mut self, shard: ShardId, commands: &[u8]) -> Result<Answer, Stop> {
         let (now, deadline) = (self.reactor.now(), self.deadline());
-        let (commands, operations) = (&batch.commands, batch.count);
-        let call = Call { shard, commands, operations, mode: Mode::Native, deadline };
+        let call = Call { shard, commands, operations: 1, mode: Mode::Native, deadline };
         self.reactor.core().submit(now, self.session.clone(), call, ());
         self.complete()
     }

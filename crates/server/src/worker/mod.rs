@@ -11,6 +11,7 @@ mod copies;
 mod disk;
 mod effort;
 mod high_water;
+pub(crate) mod import;
 mod ownership;
 mod payload;
 mod rehearsals;

@@ -10,6 +10,7 @@ use tidemark_dpr::{ClientId, Now, Time};
 use tidemark_store::{Command, CommandError, Hint};
 use tidemark_wire::{Event, Frame, Frames, Link, Outcome, Release, Request, Trust};
 
+use super::import::Piece;
 use super::{CHORES_EVERY, Visitor, Worker};
 
 /// About as many cache misses as a core can have outstanding.
@@ -32,13 +33,21 @@ pub(super) struct Run<'a> {
     pub rest: &'a [u8],
     pub is_write: bool,
     pub may_grow: bool,
+    /// The request holds a [`Piece`] of a restore instead of commands.
+    pub is_import: bool,
 }
 
 impl<'a> Run<'a> {
     #[inline]
     fn parse(commands: &'a [u8]) -> Result<Run<'a>, CommandError> {
         let (first, rest) = Command::parse(commands)?;
-        let mut run = Run { first, rest, is_write: first.is_write(), may_grow: first.may_grow() };
+        let mut run = Run {
+            first,
+            rest,
+            is_write: first.is_write(),
+            may_grow: first.may_grow(),
+            is_import: false,
+        };
         let (mut unread, mut count) = (rest, 1);
         while !unread.is_empty() {
             count += 1;
@@ -51,6 +60,13 @@ impl<'a> Run<'a> {
             unread = after;
         }
         Ok(run)
+    }
+
+    /// It is admitted as any write is. Its one command is never run.
+    #[cold]
+    fn import() -> Run<'a> {
+        let run = Run::parse(b"\x01\x04ping").expect("that is a command");
+        Run { is_write: true, may_grow: true, is_import: true, ..run }
     }
 }
 
@@ -130,7 +146,8 @@ impl Worker {
         let Some(shard) = self.shards.get(request.shard).filter(|_| is_admitted) else {
             return request.reply(self.links.out(link), |_| Outcome::Busy);
         };
-        match Run::parse(request.commands) {
+        let is_import = restore.is_some() && Piece::decode(request.commands).is_some();
+        match if is_import { Ok(Run::import()) } else { Run::parse(request.commands) } {
             Ok(run) => {
                 if run.is_write {
                     shard.receipts.prefetch(client, request.slot);
@@ -255,6 +272,7 @@ impl Worker {
         let retention = self.wall_clock.is_steady(now).then(|| view.settings.retention());
         let mut has_more = false;
         for shard in self.shards.iter_mut() {
+            shard.import.take_if(|_| view.restore.is_none());
             if shard.is_serving() && shard.has_room(now.time, view.settings.max_loss, max_bytes) {
                 has_more |= shard.expire(now, retention, EXPIRY_STEP);
             }

@@ -14,6 +14,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::disk::Recovered;
 use super::effort::Effort;
+use super::import::{Import, Piece};
 use super::payload::pack;
 use super::requests::Run;
 use super::taps::Tap;
@@ -71,6 +72,7 @@ pub(super) struct Shard {
     pub writer: Writer,
     pub retiring: Option<Retiring>,
     pub tap: Option<Tap>,
+    pub import: Option<Import>,
     pub effort: Effort,
     /// What the open version has done to the store.
     changes: Changes,
@@ -105,6 +107,7 @@ impl Shard {
             writer,
             retiring: None,
             tap: None,
+            import: None,
             effort: Effort::default(),
             changes,
             hash: RunningHash::default(),
@@ -193,7 +196,10 @@ impl Shard {
         }
         self.versions.record(request.after, now.time);
         let (start, limit) = (out.len(), out.len() + MAX_REPLY_BYTES);
-        self.store.execute_within(run.first, now.wall, &mut self.changes, out, limit);
+        match run.is_import {
+            true => self.import(request, out),
+            false => self.store.execute_within(run.first, now.wall, &mut self.changes, out, limit),
+        }
         self.operations += 1;
         let mut rest = run.rest;
         while !rest.is_empty() {
@@ -212,6 +218,13 @@ impl Shard {
             self.hash.follow(self.changes.redo());
         }
         Outcome::Ran(open)
+    }
+
+    #[cold]
+    fn import(&mut self, request: &Request, out: &mut Vec<u8>) {
+        let piece = Piece::decode(request.commands).expect("it has been checked");
+        let import = self.import.get_or_insert_default();
+        import.take(piece, &mut self.store, &mut self.changes).encode(out);
     }
 
     /// Deletes up to `count` expired keys and receipts, as logged writes. Says if more keys are due.

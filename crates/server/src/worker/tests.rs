@@ -210,7 +210,8 @@ fn a_backup_is_not_cut_off_for_the_chunks_that_it_asked_for() {
         rig.ask(key, &format!("setrange {key} {} x", 24 << 20));
     }
     rig.tell(rig.visitor, Message::BackupAsk(BackupAsk::Begin(SHARD, WorldLine(1), Tenure(1))));
-    (0..5).for_each(|_| rig.tell(rig.visitor, Message::BackupAsk(BackupAsk::Next(SHARD))));
+    (0..5).for_each(|_| rig.tell(rig.visitor, Message::BackupAsk(BackupAsk::Next(SHARD, 1))));
+    (0..6).for_each(|_| rig.tell(rig.visitor, Message::BackupAsk(BackupAsk::Received(16 << 20))));
     let heard = rig.heard();
     let Some(Ok(Frame::Message(last))) = Frames(&heard).last() else { panic!("it was cut off") };
     assert!(matches!(*last, Message::BackupPart(_, BackupPart::Ended(_))));

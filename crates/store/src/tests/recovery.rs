@@ -108,6 +108,27 @@ proptest! {
     }
 
     #[test]
+    fn an_export_is_imported_exactly_and_is_logged_both_ways(seed in any::<u64>()) {
+        let (mut game, mut target) = (Game::new(seed), Shard { now_ms: 0, ..Shard::new(!seed) });
+        game.play(600);
+        for mut key in game.shard.store.export() {
+            let mut is_done = false;
+            while !is_done {
+                let mut batch = Vec::new();
+                is_done = key.write(&mut batch, game.rng.random_range(0..80));
+                target.store.import(&batch, &mut target.changes).unwrap();
+                let pttl = target.execute(&encode(&[b"pttl", key.name()]));
+                assert!(is_done || pttl == Reply::Int(-1), "it could expire when half written");
+            }
+        }
+        assert_eq!(target.store.digest(), game.shard.store.digest());
+        let (redo, undo) = target.changes.seal();
+        assert_eq!(load(seed, &[&redo]).digest(), game.shard.store.digest());
+        target.store.undo(undo);
+        assert!(target.store.is_empty());
+    }
+
+    #[test]
     fn a_read_or_a_failed_command_changes_nothing(seed in any::<u64>()) {
         let mut game = Game::new(seed);
         for _ in 0..500 {
