@@ -77,6 +77,13 @@ impl<U> Versions<U> {
         self.committed.position
     }
 
+    /// The first version, committed or sealed, with which the log ends at `position`.
+    pub fn version_at(&self, position: Position) -> Option<Version> {
+        let sealed = self.sealed.iter().map(|it| (it.version, it.checkpoint.position));
+        let mut all = [(self.committed.version, self.committed.position)].into_iter().chain(sealed);
+        all.find_map(|(version, end)| (end == position).then_some(version))
+    }
+
     #[inline]
     pub fn sealed_bytes(&self) -> usize {
         self.sealed_bytes

@@ -52,6 +52,7 @@ impl Job {
             Work::Prune { committed } => (6, slice::from_ref(committed), 0),
             Work::Piece(bytes) => (7, &[][..], bytes.len() as u64),
             Work::Scrub { bytes } => (8, &[][..], *bytes),
+            Work::Resume { from } => (9, slice::from_ref(from), 0),
         };
         let words = [self.stream.tenure.0.into(), self.stream.number, self.sequence, kind, hash];
         let positions = positions.iter().flat_map(|position| [position.offset, position.checksum]);
@@ -67,6 +68,12 @@ impl Job {
     /// Whether it opens a stream, for which a copy may have to read all its files.
     pub fn is_open(&self) -> bool {
         matches!(self.work, Work::Open { .. })
+    }
+
+    /// An interim answer to a job that [opens a stream](Self::is_open). It gives a count that grows
+    /// while the copy's disk reads, so that the owner can tell a long read from a stuck one.
+    pub fn interim_ack(&self, bytes_read: u64) -> Option<Ack> {
+        self.is_open().then_some(Ack { stream: self.stream, reply: Reply::Reading { bytes_read } })
     }
 
     /// Whether a commit may be waiting for it.
@@ -104,6 +111,11 @@ pub(crate) enum Work {
     /// Asks the copy to read about this much more of its files back.
     Scrub {
         bytes: u64,
+    },
+    /// Tells a copy that found nothing to take the blocks after `from` all the same. They continue
+    /// files that it can no longer rely on, and a snapshot will follow.
+    Resume {
+        from: Position,
     },
 }
 
@@ -224,10 +236,19 @@ pub(crate) enum Reply {
     Done {
         sequence: u64,
         found: Option<Reach>,
+        /// Why its disk would not take new blocks, as of the last `Open` or `Probe`.
+        unwritable: Option<String>,
     },
+    /// See [`Job::interim_ack`].
+    Reading { bytes_read: u64 },
     /// The copy does not know this stream, or has missed a job of it.
     Reopen,
+    /// Something else has changed the copy's files. What they hold will show when it reopens.
+    Changed,
+    /// A write failed or was refused. What the copy held before, it still holds.
     Failed(String),
+    /// The copy's files cannot be read back, so it may have lost what it held.
+    Damaged(String),
 }
 
 /// A copy can recover every position on the chain from `floor` to `tip`.

@@ -24,8 +24,8 @@ mod writer;
 
 pub use format::Footprint;
 pub use fs::{
-    DiskFs, DiskImage, DiskVolume, Fs, MemDisk, ReadFile, SECTOR_BYTES, Stamp, Stat, Volume,
-    WriteFile,
+    DiskFs, DiskImage, DiskVolume, Fs, MemDisk, ReadFile, ReadMeter, SECTOR_BYTES, Stamp, Stat,
+    Volume, WriteFile,
 };
 pub use job::{Ack, Hashed, Job, Recent, RunningHash};
 pub use replica::{LoadError, Replica};

@@ -4,7 +4,7 @@ mod common;
 
 use common::{DIR, Rig, load, recover, replica};
 use tidemark_dpr::{NodeId, Position, Tenure};
-use tidemark_log::{CopyState, Job, Limits, LoadError, MemDisk, SnapshotPhase, Writer};
+use tidemark_log::{CopyState, Job, Limits, MemDisk, SnapshotPhase, Writer};
 
 const SMALL: Limits = Limits {
     retained_bytes: 64 << 10,
@@ -256,13 +256,13 @@ fn a_full_disk_is_reported_gathers_no_files_and_recovers_by_itself() {
     let b = rig.write("b");
     rig.wait_ms(20_000);
     assert!(matches!(rig.state(0), CopyState::Failed(why) if why.contains("free some space")));
-    let loaded = load(&mut replica(disk.fs(DIR)), a);
-    assert!(matches!(loaded, Err(LoadError::Unwritable { .. })));
+    assert!(!rig.writer.is_writable() && !rig.writer.is_persisted(b));
+    assert_eq!(load(&mut replica(disk.fs(DIR)), a).unwrap(), ["a"]);
     assert_eq!(disk.file_count(), 1);
 
     disk.heal();
     rig.wait_ms(2100);
-    assert!(rig.writer.is_persisted(b));
+    assert!(rig.writer.is_persisted(b) && rig.writer.is_writable());
     assert_eq!(rig.state(0), CopyState::Current);
 }
 

@@ -226,7 +226,10 @@ pub struct Pulse {
     /// Sent now and then, and whenever a shard's stage changes.
     pub states: Vec<ShardState>,
     /// Sent with `states`: the rehearsals that are over, with what each loaded unless it failed.
+    /// A shard that is out of service and still in this worker's memory counts as rehearsed.
     pub rehearsed: Option<Vec<(ShardId, Option<Position>)>>,
+    /// Sent with `states`: a number that changes while its loads and rehearsals make progress.
+    pub work_done: Option<u64>,
     /// The sum of what its clients have sent since it last gave one.
     pub readings: Option<Box<Readings>>,
 }
@@ -256,8 +259,10 @@ pub struct ShardState {
     pub stage: Stage,
     pub version: Version,
     pub uncommitted_bytes: u64,
-    /// How long its oldest sealed version has waited for the disks.
+    /// How long a sealed version has waited for the disks, with nothing else persisted meanwhile.
     pub stalled_for: Duration,
+    /// It refuses writes, since too few of its disks take any.
+    pub is_read_only: bool,
     pub copies: Vec<CopyStatus>,
     /// The copies that can recover the committed position.
     pub holders: Vec<NodeId>,

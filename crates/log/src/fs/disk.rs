@@ -142,6 +142,12 @@ impl Fs for DiskFs {
         self.rooted = false;
         tolerate(fs::remove_dir(&self.dir), &[ErrorKind::NotFound, ErrorKind::DirectoryNotEmpty])
     }
+
+    fn free_bytes(&mut self) -> Option<u64> {
+        // The directory may not exist yet. A file system with no fixed size reports no blocks.
+        let found = self.dir.ancestors().find_map(|dir| rustix::fs::statvfs(dir).ok())?;
+        (found.f_blocks > 0).then(|| found.f_bavail.saturating_mul(found.f_frsize))
+    }
 }
 
 /// A removed file is freed when it is closed, and a file system that discards takes some 10 ms over a

@@ -9,6 +9,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
+use rustix::io::Errno;
 
 use super::{Fs, ReadFile, SECTOR_BYTES, Stamp, Stat, Volume, WriteFile, check_size};
 
@@ -50,6 +51,8 @@ struct File {
     /// Clean, but never written, because a sync failed.
     unwritten: Vec<Range<usize>>,
     name_is_durable: bool,
+    /// A read of the sector that starts here fails.
+    bad_sector: Option<u64>,
     /// Its clock counts writes.
     stamp: Stamp,
 }
@@ -196,6 +199,24 @@ impl MemDisk {
         }
     }
 
+    /// Makes one file that `is_chosen` by its directory and name give `EIO` for one of its
+    /// sectors. Says whether there was such a file.
+    pub fn break_sector(&self, seed: u64, is_chosen: impl Fn(&str, &str) -> bool) -> bool {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let mut state = self.state();
+        let files = state.image.files.iter_mut();
+        let chosen = files.filter(|((dir, name), it)| !it.bytes.is_empty() && is_chosen(dir, name));
+        let Some((_, file)) = chosen.choose(rng) else { return false };
+        let anywhere = rng.random_range(0..file.bytes.len());
+        file.bad_sector = Some((anywhere - anywhere % SECTOR_BYTES) as u64);
+        true
+    }
+
+    /// Makes every sector readable again.
+    pub fn mend_sectors(&self) {
+        self.state().image.files.values_mut().for_each(|file| file.bad_sector = None);
+    }
+
     /// Does to one file what a careless person might: deletes it, cuts it short, or puts another of
     /// the same size in its place.
     pub fn meddle(&self, seed: u64) {
@@ -216,7 +237,10 @@ impl MemDisk {
             _ => return,
         };
         let (clean, unwritten) = (bytes.len(), Vec::new());
-        files.insert(path, File { bytes, clean, unwritten, name_is_durable: true, stamp });
+        files.insert(
+            path,
+            File { bytes, clean, unwritten, name_is_durable: true, bad_sector: None, stamp },
+        );
     }
 
     pub fn bytes_used(&self) -> u64 {
@@ -292,7 +316,8 @@ impl Fs for MemFs {
         let file = state.file(&self.path(name))?;
         file.sync(fails)?;
         file.drop_cache();
-        Ok(Box::new(MemReader { disk: self.disk.clone(), bytes: file.bytes.clone() }))
+        let (bytes, bad_sector) = (file.bytes.clone(), file.bad_sector);
+        Ok(Box::new(MemReader { disk: self.disk.clone(), bytes, bad_sector }))
     }
 
     fn remove(&mut self, name: &str) -> io::Result<()> {
@@ -316,6 +341,11 @@ impl Fs for MemFs {
 
     fn remove_dir(&mut self) -> io::Result<()> {
         self.disk.operate().map(drop)
+    }
+
+    fn free_bytes(&mut self) -> Option<u64> {
+        let state = self.disk.state();
+        state.capacity.map(|capacity| capacity.saturating_sub(state.bytes_used()))
     }
 }
 
@@ -377,6 +407,7 @@ impl WriteFile for MemWriter {
 struct MemReader {
     disk: MemDisk,
     bytes: Vec<u8>,
+    bad_sector: Option<u64>,
 }
 
 impl ReadFile for MemReader {
@@ -386,6 +417,13 @@ impl ReadFile for MemReader {
 
     fn read_at(&mut self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         drop(self.disk.operate()?);
+        let wanted = offset..offset + buffer.len() as u64;
+        if self
+            .bad_sector
+            .is_some_and(|bad| wanted.start < bad + SECTOR_BYTES as u64 && bad < wanted.end)
+        {
+            return Err(Errno::IO.into());
+        }
         let bytes = self.bytes.get(offset as usize..).and_then(|rest| rest.get(..buffer.len()));
         buffer.copy_from_slice(bytes.ok_or(ErrorKind::UnexpectedEof)?);
         Ok(())

@@ -4,13 +4,16 @@ mod ahead;
 mod buffers;
 mod disk;
 mod memory;
+mod meter;
 
 use std::io;
 
+use rustix::io::Errno;
 use tidemark_dpr::ShardId;
 
 pub use disk::{DiskFs, DiskVolume};
 pub use memory::{DiskImage, MemDisk};
+pub use meter::ReadMeter;
 
 /// Every write is a multiple of this. So no sector is written twice, and a torn write cannot
 /// damage what an earlier sync made safe.
@@ -64,6 +67,16 @@ pub trait Fs: Send {
 
     /// Removes the directory if it is empty.
     fn remove_dir(&mut self) -> io::Result<()>;
+
+    /// How much more the disk would take, if that can be told.
+    fn free_bytes(&mut self) -> Option<u64>;
+}
+
+/// Whether an error is the fault of one file's sectors. Others, such as a lack of descriptors or of
+/// permission, say nothing about the file, and writing it again would not help.
+pub(crate) fn is_media_error(error: &io::Error) -> bool {
+    // File systems report a bad checksum as `EBADMSG`.
+    matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::BADMSG))
 }
 
 /// A file being written. After any error it must be dropped.

@@ -10,11 +10,12 @@ use tidemark_dpr::{Position, Tenure};
 use super::LoadError;
 use super::files::{Appender, survey};
 use super::index::{Contents, Index, Span};
+use super::room::Room;
 use super::spooling::Markers;
 use crate::format::{
     FORMAT_VERSION, FileHeader, FileKind, FileName, Identity, Record, Records, Salt,
 };
-use crate::fs::{Fs, Stat};
+use crate::fs::{Fs, ReadMeter, Stat, is_media_error};
 use crate::job::Payload;
 use crate::spool::SpoolId;
 
@@ -29,9 +30,13 @@ pub(super) struct Directory {
     pub identity: Identity,
     pub index: Index,
     pub markers: Markers,
+    pub room: Room,
+    pub meter: ReadMeter,
     /// The highest tenure found in the files.
     pub tenure_on_disk: Tenure,
     pub segment_bytes: u64,
+    /// The last file that a survey could not read, to explain a load that then fails.
+    pub bad_sector: Option<(String, io::Error)>,
     last_number: u64,
     segment: Option<Appender>,
     snapshot: Option<Appender>,
@@ -53,8 +58,11 @@ impl Directory {
             identity,
             index: Index::default(),
             markers: Markers::default(),
+            room: Room::default(),
+            meter: ReadMeter::default(),
             tenure_on_disk: Tenure::default(),
             segment_bytes: SEGMENT_BYTES,
+            bad_sector: None,
             last_number: 0,
             segment: None,
             snapshot: None,
@@ -79,6 +87,18 @@ impl Directory {
         self.survey(&listing, Index::default(), see)
     }
 
+    /// The same, but it reads only the files that have changed. Blocks wait while it does.
+    pub fn refresh_changed(&mut self) -> Result<()> {
+        let listing = self.list()?;
+        self.notice_lost_marker(&listing.markers);
+        if self.matches(&listing) {
+            return Ok(());
+        }
+        let known = std::mem::take(&mut self.index);
+        self.forget();
+        self.survey(&listing, known, &mut |_, _, _| {})
+    }
+
     /// Indexes the listed files, reading those that are not in `index` as they now are.
     pub fn survey(&mut self, listing: &Listing, mut index: Index, see: See<'_>) -> Result<()> {
         self.notice_lost_marker(&listing.markers);
@@ -91,10 +111,8 @@ impl Directory {
             if index.files.contains_key(&name) {
                 continue;
             }
-            // An I/O error is never taken for damage: it may pass, and the file may be needed.
             let see = |record: &Record, payload: &[u8]| see(name, record, payload);
-            let contents = survey(self.read(name)?, stat, &mut self.tenure_on_disk, see);
-            index.files.insert(name, contents.map_err(|error| self.unreadable(name, error))?);
+            index.files.insert(name, self.survey_file(name, stat, see)?);
         }
         if !listing.files.is_empty() || !listing.markers.is_empty() {
             self.sync_dir()?;
@@ -102,6 +120,40 @@ impl Directory {
         self.survey_spools(&listing.markers, &mut index)?;
         self.index = index;
         Ok(())
+    }
+
+    /// A file with a bad sector is suspect, as if a scrub had found it: nothing is recovered from it,
+    /// and it is kept until it has been replaced, since the error may pass.
+    fn survey_file(
+        &mut self,
+        name: FileName,
+        stat: Stat,
+        see: impl FnMut(&Record, &[u8]),
+    ) -> Result<Contents> {
+        let contents = self.read(name).and_then(|records| {
+            let contents = survey(records, stat, &mut self.tenure_on_disk, see);
+            contents.map_err(|error| self.unreadable(name, error))
+        });
+        match contents {
+            Err(LoadError::Unreadable { error, .. }) if is_media_error(&error) => {
+                self.note_bad_sector(name, error);
+                let (size, stamp) = (stat.size, Some(stat.stamp));
+                Ok(Contents { size, stamp, is_suspect: true, ..Contents::default() })
+            }
+            contents => {
+                self.bad_sector.take_if(|(bad, _)| *bad == name.to_string());
+                contents
+            }
+        }
+    }
+
+    pub fn note_bad_sector(&mut self, name: impl ToString, error: io::Error) {
+        reached("log: a file cannot be read");
+        let name = name.to_string();
+        if self.bad_sector.as_ref().is_none_or(|(known, _)| *known != name) {
+            tracing::error!("cannot read {}: {error}; check the disk", self.path(&name));
+        }
+        self.bad_sector = Some((name, error));
     }
 
     /// Whether no file has been added, deleted, shortened or replaced behind our back. None is read.
@@ -112,15 +164,24 @@ impl Directory {
 
     /// Removes files that hold nothing usable. They are evidence until the shard is known to have
     /// been recovered from somewhere, so a load that fails must not come here.
-    pub fn sweep(&mut self) -> Result<()> {
+    pub fn sweep(&mut self) {
         let in_use = [&self.segment, &self.snapshot].map(|file| file.as_ref().map(|f| f.name));
         let mut useless = self.index.useless();
         useless.retain(|&name| !in_use.contains(&Some(name)));
-        useless.into_iter().try_for_each(|name| self.remove(name))
+        if useless.into_iter().try_for_each(|name| self.remove(name)).is_err() {
+            self.doubt_writes();
+        }
     }
 
     /// Appends blocks, after any that were spooled, with one write and one sync.
     pub fn append_blocks(&mut self, blocks: &[(Record, Payload)]) -> Result<()> {
+        let bytes = self.index.spooled.iter().chain(blocks).map(|(block, _)| block.len).sum();
+        let written = self.write_blocks(blocks);
+        self.room.failed_bytes = written.is_err().then_some(bytes);
+        written
+    }
+
+    fn write_blocks(&mut self, blocks: &[(Record, Payload)]) -> Result<()> {
         let mut segment = match self.segment.take() {
             Some(segment) if segment.size < self.segment_bytes => segment,
             _ => self.create(FileKind::Segment)?,
@@ -204,6 +265,9 @@ impl Directory {
 
     /// Deletes what `committed` has made obsolete. A crash may bring any of it back, harmlessly.
     pub fn prune(&mut self, committed: Position) -> Result<()> {
+        if self.markers.has_unreadable() && self.index.route(committed).is_ok() {
+            self.release_unreadable_spools();
+        }
         let obsolete = self.index.obsolete(committed);
         if obsolete.is_empty() {
             return Ok(());
@@ -280,7 +344,7 @@ impl Directory {
             }
             _ => {
                 let limit = self.failed.get(&name).copied().unwrap_or(u64::MAX);
-                Ok(Records::new(file, Salt::new(self.identity, name), limit))
+                Ok(Records::new(self.meter.watch(file), Salt::new(self.identity, name), limit))
             }
         }
     }
@@ -318,6 +382,7 @@ impl Directory {
         self.fs.remove(&name.to_string()).map_err(|error| self.unwritable(name, error))?;
         self.index.files.remove(&name);
         self.failed.remove(&name);
+        self.bad_sector.take_if(|(bad, _)| *bad == name.to_string());
         Ok(())
     }
 

@@ -31,7 +31,7 @@ pub(super) struct Contents {
     pub blocks: Vec<(u64, Record)>,
     /// Set for a snapshot that is whole.
     pub span: Option<Span>,
-    /// A scrub could not read it back, so nothing is recovered from it.
+    /// It could not be read back, so nothing is recovered from it.
     pub is_suspect: bool,
 }
 
@@ -118,7 +118,7 @@ impl Index {
 
     /// Empty segments and snapshots that are not whole.
     pub fn useless(&self) -> Vec<FileName> {
-        let useless = self.files.iter().filter(|(_, file)| file.extent().is_none());
+        let useless = self.trusted().filter(|(_, file)| file.extent().is_none());
         useless.map(|(&name, _)| name).collect()
     }
 

@@ -1,6 +1,8 @@
 //! Reading a position back: the route that the index finds to it, record by record, each checked
 //! again as it is read.
 
+use std::io;
+
 use tidemark_dpr::Position;
 use tidemark_dpr::probe::reached;
 
@@ -16,7 +18,7 @@ pub(super) type Apply<'a> = &'a mut dyn FnMut(&[u8]) -> std::result::Result<(), 
 impl Directory {
     pub fn load(&mut self, target: Position, apply: Apply<'_>) -> Result<Footprint> {
         let route = self.read_to(target, apply)?;
-        self.take_over(&route)
+        Ok(self.take_over(&route))
     }
 
     /// The rest of a load, after one that only read as far as `base`.
@@ -35,7 +37,7 @@ impl Directory {
         let whole = self.index.route(target).map_err(no_route)?;
         let blocks = self.index.path(base, target).map_err(no_route)?;
         self.replay(&Route { snapshot: None, blocks, floor: base }, apply)?;
-        self.take_over(&whole)
+        Ok(self.take_over(&whole))
     }
 
     /// Gives `apply` all that leads to `target`, and writes nothing.
@@ -52,11 +54,14 @@ impl Directory {
         Ok(route)
     }
 
-    pub fn take_over(&mut self, route: &Route) -> Result<Footprint> {
+    /// It cannot fail, so that a disk that takes no writes can still be read. The stream that opens
+    /// next tries the writes again, and tells the owner.
+    pub fn take_over(&mut self, route: &Route) -> Footprint {
         self.end_segment();
-        self.sweep()?;
-        self.append_blocks(&[])?;
-        Ok(self.index.footprint(route))
+        self.release_unreadable_spools();
+        self.sweep();
+        let _ = self.append_blocks(&[]);
+        self.index.footprint(route)
     }
 
     pub fn recent(&mut self, target: Position, mut bytes: u64) -> Option<Recent> {
@@ -118,7 +123,9 @@ impl Directory {
 
     fn no_route(&self, target: Position, stranded: Position) -> LoadError {
         let (shard, dir, ends_at) = (self.identity.shard, self.fs.location(), self.index.extent());
-        if ends_at < target.offset {
+        if let Some((name, error)) = &self.bad_sector {
+            self.unreadable(name, io::Error::new(error.kind(), error.to_string()))
+        } else if ends_at < target.offset {
             LoadError::Behind { shard, dir, ends_at, target }
         } else {
             LoadError::Broken { shard, dir, breaks_at: stranded.offset, target }

@@ -11,6 +11,7 @@ mod index;
 mod loading;
 mod one_pass;
 mod rehearsal;
+mod room;
 mod scrub;
 mod spooling;
 
@@ -24,7 +25,7 @@ pub use self::error::LoadError;
 pub(crate) use self::files::Appender;
 use self::index::Span;
 use crate::format::{Footprint, Identity, Kind, Record, digest};
-use crate::fs::Fs;
+use crate::fs::{Fs, ReadMeter};
 use crate::job::{Ack, Job, Payload, Reach, Recent, Reply, StreamId, Work};
 
 /// One copy of a shard's log and snapshots. Only one may use a directory at a time.
@@ -48,6 +49,7 @@ struct Stream {
     /// The front of the next block or chunk. It is no larger than what the owner holds in memory.
     pieces: Vec<u8>,
     owes_ack: bool,
+    unwritable: Option<String>,
 }
 
 struct Snapshot {
@@ -60,7 +62,10 @@ struct Snapshot {
 
 impl From<LoadError> for Reply {
     fn from(error: LoadError) -> Self {
-        Reply::Failed(error.to_string())
+        match error {
+            LoadError::Unwritable { .. } => Reply::Failed(error.to_string()),
+            _ => Reply::Damaged(error.to_string()),
+        }
     }
 }
 
@@ -75,6 +80,13 @@ impl Replica {
     #[must_use]
     pub fn with_segment_bytes(mut self, bytes: u64) -> Self {
         self.directory.segment_bytes = bytes;
+        self
+    }
+
+    /// Has it count what it reads in order to load or to open a stream.
+    #[must_use]
+    pub fn with_meter(mut self, meter: ReadMeter) -> Self {
+        self.directory.meter = meter;
         self
     }
 
@@ -110,7 +122,7 @@ impl Replica {
     }
 
     /// Recovers `target`: gives `apply` a snapshot's chunks and then the blocks from its begin, each
-    /// verified, in order. It also proves that the disk takes writes, by syncing a new segment.
+    /// verified, in order. It works even if the disk takes no writes.
     pub fn load(
         &mut self,
         target: Position,
@@ -143,12 +155,13 @@ impl Replica {
             Work::Open { .. } => Ok(()),
             Work::Probe if job.sequence == stream.sequence => {
                 if self.directory.is_as_indexed()? && self.directory.confirm_spooled()? {
+                    stream.check_writable(&mut self.directory);
                     return Ok(());
                 }
                 reached("log: a probe finds that files have changed");
                 let dir = self.directory.fs.location();
                 tracing::warn!("something else has changed the files in {dir}; reading them again");
-                Err(Reply::Reopen)
+                Err(Reply::Changed)
             }
             work if job.sequence == stream.sequence + 1 => {
                 stream.sequence += 1;
@@ -172,15 +185,15 @@ impl Replica {
     }
 
     fn open(&mut self, id: StreamId, offers: Vec<Position>) -> Result<(), Reply> {
-        self.directory.refresh()?;
+        self.directory.refresh_changed()?;
         self.check_fence(id)?;
-        self.directory.sweep()?;
+        self.directory.sweep();
         if self.directory.has_inherited() {
             // Only so that the spool can go. Its blocks count either way.
             let _ = self.directory.append_blocks(&[]);
         }
         let found = self.directory.index.best_of(offers);
-        self.stream = Some(Stream {
+        let stream = self.stream.insert(Stream {
             id,
             found,
             sequence: 0,
@@ -189,7 +202,9 @@ impl Replica {
             blocks: Vec::new(),
             pieces: Vec::new(),
             owes_ack: true,
+            unwritable: None,
         });
+        stream.check_writable(&mut self.directory);
         Ok(())
     }
 
@@ -201,7 +216,8 @@ impl Replica {
     fn finish_batch(&mut self, acks: &mut Vec<Ack>) {
         let Some(stream) = self.stream.as_mut().filter(|stream| stream.owes_ack) else { return };
         stream.owes_ack = false;
-        let done = Reply::Done { sequence: stream.sequence, found: stream.found };
+        let (sequence, found) = (stream.sequence, stream.found);
+        let done = Reply::Done { sequence, found, unwritable: stream.unwritable.clone() };
         let (id, flushed) = (stream.id, stream.flush(&mut self.directory));
         if flushed.is_err() {
             self.close();
@@ -211,6 +227,10 @@ impl Replica {
 }
 
 impl Stream {
+    fn check_writable(&mut self, directory: &mut Directory) {
+        self.unwritable = directory.check_writable().err().map(|error| error.to_string());
+    }
+
     fn perform(&mut self, mut work: Work, directory: &mut Directory) -> Result<(), Reply> {
         if let Some(payload) = work.payload_mut().filter(|_| !self.pieces.is_empty()) {
             self.pieces.extend_from_slice(&payload.bytes);
@@ -247,11 +267,13 @@ impl Stream {
                     .append_to_snapshot(&records, Some(Span { begin: snapshot.begin, end }))?;
                 self.snapshot = None;
             }
+            (Work::Resume { from }, None) if self.tip.is_none() => self.tip = Some(from),
             (Work::Piece(bytes), _) => self.pieces.extend_from_slice(&bytes),
-            (Work::Scrub { .. }, _) if !directory.is_as_indexed()? => return Err(Reply::Reopen),
+            (Work::Scrub { .. }, _) if !directory.is_as_indexed()? => return Err(Reply::Changed),
             (Work::Scrub { bytes }, _) => {
-                // Spools are not scrubbed, so nothing may stay in one for long.
-                directory.file_spooled()?;
+                // Spools are not scrubbed, so nothing may stay in one for long. If the disk is full
+                // the next probe says so, and the files can be checked all the same.
+                let _ = directory.file_spooled();
                 directory.scrub(bytes)?;
             }
             (Work::Prune { committed }, _) => {

@@ -102,7 +102,7 @@ impl Directory {
         self.refresh_with(&mut |file, record, payload| guess.see(file, record, payload)).ok()?;
         let (whole, rest) = self.index.route(target).ok().zip(guess.rest(&self.index))?;
         self.replay(&rest, guess.apply).ok()?;
-        self.take_over(&whole).ok()
+        Some(self.take_over(&whole))
     }
 }
 

@@ -14,6 +14,7 @@ use super::directory::Directory;
 use super::files::SnapshotCheck;
 use super::index::Contents;
 use crate::format::{FileName, Records};
+use crate::fs::is_media_error;
 
 /// Opening a file costs a read, however small it is.
 const MAX_FILES_IN_A_STEP: usize = 4;
@@ -70,9 +71,15 @@ impl Directory {
             if name.number > scrub.number {
                 scrub = Scrub::start_of(name.number);
             }
-            // A failure to open says little about the file: the process may be out of descriptors.
             self.index.scrub = Scrub::start_of(name.number + 1);
-            let Ok(records) = self.read_known(name) else { break };
+            let records = match self.read_known(name) {
+                Ok(records) => records,
+                Err(error) if is_media_error(&error) => {
+                    return Err(self.suspect(name, &error.to_string()));
+                }
+                // This says little about the file: the process may be out of descriptors.
+                Err(_) => break,
+            };
             let (file, from) = (&self.index.files[&name], scrub.at);
             match scrub.advance(records, file, from.saturating_add(bytes)) {
                 Ok(true) => {}

@@ -32,6 +32,15 @@ pub(super) struct Markers {
     is_bequeathed: bool,
     /// It was asked to file its blocks, perhaps because their spool is gone, and could not.
     is_overdue: bool,
+    /// The spools that have a bad sector. The error may pass, so their markers and the pin stay
+    /// until the copy is known to be whole without them.
+    unreadable: BTreeSet<SpoolId>,
+}
+
+impl Markers {
+    pub fn has_unreadable(&self) -> bool {
+        !self.unreadable.is_empty()
+    }
 }
 
 impl Directory {
@@ -42,7 +51,7 @@ impl Directory {
         index: &mut Index,
     ) -> Result<(), LoadError> {
         self.check_markers(markers)?;
-        let Some(shelf) = &self.markers.shelf else { return Ok(()) };
+        let Some(shelf) = self.markers.shelf.clone() else { return Ok(()) };
         let filed = index.files.values().flat_map(|file| &file.blocks);
         let mut seen: BTreeSet<_> = filed.map(|(_, block)| block.end()).collect();
         for &id in markers {
@@ -50,8 +59,14 @@ impl Directory {
             let Some(first) = (if id == shelf.id { self.markers.pin } else { Some(0) }) else {
                 continue;
             };
-            let blocks = shelf.read(id, first, self.identity.shard);
-            for (block, payload) in blocks.map_err(|error| self.unreadable(id.marker(), error))? {
+            let found = shelf.read(id, first, self.identity.shard);
+            let (blocks, bad_sector) =
+                found.map_err(|error| self.unreadable(id.marker(), error))?;
+            if let Some(error) = bad_sector {
+                self.markers.unreadable.insert(id);
+                self.note_bad_sector(id.marker(), error);
+            }
+            for (block, payload) in blocks {
                 self.tenure_on_disk = block.tenure.max(self.tenure_on_disk);
                 if seen.insert(block.end()) {
                     reached("spool: a block is found in one");
@@ -79,6 +94,11 @@ impl Directory {
             self.forget();
         }
         Ok(is_whole)
+    }
+
+    /// Lets the next filing remove the markers of spools that could not be read.
+    pub(super) fn release_unreadable_spools(&mut self) {
+        self.markers.unreadable.clear();
     }
 
     /// Without its marker, nobody would find what this process has spooled.
@@ -121,8 +141,14 @@ impl Directory {
 
     /// Stops holding the spooled blocks, and the spool for their sake.
     pub(super) fn drop_spooled(&mut self) {
-        (self.index.spooled, self.markers.pin) = (Vec::new(), None);
+        let is_own_unreadable = self.is_own_spool_unreadable();
+        self.index.spooled = Vec::new();
+        self.markers.pin.take_if(|_| !is_own_unreadable);
         (self.markers.is_bequeathed, self.markers.is_overdue) = (false, false);
+    }
+
+    fn is_own_spool_unreadable(&self) -> bool {
+        self.markers.shelf.as_ref().is_some_and(|shelf| self.markers.unreadable.contains(&shelf.id))
     }
 
     /// Every spooled block is now synced in a segment, and so is `marker` if there is one.
@@ -130,7 +156,8 @@ impl Directory {
         self.drop_spooled();
         self.markers.own = marker.or(self.markers.own.take());
         let in_use = self.markers.own.as_ref().and(self.markers.shelf.as_ref()).map(|s| s.id);
-        for id in self.markers.known.clone().into_iter().filter(|&id| Some(id) != in_use) {
+        let readable = &self.markers.known - &self.markers.unreadable;
+        for id in readable.into_iter().filter(|&id| Some(id) != in_use) {
             // If this fails, the next filing tries again.
             let _ = self.remove_marker(id);
         }
@@ -176,6 +203,10 @@ impl Replica {
         let Some(stream) = self.stream.as_ref().filter(|stream| stream.pieces.is_empty()) else {
             return false;
         };
+        // The next probe is to try a write of its own.
+        if self.directory.room.failed_bytes.is_some() {
+            return false;
+        }
         let mut bytes = 0;
         for job in jobs {
             match job.work {
@@ -219,7 +250,9 @@ impl Replica {
     /// stay, and the next process to open it finds the blocks as it would after a crash.
     pub(super) fn leave_spool(&mut self) {
         let left = self.file_spooled().and_then(|()| match &self.directory.markers {
-            Markers { shelf: Some(shelf), own: Some(_), .. } => {
+            Markers { shelf: Some(shelf), own: Some(_), unreadable, .. }
+                if !unreadable.contains(&shelf.id) =>
+            {
                 self.directory.remove_marker(shelf.id)
             }
             _ => Ok(()),
@@ -250,6 +283,7 @@ impl Replica {
                 Err(reason) => Err(Reply::Failed(format!("shard {shard}: {reason}"))),
             };
             if let Err(reply) = noted {
+                self.directory.doubt_writes();
                 self.close();
                 acks.push(Ack { stream: id, reply });
             }

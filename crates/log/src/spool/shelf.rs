@@ -9,7 +9,7 @@ use tidemark_dpr::probe::{planted, reached};
 
 use super::{SpoolId, SpoolLimits};
 use crate::format::{Kind, Record, Records, Salt};
-use crate::fs::{Fs, Stamp, Stat, Volume};
+use crate::fs::{Fs, Stamp, Stat, Volume, is_media_error};
 use crate::job::Payload;
 
 const DIR: &str = "spool";
@@ -41,22 +41,32 @@ impl Shelf {
         self.volume.dir(DIR)
     }
 
-    /// A shard's intact and durable blocks in a spool, from the file numbered `first` on.
-    pub(crate) fn read(&self, id: SpoolId, first: u64, shard: ShardId) -> io::Result<Vec<Spooled>> {
+    /// A shard's intact and durable blocks in a spool, from the file numbered `first` on. A
+    /// file with a bad sector is left out, and its error is given with the rest.
+    pub(crate) fn read(
+        &self,
+        id: SpoolId,
+        first: u64,
+        shard: ShardId,
+    ) -> io::Result<(Vec<Spooled>, Option<io::Error>)> {
         let mut cache = self.cache.lock().expect("no thread panics while it reads a spool");
-        let mut found = Vec::new();
+        let (mut found, mut bad_sector) = (Vec::new(), None);
         for (&file, &stat) in self.list()?.range((id, first)..=(id, u64::MAX)) {
             if cache.get(&file).is_none_or(|contents| contents.stat != stat) {
                 match self.survey(file) {
                     Ok(blocks) => cache.insert(file, Contents { stat, blocks }),
                     // Its owner is alive, and has filed all of it.
                     Err(error) if error.kind() == ErrorKind::NotFound => continue,
+                    Err(error) if is_media_error(&error) => {
+                        bad_sector = Some(error);
+                        continue;
+                    }
                     Err(error) => return Err(error),
                 };
             }
             found.extend(cache[&file].blocks.get(&shard).into_iter().flatten().cloned());
         }
-        Ok(found)
+        Ok((found, bad_sector))
     }
 
     fn survey(&self, (id, number): (SpoolId, u64)) -> io::Result<BTreeMap<ShardId, Vec<Spooled>>> {

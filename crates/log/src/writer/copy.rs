@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidemark_dpr::probe::planted;
-use tidemark_dpr::{NodeId, Time};
+use tidemark_dpr::{NodeId, Position, Time};
 
 use super::Limits;
 use super::stream::{Progress, Stream};
@@ -47,6 +47,8 @@ pub struct CopyStatus {
 pub enum CopyState {
     /// It has not said what it holds, and counts for nothing.
     Opening,
+    /// The same, but its disk is seen to be reading, as it must after a restart.
+    Reading,
     /// It needs a snapshot, or has one whose end is not yet committed.
     Refilling,
     /// It follows the log, and no rollback can undo its starting point.
@@ -60,6 +62,17 @@ pub(super) struct Follower {
     link: Link,
     /// Where it had got to when its last stream closed. A guess, which never counts.
     last_seen: Option<Progress>,
+    /// Whether its last stream was whole, or was resumed from one that was.
+    was_unbroken: bool,
+    /// Whether it had its part of what is committed when it last spoke. `None` if it has not.
+    pub is_whole: Option<bool>,
+    /// Why it last said that its disk takes no new blocks.
+    unwritable: Option<String>,
+    /// Its last interim answer, and when one last showed that it had read more.
+    bytes_read: Option<u64>,
+    read_at: Option<Time>,
+    /// Grows while it reads its files or takes what it is sent, unless it has been failing.
+    pub work_done: u64,
     trouble: Option<String>,
     backoff: Duration,
     failed_at: Time,
@@ -78,6 +91,12 @@ impl Follower {
             node,
             link: Link::Closed { until: now },
             last_seen: Some(Progress::at(tail.base())),
+            was_unbroken: false,
+            is_whole: None,
+            unwritable: None,
+            bytes_read: None,
+            read_at: None,
+            work_done: 0,
             trouble: None,
             backoff: Duration::ZERO,
             failed_at: now,
@@ -97,10 +116,25 @@ impl Follower {
         self.stream().map_or(self.last_seen, |stream| stream.progress)
     }
 
+    /// Notes how an open stream stands, so that it is remembered when the stream has closed.
+    pub fn review(&mut self, committed: Position) {
+        let Link::Open { stream, .. } = &self.link else { return };
+        let is_whole = stream.floor.is_some_and(|floor| floor <= committed);
+        self.is_whole = Some(is_whole);
+        self.was_unbroken = is_whole || stream.resumed_at.is_some();
+    }
+
+    pub fn is_unwritable(&self) -> bool {
+        self.unwritable.is_some()
+    }
+
     pub fn status(&self, tail: &Tail, now: Time) -> CopyStatus {
         let settled = |stream: &Stream| stream.floor.is_some_and(|floor| floor <= tail.committed());
-        let state = match (self.stream(), &self.trouble) {
+        let state = match (self.stream(), self.unwritable.as_ref().or(self.trouble.as_ref())) {
             (_, Some(reason)) => CopyState::Failed(reason.clone()),
+            (None, _) if self.read_at.is_some_and(|at| now - at <= FROZEN_AFTER) => {
+                CopyState::Reading
+            }
             (None, _) => CopyState::Opening,
             (Some(stream), _) if stream.is_waiting() && now - stream.heard_at > FROZEN_AFTER => {
                 CopyState::Failed(
@@ -118,6 +152,7 @@ impl Follower {
     pub fn close(&mut self, until: Time) {
         if !matches!(self.link, Link::Closed { .. }) {
             self.last_seen = self.progress();
+            (self.bytes_read, self.read_at) = (None, None);
             self.link = Link::Closed { until };
         }
     }
@@ -134,22 +169,59 @@ impl Follower {
         self.close(now + RECONNECT_AFTER);
     }
 
-    pub fn handle_ack(&mut self, ack: Ack, tail: &Tail, now: Time) {
+    /// `may_resume` says whether a copy that has lost its files should go on taking blocks.
+    pub fn handle_ack(&mut self, ack: Ack, tail: &Tail, may_resume: bool, now: Time) {
         let (Link::Opening { id, .. } | Link::Open { id, .. }) = self.link else { return };
         if ack.stream != id {
             return;
         }
         match ack.reply {
-            Reply::Done { sequence, found } => self.handle_done(id, sequence, found, tail, now),
-            Reply::Reopen => self.close(now),
-            Reply::Failed(reason) => {
-                if now - self.failed_at > FORGIVE_AFTER {
-                    self.backoff = Duration::ZERO;
+            Reply::Done { sequence, found, unwritable } => {
+                self.unwritable = unwritable;
+                self.handle_done(id, sequence, found, tail, now);
+                if may_resume {
+                    self.resume(tail, now);
                 }
-                self.backoff = (self.backoff * 2).clamp(MIN_BACKOFF, MAX_BACKOFF);
-                (self.trouble, self.failed_at) = (Some(reason), now);
-                self.close(now + self.backoff);
             }
+            Reply::Reading { bytes_read } => {
+                let has_read =
+                    self.bytes_read.replace(bytes_read).is_some_and(|it| it < bytes_read);
+                if has_read && self.stream().is_none() {
+                    self.read_at = Some(now);
+                    self.work_done += u64::from(self.trouble.is_none());
+                }
+            }
+            Reply::Reopen => self.close(now),
+            Reply::Changed => {
+                self.is_whole = Some(false);
+                self.close(now);
+            }
+            Reply::Failed(reason) => {
+                self.unwritable = Some(reason.clone());
+                self.fail(reason, now);
+            }
+            Reply::Damaged(reason) => {
+                self.is_whole = Some(false);
+                self.fail(reason, now);
+            }
+        }
+    }
+
+    fn fail(&mut self, reason: String, now: Time) {
+        if now - self.failed_at > FORGIVE_AFTER {
+            self.backoff = Duration::ZERO;
+        }
+        self.backoff = (self.backoff * 2).clamp(MIN_BACKOFF, MAX_BACKOFF);
+        (self.trouble, self.failed_at) = (Some(reason), now);
+        self.close(now + self.backoff);
+    }
+
+    /// Resumes a stream that found nothing, if that leaves no gap in what the copy has been sent.
+    fn resume(&mut self, tail: &Tail, now: Time) {
+        let has_no_gap = self.was_unbroken
+            && self.last_seen.is_some_and(|last| last.synced.offset >= tail.base().offset);
+        if let Some(stream) = self.stream_mut().filter(|it| it.progress.is_none() && has_no_gap) {
+            stream.resume(tail.base(), now);
         }
     }
 
@@ -208,6 +280,7 @@ impl Follower {
                 } else {
                     stream.poll(tail, limits, now)?
                 };
+                self.work_done += if self.trouble.is_none() { work.bytes() as u64 } else { 0 };
                 Some(Job::new(*id, stream.sequence, work))
             }
             _ => None,

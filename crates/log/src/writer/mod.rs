@@ -23,6 +23,10 @@ use crate::job::{Ack, Hashed, Job, Payload, Recent, StreamId};
 
 /// A copy that holds up a snapshot, and acknowledges nothing for this long, is left out of it.
 const SNAPSHOT_PATIENCE: Duration = Duration::from_secs(1);
+/// The same, if the shard depends on that snapshot and no other copy is waiting.
+const REPAIR_PATIENCE: Duration = Duration::from_secs(10);
+/// How long commits wait for the only copy to be repaired. A small shard is whole again by then.
+const REPAIR_WAIT: Duration = Duration::from_millis(250);
 
 /// The bounds on a writer's queues. A window may be overshot by one block or chunk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -72,6 +76,8 @@ pub struct Writer {
     /// The snapshot being produced. At least one stream is `in_snapshot`.
     producing: Option<Compaction>,
     finishing: Option<Finishing>,
+    /// Whether a disk held the committed position when this writer began.
+    began_on_disk: bool,
     /// The latest time given.
     now: Time,
 }
@@ -104,6 +110,7 @@ impl Writer {
             footprint,
             producing: None,
             finishing: None,
+            began_on_disk: true,
             now: Time::default(),
         }
     }
@@ -124,6 +131,17 @@ impl Writer {
             self.tail = tail;
         }
         self
+    }
+
+    /// For a shard that is carried over from a writer that was [only in memory](Self::is_only_in_memory).
+    #[must_use]
+    pub fn with_nothing_on_disk(self) -> Self {
+        Self { began_on_disk: false, ..self }
+    }
+
+    /// What the next writer of the same shard should [start with](Self::with_recent).
+    pub fn into_recent(self, bytes: u64) -> Recent {
+        self.tail.into_recent(bytes)
     }
 
     /// Sets the nodes that keep a copy. Those that already did are not disturbed.
@@ -171,6 +189,43 @@ impl Writer {
             && self.tail.contains(position)
     }
 
+    /// Whether `position` may be reported: it is persisted, or the only copy is being repaired and
+    /// has synced the blocks up to it.
+    ///
+    /// Until that repair ends, a crash loses the whole shard whether or not more is committed, so
+    /// waiting would protect nothing. If the damage was only a misread, the log is whole.
+    pub fn may_commit(&self, position: Position) -> bool {
+        let has_synced = |stream: &Stream| {
+            stream.resumed_at.is_some_and(|at| self.now - at >= REPAIR_WAIT)
+                && stream.progress.is_some_and(|it| it.synced.offset >= position.offset)
+        };
+        self.is_persisted(position)
+            || (self.streams().any(has_synced)
+                && self.is_only_in_memory()
+                && self.tail.contains(position))
+    }
+
+    /// Whether, by their last word, no copy has what is committed. A copy that is merely out of
+    /// reach is taken to have what it had.
+    pub fn is_only_in_memory(&self) -> bool {
+        let has_said = |word| self.copies.iter().any(|copy| copy.is_whole == Some(word));
+        !has_said(true) && (has_said(false) || !self.began_on_disk)
+    }
+
+    /// False while a disk is known to take no writes, and too few others could persist a new block.
+    pub fn is_writable(&self) -> bool {
+        let is_sound = |copy: &&Follower| {
+            !copy.is_unwritable() && copy.stream().is_some_and(Stream::can_persist)
+        };
+        !self.copies.iter().any(Follower::is_unwritable)
+            || self.copies.iter().filter(is_sound).count() >= self.needed
+    }
+
+    /// A number that changes while sound copies read their files or take what they are sent.
+    pub fn work_done(&self) -> u64 {
+        self.copies.iter().map(|copy| copy.work_done).sum()
+    }
+
     /// Whether `node` is known to be able to recover exactly `position`.
     pub fn holds(&self, node: NodeId, position: Position) -> bool {
         self.copy(node).and_then(Follower::stream).is_some_and(|stream| stream.holds(position))
@@ -212,7 +267,7 @@ impl Writer {
     pub fn handle_ack(&mut self, node: NodeId, ack: Ack, now: Time) {
         self.now = now;
         if let Some(copy) = self.copies.iter_mut().find(|copy| copy.node == node) {
-            copy.handle_ack(ack, &self.tail, now);
+            copy.handle_ack(ack, &self.tail, self.needed == 1, now);
             self.settle();
         }
     }
@@ -232,10 +287,14 @@ impl Writer {
         if self.producing.is_none() {
             return;
         }
+        // Leaving out the only copy that wants a snapshot just makes it start again.
+        let wanting = self.streams().filter(|it| it.in_snapshot || it.needs_refill).count();
+        let is_repair = wanting == 1 && !self.is_persisted(self.committed());
+        let patience = if is_repair { REPAIR_PATIENCE } else { SNAPSHOT_PATIENCE };
         let stalled = |stream: &Stream| {
             stream.blocks_snapshot(&self.limits)
                 && stream.is_waiting()
-                && now - stream.heard_at > SNAPSHOT_PATIENCE
+                && now - stream.heard_at > patience
         };
         for copy in &mut self.copies {
             if copy.stream().is_some_and(stalled) {
@@ -272,7 +331,7 @@ impl Writer {
 
     /// Whether a copy is waiting for a snapshot to begin.
     pub fn needs_refill(&self) -> bool {
-        self.streams().any(|stream| stream.progress.is_none())
+        self.streams().any(|stream| stream.needs_refill)
     }
 
     pub fn snapshot_phase(&self) -> SnapshotPhase {
@@ -306,7 +365,7 @@ impl Writer {
         self.now = now;
         let (begin, mut for_all) = (self.tip(), true);
         for stream in self.copies.iter_mut().filter_map(Follower::stream_mut) {
-            if only_refills && stream.progress.is_some() {
+            if only_refills && !stream.needs_refill {
                 reached("log: a copy is refilled");
                 for_all = false;
             } else {
@@ -348,6 +407,7 @@ impl Writer {
             self.producing = None;
         }
         let committed = self.committed();
+        self.copies.iter_mut().for_each(|copy| copy.review(committed));
         if let Some(done) = self.finishing.take_if(|finishing| finishing.end <= committed) {
             let Compaction { is_refill, snapshot_bytes, log_bytes_since } = done.compaction;
             if !is_refill {

@@ -16,8 +16,12 @@ use crate::job::{Payload, Reach, Work};
 pub(super) struct Stream {
     /// What the copy said when the stream opened.
     pub found: Option<Reach>,
-    /// `None` while the copy waits for a refill.
+    /// `None` while the copy waits for a refill, unless it has been [resumed](Self::resume).
     pub progress: Option<Progress>,
+    /// It found nothing, and no snapshot has begun.
+    pub needs_refill: bool,
+    /// When it was resumed, if it was.
+    pub resumed_at: Option<Time>,
     /// The copy can recover the positions from here to `synced`. `None` until a refill has ended.
     pub floor: Option<Position>,
     /// The number of the last job sent.
@@ -61,6 +65,8 @@ impl Stream {
         let mut stream = Self {
             found,
             progress: found.map(|reach| Progress::at(reach.tip)),
+            needs_refill: found.is_none(),
+            resumed_at: None,
             floor: found.map(|reach| reach.floor),
             sequence: 0,
             heard_at: now,
@@ -76,6 +82,19 @@ impl Stream {
         };
         stream.prune(committed);
         stream
+    }
+
+    /// Sends a copy that found nothing the blocks after `from`, without waiting for its refill. It
+    /// must have synced all those before, so that its log has no gap if its files prove readable.
+    pub fn resume(&mut self, from: Position, now: Time) {
+        reached("log: a damaged copy goes on taking blocks");
+        (self.progress, self.resumed_at) = (Some(Progress::at(from)), Some(now));
+        self.enqueue(0, Work::Resume { from });
+    }
+
+    /// Whether the blocks that it syncs can come to be committed, with no refill first.
+    pub fn can_persist(&self) -> bool {
+        self.floor.is_some() || self.resumed_at.is_some()
     }
 
     /// Whether the copy can recover `position`, which must be on the owner's chain.
@@ -102,7 +121,7 @@ impl Stream {
 
     pub fn begin_snapshot(&mut self, begin: Position) {
         self.progress.get_or_insert(Progress::at(begin));
-        self.in_snapshot = true;
+        (self.in_snapshot, self.needs_refill) = (true, false);
         self.enqueue(begin.offset, Work::BeginSnapshot { begin });
     }
 

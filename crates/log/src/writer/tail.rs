@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use tidemark_dpr::Position;
 
 use crate::format::{chain, padded};
-use crate::job::{Hashed, Payload};
+use crate::job::{Hashed, Payload, Recent};
 
 /// About the most positions that a copy is asked to choose from.
 const MAX_OFFERS: usize = 32;
@@ -81,6 +81,14 @@ impl Tail {
             self.committed_memory -= block.memory;
             self.blocks.pop_front();
         }
+    }
+
+    /// The last committed blocks, as many as fit in `bytes`.
+    pub fn into_recent(mut self, bytes: u64) -> Recent {
+        self.drop_uncommitted();
+        self.trim(0, bytes);
+        let blocks = self.blocks.into_iter().map(|block| block.payload.bytes.into()).collect();
+        Recent { base: self.base, blocks }
     }
 
     /// Positions from which a copy could be continued: the likeliest, and a sample of the rest.

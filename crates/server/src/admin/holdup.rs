@@ -85,6 +85,7 @@ fn disk_trouble(state: &ShardState) -> String {
         let trouble = match &copy.state {
             CopyState::Failed(why) => format!("failed: {why}"),
             CopyState::Opening => "has not answered".into(),
+            CopyState::Reading => "is reading its files".into(),
             CopyState::Refilling => "is being refilled".into(),
             CopyState::Current if copy.lag_bytes == 0 => return None,
             CopyState::Current => format!("has {} bytes to sync", copy.lag_bytes),

@@ -12,6 +12,7 @@ mod disk;
 mod effort;
 mod high_water;
 pub(crate) mod import;
+mod loads;
 mod ownership;
 mod payload;
 mod rehearsals;
@@ -28,7 +29,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use tidemark_dpr::probe::planted;
+use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{ClientId, ClusterId, Incarnation, Now, ShardId, Time, Version, WallWatch};
 use tidemark_log::{Limits, SpoolLimits};
 use tidemark_wire::{
@@ -37,7 +38,7 @@ use tidemark_wire::{
 
 use self::copies::{Compactor, Copies, Scrubber};
 pub use self::disk::{DiskDone, DiskTask, Disks, Errand, Finished, ShardDisk};
-use self::ownership::Load;
+use self::loads::Loads;
 use self::rehearsals::Rehearsals;
 pub use self::run::{WorkerError, WorkerOptions, run};
 use self::shard::{Shard, Shards};
@@ -54,7 +55,8 @@ const IDLE_CHORES_EVERY: Duration = Duration::from_millis(100);
 const EXPIRY_PAUSE: Duration = Duration::from_micros(100);
 /// A disk that takes longer over a version may be short of processor time.
 const DISK_AT_EASE: Duration = Duration::from_millis(60);
-/// How long a stopping worker waits for its shards to be committed and released.
+/// How long a stopping worker waits for its shards to be committed and released, once it has
+/// nothing more persisted.
 const STOP_PATIENCE: Duration = Duration::from_secs(4);
 /// How long it then stays, as the keeper of copies for workers that are stopping with it.
 const STOP_LINGER: Duration = Duration::from_millis(150);
@@ -150,7 +152,9 @@ pub struct Worker {
     uplink: Uplink,
     subscribers: Subscribers,
     shards: Shards,
-    loads: BTreeMap<ShardId, Load>,
+    loads: Loads,
+    /// What its disk threads have read for loads and to open copies.
+    bytes_read: u64,
     rehearsals: Rehearsals,
     copies: Copies,
     compactor: Compactor,
@@ -169,6 +173,8 @@ pub struct Worker {
     /// When a shard next needs attention: a checkpoint, a job to send, a report.
     tend_at: Time,
     chores_at: Time,
+    /// It has been told to stop, and has put that off until its shards are on disk.
+    is_stop_put_off: bool,
     stop_at: Option<Time>,
     exit: Option<Exit>,
 }
@@ -182,7 +188,8 @@ impl Worker {
             uplink: Uplink::new(&config.coordinators),
             subscribers: Subscribers::default(),
             shards: Shards::default(),
-            loads: BTreeMap::new(),
+            loads: Loads::default(),
+            bytes_read: 0,
             rehearsals: Rehearsals::default(),
             copies: Copies::new(&config.on_disk),
             compactor: Compactor::default(),
@@ -197,6 +204,7 @@ impl Worker {
             wall_clock: WallWatch::new(now),
             tend_at: now.time,
             chores_at: now.time,
+            is_stop_put_off: false,
             stop_at: None,
             exit: None,
             config,
@@ -215,7 +223,9 @@ impl Worker {
     pub fn handle_disk(&mut self, now: Now, shard: ShardId, done: DiskDone) {
         match done.0 {
             disk::Done::Acks { origin, acks } => self.forward_acks(now.time, shard, origin, acks),
-            disk::Done::Load { tenure, result } => self.finish_load(now, shard, tenure, result),
+            disk::Done::Load { tenure, result } => {
+                self.finish_load(now.time, shard, tenure, result)
+            }
             disk::Done::Rehearsal { position, has_worked } => {
                 self.finish_rehearsal(shard, position, has_worked);
             }
@@ -223,6 +233,11 @@ impl Worker {
             disk::Done::Close => self.finish_close(now.time),
         }
         self.tend_at = now.time;
+    }
+
+    /// Takes the count of [`Disks::meter`], which grows while errands are still running.
+    pub fn handle_bytes_read(&mut self, bytes: u64) {
+        self.bytes_read = bytes;
     }
 
     /// Does whatever is due. Call it after each batch of events; it is cheap when nothing is.
@@ -258,7 +273,7 @@ impl Worker {
 
     fn backlog(&self, now: Time) -> Backlog {
         let mut sealed = self.shards.iter().filter_map(|shard| shard.versions.oldest_unpersisted());
-        if !self.loads.is_empty() || self.rehearsals.is_loading() {
+        if self.loads.is_reading() || self.rehearsals.is_loading() {
             Backlog::Loads
         } else if sealed.any(|at| now - at >= DISK_AT_EASE) {
             Backlog::Writes
@@ -273,16 +288,51 @@ impl Worker {
     }
 
     /// Stops taking requests, and releases the shards once all that they ran is committed.
+    ///
+    /// While a shard is only in its memory it goes on as before, however long the repair takes.
     pub fn stop(&mut self, now: Now) {
+        if let Some(shard) = self.only_in_memory() {
+            reached("worker: puts off stopping");
+            tracing::error!(
+                %shard,
+                "not stopping yet: no disk holds this shard, and it is being written again from \
+                 memory. If its disk takes no writes, free some space or drain this node. Killing \
+                 this process would lose the shard"
+            );
+            self.is_stop_put_off = true;
+            return;
+        }
+        self.is_stop_put_off = false;
         self.stop_at.get_or_insert(now.time + STOP_PATIENCE);
-        self.loads.clear();
         self.tell_owners_of_stop();
         self.uplink.send_states_soon();
         (self.tend_at, self.chores_at) = (now.time, now.time);
     }
 
     pub fn exit(&self) -> Option<Exit> {
-        self.exit.clone()
+        let is_safe = |exit: &Exit| *exit == Exit::Stopped || self.only_in_memory().is_none();
+        self.exit.clone().filter(is_safe)
+    }
+
+    fn review_stop(&mut self, now: Now) {
+        let is_wanted =
+            (self.is_stop_put_off || self.stop_at.is_some()) && !self.copies.is_closing();
+        if is_wanted && self.only_in_memory().is_some() {
+            return;
+        }
+        if self.is_stop_put_off {
+            self.stop(now);
+        }
+        let Some(stop_at) = &mut self.stop_at else { return };
+        if self.shards.iter().all(|shard| shard.is_loaded_only()) {
+            *stop_at = (now.time + STOP_LINGER).min(*stop_at);
+        } else if is_wanted {
+            let deadlines = self.shards.iter().map(|shard| shard.reported.1 + STOP_PATIENCE);
+            *stop_at = deadlines.fold(*stop_at, Time::max);
+        }
+        if now.time >= *stop_at && self.close_copies(now.time) {
+            self.exit.get_or_insert(Exit::Stopped);
+        }
     }
 
     fn handle_accepted(&mut self, link: Link, trust: Trust) {
@@ -396,7 +446,7 @@ impl Worker {
 
     fn do_chores(&mut self, now: Now) {
         self.connect_to_coordinators(now.time);
-        self.retry_loads(now.time);
+        self.start_loads(now.time);
         self.tidy_spools(now.time);
         let has_more_to_expire = self.expire(now);
         for shard in self.shards.iter_mut() {
@@ -405,14 +455,7 @@ impl Worker {
         }
         self.plan_compaction(now.time);
         self.scrub(now.time);
-        if let Some(stop_at) = &mut self.stop_at {
-            if self.shards.iter().all(|shard| shard.is_loaded_only()) {
-                *stop_at = (now.time + STOP_LINGER).min(*stop_at);
-            }
-            if now.time >= *stop_at && self.close_copies(now.time) {
-                self.exit.get_or_insert(Exit::Stopped);
-            }
-        }
+        self.review_stop(now);
         let is_quiet = self.stop_at.is_none()
             && self.uplink.has_leader()
             && self.shards.iter().all(|shard| shard.is_quiet(now.wall, IDLE_CHORES_EVERY));

@@ -1,36 +1,16 @@
 //! Following the view: loading, serving, committing, rolling back and letting go.
 
-use std::time::Duration;
-
-use tidemark_dpr::probe::reached;
-use tidemark_dpr::{Now, Position, ShardId, Tenure, Time, Versions};
+use tidemark_dpr::probe::{planted, reached};
+use tidemark_dpr::{Position, ShardId, Tenure, Time, Versions};
 use tidemark_log::Writer;
-use tidemark_wire::{Feed, Phase, Placement, Revision, ShardState, Stage, View};
+use tidemark_wire::{Feed, Phase, Placement, Revision, View};
 
 use super::Worker;
 use super::disk::{DiskTask, Recovered, Work};
 use super::shard::{Duty, Retiring, Shard};
 
-/// How long to wait before trying an unloadable shard again. Its disk may have been put right.
-const RELOAD_AFTER: Duration = Duration::from_secs(1);
 /// A copy that lacks no more than this of what a new owner has loaded is sent only what it lacks.
 const RECENT_BYTES: u64 = 4 << 20;
-
-/// A shard that this worker has been given, and does not have in memory.
-pub(super) struct Load {
-    tenure: Tenure,
-    position: Position,
-    /// When to ask the disk, unless it is at work now.
-    start_at: Option<Time>,
-    last_failure: Option<String>,
-}
-
-impl Load {
-    pub fn state(&self, shard: ShardId) -> ShardState {
-        let stage = self.last_failure.clone().map_or(Stage::Loading, Stage::Unloadable);
-        ShardState { shard, tenure: self.tenure, stage, ..ShardState::default() }
-    }
-}
 
 impl Worker {
     /// The view, if it records this very process as the worker. Until then its shards and files
@@ -90,95 +70,134 @@ impl Worker {
             let mine = placements.filter(|(id, at)| at.owner == me.node && layout.owner(*id) == me);
             given.extend(mine.map(|(id, placement)| (id, placement.clone())));
         }
-        let is_given = |id: ShardId, tenure: Tenure| {
-            given
-                .binary_search_by_key(&id, |(id, _)| *id)
-                .is_ok_and(|at| given[at].1.tenure == tenure)
+        let tenure_of = |id: ShardId| {
+            given.binary_search_by_key(&id, |(id, _)| *id).ok().map(|at| given[at].1.tenure)
         };
-        self.loads.retain(|&id, load| is_given(id, load.tenure));
-        let taken = self.shards.iter().filter(|shard| !is_given(shard.id, shard.tenure));
+        let taken = self.shards.iter().filter(|shard| tenure_of(shard.id) != Some(shard.tenure));
         for id in taken.map(|shard| shard.id).collect::<Vec<_>>() {
-            self.garbage.push(Box::new(self.shards.remove(id)));
+            self.give_up(now, id);
         }
+        let layout = &self.view.as_ref().expect("there is a layout to follow").layout;
+        self.loads.follow(layout, tenure_of, &mut self.garbage);
         for (id, placement) in given {
             if let Some(shard) = self.shards.get_mut(id) {
                 place(shard, &placement, now);
             } else if let (Phase::Loading(position), None) = (placement.phase, self.stop_at) {
-                let (tenure, start_at) = (placement.tenure, Some(now));
-                self.loads.entry(id).or_insert(Load {
-                    tenure,
-                    position,
-                    start_at,
-                    last_failure: None,
-                });
+                self.loads.want(id, placement.tenure, position, now);
             }
         }
+        self.take_loaded(now);
         self.follow_heirs();
         self.follow_keepers(now);
         self.uplink.send_states_soon();
     }
 
-    pub(super) fn retry_loads(&mut self, now: Time) {
-        let Some(view) = &self.view else { return };
-        for (&shard, load) in &mut self.loads {
-            if load.start_at.take_if(|at| *at <= now).is_some() {
-                let seed = self.config.seed_for(shard);
-                let has_peers = view.layout.shards[shard.index()].copies.len() > 1;
-                let recent_bytes = if has_peers { RECENT_BYTES } else { 0 };
-                let Load { tenure, position, .. } = *load;
-                let work = Work::Load { tenure, position, seed, recent_bytes };
-                self.disk.push_back(DiskTask { cluster: view.cluster, shard, work });
-                self.copies.note_files(shard, view.revision);
+    /// Ends a shard's tenure here. If no other owner has put it in service yet, what is committed
+    /// stays in memory.
+    fn give_up(&mut self, now: Time, id: ShardId) {
+        let view = self.view.as_ref().expect("a shard is loaded only under a view");
+        let shard = self.shards.remove(id).expect("it is loaded");
+        let committed = match view.layout.shards[id.index()].phase {
+            Phase::Loading(position) if !planted("drop a shard that is out of service") => {
+                shard.versions.version_at(position).map(|version| (version, position))
             }
+            _ => None,
+        };
+        let Some((version, position)) = committed else {
+            return self.garbage.push(Box::new(shard));
+        };
+        reached("worker: keeps a shard that is out of service");
+        let recovered = shard.into_recovered(version, RECENT_BYTES, now, &mut self.garbage);
+        self.loads.keep(id, position, recovered);
+    }
+
+    /// Gives the disk whatever work the loads have for it.
+    pub(super) fn start_loads(&mut self, now: Time) {
+        let Some(view) = self.view.as_ref().filter(|_| self.stop_at.is_none()) else { return };
+        let (cluster, placements) = (view.cluster, &view.layout.shards);
+        for shard in self.loads.poll_vacates(placements, view.revision) {
+            self.disk.push_back(DiskTask { cluster, shard, work: Work::LetGo(view.revision) });
+        }
+        for (shard, tenure, position) in self.loads.poll_reads(now) {
+            let seed = self.config.seed_for(shard);
+            let has_peers = placements[shard.index()].copies.len() > 1;
+            let recent_bytes = if has_peers { RECENT_BYTES } else { 0 };
+            let work = Work::Load { tenure, position, seed, recent_bytes };
+            self.disk.push_back(DiskTask { cluster, shard, work });
+            self.copies.note_files(shard, view.revision);
         }
     }
 
     pub(super) fn finish_load(
         &mut self,
-        now: Now,
+        now: Time,
         id: ShardId,
         tenure: Tenure,
         result: Result<Box<Recovered>, String>,
     ) {
-        let load = self.loads.get_mut(&id).filter(|load| load.tenure == tenure);
-        let (Some(load), Some(view)) = (load, &self.view) else {
-            return self.garbage.push(Box::new(result));
-        };
-        match result {
-            Ok(mut recovered) => {
-                let versions =
-                    Versions::new(id, view.settings.shards, view.frontier.cut[id], load.position);
-                let writer =
-                    Writer::new(tenure, load.position, recovered.footprint, view.settings.copies)
-                        .with_limits(self.config.tuning.log)
-                        .with_recent(std::mem::take(&mut recovered.recent));
-                let mut shard = Shard::new(id, tenure, *recovered, versions, writer);
-                place(&mut shard, &view.layout.shards[id.index()], now.time);
-                self.loads.remove(&id);
-                self.shards.insert(shard);
-            }
-            Err(reason) => {
-                reached("worker: cannot load a shard");
-                if load.last_failure.as_ref() != Some(&reason) {
-                    tracing::error!(shard = %id, "cannot serve: {reason}");
-                }
-                (load.start_at, load.last_failure) = (Some(now.time + RELOAD_AFTER), Some(reason));
-            }
-        }
+        self.loads.handle_read(now, id, tenure, result, &mut self.garbage);
+        self.take_loaded(now);
         self.uplink.send_states_soon();
-        self.chores_at = now.time;
+        self.chores_at = now;
+    }
+
+    /// Begins the tenure of each shard that is given and in memory. A worker that is stopping takes
+    /// one only in order to save it.
+    fn take_loaded(&mut self, now: Time) {
+        let is_stopping = self.stop_at.is_some();
+        let is_wanted = |it: &Recovered| !is_stopping || it.is_only_in_memory;
+        while let Some((id, position, recovered)) = self.loads.poll_loaded(is_wanted) {
+            self.begin_tenure(now, id, position, *recovered);
+        }
+    }
+
+    fn begin_tenure(&mut self, now: Time, id: ShardId, position: Position, mut loaded: Recovered) {
+        let view = self.view.as_ref().expect("a shard is given by a view");
+        let (placement, settings) = (&view.layout.shards[id.index()], &view.settings);
+        let versions = Versions::new(id, settings.shards, view.frontier.cut[id], position);
+        let mut writer = Writer::new(placement.tenure, position, loaded.footprint, settings.copies)
+            .with_limits(self.config.tuning.log)
+            .with_recent(std::mem::take(&mut loaded.recent));
+        if loaded.is_only_in_memory {
+            writer = writer.with_nothing_on_disk();
+        }
+        let mut shard = Shard::new(id, placement.tenure, loaded, versions, writer);
+        place(&mut shard, placement, now);
+        self.shards.insert(shard);
+        self.copies.note_files(id, view.revision);
+    }
+
+    /// A shard whose committed state would be lost if this process ended.
+    pub(super) fn only_in_memory(&self) -> Option<ShardId> {
+        let owned = self.shards.iter().filter(|shard| shard.writer.is_only_in_memory());
+        let kept = self.loads.in_memory().filter(|(_, _, it)| it.is_only_in_memory);
+        let first = owned.map(|shard| shard.id).chain(kept.map(|(id, ..)| id)).next();
+        first.filter(|_| !planted("stop with a shard only in memory"))
+    }
+
+    /// A number that changes while this worker brings shards closer to service: it reads their
+    /// files, their copies read theirs or are refilled, or it ends a snapshot that a refill waits for.
+    pub(super) fn work_done(&self) -> u64 {
+        let waiting = self.shards.iter().filter(|shard| shard.duty == Duty::AwaitingCopies);
+        let is_refill_queued = waiting.clone().any(|shard| shard.writer.needs_refill());
+        let ahead = self.compactor.shard().filter(|_| is_refill_queued);
+        let shards = waiting.chain(ahead.and_then(|id| self.shards.get(id)));
+        self.bytes_read + shards.map(|shard| shard.writer.work_done()).sum::<u64>()
     }
 
     /// Moves on the shards that were waiting for their copies or for the cut.
     pub(super) fn update_stages(&mut self) {
         let (Some(view), is_stopping) = (&self.view, self.stop_at.is_some()) else { return };
         for shard in self.shards.iter_mut() {
+            shard.is_writable = shard.writer.is_writable();
             let committed = shard.versions.committed_position();
             let is_committed = shard.versions.oldest_uncommitted().is_none();
             shard.duty = match shard.duty {
                 // Serving with too few copies would stall everyone who came to depend on it.
                 Duty::AwaitingCopies if shard.writer.is_persisted(committed) => Duty::Loaded,
-                Duty::Serving | Duty::Leaving { .. } if is_stopping && is_committed => {
+                Duty::Serving | Duty::Leaving { .. }
+                    if is_stopping && is_committed && !shard.writer.is_only_in_memory() =>
+                {
                     Duty::Released
                 }
                 Duty::Leaving { to } if !(is_committed && shard.writer.holds(to, committed)) => {
@@ -204,8 +223,9 @@ impl Worker {
         if let Some(shard) = self.shards.get_mut(id).filter(|s| s.duty == Duty::Vacating(revision))
         {
             shard.duty = Duty::Vacated;
-            self.uplink.send_states_soon();
         }
+        self.loads.handle_vacated(id, revision);
+        self.uplink.send_states_soon();
     }
 }
 

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 
 use tidemark_dpr::probe::reached;
 use tidemark_dpr::{Position, ShardId};
+use tidemark_wire::Phase;
 
 use super::Worker;
 use super::disk::{DiskTask, Work};
@@ -36,13 +37,15 @@ impl Worker {
     pub(super) fn follow_heirs(&mut self) {
         let (Some(view), me) = (self.admitted_view(), self.config.worker) else { return };
         let placements = ShardId::all(view.settings.shards).zip(&view.layout.shards);
+        // The heir to a shard that is out of service already has it in memory.
+        let placements = placements.filter(|(_, at)| !matches!(at.phase, Phase::Loading(_)));
         let heirs = placements.filter_map(|(shard, at)| Some((shard, at.owner, at.heir?)));
         let mine = heirs.filter(|(_, node, heir)| (*node, heir.index) == (me.node, me.index));
         let wanted: BTreeMap<_, _> = mine.map(|(shard, _, heir)| (shard, heir.position)).collect();
         let cluster = view.cluster;
         self.rehearsals.0.retain(|&shard, rehearsal| {
             let is_wanted = wanted.get(&shard) == Some(&rehearsal.position);
-            if !is_wanted && !self.loads.contains_key(&shard) {
+            if !is_wanted && !self.loads.is_given(shard) {
                 reached("worker: drops a rehearsal");
                 self.disk.push_back(DiskTask { cluster, shard, work: Work::Forget });
             }

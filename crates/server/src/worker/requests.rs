@@ -216,6 +216,7 @@ impl Worker {
             is_welcome
                 && shard.is_serving()
                 && !shard.is_paused
+                && (shard.is_writable || !run.is_write)
                 && shard.has_room(now.time, view.settings.max_loss, tuning.max_uncommitted_bytes)
         });
         let unsent_bytes = out.len();
@@ -229,7 +230,12 @@ impl Worker {
                 return Outcome::Invalid;
             }
             let start = out.len();
-            let outcome = shard.execute(now, *client, request, run, self.is_out_of_memory, out);
+            let aside = (!shard.is_writable).then(|| shard.begin_unlogged(now.time, request));
+            let mut outcome = shard.execute(now, *client, request, run, self.is_out_of_memory, out);
+            if aside.is_some_and(|earlier| !shard.end_unlogged(*earlier)) {
+                out.truncate(start);
+                outcome = Outcome::Busy;
+            }
             shard.effort.add(*prefetches, request.commands.len() + out.len() - start);
             if shard.versions.open() > self.highest {
                 (self.highest, self.tend_at) = (shard.versions.open(), now.time);
@@ -254,7 +260,7 @@ impl Worker {
     pub(super) fn release_receipts(&mut self, now: Time, releases: &[Release]) {
         let Some(view) = self.view.as_ref().filter(|_| self.is_open_for_work()) else { return };
         for release in releases.iter().filter(|hint| hint.worldline == view.frontier.worldline) {
-            if let Some(shard) = self.shards.get_mut(release.shard).filter(|s| s.is_serving()) {
+            if let Some(shard) = self.shards.get_mut(release.shard).filter(|s| s.may_log()) {
                 shard.receipts.release(release.session, release.number);
                 shard.note_changes(now);
             }
@@ -273,7 +279,7 @@ impl Worker {
         let mut has_more = false;
         for shard in self.shards.iter_mut() {
             shard.import.take_if(|_| view.restore.is_none());
-            if shard.is_serving() && shard.has_room(now.time, view.settings.max_loss, max_bytes) {
+            if shard.may_log() && shard.has_room(now.time, view.settings.max_loss, max_bytes) {
                 has_more |= shard.expire(now, retention, EXPIRY_STEP);
             }
         }

@@ -78,7 +78,8 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
     };
 
     let clock = Clock::new();
-    let disks = DiskThreads::start(Disks::new(volume, &config), hub.waker())?;
+    let disks = Disks::new(volume, &config);
+    let (meter, disks) = (disks.meter(), DiskThreads::start(disks, hub.waker())?);
     let mut worker = Worker::new(config, clock.now());
     let (dustbin, garbage) = channel::<Box<dyn Send>>();
     thread::Builder::new().name("free".to_owned()).spawn(|| garbage.into_iter().for_each(drop))?;
@@ -93,6 +94,7 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
         for (shard, done) in disks.finished() {
             worker.handle_disk(now, shard, done);
         }
+        worker.handle_bytes_read(meter.bytes());
         if stop.take() {
             worker.stop(now);
         }

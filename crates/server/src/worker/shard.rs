@@ -70,6 +70,10 @@ pub(super) struct Shard {
     pub receipts: Receipts,
     pub versions: Versions<VersionUndo>,
     pub writer: Writer,
+    /// False while its disks take no writes. It then serves only reads.
+    pub is_writable: bool,
+    /// The end of the log as last reported, and when it last moved.
+    pub reported: (Position, Time),
     pub retiring: Option<Retiring>,
     pub tap: Option<Tap>,
     pub import: Option<Import>,
@@ -104,6 +108,8 @@ impl Shard {
             store,
             receipts,
             versions,
+            is_writable: true,
+            reported: (writer.committed(), Time::default()),
             writer,
             retiring: None,
             tap: None,
@@ -122,6 +128,11 @@ impl Shard {
 
     pub fn is_serving(&self) -> bool {
         self.duty == Duty::Serving
+    }
+
+    /// Whether it may make changes of its own accord, such as deleting keys that have expired.
+    pub fn may_log(&self) -> bool {
+        self.is_serving() && self.is_writable
     }
 
     /// Whether the cut waits for this shard's reports.
@@ -227,6 +238,23 @@ impl Shard {
         import.take(piece, &mut self.store, &mut self.changes).encode(out);
     }
 
+    /// Prepares for a read on a shard that can log nothing. Give the result to `end_unlogged`.
+    #[cold]
+    pub fn begin_unlogged(&mut self, now: Time, request: &Request) -> Box<Changes> {
+        // First, so that no version is sealed while its changes are set aside.
+        request.after.into_iter().for_each(|after| self.advance_to(after.version, now));
+        Box::new(std::mem::take(&mut self.changes))
+    }
+
+    /// Says whether the read changed nothing. One that did, as by finding a key past its deadline,
+    /// is taken back, and must wait until the shard can log again.
+    #[cold]
+    pub fn end_unlogged(&mut self, earlier: Changes) -> bool {
+        let (redo, undo) = std::mem::replace(&mut self.changes, earlier).seal();
+        self.store.undo(undo);
+        redo.is_empty()
+    }
+
     /// Deletes up to `count` expired keys and receipts, as logged writes. Says if more keys are due.
     /// With no `retention`, every receipt is kept.
     pub fn expire(&mut self, now: Now, retention: Option<Duration>, count: usize) -> bool {
@@ -302,6 +330,21 @@ impl Shard {
         }
     }
 
+    /// Returns to `version`, which is committed, and gives what a load of it would.
+    pub fn into_recovered(
+        mut self,
+        version: Version,
+        recent_bytes: u64,
+        now: Time,
+        garbage: &mut Vec<Box<dyn Send>>,
+    ) -> Box<Recovered> {
+        self.roll_back(version, now, garbage);
+        let Shard { store, receipts, writer, .. } = self;
+        let (footprint, is_only_in_memory) = (writer.footprint(), writer.is_only_in_memory());
+        let recent = writer.into_recent(recent_bytes);
+        Box::new(Recovered { store, receipts, footprint, recent, is_only_in_memory })
+    }
+
     pub fn state(&self, now: Time, full_copies: usize) -> ShardState {
         let committed = self.versions.committed_position();
         let copies: Vec<_> = self.writer.copies().collect();
@@ -323,8 +366,10 @@ impl Shard {
             },
             version: self.versions.open(),
             uncommitted_bytes: self.uncommitted_bytes() as u64,
-            stalled_for: now - self.versions.oldest_unpersisted().unwrap_or(now),
+            stalled_for: now
+                - self.versions.oldest_unpersisted().unwrap_or(now).max(self.reported.1),
             retired: self.retiring.filter(is_covered).map(|copy| copy.node),
+            is_read_only: !self.is_writable,
             copies,
             holders,
             keys: self.store.len() as u64,

@@ -41,6 +41,8 @@ pub struct Machine {
     pub disk_stalled_until: Time,
     /// Added to each of its workers' disk errands.
     pub disk_delay: Duration,
+    /// How long its disk takes over each KiB of a load, so that a small shard can stand for a large one.
+    pub read_time_per_kib: Duration,
     /// Until then, its workers are at their memory limit.
     pub memory_full_until: Time,
     pub wall_offset_ms: i64,

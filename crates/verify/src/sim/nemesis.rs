@@ -300,7 +300,12 @@ impl Nemesis {
             }
             (1, _) => {
                 reached("disk: comes back damaged");
-                (0..dice.within(1..6)).for_each(|_| disk.damage(dice.bits()));
+                for _ in 0..dice.within(1..6) {
+                    let bits = dice.bits();
+                    disk.damage(bits);
+                    // Half the time a sector also becomes unreadable.
+                    disk.break_sector(bits >> 1, |_, _| bits % 2 == 1);
+                }
             }
             _ => {
                 reached("disk: comes back empty");

@@ -14,7 +14,9 @@ use super::world::{Process, Role, World};
 use super::{Campaign, cores};
 use crate::history::Fault;
 
+mod bad_disks;
 mod compaction;
+mod long_jobs;
 mod relays;
 mod repairs;
 

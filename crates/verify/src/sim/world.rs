@@ -78,6 +78,11 @@ impl World {
         clients.all(|client| client.me.trust == Trust::Peer || client.program.is_done())
     }
 
+    #[cfg(test)]
+    pub fn is_done(&self, pid: Pid) -> bool {
+        self.processes[pid.0].as_ref().is_none_or(|process| process.program.is_done())
+    }
+
     /// Whether every server that should run does.
     pub fn is_all_started(&self) -> bool {
         self.restarts.is_empty()

@@ -110,6 +110,9 @@ impl Leader {
         let presence = self.roster.workers.get_mut(&worker).filter(|p| p.link == Some(link));
         let Some(presence) = presence else { return };
         (presence.heard, presence.is_stopping) = (now, pulse.is_stopping);
+        if let Some(count) = pulse.work_done.filter(|&count| count != presence.work_done.0) {
+            presence.work_done = (count, now);
+        }
         let member = presence.join.as_ref().expect("a link comes with a join").member;
         if !std::mem::replace(&mut presence.has_answered, true) {
             self.review_soon();

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{Now, Recovery, ShardId, Time};
-use tidemark_wire::{Change, Heir, Links, Message, Phase, Placement, Stage, WorkerId};
+use tidemark_wire::{Change, Links, Message, Phase, Placement, Stage, WorkerId};
 
 use super::Leader;
 
@@ -202,14 +202,10 @@ impl Leader {
         };
         for (shard, stage) in self.in_service().filter_map(released).collect::<Vec<_>>() {
             let &Placement { owner, phase, heir, .. } = self.placement(shard);
-            // Only once the files are closed, or two processes might write to one directory.
-            if let Some(Heir { index, .. }) = heir.filter(|_| stage == Stage::Vacated) {
+            if let Some(heir) = heir.filter(|_| stage == Stage::Vacated) {
                 reached("coordinator: shifts a shard to another worker");
-                tracing::info!(%shard, node = %owner, worker = index, "shifting to a quieter worker");
-                self.update(shard, |placement| {
-                    placement.shifted.retain(|worker| worker.node != owner);
-                    placement.shifted.push(WorkerId { node: owner, index });
-                });
+                tracing::info!(%shard, node = %owner, worker = heir.index, "shifting to a quieter worker");
+                self.shift(shard, heir);
             }
             self.assign(now, shard, if let Phase::Leaving { to } = phase { to } else { owner });
         }

@@ -56,6 +56,8 @@ pub(super) struct Presence {
     /// When it was last heard of by way of a standby.
     pub detoured: Option<Time>,
     pub is_stopping: bool,
+    /// Its count of the work done on loads, and when that last changed.
+    pub work_done: (u64, Time),
     /// The first revision that records that process.
     pub admitted: Revision,
     strikes: u32,
@@ -160,6 +162,11 @@ impl Roster {
     pub fn silent_for(&self, now: Time, worker: WorkerId) -> Duration {
         let heard = self.workers.get(&worker).map_or(Time::default(), |presence| presence.heard);
         now - heard.max(self.amnesty).max(self.began)
+    }
+
+    /// When its loads were last seen to make progress.
+    pub fn worked_at(&self, worker: WorkerId) -> Time {
+        self.workers.get(&worker).map_or(Time::default(), |presence| presence.work_done.1)
     }
 
     /// Whether it has been silent for so long that it is not worth waiting for.

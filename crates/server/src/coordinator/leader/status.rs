@@ -154,6 +154,10 @@ impl Leader {
                 state.stalled_for.as_millis()
             ));
         }
+        if state.is_read_only {
+            let why = trouble().unwrap_or_else(|| "its disks are being checked".to_owned());
+            return Some(format!("serving only reads, until a disk takes writes: {why}"));
+        }
         // A copy that follows the log may still lag, and an operator who sees no problem may take
         // the next disk away.
         if state.holders.len() < self.view.settings.copies {
@@ -195,6 +199,7 @@ fn copy_problem(CopyStatus { node, state, lag_bytes }: &CopyStatus) -> Option<St
         CopyState::Current if *lag_bytes < NOTABLE_LAG_BYTES => return None,
         CopyState::Current => format!("node {node} is {lag_bytes} bytes behind"),
         CopyState::Opening => format!("node {node} has not answered"),
+        CopyState::Reading => format!("node {node} is reading its files"),
         CopyState::Refilling => format!("node {node} is being refilled"),
         CopyState::Failed(reason) => format!("node {node} failed: {reason}"),
     })

@@ -78,6 +78,11 @@ impl Compactor {
         self.current.as_ref().map(|snapshot| snapshot.pace.step_at)
     }
 
+    /// The shard whose snapshot is being taken.
+    pub fn shard(&self) -> Option<ShardId> {
+        self.current.as_ref().map(|snapshot| snapshot.shard)
+    }
+
     /// What it has read may have been undone.
     pub fn abandon(&mut self) {
         if self.current.take().is_some() {

@@ -49,6 +49,10 @@ impl Copies {
         *newest = wanted_at.max(*newest);
     }
 
+    pub fn is_closing(&self) -> bool {
+        self.closing.is_some()
+    }
+
     fn keeper_on(&self, link: Link) -> Option<WorkerId> {
         self.keepers.iter().find(|(_, (open, _))| *open == link).map(|(&worker, _)| worker)
     }
@@ -70,6 +74,11 @@ impl Worker {
     fn send_job(&mut self, now: Time, shard: ShardId, node: NodeId, job: Job) {
         let view = self.view.as_ref().expect("a shard is loaded only under a view");
         if node == self.config.worker.node {
+            if let Some((owned, ack)) =
+                self.shards.get_mut(shard).zip(job.interim_ack(self.bytes_read))
+            {
+                owned.writer.handle_ack(node, ack, now);
+            }
             let work = Work::Job { origin: None, job };
             return self.disk.push_back(DiskTask { cluster: view.cluster, shard, work });
         }
@@ -173,8 +182,12 @@ impl Worker {
         let is_new_owner = !self.copies.owners.contains(&link);
         // The owner's view may be ahead of ours. If it is behind, the copy may be gone for good.
         if revision > view.revision || view.layout.shards[shard.index()].copies.contains(&me.node) {
+            let cluster = view.cluster;
+            if let Some(ack) = job.interim_ack(self.bytes_read) {
+                self.links.send(link, &Message::Ack(shard, ack));
+            }
             let work = Work::Job { origin: Some(link), job };
-            self.disk.push_back(DiskTask { cluster: view.cluster, shard, work });
+            self.disk.push_back(DiskTask { cluster, shard, work });
             self.copies.note_files(shard, revision);
         }
         if is_new_owner {

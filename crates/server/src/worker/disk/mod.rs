@@ -8,7 +8,7 @@ mod recovered;
 mod threads;
 
 use tidemark_dpr::{ClusterId, Position, ShardId, Tenure};
-use tidemark_log::{Ack, Footprint, Fs, Job, Replica, Shelf, Spool};
+use tidemark_log::{Ack, Footprint, Fs, Job, ReadMeter, Replica, Shelf, Spool};
 use tidemark_wire::{Link, Revision};
 
 pub use self::errands::{Disks, Errand, Finished};
@@ -83,17 +83,20 @@ pub struct ShardDisk {
     /// Until the first task says whose directory this is.
     fs: Option<Box<dyn Fs>>,
     shelf: Option<Shelf>,
+    meter: ReadMeter,
     replica: Option<Replica>,
     rehearsed: Option<(Position, Box<Recovered>)>,
 }
 
 impl ShardDisk {
     pub fn new(fs: Box<dyn Fs>) -> ShardDisk {
-        ShardDisk { fs: Some(fs), shelf: None, replica: None, rehearsed: None }
+        let meter = ReadMeter::default();
+        ShardDisk { fs: Some(fs), shelf: None, meter, replica: None, rehearsed: None }
     }
 
-    fn with_shelf(self, shelf: Shelf) -> ShardDisk {
-        ShardDisk { shelf: Some(shelf), ..self }
+    /// Gives it what all of a worker's shards share.
+    fn sharing(self, shelf: Shelf, meter: ReadMeter) -> ShardDisk {
+        ShardDisk { shelf: Some(shelf), meter, ..self }
     }
 
     /// Whether the tasks are all jobs from one owner that may go through the spool.
@@ -120,7 +123,8 @@ impl ShardDisk {
         let mut tasks = tasks.into_iter().peekable();
         while let Some(DiskTask { cluster, shard, work }) = tasks.next() {
             let replica = self.replica.get_or_insert_with(|| {
-                let replica = Replica::new(self.fs.take().expect("taken once"), cluster, shard);
+                let replica = Replica::new(self.fs.take().expect("taken once"), cluster, shard)
+                    .with_meter(self.meter.clone());
                 self.shelf.take().into_iter().fold(replica, Replica::with_shelf)
             });
             let mut rehearsed = self.rehearsed.take();

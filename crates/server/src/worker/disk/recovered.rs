@@ -12,6 +12,8 @@ pub(in crate::worker) struct Recovered {
     pub receipts: Receipts,
     pub footprint: Footprint,
     pub recent: Recent,
+    /// It comes from an earlier tenure's memory, and no disk is known to hold it.
+    pub is_only_in_memory: bool,
 }
 
 type Apply<'a> = &'a mut dyn FnMut(&[u8]) -> Result<(), String>;
@@ -25,7 +27,7 @@ impl Recovered {
         let (mut loader, mut receipts) = (Loader::new(seed), Receipts::default());
         let footprint = read(&mut |payload| apply(payload, &mut receipts, |it| loader.apply(it)))?;
         let (store, recent) = (loader.finish(), Recent::default());
-        Ok(Box::new(Recovered { store, receipts, footprint, recent }))
+        Ok(Box::new(Recovered { store, receipts, footprint, recent, is_only_in_memory: false }))
     }
 
     /// Brings what was rehearsed from `base` to `target`, unless the log between has been pruned.

@@ -50,7 +50,7 @@ impl Worker {
         let (detoured, mut reports) = (&mut self.uplink.detoured, Vec::new());
         for shard in self.shards.iter_mut().filter(|shard| shard.is_in_service()) {
             let sent = detoured.through.entry(shard.id).or_default();
-            for report in shard.versions.all_reports(|at| shard.writer.is_persisted(at)) {
+            for report in shard.versions.all_reports(|at| shard.writer.may_commit(at)) {
                 if report.through > *sent {
                     *sent = report.through;
                     reports.push(ShardReport { shard: shard.id, tenure: shard.tenure, report });

@@ -335,6 +335,7 @@ impl Worker {
     pub(super) fn send_pulse(&mut self, now: Time) {
         let Some(leader) = self.uplink.leader.filter(|_| self.uplink.is_in_step) else { return };
         let is_all_reported = self.collect_reports(now);
+        let work_done = (now >= self.uplink.states_at).then(|| self.work_done());
         let (Some(view), uplink) = (&self.view, &mut self.uplink) else { return };
         let is_flushed = uplink.is_flushing() && is_all_reported;
         let has_news = uplink.is_highest_due(now, self.highest, view.layout.nodes.len())
@@ -354,9 +355,11 @@ impl Worker {
         if is_leaving && now >= uplink.states_at {
             let full_copies = view.settings.full_copies();
             self.shards.iter_mut().for_each(|shard| shard.effort.review(now, shard.is_serving()));
-            pulse.rehearsed = Some(self.rehearsals.outcomes());
+            let kept = self.loads.in_memory().map(|(shard, position, _)| (shard, Some(position)));
+            pulse.rehearsed = Some(self.rehearsals.outcomes().into_iter().chain(kept).collect());
             pulse.states.extend(self.shards.iter().map(|shard| shard.state(now, full_copies)));
-            pulse.states.extend(self.loads.iter().map(|(&shard, load)| load.state(shard)));
+            pulse.states.extend(self.loads.states());
+            pulse.work_done = work_done;
             pulse.readings = self.subscribers.readings.take();
             for state in &mut pulse.states {
                 state.stalled_for = state.stalled_for.min(now - uplink.resumed_at);
@@ -377,8 +380,10 @@ impl Worker {
     fn collect_reports(&mut self, now: Time) -> bool {
         let mut is_all_reported = true;
         for shard in self.shards.iter_mut().filter(|shard| shard.is_in_service()) {
-            while let Some(report) = shard.versions.poll_report(|at| shard.writer.is_persisted(at))
-            {
+            while let Some(report) = shard.versions.poll_report(|at| shard.writer.may_commit(at)) {
+                if report.position != shard.reported.0 {
+                    shard.reported = (report.position, now);
+                }
                 self.uplink.reports.push(ShardReport {
                     shard: shard.id,
                     tenure: shard.tenure,

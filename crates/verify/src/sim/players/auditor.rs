@@ -22,6 +22,9 @@ enum Task {
     Write(OpId),
     Commit,
     Read(Vec<Key>),
+    /// A read that the history does not record.
+    #[cfg(test)]
+    Look(ShardId),
 }
 
 impl Auditor {
@@ -33,6 +36,17 @@ impl Auditor {
         let keys = if reads { workload.keys() } else { Vec::new() };
         tasks.extend(keys.chunk_by(|a, b| a.shard == b.shard).map(|keys| Task::Read(keys.into())));
         env.history.read_between = (env.now, env.now);
+        Auditor::with_tasks(env, me, tasks)
+    }
+
+    /// Only shows that every shard answers a read.
+    #[cfg(test)]
+    pub fn reader(env: &mut Env, me: Me) -> Auditor {
+        let looks = ShardId::all(env.shape.settings.shards).map(Task::Look).collect();
+        Auditor::with_tasks(env, me, looks)
+    }
+
+    fn with_tasks(env: &mut Env, me: Me, tasks: VecDeque<Task>) -> Auditor {
         env.history.sessions.push(SessionLog::new(SessionKind::Native));
         let (core, log) =
             (Core::new(ClientId(env.dice.wide_bits()), env.seeds()), env.history.sessions.len());
@@ -54,6 +68,11 @@ impl Auditor {
             Task::Read(keys) => {
                 keys.iter().for_each(|&key| workload.final_read(key).encode(&mut commands));
                 (keys[0].shard, keys.len() as u32)
+            }
+            #[cfg(test)]
+            Task::Look(shard) => {
+                tidemark_store::encode_command(&mut commands, &[b"DBSIZE"]);
+                (*shard, 1)
             }
         };
         let call =
@@ -101,6 +120,8 @@ impl Program for Auditor {
                     }
                     env.history.read_between.1 = env.now;
                 }
+                #[cfg(test)]
+                Task::Look(_) => {}
             }
             self.submit(env, me, session);
         }

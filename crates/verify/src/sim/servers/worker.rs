@@ -23,6 +23,8 @@ pub struct WorkerProcess {
     lifeline: Lifeline,
     lifeline_wires: Wires,
     disks: Disks,
+    /// The part of the disks' count of bytes read that has had its time.
+    bytes_read: u64,
     /// Each with the time of its next step.
     threads: Vec<(Time, DiskThread)>,
 }
@@ -30,6 +32,8 @@ pub struct WorkerProcess {
 /// An errand takes effect at one instant, and its results come back at a later one.
 enum DiskThread {
     Starting(Errand),
+    /// It has this many bytes of a load still to read, as far as anyone else can tell.
+    Reading(Finished, u64),
     Returning(Finished),
 }
 
@@ -65,6 +69,7 @@ impl WorkerProcess {
             ),
             lifeline_wires: Wires::default(),
             disks: Disks::new(Arc::new(machine.disk.clone()), &config),
+            bytes_read: 0,
             worker: Worker::new(config, env.clock(me)),
             wires: Wires::default(),
             unread: Vec::new(),
@@ -90,9 +95,11 @@ impl WorkerProcess {
             match thread {
                 _ if env.now < stalled_until => self.threads.push((stalled_until, thread)),
                 DiskThread::Starting(errand) => {
-                    let thread = DiskThread::Returning(errand.run());
-                    self.threads.push((env.now + env.disk_time(), thread));
+                    let (meter, before) = (self.disks.meter(), self.disks.meter().bytes());
+                    let finished = errand.run();
+                    self.read_on(env, me, finished, meter.bytes() - before);
                 }
+                DiskThread::Reading(finished, bytes) => self.read_on(env, me, finished, bytes),
                 DiskThread::Returning(finished) => {
                     for (shard, done) in self.disks.handle_finished(finished) {
                         self.worker.handle_disk(env.clock(me), shard, done);
@@ -100,6 +107,18 @@ impl WorkerProcess {
                 }
             }
         }
+        self.worker.handle_bytes_read(self.bytes_read);
+    }
+
+    /// Lets an errand read the next KiB of the `bytes` that it has left, or all if reads are quick.
+    fn read_on(&mut self, env: &mut Env, me: Me, finished: Finished, bytes: u64) {
+        let time = env.machines[me.host].read_time_per_kib;
+        let step = if time.is_zero() { bytes } else { bytes.min(1024) };
+        self.bytes_read += step;
+        self.threads.push(match bytes - step {
+            0 => (env.now + env.disk_time(), DiskThread::Returning(finished)),
+            left => (env.now + time, DiskThread::Reading(finished, left)),
+        });
     }
 
     fn feed_disks(&mut self, env: &mut Env, me: Me) {

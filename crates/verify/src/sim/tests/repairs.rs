@@ -36,7 +36,7 @@ fn files_that_rot_under_an_idle_cluster_are_replaced_before_they_are_needed() {
     }
 }
 
-fn black_out(world: &mut World) {
+pub(super) fn black_out(world: &mut World) {
     note_fault(world, "a loss of power");
     (0..world.env.nodes).for_each(|host| world.power_off(host));
     (0..world.env.nodes).for_each(|host| world.boot(host));
@@ -74,7 +74,7 @@ fn files_that_are_meddled_with_under_a_busy_cluster_are_replaced_before_they_are
     assert!(!cfg!(debug_assertions) || (0..200).any(is_lost), "the story needs no probe");
 }
 
-fn copies_on(world: &World, host: usize) -> usize {
+pub(super) fn copies_on(world: &World, host: usize) -> usize {
     let copies = status(world).shards.iter().flat_map(|shard| &shard.placement.copies);
     copies.filter(|&&node| node == NodeId(host as u16)).count()
 }

@@ -77,11 +77,12 @@ impl Ailments {
 }
 
 /// A refill is not held against a copy, however long it takes: its replacement would need one too.
+/// Nor is reading its files, which is less work than a refill.
 fn is_failing(copy: &&CopyStatus) -> bool {
     match copy.state {
         CopyState::Failed(_) | CopyState::Opening => true,
         CopyState::Current => copy.lag_bytes >= NOTABLE_LAG_BYTES,
-        CopyState::Refilling => false,
+        CopyState::Refilling | CopyState::Reading => false,
     }
 }
 

@@ -21,6 +21,7 @@ const TOLERANCE: f64 = 1.12;
 const MIN_RELIEF: f64 = 0.05;
 /// Each rehearsal takes a core.
 const MAX_REHEARSALS: usize = 4;
+/// How long a rehearsal may make no progress.
 const REHEARSAL_PATIENCE: Duration = Duration::from_secs(60);
 /// A shift makes one shard wait for a commit or two. So however the traffic drifts, a node makes
 /// only one in this long, beyond a burst.
@@ -57,6 +58,12 @@ impl Balance {
 
     pub fn note_rehearsed(&mut self, worker: WorkerId, shards: Vec<(ShardId, Option<Position>)>) {
         self.rehearsed.insert(worker, shards);
+    }
+
+    /// The workers that last said that they have `shard` in memory at `position`.
+    pub fn holding(&self, shard: ShardId, position: Position) -> impl Iterator<Item = WorkerId> {
+        let all = self.rehearsed.iter();
+        all.filter(move |(_, it)| it.contains(&(shard, Some(position)))).map(|(&worker, _)| worker)
     }
 }
 
@@ -104,7 +111,7 @@ impl Leader {
         let outcome = rehearsed.find(|(id, _)| *id == shard).map(|(_, position)| *position);
         if outcome == Some(None)
             || is_backing_up
-            || now - since > REHEARSAL_PATIENCE
+            || now - since.max(self.roster.worked_at(worker)) > REHEARSAL_PATIENCE
             || !self.is_fit(now, worker)
             || self.plans.move_of(shard).is_some()
         {

@@ -3,7 +3,8 @@
 
 use tidemark_dpr::probe::reached;
 use tidemark_dpr::{NodeId, ShardId, Time};
-use tidemark_wire::{Copies, Phase};
+use tidemark_log::{CopyState, CopyStatus};
+use tidemark_wire::{Copies, Phase, Stage};
 
 use super::Leader;
 use super::census::Census;
@@ -26,7 +27,13 @@ impl Leader {
             reached("coordinator: calls off a copy's retirement");
             return self.update(shard, |placement| placement.retiring = None);
         }
-        if staying < full && full > 1 && placement.copies.len() < MAX_COPIES {
+        // With one copy a shard leaves a node by a move, for which it must serve. One that is only
+        // in memory, over a disk that takes no writes, serves once another disk has it.
+        let is_stranded = self.heard[shard.index()].state.as_ref().is_some_and(|state| {
+            let has_failed = |copy: &CopyStatus| matches!(copy.state, CopyState::Failed(_));
+            state.stage == Stage::Loading && state.copies.iter().any(has_failed)
+        });
+        if staying < full && (full > 1 || is_stranded) && placement.copies.len() < MAX_COPIES {
             // Only a live owner can fill a new copy.
             let others = census.willing().filter(|(node, _)| !placement.copies.contains(node));
             // One bad disk is not traded for another, but it may stand in for a lost node.

@@ -17,9 +17,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidemark_dpr::probe::{planted, reached};
-use tidemark_dpr::{NodeId, ShardId, Time};
+use tidemark_dpr::{NodeId, Position, ShardId, Time};
 use tidemark_wire::{
-    Change, Copies, Join, Phase, Placement, Revision, ShardState, Stage, WorkerId,
+    Change, Copies, Heir, Join, Phase, Placement, Revision, ShardState, Stage, WorkerId,
 };
 
 pub(super) use self::ailing::Ailments;
@@ -27,7 +27,8 @@ pub(super) use self::balance::Balance;
 use self::census::{Census, REBUILD_AFTER};
 use super::Leader;
 
-/// How long a load may take before another copy is tried. It doubles with each attempt.
+/// How long a load may make no progress before another copy is tried. It doubles with each attempt,
+/// since some steps show none, such as sorting a large set.
 const LOAD_PATIENCE: Duration = Duration::from_secs(4);
 const MAX_LOAD_DOUBLINGS: u32 = 6;
 /// Among a thousand workers, it takes seconds just to tell everyone what to load.
@@ -82,7 +83,9 @@ impl Leader {
             if self.allowance.is_spent() {
                 return;
             }
-            match self.placement(shard).phase {
+            let phase = self.placement(shard).phase;
+            match phase {
+                Phase::Loading(position) if self.shift_back(now, shard, position) => {}
                 Phase::Loading(_) => self.review_loading(now, shard, &mut census),
                 Phase::Serving | Phase::Leaving { .. } => self.review_move(now, shard, &mut census),
             }
@@ -109,6 +112,16 @@ impl Leader {
                 (owner, placement.tenure.next(), phase);
             placement.retiring.take_if(|retiring| *retiring == owner);
             placement.heir = None;
+        });
+    }
+
+    /// Makes the heir the worker that has the shard on its owner's node. The files must have been
+    /// closed, or two processes might write to one directory.
+    pub(super) fn shift(&mut self, shard: ShardId, heir: Heir) {
+        self.update(shard, |placement| {
+            let node = placement.owner;
+            placement.shifted.retain(|worker| worker.node != node);
+            placement.shifted.push(WorkerId { node, index: heir.index });
         });
     }
 
@@ -175,6 +188,31 @@ impl Leader {
         }
     }
 
+    /// Returns a shard that cannot be loaded to another worker of the node that still has it in
+    /// memory. Says whether it took a step.
+    fn shift_back(&mut self, now: Time, shard: ShardId, position: Position) -> bool {
+        let (layout, &Placement { owner, heir, .. }) = (&self.view.layout, self.placement(shard));
+        match (self.heard[shard.index()].state.as_ref().map(|state| &state.stage), heir) {
+            (Some(Stage::Unloadable(_)), None) => {
+                let is_fit = |it: &WorkerId| {
+                    it.node == owner
+                        && *it != layout.owner(shard)
+                        && self.roster.is_up(now, layout, *it)
+                };
+                let holder = self.balance.holding(shard, position).find(is_fit);
+                let Some(WorkerId { index, .. }) = holder else { return false };
+                self.update(shard, |placement| placement.heir = Some(Heir { index, position }));
+            }
+            (Some(Stage::Vacated), Some(heir)) => {
+                reached("coordinator: shifts a shard back");
+                self.shift(shard, heir);
+                self.assign(now, shard, owner);
+            }
+            _ => return false,
+        }
+        true
+    }
+
     /// Puts a loaded shard in service, or tries another copy.
     fn review_loading(&mut self, now: Time, shard: ShardId, census: &mut Census) {
         let (layout, roster) = (&self.view.layout, &self.roster);
@@ -185,7 +223,7 @@ impl Leader {
         if stage == Some(&Stage::Loaded) && is_up && has_sat_out {
             self.plans.attempts.remove(&shard);
             self.finder.set_in_service(shard, true);
-            return self.update(shard, |placement| placement.phase = Phase::Serving);
+            return self.update(shard, |it| (it.phase, it.heir) = (Phase::Serving, None));
         }
         let patience = LOAD_PATIENCE.max(self.gathering_time() * LOAD_PATIENCE_GATHERINGS);
         let attempt = self
@@ -195,7 +233,10 @@ impl Leader {
             .or_insert(Attempt { since: now, ..Attempt::default() });
         let is_stopping =
             roster.admitted(layout, worker).is_some_and(|presence| presence.is_stopping);
-        let is_slow = now - attempt.since > patience * (1 << attempt.count.min(MAX_LOAD_DOUBLINGS));
+        let worked_at =
+            roster.worked_at(worker).min(if planted("time a load") { Time(0) } else { now });
+        let is_slow = now - attempt.since.max(worked_at)
+            > patience * (1 << attempt.count.min(MAX_LOAD_DOUBLINGS));
         let is_hopeless =
             matches!(stage, Some(Stage::Unloadable(_))) || roster.is_lost(now, worker);
         if !(is_hopeless || is_stopping || is_slow || !has_sat_out) {

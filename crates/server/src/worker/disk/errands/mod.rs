@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use tidemark_dpr::ShardId;
 use tidemark_dpr::probe::reached;
-use tidemark_log::{Shelf, Spool, SpoolId, SpoolLimits, Tidying, Volume};
+use tidemark_log::{ReadMeter, Shelf, Spool, SpoolId, SpoolLimits, Tidying, Volume};
 
 use super::{DiskDone, DiskTask, ShardDisk, Work, run_spooled};
 use crate::worker::WorkerConfig;
@@ -22,6 +22,7 @@ const MAX_ERRANDS: usize = 32;
 pub struct Disks {
     volume: Arc<dyn Volume>,
     config: WorkerConfig,
+    meter: ReadMeter,
     /// Made when the first task says whose cluster this is.
     shelf: Option<Shelf>,
     /// `None` while it is out on an errand.
@@ -148,6 +149,7 @@ impl Disks {
         Disks {
             volume,
             config: config.clone(),
+            meter: ReadMeter::default(),
             shelf: None,
             spool: None,
             slots: BTreeMap::new(),
@@ -158,6 +160,11 @@ impl Disks {
             is_spool_damaged: false,
             spool_bytes: 0,
         }
+    }
+
+    /// Counts what errands read in order to load shards or open copies, while they run.
+    pub fn meter(&self) -> ReadMeter {
+        self.meter.clone()
     }
 
     pub fn handle_task(&mut self, task: DiskTask) {
@@ -175,7 +182,7 @@ impl Disks {
         }
         let slot = self.slots.entry(shard).or_insert_with(|| Slot {
             disk: Some(Box::new(
-                ShardDisk::new(self.volume.shard(shard)).with_shelf(shelf.clone()),
+                ShardDisk::new(self.volume.shard(shard)).sharing(shelf.clone(), self.meter.clone()),
             )),
             tasks: Vec::new(),
             pin: None,

@@ -1,0 +1,145 @@
+//! Copies with bad sectors or no room, and what their owner may do meanwhile.
+
+mod common;
+
+use common::{DIR, Rig, load, recover, replica};
+use tidemark_dpr::{NodeId, Position, Tenure};
+use tidemark_log::{CopyState, Limits, LoadError, MemDisk};
+
+/// One file has a bad sector, and a scrub has found it.
+fn find_bad_sector(rig: &mut Rig, disk: &MemDisk) {
+    assert!(disk.break_sector(0, |_, _| true));
+    rig.writer.scrub(u64::MAX);
+    rig.wait_ms(100);
+}
+
+#[test]
+fn the_only_copy_commits_on_while_it_is_repaired_and_its_log_has_no_gap() {
+    let (mut rig, [disk]) = Rig::in_memory(1);
+    rig.commit("a");
+    find_bad_sector(&mut rig, &disk);
+    let b = rig.write("b");
+    assert!(!rig.writer.may_commit(b), "a short repair is waited for");
+    rig.wait_ms(300);
+    assert!(rig.writer.may_commit(b) && !rig.writer.is_persisted(b));
+    assert!(rig.writer.is_only_in_memory() && rig.writer.needs_refill());
+    rig.writer.commit(b);
+
+    // A repair that is cut short takes no committed block with it.
+    rig.writer.begin_snapshot(rig.now);
+    let c = rig.write("c");
+    assert!(rig.writer.may_commit(c));
+    rig.writer.roll_back(c);
+    rig.wait_ms(100);
+    disk.mend_sectors();
+    assert_eq!(recover(&disk, c).unwrap(), ["a", "b", "c"]);
+
+    rig.snapshot(&["abc"]);
+    assert!(rig.writer.is_persisted(c) && !rig.writer.is_only_in_memory());
+    assert_eq!((recover(&disk, c).unwrap(), disk.file_count()), (vec!["abc".to_owned()], 1));
+}
+
+#[test]
+fn a_copy_that_never_had_the_log_commits_nothing_until_it_is_refilled() {
+    let (mut rig, [first, second]) = Rig::in_memory(1);
+    let a = rig.commit("a");
+    second.wipe();
+    rig.restart(1, second.fs(DIR));
+    rig.take_over(Tenure(2), a, Limits::default());
+    first.set_full(true);
+    rig.writer.begin_snapshot(rig.now);
+    let b = rig.write("b");
+    for _ in 0..300 {
+        rig.wait_ms(10);
+        assert!(!rig.writer.may_commit(b));
+    }
+}
+
+#[test]
+fn a_new_copy_whose_refill_was_rolled_back_does_not_stand_in_for_a_sound_one() {
+    let (mut rig, [first, second]) = Rig::in_memory(1);
+    let a = rig.commit("a");
+    second.wipe();
+    rig.restart(1, second.fs(DIR));
+    rig.take_over(Tenure(2), a, Limits::default());
+    rig.write("undone");
+    rig.snapshot(&["a undone"]);
+    rig.writer.roll_back(a);
+    first.set_full(true);
+    let b = rig.write("b");
+    for _ in 0..300 {
+        rig.wait_ms(10);
+        assert!(!rig.writer.may_commit(b));
+    }
+}
+
+#[test]
+fn with_two_copies_a_damaged_one_never_counts() {
+    let (mut rig, [disk, _]) = Rig::in_memory(2);
+    rig.commit("a");
+    find_bad_sector(&mut rig, &disk);
+    let b = rig.write("b");
+    rig.wait_ms(1000);
+    assert!(!rig.writer.may_commit(b) && !rig.writer.is_only_in_memory());
+}
+
+#[test]
+fn a_repair_outlasts_a_pause_of_its_disk() {
+    let (mut rig, [disk]) = Rig::in_memory(1);
+    let a = rig.commit("a");
+    find_bad_sector(&mut rig, &disk);
+    rig.writer.begin_snapshot(rig.now);
+    rig.stalled = Some(0);
+    rig.writer.snapshot_chunk(vec![b'x'; 4 << 20].into(), rig.now);
+    rig.wait_ms(5000);
+    rig.stalled = None;
+    rig.writer.end_snapshot(rig.now);
+    rig.pump();
+    assert!(rig.writer.is_persisted(a));
+}
+
+#[test]
+fn a_file_that_cannot_be_read_after_a_restart_is_kept_until_it_has_been_replaced() {
+    let (mut rig, [disk, _, _]) = Rig::in_memory(2);
+    let a = rig.commit("a");
+    assert!(disk.break_sector(0, |_, _| true));
+    assert!(matches!(load(&mut replica(disk.fs(DIR)), a), Err(LoadError::Unreadable { .. })));
+    rig.restart(0, disk.fs(DIR));
+    assert_eq!((rig.state(0), disk.file_count()), (CopyState::Refilling, 1));
+
+    rig.snapshot(&["a again"]);
+    assert_eq!((rig.state(0), disk.file_count()), (CopyState::Current, 1));
+    assert_eq!(recover(&disk, a).unwrap(), ["a again"]);
+}
+
+#[test]
+fn an_idle_copy_says_when_its_disk_has_no_room_whatever_is_left() {
+    for room in [0, 4096, 8192, 500_000] {
+        let (mut rig, [disk]) = Rig::in_memory(1);
+        let a = rig.commit("a");
+        disk.set_capacity(Some(disk.bytes_used() + room));
+        rig.wait_ms(1100);
+        assert!(!rig.writer.is_writable() && rig.writer.holds(NodeId(0), a));
+        disk.heal();
+        rig.wait_ms(1100);
+        assert!(rig.writer.is_writable());
+    }
+}
+
+#[test]
+fn a_disk_that_failed_a_write_is_not_writable_again_until_one_like_it_would_work() {
+    let (mut rig, [disk]) = Rig::in_memory(1);
+    disk.set_capacity(Some(3 << 20));
+    rig.write(&"x".repeat(4 << 20));
+    rig.writer.roll_back(Position::default());
+    rig.wait_ms(5000);
+    assert!(!rig.writer.is_writable() && disk.bytes_used() == 0);
+
+    disk.heal();
+    disk.fail_syncs(true);
+    rig.wait_ms(5000);
+    assert!(!rig.writer.is_writable());
+    disk.heal();
+    rig.wait_ms(2100);
+    assert!(rig.writer.is_writable());
+}
