@@ -1,20 +1,30 @@
 #!/bin/bash
-# Installs the Python and TypeScript clients and tests them against real clusters.
-# Needs python3 and npm. Set TIDEMARK to a built binary, or one is built.
+# Builds the client libraries, and runs their own tests and the shared scenarios on real clusters.
+# Needs cargo, cc, python3 and npm. Set TIDEMARK to try another binary than the one built here.
 set -euo pipefail
 clients=$(cd "$(dirname "$0")" && pwd)
 
-if [ -z "${TIDEMARK:-}" ]; then
-    cargo build --manifest-path "$clients/../Cargo.toml" --bin tidemark
-    TIDEMARK=${CARGO_TARGET_DIR:-$clients/../target}/debug/tidemark
-fi
-TIDEMARK=$(realpath "$TIDEMARK")
-export TIDEMARK
+cargo build --manifest-path "$clients/../Cargo.toml" --bin tidemark --example trade --example scenario-driver
+debug=$(realpath "${CARGO_TARGET_DIR:-$clients/../target}/debug")
+TIDEMARK=$(realpath "${TIDEMARK:-$debug/tidemark}")
+export TIDEMARK RUST_EXAMPLES=$debug/examples
 
-venv=$(mktemp -d)
-trap 'rm -rf "$venv"' EXIT
-python3 -m venv "$venv"
-"$venv/bin/pip" install --quiet --disable-pip-version-check "$clients/python"
-(cd "$clients/python/tests" && "$venv/bin/python" -m unittest --verbose)
-
+scratch=$(mktemp -d)
+trap 'rm -rf "$scratch"' EXIT
+python3 -m venv "$scratch"
+"$scratch/bin/pip" install --quiet --disable-pip-version-check "$clients/python"
 (cd "$clients/typescript" && npm ci --no-audit --no-fund && npm test)
+(cd "$clients/python/tests" && PYTHONPATH=$clients/scenarios "$scratch/bin/python" -m unittest --verbose)
+
+# The scenarios mostly wait, so the libraries take them side by side.
+declare -A runs
+for library in python asyncio typescript rust; do
+    "$scratch/bin/python" "$clients/scenarios/run.py" --verbose $library >"$scratch/$library.log" 2>&1 &
+    runs[$library]=$!
+done
+status=0
+for library in "${!runs[@]}"; do
+    wait "${runs[$library]}" || status=1
+    cat "$scratch/$library.log"
+done
+exit $status

@@ -5,36 +5,89 @@
     pip install ./clients/python
     python examples/trade.py redis://127.0.0.1:6379
 
-A session loses only its newest operations, so a credit can never outlive its debit. The one case
-to handle is the other: the debit survived and the credit did not.
+A session loses only its newest operations, so a credit can never outlive its debit. What is left to
+handle is a debit with no credit: a rollback took the credit, or the payee's shard would not run it.
+From the debit on, the gold is in this function's hands. It does not return or give up until the
+gold is in one purse or the other, so do not interrupt it.
 """
 
 import sys
+import time
+from collections.abc import Callable
+from itertools import cycle
+from typing import Any
+
+import redis
 
 import tidemark
 
+# After any of these, the command has changed nothing.
+NO_EFFECT = (tidemark.CommandError, tidemark.UnavailableError, redis.ResponseError)
+PAUSE_S = 0.1
+
 
 def trade(session: tidemark.Session, payer: str, payee: str, amount: int) -> bool:
-    """Returns True once the trade is committed, or False if the payer cannot afford it."""
+    """Returns True once the trade is committed, or False if the payer cannot afford it.
+
+    If the payee cannot take the gold, the payer gets it back, and the reason is raised. A rollback
+    that took work from before the trade is the caller's to acknowledge; it took the whole trade too.
+    Only a session that expires, a day into an outage by default, can leave the gold in neither purse.
+    """
+    start = session.issued
     debit = None  # The number of the debit, while it stands.
     while True:
         try:
-            if debit is None:
-                session.execute("DEBIT", f"gold:{{{payer}}}", amount)
-                debit = session.issued
-            session.execute("INCRBY", f"gold:{{{payee}}}", amount)
+            try:
+                if debit is None:
+                    run(session, "DEBIT", f"gold:{{{payer}}}", amount)
+                    debit = session.issued
+            except tidemark.CommandError as error:
+                session.wait_committed()  # The balance that it saw could still be undone.
+                if error.code != "INSUFFICIENT":
+                    raise
+                return False
+            refusal = credit(session, payer, payee, amount)
             session.wait_committed()
+            if refusal is not None:
+                raise refusal
             return True
-        except tidemark.CommandError as error:
-            if error.code != "INSUFFICIENT":
-                raise
-            return False
         except tidemark.RollbackError as rollback:
+            if rollback.kept < start:
+                raise
             print("a rollback lost", [lost.command for lost in rollback.lost])
-            session.acknowledge()
+            insist(session.acknowledge)
             if debit is not None and debit > rollback.kept:
                 debit = None  # Both halves are gone, so start again.
             # Otherwise the payer has paid for good, and only the credit is owed.
+
+
+def credit(session: tidemark.Session, payer: str, payee: str, amount: int) -> Exception | None:
+    """Offers the gold to each in turn until one takes it. Returns why, if that is not the payee."""
+    refusal = None
+    for player in cycle((payee, payer)):
+        try:
+            run(session, "INCRBY", f"gold:{{{player}}}", amount)
+            break
+        except NO_EFFECT as error:
+            refusal = error if player == payee else refusal
+            time.sleep(PAUSE_S)
+    return None if player == payee else refusal
+
+
+def run(session: tidemark.Session, *command: Any) -> Any:
+    """Like `execute`, but waits as long as it takes to learn whether the command ran."""
+    try:
+        return session.execute(*command)
+    except tidemark.InDoubtError:
+        return insist(session.resolve)
+
+
+def insist(call: Callable[[], Any]) -> Any:
+    while True:
+        try:
+            return call()
+        except (tidemark.InDoubtError, tidemark.UnavailableError):
+            time.sleep(PAUSE_S)
 
 
 def main(urls: list[str]) -> None:

@@ -1,49 +1,94 @@
-//! A trade across three shards that comes out right whatever fails.
+//! Moves gold between two players, who may be on different shards.
 //!
 //!     cargo run --release -- up                                # in one terminal
 //!     cargo run --release --example trade -- 127.0.0.1:6379    # in another
 //!
 //! Kill a worker while it runs (`tidemark status` lists them). Some traders are told of a rollback,
 //! finish their trades, and the gold still adds up.
+//!
+//! A session loses only its newest operations, so a credit can never outlive its debit. What is left
+//! to handle is a debit with no credit: a rollback took the credit, or the payee's shard would not
+//! run it. From the debit on, the gold is in `trade`'s hands. It does not return or give up until
+//! the gold is in one purse or the other, so do not drop its future.
 
 use std::error::Error as StdError;
+use std::time::Duration;
 
 use tidemark_client::{Client, Error, Session};
 
 const PLAYERS: u64 = 32;
 const TRADES_EACH: u64 = 100;
 const STARTING_GOLD: i64 = 100;
+const PAUSE: Duration = Duration::from_millis(100);
 
-fn gold(player: u64) -> String {
-    format!("example:gold:{{{player}}}")
+fn name(player: u64) -> String {
+    format!("example-{player}")
 }
 
-/// Pays `other`, and returns once that is committed. Returns false if `me` cannot afford it.
+fn gold(player: &str) -> String {
+    format!("gold:{{{player}}}")
+}
+
+/// Returns true once the trade is committed, or false if the payer cannot afford it.
 ///
-/// A rollback leaves a prefix of the three steps, so the session's operation count is all the
-/// bookkeeping that is needed. If the debit survived and the credit did not, the gold is nowhere
-/// for a moment, and the loop goes on from the credit. The reverse cannot happen.
-async fn trade(session: &mut Session, me: u64, other: u64, amount: u32) -> Result<bool, Error> {
-    let mut start = session.issued();
+/// If the payee cannot take the gold, the payer gets it back, and the reason is the error. A rollback
+/// that took work from before the trade is the caller's to acknowledge; it took the whole trade too.
+/// Only a session that expires, a day into an outage by default, can leave the gold in neither purse.
+pub async fn trade(
+    session: &mut Session,
+    payer: &str,
+    payee: &str,
+    amount: u32,
+) -> Result<bool, Error> {
+    let start = session.issued();
+    let mut debit = None; // The number of the debit, while it stands.
     loop {
-        let step = match session.issued() - start {
-            0 => session.debit(gold(me), amount.into()).await.map(drop),
-            1 => session.incr_by(gold(other), amount.into()).await.map(drop),
-            2 => session.zincr_by("example:spent", amount.into(), me.to_string()).await.map(drop),
-            _ => match session.committed().await {
-                Ok(()) => return Ok(true),
-                error => error,
-            },
-        };
-        match step {
-            Err(Error::Insufficient) => return Ok(false),
-            Err(Error::Rollback(rollback)) => {
-                println!("player {me}: {rollback}");
-                session.acknowledge(&rollback).await?;
-                // Anything lost from before this trade was a debit that had failed anyway.
-                start = start.min(rollback.kept);
+        let attempt = async {
+            if debit.is_none() {
+                match session.debit(gold(payer), amount.into()).await {
+                    Ok(_) => debit = Some(session.issued()),
+                    // The balance that it saw could still be undone.
+                    Err(Error::Insufficient) => return session.committed().await.map(|()| false),
+                    Err(error) => return Err(error),
+                }
             }
-            other => other?,
+            let refusal = credit(session, payer, payee, amount).await?;
+            session.committed().await?;
+            refusal.map_or(Ok(true), Err)
+        };
+        match attempt.await {
+            Err(Error::Rollback(rollback)) if rollback.kept >= start => {
+                println!("player {payer}: {rollback}");
+                session.acknowledge(&rollback).await?;
+                // If both halves are gone, start again.
+                // Otherwise the payer has paid for good, and only the credit is owed.
+                debit = debit.filter(|&number| number <= rollback.kept);
+            }
+            outcome => return outcome,
+        }
+    }
+}
+
+/// Offers the gold to each in turn until one takes it. Returns why, if that is not the payee.
+async fn credit(
+    session: &mut Session,
+    payer: &str,
+    payee: &str,
+    amount: u32,
+) -> Result<Option<Error>, Error> {
+    let has_no_effect = |error: &Error| {
+        use Error::{Command, Invalid, OutOfMemory, WrongType};
+        matches!(error, OutOfMemory | WrongType | Command(_) | Invalid(_))
+    };
+    loop {
+        let refusal = match session.incr_by(gold(payee), amount.into()).await {
+            Err(error) if has_no_effect(&error) => error,
+            paid => return paid.map(|_| None),
+        };
+        match session.incr_by(gold(payer), amount.into()).await {
+            // Under a runtime, use its timer.
+            Err(error) if has_no_effect(&error) => std::thread::sleep(PAUSE),
+            paid_back => return paid_back.map(|_| Some(refusal)),
         }
     }
 }
@@ -52,7 +97,7 @@ async fn play(mut session: Session, me: u64) -> Result<u64, Error> {
     let mut made = 0;
     for turn in 0..TRADES_EACH {
         let (other, amount) = ((me * 7 + turn) % PLAYERS, (turn * 13 % 40 + 1) as u32);
-        made += u64::from(trade(&mut session, me, other, amount).await?);
+        made += u64::from(trade(&mut session, &name(me), &name(other), amount).await?);
     }
     Ok(made)
 }
@@ -61,7 +106,7 @@ async fn run(gateway: &str) -> Result<(), Box<dyn StdError>> {
     let client = Client::connect(gateway).await?;
     let mut bank = client.session();
     for player in 0..PLAYERS {
-        bank.set(gold(player), STARTING_GOLD.to_string()).await?;
+        bank.set(gold(&name(player)), STARTING_GOLD.to_string()).await?;
     }
     bank.committed().await?;
 
@@ -77,7 +122,7 @@ async fn run(gateway: &str) -> Result<(), Box<dyn StdError>> {
 
     let mut total = 0;
     for player in 0..PLAYERS {
-        let balance = bank.get(gold(player)).await?.unwrap_or_default();
+        let balance = bank.get(gold(&name(player))).await?.unwrap_or_default();
         total += String::from_utf8(balance)?.parse::<i64>()?;
     }
     let minted = STARTING_GOLD * PLAYERS as i64;

@@ -7,8 +7,10 @@ from ._errors import (
     InDoubtError,
     Operation,
     RollbackError,
+    SessionEndedError,
     TidemarkError,
     UnavailableError,
+    UnresolvedError,
 )
 
 __all__ = [
@@ -19,6 +21,8 @@ __all__ = [
     "Operation",
     "RollbackError",
     "Session",
+    "SessionEndedError",
     "TidemarkError",
     "UnavailableError",
+    "UnresolvedError",
 ]

@@ -1,37 +1,28 @@
 """The blocking client."""
 
+import os
 import time
 from typing import Any
 
 import redis
-from redis.backoff import NoBackoff
-from redis.retry import Retry
 
-from ._errors import Command
-from ._protocol import BaseSession, SessionState, Steps, T, connecting, is_gateways_fault
-
-
-def _set_up(connection: Any) -> None:
-    with connecting():
-        connection.on_connect()
+from ._gateways import Gateways, NoAnswer, NotSent, Request, failure
+from ._protocol import BaseSession, Steps, T
 
 
 class Client:
-    """A cluster's gateways. Threads may share it.
+    """A cluster's gateways. Threads may share it, and a forked child may go on using it.
 
     A call tries one gateway after another for `patience_s`. Other options go to redis-py;
     `socket_timeout` should be longer than the cluster's `--op-timeout-ms`.
     """
 
     def __init__(self, *urls: str, patience_s: float = 30.0, **options: Any):
-        if not urls:
-            raise ValueError("give at least one gateway's URL")
-        # redis-py would resend a command after a broken connection, and so might run it twice.
-        options = {"socket_timeout": 10.0, **options, "retry": Retry(NoBackoff(), 0)}
-        options["redis_connect_func"] = _set_up
-        self._gateways = [redis.Redis.from_url(url, **options) for url in urls]
-        self._current = 0
+        self._gateways = Gateways(redis.ConnectionPool, urls, options)
         self._patience_s = patience_s
+        # By process and gateway. A connection is here only while it is owed no reply: a call takes
+        # it out, and puts it back only after reading. However a call ends early, it is never reused.
+        self._idle: dict[tuple[int, int], list[redis.Connection]] = {}
 
     def session(self) -> "Session":
         session = Session(self)
@@ -39,14 +30,17 @@ class Client:
         return session
 
     def resume(self, token: str) -> "Session":
-        """Takes over a session by its newest token. Its previous holder must have stopped."""
+        """Takes over a session by its newest token. Its previous holder must not use it again."""
         session = Session(self)
         session._drive(session._state.resume(token))
         return session
 
     def close(self) -> None:
-        for gateway in self._gateways:
-            gateway.close()
+        self._gateways.is_closed = True
+        idle, self._idle = self._idle, {}
+        for connections in idle.values():
+            for connection in connections:
+                connection.disconnect()  # In a child, this leaves the parent's end open.
 
     def __enter__(self) -> "Client":
         return self
@@ -54,28 +48,52 @@ class Client:
     def __exit__(self, *_: object) -> None:
         self.close()
 
-    def _perform(self, step: Command | float) -> Any:
-        if not isinstance(step, tuple):
+    def _perform(self, step: Request | float) -> Any:
+        if not isinstance(step, Request):
             return time.sleep(step) if step else None
-        index = self._current
+        idle = self._idle.setdefault((os.getpid(), step.gateway), [])
         try:
-            return self._gateways[index].execute_command(*step)
+            connection = self._take(idle, step.gateway)
         except redis.RedisError as error:
-            if is_gateways_fault(error):
-                self._current = (index + 1) % len(self._gateways)
-            raise
+            return failure(NotSent, error)
+        try:
+            connection.send_packed_command([step.packed])
+            result = connection.read_response(disable_decoding=True)
+        except redis.ResponseError as error:
+            result = error
+        except redis.RedisError as error:
+            connection.disconnect()
+            return failure(NoAnswer, error)
+        idle.append(connection)
+        return result
+
+    def _take(self, idle: list[redis.Connection], gateway: int) -> redis.Connection:
+        while True:
+            try:
+                connection = idle.pop()
+            except IndexError:
+                connection = self._gateways.new_connection(gateway)
+                connection.connect()
+                return connection
+            # One that the gateway has closed would put a command in doubt for nothing.
+            try:
+                if not connection.can_read():
+                    return connection
+            except redis.ConnectionError:
+                pass
+            connection.disconnect()
 
 
 class Session(BaseSession):
     """One player's operations, in order. Make one call at a time."""
 
     def __init__(self, client: Client):
+        super().__init__(client._gateways, client._patience_s)
         self._client = client
-        self._state = SessionState(client._patience_s)
 
     def execute(self, *command: Any) -> Any:
         """Runs a command exactly once, and returns its reply, which is not yet committed."""
-        return self._drive(self._state.execute(command))
+        return self._state.deliver(self._drive(self._state.execute(command)))
 
     def wait_committed(self, timeout_s: float | None = None) -> bool:
         """Returns whether everything so far was committed in time."""
@@ -86,19 +104,17 @@ class Session(BaseSession):
         self._drive(self._state.acknowledge())
 
     def resolve(self) -> Any:
-        """Finishes the command that an InDoubtError told of, as `execute` would have."""
-        return self._drive(self._state.resolve())
+        """Finishes the command that is `in_doubt`, as its `execute` would have."""
+        return self._state.deliver(self._drive(self._state.resolve()))
 
     def _drive(self, steps: Steps[T]) -> T:
-        with self._state.exclusively():
-            try:
-                step = next(steps)
-                while True:
-                    try:
-                        reply = self._client._perform(step)
-                    except redis.RedisError as error:
-                        step = steps.throw(error)
-                    else:
-                        step = steps.send(reply)
-            except StopIteration as done:
-                return done.value
+        self._calls[steps] = None
+        try:
+            self._check_alone()
+            step = next(steps)
+            while True:
+                step = steps.send(self._client._perform(step))
+        except StopIteration as done:
+            return done.value
+        finally:
+            del self._calls[steps]

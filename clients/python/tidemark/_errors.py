@@ -42,12 +42,34 @@ class UnavailableError(TidemarkError):
 
 
 class InDoubtError(TidemarkError):
-    """A command may or may not have run. The session does nothing else until `resolve`."""
+    """This call's command may or may not have run. The session does nothing else until `resolve`.
 
-    def __init__(self, command: Command):
-        super().__init__(f"the fate of {command[0]} is unknown; call resolve() to learn it")
+    If `is_final`, the cluster no longer takes the token. Nobody can tell, and the session is over.
+    """
+
+    def __init__(self, command: Command, is_final: bool = False):
+        advice = "can no longer be learnt; start a new session"
+        if not is_final:
+            advice = "is unknown; call resolve() to learn it"
+        super().__init__(f"the fate of {command[0]} {advice}")
         self.command = command
+        self.is_final = is_final
+
+
+class UnresolvedError(TidemarkError):
+    """This call was not sent, because an earlier command has no known outcome yet.
+
+    It is not an InDoubtError: `resolve` gives the reply to `earlier`, and not to this call.
+    """
+
+    def __init__(self, earlier: Command):
+        super().__init__(f"an earlier {earlier[0]} may have run; call resolve() for its outcome")
+        self.earlier = earlier
 
 
 class BadTokenError(TidemarkError):
-    """The session has expired or is another cluster's. A command in doubt stays unknown."""
+    """The session has expired or is another cluster's. This call had no effect."""
+
+
+class SessionEndedError(TidemarkError):
+    """The session can do nothing more in this process. This call was not sent."""

@@ -1,37 +1,29 @@
 """The asyncio client. A call that is cancelled may leave its command in doubt."""
 
 import asyncio
+import os
 from typing import Any
 
 import redis.asyncio
-from redis.asyncio.retry import Retry
-from redis.backoff import NoBackoff
 
-from ._errors import Command
-from ._protocol import BaseSession, SessionState, Steps, T, connecting, is_gateways_fault
-
-
-async def _set_up(connection: Any) -> None:
-    with connecting():
-        await connection.on_connect()
+from ._gateways import Gateways, NotSent, Request
+from ._pipeline import Pipelines
+from ._protocol import BaseSession, Steps, T
 
 
 class Client:
-    """A cluster's gateways. Tasks may share it.
+    """A cluster's gateways. Tasks may share it, and their sessions share a few connections.
 
     A call tries one gateway after another for `patience_s`. Other options go to redis-py;
     `socket_timeout` should be longer than the cluster's `--op-timeout-ms`.
     """
 
     def __init__(self, *urls: str, patience_s: float = 30.0, **options: Any):
-        if not urls:
-            raise ValueError("give at least one gateway's URL")
-        # redis-py would resend a command after a broken connection, and so might run it twice.
-        options = {"socket_timeout": 10.0, **options, "retry": Retry(NoBackoff(), 0)}
-        options["redis_connect_func"] = _set_up
-        self._gateways = [redis.asyncio.Redis.from_url(url, **options) for url in urls]
-        self._current = 0
+        self._gateways = Gateways(redis.asyncio.ConnectionPool, urls, options)
         self._patience_s = patience_s
+        # A forked child keeps its parent's entries, untouched: even closing those connections would
+        # take them out of the event loop's poll set, which the two processes share.
+        self._pipelines: dict[tuple[int, asyncio.AbstractEventLoop], Pipelines] = {}
 
     async def session(self) -> "Session":
         session = Session(self)
@@ -39,14 +31,14 @@ class Client:
         return session
 
     async def resume(self, token: str) -> "Session":
-        """Takes over a session by its newest token. Its previous holder must have stopped."""
+        """Takes over a session by its newest token. Its previous holder must not use it again."""
         session = Session(self)
         await session._drive(session._state.resume(token))
         return session
 
     async def close(self) -> None:
-        for gateway in self._gateways:
-            await gateway.aclose()
+        self._gateways.is_closed = True
+        await self._own_pipelines().close()
 
     async def __aenter__(self) -> "Client":
         return self
@@ -54,28 +46,33 @@ class Client:
     async def __aexit__(self, *_: object) -> None:
         await self.close()
 
-    async def _perform(self, step: Command | float) -> Any:
-        if not isinstance(step, tuple):
+    def _own_pipelines(self) -> Pipelines:
+        owner = os.getpid(), asyncio.get_running_loop()
+        if owner not in self._pipelines:
+            for pid, loop in list(self._pipelines):
+                if pid == owner[0] and loop.is_closed():
+                    self._pipelines.pop((pid, loop), None)
+            self._pipelines[owner] = Pipelines(self._gateways)
+        return self._pipelines[owner]
+
+    async def _perform(self, step: Request | float) -> Any:
+        if not isinstance(step, Request):
             return await asyncio.sleep(step) if step else None
-        index = self._current
-        try:
-            return await self._gateways[index].execute_command(*step)
-        except redis.RedisError as error:
-            if is_gateways_fault(error):
-                self._current = (index + 1) % len(self._gateways)
-            raise
+        if self._gateways.is_closed:
+            return NotSent("the client is closed")
+        return await self._own_pipelines().send(step)
 
 
 class Session(BaseSession):
     """One player's operations, in order. Make one call at a time."""
 
     def __init__(self, client: Client):
+        super().__init__(client._gateways, client._patience_s)
         self._client = client
-        self._state = SessionState(client._patience_s)
 
     async def execute(self, *command: Any) -> Any:
         """Runs a command exactly once, and returns its reply, which is not yet committed."""
-        return await self._drive(self._state.execute(command))
+        return self._state.deliver(await self._drive(self._state.execute(command)))
 
     async def wait_committed(self, timeout_s: float | None = None) -> bool:
         """Returns whether everything so far was committed in time."""
@@ -86,19 +83,17 @@ class Session(BaseSession):
         await self._drive(self._state.acknowledge())
 
     async def resolve(self) -> Any:
-        """Finishes the command that an InDoubtError told of, as `execute` would have."""
-        return await self._drive(self._state.resolve())
+        """Finishes the command that is `in_doubt`, as its `execute` would have."""
+        return self._state.deliver(await self._drive(self._state.resolve()))
 
     async def _drive(self, steps: Steps[T]) -> T:
-        with self._state.exclusively():
-            try:
-                step = next(steps)
-                while True:
-                    try:
-                        reply = await self._client._perform(step)
-                    except redis.RedisError as error:
-                        step = steps.throw(error)
-                    else:
-                        step = steps.send(reply)
-            except StopIteration as done:
-                return done.value
+        self._calls[steps] = None
+        try:
+            self._check_alone()
+            step = next(steps)
+            while True:
+                step = steps.send(await self._client._perform(step))
+        except StopIteration as done:
+            return done.value
+        finally:
+            del self._calls[steps]

@@ -11,7 +11,7 @@ export interface ClientOptions {
   redis?: RedisOptions;
 }
 
-/** A cluster's gateways. One serves any number of sessions. */
+/** A cluster's gateways. Any number of sessions share its few connections. */
 export class Client {
   readonly #gateways: Gateways;
   readonly #patienceMs: number;
@@ -26,7 +26,7 @@ export class Client {
     return Session.open(this.#gateways, this.#patienceMs);
   }
 
-  /** Takes over a session by its newest token. Its previous holder must have stopped. */
+  /** Takes over a session by its newest token. Its previous holder must not use it again. */
   resume(token: string): Promise<Session> {
     return Session.open(this.#gateways, this.#patienceMs, token);
   }

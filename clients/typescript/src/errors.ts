@@ -1,6 +1,7 @@
 /** What can go wrong, by what the application should do about it. */
 
-export type Command = [name: string, ...args: (string | number | Buffer)[]];
+export type Argument = string | number | bigint | Uint8Array;
+export type Command = [name: string, ...args: Argument[]];
 
 /** A command that a shard answered. It has no `command` if it ran before a `resume`. */
 export interface Operation {
@@ -37,15 +38,35 @@ export class RollbackError extends TidemarkError {
 /** No gateway could serve the call in time. It had no effect, and never will. */
 export class UnavailableError extends TidemarkError {}
 
-/** A command may or may not have run. The session does nothing else until `resolve`. */
+/**
+ * This call's command may or may not have run. The session does nothing else until `resolve`.
+ * If `isFinal`, the cluster no longer takes the token. Nobody can tell, and the session is over.
+ */
 export class InDoubtError extends TidemarkError {
   constructor(
     readonly command: Command,
     options?: ErrorOptions,
+    readonly isFinal = false,
   ) {
-    super(`the fate of ${command[0]} is unknown; call resolve() to learn it`, options);
+    const advice = isFinal
+      ? "can no longer be learnt; start a new session"
+      : "is unknown; call resolve() to learn it";
+    super(`the fate of ${command[0]} ${advice}`, options);
   }
 }
 
-/** The session has expired or is another cluster's. A command in doubt stays unknown. */
+/**
+ * This call was not sent, because an earlier command has no known outcome yet.
+ * It is not an InDoubtError: `resolve` gives the reply to `earlier`, and not to this call.
+ */
+export class UnresolvedError extends TidemarkError {
+  constructor(readonly earlier: Command) {
+    super(`an earlier ${earlier[0]} may have run; await it, or call resolve() for its outcome`);
+  }
+}
+
+/** The session has expired or is another cluster's. This call had no effect. */
 export class BadTokenError extends TidemarkError {}
+
+/** The session can do nothing more in this process. This call was not sent. */
+export class SessionEndedError extends TidemarkError {}

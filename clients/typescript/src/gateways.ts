@@ -1,100 +1,151 @@
-/**
- * Connections to the gateways, and the choice of which to use.
- *
- * A gateway answers a connection's commands strictly in order, so on one shared connection every
- * player would queue behind one who waits for commit. Each call in flight has its own instead.
- */
+/** Many sessions' requests on a few connections to each gateway. */
 
 import { Redis, type RedisOptions } from "ioredis";
 
-import { type Command, TidemarkError } from "./errors.js";
+import { type Argument, TidemarkError } from "./errors.js";
 
-const MAX_IDLE_CONNECTIONS = 256;
+/** Replies come in order, so new requests avoid a connection whose oldest has waited this long. */
+const STALLED_AFTER_MS = 50;
+/** To each gateway, for quick requests and again for those that may wait. */
+const MAX_CONNECTIONS = 16;
 
-/** ioredis would resend a command after a broken connection, and so might run it twice. */
-const NO_RESENDING = {
+/** These override the application's options, and its URLs'. */
+const REQUIRED = {
+  // ioredis would resend a command after a broken connection, and so might run it twice.
   autoResendUnfulfilledCommands: false,
   enableOfflineQueue: false,
   maxRetriesPerRequest: 0,
   reconnectOnError: null,
   retryStrategy: () => null,
   lazyConnect: true,
+  enableAutoPipelining: false,
+  disconnectTimeout: 0,
+  // It would round large integers.
+  stringNumbers: true,
 } satisfies RedisOptions;
 
-/** The first word of a gateway's error, or BROKEN if there was no answer. */
-export function codeOf(error: unknown): string {
-  if (error instanceof TidemarkError) return error.name;
-  const isReply = error instanceof Error && error.name === "ReplyError";
-  if (!isReply || error.message.startsWith("ERR max number of clients")) return "BROKEN";
-  return error.message.split(" ", 1)[0];
-}
+/** What came of sending a request once. */
+export type Result =
+  | { kind: "reply"; reply: unknown }
+  /** The gateway's error, whose first word is `code`. */
+  | { kind: "refused"; code: string; error: Error }
+  /** No connection could be set up, so no gateway has seen the request. */
+  | { kind: "not sent"; code?: undefined; error: Error }
+  /** The request may have reached the gateway, and its reply will never be read. */
+  | { kind: "no answer"; code?: undefined; error: Error };
 
-/** Whether another gateway, or a later attempt, may do better. */
-export function isGatewaysFault(error: unknown): boolean {
-  return ["BROKEN", "TRYAGAIN", "INDOUBT"].includes(codeOf(error));
-}
+/** One connection. Once it fails it is never used again. */
+class Pipeline {
+  readonly #redis: Redis;
+  /** Gives the reason, if it could not be set up. */
+  readonly #setUp: Promise<Error | undefined>;
+  /** When each unanswered request was made, oldest first. */
+  readonly #owed = new Set<{ sinceMs: number }>();
+  isOpen = true;
 
-export class Gateways {
-  #current = 0;
-  /** All of them are to the current gateway. */
-  #idle: Redis[] = [];
-  #isClosed = false;
+  constructor(options: RedisOptions) {
+    const redis = (this.#redis = new Redis(options));
+    redis.on("close", () => (this.isOpen = false));
+    // The event has the reason, such as a wrong password; `connect` says only that it failed.
+    const failure = new Promise<never>((_, reject) => redis.on("error", reject));
+    this.#setUp = Promise.race([failure, redis.connect()]).then(
+      () => undefined,
+      (error: Error) => (this.close(), error),
+    );
+  }
 
-  constructor(
-    private readonly urls: string[],
-    private readonly options: RedisOptions,
-  ) {}
+  get waitedMs(): number {
+    for (const { sinceMs } of this.#owed) return performance.now() - sinceMs;
+    return 0;
+  }
 
-  /** Sends a command once, to one gateway. */
-  async send([name, ...args]: Command): Promise<unknown> {
-    if (this.#isClosed) throw new TidemarkError("the client is closed");
-    const index = this.#current;
-    let connection: Redis | undefined;
-    let isSound = true;
+  async send(args: Argument[]): Promise<Result> {
+    const request = { sinceMs: performance.now() };
+    this.#owed.add(request);
     try {
-      connection = this.#takeIdle() ?? (await this.#connect(this.urls[index]));
-      return await connection.call(name, ...args);
-    } catch (error) {
-      isSound = !isGatewaysFault(error);
-      if (!isSound && index === this.#current) {
-        this.#current = (index + 1) % this.urls.length;
-        this.#dropIdle();
+      const error = await this.#setUp;
+      if (error || !this.isOpen) {
+        return { kind: "not sent", error: error ?? new Error("the connection has closed") };
       }
-      throw error;
+      // All that the sessions send before the event loop next turns goes out in one write.
+      const { stream } = this.#redis;
+      if (!stream.writableCorked) {
+        stream.cork();
+        process.nextTick(() => stream.uncork());
+      }
+      return { kind: "reply", reply: await this.#redis.callBuffer("SESSION", args as string[]) };
+    } catch (thrown) {
+      const error = thrown as Error;
+      if (error.name === "ReplyError") {
+        return { kind: "refused", code: error.message.split(" ", 1)[0], error };
+      }
+      this.close();
+      return { kind: "no answer", error };
     } finally {
-      const isWanted = index === this.#current && this.#idle.length < MAX_IDLE_CONNECTIONS;
-      if (connection && isSound && isWanted && !this.#isClosed) this.#idle.push(connection);
-      else connection?.disconnect();
+      this.#owed.delete(request);
     }
   }
 
   close(): void {
-    this.#isClosed = true;
-    this.#dropIdle();
+    if (this.isOpen) this.#redis.disconnect();
+    this.isOpen = false;
+  }
+}
+
+export class Gateways {
+  readonly #gateways: { options: RedisOptions; quick: Pipeline[]; waiting: Pipeline[] }[];
+  /** Whether the application asked for every integer as a string. */
+  readonly stringNumbers: boolean;
+  /** The gateway to try first. */
+  preferred = 0;
+  isClosed = false;
+
+  constructor(urls: string[], given: RedisOptions) {
+    const all = urls.map((url) => {
+      // Only ioredis can say what a URL and its options come to.
+      const merged = { commandTimeout: 10_000, ...given, lazyConnect: true };
+      return new Redis(url, merged).options as RedisOptions;
+    });
+    for (const { keyPrefix, replyMapping } of all) {
+      if (keyPrefix?.length) {
+        throw new TidemarkError("keyPrefix is not supported; put the prefix in the keys");
+      }
+      if (replyMapping === "resp3") {
+        throw new TidemarkError('replyMapping "resp3" would corrupt binary fields; leave it out');
+      }
+    }
+    this.stringNumbers = Boolean(all[0].stringNumbers);
+    this.#gateways = all.map((it) => ({ options: { ...it, ...REQUIRED }, quick: [], waiting: [] }));
   }
 
-  #takeIdle(): Redis | undefined {
-    let connection = this.#idle.pop();
-    while (connection && connection.status !== "ready") connection = this.#idle.pop();
-    return connection;
+  get count(): number {
+    return this.#gateways.length;
   }
 
-  #dropIdle(): void {
-    for (const connection of this.#idle.splice(0)) connection.disconnect();
+  /** Sends a `SESSION` command once. Those that `mayWait` are kept from holding up the others. */
+  async send(index: number, args: Argument[], mayWait: boolean): Promise<Result> {
+    if (this.isClosed) return { kind: "not sent", error: new Error("the client is closed") };
+    const [gateway, kind] = [this.#gateways[index], mayWait ? "waiting" : "quick"] as const;
+    const group = (gateway[kind] = gateway[kind].filter((pipeline) => pipeline.isOpen));
+    let best: Pipeline | undefined = group[0];
+    for (const pipeline of group) if (pipeline.waitedMs < best.waitedMs) best = pipeline;
+    if (!best || (best.waitedMs > STALLED_AFTER_MS && group.length < MAX_CONNECTIONS)) {
+      group.push((best = new Pipeline(gateway.options)));
+    }
+    return best.send(args);
   }
 
-  async #connect(url: string): Promise<Redis> {
-    const connection = new Redis(url, { commandTimeout: 10_000, ...this.options, ...NO_RESENDING });
-    // The event has the reason, such as a wrong password; `connect` says only that it failed.
-    const failure = new Promise<never>((_, reject) => connection.on("error", reject));
-    try {
-      await Promise.race([failure, connection.connect()]);
-      return connection;
-    } catch (error) {
-      connection.disconnect();
-      // It must not pass for the answer to a command.
-      if (codeOf(error) === "ERR") throw new Error("cannot set up a connection", { cause: error });
-      throw error;
+  /** Returns the gateway to try after one that failed. */
+  passOver(index: number): number {
+    const following = (index + 1) % this.count;
+    if (this.preferred === index) this.preferred = following;
+    return following;
+  }
+
+  close(): void {
+    this.isClosed = true;
+    for (const { quick, waiting } of this.#gateways) {
+      for (const pipeline of [...quick, ...waiting]) pipeline.close();
     }
   }
 }

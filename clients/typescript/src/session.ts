@@ -1,18 +1,24 @@
-/** One player's operations, in order: the token, the retries, and what a rollback could lose. */
+/** One player's operations, in order, by the session rules of `clients/README.md`. */
 
 import { setTimeout as sleep } from "node:timers/promises";
 
+import { ReplyError } from "ioredis";
+
 import {
+  type Argument,
   BadTokenError,
   type Command,
   CommandError,
   InDoubtError,
   type Operation,
   RollbackError,
+  SessionEndedError,
   TidemarkError,
   UnavailableError,
+  UnresolvedError,
 } from "./errors.js";
-import { codeOf, type Gateways, isGatewaysFault } from "./gateways.js";
+import type { Gateways, Result } from "./gateways.js";
+import { copyOf, decode, packedBytes } from "./values.js";
 
 /** How many more commands are remembered before a gateway is asked which can be forgotten. */
 const TRIM_EVERY = 256;
@@ -20,6 +26,22 @@ const TRIM_EVERY = 256;
 const WAIT_SLICE_MS = 1000;
 const FIRST_PAUSE_MS = 10;
 const LONGEST_PAUSE_MS = 500;
+/** A gateway's limits on one request. */
+const MAX_REQUEST_BYTES = 64 << 20;
+const MAX_REQUEST_ARGUMENTS = 1 << 20;
+/** Refusals that depend on nothing but the command, so that no attempt at it can have run. */
+const NEVER_RUNS = new RegExp(
+  "^(CROSSSLOT |ERR (unknown command (?!'SESSION')|wrong number of arguments" +
+    "|a session runs only|a cluster-wide command|\\S+ is not supported))",
+  "i",
+);
+
+type Failure = Exclude<Result, { kind: "reply" }>;
+
+interface Call {
+  command: Command;
+  asBuffers: boolean;
+}
 
 export class Session {
   #token = "";
@@ -28,8 +50,12 @@ export class Session {
   /** By number, oldest first. */
   readonly #uncommitted = new Map<number, Command>();
   #trimAt = TRIM_EVERY;
-  #inDoubt?: Command;
-  #rollback?: RollbackError;
+  /** Set from when a command is accepted until its outcome is known. */
+  #inDoubt?: Call;
+  /** The world-line to acknowledge. Operations committed+1..issued are lost. */
+  #rolledBackTo?: number;
+  /** Why the session is over. */
+  #ended?: string;
   #isInUse = false;
 
   private constructor(
@@ -45,8 +71,12 @@ export class Session {
     return session;
   }
 
-  /** All that another process needs to `resume` this session. It changes with each call. */
+  /**
+   * All that another process needs to `resume` this session. It changes with each call.
+   * There is none while a command is in flight or in doubt: that throws UnresolvedError.
+   */
   get token(): string {
+    this.#checkResolved();
     return this.#token;
   }
 
@@ -60,28 +90,22 @@ export class Session {
     return this.#committed;
   }
 
-  /** Runs a command exactly once, and returns its reply, which is not yet committed. */
+  /** The command that is in flight, or that `resolve` would finish. */
+  get inDoubt(): Command | undefined {
+    return this.#inDoubt && copyOf(this.#inDoubt.command);
+  }
+
+  /**
+   * Runs a command exactly once, and returns its reply, which is not yet committed.
+   * A value that is not UTF-8 comes as a Buffer, and an integer beyond 2⁵³ as a bigint.
+   */
   execute(...command: Command): Promise<unknown> {
-    return this.#exclusively(async () => {
-      this.#checkUsable();
-      if (this.#uncommitted.size >= this.#trimAt) {
-        await this.#refresh(0).catch(ignoring(UnavailableError));
-        this.#trimAt = this.#uncommitted.size + TRIM_EVERY;
-      }
-      for await (const _ of attempts(this.patienceMs)) {
-        let reply;
-        try {
-          reply = await this.gateways.send(["SESSION", "DO", this.#token, ...command]);
-        } catch (error) {
-          if (codeOf(error) === "TRYAGAIN") continue;
-          if (!isGatewaysFault(error)) throw this.#translate(error);
-          this.#inDoubt = command;
-          return this.#resolve();
-        }
-        return this.#record(command, reply);
-      }
-      throw new UnavailableError(`no shard would run ${command[0]}`);
-    });
+    return this.#exclusively(() => this.#execute({ command: copyOf(command), asBuffers: false }));
+  }
+
+  /** As `execute`, but every string in the reply is a Buffer. */
+  executeBuffer(...command: Command): Promise<unknown> {
+    return this.#exclusively(() => this.#execute({ command: copyOf(command), asBuffers: true }));
   }
 
   /** Returns whether everything so far was committed in time. */
@@ -91,11 +115,13 @@ export class Session {
       const deadline = performance.now() + timeoutMs;
       while (this.#committed < this.#issued) {
         const leftMs = Math.max(0, Math.ceil(deadline - performance.now()));
-        const wait: Command = ["WAIT", Math.min(leftMs, WAIT_SLICE_MS), this.#token];
-        await this.#ask(wait, Math.min(leftMs, this.patienceMs)).then(
-          (committed) => this.#learn(Number(committed)),
-          ignoring(UnavailableError),
-        );
+        const wait = ["WAIT", Math.min(leftMs, WAIT_SLICE_MS), this.#token];
+        try {
+          this.#learn(Number(await this.#ask(wait, Math.min(leftMs, this.patienceMs))));
+        } catch (error) {
+          if (!(error instanceof UnavailableError) || this.gateways.isClosed) throw error;
+          await sleep(FIRST_PAUSE_MS);
+        }
         if (performance.now() >= deadline) break;
       }
       return this.#committed === this.#issued;
@@ -105,57 +131,125 @@ export class Session {
   /** Accepts the loss that a RollbackError told of. Numbering goes on from what was kept. */
   acknowledge(): Promise<void> {
     return this.#exclusively(async () => {
-      if (!this.#rollback) return;
-      this.#token = String(await this.#ask(["ACK", this.#rollback.worldline, this.#token]));
-      this.#issued = this.#rollback.kept;
+      if (this.#rolledBackTo === undefined) return;
+      this.#token = String(await this.#ask(["ACK", this.#rolledBackTo, this.#token]));
+      this.#issued = this.#committed;
       this.#uncommitted.clear();
-      this.#rollback = undefined;
+      this.#rolledBackTo = undefined;
     });
   }
 
-  /** Finishes the command that an InDoubtError told of, as `execute` would have. */
+  /** Finishes the command that an InDoubtError told of, as its `execute` would have. */
   resolve(): Promise<unknown> {
-    return this.#exclusively(() => this.#resolve());
+    return this.#exclusively(() => {
+      if (this.#ended) throw new SessionEndedError(this.#ended);
+      if (!this.#inDoubt) throw new TidemarkError("no command is in doubt");
+      return this.#resolve(this.#inDoubt);
+    });
   }
 
-  async #resolve(): Promise<unknown> {
-    const command = this.#inDoubt;
-    if (!command) throw new TidemarkError("no command is in doubt");
-    const reply = await this.#ask(["RETRY", this.#token, ...command]).catch((error) => {
-      if (error instanceof UnavailableError) throw new InDoubtError(command, { cause: error });
-      const couldNotRun = ["ERR", "CROSSSLOT"].includes(codeOf(error));
-      if (error instanceof RollbackError || couldNotRun) this.#inDoubt = undefined;
-      throw error;
-    });
-    this.#inDoubt = undefined;
-    try {
-      return this.#record(command, reply);
-    } finally {
-      // A retry is answered only once it is committed.
-      this.#learn(this.#issued);
+  async #execute(call: Call): Promise<unknown> {
+    this.#checkUsable();
+    // What could not be retried must not be tried.
+    const retry = ["SESSION", "RETRY", this.#token, ...call.command];
+    if (retry.length > MAX_REQUEST_ARGUMENTS || packedBytes(retry) > MAX_REQUEST_BYTES) {
+      throw new ReplyError("ERR the command is too large to send; split it");
     }
+    // Nothing can stop the call from here on, so its token must not be handed over.
+    this.#inDoubt = call;
+    let result;
+    try {
+      if (this.#uncommitted.size >= this.#trimAt) {
+        await this.#refresh(0).catch(ignoring(UnavailableError));
+        this.#trimAt = this.#uncommitted.size + TRIM_EVERY;
+      }
+      result = await this.#sendFirst(call.command);
+    } catch (error) {
+      this.#inDoubt = undefined;
+      throw error;
+    }
+    return result.kind === "reply" ? this.#answered(call, result.reply) : this.#resolve(call);
+  }
+
+  /** Sends a command until it is answered or may have run. It throws only if it has no effect. */
+  async #sendFirst(command: Command): Promise<Result> {
+    let cause;
+    for await (const gateway of this.#attempts(this.patienceMs)) {
+      const args = ["DO", this.#token, ...command];
+      const result = await this.gateways.send(gateway, args, cause !== undefined);
+      if (result.kind === "reply") return result;
+      if (result.kind === "no answer" || result.code === "INDOUBT") {
+        this.gateways.passOver(gateway);
+        return result;
+      }
+      if (!mayDoBetter(result)) throw this.#translate(result);
+      cause = result.error;
+    }
+    throw new UnavailableError(`no shard would run ${command[0]}: ${cause?.message}`, { cause });
+  }
+
+  async #resolve(call: Call): Promise<unknown> {
+    let [cause, refusals] = [undefined as Error | undefined, 0];
+    for await (const gateway of this.#attempts(this.patienceMs)) {
+      const args = ["RETRY", this.#token, ...call.command];
+      const result = await this.gateways.send(gateway, args, true);
+      if (result.kind === "reply") {
+        // A retry is answered only once it is committed.
+        this.#learn(this.#issued + 1);
+        return this.#answered(call, result.reply);
+      }
+      cause = result.error;
+      // Any error but ROLLBACK is about this attempt, and the first may have run all the same. One
+      // gateway may have a wrong clock or an older version, so the others get their turn.
+      const neverRuns = result.kind === "refused" && NEVER_RUNS.test(cause.message);
+      const isFinal = (neverRuns || result.code === "BADTOKEN") && ++refusals >= this.gateways.count;
+      if (result.code === "ROLLBACK" || (isFinal && neverRuns)) {
+        this.#inDoubt = undefined;
+        throw this.#translate(result);
+      }
+      if (isFinal) {
+        const doubt = new InDoubtError(copyOf(call.command), { cause }, true);
+        this.#ended = doubt.message;
+        throw doubt;
+      }
+    }
+    throw new InDoubtError(copyOf(call.command), { cause });
   }
 
   async #refresh(patienceMs = this.patienceMs): Promise<void> {
-    const info = await this.#ask(["INFO", this.#token], patienceMs);
-    const flat: unknown[] = Array.isArray(info) ? info : Object.entries(info as object).flat();
-    const field = (name: string) => Number(flat[flat.indexOf(name) + 1]);
+    const info = ((await this.#ask(["INFO", this.#token], patienceMs)) as unknown[]).map(String);
+    const field = (name: string) => Number(info[info.indexOf(name) + 1]);
     this.#issued = field("issued");
     this.#learn(field("committed"));
   }
 
   /** Sends something that is safe to repeat until a gateway answers. */
-  async #ask(args: Command, patienceMs = this.patienceMs): Promise<unknown> {
-    let cause;
-    for await (const _ of attempts(patienceMs)) {
-      try {
-        return await this.gateways.send(["SESSION", ...args]);
-      } catch (error) {
-        if (!isGatewaysFault(error)) throw this.#translate(error);
-        cause = error;
-      }
+  async #ask(args: Argument[], patienceMs = this.patienceMs): Promise<unknown> {
+    let [cause, wrongPasswords] = [undefined as Error | undefined, 0];
+    for await (const gateway of this.#attempts(patienceMs)) {
+      const result = await this.gateways.send(gateway, args, args[0] !== "NEW");
+      if (result.kind === "reply") return result.reply;
+      if (!mayDoBetter(result)) throw this.#translate(result);
+      cause = result.error;
+      // Opening a session reports a wrong password at once. Later calls wait for it to be fixed.
+      const isOpening = args[0] === "NEW" || args[0] === "INFO";
+      const isWrong = isOpening && /^(WRONGPASS|NOAUTH) /.test(cause.message);
+      if (isWrong && ++wrongPasswords === this.gateways.count) throw cause;
     }
-    throw new UnavailableError(`no gateway answered SESSION ${args[0]}`, { cause });
+    const message = `no gateway answered SESSION ${args[0]}: ${cause?.message}`;
+    throw new UnavailableError(message, { cause });
+  }
+
+  /** Yields a gateway at once, then the others after ever longer pauses, until patience runs out. */
+  async *#attempts(patienceMs: number): AsyncGenerator<number> {
+    const deadline = performance.now() + patienceMs;
+    let gateway = this.gateways.preferred;
+    for (let pauseMs = FIRST_PAUSE_MS; ; pauseMs = Math.min(2 * pauseMs, LONGEST_PAUSE_MS)) {
+      yield gateway;
+      gateway = this.gateways.passOver(gateway);
+      if (this.gateways.isClosed || performance.now() + pauseMs >= deadline) return;
+      await sleep(pauseMs);
+    }
   }
 
   /** Queueing instead would let a credit run behind a debit that then failed. */
@@ -169,17 +263,24 @@ export class Session {
     }
   }
 
-  #checkUsable(): void {
-    if (this.#inDoubt) throw new InDoubtError(this.#inDoubt);
-    if (this.#rollback) throw this.#rollback;
+  #checkResolved(): void {
+    if (this.#ended) throw new SessionEndedError(this.#ended);
+    if (this.#inDoubt) throw new UnresolvedError(copyOf(this.#inDoubt.command));
   }
 
-  #record(command: Command, reply: unknown): unknown {
-    const [token, result] = reply as [string, unknown];
-    this.#token = token;
-    this.#uncommitted.set(++this.#issued, command);
+  #checkUsable(): void {
+    this.#checkResolved();
+    if (this.#rolledBackTo !== undefined) throw this.#rollback(this.#rolledBackTo);
+    if (this.gateways.isClosed) throw new SessionEndedError("the client is closed");
+  }
+
+  #answered({ command, asBuffers }: Call, reply: unknown): unknown {
+    const [token, result] = reply as [Buffer, unknown];
+    this.#token = token.toString();
+    this.#inDoubt = undefined;
+    if (++this.#issued > this.#committed) this.#uncommitted.set(this.#issued, command);
     if (result instanceof Error) throw new CommandError(result.message);
-    return result;
+    return decode(result, { asBuffers, stringNumbers: this.gateways.stringNumbers });
   }
 
   #learn(committed: number): void {
@@ -190,30 +291,28 @@ export class Session {
     }
   }
 
-  #translate(error: unknown): unknown {
-    const { message } = error as Error;
-    const found = /^ROLLBACK worldline=(\d+) kept=(\d+) issued=(\d+)/.exec(message);
-    if (!found) return codeOf(error) === "BADTOKEN" ? new BadTokenError(message) : error;
-    const [worldline, kept, issued] = found.slice(1).map(Number);
+  #rollback(worldline: number): RollbackError {
     const lost: Operation[] = [];
-    for (let number = kept + 1; number <= issued; number++) {
-      lost.push({ number, command: this.#uncommitted.get(number) });
+    for (let number = this.#committed + 1; number <= this.#issued; number++) {
+      const command = this.#uncommitted.get(number);
+      lost.push({ number, command: command && copyOf(command) });
     }
-    this.#issued = issued;
+    return new RollbackError(worldline, this.#committed, lost);
+  }
+
+  #translate({ code, error }: Failure): Error {
+    const found = /^ROLLBACK worldline=(\d+) kept=(\d+) issued=(\d+)/.exec(error.message);
+    if (!found) return code === "BADTOKEN" ? new BadTokenError(error.message) : error;
+    const [worldline, kept, issued] = found.slice(1).map(Number);
+    [this.#issued, this.#rolledBackTo] = [issued, worldline];
     this.#learn(kept);
-    this.#rollback = new RollbackError(worldline, kept, lost);
-    return this.#rollback;
+    return this.#rollback(worldline);
   }
 }
 
-/** Yields at once, and then after ever longer pauses, until patience runs out. */
-async function* attempts(patienceMs: number): AsyncGenerator<void> {
-  const deadline = performance.now() + patienceMs;
-  yield;
-  for (let ms = FIRST_PAUSE_MS; performance.now() + ms < deadline;) {
-    yield await sleep(ms);
-    ms = Math.min(2 * ms, LONGEST_PAUSE_MS);
-  }
+/** Whether another gateway, or a later attempt, may be answered. */
+function mayDoBetter({ code }: Failure): boolean {
+  return code === undefined || ["TRYAGAIN", "INDOUBT", "NOAUTH"].includes(code);
 }
 
 function ignoring(kind: new (...args: never[]) => Error): (error: unknown) => void {

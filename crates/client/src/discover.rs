@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use rand::seq::SliceRandom;
-use tidemark_wire::net::{Security, Stream, Tls};
+use tidemark_wire::net::{Security, Stream, Tls, os_rng};
 
 const GATEWAY_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_ANSWER_BYTES: u64 = 1 << 20;
@@ -38,7 +38,7 @@ pub fn discover(gateway: &str, security: &Security) -> Result<Vec<SocketAddr>, C
     };
     let mut seeds =
         ask_each().map_err(|why| ConnectError::Gateway { gateway: gateway.into(), why })?;
-    seeds.shuffle(&mut rand::rng());
+    seeds.shuffle(&mut os_rng());
     Ok(seeds)
 }
 

@@ -4,8 +4,9 @@ use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
+use rand::Rng;
 use tidemark_dpr::{ClientId, Now};
-use tidemark_wire::net::{Clock, Hub, Security};
+use tidemark_wire::net::{Clock, Hub, Security, os_rng};
 use tidemark_wire::{Event, Trust};
 
 use crate::switchboard::Line;
@@ -22,6 +23,8 @@ pub struct Options {
 
 /// The loop is: submit to the core, [`turn`](Self::turn), take the core's completions. Whatever was
 /// submitted between two turns goes out in one write for each worker.
+///
+/// A forked child must make its own: a copy would share this one's sockets and its identity.
 pub struct Reactor<T> {
     core: Core<T>,
     hub: Hub,
@@ -43,7 +46,7 @@ impl<T> Reactor<T> {
             return Err(ConnectError::NoSeeds);
         }
         Ok(Reactor {
-            core: Core::new(ClientId(rand::random()), options.seeds.clone()),
+            core: Core::new(ClientId(os_rng().random()), options.seeds.clone()),
             hub: Hub::new(options.source_ip, &options.security, trust)?,
             line: None,
             clock: Clock::new(),

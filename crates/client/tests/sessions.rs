@@ -10,7 +10,9 @@ use std::task::{Context, Waker};
 use std::time::Duration;
 
 use pollster::block_on;
-use tidemark_client::{Client, Config, Error, Reply, Security, Session, discover, seeds_in};
+use tidemark_client::{
+    Client, Config, Error, Options, Reactor, Reply, Security, Session, discover, seeds_in,
+};
 use tidemark_dpr::{Recovery, Version, WallTime};
 use tidemark_store::{Changes, Command, Store};
 use tidemark_wire::net::Hub;
@@ -284,4 +286,52 @@ fn a_failure_to_connect_says_why() {
     let config = Config { connect_timeout: Duration::from_secs(2), ..Config::default() };
     let refused = block_on(Client::connect_to_workers(vec![cluster.address], config));
     assert!(refused.err().unwrap().to_string().contains("refused our password"));
+}
+
+/// Runs `work` in a forked child, and returns what it gave.
+fn in_a_child(work: impl FnOnce() -> String) -> String {
+    let (mut reader, mut writer) = std::io::pipe().unwrap();
+    // SAFETY: the C library's allocator is usable after `fork`, and the child ends with `_exit`.
+    let child = unsafe { libc::fork() };
+    if child == 0 {
+        let output = std::panic::catch_unwind(std::panic::AssertUnwindSafe(work));
+        let _ = writeln!(writer, "{}", output.as_deref().unwrap_or("it panicked"));
+        // SAFETY: it ends the child without running the test harness any further.
+        unsafe { libc::_exit(0) }
+    }
+    drop(writer);
+    let mut output = String::new();
+    std::io::BufRead::read_line(&mut std::io::BufReader::new(&mut reader), &mut output).unwrap();
+    // SAFETY: the child is ours, and its status is not wanted.
+    unsafe { libc::waitpid(child, std::ptr::null_mut(), 0) };
+    output.trim_end().into()
+}
+
+#[test]
+fn the_children_of_a_fork_share_no_id_and_no_nonce() {
+    let (cluster, client) = Cluster::with_client();
+    let options = Options { seeds: vec![cluster.address], ..Options::default() };
+    let new_session = || Reactor::<()>::new(&options).unwrap().core().new_session();
+    let greeting = || {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let options = Options { seeds: vec![listener.local_addr().unwrap()], ..Options::default() };
+        let mut reactor = Reactor::<()>::new(&options).unwrap();
+        assert!(reactor.wait_for_view(Duration::from_millis(200)).is_err());
+        drop(reactor);
+        let mut sent = Vec::new();
+        listener.accept().unwrap().0.read_to_end(&mut sent).unwrap();
+        format!("{sent:?}")
+    };
+    let session_id = || {
+        let client = Client::connect_to_workers(vec![cluster.address], Config::default());
+        let token = block_on(block_on(client).unwrap().session().export()).unwrap();
+        // A token begins with its format and the session's id.
+        token[..22].to_owned()
+    };
+    // Any generator that this thread keeps now has a state for the children to copy.
+    drop((client.session(), new_session()));
+    let client_id = || format!("{:?}", new_session().id());
+    for draw in [&client_id as &dyn Fn() -> String, &session_id, &greeting] {
+        assert_ne!(in_a_child(draw), in_a_child(draw));
+    }
 }

@@ -14,6 +14,8 @@ use tidemark_store::Reply;
 use tidemark_store::reply::Malformed;
 use tidemark_wire::{BadToken, Release, Token, Trust};
 
+use super::Error;
+use super::fork::Process;
 use crate::{Call, Completion, ConnectError, Core, Failure, Mode, Options, Reactor};
 
 /// Each job works on a copy of the session's state, which the session adopts with the result.
@@ -63,6 +65,7 @@ pub struct Background {
     pub shards: usize,
     mailbox: Mailbox,
     waker: Arc<Waker>,
+    process: Process,
 }
 
 impl Background {
@@ -80,7 +83,12 @@ impl Background {
                 tracing::error!("the Tidemark client has stopped: {error}");
             }
         })?;
-        Ok(Background { shards, mailbox, waker })
+        Ok(Background { shards, mailbox, waker, process: Process::current() })
+    }
+
+    /// In a forked child nobody would ever take the mail, and its lock may be held for ever.
+    pub fn check_process(&self) -> Result<(), Error> {
+        if self.process.is_current() { Ok(()) } else { Err(Error::Forked) }
     }
 
     /// Posts a job. The receiver is cancelled if the thread has ended.
@@ -107,8 +115,10 @@ impl Background {
 
 impl Drop for Background {
     fn drop(&mut self) {
-        self.mailbox.open().is_closed = true;
-        self.wake();
+        if self.process.is_current() {
+            self.mailbox.open().is_closed = true;
+            self.wake();
+        }
     }
 }
 

@@ -45,7 +45,11 @@ pub enum Error {
     Expired,
     #[error("the session has been exported; import its newest token to go on")]
     Exported,
-    /// The shard was out of reach for so long that it had dropped the command's receipt.
+    /// Nothing was sent. The parent's copy of the session is unharmed.
+    #[error("this client was made before the process forked; connect again in the child")]
+    Forked,
+    /// The cluster was out of reach for so long that it has dropped the command's receipt, or its
+    /// record of a rollback.
     #[error("whether the session's last command ran can no longer be known; start a new session")]
     InDoubt,
     #[error("the client's thread has stopped; the session's last command may or may not have run")]

@@ -6,6 +6,7 @@
 mod background;
 mod commands;
 mod error;
+mod fork;
 mod session;
 
 use std::net::{IpAddr, SocketAddr};
@@ -15,8 +16,9 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures_channel::oneshot;
+use rand::Rng;
 use tidemark_dpr::SessionId;
-use tidemark_wire::net::Security;
+use tidemark_wire::net::{Security, os_rng};
 
 use crate::{ConnectError, Options, discover};
 use background::{Background, Job};
@@ -44,6 +46,8 @@ impl Default for Config {
 
 /// A connection to a whole cluster, which mends itself. Clones share it. Its threads end when the
 /// last clone and the last session are dropped.
+///
+/// Those threads do not survive `fork`. In a child, its sessions fail with [`Error::Forked`].
 #[derive(Clone)]
 pub struct Client(Arc<Shared>);
 
@@ -75,7 +79,7 @@ impl Client {
     fn start(mut seeds: Vec<SocketAddr>, config: Config) -> Result<Client, ConnectError> {
         let Config { security, source_ip, threads, connect_timeout } = config;
         // Or every game server would take its feed from the same worker.
-        rand::seq::SliceRandom::shuffle(&mut seeds[..], &mut rand::rng());
+        rand::seq::SliceRandom::shuffle(&mut seeds[..], &mut os_rng());
         let options = Options { seeds, source_ip, security };
         let start = |_| Background::start(&options, connect_timeout).map(Arc::new);
         let threads = (0..threads.get()).map(start).collect::<Result<_, _>>()?;
@@ -84,7 +88,7 @@ impl Client {
 
     /// A new session. Making one costs the cluster nothing, and nor does dropping one.
     pub fn session(&self) -> Session {
-        Session::new(self.next_thread(), tidemark_dpr::Session::new(SessionId(rand::random())))
+        Session::new(self.next_thread(), tidemark_dpr::Session::new(SessionId(os_rng().random())))
     }
 
     /// Takes over a session from its newest token, which [`Session::export`] made. A gateway's token
@@ -92,6 +96,7 @@ impl Client {
     /// The token must not be used again, nor have a command in doubt.
     pub async fn import(&self, token: &str) -> Result<Session, Error> {
         let (thread, token) = (self.next_thread(), token.to_owned());
+        thread.check_process()?;
         let state = thread.post(|done| Job::Import { token, done }).await;
         Ok(Session::new(thread, state.map_err(|_| Error::Stopped)??))
     }

@@ -76,7 +76,11 @@ impl Session {
 
     /// The outcome of the command whose future was dropped, or `None` if there is none.
     pub async fn settle(&mut self) -> Option<Result<Reply, Error>> {
-        let done = (&mut self.unsettled.as_mut()?.1).await;
+        let (_, done) = self.unsettled.as_mut()?;
+        if let Err(forked) = self.thread.check_process() {
+            return Some(Err(forked));
+        }
+        let done = done.await;
         let (encoded, _) = self.unsettled.take()?;
         let Ok(Done { state, result }) = done else { return Some(Err(self.end(Error::Stopped))) };
         if result.is_ok() {
@@ -128,6 +132,7 @@ impl Session {
     }
 
     fn check_usable(&self) -> Result<(), Error> {
+        self.thread.check_process()?;
         match &self.ended {
             Some(why) => Err(Error::clone(why)),
             None if self.unsettled.is_some() => Err(Error::Unsettled),

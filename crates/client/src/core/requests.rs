@@ -37,7 +37,13 @@ impl<T> Core<T> {
                 }
                 return self.complete(key, Err(Failure::Lost(rollback)));
             }
-            Standing::Expired => return self.complete(key, Err(Failure::Expired)),
+            Standing::Expired => {
+                // `Expired` says that it did not run. The answer to a retry says no such thing.
+                let may_have_run =
+                    matches!(goal, Goal::Run(run) if run.is_doubtful() && run.kind != Kind::Retry);
+                let failure = if may_have_run { Failure::InDoubt } else { Failure::Expired };
+                return self.complete(key, Err(failure));
+            }
         }
         let run = match (goal, session.after()) {
             (Goal::Run(run), _) => run,

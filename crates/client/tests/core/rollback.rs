@@ -102,3 +102,15 @@ fn a_session_that_slept_through_a_forgotten_rollback_has_expired() {
     script.submit(session, 0);
     assert_eq!(script.failure(), Failure::Expired);
 }
+
+#[test]
+fn a_request_in_flight_through_a_forgotten_rollback_is_in_doubt() {
+    let mut script = Script::new();
+    let session = script.session_after(&[(0, 3)]);
+    script.submit(session, 0);
+    script.one_sent();
+    script.roll_back([2, 2, 2]);
+    script.change(Change::Forget(WorldLine(1)));
+    script.fence();
+    assert_eq!(script.failure(), Failure::InDoubt);
+}

@@ -10,10 +10,11 @@
 //! reflected. The listener proves last, and so gives a stranger nothing to guess against. Every
 //! step has a fixed size, so a stranger cannot make it set memory aside either.
 
+use rand::Rng;
 use zerocopy::little_endian::U16;
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
-use super::Security;
+use super::{Security, os_rng};
 use crate::Trust;
 
 const MAGIC: [u8; 8] = *b"TIDEMARK";
@@ -87,7 +88,7 @@ impl Handshake {
             version: PROTOCOL_VERSION.into(),
             wants_peer: (dial_as == Some(Trust::Peer)).into(),
             holds_peer: (is_dialler && keys.client.is_none() && keys.peer.is_some()).into(),
-            nonce: rand::random(),
+            nonce: os_rng().random(),
         };
         out.extend_from_slice(ours.as_bytes());
         Handshake { keys, is_dialler, ours, theirs: None, received: Vec::new() }

@@ -13,6 +13,6 @@ mod stream;
 
 pub use clock::Clock;
 pub use hub::Hub;
-pub use os::{Readiness, listen, resend_early};
+pub use os::{Readiness, listen, os_rng, resend_early};
 pub use security::{Security, TlsFiles};
 pub use stream::{Stream, Tls};

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use mio::net::{TcpListener, TcpStream};
 use mio::{Poll, Registry, Token};
+use rand::TryRngCore;
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 
 /// A link dies once its bytes have gone unacknowledged for this long. Left alone, TCP would back
@@ -18,6 +19,12 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
 const MIN_RETRANSMIT: Duration = Duration::from_millis(20);
 /// Since Linux 6.15.
 const TCP_RTO_MIN_US: libc::c_int = 45;
+
+/// For whatever a client draws that must be unique. `rand::rng()` keeps its state in the process,
+/// so two children of one `fork` would draw the same numbers from it.
+pub fn os_rng() -> impl rand::Rng {
+    rand::rngs::OsRng.unwrap_err()
+}
 const LISTEN_BACKLOG: i32 = 4096;
 const MAX_EVENTS_PER_WAIT: usize = 1024;
 

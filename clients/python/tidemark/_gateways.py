@@ -1,0 +1,101 @@
+"""What the blocking and asyncio connections share: settings, requests, and how a request fails."""
+
+from typing import Any, NamedTuple
+
+from redis import exceptions
+
+from ._errors import Command
+
+# A gateway's limits on one request.
+MAX_REQUEST_BYTES = 64 << 20
+MAX_REQUEST_ARGUMENTS = 1 << 20
+
+# The codes that redis-py leaves in an error's text. Before version 8, it records no code.
+_KEPT_CODES = ("ROLLBACK", "INDOUBT", "BADTOKEN", "INSUFFICIENT", "WRONGTYPE")
+_REMOVED_CODES = {
+    exceptions.TryAgainError: "TRYAGAIN",
+    exceptions.ClusterCrossSlotError: "CROSSSLOT",
+    exceptions.OutOfMemoryError: "OOM",
+}
+
+
+class Request(NamedTuple):
+    """Bytes to send once, to one gateway. The result is a reply, or an error as a value."""
+
+    gateway: int
+    packed: bytes
+    # A connection's replies come in order, so these are kept apart from the quick ones.
+    may_wait: bool
+
+
+class NotSent(Exception):
+    """No connection could be set up, so no gateway has seen the request."""
+
+
+class NoAnswer(Exception):
+    """The request may have reached the gateway, and its reply will never be read."""
+
+
+def failure(kind: type[Exception], cause: BaseException) -> Exception:
+    error = kind(str(cause) or type(cause).__name__)
+    error.__cause__ = cause
+    return error
+
+
+def text_of(error: Exception) -> str:
+    """A reply's error as the gateway wrote it, beginning with its code."""
+    text = str(error)
+    first = text.partition(" ")[0]
+    code = getattr(error, "status_code", None) or _REMOVED_CODES.get(type(error))
+    code = code or (first if first in _KEPT_CODES else "ERR")
+    return text if code == first else f"{code} {text}"
+
+
+class Gateways:
+    """How to reach each gateway, which one to try first, and how values are encoded."""
+
+    def __init__(self, pool_class: Any, urls: tuple[str, ...], options: dict[str, Any]):
+        if not urls:
+            raise ValueError("give at least one gateway's URL")
+        # The pools only read the URLs and options. redis-py's own would lend out a connection that
+        # an interrupted call left with a reply unread, and its clients send commands again.
+        self._pools = [pool_class.from_url(u, **{"socket_timeout": 10.0, **options}) for u in urls]
+        self._encoder = self._pools[0].get_encoder()
+        self.count = len(urls)
+        self.preferred = 0
+        self.is_closed = False
+
+    def timeout_s(self, gateway: int) -> float | None:
+        return self._pools[gateway].connection_kwargs["socket_timeout"]
+
+    def new_connection(self, gateway: int, **overrides: Any) -> Any:
+        pool = self._pools[gateway]
+        plain = {"retry": None, "retry_on_timeout": False, "retry_on_error": []}
+        options = {**pool.connection_kwargs, **plain, "health_check_interval": 0, **overrides}
+        return pool.connection_class(**options)
+
+    def pack(self, *args: Any) -> bytes:
+        parts = [b"*%d\r\n" % len(args)]
+        for arg in map(self._encoder.encode, args):
+            parts += (b"$%d\r\n" % len(arg), arg, b"\r\n")
+        return b"".join(parts)
+
+    def decode(self, reply: Any) -> Any:
+        """Applies `decode_responses`. A value that is not text stays bytes, so none is lost."""
+        if not self._encoder.decode_responses:
+            return reply
+        if isinstance(reply, list):
+            return [self.decode(item) for item in reply]
+        if isinstance(reply, dict):
+            return {self.decode(key): self.decode(value) for key, value in reply.items()}
+        try:
+            return self._encoder.decode(reply)
+        except UnicodeError:
+            return reply
+
+
+def copy_of(command: Command) -> Command:
+    """The command with nothing in it that its caller could change afterwards."""
+    if not command:
+        raise exceptions.DataError("give a command's name")
+    return tuple(bytes(a) if isinstance(a, (bytearray, memoryview)) else a for a in command)

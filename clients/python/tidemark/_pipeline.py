@@ -1,0 +1,123 @@
+"""Many sessions' requests on a few asyncio connections.
+
+A connection's own tasks do all of its writing and reading. A caller only queues a request and
+awaits a future, so cancelling it can neither leave half a request nor shift the replies.
+"""
+
+import asyncio
+from collections import deque
+from typing import Any
+
+import redis
+
+from ._gateways import Gateways, NoAnswer, NotSent, Request, failure
+
+# Replies come in order, so new requests avoid a connection whose oldest has waited this long.
+STALLED_AFTER_S = 0.05
+# To each gateway, for quick requests and again for those that may wait.
+MAX_CONNECTIONS = 16
+
+
+class Pipeline:
+    """One connection. Once it fails it is never used again."""
+
+    def __init__(self, gateways: Gateways, gateway: int):
+        self._loop = asyncio.get_running_loop()
+        self._timeout_s = gateways.timeout_s(gateway)
+        self._connection = gateways.new_connection(gateway, socket_timeout=None)
+        # When each request was made, and who waits for it. The last few are also in `_unsent`.
+        self._owed: deque[tuple[float, asyncio.Future[Any]]] = deque()
+        self._unsent: list[bytes] = []
+        self._has_unsent = asyncio.Event()
+        self._timer: asyncio.TimerHandle | None = None
+        self.is_open = True
+        self.task = self._loop.create_task(self._run())
+
+    def waited_s(self) -> float:
+        return self._loop.time() - self._owed[0][0] if self._owed else 0.0
+
+    def send(self, packed: bytes) -> asyncio.Future[Any]:
+        result = self._loop.create_future()
+        self._owed.append((self._loop.time(), result))
+        self._unsent.append(packed)
+        self._has_unsent.set()
+        if self._timer is None:
+            self._watch()
+        return result
+
+    def fail(self, cause: BaseException) -> None:
+        if not self.is_open:
+            return
+        self.is_open = False
+        sent = len(self._owed) - len(self._unsent)
+        for place, (_, result) in enumerate(self._owed):
+            if not result.done():
+                result.set_result(failure(NoAnswer if place < sent else NotSent, cause))
+        self._owed.clear()
+        self._unsent.clear()
+        if self.task is not asyncio.current_task(self._loop):
+            self.task.cancel()
+
+    def _watch(self) -> None:
+        self._timer = None
+        if self._owed and self._timeout_s is not None:
+            left_s = self._timeout_s - self.waited_s()
+            if left_s > 0:
+                self._timer = self._loop.call_later(left_s, self._watch)
+            else:
+                self.fail(redis.TimeoutError(f"no reply within {self._timeout_s} s"))
+
+    async def _run(self) -> None:
+        writer = None
+        try:
+            await self._connection.connect()
+            writer = self._loop.create_task(self._write())
+            while self.is_open:
+                try:
+                    reply = await self._connection.read_response(disable_decoding=True)
+                except redis.ResponseError as error:
+                    reply = error
+                if len(self._owed) == len(self._unsent):
+                    raise redis.ConnectionError(f"the gateway said, unasked: {reply}")
+                _, result = self._owed.popleft()
+                if not result.done():
+                    result.set_result(reply)
+        except (Exception, asyncio.CancelledError) as error:
+            self.fail(error)
+        finally:
+            if writer is not None:
+                writer.cancel()
+            await self._connection.disconnect(nowait=True)
+
+    async def _write(self) -> None:
+        try:
+            # redis-py would connect again by itself, and replies would go to the wrong callers.
+            while await self._has_unsent.wait() and self.is_open and self._connection.is_connected:
+                self._has_unsent.clear()
+                batch, self._unsent = self._unsent, []
+                await self._connection.send_packed_command(batch)
+        except Exception as error:
+            self.fail(error)
+
+
+class Pipelines:
+    """The connections of one event loop in one process."""
+
+    def __init__(self, gateways: Gateways):
+        self._gateways = gateways
+        self._groups: dict[tuple[int, bool], list[Pipeline]] = {}
+
+    def send(self, request: Request) -> asyncio.Future[Any]:
+        group = self._groups.setdefault((request.gateway, request.may_wait), [])
+        group[:] = (pipeline for pipeline in group if pipeline.is_open)
+        best = min(group, key=Pipeline.waited_s, default=None)
+        if best is None or (best.waited_s() > STALLED_AFTER_S and len(group) < MAX_CONNECTIONS):
+            best = Pipeline(self._gateways, request.gateway)
+            group.append(best)
+        return best.send(request.packed)
+
+    async def close(self) -> None:
+        pipelines = [pipeline for group in self._groups.values() for pipeline in group]
+        for pipeline in pipelines:
+            pipeline.fail(redis.ConnectionError("the client is closed"))
+        await asyncio.gather(*(pipeline.task for pipeline in pipelines), return_exceptions=True)

@@ -1,0 +1,104 @@
+"""A real cluster of two nodes. Keys tagged {b} are on node 0, and those tagged {a} on node 1."""
+
+import errno
+import json
+import os
+import random
+import signal
+import socket
+import subprocess
+import tempfile
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
+
+import redis
+
+
+def reserve_ports() -> tuple[int, socket.socket]:
+    """Twenty ports that no other test has. The claim is on one of them that no cluster uses."""
+    while True:
+        # Below the range that the kernel hands out, and above the Rust tests'.
+        port = random.randrange(31_600, 32_700, 20)
+        try:
+            return port, socket.create_server(("127.0.0.1", port + 9))
+        except OSError as error:
+            if error.errno != errno.EADDRINUSE:
+                raise
+
+
+def until(condition: Callable[[], Any]) -> None:
+    deadline = time.monotonic() + 60
+    while not condition():
+        assert time.monotonic() < deadline, "what the scenario waits for did not happen"
+        time.sleep(0.005)
+
+
+@contextmanager
+def paused(*pids: int) -> Iterator[None]:
+    try:
+        for pid in pids:
+            os.kill(pid, signal.SIGSTOP)
+        # The signal is sent at once, but each thread stops only when it next runs.
+        stats = [stat for pid in pids for stat in Path(f"/proc/{pid}/task").glob("*/stat")]
+        until(lambda: all(") T " in stat.read_text() for stat in stats))
+        yield
+    finally:
+        for pid in pids:
+            os.kill(pid, signal.SIGCONT)
+
+
+class Cluster:
+    def __init__(self, *options: str, password: str | None = None):
+        self._binary = os.environ["TIDEMARK"]
+        self._dir = tempfile.TemporaryDirectory()
+        self._data = f"{self._dir.name}/data"
+        self._password = password
+        self.port, self._claim = reserve_ports()
+        self.urls = [f"redis://127.0.0.{10 + node}:{self.port}" for node in range(2)]
+        shape = ["--shards", "2", "--nodes", "2", "--workers", "2", "--port", str(self.port)]
+        command = [self._binary, "up", "--dir", self._data, *shape, *options]
+        if password is not None:
+            Path(self._dir.name, "password").write_text(password)
+            command += ["--password-file", f"{self._dir.name}/password"]
+        self.supervisor = subprocess.Popen(
+            command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True
+        )
+        if not any(line.startswith("ready") for line in self.supervisor.stdout):
+            raise RuntimeError(f"{' '.join(command)} ended before it was ready")
+
+    def processes(self, role: str) -> list[dict[str, Any]]:
+        """By node."""
+        status = subprocess.check_output([self._binary, "status", "--dir", self._data, "--json"])
+        found = (process for process in json.loads(status)["processes"] if process["role"] == role)
+        return sorted(found, key=lambda process: process["node"])
+
+    def pid(self, role: str, node: int) -> int:
+        return self.processes(role)[node]["pid"]
+
+    def call(self, *commands: tuple[Any, ...], node: int = 1) -> Any:
+        """Runs commands on a connection of their own, with no library. Returns the last reply."""
+        connection = redis.Connection(
+            f"127.0.0.{10 + node}", self.port, password=self._password, socket_timeout=60
+        )
+        try:
+            for command in commands:
+                connection.send_command(*command)
+                reply = connection.read_response()
+            return reply
+        finally:
+            connection.disconnect()
+
+    def commit(self, *commands: tuple[Any, ...]) -> None:
+        assert self.call(*commands, ("SESSION", "WAIT", 50_000)) == len(commands)
+
+    def get(self, key: str) -> bytes | None:
+        return self.call(("GET", key))
+
+    def stop(self) -> None:
+        self.supervisor.send_signal(signal.SIGTERM)
+        self.supervisor.communicate()
+        self._claim.close()
+        self._dir.cleanup()

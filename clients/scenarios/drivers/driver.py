@@ -1,0 +1,175 @@
+"""The driver of the Python libraries: `driver.py blocking` or `driver.py asyncio`."""
+
+import asyncio
+import inspect
+import json
+import os
+import runpy
+import signal
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import redis
+
+import tidemark
+import tidemark.asyncio
+
+IS_ASYNC = sys.argv[1] == "asyncio"
+trade = runpy.run_path(str(Path(__file__).parents[3] / "examples/trade.py"))["trade"]
+loop = asyncio.new_event_loop()
+client, sessions = None, {}
+
+KINDS = {
+    "Abandoned": "abandoned",
+    "BadTokenError": "bad token",
+    "CommandError": "command",
+    "InDoubtError": "in doubt",
+    "RollbackError": "rollback",
+    "SessionEndedError": "ended",
+    "TidemarkError": "nothing",
+    "UnavailableError": "unavailable",
+    "UnresolvedError": "unresolved",
+}
+
+
+class Abandoned(Exception):
+    pass
+
+
+class Blocking:
+    """Gives a client or a session of either library the blocking interface."""
+
+    def __init__(self, inner):
+        self.inner = inner
+
+    def __getattr__(self, name):
+        found = getattr(self.inner, name)
+        if not inspect.iscoroutinefunction(found):
+            return found
+        return lambda *args: loop.run_until_complete(found(*args))
+
+
+def to_hex(value):
+    if isinstance(value, dict):
+        value = [item for pair in value.items() for item in pair]
+    if isinstance(value, (list, tuple)):
+        return [to_hex(item) for item in value]
+    if isinstance(value, str):
+        value = value.encode()
+    return value.hex() if isinstance(value, (bytes, bytearray)) else value
+
+
+def attempt(call, *args):
+    try:
+        return {"ok": call(*args)}
+    except Exception as error:
+        kind = "refused" if isinstance(error, redis.RedisError) else KINDS.get(type(error).__name__)
+        fields = {name: getattr(error, name, None) for name in ("code", "kept", "is_final")}
+        command = getattr(error, "command", None) or getattr(error, "earlier", None)
+        fields["command"] = command and to_hex(command[0])
+        fields["lost"] = to_hex(getattr(error, "lost", None))
+        return {"error": kind or "other", "text": repr(error), **fields}
+
+
+def with_buffers(call, words):
+    buffers = [bytearray.fromhex(word[1:]) for word in words]
+    try:
+        return to_hex(call(*buffers))
+    finally:
+        for buffer in buffers:
+            buffer[:] = bytes(len(buffer))
+
+
+def abandon(session, after_s, *command):
+    if IS_ASYNC:
+        task = loop.create_task(session.inner.execute(*command))
+        loop.call_later(after_s, task.cancel)
+        try:
+            return loop.run_until_complete(task)
+        except asyncio.CancelledError:
+            raise Abandoned from None
+
+    def interrupt(_, frame):
+        while frame is not None:  # Once the call has returned, it is too late.
+            if frame.f_code is tidemark.Session.execute.__code__:
+                raise Abandoned
+            frame = frame.f_back
+
+    signal.signal(signal.SIGALRM, interrupt)
+    signal.setitimer(signal.ITIMER_REAL, after_s)
+    try:
+        return session.execute(*command)
+    finally:
+        signal.setitimer(signal.ITIMER_REAL, 0)
+
+
+def crowd(size, count):
+    async def done(result):
+        return await result if IS_ASYNC else result
+
+    async def play(player):
+        session, replies = await done(client.inner.session()), []
+        while len(replies) < count:
+            replies.append(await done(session.execute("INCR", f"n:{player}")))
+            if len(replies) % 100 == 0:
+                await done(session.wait_committed())
+        return replies
+
+    if IS_ASYNC:
+        tasks = [loop.create_task(play(player)) for player in range(size)]
+        return loop.run_until_complete(asyncio.gather(*tasks))
+    with ThreadPoolExecutor(size) as threads:
+        return list(threads.map(lambda player: asyncio.run(play(player)), range(size)))
+
+
+def fork(session):
+    global loop
+
+    def counts(session, key, step):
+        return all(session.execute("INCRBY", key, step) == n * step for n in range(1, 201))
+
+    reader, writer = os.pipe()
+    if os.fork() == 0:
+        _parents_loop, loop = loop, asyncio.new_event_loop()
+        inherited = attempt(session.execute, "INCR", "n")
+        own = attempt(lambda: counts(Blocking(client.session()), "child", -1))
+        client.close()
+        os.write(writer, json.dumps([inherited, own.get("ok")]).encode())
+        os._exit(0)
+    is_right = counts(session, "parent", 1)
+    os.wait()
+    return [*json.loads(os.read(reader, 1 << 16)), is_right]
+
+
+def obey(verb, *words):
+    global client
+    session = sessions.get(words[0])
+    match verb, *words:
+        case "connect", patience_ms, timeout_ms, *urls:
+            limits = {"patience_s": int(patience_ms) / 1e3, "socket_timeout": int(timeout_ms) / 1e3}
+            client = Blocking((tidemark.asyncio if IS_ASYNC else tidemark).Client(*urls, **limits))
+        case "open", name, *token:
+            sessions[name] = Blocking(client.resume(*token) if token else client.session())
+        case "execute", _, *args:
+            return with_buffers(session.execute, args)
+        case "abandon", _, after_us, *args:
+            return with_buffers(lambda *a: abandon(session, int(after_us) / 1e6, *a), args)
+        case "resolve", _:
+            return to_hex(session.resolve())
+        case "wait", _:
+            return session.wait_committed()
+        case "acknowledge", _:
+            session.acknowledge()
+        case "token" | "issued", _:
+            return getattr(session, verb)
+        case "trade", _, payer, payee, amount:
+            return trade(session, payer, payee, int(amount))
+        case "crowd", size, count:
+            return crowd(int(size), int(count))
+        case "fork", _:
+            return fork(session)
+
+
+for line in sys.stdin:
+    print("=", json.dumps(attempt(obey, *line.split())), flush=True)

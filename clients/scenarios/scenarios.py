@@ -1,0 +1,434 @@
+"""The session rules of `clients/README.md`, as scenarios that know nothing of any language."""
+
+import itertools
+import os
+import re
+import signal
+import subprocess
+import time
+import unittest
+from collections.abc import Iterator
+from contextlib import contextmanager
+from functools import wraps
+from typing import Any
+
+import redis
+from cluster import Cluster, paused, until
+from driver import Driver, Failed, Session
+from proxy import Proxy
+
+QUICK_COMMITS = ("--checkpoint-ms", "5")
+# A wait for commit ends at a checkpoint, so what follows it stays uncommitted for this long.
+RARE_COMMITS = ("--checkpoint-ms", "2000", "--max-loss-ms", "20000")
+PASSWORD = "the-password-of-this-cluster"
+
+
+def needs(trait: str):
+    """Marks a scenario that cannot arise in a library without the trait."""
+
+    def mark(scenario):
+        @wraps(scenario)
+        def marked(self):
+            if trait not in self.traits:
+                self.skipTest(f"the library has no {trait}")
+            scenario(self)
+
+        return marked
+
+    return mark
+
+
+class Scenarios(unittest.TestCase):
+    # Set by `run.py`, for each library.
+    command: list[str]
+    example: list[str]
+    traits: set[str]
+    preload: str
+
+    def start(self, *options: str, password: str | None = None, **settings: Any) -> Session:
+        self.cluster = Cluster(*options, password=password)
+        self.addCleanup(self.cluster.stop)
+        servers = self.cluster.processes("gateway") + self.cluster.processes("worker")
+        addresses = [server["address"].split(":") for server in servers]
+        self.proxy = Proxy([(host, int(port)) for host, port in addresses])
+        self.addCleanup(self.proxy.close)
+        self.driver = self.new_driver()
+        self.connect(self.driver, **settings)
+        return Session(self.driver, "ann")
+
+    def new_driver(self) -> Driver:
+        driver = Driver(self.command, self.preload)
+        self.addCleanup(driver.stop)
+        return driver
+
+    def connect(self, driver: Driver, patience_ms=30_000, timeout_ms=10_000, urls=lambda u: u):
+        driver("connect", patience_ms, timeout_ms, *urls(self.cluster.urls))
+
+    def resume_elsewhere(self, token: str) -> Session:
+        driver = self.new_driver()
+        self.connect(driver, urls=reversed)
+        return Session(driver, "ann", token)
+
+    @contextmanager
+    def fails(self, *kinds: str, **fields: Any) -> Iterator[None]:
+        with self.assertRaises(Failed) as failure:
+            yield
+        self.assertIn(failure.exception.kind, kinds, failure.exception.answer)
+        self.assertEqual({name: failure.exception.answer.get(name) for name in fields}, fields)
+
+    def ready_a_rollback(self, session: Session):
+        """Returns a function that takes all that the session does next, from a write on {a} on."""
+        worker = self.cluster.pid("worker", 1)
+        session.execute("SET", "{a}", 1)
+        session("wait")
+        return lambda: os.kill(worker, signal.SIGKILL)
+
+    # Numbers and values
+
+    def test_a_failed_command_takes_a_number_and_a_refused_one_does_not(self):
+        ann = self.start()
+        self.assertEqual(ann.execute("SET", "gold", 5), b"OK")
+        with self.fails("command", code="INSUFFICIENT"):
+            ann.execute("DEBIT", "gold", 6)
+        with self.fails("command", code="ERR"):  # Its text begins with a word in capitals.
+            ann.execute("ZADD", "board", "NX", "XX", 1, "ann")
+        with self.fails("refused"):
+            ann.execute("MGET", "{a}", "{b}")
+        self.assertTrue(ann("wait"))
+        self.assertEqual((ann("issued"), self.resume_elsewhere(ann("token"))("issued")), (3, 3))
+        with self.fails("bad token"):
+            Session(self.driver, "bob", "forged")
+
+    def test_values_come_back_exactly(self):
+        ann = self.start()
+        values = [bytes(range(256)), b"", b"\r\n", b"\xef\xbb\xbftext", "épée".encode(), b"007"]
+        ann.execute("RPUSH", b"\xff", *values)
+        self.assertEqual(self.cluster.call(("LRANGE", b"\xff", 0, -1)), values)
+        self.assertEqual(ann.execute("LRANGE", b"\xff", 0, -1), values)
+        self.assertEqual([ann.execute("LPOP", b"\xff") for _ in range(7)], [*values, None])
+        ann.execute("HSET", "inv", b"\xfe", b"\xfd")
+        self.assertEqual(ann.execute("HGETALL", "inv"), [b"\xfe", b"\xfd"])
+        self.assertEqual(ann.execute("INCRBY", "gold", 2**63 - 1), 2**63 - 1)
+
+    def test_sessions_that_share_a_client_get_their_own_replies_while_a_gateway_dies(self):
+        self.start()
+        gateway = self.cluster.pid("gateway", 0)
+        with self.proxy.rule("n:7", hold_reply=True) as rule:  # So that they cannot finish first.
+            self.driver.start("crowd", 8, 600)
+            until(lambda: rule.matches)
+        until(lambda: int(self.cluster.get("n:0") or 0) >= 100)
+        os.kill(gateway, signal.SIGKILL)
+        self.assertEqual(self.driver.finish(), [list(range(1, 601))] * 8)
+
+    @needs("pipelining")
+    def test_many_sessions_share_a_few_connections(self):
+        self.start()
+        self.assertEqual(self.driver("crowd", 300, 100), [list(range(1, 101))] * 300)
+        self.assertLessEqual(self.proxy.connections, 64)
+
+    # Cut, cancelled and interrupted
+
+    def cut_at_every_byte(self, where: str):
+        ann = self.start(*QUICK_COMMITS)
+        for length in itertools.count():
+            with self.proxy.rule("counter", **{where: length}) as rule:
+                self.assertEqual(ann.execute("INCR", "counter"), length + 1)
+            self.assertTrue(rule.has_cut)
+            if rule.was_whole:
+                break
+        self.assertEqual((ann("wait"), ann("issued")), (True, length + 1))
+        self.assertEqual(self.cluster.get("counter"), b"%d" % (length + 1))
+
+    def test_a_request_cut_at_any_byte_runs_once(self):
+        self.cut_at_every_byte("cut_request")
+
+    def test_a_reply_cut_at_any_byte_is_given_once(self):
+        self.cut_at_every_byte("cut_reply")
+
+    def test_a_call_abandoned_at_any_moment_harms_no_session(self):
+        ann = self.start(*QUICK_COMMITS)
+        bob, count, abandoned = Session(self.driver, "bob"), 0, 0
+        bob.execute("SET", "gold", 5)
+        for after_us in range(1, 1500, 5):
+            try:
+                reply = ann.abandon(after_us, "INCR", "n")
+            except Failed as failure:
+                self.assertEqual(failure.kind, "abandoned")
+                abandoned, reply = abandoned + 1, None
+            self.assertEqual(bob.execute("GET", "gold"), b"5")
+            try:
+                reply = reply or ann.resolve()
+            except Failed as failure:
+                self.assertEqual(failure.kind, "nothing")
+            count += reply is not None
+            self.assertIn(reply, (count, None))
+            self.assertEqual(ann("issued"), count)
+        self.assertGreater(abandoned, 0)
+        self.assertEqual(self.cluster.get("n"), b"%d" % count)
+
+    def abandon_and_resolve(self, hold: str):
+        ann = self.start()
+        with self.proxy.rule("points", **{hold: True}):
+            with self.fails("abandoned"):
+                ann.abandon(300_000, "INCRBY", "points", 500)
+            # Not "in doubt", or the caller would resolve, and take 500 for the debit's reply.
+            with self.fails("unresolved"):
+                ann.execute("DEBIT", "gold", 30)
+            for verb in ("wait", "token"):
+                with self.fails("unresolved"):
+                    ann(verb)
+        self.assertEqual(ann.resolve(), 500)
+        with self.fails("nothing"):
+            ann.resolve()
+        resumed = self.resume_elsewhere(ann("token"))
+        with self.fails("command", code="INSUFFICIENT"):
+            resumed.execute("DEBIT", "gold", 30)
+        self.assertEqual((resumed.execute("GET", "points"), resumed("issued")), (b"500", 3))
+
+    def test_nothing_follows_a_command_abandoned_before_it_ran_until_it_is_resolved(self):
+        self.abandon_and_resolve("hold_request")
+
+    def test_nothing_follows_a_command_abandoned_after_it_ran_until_it_is_resolved(self):
+        self.abandon_and_resolve("hold_reply")
+
+    @needs("fork")
+    def test_a_forked_child_shares_no_session_and_no_connection(self):
+        ann = self.start()
+        ann.execute("GET", "n")
+        inherited, *counted = ann("fork")
+        self.assertEqual((inherited.get("error"), counted), ("ended", [True, True]))
+        self.assertIsNone(ann.execute("GET", "n"))
+
+    # Gateways that fail, and retries that are refused
+
+    @needs("gateways")
+    def test_a_command_stuck_in_a_paused_gateway_takes_effect_once(self):
+        ann = self.start(timeout_ms=2000)
+        other = self.cluster.pid("gateway", 1)
+        with paused(self.cluster.pid("gateway", 0)):
+            self.assertEqual([ann.execute("INCR", key) for key in ("{a}", "{b}")], [1, 1])
+        os.kill(other, signal.SIGKILL)
+        self.assertEqual(self.cluster.call(("GET", "{a}"), node=0), b"1")
+        self.assertEqual(Session(self.driver, "bob").execute("GET", "{a}"), b"1")
+        self.assertEqual(ann.execute("INCR", "{a}"), 2)
+
+    @needs("gateways")
+    def test_a_session_in_doubt_does_nothing_else_until_it_is_resolved(self):
+        ann = self.start(timeout_ms=2000, patience_ms=0)
+        with paused(*(self.cluster.pid("gateway", node) for node in range(2))):
+            with self.fails("in doubt", command=b"INCR".hex()):
+                ann.execute("INCR", "n")
+            with self.fails("unresolved", command=b"INCR".hex()):
+                ann.execute("GET", "n")
+            with self.fails("unresolved"):
+                ann("token")
+        self.assertEqual((ann.resolve(), ann.execute("GET", "n")), (1, b"1"))
+
+    @needs("gateways")
+    def test_an_error_in_connecting_does_not_settle_a_command_in_doubt(self):
+        ann = self.start(timeout_ms=2000, patience_ms=0, urls=lambda u: [u[0], f"{u[1]}/99"])
+        with paused(self.cluster.pid("gateway", 0)), self.fails("in doubt"):
+            ann.execute("INCR", "n")
+        self.assertEqual((ann.resolve(), ann.execute("GET", "n")), (1, b"1"))
+
+    @needs("gateways")
+    def test_a_wrong_password_is_told_at_once_but_does_not_settle_a_retry(self):
+        def with_passwords(*passwords):
+            return lambda urls: [u.replace("//", f"//:{p}@") for u, p in zip(urls, passwords)]
+
+        ann = self.start(password=PASSWORD, urls=with_passwords(PASSWORD, "stale"))
+        with self.proxy.rule("counter", cut_reply=0):
+            self.assertEqual(ann.execute("INCR", "counter"), 1)
+        self.connect(self.driver, urls=with_passwords("stale", "stale"))
+        with self.fails("refused"):
+            Session(self.driver, "bob")
+
+    @needs("gateways")
+    def test_no_refusal_of_a_retry_says_that_the_command_did_not_run(self):
+        ann = self.start(*QUICK_COMMITS, patience_ms=200)
+        refusals = ["NOAUTH no", "OOM no", "TRYAGAIN no", "LOADING no", "ERR Protocol error: no"]
+        refusals += ["ERR max number of clients reached", "ERR unknown command 'SESSION', with"]
+        for count, refusal in enumerate(refusals, 1):
+            with (
+                self.proxy.rule("RETRY", answer=f"-{refusal}\r\n".encode()),
+                self.proxy.rule("counter", cut_reply=0),
+                self.fails("in doubt", is_final=False),
+            ):
+                ann.execute("INCR", "counter")
+            self.assertEqual(ann.resolve(), count)
+
+    def test_a_command_that_can_never_run_is_refused_even_after_a_cut(self):
+        ann = self.start()
+        commands = [("NOSUCH", "key"), ("GET", "key", "extra"), ("MGET", "key{a}", "key{b}")]
+        for command in [*commands, ("KEYS", "key"), ("XLEN", "key"), ("AUTH", "key")]:
+            with self.proxy.rule("key", cut_reply=0), self.fails("refused"):
+                ann.execute(*command)
+        self.assertEqual((ann.execute("INCR", "n"), ann("issued")), (1, 1))
+
+    @needs("gateways")
+    def test_a_token_that_expires_during_a_retry_leaves_the_fate_unknown(self):
+        ann = self.start("--session-ttl", "3")
+        with self.proxy.rule("RETRY", hold_request=True), self.proxy.rule("counter", cut_reply=0):
+            ann.start("INCR", "counter")
+            until(lambda: self.cluster.get("counter"))
+            time.sleep(5)
+        with self.fails("in doubt", is_final=True):
+            self.driver.finish()
+        for verb in ("resolve", "token", "wait"):
+            with self.fails("ended"):
+                ann(verb)
+
+    @needs("gateways")
+    def test_a_command_too_large_to_retry_is_not_sent(self):
+        ann = self.start()
+        request = ["SESSION", "DO", ann("token"), "APPEND", "log", b"x" * (63 << 20)]
+        size = (127 << 20) - sum(map(len, redis.Connection().pack_command(*request)))
+        with self.proxy.rule("APPEND", cut_reply=0), self.fails("refused"):
+            ann.execute("APPEND", "log", b"x" * size)  # As a DO, it takes exactly 64 MiB.
+        self.assertEqual(ann.execute("STRLEN", "log"), 0)
+
+    # Rollbacks
+
+    def test_a_rollback_names_what_was_sent_until_it_is_acknowledged(self):
+        ann = self.start(*RARE_COMMITS)
+        roll_back = self.ready_a_rollback(ann)
+        commands = [[b"INCRBY", b"{a}", b"10"], [b"SET", b"{b}", b"\xffann's save"]]
+        for command in commands:
+            ann.execute(*command)
+        roll_back()
+        lost = [[number, command] for number, command in enumerate(commands, 2)]
+        with self.fails("rollback", kept=1, lost=lost):
+            ann("wait")
+        with self.fails("rollback", kept=1, lost=lost):
+            ann.execute("GET", "{a}")
+        ann("acknowledge")
+        self.assertEqual([ann.execute("GET", key) for key in ("{a}", "{b}")], [b"1", None])
+        self.assertEqual(ann("issued"), 3)
+
+    def test_a_session_resumed_elsewhere_is_told_of_its_loss(self):
+        ann = self.start(*RARE_COMMITS)
+        roll_back = self.ready_a_rollback(ann)
+        ann.execute("INCR", "{a}")
+        token = ann("token")
+        roll_back()
+        resumed = self.resume_elsewhere(token)
+        with self.fails("rollback", kept=1, lost=[[2, None]]):
+            resumed("wait")
+        resumed("acknowledge")
+        self.assertEqual((resumed.execute("INCR", "{a}"), resumed("issued")), (2, 2))
+
+    def test_a_rollback_settles_a_command_in_doubt(self):
+        ann = self.start(*RARE_COMMITS)
+        roll_back = self.ready_a_rollback(ann)
+        ann.execute("INCR", "{a}")
+        with self.proxy.rule("loot", hold_request=True):
+            with self.fails("abandoned"):
+                ann.abandon(100_000, "INCR", "loot{b}")
+            roll_back()
+        with self.fails("rollback", kept=1):
+            try:
+                ann.resolve()  # It may yet be answered, before the rollback.
+            finally:
+                ann("wait")
+        ann("acknowledge")
+        self.assertEqual((ann.execute("GET", "loot{b}"), ann("issued")), (None, 2))
+
+    # The trade example. Player b is on node 0, and pays player a on node 1.
+
+    def start_trading(self, *options: str, **settings: Any) -> Session:
+        ann = self.start(*options, **settings)
+        self.cluster.commit(("SET", "gold:{b}", 100), ("SET", "gold:{a}", 0))
+        return ann
+
+    def assert_purses(self, payer: int, payee: int) -> None:
+        purses = [int(self.cluster.get(f"gold:{{{player}}}")) for player in "ba"]
+        self.assertEqual(purses, [payer, payee])
+
+    def fill(self, tag: str) -> None:
+        with self.assertRaises(redis.OutOfMemoryError):
+            for number in range(1000):
+                self.cluster.commit(("SET", f"junk:{tag}:{number}", "x" * 400_000))
+
+    def test_the_example_runs(self):
+        self.start()
+        urls = self.cluster.urls if "gateways" in self.traits else [self.cluster.urls[0][8:]]
+        output = subprocess.check_output([*self.example, *urls], text=True)
+        expected = (
+            r"ann paid bob 70\nann cannot pay bob 70\n|\d+ trades .* 3200 gold of the 3200 .*\n"
+        )
+        self.assertTrue(re.fullmatch(expected, output), output)
+
+    def test_a_trade_pays_once_when_the_debit_survived_and_the_credit_did_not(self):
+        ann = self.start_trading(*RARE_COMMITS)
+        worker = self.cluster.pid("worker", 1)
+        with self.proxy.rule("gold:{a}", hold_request=True) as credit:
+            self.driver.start("trade", ann.name, "b", "a", 30)
+            until(lambda: credit.matches)
+            self.cluster.commit(("GET", "gold:{b}"))
+        until(lambda: self.cluster.get("gold:{a}") == b"30")
+        os.kill(worker, signal.SIGKILL)
+        self.assertTrue(self.driver.finish())
+        self.assertEqual((len(self.driver.output), ann("issued")), (1, 2))
+        self.assertRegex(self.driver.output[0], "INCRBY")
+        self.assertNotRegex(self.driver.output[0], "DEBIT")
+        self.assert_purses(70, 30)
+
+    def test_a_trade_leaves_an_earlier_loss_to_its_caller(self):
+        ann = self.start_trading(*RARE_COMMITS)
+        roll_back = self.ready_a_rollback(ann)
+        ann.execute("HINCRBY", "inv:{a}", "sword", 1)
+        roll_back()
+        with self.fails("rollback", kept=1):
+            ann("trade", "b", "a", 30)
+        ann("acknowledge")
+        self.assertTrue(ann("trade", "b", "a", 30))
+        self.assert_purses(70, 30)
+
+    def test_a_trade_pays_back_what_the_payee_cannot_take(self):
+        ann = self.start_trading("--max-memory", "8MiB", *QUICK_COMMITS)
+        self.cluster.commit(("RPUSH", "gold:{list}", 1), ("SET", "gold:{rich}", 2**63 - 1))
+        for payee in ("list", "rich"):
+            with self.fails("command"):
+                ann("trade", "b", payee, 30)
+        self.fill("{a}")
+        with self.fails("refused"):
+            ann("trade", "b", "a", 30)
+        self.assert_purses(100, 0)
+
+    def test_a_trade_waits_while_neither_player_can_take_the_gold(self):
+        ann = self.start_trading("--max-memory", "8MiB", *QUICK_COMMITS)
+        self.fill("{a}")
+        self.fill("{b}")
+        with self.proxy.rule("gold:{a}") as credit:
+            self.driver.start("trade", ann.name, "b", "a", 30)
+            until(lambda: credit.matches >= 3)
+        self.cluster.call(("DEL", *(f"junk:{{a}}:{number}" for number in range(1000))))
+        self.assertTrue(self.driver.finish())
+        self.assert_purses(70, 30)
+
+    def test_a_trade_outlasts_an_outage_longer_than_the_clients_patience(self):
+        ann = self.start_trading("--op-timeout-ms", "500", patience_ms=1000)
+        worker = self.cluster.pid("worker", 1)
+        with paused(self.cluster.supervisor.pid):
+            os.kill(worker, signal.SIGKILL)
+            self.driver.start("trade", ann.name, "b", "a", 30)
+            time.sleep(4)
+        try:
+            purses = (70, 30) if self.driver.finish() else None
+        except Failed as failure:
+            self.assertEqual(failure.kind, "unavailable")
+            purses = (100, 0)
+        self.assertTrue(ann("wait"))
+        self.assert_purses(*purses)
+
+    @needs("gateways")
+    def test_a_trade_outlasts_a_doubt_longer_than_the_clients_patience(self):
+        ann = self.start_trading(patience_ms=0)
+        with (
+            self.proxy.rule("RETRY", answer=b"-INDOUBT no\r\n") as retry,
+            self.proxy.rule("gold:{a}", cut_request=0),
+        ):
+            self.driver.start("trade", ann.name, "b", "a", 30)
+            until(lambda: retry.matches >= 3)
+        self.assertTrue(self.driver.finish())
+        self.assert_purses(70, 30)

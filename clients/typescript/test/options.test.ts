@@ -1,0 +1,28 @@
+/** What only TypeScript can get wrong. `clients/scenarios` has the rules for every library. */
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import { Client, type Command } from "../src/index.js";
+import { copyOf, decode } from "../src/values.js";
+
+test("an option that would be ignored or do harm is refused", () => {
+  assert.throws(() => new Client(["redis://a"], { redis: { keyPrefix: "test:" } }), /keyPrefix/);
+  assert.throws(() => new Client(["redis://a", "redis://b?keyPrefix=test:"]), /keyPrefix/);
+  assert.throws(() => new Client(["redis://a"], { redis: { replyMapping: "resp3" } }), /binary/);
+});
+
+test("any bytes are sent as bytes, and other objects not at all", () => {
+  assert.deepEqual(copyOf(["SET", new Uint8Array([1, 2])]), ["SET", Buffer.from([1, 2])]);
+  for (const value of [undefined, null, {}]) {
+    assert.throws(() => copyOf(["SET", "key", value] as unknown as Command), TypeError);
+  }
+});
+
+test("a reply has the usual type wherever that is exact", () => {
+  const [text, binary] = [Buffer.from("épée"), Buffer.from([0xff])];
+  const reply = [text, [binary, null], "7", "9007199254740993"];
+  const usual = decode(reply, { asBuffers: false, stringNumbers: false });
+  assert.deepEqual(usual, ["épée", [binary, null], 7, 9007199254740993n]);
+  assert.deepEqual(decode(reply, { asBuffers: true, stringNumbers: true }), reply);
+});
