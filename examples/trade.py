@@ -7,7 +7,7 @@
 
 A session loses only its newest operations, so a credit can never outlive its debit. What is left to
 handle is a debit with no credit: a rollback took the credit, or the payee's shard would not run it.
-From the debit on, the gold is in this function's hands. It does not return or give up until the
+From the debit on, the gold is in `trade`'s hands. It does not return or give up until the
 gold is in one purse or the other, so do not interrupt it.
 """
 
@@ -29,9 +29,9 @@ PAUSE_S = 0.1
 def trade(session: tidemark.Session, payer: str, payee: str, amount: int) -> bool:
     """Returns True once the trade is committed, or False if the payer cannot afford it.
 
-    If the payee cannot take the gold, the payer gets it back, and the reason is raised. A rollback
-    that took work from before the trade is the caller's to acknowledge; it took the whole trade too.
-    Only a session that expires, a day into an outage by default, can leave the gold in neither purse.
+    If the payee cannot take the gold, the payer gets it back, and the reason is raised. A
+    rollback that took earlier work took the whole trade too, and is the caller's to acknowledge.
+    The gold can end in neither purse only if the session expires, by default a day into an outage.
     """
     start = session.issued
     debit = None  # The number of the debit, while it stands.

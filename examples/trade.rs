@@ -6,10 +6,10 @@
 //! Kill a worker while it runs (`tidemark status` lists them). Some traders are told of a rollback,
 //! finish their trades, and the gold still adds up.
 //!
-//! A session loses only its newest operations, so a credit can never outlive its debit. What is left
-//! to handle is a debit with no credit: a rollback took the credit, or the payee's shard would not
-//! run it. From the debit on, the gold is in `trade`'s hands. It does not return or give up until
-//! the gold is in one purse or the other, so do not drop its future.
+//! A session loses only its newest operations, so a credit can never outlive its debit. What is
+//! left to handle is a debit with no credit: a rollback took the credit, or the payee's shard would
+//! not run it. From the debit on, the gold is in `trade`'s hands. It does not return or give up
+//! until the gold is in one purse or the other, so do not drop its future.
 
 use std::error::Error as StdError;
 use std::time::Duration;
@@ -31,9 +31,9 @@ fn gold(player: &str) -> String {
 
 /// Returns true once the trade is committed, or false if the payer cannot afford it.
 ///
-/// If the payee cannot take the gold, the payer gets it back, and the reason is the error. A rollback
-/// that took work from before the trade is the caller's to acknowledge; it took the whole trade too.
-/// Only a session that expires, a day into an outage by default, can leave the gold in neither purse.
+/// If the payee cannot take the gold, the payer gets it back, and the reason is the error. A
+/// rollback that took earlier work took the whole trade too, and is the caller's to acknowledge.
+/// The gold can end in neither purse only if the session expires, by default a day into an outage.
 pub async fn trade(
     session: &mut Session,
     payer: &str,

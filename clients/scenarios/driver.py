@@ -1,7 +1,7 @@
 """The runner's end of a driver: a small program that makes calls on one library.
 
-A request is a line of words. A command's arguments are each `x` and then their bytes in hex, and the
-driver overwrites them once the call has returned. The answer is a line of `= ` and then JSON:
+A request is a line of words. A command's arguments are each `x` and then their bytes in hex, and
+the driver overwrites them once the call has returned. The answer is a line of `= ` and then JSON:
 `{"ok": value}`, with strings in hex, or `{"error": kind}`. Other lines are the example's output.
 
     connect PATIENCE_MS TIMEOUT_MS URL…   replaces the client that sessions are opened on
@@ -13,8 +13,8 @@ driver overwrites them once the call has returned. The answer is a line of `= ` 
     trade S PAYER PAYEE AMOUNT            calls the language's example
     crowd SESSIONS COUNT                  at once, session i runs `INCR n:i` COUNT times, and waits
                                           for commit after every 100; gives all of their replies
-    fork S                                a child runs `INCR n` on S; then the child, on a session of
-                                          its own, and the parent, on S, each count to 200 at once.
+    fork S                                a child runs `INCR n` on S; then the child, on its own
+                                          session, and the parent, on S, each count to 200 at once.
                                           Gives the first answer, and whether each counted right
 
 The kinds of error are those of the table in `clients/README.md`. `command` has a `code`, `in doubt`

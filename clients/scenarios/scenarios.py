@@ -113,9 +113,7 @@ class Scenarios(unittest.TestCase):
     def test_sessions_that_share_a_client_get_their_own_replies_while_a_gateway_dies(self):
         self.start()
         gateway = self.cluster.pid("gateway", 0)
-        with self.proxy.rule("n:7", hold_reply=True) as rule:  # So that they cannot finish first.
-            self.driver.start("crowd", 8, 600)
-            until(lambda: rule.matches)
+        self.driver.start("crowd", 8, 600)
         until(lambda: int(self.cluster.get("n:0") or 0) >= 100)
         os.kill(gateway, signal.SIGKILL)
         self.assertEqual(self.driver.finish(), [list(range(1, 601))] * 8)

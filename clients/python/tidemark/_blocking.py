@@ -21,7 +21,7 @@ class Client:
         self._gateways = Gateways(redis.ConnectionPool, urls, options)
         self._patience_s = patience_s
         # By process and gateway. A connection is here only while it is owed no reply: a call takes
-        # it out, and puts it back only after reading. However a call ends early, it is never reused.
+        # it out, and puts it back only after reading. A call that ends early drops it.
         self._idle: dict[tuple[int, int], list[redis.Connection]] = {}
 
     def session(self) -> "Session":

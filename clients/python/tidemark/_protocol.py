@@ -207,7 +207,7 @@ class SessionState:
                 return result
             if not _may_do_better(result):
                 raise self._translate(result)
-            # Opening a session reports a wrong password at once. Later calls wait for it to be fixed.
+            # Opening a session reports a wrong password at once. Later calls wait for a fix.
             is_opening = args[0] in ("NEW", "INFO")
             if is_opening and isinstance(result.__cause__, exceptions.AuthenticationError):
                 wrong_passwords += 1

@@ -202,7 +202,8 @@ export class Session {
       // Any error but ROLLBACK is about this attempt, and the first may have run all the same. One
       // gateway may have a wrong clock or an older version, so the others get their turn.
       const neverRuns = result.kind === "refused" && NEVER_RUNS.test(cause.message);
-      const isFinal = (neverRuns || result.code === "BADTOKEN") && ++refusals >= this.gateways.count;
+      const isFinal =
+        (neverRuns || result.code === "BADTOKEN") && ++refusals >= this.gateways.count;
       if (result.code === "ROLLBACK" || (isFinal && neverRuns)) {
         this.#inDoubt = undefined;
         throw this.#translate(result);
@@ -240,7 +241,7 @@ export class Session {
     throw new UnavailableError(message, { cause });
   }
 
-  /** Yields a gateway at once, then the others after ever longer pauses, until patience runs out. */
+  /** Yields each gateway in turn, after ever longer pauses, until patience runs out. */
   async *#attempts(patienceMs: number): AsyncGenerator<number> {
     const deadline = performance.now() + patienceMs;
     let gateway = this.gateways.preferred;

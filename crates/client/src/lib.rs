@@ -20,7 +20,8 @@
 //!
 //! A failure can undo the newest operations of a session, but never one without all that followed
 //! it: the credit cannot outlive its debit. The session is then told what it lost, by
-//! [`Error::Rollback`]. `examples/trade.rs` shows how to finish the trade.
+//! [`Error::Rollback`]. `examples/trade.rs` shows how to finish the trade. `clients/README.md` has
+//! the rules that this library shares with those for other languages.
 //!
 //! There are two layers below. [`Reactor`] is for programs with an event loop of their own, such as
 //! the gateway. [`Core`] is the protocol alone, with no sockets, threads or clock. A process with
