@@ -1,18 +1,22 @@
 //! `tidemark bench` and `tidemark bench-merge`.
 
-use std::io::Write;
+use std::io::{Write, stderr};
 use std::num::NonZero;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use rustix::process::{Pid, Signal, kill_process};
 use tidemark_client::{Options, discover, seeds_in};
+use tidemark_server::admin;
 use tidemark_server::cores::Cores;
+use tidemark_server::node::Role;
 use tidemark_wire::net::Security;
 
 use crate::random::Stripe;
 use crate::report::{Outcome, Report};
-use crate::run::Settings;
+use crate::run::{Restart, Settings};
 use crate::target::native::Tidemark;
 use crate::target::redis::Redis;
 use crate::workload::Workload;
@@ -52,6 +56,15 @@ pub struct Args {
     /// Play part I (from 0) of N. Start all N alike, and give their JSON to bench-merge
     #[arg(long, value_name = "I/N", value_parser = part, requires = "seed")]
     part: Option<Stripe>,
+    /// Run even if the cluster holds other data. Keys named as the workload's are overwritten
+    #[arg(long)]
+    overwrite: bool,
+    /// After the audit, kill every worker of the cluster in --dir, and audit what they reload
+    #[arg(long, conflicts_with_all = ["cluster", "redis", "restart_with"])]
+    restart: bool,
+    /// The same for any cluster: restart it with this shell command
+    #[arg(long, value_name = "COMMAND")]
+    restart_with: Option<String>,
     /// Print the report as JSON
     #[arg(long)]
     json: bool,
@@ -118,7 +131,23 @@ impl Args {
             threads,
             in_flight: self.in_flight.get(),
             cores: Cores::divided_for(threads as usize + self.couriers(threads)),
+            may_overwrite: self.overwrite,
         })
+    }
+
+    fn restart(&self) -> Result<()> {
+        if let Some(command) = &self.restart_with {
+            // Standard output is for the report.
+            let status = Command::new("sh").args(["-c", command]).stdout(stderr()).status()?;
+            ensure!(status.success(), "`{command}` failed ({status})");
+            return Ok(());
+        }
+        let report = admin::Report::of_dir(self.dir().expect("--restart needs it"))?;
+        for worker in report.processes.iter().filter(|it| matches!(it.role, Role::Worker(_))) {
+            let pid = Pid::from_raw(worker.pid as i32).context("a worker has no pid")?;
+            kill_process(pid, Signal::KILL)?;
+        }
+        Ok(())
     }
 
     fn couriers(&self, threads: u32) -> usize {
@@ -126,23 +155,25 @@ impl Args {
     }
 }
 
-/// Runs a workload and prints its report. Fails on any wrong answer.
+/// Runs a workload and prints its report. Fails on any wrong answer or error.
 pub fn run(args: &Args, security: Security) -> Result<()> {
     let settings = args.settings()?;
+    let restart = || args.restart();
+    let restart = (args.restart || args.restart_with.is_some()).then_some(&restart as Restart);
     let seeds = match &args.target {
         TargetArgs { redis: Some(address), .. } => {
             let redis = Redis::new(address, security.password)?;
-            return print(crate::run::run(&redis, &settings)?, args.json);
+            return print(crate::run::run(&redis, &settings, restart)?, args.json);
         }
         TargetArgs { cluster: Some(gateway), .. } => discover(gateway, &security)?,
         TargetArgs { dir, .. } => seeds_in(dir.as_deref().expect("one target is required"))?,
     };
     let options = Options { seeds, source_ip: None, security };
     let tidemark = Tidemark::new(options, args.couriers(settings.threads))?;
-    print(crate::run::run(&tidemark, &settings)?, args.json)
+    print(crate::run::run(&tidemark, &settings, restart)?, args.json)
 }
 
-/// Prints the report of a whole run from those of its parts. Fails on any wrong answer.
+/// Prints the report of a whole run from those of its parts. Fails on any wrong answer or error.
 pub fn merge(args: &MergeArgs) -> Result<()> {
     #[derive(serde::Deserialize)]
     struct Printed {
@@ -165,5 +196,6 @@ fn print(outcome: Outcome, is_json: bool) -> Result<()> {
     let text = if is_json { serde_json::to_string(&report)? + "\n" } else { report.to_string() };
     std::io::stdout().write_all(text.as_bytes())?;
     ensure!(report.wrong_answers == 0, "{} wrong answers", report.wrong_answers);
+    ensure!(report.errors == 0, "the cluster refused {} operations", report.errors);
     Ok(())
 }

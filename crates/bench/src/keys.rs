@@ -72,6 +72,19 @@ impl Kind {
     }
 }
 
+/// Whether some workload has a key of this name.
+pub fn is_generated(key: &[u8]) -> bool {
+    let is_number = |text: &[u8]| text.iter().all(u8::is_ascii_digit);
+    let kinds = [Kind::Gold, Kind::Inventory, Kind::State, Kind::Board, Kind::Queue];
+    let mut rests = kinds
+        .map(Kind::prefix)
+        .into_iter()
+        .filter_map(|(prefix, length)| key.strip_prefix(&prefix[..length]));
+    rests.any(|rest| {
+        rest.splitn(2, |&byte| byte == b'}').filter(|part| is_number(part)).count() == 2
+    })
+}
+
 pub struct Key {
     pub shard: ShardId,
     text: [u8; 32],

@@ -10,6 +10,7 @@ mod barrier;
 mod bulk;
 mod command;
 pub mod cut;
+mod guard;
 mod keys;
 mod lane;
 mod load;

@@ -5,7 +5,7 @@ use tidemark_dpr::{ShardId, Time};
 use tidemark_store::encode_command;
 
 use crate::keys::Kind;
-use crate::model::Latest;
+use crate::model::{Answered, Balance, Latest};
 use crate::random::{Rng, below};
 use crate::state::Write;
 use crate::workload::Action;
@@ -18,8 +18,8 @@ const MAX_TRADE: u32 = 20;
 /// Each `serial` and `since` is filled in by the model, just before the operation is sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Operation {
-    Debit { amount: u8, other: u32 },
-    Credit { amount: u8, other: u32 },
+    Debit { amount: u8, other: u32, since: Balance },
+    Credit { amount: u8, other: u32, since: Balance },
     Score { amount: u8 },
     ReadState,
     WriteState { serial: u32 },
@@ -30,7 +30,7 @@ pub enum Operation {
     Rank,
     Top,
     Enqueue { queue: u32, then_match: bool },
-    Match { queue: u32 },
+    Match { queue: u32, since: Answered },
 }
 
 impl Operation {
@@ -41,7 +41,8 @@ impl Operation {
         let other = || world.players.pick(realm, bits, world.fashion_at(due));
         match action {
             Action::Trade => {
-                Operation::Debit { amount: 1 + rng.below(MAX_TRADE) as u8, other: other() }
+                let amount = 1 + rng.below(MAX_TRADE) as u8;
+                Operation::Debit { amount, other: other(), since: Balance::default() }
             }
             Action::ReadState => Operation::ReadState,
             Action::WriteState => Operation::WriteState { serial: 0 },
@@ -89,7 +90,7 @@ impl<'a> Encoder<'a> {
             Peek { other, .. } | Poke { other, .. } => (Kind::State, other),
             Inventory | Loot { .. } => (Kind::Inventory, me),
             Score { .. } | Rank | Top => (Kind::Board, board),
-            Enqueue { queue, .. } | Match { queue } => (Kind::Queue, queue),
+            Enqueue { queue, .. } | Match { queue, .. } => (Kind::Queue, queue),
         };
         let placed = world.key(kind, number);
         let (key, mut a, mut b) = (placed.bytes(), Buffer::new(), Buffer::new());

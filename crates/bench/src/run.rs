@@ -1,4 +1,5 @@
-//! A run from end to end: clear, load, warm up, measure, end every session, audit.
+//! A run from end to end: clear, load, warm up, measure, end every session, and audit. If asked, it
+//! then restarts the cluster and audits again, which shows that the disks hold what memory did.
 
 use std::time::{Duration, Instant};
 
@@ -8,6 +9,7 @@ use tidemark_server::cores::Cores;
 
 use crate::audit::audit;
 use crate::barrier::Barrier;
+use crate::guard;
 use crate::lane::{Lane, Ready, Window};
 use crate::load::{clear, load};
 use crate::model::{Model, Roster};
@@ -34,17 +36,34 @@ pub struct Settings {
     pub in_flight: usize,
     /// The cores that the threads take seats on while they measure, if there are enough.
     pub cores: Option<Cores>,
+    /// Whether to run on a cluster that holds other data.
+    pub may_overwrite: bool,
 }
 
-pub fn run<T: Target>(target: &T, settings: &Settings) -> Result<Outcome> {
+pub type Restart<'a> = &'a dyn Fn() -> Result<()>;
+
+pub fn run<T: Target>(
+    target: &T,
+    settings: &Settings,
+    restart: Option<Restart>,
+) -> Result<Outcome> {
     let Settings { ref workload, seed, warmup, window, part, .. } = *settings;
     let threads = settings.threads.min(part.len(workload.sessions));
     ensure!(part.step <= workload.sessions, "there are more parts than sessions");
     let world = World::new(workload.clone(), seed, target.topology());
     let roster = Roster::new(&world, part);
     let players = Goal::Players(part.len(workload.players));
-    let mut barrier = Barrier::new(part, &format!("{workload:?} {seed} {warmup:?} {window:?}"));
+    let agreed = format!("{workload:?} {seed} {warmup:?} {window:?} {}", restart.is_some());
+    let mut barrier = Barrier::new(part, &agreed);
+    if !settings.may_overwrite {
+        in_parallel("looking for other data", Goal::Players(1), 0..threads, |thread, _| {
+            guard::refuse_other_data(target, part.split(thread, threads))
+        })?;
+    }
     barrier.wait(target)?;
+    if !settings.may_overwrite {
+        guard::leave_marker(target)?;
+    }
 
     let began = Instant::now();
     let mut models = in_parallel("clearing", players, 0..threads, |thread, _| {
@@ -62,10 +81,21 @@ pub fn run<T: Target>(target: &T, settings: &Settings) -> Result<Outcome> {
     barrier.wait(target)?;
 
     let began = Instant::now();
-    tallies.extend(in_parallel("auditing", players, &mut models, |model, progress| {
-        audit(&mut target.connect()?, model, times, progress)
-    })?);
+    let mut audit = |title| {
+        in_parallel(title, players, &mut models, |model, progress| {
+            audit(&mut target.connect()?, model, times, progress)
+        })
+    };
+    tallies.extend(audit("auditing")?);
     let audit_s = began.elapsed().as_secs_f64();
+    if let Some(restart) = restart {
+        barrier.wait(target)?;
+        if part.first == 0 {
+            restart()?;
+        }
+        barrier.wait(target)?;
+        tallies.extend(audit("auditing again")?.into_iter().map(Tally::after_restart));
+    }
 
     let mut tally = Tally::default();
     tallies.iter().for_each(|other| tally.merge(other));

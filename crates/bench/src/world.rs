@@ -13,8 +13,8 @@ use crate::workload::Workload;
 
 pub const STARTING_GOLD: i64 = 1_000_000;
 pub const MAX_STARTING_COUNT: u32 = 9;
-const SCORE_BANDS: usize = 16;
-const SCORE_BAND: u32 = 64;
+pub const SCORE_BANDS: usize = 16;
+pub const SCORE_BAND: u32 = 64;
 const RATINGS: u32 = 3_000;
 
 /// The independent random streams that one seed names.
@@ -40,34 +40,21 @@ pub struct World {
     pub queues: Population,
     keys: Keys,
     streams: [u64; Stream::Lane as usize + 1],
-    /// For each board and band, the members whose starting score is in that band or above.
-    census: Vec<[u32; SCORE_BANDS]>,
 }
 
 impl World {
     pub fn new(workload: Workload, seed: u64, topology: Topology) -> World {
         let (shape, skew) = (&workload.world, &workload.skew);
         let streams = std::array::from_fn(|stream| nth(seed, stream as u64));
-        let mut world = World {
+        World {
             states: States::new(streams[Stream::State as usize], shape.state_bytes),
             players: Population::new(workload.players, shape.realms, skew.other),
             boards: Population::new(shape.boards, shape.realms, skew.board),
             queues: Population::new(shape.queues, shape.realms, skew.queue),
             keys: Keys::new(topology, shape.realms),
             streams,
-            census: Vec::new(),
             workload,
-        };
-        let mut census = vec![[0; SCORE_BANDS]; world.boards.total as usize];
-        for player in 0..world.players.total {
-            let band = world.starting_score(player) as usize / SCORE_BAND as usize;
-            census[world.board_of(player) as usize][band] += 1;
         }
-        for bands in &mut census {
-            (1..SCORE_BANDS).rev().for_each(|band| bands[band - 1] += bands[band]);
-        }
-        world.census = census;
-        world
     }
 
     #[inline]
@@ -102,18 +89,6 @@ impl World {
     #[inline]
     pub fn board_of(&self, player: u32) -> u32 {
         self.boards.pick(self.players.realm_of(player), self.draw(Stream::Board, player.into()), 0)
-    }
-
-    pub fn board_size(&self, board: u32) -> u32 {
-        self.census[board as usize][0]
-    }
-
-    /// The ranks that a member with `score` can have. No score ever falls below where it started.
-    #[inline]
-    pub fn possible_ranks(&self, board: u32, score: i64) -> Range<i64> {
-        let bands = &self.census[board as usize];
-        let surely_ahead = bands.get(score as usize / SCORE_BAND as usize + 1);
-        surely_ahead.map_or(0, |&members| members.into())..bands[0].into()
     }
 
     /// Decides which players and queues are the busy ones at `time`.

@@ -6,7 +6,7 @@ use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 
-use common::{Cluster, eventually, tidemark, wait_for};
+use common::{Cluster, eventually, is_alive, tidemark, wait_for};
 use serde_json::Value;
 
 const WORKLOAD: &str = "
@@ -110,6 +110,39 @@ fn a_run_reports_what_the_contract_lists_and_can_be_repeated_through_a_gateway()
     }
     let flags = format!("--seconds 1 --threads 2 --cluster {}", cluster.gateway(0));
     Bench::start(&cluster, "second", &flags).clean_report();
+}
+
+#[test]
+fn a_run_refuses_a_cluster_that_holds_other_data_and_audits_again_after_a_restart() {
+    let cluster = Cluster::up("--shards 4 --workers 2");
+    let mut client = cluster.connect();
+    client.call::<()>("SET gold:{7} 12").unwrap();
+    let mut refused = Bench::start(&cluster, "refused", "--seconds 1");
+    assert!(!refused.child.wait().unwrap().success());
+    assert!(read(&refused.log).contains("holds other data"));
+    assert_eq!(client.call("GET gold:{7}"), Ok(12));
+
+    let workers = cluster.status().pids("worker");
+    let report =
+        Bench::start(&cluster, "forced", "--seconds 1 --overwrite --restart").clean_report();
+    assert!(report["audit_checks"].as_u64() > Some(2 * 5 * 8_000));
+    assert!(!workers.into_iter().any(is_alive));
+}
+
+#[test]
+fn a_run_fails_if_the_cluster_refuses_operations() {
+    let cluster = Cluster::up("--shards 2 --workers 1 --max-memory 64MiB");
+    let mut bench = Bench::start(&cluster, "run", "--seconds 4 --threads 1");
+    bench.wait_until_measuring();
+    let mut client = cluster.connect();
+    let fill = |number| client.call::<u64>(&format!("SETRANGE filler:{number} 1000000 x"));
+    assert!((0..100).map(fill).any(|reply| reply.is_err()));
+    // Whatever room that left is taken too.
+    let mut client = cluster.connect();
+    let fill = |number| client.call::<u64>(&format!("SETRANGE crumb:{number} 1000 x"));
+    assert!((0..100_000).map(fill).any(|reply| reply.is_err()));
+    let (report, has_succeeded) = bench.outcome();
+    assert!(!has_succeeded && report["errors"] != 0 && report["wrong_answers"] == 0, "{report}");
 }
 
 #[test]

@@ -9,7 +9,10 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed};
 use tidemark_dpr::{Time, WorldLine};
 use tidemark_store::reply::Item;
 
-use super::{Effect, Latest, Ledger, Model, Replies, add, milliseconds, queue_bit};
+use super::{
+    Answered, Balance, Effect, Latest, Ledger, Model, Replies, Standing, add, milliseconds,
+    queue_bit,
+};
 use crate::operation::{MATCH, Operation, TOP};
 use crate::random::nth;
 use crate::state::{Origin, Write};
@@ -41,23 +44,29 @@ impl Model<'_> {
     #[inline]
     pub fn check(&mut self, me: u32, operation: Operation, answer: &Answer) -> Verdict {
         let (player, reply) = (self.own(me), &mut Replies::new(answer.bytes));
-        let (mut effect, mut next) = (None, None);
+        let (mut effect, mut next, worldline) = (None, None, answer.worldline);
         let holds = match operation {
-            Operation::Debit { amount, other } => {
-                let holds = self.debit(me, amount, reply, &mut effect);
-                next = effect.map(|_| Operation::Credit { amount, other });
+            Operation::Debit { amount, other, since } => {
+                let holds = self.debit(me, amount, (since, worldline), reply, &mut effect);
+                let since = Balance::default();
+                next = effect.map(|_| Operation::Credit { amount, other, since });
                 holds
             }
-            Operation::Credit { amount, other } => {
+            Operation::Credit { amount, other, since } => {
                 self.ledger.credit(self.world, other, amount.into());
                 effect = Some(Effect::Credited { amount, other });
                 next = Some(Operation::Score { amount });
                 let before = reply.int().and_then(|balance| balance.checked_sub(amount.into()));
-                before.map(|before| self.possible_gold(other, amount.into()).contains(&before))
+                let possible = self.possible_gold(other, amount.into(), (since, worldline));
+                if let Some(payee) = self.roster.get(other) {
+                    payee.credited.add(worldline, amount.into());
+                }
+                before.map(|before| possible.contains(&before))
             }
             Operation::Score { amount } => {
                 add(&player.score, amount.into());
                 effect = Some(Effect::Scored { amount });
+                self.board(player.board).note_score(me, player.score(), worldline, answer.now);
                 self.is_score(me, reply)
             }
             Operation::ReadState => self.is_own_state(me, reply, answer),
@@ -75,18 +84,24 @@ impl Model<'_> {
                 Some(reply.int() == Some(i64::from(*count)))
             }
             Operation::Rank => {
-                let ranks = self.world.possible_ranks(player.board, player.score.load(Relaxed));
+                let ranks =
+                    self.board(player.board).possible_ranks(player.score(), self.roster.sees_all());
                 reply.int().map(|rank| ranks.contains(&rank))
             }
-            Operation::Top => self.is_top(me, reply),
+            Operation::Top => self.is_top(me, reply, answer),
             Operation::Enqueue { queue, then_match } => {
-                next = then_match.then_some(Operation::Match { queue });
-                self.enqueue(me, queue, reply, &mut effect)
+                next = then_match.then_some(Operation::Match { queue, since: Answered::default() });
+                self.enqueue(me, queue, worldline, reply, &mut effect)
             }
-            Operation::Match { queue } => {
+            Operation::Match { queue, since } => {
                 let members = self.leave_queue(queue, reply);
                 effect = members.map(|(_, mark)| Effect::Queued { mark });
-                members.map(|(count, _)| count <= MATCH)
+                members.map(|(count, _)| {
+                    let queue = &self.roster.queues[queue as usize];
+                    let waiting = queue.finish_match(count, since.seen_in(worldline));
+                    let fewest = if self.roster.sees_all() { waiting } else { 0 };
+                    count == MATCH || (count < MATCH && count as i64 >= fewest)
+                })
             }
         };
         let is_right = holds == Some(true) && reply.is_over();
@@ -95,34 +110,52 @@ impl Model<'_> {
 
     /// What a player's balance can be, apart from `unpaid` of what has been promised to them.
     #[inline]
-    fn possible_gold(&self, number: u32, unpaid: i64) -> RangeInclusive<i64> {
+    fn possible_gold(
+        &self,
+        number: u32,
+        unpaid: i64,
+        (since, worldline): (Balance, WorldLine),
+    ) -> RangeInclusive<i64> {
         let all_gold = STARTING_GOLD * i64::from(self.world.players.total);
         let lowest = if self.has_debit { 0 } else { -all_gold };
         let Some(player) = self.roster.get(number) else { return lowest..=all_gold };
         let start = self.world.starting_gold(number);
-        let most = match self.roster.part.step {
-            1 => start + player.promised.load(Acquire) - unpaid,
+        let most = match self.roster.sees_all() {
+            true => {
+                start + player.promised.load(Acquire) - unpaid - since.debited.seen_in(worldline)
+            }
             // Other machines make promises too.
-            _ => all_gold,
+            false => all_gold,
         };
-        lowest.max(start - player.spent.load(Acquire))..=most
+        lowest.max(start + since.credited.seen_in(worldline) - player.spent())..=most
     }
 
     /// A balance that is too high but within bounds is caught later, because it raises the floor.
     #[inline]
-    fn debit(&mut self, me: u32, n: u8, reply: &mut Replies, effect: &mut Option<Effect>) -> Holds {
-        let (floor, amount) = (&self.own(me).gold_floor, i64::from(n));
-        let floor_before = floor.load(Relaxed);
+    fn debit(
+        &mut self,
+        me: u32,
+        n: u8,
+        since @ (Balance { credited, .. }, worldline): (Balance, WorldLine),
+        reply: &mut Replies,
+        effect: &mut Option<Effect>,
+    ) -> Holds {
+        let (player, amount) = (self.own(me), i64::from(n));
+        let floor_before = player.gold_floor.load(Relaxed);
+        let earned = self.world.starting_gold(me) + credited.seen_in(worldline);
+        let least = (i64::from(floor_before) - amount).max(earned - player.spent());
         let balance = match reply.item()? {
             Item::Int(balance) => balance,
             Item::Error(error) if error.starts_with("INSUFFICIENT") => {
-                return Some(floor_before < amount);
+                add(&player.spent, -i32::from(n));
+                return Some(least < 0);
             }
             _ => return None,
         };
-        let possible = self.possible_gold(me, amount);
-        let holds = balance >= floor_before - amount && possible.contains(&balance);
-        floor.store(if holds { balance } else { floor_before - amount }, Relaxed);
+        let holds = balance >= least && self.possible_gold(me, amount, since).contains(&balance);
+        let floor = if holds { balance } else { i64::from(floor_before) - amount };
+        player.gold_floor.store(floor.min(i32::MAX.into()) as i32, Relaxed);
+        player.debited.add(worldline, n.into());
         self.ledger.debit(self.world, me, amount);
         *effect = Some(Effect::Debited { amount: n, floor_before });
         Some(holds)
@@ -132,13 +165,21 @@ impl Model<'_> {
     pub fn find_gold(&mut self, me: u32, reply: &mut Replies) -> Holds {
         let balance = reply.decimal()?;
         self.ledger.find_gold(self.world, me, balance);
-        let floor = self.own(me).gold_floor.load(Relaxed);
-        Some(balance >= floor && self.possible_gold(me, 0).contains(&balance))
+        let floor = self.own(me).gold_floor.load(Relaxed).into();
+        Some(balance >= floor && self.possible_gold(me, 0, Default::default()).contains(&balance))
     }
 
     #[inline]
     pub fn is_score(&self, me: u32, reply: &mut Replies) -> Holds {
-        Some(reply.score()? == self.own(me).score.load(Relaxed))
+        Some(reply.score()? == self.own(me).score())
+    }
+
+    /// For the audit: whether a board should list this. Other processes check their own scores.
+    pub fn is_on_board(&self, board: u32, Standing { score, player, .. }: Standing) -> bool {
+        match self.roster.get(player) {
+            Some(known) => (known.board, known.score()) == (board, score),
+            None => player < self.world.players.total && self.world.board_of(player) == board,
+        }
     }
 
     #[inline]
@@ -247,28 +288,27 @@ impl Model<'_> {
         Some(holds && repeats == 0)
     }
 
-    fn is_top(&self, me: u32, reply: &mut Replies) -> Holds {
+    fn is_top(&self, me: u32, reply: &mut Replies, answer: &Answer) -> Holds {
         let (world, player) = (self.world, self.own(me));
-        let (count, my_score) = (reply.pairs()?, player.score.load(Relaxed));
-        let size = world.board_size(player.board) as usize;
-        let mut holds = count == TOP.min(size);
-        let (mut members, mut last) = ([u32::MAX; TOP], None);
+        let (board, count) = (self.board(player.board), reply.pairs()?);
+        let (mine, mut holds) =
+            (Standing::new(player.score(), me), count == TOP.min(board.size() as usize));
+        let mut top = [mine; TOP];
         for rank in 0..count.min(TOP) {
-            let (order @ (score, _), member) = reply.member()?;
+            let shown @ Standing { score, player: member, .. } = reply.standing()?;
             let start = world.starting_score(member);
-            let spent = self.roster.get(member).map(|member| member.spent.load(Acquire));
-            holds &= last.is_none_or(|last| order < last)
-                && !members.contains(&member)
+            holds &= top[..rank].iter().all(|above| shown < *above && above.player != member)
                 && member < world.players.total
                 && world.board_of(member) == player.board
                 && score >= start
-                && spent.is_none_or(|spent| score <= start + spent)
-                && (member != me || score == my_score)
-                && world.possible_ranks(player.board, score).contains(&(rank as i64));
-            (members[rank], last) = (member, Some(order));
+                && self.roster.get(member).is_none_or(|member| score <= start + member.spent())
+                && (member != me || shown == mine)
+                && board.possible_ranks(score, self.roster.sees_all()).contains(&(rank as i64));
+            top[rank] = shown;
         }
-        let must_show_me = size <= TOP || my_score > last?.0;
-        Some(holds && (members.contains(&me) || !must_show_me))
+        let top = &top[..count.min(TOP)];
+        holds &= top.contains(&mine) || *top.last()? > mine;
+        Some(holds && board.has_every_leader(top, answer.worldline, answer.due))
     }
 
     /// Whether the player was already there is for the ledger to judge.
@@ -277,11 +317,13 @@ impl Model<'_> {
         &mut self,
         me: u32,
         queue: u32,
+        worldline: WorldLine,
         reply: &mut Replies,
         effect: &mut Option<Effect>,
     ) -> Holds {
         let added = reply.int()?;
         if added == 1 {
+            self.roster.queues[queue as usize].joined.add(worldline, 1);
             let mark = Ledger::queue_mark(self.world, queue, me);
             self.ledger.move_queues(mark);
             *effect = Some(Effect::Queued { mark });
@@ -295,7 +337,7 @@ impl Model<'_> {
         let (count, realm) = (reply.pairs()?, self.world.queues.realm_of(queue));
         let (mut marks, mut last) = (0u64, None);
         for _ in 0..count {
-            let (order @ (rating, _), member) = reply.member()?;
+            let order @ Standing { score: rating, player: member, .. } = reply.standing()?;
             let asked = self.roster.get(member).map(|member| member.queues.load(Acquire));
             let holds = last.replace(order).is_none_or(|last| last < order)
                 && self.is_in_realm(member, realm)
@@ -311,16 +353,20 @@ impl Model<'_> {
 
 fn rule(operation: Operation) -> &'static str {
     match operation {
-        Operation::Debit { .. } => "a debit must agree with the last one and with the credits sent",
-        Operation::Credit { .. } => "a balance must lie between the debits and the credits sent",
+        Operation::Debit { .. } => "a debit must agree with the last one and with the credits",
+        Operation::Credit { .. } => {
+            "a balance must have every trade answered, and none not yet sent"
+        }
         Operation::Score { .. } => "a score must be the sum of the player's trades",
         Operation::ReadState => "a state must be the player's last write, a poke, or duly expired",
         Operation::WriteState { .. } | Operation::Poke { .. } => "a SET must answer OK",
         Operation::Peek { .. } => "a state must be a write that was sent and not yet overwritten",
         Operation::Inventory | Operation::Loot { .. } => "an inventory must equal what was looted",
-        Operation::Rank => "a rank must fit the board's size and its members' starting scores",
-        Operation::Top => "a top ten must be the board's members, in order, with possible scores",
+        Operation::Rank => "a rank must fit the scores that the board's members can have",
+        Operation::Top => "a top ten must have every known leader, in order, with possible scores",
         Operation::Enqueue { .. } => "a ZADD of one member must answer 0 or 1",
-        Operation::Match { .. } => "a match must be at most ten who joined, lowest rating first",
+        Operation::Match { .. } => {
+            "a match must be ten who joined, or all who wait, lowest rating first"
+        }
     }
 }

@@ -6,15 +6,18 @@
 //! balance. Every change is an [`Effect`] that can be undone, so the model stays exact through a
 //! rollback.
 
+mod bounds;
 mod check;
 mod ledger;
 mod replies;
 
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
-use std::sync::atomic::{AtomicI64, AtomicU32, AtomicU64};
+use std::sync::atomic::{AtomicI32, AtomicI64, AtomicU32, AtomicU64};
 
 use tidemark_dpr::{Time, WorldLine};
 
+pub use self::bounds::{Answered, Standing};
+use self::bounds::{AnsweredSum, Board, Queue};
 pub use self::check::Answer;
 pub use self::ledger::Ledger;
 pub use self::replies::{Replies, show};
@@ -23,17 +26,19 @@ use crate::operation::Operation;
 use crate::random::Stripe;
 use crate::world::World;
 
-/// One cache line. Only its own thread writes to it, except for `promised`.
+/// One cache line. Only its own thread writes to it, except for `promised` and `credited`.
 #[derive(Default)]
 #[repr(align(64))]
 struct Player {
-    /// The balance that the last surviving debit left. Others can only add to it.
-    gold_floor: AtomicI64,
-    /// The sum of all debits ever sent, whatever became of them.
-    spent: AtomicI64,
+    /// The balance that the last surviving debit left, or less. Others can only add to it.
+    gold_floor: AtomicI32,
+    /// The sum of all debits ever sent, but for those that were refused.
+    spent: AtomicI32,
     /// The sum of all trades ever begun with this player as the payee.
     promised: AtomicI64,
-    score: AtomicI64,
+    debited: AnsweredSum,
+    credited: AnsweredSum,
+    score: AtomicI32,
     /// The serial and world-line of the last surviving write to the player's own state.
     state: AtomicU64,
     state_due_ms: AtomicU32,
@@ -41,8 +46,17 @@ struct Player {
     /// How many writes and pokes the player has ever sent.
     serial: AtomicU32,
     board: u32,
-    /// Bit `q % 64` is set once the player has asked to join queue `q`.
-    queues: AtomicU64,
+    /// Bit `q % 32` is set once the player has asked to join queue `q`.
+    queues: AtomicU32,
+}
+
+const _: () = assert!(size_of::<Player>() == 64);
+
+/// The debits and credits of one player that had been answered when an operation was sent.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Balance {
+    debited: Answered,
+    credited: Answered,
 }
 
 /// The last answered write that a player made to their own state.
@@ -55,6 +69,21 @@ pub struct Latest {
 }
 
 impl Player {
+    #[inline]
+    fn balance(&self) -> Balance {
+        Balance { debited: self.debited.get(), credited: self.credited.get() }
+    }
+
+    #[inline]
+    fn score(&self) -> i64 {
+        self.score.load(Relaxed).into()
+    }
+
+    #[inline]
+    fn spent(&self) -> i64 {
+        self.spent.load(Acquire).into()
+    }
+
     /// Another thread may get a due time that is older than the write's, but never a newer one.
     #[inline]
     fn latest(&self) -> Latest {
@@ -75,13 +104,15 @@ impl Player {
 pub struct Roster {
     part: Stripe,
     players: Vec<Player>,
+    boards: Vec<Board>,
+    queues: Vec<Queue>,
 }
 
 impl Roster {
     pub fn new(world: &World, part: Stripe) -> Roster {
         let player = |number| Player {
-            gold_floor: world.starting_gold(number).into(),
-            score: world.starting_score(number).into(),
+            gold_floor: (world.starting_gold(number) as i32).into(),
+            score: (world.starting_score(number) as i32).into(),
             board: world.board_of(number),
             ..Player::default()
         };
@@ -89,7 +120,15 @@ impl Roster {
         Roster {
             part,
             players: on_huge_pages(part.len(total) as usize, part.iter(total).map(player)),
+            boards: Board::all(world),
+            queues: (0..world.queues.total).map(|_| Queue::default()).collect(),
         }
+    }
+
+    /// Whether no other process plays, so that every operation on a shared key is known here.
+    #[inline]
+    fn sees_all(&self) -> bool {
+        self.part == Stripe::ALL
     }
 
     /// `None` for a player of another machine, or for a number that is no player's.
@@ -102,7 +141,7 @@ impl Roster {
 /// What an answered operation did to the model, with what it takes to undo that.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Effect {
-    Debited { amount: u8, floor_before: i64 },
+    Debited { amount: u8, floor_before: i32 },
     Credited { amount: u8, other: u32 },
     Scored { amount: u8 },
     Wrote { before: Latest, answered_before_ms: u32 },
@@ -114,7 +153,9 @@ impl Effect {
     /// The operation to send again, if this is the first that a session lost: the rest of a trade.
     pub fn repair(self) -> Option<Operation> {
         match self {
-            Effect::Credited { amount, other } => Some(Operation::Credit { amount, other }),
+            Effect::Credited { amount, other } => {
+                Some(Operation::Credit { amount, other, since: Balance::default() })
+            }
             Effect::Scored { amount } => Some(Operation::Score { amount }),
             _ => None,
         }
@@ -161,6 +202,15 @@ impl<'a> Model<'a> {
         self.own(me).board
     }
 
+    pub fn board_size(&self, board: u32) -> u32 {
+        self.board(board).size()
+    }
+
+    #[inline]
+    fn board(&self, board: u32) -> &'a Board {
+        &self.roster.boards[board as usize]
+    }
+
     #[inline]
     fn inventory_at(&self, me: u32) -> usize {
         (me / self.stripe.step) as usize * self.world.workload.world.items as usize
@@ -198,11 +248,24 @@ impl<'a> Model<'a> {
     pub fn announce(&self, me: u32, operation: &mut Operation) {
         let player = self.own(me);
         match operation {
-            Operation::Debit { amount, other } => {
-                add(&player.spent, i64::from(*amount));
+            Operation::Debit { amount, other, since } => {
+                *since = player.balance();
+                add(&player.spent, i32::from(*amount));
                 if let Some(payee) = self.roster.get(*other) {
                     payee.promised.fetch_add(i64::from(*amount), Release);
                 }
+            }
+            Operation::Credit { other, since, .. } => {
+                *since = self.roster.get(*other).map(Player::balance).unwrap_or_default();
+            }
+            Operation::Score { amount } => {
+                let score = player.score();
+                self.board(player.board).announce_rise(score, score + i64::from(*amount));
+            }
+            Operation::Match { queue, since } => {
+                let queue = &self.roster.queues[*queue as usize];
+                *since = queue.joined.get();
+                queue.announce_match();
             }
             Operation::WriteState { serial } | Operation::Poke { serial, .. } => {
                 *serial = player.serial.load(Relaxed) + 1;
@@ -229,7 +292,7 @@ impl<'a> Model<'a> {
             Effect::Credited { amount, other } => {
                 self.ledger.credit(self.world, other, -i64::from(amount));
             }
-            Effect::Scored { amount } => add(&player.score, -i64::from(amount)),
+            Effect::Scored { amount } => add(&player.score, -i32::from(amount)),
             Effect::Wrote { before, answered_before_ms } => {
                 player.set_latest(before, answered_before_ms);
             }
@@ -241,13 +304,13 @@ impl<'a> Model<'a> {
 
 /// For a counter with one writer, which needs no locked instruction.
 #[inline]
-fn add(counter: &AtomicI64, amount: i64) {
+fn add(counter: &AtomicI32, amount: i32) {
     counter.store(counter.load(Relaxed) + amount, Release);
 }
 
 #[inline]
-fn queue_bit(queue: u32) -> u64 {
-    1 << (queue % 64)
+fn queue_bit(queue: u32) -> u32 {
+    1 << (queue % 32)
 }
 
 #[inline]

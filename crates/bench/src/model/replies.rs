@@ -2,6 +2,8 @@
 
 use tidemark_store::reply::{Item, Reader};
 
+use super::Standing;
+
 pub struct Replies<'a>(Reader<'a>);
 
 impl<'a> Replies<'a> {
@@ -67,11 +69,11 @@ impl<'a> Replies<'a> {
         }
     }
 
-    /// A sorted set's member, as `(score, name)`, which is the order of the set, and as a player.
+    /// A sorted set's member, which must be a player's number, and its score.
     #[inline]
-    pub fn member(&mut self) -> Option<((i64, &'a [u8]), u32)> {
-        let name = self.bulk()?;
-        Some(((self.score()?, name), u32::try_from(decimal(name)?).ok()?))
+    pub fn standing(&mut self) -> Option<Standing> {
+        let player = u32::try_from(self.decimal()?).ok()?;
+        Some(Standing::new(self.score()?, player))
     }
 }
 

@@ -134,7 +134,7 @@ impl Report {
         let part = (outcome.part != Stripe::ALL).then(|| outcome.clone());
         let Outcome { setup, threads, load_s, audit_s, mut tally, .. } = outcome;
         if part.is_none() {
-            let imbalances = tally.ledger.imbalances(tally.errors > 0);
+            let imbalances = tally.imbalances();
             tally.wrong_answers += imbalances.len() as u64;
             tally.complaints.extend(imbalances);
         }

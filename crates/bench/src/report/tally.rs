@@ -7,6 +7,7 @@ use crate::model::Ledger;
 
 /// How many wrong answers and errors are described. All are counted.
 const MAX_COMPLAINTS: usize = 20;
+const AFTER_RESTART: &str = "after the restart, ";
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Tally {
@@ -31,6 +32,8 @@ pub struct Tally {
     pub sessions_rolled_back: u64,
     pub trades_finished: u64,
     pub ledger: Ledger,
+    /// From the audit after a restart. It balances by itself, and is empty if there was none.
+    pub ledger_after_restart: Ledger,
     pub complaints: Vec<String>,
 }
 
@@ -74,6 +77,19 @@ impl Tally {
         }
     }
 
+    /// Marks an audit's findings as those of the second.
+    pub fn after_restart(mut self) -> Tally {
+        self.complaints.iter_mut().for_each(|it| it.insert_str(0, AFTER_RESTART));
+        Tally { ledger: Ledger::default(), ledger_after_restart: self.ledger, ..self }
+    }
+
+    /// What is wrong with the ledgers, once every part has been merged.
+    pub fn imbalances(&self) -> Vec<String> {
+        let [first, second] =
+            [self.ledger, self.ledger_after_restart].map(|it| it.imbalances(self.errors > 0));
+        first.into_iter().chain(second.iter().map(|it| format!("{AFTER_RESTART}{it}"))).collect()
+    }
+
     pub fn merge(&mut self, other: &Tally) {
         merge_each(&mut self.ticks, &other.ticks, Tick::merge);
         merge_each(&mut self.realms, &other.realms, |realm, other| {
@@ -96,6 +112,7 @@ impl Tally {
         self.sessions_rolled_back += other.sessions_rolled_back;
         self.trades_finished += other.trades_finished;
         self.ledger.merge(&other.ledger);
+        self.ledger_after_restart.merge(&other.ledger_after_restart);
         self.complaints.extend_from_slice(&other.complaints);
         self.complaints.truncate(MAX_COMPLAINTS);
     }

@@ -30,6 +30,8 @@ pub type Server = Box<dyn FnMut(&[&[u8]], Run) -> Reply + Send>;
 pub struct Cluster {
     /// Serves the measured operations. The load and the audit get the truth.
     pub server: Option<Server>,
+    /// Has it serve the audit instead.
+    pub serves_the_audit: bool,
     /// Rolls back after each so many requests.
     pub rollback_every: Option<u64>,
     pub rollback_at: Option<u64>,
@@ -55,6 +57,7 @@ impl Fake {
     pub fn new(configure: impl FnOnce(&mut Cluster)) -> Fake {
         let mut cluster = Cluster {
             server: None,
+            serves_the_audit: false,
             rollback_every: None,
             rollback_at: None,
             undoes: true,
@@ -70,6 +73,13 @@ impl Fake {
         };
         configure(&mut cluster);
         Fake(Arc::new(Mutex::new(cluster)))
+    }
+
+    /// Runs a command behind the generator's back.
+    pub fn call(&self, words: &[&[u8]]) -> Reply {
+        let (mut command, shard) = (Vec::new(), self.topology().shard_of(words[1]));
+        encode_command(&mut command, words);
+        Reply::decode(&self.0.lock().unwrap().execute(shard, &command, false)).unwrap().0
     }
 }
 
@@ -100,7 +110,7 @@ impl Cluster {
         self.revision += 1;
     }
 
-    fn execute(&mut self, shard: ShardId, mut commands: &[u8], is_measured: bool) -> Vec<u8> {
+    fn execute(&mut self, shard: ShardId, mut commands: &[u8], is_served: bool) -> Vec<u8> {
         let now = WallTime(1 + self.began.elapsed().as_millis() as u64 * self.clock_speed);
         let mut run = |words: &[&[u8]]| {
             let (mut command, mut reply) = (Vec::new(), Vec::new());
@@ -115,10 +125,11 @@ impl Cluster {
             (command, commands) = Command::parse(commands).unwrap();
             assert!(
                 matches!(command.route(), Ok(Route::Slot(slot)) if shard_of(slot, SHARDS) == shard)
+                    || command.spec().name == "scan"
             );
             let words: Vec<_> =
                 [command.spec().name.as_bytes()].into_iter().chain(command.args()).collect();
-            match self.server.as_mut().filter(|_| is_measured) {
+            match self.server.as_mut().filter(|_| is_served) {
                 Some(server) => server(&words, &mut run),
                 None => run(&words),
             }
@@ -184,8 +195,9 @@ impl<T> Link<T> for FakeLink<T> {
         if self.calls.is_empty() {
             std::thread::sleep(timeout);
         }
-        let is_measured = std::any::type_name::<T>().ends_with("::Job");
         let mut cluster = self.fake.0.lock().unwrap();
+        let tag = if cluster.serves_the_audit { "::Question>" } else { "::Job" };
+        let is_served = std::any::type_name::<T>().ends_with(tag);
         if !self.calls.is_empty() && self.calls.iter().all(|call| call.1.is_none()) {
             cluster.seal();
         }
@@ -197,7 +209,7 @@ impl<T> Link<T> for FakeLink<T> {
                 (Standing::Lost(rollback), _) => Err(Failure::Lost(rollback)),
                 (_, Some(Request { shard, commands, count })) => {
                     let at = Edge { shard, version: cluster.open_version() };
-                    let replies = cluster.execute(shard, &commands, is_measured).into();
+                    let replies = cluster.execute(shard, &commands, is_served).into();
                     session.record(at, count.into(), Time(0));
                     cluster.count_operation();
                     Ok(Answer { at: Some(at), replies })

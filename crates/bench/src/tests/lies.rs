@@ -8,7 +8,7 @@ use tidemark_store::Reply::{self, Bulk, Double, Error, Int, Map, Nil, Pairs};
 use super::fake::{Fake, Run};
 use super::{assert_clean, play, settings};
 use crate::report::Report;
-use crate::run::Settings;
+use crate::run::{Settings, run};
 
 #[track_caller]
 fn assert_blamed(report: &Report, rule: &str) {
@@ -78,6 +78,47 @@ fn a_debit_may_neither_fail_with_gold_nor_work_without() {
     assert_blamed(&overdrawn, "a debit must");
 }
 
+/// Every balance as it was loaded. One player in a hundred has none.
+fn loaded_gold(run: Run) -> HashMap<Vec<u8>, i64> {
+    let entry = |player| {
+        let key = format!("gold:{{{player}}}").into_bytes();
+        let Int(gold) = run(&[b"incrby", &key, b"0"]) else { panic!() };
+        (key, gold)
+    };
+    (0..600).map(entry).collect()
+}
+
+fn amount(words: &[&[u8]]) -> i64 {
+    str::from_utf8(words[2]).unwrap().parse().unwrap()
+}
+
+/// Runs every command truly, but answers `name` from a book that only `counted` commands enter.
+fn keeping_a_wrong_book(name: &'static str, counted: &'static [&str]) -> Report {
+    let mut book = None;
+    let fake = Fake::new(|cluster| {
+        cluster.server = Some(Box::new(move |words, run| {
+            let (book, reply) = (book.get_or_insert_with(|| loaded_gold(run)), run(words));
+            let (Some(gold), Int(_)) = (book.get_mut(words[1]), &reply) else { return reply };
+            let after = *gold + if words[0] == b"debit" { -amount(words) } else { amount(words) };
+            if counted.iter().any(|name| name.as_bytes() == words[0]) {
+                *gold = after;
+            }
+            if words[0] == name.as_bytes() && after > 1_000 { Int(after) } else { reply }
+        }));
+    });
+    play(&fake, &settings("[mix]\ntrade = 1"))
+}
+
+#[test]
+fn a_balance_must_show_every_debit_and_credit_that_was_answered_before() {
+    assert_clean(&keeping_a_wrong_book("incrby", &["debit", "incrby"]));
+    assert_blamed(&keeping_a_wrong_book("incrby", &[]), "a balance must");
+    assert_blamed(&keeping_a_wrong_book("incrby", &["debit"]), "a balance must");
+    assert_blamed(&keeping_a_wrong_book("incrby", &["incrby"]), "a balance must");
+    assert_blamed(&keeping_a_wrong_book("debit", &["debit"]), "a debit must");
+    assert_blamed(&keeping_a_wrong_book("debit", &["incrby"]), "a debit must");
+}
+
 #[test]
 fn scores_and_inventories_are_exact() {
     assert_blamed(&lying("trade", "zincrby", add::<1>), "a score must");
@@ -129,6 +170,12 @@ fn a_state_must_expire_on_time_neither_early_nor_late() {
 fn a_rank_must_be_possible_on_its_board() {
     assert_blamed(&lying("rank", "zrevrank", add::<600>), "a rank must");
     assert_blamed(&lying("rank", "zrevrank", |reply| *reply = Int(0)), "a rank must");
+    let last = serving("trade rank", "zrevrank", |words, run| {
+        let mut size = run(&[b"zcard", words[1]]);
+        add::<-1>(&mut size);
+        size
+    });
+    assert_blamed(&last, "a rank must");
 }
 
 #[test]
@@ -149,6 +196,62 @@ fn a_top_ten_must_be_whole_sorted_and_true() {
 }
 
 #[test]
+fn a_top_ten_must_have_those_who_have_risen_to_lead() {
+    let mut first_seen = HashMap::new();
+    let stale = serving("trade top", "zrevrange", move |words, run| {
+        first_seen.entry(words[1].to_vec()).or_insert_with(|| run(words)).clone()
+    });
+    let without_second = serving("trade top", "zrevrange", |words, run| {
+        let mut reply = run(&[words[0], words[1], b"0", b"10", b"withscores"]);
+        pairs(&mut reply).remove(1);
+        reply
+    });
+    for report in [stale, without_second] {
+        assert_blamed(&report, "a top ten must");
+        // A check of the asker's own place alone would catch one in ten at most.
+        assert!(report.wrong_answers * 8 > report.answers_checked, "{report}");
+    }
+}
+
+#[test]
+fn the_audit_checks_every_rank_and_top_ten_exactly() {
+    let audited = |name: &'static str, lie: fn(&mut Reply)| {
+        let fake = Fake::new(|cluster| {
+            cluster.serves_the_audit = true;
+            cluster.server = Some(Box::new(move |words, run| {
+                let mut reply = run(words);
+                if words[0] == name.as_bytes() && words[1] == b"board:{0}" {
+                    lie(&mut reply);
+                }
+                reply
+            }));
+        });
+        play(&fake, &settings(""))
+    };
+    let one_place_off =
+        |reply: &mut Reply| *reply = if *reply == Int(17) { Int(18) } else { reply.clone() };
+    assert_blamed(&audited("zrevrank", one_place_off), "audit: Rank");
+    assert_blamed(&audited("zrevrange", |reply| pairs(reply).swap(8, 9)), "audit: Top");
+    assert_blamed(&audited("zrange", |reply| pairs(reply).swap(3, 4)), "audit: Top");
+    assert_blamed(&audited("zrange", |reply| add::<1>(&mut pairs(reply)[0].1)), "audit: Page");
+}
+
+#[test]
+fn the_audit_after_a_restart_finds_what_the_disks_did_not_hold() {
+    let restarted = |command: &'static [&[u8]]| {
+        let fake = Fake::new(|_| ());
+        let restart = || {
+            fake.call(command);
+            Ok(())
+        };
+        Report::new(run(&fake, &settings(""), Some(&restart)).unwrap())
+    };
+    assert_clean(&restarted(&[b"get", b"gold:{1}"]));
+    assert_blamed(&restarted(&[b"incr", b"gold:{1}"]), "after the restart, audit: gold is not");
+    assert_blamed(&restarted(&[b"del", b"inv:{1}"]), "after the restart, audit: Inventory");
+}
+
+#[test]
 fn a_match_must_be_the_lowest_first_of_those_who_joined() {
     assert_blamed(&lying("matchmake", "zadd", add::<1>), "0 or 1");
     for lie in [
@@ -159,6 +262,9 @@ fn a_match_must_be_the_lowest_first_of_those_who_joined() {
     }
     let greedy = serving("matchmake", "zpopmin", |words, run| run(&[words[0], words[1], b"11"]));
     assert_blamed(&greedy, "a match must");
+    assert_blamed(&serving("matchmake", "zpopmin", |_, _| Pairs(Vec::new())), "a match must");
+    let short = serving("matchmake", "zpopmin", |words, run| run(&[words[0], words[1], b"9"]));
+    assert_blamed(&short, "a match must");
 }
 
 #[test]

@@ -29,11 +29,12 @@ fn settings(sections: &str) -> Settings {
         threads: 2,
         in_flight: 16,
         cores: None,
+        may_overwrite: false,
     }
 }
 
 fn play(fake: &Fake, settings: &Settings) -> Report {
-    Report::new(run(fake, settings).unwrap())
+    Report::new(run(fake, settings, None).unwrap())
 }
 
 #[track_caller]
@@ -77,8 +78,8 @@ fn the_model_stays_exact_when_most_operations_commit_between_rollbacks() {
 fn a_rollback_during_the_load_is_made_good() {
     let mut settings = settings("");
     settings.threads = 1;
-    // Clearing and loading take some twenty requests.
-    let fake = Fake::new(|cluster| cluster.rollback_at = Some(12));
+    // Looking for other data takes ten requests, and clearing and loading some twenty.
+    let fake = Fake::new(|cluster| cluster.rollback_at = Some(22));
     assert_clean(&play(&fake, &settings));
 }
 
@@ -87,6 +88,21 @@ fn a_run_is_not_confused_by_what_an_earlier_one_left() {
     let fake = Fake::new(|_| ());
     assert_clean(&play(&fake, &settings("[world]\nitems = 20\nstate_ttl_s = 1")));
     assert_clean(&play(&fake, &Settings { seed: 12, ..settings("") }));
+}
+
+#[test]
+fn a_cluster_that_holds_other_data_is_left_alone_unless_it_may_be_overwritten() {
+    let refusal = |fake: &Fake| run(fake, &settings(""), None).unwrap_err().to_string();
+    let (live, used) = (Fake::new(|_| ()), Fake::new(|_| ()));
+    live.call(&[b"SET", b"gold:{7}", b"12"]);
+    assert!(refusal(&live).contains("\"gold:{7}\""));
+    assert_eq!(live.call(&[b"GET", b"gold:{7}"]), tidemark_store::Reply::Bulk(b"12".into()));
+    assert_clean(&play(&live, &Settings { may_overwrite: true, ..settings("") }));
+
+    assert_clean(&play(&used, &settings("[world]\nrealms = 2")));
+    assert_clean(&play(&used, &settings("")));
+    used.call(&[b"SET", b"gold:{ann}", b"12"]);
+    assert!(refusal(&used).contains("\"gold:{ann}\""));
 }
 
 #[test]
