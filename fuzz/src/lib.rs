@@ -57,6 +57,7 @@ fn coordinator() -> Coordinator {
     let config = CoordinatorConfig {
         node: NodeId(0),
         rank: 0,
+        site: Default::default(),
         colleagues: Vec::new(),
         settings: Settings { shards: SHARDS, copies: 1, max_loss, session_ttl, lease },
         founders: vec![1],
@@ -78,6 +79,7 @@ fn worker() -> Worker {
         coordinators: vec![address(Process::Coordinator)],
         relays: Vec::new(),
         on_disk: Vec::new(),
+        disk: Default::default(),
         high_water: None,
         tuning: Tuning { max_memory_bytes: Some(16 << 20), ..Tuning::default() },
     };

@@ -78,7 +78,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Sim(args) => tidemark_verify::sim::run(args),
         Command::BenchCut(args) => tidemark_bench::cut::run(args),
         Command::MetricsToken(target) => {
-            target.cluster().map(|c| println!("{}", c.metrics_token()))
+            target.settings().map(|c| println!("{}", c.metrics_token()))
         }
         Command::Serve { .. } => tidemark_server::node::serve().map_err(anyhow::Error::from_boxed),
     }

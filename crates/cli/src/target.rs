@@ -16,7 +16,13 @@ pub struct Target {
 }
 
 impl Target {
+    /// For a command that talks to the cluster.
     pub fn cluster(&self) -> anyhow::Result<Cluster> {
+        Ok(self.config.as_deref().map_or_else(|| local::open_running(&self.dir), Cluster::load)?)
+    }
+
+    /// For a command that only reads its settings.
+    pub fn settings(&self) -> anyhow::Result<Cluster> {
         Ok(self.config.as_deref().map_or_else(|| local::open(&self.dir), Cluster::load)?)
     }
 

@@ -1,5 +1,6 @@
 //! Finding a cluster's workers, from the one address or directory that a user knows.
 
+use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::{SocketAddr, TcpStream, ToSocketAddrs};
 use std::path::{Path, PathBuf};
@@ -15,7 +16,7 @@ const MAX_ANSWER_BYTES: u64 = 1 << 20;
 pub enum ConnectError {
     #[error("asking the gateway at {gateway} for the cluster's workers: {why}")]
     Gateway { gateway: String, why: io::Error },
-    #[error("reading {path}: {why}; has `tidemark up` been run on that directory?")]
+    #[error("reading {path}: {why}; is `tidemark up` running on that directory?")]
     SeedFile { path: PathBuf, why: io::Error },
     #[error("there is no worker's address to start from")]
     NoSeeds,
@@ -45,8 +46,13 @@ pub fn discover(gateway: &str, security: &Security) -> Result<Vec<SocketAddr>, C
 /// The workers of the cluster that `tidemark up` runs in `dir`.
 pub fn seeds_in(dir: &Path) -> Result<Vec<SocketAddr>, ConnectError> {
     let path = dir.join("seeds");
-    let seeds = std::fs::read_to_string(&path);
-    let seeds = seeds.and_then(|text| text.split_whitespace().map(parse_address).collect());
+    let seeds = File::open(&path).and_then(|file| {
+        // `up` holds a lock on it. Without one it is stale, or a copy that names the original.
+        if file.try_lock_shared().is_ok() {
+            return Err(io::Error::other("the cluster is not running"));
+        }
+        io::read_to_string(file)?.split_whitespace().map(parse_address).collect()
+    });
     seeds.map_err(|why| ConnectError::SeedFile { path, why })
 }
 

@@ -120,16 +120,15 @@ impl FileHeader {
         if file.size() >= HEADER_BYTES as u64 {
             file.read_at(0, &mut header)?;
         }
-        let Some(mut fields) = header.strip_prefix(MAGIC).filter(|_| seal(header, 0) == header)
-        else {
-            return Ok(None);
-        };
+        Ok(Self::decode(header))
+    }
+
+    pub fn decode(header: Header) -> Option<Self> {
+        let mut fields = header.strip_prefix(MAGIC).filter(|_| seal(header, 0) == header)?;
         let format = fields.get_u32_le();
         let shard = ShardId(fields.get_u32_le() as u16);
-        Ok(Some(Self {
-            format,
-            identity: Identity { shard, cluster: ClusterId(fields.get_u128_le()) },
-        }))
+        let identity = Identity { shard, cluster: ClusterId(fields.get_u128_le()) };
+        Some(Self { format, identity })
     }
 }
 

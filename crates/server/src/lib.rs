@@ -4,6 +4,7 @@ pub mod admin;
 pub mod backup;
 pub mod coordinator;
 pub mod cores;
+pub mod data_dir;
 pub mod gateway;
 mod http;
 pub mod node;

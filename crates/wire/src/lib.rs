@@ -21,8 +21,9 @@ pub use frame::{
 };
 pub use links::{Action, Event, Link, Links, Trust};
 pub use message::{
-    BackupAsk, BackupPart, Beat, ClusterStatus, Detour, HighWater, Join, Message, Pulse, Release,
-    RestoreStep, ShardReport, ShardState, ShardStatus, Stage, WorkerStatus,
+    BackupAsk, BackupPart, Beat, ClusterStatus, Deletions, Detour, DiskOrigin, HighWater, Join,
+    Message, Pulse, Release, RestoreStep, ShardReport, ShardState, ShardStatus, Stage,
+    WorkerStatus,
 };
 pub use readings::{Latencies, Readings};
 pub use token::{BadToken, Token, TokenKey};

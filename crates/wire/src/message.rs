@@ -110,6 +110,21 @@ pub enum Message {
     Resigned(Revision),
     /// A worker that is stopping, to the owners of the shards whose copies it holds.
     Stopping,
+
+    /// A worker to the leader: it would like to delete these files.
+    AskToDelete(Deletions),
+    /// The part of that which is proved to be safe.
+    MayDelete(Deletions),
+}
+
+/// Files that a worker no longer needs. Each revision is that of its view when it first found so,
+/// and only what a shard's owner has said since seeing that revision counts as proof.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Deletions {
+    /// Copies that may go once their shard has its full number elsewhere.
+    pub copies: Vec<(ShardId, Revision)>,
+    /// Dead workers' spools, which may go once every shard has been loaded.
+    pub spools: Option<Revision>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -177,6 +192,7 @@ pub struct Join {
     pub dead: Vec<Incarnation>,
     /// Whether its node's disk held no shard when it started.
     pub is_blank: bool,
+    pub disk: DiskOrigin,
     /// The cluster that it has heard from, and the newest revision that it heard.
     pub seen: Option<(ClusterId, Revision)>,
     /// Unlike `seen`, this outlives the process.
@@ -198,6 +214,15 @@ impl HighWater {
     pub fn is_above(&self, view: &View) -> bool {
         self.cluster == view.cluster && self.version > view.frontier.cut.highest()
     }
+}
+
+/// Where a node's disk comes from.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskOrigin {
+    /// The cluster that its label or its files name.
+    pub cluster: Option<ClusterId>,
+    /// It is a copy of the disk of a node that ran at another address, and may still.
+    pub is_copy: bool,
 }
 
 /// A request for a lease, which the grant repeats. The lease runs from `sent`.

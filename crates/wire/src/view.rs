@@ -66,6 +66,13 @@ pub struct Member {
     pub incarnation: Incarnation,
 }
 
+impl Member {
+    /// The address of its node's first worker. The others listen on the ports that follow.
+    pub fn node_address(&self, worker: WorkerId) -> SocketAddr {
+        SocketAddr::new(self.address.ip(), self.address.port().wrapping_sub(worker.index))
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Node {
     /// By index. `None` is a worker that has not joined yet.
@@ -157,6 +164,16 @@ impl Layout {
     pub fn route(&self, shard: ShardId) -> Option<Member> {
         let is_serving = self.shards[shard.index()].phase == Phase::Serving;
         is_serving.then(|| self.member(self.owner(shard)))?
+    }
+
+    /// The owners of shards in service that have no process on record. That is so only after a
+    /// cluster has been given new addresses.
+    pub fn forgotten_owners(&self) -> impl Iterator<Item = WorkerId> + '_ {
+        let has_gap = self.nodes.values().any(|node| node.workers.contains(&None));
+        let placements =
+            ShardId::all(self.shards.len()).zip(&self.shards).take_while(move |_| has_gap);
+        let in_service = placements.filter(|(_, at)| !matches!(at.phase, Phase::Loading(_)));
+        in_service.map(|(shard, _)| self.owner(shard)).filter(|&it| self.member(it).is_none())
     }
 
     pub fn members(&self) -> impl Iterator<Item = (WorkerId, Member)> + '_ {

@@ -77,6 +77,7 @@ impl StandIn {
             node_workers: 1,
             dead: Vec::new(),
             is_blank: true,
+            disk: Default::default(),
             seen: None,
             high_water: None,
         }

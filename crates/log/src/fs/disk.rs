@@ -4,19 +4,18 @@
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::ops::Range;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::PathBuf;
 use std::sync::LazyLock;
 use std::sync::mpsc::{SyncSender, sync_channel};
 use std::thread;
 
-use tidemark_dpr::ShardId;
+use tidemark_dpr::{ClusterId, ShardId};
 
 use super::ahead::ReadAhead;
 use super::buffers::{LARGE_BYTES, Mapping, lend};
-use super::{
-    Fs, ReadFile, SECTOR_BYTES, SHARD_DIR_PREFIX, Stamp, Stat, Volume, WriteFile, check_size,
-};
+use super::{Fs, ReadFile, SECTOR_BYTES, SHARD_DIR_PREFIX, Stamp, Stat, WriteFile, check_size};
+use crate::format::{FileHeader, FileName, HEADER_BYTES};
 
 /// A reader that has gone straight through this many buffers has so many more read for it. A step of
 /// a scrub stops short of that.
@@ -26,7 +25,7 @@ const READ_AHEAD_BUFFERS: usize = 2;
 /// Removed files whose space is yet to be freed. Beyond this, whoever removes one frees it.
 const MAX_UNFREED_FILES: usize = 16;
 
-/// A node's directory on a real disk.
+/// What a node's directory on a real disk holds.
 pub struct DiskVolume(pub PathBuf);
 
 impl DiskVolume {
@@ -41,11 +40,20 @@ impl DiskVolume {
         };
         Ok(entries.into_iter().filter_map(shard_of).collect())
     }
-}
 
-impl Volume for DiskVolume {
-    fn dir(&self, name: &str) -> Box<dyn Fs> {
-        Box::new(DiskFs::new(self.0.join(name)))
+    /// The cluster that wrote the shards, if all that can be read name the same one.
+    pub fn cluster(&self) -> Option<ClusterId> {
+        let cluster_of_file = |entry: fs::DirEntry| {
+            FileName::parse(entry.file_name().to_str()?)?;
+            let mut header = [0; HEADER_BYTES];
+            File::open(entry.path()).ok()?.read_exact_at(&mut header, 0).ok()?;
+            Some(FileHeader::decode(header)?.identity.cluster)
+        };
+        let mut clusters = self.shards().ok()?.into_iter().filter_map(|shard| {
+            let files = fs::read_dir(self.0.join(format!("{SHARD_DIR_PREFIX}{shard}"))).ok()?;
+            files.flatten().find_map(cluster_of_file)
+        });
+        clusters.next().filter(|&first| clusters.all(|other| other == first))
     }
 }
 
@@ -60,6 +68,12 @@ impl DiskFs {
     /// Does no I/O. The directory is made when the first file is.
     pub fn new(dir: PathBuf) -> Self {
         Self { dir, rooted: false }
+    }
+
+    /// The same directory, reached by another path.
+    #[must_use]
+    pub fn at(self, dir: PathBuf) -> Self {
+        Self { dir, ..self }
     }
 
     /// Syncs the directories above ours, as far as the mount point. Any of them may be new, and
@@ -105,9 +119,11 @@ impl Fs for DiskFs {
     fn create(&mut self, name: &str) -> io::Result<Box<dyn WriteFile>> {
         if !self.dir.is_dir() {
             self.rooted = false;
-            fs::create_dir_all(&self.dir)?;
+            fs::DirBuilder::new().recursive(true).mode(0o700).create(&self.dir)?;
         }
-        Ok(Box::new(DirectFile::new(File::create_new(self.dir.join(name))?, 0)))
+        let path = self.dir.join(name);
+        let file = File::options().write(true).create_new(true).mode(0o600).open(path)?;
+        Ok(Box::new(DirectFile::new(file, 0)))
     }
 
     fn open(&mut self, name: &str) -> io::Result<Box<dyn ReadFile>> {

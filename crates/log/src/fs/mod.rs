@@ -9,7 +9,7 @@ mod meter;
 use std::io;
 
 use rustix::io::Errno;
-use tidemark_dpr::ShardId;
+use tidemark_dpr::{ClusterId, ShardId};
 
 pub use disk::{DiskFs, DiskVolume};
 pub use memory::{DiskImage, MemDisk};
@@ -43,6 +43,13 @@ pub trait Volume: Send + Sync {
     fn shard(&self, shard: ShardId) -> Box<dyn Fs> {
         self.dir(&format!("{SHARD_DIR_PREFIX}{shard}"))
     }
+
+    /// Says which cluster the node has joined, so that another's disk is refused. Does no I/O.
+    fn join(&self, _cluster: ClusterId) {}
+
+    /// Says that every shard is being served, so this disk is not one that another node lacks.
+    /// Does no I/O.
+    fn confirm(&self) {}
 }
 
 /// One directory. Creations and removals are durable only after [`Fs::sync_dir`].

@@ -11,6 +11,7 @@ mod colleagues;
 mod leader;
 mod record;
 mod run;
+mod site;
 mod standby;
 mod store;
 
@@ -27,6 +28,7 @@ use tidemark_wire::{
 use self::colleagues::Colleagues;
 use self::leader::{Leader, SignsOfLife};
 pub use self::run::{CoordinatorError, CoordinatorOptions, run};
+pub use self::site::Site;
 use self::standby::{Progress, Setbacks, Standby};
 pub use self::store::{Contents, CoordinatorStore, StoreReply, StoreRequest, Swap, embedded, etcd};
 
@@ -45,6 +47,7 @@ pub struct CoordinatorConfig {
     pub rank: usize,
     /// Where the other coordinators listen.
     pub colleagues: Vec<SocketAddr>,
+    pub site: Site,
     pub settings: Settings,
     /// How many workers each founding node runs, from node 0.
     pub founders: Vec<u16>,
@@ -252,14 +255,23 @@ impl Coordinator {
             (Message::Alive(worker), _) => drop(self.signs.insert(worker, now)),
             (echo @ Message::Echo(_), _) => self.links.send(link, &echo),
             (Message::Join(join), _) => {
-                self.signs.insert(join.worker, now);
+                let worker = join.worker;
                 self.visitors.insert(link, Some(join.clone()));
                 self.welcome(now, link, join);
+                if self.visitors.get(&link).is_some_and(Option::is_some) {
+                    self.signs.insert(worker, now);
+                }
             }
             (Message::Pulse(pulse), Role::Leader(leader)) => {
                 if let Some(Some(join)) = self.visitors.get(&link) {
                     self.signs.insert(join.worker, now);
                     leader.handle_pulse(now, link, join.worker, pulse, &mut self.links);
+                }
+            }
+            (Message::AskToDelete(asked), Role::Leader(leader)) => {
+                if let Some(Some(join)) = self.visitors.get(&link) {
+                    let allowed = leader.allow_deletions(now, join.worker.node, asked);
+                    self.links.send(link, &Message::MayDelete(allowed));
                 }
             }
             (Message::Detour(detour), Role::Standby(_)) => {
@@ -304,7 +316,10 @@ impl Coordinator {
 
     fn welcome(&mut self, now: Time, link: Link, join: Join) {
         let Role::Leader(leader) = &mut self.role else { return };
-        if leader.is_behind(&join) {
+        if let Some(reason) = leader.refusal(now, &join) {
+            self.visitors.insert(link, None);
+            self.links.send(link, &Message::Refused(reason));
+        } else if leader.is_behind(&join) {
             self.step_down(now, "a worker has heard from a newer coordinator");
             // Kept as evidence, in case it is the store that has gone back.
             if let Role::Standby(standby) = &mut self.role {

@@ -77,6 +77,10 @@ pub(super) struct Standby {
     began: Time,
     /// The revision that the store last showed, and when it first did.
     shown: Option<(Revision, Time)>,
+    /// Whether it has seen another coordinator write.
+    has_seen_leader: bool,
+    /// Whether the record, when last read, showed the cluster at other addresses.
+    is_elsewhere: bool,
     /// A reply that comes while this is false is to a request made as leader.
     has_asked: bool,
     evidence: Evidence,
@@ -92,6 +96,8 @@ impl Standby {
             resigned_at: None,
             began: now,
             shown: None,
+            has_seen_leader: false,
+            is_elsewhere: false,
             has_asked: false,
             evidence: Evidence::default(),
             excuse,
@@ -119,7 +125,7 @@ impl Standby {
     pub fn note(&mut self, join: &Join) {
         let evidence = &mut self.evidence;
         evidence.joined.insert(join.worker.node);
-        if !join.is_blank || join.seen.is_some() {
+        if !join.is_blank || join.disk.cluster.is_some() || join.seen.is_some() {
             evidence.has_data = Some(join.worker);
         }
         if let Some(mark) = join.high_water {
@@ -183,6 +189,9 @@ impl Standby {
                 let due = self.note_revision(now, revision) + patience;
                 self.step = if now < due { Step::Watch } else { Step::Check(revision) };
                 self.ask_at = self.ask_at.min(due);
+                if self.is_elsewhere && self.has_seen_leader {
+                    self.step = Step::Read;
+                }
             }
             (step, StoreReply::Failed(reason)) => {
                 let excuse = format!("the coordinator's store is not working: {reason}");
@@ -201,7 +210,7 @@ impl Standby {
 
     /// Returns when the store first showed this revision.
     fn note_revision(&mut self, now: Time, revision: Revision) -> Time {
-        self.shown.take_if(|(shown, _)| *shown != revision);
+        self.has_seen_leader |= self.shown.take_if(|(shown, _)| *shown != revision).is_some();
         self.shown.get_or_insert((revision, now)).1
     }
 
@@ -219,6 +228,7 @@ impl Standby {
         let mut record = Record::decode(contents).map_err(|reason| {
             format!("the coordinator's store cannot be used: {reason}; restore it, or run the version that wrote it")
         })?;
+        self.check_site(config, &record)?;
         self.check(config, &record)?;
         if config.is_store_shared && !is_quiet && record.leader != config.process_id() {
             self.excuse = "this coordinator is a standby".to_owned();
@@ -230,8 +240,30 @@ impl Standby {
         record.view.settings = config.settings.clone();
         record.view.settings.lease = lease;
         record.leader = config.process_id();
+        if self.is_elsewhere {
+            tracing::info!("the cluster has new addresses, so its workers' old ones are forgotten");
+            record.view.layout.nodes.values_mut().for_each(|node| node.workers.fill(None));
+        }
         (self.step, self.ask_at) = (Step::Claim(Box::new(record)), now);
         Ok(())
+    }
+
+    /// An embedded store is copied along with its cluster, but one in etcd stays the original's.
+    fn check_site(&mut self, config: &CoordinatorConfig, record: &Record) -> Result<(), String> {
+        let elsewhere = config.site.elsewhere(config.node, &record.view.layout);
+        self.is_elsewhere = elsewhere.is_some();
+        match elsewhere.filter(|_| config.is_store_shared) {
+            Some(address) if config.site.is_copy => Err(format!(
+                "this is a copy of a cluster that has a worker at {address}, and the store in etcd \
+                 is that cluster's. To make a second cluster, restore a backup into a new one. If \
+                 this replaces the original, delete the file `label` from each node's disk"
+            )),
+            Some(address) if self.has_seen_leader => Err(format!(
+                "the store in etcd is in use by a cluster that has a worker at {address}, which is \
+                 not where this config puts it. Stop that cluster, or give this one its own `name`"
+            )),
+            _ => Ok(()),
+        }
     }
 
     fn consider_founding(&mut self, now: Time, config: &CoordinatorConfig) -> Result<(), String> {

@@ -12,8 +12,8 @@ use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
-use rustix::fs::{MemfdFlags, memfd_create};
-use rustix::process::{Signal, set_parent_process_death_signal};
+use rustix::fs::{MemfdFlags, Mode, memfd_create};
+use rustix::process::{Signal, set_parent_process_death_signal, umask};
 use serde::{Deserialize, Serialize};
 use tidemark_dpr::{Incarnation, NodeId};
 use tidemark_wire::WorkerId;
@@ -21,7 +21,9 @@ use tidemark_wire::WorkerId;
 use super::{Cluster, Role};
 use crate::coordinator::embedded::{EmbeddedError, EmbeddedStore};
 use crate::coordinator::etcd::{EtcdOptions, EtcdStore};
-use crate::coordinator::{self, CROWD, CoordinatorConfig, CoordinatorOptions, CoordinatorStore};
+use crate::coordinator::{
+    self, CROWD, CoordinatorConfig, CoordinatorOptions, CoordinatorStore, Site,
+};
 use crate::gateway::{self, GatewayOptions};
 use crate::relay::{self, Relay};
 use crate::worker::{self, Tuning, WorkerOptions};
@@ -78,6 +80,8 @@ pub fn spawn_coordinator(cluster: &Cluster) -> io::Result<Child> {
 pub fn serve() -> Result<(), Failure> {
     set_parent_process_death_signal(Some(Signal::KILL))?;
     rustix::thread::set_name(c"tidemark")?;
+    // Whatever it writes is the cluster's data, or says something about it.
+    umask(Mode::RWXG | Mode::RWXO);
     let (cluster, orders): (Cluster, Orders) = serde_json::from_reader(io::stdin().lock())
         .map_err(|_| "only `tidemark up` and `tidemark node` may run this command")?;
     if parent_id() != orders.supervisor {
@@ -117,7 +121,7 @@ fn serve_shards(cluster: &Cluster, orders: Orders, index: u16) -> Result<(), Fai
         coordinators: cluster.coordinators(),
         relays: relay::order_for(worker, relays),
         lease: cluster.config.settings().lease,
-        dir: machine.data_dir.clone(),
+        dir: cluster.data_dir(orders.node),
         security: cluster.security(),
         tuning,
     })?)
@@ -148,6 +152,14 @@ fn coordinate(cluster: &Cluster, node: NodeId) -> Result<(), Failure> {
             .into_iter()
             .filter(|&at| at != machine.address(Role::Coordinator))
             .collect(),
+        site: Site {
+            nodes: cluster
+                .machines
+                .iter()
+                .map(|(&id, it)| (id, it.address(Role::Worker(0))))
+                .collect(),
+            is_copy: machine.is_copy,
+        },
         settings: config.settings(),
         founders: (0..config.founders()).map(workers_on).collect(),
         is_store_shared: !config.etcd.is_empty(),

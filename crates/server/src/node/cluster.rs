@@ -10,6 +10,7 @@ use tidemark_wire::net::Security;
 
 use super::config::{Config, FIRST_WORKER_PORT_OFFSET, NodeConfig, require};
 use super::{NodeError, Role};
+use crate::data_dir::{Claimant, DataDir, LockId};
 use crate::relay;
 
 const RELAY_PORT_OFFSET: u16 = 3;
@@ -35,6 +36,10 @@ pub struct Machine {
     pub dir: PathBuf,
     pub data_dir: PathBuf,
     pub runs_coordinator: bool,
+    /// Names this run of the node, whose workers share the lock on `data_dir`.
+    lock: LockId,
+    /// Whether `data_dir` is a copy of one that ran at another address. Known only to its own node.
+    pub(super) is_copy: bool,
 }
 
 impl Machine {
@@ -53,6 +58,8 @@ impl Machine {
             data_dir: node.data_dir.clone().unwrap_or(dir.join(format!("node-{}", node.id))),
             dir,
             runs_coordinator: config.runs_coordinator(node),
+            lock: LockId::random(),
+            is_copy: false,
         })
     }
 
@@ -138,6 +145,13 @@ impl Cluster {
         self.machines.get(&node).ok_or_else(|| NodeError::Invalid(missing()))
     }
 
+    /// Does no I/O.
+    pub(super) fn data_dir(&self, node: NodeId) -> DataDir {
+        let machine = &self.machines[&node];
+        let (address, lock) = (machine.address(Role::Gateway), machine.lock);
+        DataDir::new(machine.data_dir.clone(), Claimant { node, address, lock })
+    }
+
     pub fn security(&self) -> Security {
         Security {
             peer_secret: self.peer_secret.clone(),
@@ -169,12 +183,15 @@ impl Cluster {
         chosen.iter().map(|machine| SocketAddr::new(machine.ip, machine.relay_port())).collect()
     }
 
-    /// Every worker's address, starting with those of `near`.
+    /// Every worker's address, starting with those of `near`. The config of a copied node may still
+    /// name the original's neighbours, so that one learns of others only from its own workers.
     pub fn seeds(&self, near: NodeId) -> Vec<SocketAddr> {
         let machines = self.machines.range(near..).chain(self.machines.range(..near));
-        let workers = machines.flat_map(|(_, machine)| {
-            (0..machine.workers).map(|index| machine.address(Role::Worker(index)))
-        });
+        let is_copy = self.machines.get(&near).is_some_and(|machine| machine.is_copy);
+        let workers =
+            machines.filter(|(id, _)| **id == near || !is_copy).flat_map(|(_, machine)| {
+                (0..machine.workers).map(|index| machine.address(Role::Worker(index)))
+            });
         workers.collect()
     }
 

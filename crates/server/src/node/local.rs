@@ -9,9 +9,9 @@
 //! logs/
 //! ```
 
-use std::fs::{self, File};
+use std::fs::{self, DirBuilder, File};
 use std::io::{self, Write};
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use tidemark_dpr::NodeId;
@@ -19,7 +19,7 @@ use tidemark_wire::even_share;
 
 use super::config::{DEFAULT_SHARDS, require};
 use super::{Cluster, Config, Knobs, NodeConfig, NodeError, ProcessList, Scribe, TlsPaths};
-use super::{preflight, supervisor};
+use super::{State, preflight, supervisor};
 use crate::coordinator::embedded::EmbeddedStore;
 
 pub const DEFAULT_DIR: &str = "tidemark-data";
@@ -62,7 +62,7 @@ pub fn up(options: &UpOptions) -> Result<(), NodeError> {
     let nodes: Vec<NodeId> = config.nodes.iter().map(|node| node.id).collect();
     let made = nodes.iter().map(|node| format!("node-{node}")).chain(["coordinator".into()]);
     for path in made.map(|name| dir.join(name)).filter(|path| !path.is_dir()) {
-        fs::create_dir(&path).map_err(NodeError::file("create", &path))?;
+        DirBuilder::new().mode(0o700).create(&path).map_err(NodeError::file("create", &path))?;
     }
     if !dir.join(SECRET_FILE).exists() {
         let secret = blake3::Hash::from(rand::random::<[u8; 32]>());
@@ -70,19 +70,39 @@ pub fn up(options: &UpOptions) -> Result<(), NodeError> {
     }
     let mut anchored = config.clone();
     anchored.anchor_at(dir);
-    let cluster = local(Cluster::new(anchored)?);
-    preflight(&cluster, &nodes)?;
+    let mut cluster = local(Cluster::new(anchored)?);
+    preflight(&mut cluster, &nodes)?;
 
     let text = toml::to_string(&config).map_err(io::Error::other)?;
     save(&dir.join(CONFIG_FILE), &format!("# Rewritten by each `tidemark up`.\n{text}"), 0o644)?;
     let seeds: String = cluster.seeds(NodeId(0)).iter().map(|seed| format!("{seed}\n")).collect();
-    save(&dir.join("seeds"), &seeds, 0o644)?;
+    let _seeds = publish_seeds(&dir.join("seeds"), &seeds)?;
     let outcome = supervisor::supervise(cluster, &nodes, list, Scribe::to_dir(&dir.join("logs"))?);
     if is_first_run && matches!(outcome, Err(NodeError::Refused(_))) {
         // The store knows better, so these flags must not bind the next run.
         let _ = fs::remove_file(dir.join(CONFIG_FILE));
     }
     outcome
+}
+
+/// Clients believe the file only while it is locked, which a copy of it is not.
+fn publish_seeds(path: &Path, seeds: &str) -> Result<File, NodeError> {
+    save(path, seeds, 0o644)?;
+    let file = File::open(path).map_err(NodeError::file("open", path))?;
+    file.lock().map_err(NodeError::file("lock", path))?;
+    Ok(file)
+}
+
+/// The cluster that `up` is running in `dir`. If none is, the addresses in its files may be those of
+/// some other cluster, such as the one that `dir` was copied from.
+pub fn open_running(dir: &Path) -> Result<Cluster, NodeError> {
+    let processes = ProcessList::read(dir, PROCESS_LIST_NAME);
+    let cluster = open(dir)?;
+    require(
+        processes.iter().any(|process| process.state != State::Gone),
+        format!("the cluster in {} is not running; start it with `tidemark up`", dir.display()),
+    )?;
+    Ok(cluster)
 }
 
 /// The cluster that `up` last ran in `dir`.

@@ -3,7 +3,8 @@
 //! [`run`] supervises one node of a cluster that a [`Config`] describes. [`local::up`] writes such
 //! a config for several nodes on loopback addresses, and gives them all to the same supervisor.
 //!
-//! A node's data directory may be frozen, full or wiped at any moment. Only workers touch it.
+//! A node's data directory may be frozen, full or wiped at any moment. The supervisor checks whose
+//! it is before it starts anything, and from then on only workers touch it.
 
 mod announce;
 mod child;
@@ -30,9 +31,12 @@ use tidemark_wire::net::Tls;
 
 use self::scribe::Scribe;
 use crate::coordinator::etcd::EtcdError;
+use crate::data_dir::DataDirError;
 
 /// A process that was just killed lets go of its lock a moment before its sockets.
 const PORT_PATIENCE: Duration = Duration::from_millis(300);
+/// How long to wait for the workers of a supervisor that was just killed to let go of their disk.
+const DISK_PATIENCE: Duration = Duration::from_secs(3);
 
 #[derive(Debug, thiserror::Error)]
 pub enum NodeError {
@@ -55,6 +59,8 @@ pub enum NodeError {
     MissingStore { store: PathBuf, data: PathBuf },
     #[error("the coordinator would not start: {0}")]
     Refused(String),
+    #[error(transparent)]
+    DataDir(#[from] DataDirError),
     #[error(transparent)]
     Etcd(#[from] EtcdError),
     #[error(transparent)]
@@ -96,14 +102,14 @@ impl fmt::Display for Role {
 }
 
 /// Runs one node's processes until SIGINT or SIGTERM. They all log to standard error.
-pub fn run(cluster: Cluster, node: NodeId) -> Result<(), NodeError> {
+pub fn run(mut cluster: Cluster, node: NodeId) -> Result<(), NodeError> {
     let list = ProcessList::claim(&cluster.machine(node)?.dir, &format!("node-{node}"))?;
-    preflight(&cluster, &[node])?;
+    preflight(&mut cluster, &[node])?;
     supervisor::supervise(cluster, &[node], list, Scribe::to_stderr())
 }
 
 /// Finds what would stop a process from starting, while there is still one place to say it.
-fn preflight(cluster: &Cluster, nodes: &[NodeId]) -> Result<(), NodeError> {
+fn preflight(cluster: &mut Cluster, nodes: &[NodeId]) -> Result<(), NodeError> {
     let Config { tls, etcd_tls, .. } = &cluster.config;
     let own = tls.iter().flat_map(|tls| [&tls.ca, &tls.cert, &tls.key]);
     let etcds = etcd_tls.iter().flat_map(|tls| tls.cert.iter().chain(&tls.key).chain([&tls.ca]));
@@ -116,6 +122,28 @@ fn preflight(cluster: &Cluster, nodes: &[NodeId]) -> Result<(), NodeError> {
     for &node in nodes {
         let roles = cluster.machine(node)?.roles().chain([Role::Supervisor]);
         roles.flat_map(|role| cluster.listeners(node, role)).try_for_each(check_port)?;
+    }
+    check_disks(cluster, nodes)
+}
+
+/// Each disk stays locked until all are checked, so two nodes that were given one are found too.
+fn check_disks(cluster: &mut Cluster, nodes: &[NodeId]) -> Result<(), NodeError> {
+    let (mut locked, start) = (Vec::new(), Instant::now());
+    for &node in nodes {
+        let dir = cluster.data_dir(node);
+        let root = loop {
+            match dir.create_root() {
+                Err(DataDirError::InUse(_)) if start.elapsed() < DISK_PATIENCE => {
+                    std::thread::sleep(Duration::from_millis(10));
+                }
+                // It may be full or failing. Its workers will say so, and the other roles can run.
+                Err(DataDirError::Io { .. }) => break None,
+                result => break Some(result?),
+            }
+        };
+        let machine = cluster.machines.get_mut(&node).expect("its ports have been checked");
+        machine.is_copy = root.as_ref().is_some_and(|root| root.origin.is_copy);
+        locked.push(root);
     }
     Ok(())
 }

@@ -2,12 +2,13 @@
 //!
 //! Every child inherits the locked file, so the lock is free only once the supervisor and all its
 //! children are gone. A reader checks each entry against `/proc`, so a stale list misleads nobody,
-//! and `status` works while the supervisor is paused.
+//! and `status` works while the supervisor is paused. The list names the file that it was written to,
+//! so a copy of it lists nobody, although the original's processes run.
 
 use std::fs::{self, File, TryLockError};
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::net::{SocketAddr, TcpStream};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Condvar, Mutex};
 use std::thread;
@@ -104,6 +105,17 @@ fn inspect(pid: u32) -> Option<(u64, State)> {
     Some((number(22)?, state))
 }
 
+#[derive(Serialize, Deserialize)]
+struct Contents {
+    /// Its device and inode.
+    file: (u64, u64),
+    processes: Vec<Process>,
+}
+
+fn identity(file: &File) -> (u64, u64) {
+    file.metadata().map_or((0, 0), |metadata| (metadata.dev(), metadata.ino()))
+}
+
 #[derive(Default)]
 struct Listing {
     processes: Vec<Process>,
@@ -138,7 +150,7 @@ impl ProcessList {
             }
             thread::sleep(Duration::from_millis(10));
         }
-        fcntl_setfd(&file, FdFlags::empty()).map_err(std::io::Error::from)?;
+        fcntl_setfd(&file, FdFlags::empty()).map_err(io::Error::from)?;
         let listing = Listing { is_written: true, ..Listing::default() };
         let list = ProcessList { shared: Arc::new((Mutex::new(listing), Condvar::new())) };
         let writer = list.clone();
@@ -167,18 +179,21 @@ impl ProcessList {
     pub fn read(dir: &Path, name: &str) -> Vec<Process> {
         // A read may overlap a write.
         let whole = (0..3).find_map(|_| {
-            serde_json::from_slice::<Vec<Process>>(&fs::read(path_of(dir, name)).ok()?).ok()
+            let file = File::open(path_of(dir, name)).ok()?;
+            let contents: Contents = serde_json::from_str(&io::read_to_string(&file).ok()?).ok()?;
+            (contents.file == identity(&file)).then_some(contents.processes)
         });
         whole.into_iter().flatten().map(Process::checked).collect()
     }
 
     fn keep_written(&self, file: &File) {
-        let (listing, changed) = &*self.shared;
+        let ((listing, changed), identity) = (&*self.shared, identity(file));
         let mut file_bytes = file.metadata().map_or(0, |metadata| metadata.len() as usize);
         loop {
             let mut latest = changed.wait_while(listing.lock().unwrap(), |l| l.is_written).unwrap();
             latest.is_written = true;
-            let mut bytes = serde_json::to_vec(&latest.processes).expect("plain data");
+            let contents = Contents { file: identity, processes: latest.processes.clone() };
+            let mut bytes = serde_json::to_vec(&contents).expect("plain data");
             file_bytes =
                 file_bytes.max(bytes.len()).max(latest.processes.len() * BYTES_PER_PROCESS);
             drop(latest);

@@ -4,6 +4,7 @@
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::mem::take;
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 use std::thread::{self, JoinHandle};
@@ -112,7 +113,8 @@ impl Write for LogFile {
         let (file, bytes) = match &mut self.open {
             Some(open) => open,
             None => {
-                let file = File::options().append(true).create(true).open(&self.path)?;
+                let file =
+                    File::options().append(true).create(true).mode(0o600).open(&self.path)?;
                 let bytes = file.metadata()?.len();
                 self.open.insert((file, bytes))
             }

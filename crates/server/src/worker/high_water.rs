@@ -7,7 +7,7 @@
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::time::Duration;
 use std::{io, thread};
@@ -15,6 +15,8 @@ use std::{io, thread};
 use tidemark_dpr::Time;
 use tidemark_wire::HighWater;
 use xxhash_rust::xxh3::xxh3_64;
+
+use crate::data_dir::DataDir;
 
 const FILE: &str = "high-water";
 const NOTE_EVERY: Duration = Duration::from_secs(1);
@@ -61,10 +63,12 @@ pub(super) struct Gauge {
 }
 
 impl Gauge {
-    pub fn start(dir: PathBuf) -> io::Result<Gauge> {
+    pub fn start(dir: DataDir) -> io::Result<Gauge> {
         let ((marks, inbox), (end, ended)) = (sync_channel(MAX_UNWRITTEN_MARKS), sync_channel(0));
         let run = move || {
-            inbox.into_iter().for_each(|mark| write(&dir, mark));
+            for mark in inbox {
+                dir.root().into_iter().flatten().for_each(|root| write(&root.path(), mark));
+            }
             drop(end);
         };
         thread::Builder::new().name("high-water".to_owned()).spawn(run)?;
@@ -100,6 +104,12 @@ mod tests {
 
     const MARK: HighWater = HighWater { cluster: ClusterId(7), version: Version(9) };
 
+    fn gauge_in(dir: &Path) -> io::Result<Gauge> {
+        let (address, lock) = (([127, 0, 0, 1], 1).into(), crate::data_dir::LockId::random());
+        let claimant = crate::data_dir::Claimant { node: Default::default(), address, lock };
+        Gauge::start(DataDir::new(dir.into(), claimant))
+    }
+
     #[test]
     fn a_damaged_mark_proves_nothing_and_is_written_again() {
         let dir = tempfile::tempdir().unwrap();
@@ -123,7 +133,7 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         // Opening a pipe waits for its other end.
         assert!(Command::new("mkfifo").arg(dir.path().join(FILE)).status().unwrap().success());
-        let gauge = Gauge::start(dir.path().into()).unwrap();
+        let gauge = gauge_in(dir.path()).unwrap();
         let ending = thread::spawn(move || gauge.finish(Some(MARK)));
         let has_ended = |_| {
             thread::sleep(Duration::from_millis(10));
@@ -138,7 +148,7 @@ mod tests {
         write(dir.path(), MARK);
         let file = File::open(dir.path().join(FILE)).unwrap();
         file.set_modified(UNIX_EPOCH).unwrap();
-        Gauge::start(dir.path().into()).unwrap().finish(Some(MARK));
+        gauge_in(dir.path()).unwrap().finish(Some(MARK));
         assert_eq!(file.metadata().unwrap().modified().unwrap(), UNIX_EPOCH);
     }
 }

@@ -33,7 +33,7 @@ use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{ClientId, ClusterId, Incarnation, Now, ShardId, Time, Version, WallWatch};
 use tidemark_log::{Limits, SpoolLimits};
 use tidemark_wire::{
-    Event, HighWater, Link, Links, Member, Message, RestoreId, Trust, View, WorkerId,
+    DiskOrigin, Event, HighWater, Link, Links, Member, Message, RestoreId, Trust, View, WorkerId,
 };
 
 use self::copies::{Compactor, Copies, Scrubber};
@@ -113,6 +113,7 @@ pub struct WorkerConfig {
     pub relays: Vec<SocketAddr>,
     /// The shards that had a directory on this node's disk at start-up.
     pub on_disk: Vec<ShardId>,
+    pub disk: DiskOrigin,
     /// The mark that was there.
     pub high_water: Option<HighWater>,
     pub tuning: Tuning,

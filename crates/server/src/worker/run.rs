@@ -2,14 +2,12 @@
 //! things, the lifeline, and in a node's first worker one that keeps its high-water mark.
 
 use std::net::{IpAddr, SocketAddr};
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::mpsc::channel;
 use std::time::Duration;
 use std::{io, thread};
 
 use tidemark_dpr::{Incarnation, Time};
-use tidemark_log::DiskVolume;
 use tidemark_wire::net::{Clock, Hub, Security};
 use tidemark_wire::trunk::Trunks;
 use tidemark_wire::{Member, Trust, WorkerId};
@@ -18,10 +16,11 @@ use super::disk::DiskThreads;
 use super::high_water::{self, Gauge};
 use super::{Disks, Exit, Lifeline, Tuning, Worker, WorkerConfig};
 use crate::cores::{Seating, Slice};
+use crate::data_dir::{DataDir, DataDirError};
 use crate::signals::StopSignal;
 use crate::watchdog::WatchdogFeeder;
 
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct WorkerOptions {
     pub worker: WorkerId,
     pub node_workers: u16,
@@ -33,8 +32,7 @@ pub struct WorkerOptions {
     pub coordinators: Vec<SocketAddr>,
     pub relays: Vec<SocketAddr>,
     pub lease: Duration,
-    /// The node's directory.
-    pub dir: PathBuf,
+    pub dir: DataDir,
     pub security: Security,
     pub tuning: Tuning,
 }
@@ -43,8 +41,8 @@ pub struct WorkerOptions {
 pub enum WorkerError {
     #[error("cannot listen on {0}: {1}")]
     Listen(SocketAddr, io::Error),
-    #[error("cannot read {0}: {1}")]
-    Directory(PathBuf, io::Error),
+    #[error(transparent)]
+    Directory(#[from] DataDirError),
     #[error("the coordinator refused this worker: {0}")]
     Refused(String),
     #[error(transparent)]
@@ -58,9 +56,9 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
     let mut hub = Hub::new(options.source_ip, &options.security, Trust::Peer)?;
     hub.listen(options.listen).map_err(|error| WorkerError::Listen(options.listen, error))?;
     let stop = StopSignal::watch(hub.waker())?;
-    let volume = Arc::new(DiskVolume(dir.clone()));
-    let on_disk = volume.shards().map_err(|error| WorkerError::Directory(dir.clone(), error))?;
-    let high_water = high_water::read(&dir);
+    let volume = Arc::new(dir.clone());
+    let (disk, on_disk) = dir.survey()?;
+    let high_water = dir.root()?.and_then(|root| high_water::read(&root.path()));
     let mut gauge = (worker.index == 0).then(|| Gauge::start(dir)).transpose()?;
     Lifeline::new(worker, &coordinators, &relays, options.lease)
         .spawn(options.source_ip, &options.security)?;
@@ -73,6 +71,7 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
         coordinators,
         relays,
         on_disk,
+        disk,
         high_water,
         tuning,
     };

@@ -37,6 +37,7 @@ impl Rig {
             coordinators: vec![address],
             relays: Vec::new(),
             on_disk: Vec::new(),
+            disk: Default::default(),
             high_water: None,
             tuning: Tuning { max_uncommitted_bytes, ..Tuning::default() },
         };

@@ -4,11 +4,14 @@
 //! holds. One swap at a time carries the difference, along with the lease requests that came before
 //! it began: its success is the proof that this coordinator still led after they were made.
 //!
-//! This file is that loop. What comes in is handled in `pulses` and `operator`. Each *review* then
-//! asks the `roster` who is alive, and decides on a `rollback` or on the shards' `placement`.
+//! This file is that loop. What comes in is handled in `admission`, `pulses`, `deletion` and
+//! `operator`. Each *review* then asks the `roster` who is alive, and decides on a `rollback` or
+//! on the shards' `placement`.
 
+mod admission;
 mod crowd;
 mod delays;
+mod deletion;
 mod operator;
 mod placement;
 mod pulses;

@@ -39,16 +39,6 @@ impl Leader {
         join: Join,
         links: &mut Links,
     ) -> Option<Link> {
-        let refusal = match join.seen {
-            Some((cluster, _)) if cluster != self.view.cluster => {
-                Some("it belongs to another cluster")
-            }
-            _ => (join.worker.index >= join.node_workers).then_some("its index is out of range"),
-        };
-        if let Some(reason) = refusal {
-            links.send(link, &Message::Refused(reason.to_owned()));
-            return None;
-        }
         links.send(link, &Message::Lead(self.term));
         links.share(link, self.greetings.outline(&self.announced));
         self.repeat_orders(link, links);

@@ -76,6 +76,7 @@ impl Leader {
                 causes.extend(siblings.map(|worker| (worker, "restarted")));
             }
         }
+        causes.extend(layout.forgotten_owners().map(|owner| (owner, "ran at another address")));
         let stalled = self.stalled_shards();
         let cause_of = |shard: ShardId| {
             let is_stalled = stalled.contains(&shard);

@@ -73,7 +73,7 @@ struct Lease {
 
 pub(super) struct Roster {
     pub workers: BTreeMap<WorkerId, Presence>,
-    /// `None` stands for processes that an earlier leader replaced before their leases ran out.
+    /// `None` stands for processes that were taken off the record before their leases ran out.
     leases: BTreeMap<Option<Incarnation>, Lease>,
     /// A lease as the coordinator counts it, with room for clocks that run at different rates.
     lease: Duration,
@@ -90,7 +90,9 @@ impl Roster {
         let inherited =
             Lease { until: vigil.leases_asked_by + lease, worldline: view.frontier.fenced };
         let members = view.layout.members().map(|(_, member)| Some(member.incarnation));
-        let unknown = (view.frontier.fenced < view.frontier.worldline).then_some(None);
+        let has_unknown = view.frontier.fenced < view.frontier.worldline
+            || view.layout.forgotten_owners().next().is_some();
+        let unknown = has_unknown.then_some(None);
         let leases = members.chain(unknown).map(|holder| (holder, inherited)).collect();
         Roster {
             workers: BTreeMap::new(),

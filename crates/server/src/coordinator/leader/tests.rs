@@ -31,6 +31,7 @@ impl Rig {
         let config = CoordinatorConfig {
             node: NodeId(0),
             rank: 0,
+            site: Default::default(),
             colleagues: Vec::new(),
             settings: Settings {
                 shards: SHARDS,
@@ -63,6 +64,7 @@ impl Rig {
                 node_workers: 1,
                 dead: vec![],
                 is_blank: true,
+                disk: Default::default(),
                 seen: None,
                 high_water: None,
             };

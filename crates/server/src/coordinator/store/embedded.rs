@@ -13,7 +13,7 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
@@ -66,7 +66,7 @@ impl EmbeddedStore {
     /// Opens the store in `dir`, or makes an empty one if there has never been one.
     pub fn open(dir: &Path) -> Result<EmbeddedStore, EmbeddedError> {
         let disk = |error: io::Error| EmbeddedError::Disk { dir: dir.into(), error: error.into() };
-        fs::create_dir_all(dir).map_err(disk)?;
+        fs::DirBuilder::new().recursive(true).mode(0o700).create(dir).map_err(disk)?;
         let witness = private_file(&dir.join(WITNESS_FILE)).map_err(disk)?;
         witness.try_lock().map_err(|error| match error {
             TryLockError::WouldBlock => EmbeddedError::InUse(dir.into()),

@@ -1,19 +1,22 @@
 //! Log traffic: an owner's jobs go out to the keepers of its copies, and their acks come back.
 //! The owner's own disk is one of the copies, and differs only in needing no link.
-//! [`compaction`] keeps the copies short, and [`scrubbing`] has them read back.
+//! [`compaction`] keeps the copies short, [`scrubbing`] has them read back, and [`discarding`]
+//! finds those that may go.
 
 mod compaction;
+mod discarding;
 mod scrubbing;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidemark_dpr::probe::reached;
+use tidemark_dpr::probe::planted;
 use tidemark_dpr::{NodeId, ShardId, Time};
 use tidemark_log::{Ack, Job};
-use tidemark_wire::{Link, Member, Message, Phase, Revision, View, WorkerId};
+use tidemark_wire::{Deletions, Link, Member, Message, Revision, View, WorkerId};
 
 pub(super) use self::compaction::Compactor;
+use self::discarding::Inventory;
 pub(super) use self::scrubbing::Scrubber;
 use super::Worker;
 use super::disk::{DiskTask, Work};
@@ -26,8 +29,7 @@ const CLOSE_PATIENCE: Duration = Duration::from_millis(500);
 pub(super) struct Copies {
     /// The links that this worker has opened to keepers.
     keepers: BTreeMap<WorkerId, (Link, Member)>,
-    /// The shards that may have files here, each with the newest revision known to want them.
-    on_disk: BTreeMap<ShardId, Revision>,
+    on_disk: Inventory,
     /// The links on which owners have sent jobs here.
     owners: BTreeSet<Link>,
     /// The keepers that have said that they are stopping, until others take their place.
@@ -39,14 +41,13 @@ pub(super) struct Copies {
 
 impl Copies {
     pub fn new(on_disk: &[ShardId]) -> Copies {
-        let on_disk = on_disk.iter().map(|&shard| (shard, Revision::default())).collect();
+        let on_disk = Inventory::new(on_disk);
         let (keepers, owners, stopped) = Default::default();
         Copies { keepers, on_disk, owners, stopped, tidy_at: Time::default(), closing: None }
     }
 
     pub fn note_files(&mut self, shard: ShardId, wanted_at: Revision) {
-        let newest = self.on_disk.entry(shard).or_default();
-        *newest = wanted_at.max(*newest);
+        self.on_disk.note_files(shard, wanted_at);
     }
 
     pub fn is_closing(&self) -> bool {
@@ -157,7 +158,7 @@ impl Worker {
             self.close(now, link);
         }
         self.review_pauses();
-        self.discard_unwanted_copies();
+        self.ask_to_delete(false);
     }
 }
 
@@ -221,20 +222,20 @@ impl Worker {
         let Some(view) = self.admitted_view().filter(|_| now >= self.copies.tidy_at) else {
             return;
         };
-        let shards = &view.layout.shards;
-        let is_served = shards.iter().all(|placement| placement.phase == Phase::Serving);
-        let (shard, work) = (ShardId(0), Work::Tidy { collect: is_served.then_some(shards.len()) });
+        let collect = self.copies.on_disk.is_all_served(view).then_some(view.settings.shards);
+        let (shard, work) = (ShardId(0), Work::Tidy { collect });
         self.disk.push_back(DiskTask { cluster: view.cluster, shard, work });
         self.copies.tidy_at = now + TIDY_EVERY;
+        self.ask_to_delete(true);
     }
 
     /// Leaves each shard's directory complete in itself. Says whether the worker may now exit.
     pub(super) fn close_copies(&mut self, now: Time) -> bool {
         let Some(cluster) = self.view.as_ref().map(|view| view.cluster) else { return true };
         let (open, give_up_at) = *self.copies.closing.get_or_insert_with(|| {
-            let close = |&shard| DiskTask { cluster, shard, work: Work::Close };
-            self.disk.extend(self.copies.on_disk.keys().map(close));
-            (self.copies.on_disk.len(), now + CLOSE_PATIENCE)
+            let close = |shard| DiskTask { cluster, shard, work: Work::Close };
+            self.disk.extend(self.copies.on_disk.shards().map(close));
+            (self.copies.on_disk.shards().len(), now + CLOSE_PATIENCE)
         });
         open == 0 || now >= give_up_at
     }
@@ -245,24 +246,21 @@ impl Worker {
         }
     }
 
-    /// Files go only while their shard is being served without them, and only on the word of a
-    /// view newer than any that wanted them.
-    fn discard_unwanted_copies(&mut self) {
-        let (Some(view), me) = (self.admitted_view(), self.config.worker) else { return };
-        let is_unwanted = |&(&shard, &wanted_at): &(&ShardId, &Revision)| {
-            view.layout.shards.get(shard.index()).is_some_and(|placement| {
-                view.revision > wanted_at
-                    && placement.phase == Phase::Serving
-                    && !placement.copies.contains(&me.node)
-                    && view.layout.worker_on(me.node, shard) == me
-            })
-        };
-        let unwanted: Vec<_> =
-            self.copies.on_disk.iter().filter(is_unwanted).map(|(&s, _)| s).collect();
-        let cluster = view.cluster;
-        for shard in unwanted {
-            reached("worker: discards a copy");
-            self.copies.on_disk.remove(&shard);
+    /// Notes what the view no longer wants, and if `is_due` asks the leader for leave to delete it.
+    fn ask_to_delete(&mut self, is_due: bool) {
+        let is_admitted = self.admitted_view().is_some();
+        let Some(view) = self.view.as_ref().filter(|_| is_admitted) else { return };
+        let Some(asked) = self.copies.on_disk.review(view, self.config.worker) else { return };
+        if planted("delete on the view's word") {
+            self.handle_may_delete(asked);
+        } else if let Some(leader) = self.uplink.leader().filter(|_| is_due) {
+            self.links.send(leader, &Message::AskToDelete(asked));
+        }
+    }
+
+    pub(super) fn handle_may_delete(&mut self, allowed: Deletions) {
+        let Some(cluster) = self.admitted_view().map(|view| view.cluster) else { return };
+        for shard in self.copies.on_disk.handle_allowed(allowed) {
             self.disk.push_back(DiskTask { cluster, shard, work: Work::Discard });
         }
     }

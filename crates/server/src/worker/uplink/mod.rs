@@ -80,6 +80,11 @@ impl Uplink {
         self.leader.is_some()
     }
 
+    /// The link to the leader, once its whole view has come.
+    pub fn leader(&self) -> Option<Link> {
+        self.leader.filter(|_| self.is_in_step)
+    }
+
     /// The links to every coordinator but the leader.
     fn other_links(&self) -> impl Iterator<Item = Link> + '_ {
         self.routes.iter().filter_map(|it| it.link).filter(|&link| Some(link) != self.leader)
@@ -236,6 +241,7 @@ impl Worker {
             node_workers: self.config.node_workers,
             dead: self.config.dead.clone(),
             is_blank: self.config.on_disk.is_empty(),
+            disk: self.config.disk,
             seen: self.view.as_ref().map(|view| (view.cluster, view.revision)),
             high_water: self.high_water(),
         };
@@ -268,6 +274,7 @@ impl Worker {
             Message::Feed(Feed::Step(_)) if !uplink.is_in_step => {}
             Message::Feed(feed) => self.handle_feed(now.time, feed),
             Message::Grant(beat) => self.handle_grant(now.time, beat),
+            Message::MayDelete(allowed) => self.handle_may_delete(allowed),
             Message::Noted => uplink.unanswered_since = None,
             Message::Highest(..) if planted("ignore the highest version") => {}
             Message::Highest(of, version) if Some(of) == worldline => {

@@ -18,6 +18,7 @@ fn new_worker() -> Worker {
         coordinators: vec![address],
         relays: Vec::new(),
         on_disk: Vec::new(),
+        disk: Default::default(),
         high_water: None,
         tuning: Tuning::default(),
     };

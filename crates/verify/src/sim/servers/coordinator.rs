@@ -27,6 +27,7 @@ impl CoordinatorProcess {
         let config = CoordinatorConfig {
             node: NodeId(me.host as u16),
             rank: me.host,
+            site: Default::default(),
             colleagues: (0..env.shape.coordinators)
                 .filter(|&host| host != me.host)
                 .map(|host| address(host, COORDINATOR_PORT))

@@ -55,6 +55,7 @@ impl WorkerProcess {
                 env.relays().into_iter().map(|host| network::address(host, RELAY_PORT)).collect(),
             ),
             on_disk: ShardId::all(env.shape.settings.shards).filter(has_files).collect(),
+            disk: Default::default(),
             high_water: None,
             tuning: (env.shape.retune)(draw_tuning(&mut env.dice)),
         };

@@ -173,11 +173,15 @@ impl Disks {
             let WorkerConfig { worker, member, ref tuning, .. } = self.config;
             let (cluster, incarnation) = (task.cluster, member.incarnation);
             let id = SpoolId { cluster, worker: worker.index, incarnation };
+            self.volume.join(cluster);
             let shelf = Shelf::new(self.volume.clone(), id, tuning.spool);
             self.spool = Some(Spool::new(shelf.clone()));
             shelf
         });
         if let Work::Tidy { collect } = task.work {
+            if collect.is_some() {
+                self.volume.confirm();
+            }
             return self.tidy = Some(Tidy { is_periodic: true, collect });
         }
         let slot = self.slots.entry(shard).or_insert_with(|| Slot {

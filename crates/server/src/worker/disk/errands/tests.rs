@@ -28,6 +28,7 @@ impl Rig {
             coordinators: Vec::new(),
             relays: Vec::new(),
             on_disk: Vec::new(),
+            disk: Default::default(),
             high_water: None,
             tuning: Tuning { spool, ..Tuning::default() },
         };
