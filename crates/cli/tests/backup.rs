@@ -245,12 +245,13 @@ fn nothing_is_overwritten_and_nothing_damaged_is_restored() {
 #[test]
 fn a_backup_that_never_reached_its_cluster_leaves_the_directory_for_the_next() {
     let mut cluster = Cluster::up("--shards 2 --workers 1");
-    cluster.stop();
+    cluster.status().pids("").into_iter().for_each(|pid| signal(pid, Signal::STOP));
     let dir = cluster.scratch().join("backup");
     let backup = spawn(&cluster, "backup", &dir);
     eventually("the directory", || dir.exists());
     thread::sleep(std::time::Duration::from_millis(200));
     drop(backup);
+    cluster.crash();
     cluster.start("");
     succeed(&cluster, "backup", &dir);
 }

@@ -19,6 +19,7 @@ mod compaction;
 mod long_jobs;
 mod relays;
 mod repairs;
+mod wrong_disks;
 
 const SEEDS_PER_CORE: u64 = 334;
 

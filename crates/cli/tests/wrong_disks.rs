@@ -1,0 +1,292 @@
+//! Operators' mistakes with directories: disks that are swapped, shared or foreign, and clones.
+
+mod common;
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::net::TcpListener;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use common::*;
+
+const SHARDS: usize = 6;
+/// Tests share their cores, and a starved worker must not be taken for a dead one.
+const THREE_NODES: &str = "--shards 6 --nodes 3 --workers 3 --lease-ms 3000 --op-timeout-ms 30000";
+
+/// A running cluster in which every counter is 1.
+fn counted(flags: &str) -> Cluster {
+    let cluster = Cluster::up(&format!("{THREE_NODES} {flags}"));
+    count_once(&cluster);
+    cluster
+}
+
+fn count_once(cluster: &Cluster) {
+    let mut client = cluster.connect();
+    client.count(SHARDS);
+    client.commit();
+}
+
+fn node_dir(cluster: &Cluster, node: u16) -> PathBuf {
+    cluster.dir().join(format!("node-{node}"))
+}
+
+fn swap(a: &Path, b: &Path) {
+    use rustix::fs::{CWD, RenameFlags, renameat_with};
+    renameat_with(CWD, a, CWD, b, RenameFlags::EXCHANGE).unwrap();
+}
+
+fn copy(from: &Path, to: &Path) {
+    // A running cluster may delete a file under it.
+    Command::new("cp").arg("-a").args([from, to]).status().unwrap();
+}
+
+/// Every file under `dir`, with its bytes.
+fn contents(dir: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    let entry = |path: PathBuf| match path.is_dir() {
+        true => contents(&path),
+        false => BTreeMap::from([(path.clone(), fs::read(path).unwrap())]),
+    };
+    fs::read_dir(dir).unwrap().flat_map(|it| entry(it.unwrap().path())).collect()
+}
+
+#[track_caller]
+fn wait_until_it_says(running: &Running, words: &str) {
+    eventually(words, || running.output().contains(words));
+}
+
+#[test]
+fn swapped_disks_are_refused_untouched() {
+    let mut cluster = counted("");
+    cluster.crash();
+    let [first, second] = [0, 1].map(|node| node_dir(&cluster, node));
+    swap(&first, &second);
+    let before = (contents(&first), contents(&second));
+    assert!(cluster.refusal("").contains("is the disk of node 1, and this is node 0"));
+    assert!(before == (contents(&first), contents(&second)));
+    swap(&first, &second);
+    cluster.start(THREE_NODES);
+    assert_eq!(cluster.connect().counters(SHARDS), [1; SHARDS]);
+}
+
+#[test]
+fn swapped_disks_with_no_labels_are_neither_harmed_nor_given_the_wrong_ones() {
+    let mut cluster = counted("");
+    cluster.crash();
+    let [first, second] = [0, 1].map(|node| node_dir(&cluster, node));
+    [&first, &second].iter().for_each(|dir| fs::remove_file(dir.join("label")).unwrap());
+    swap(&first, &second);
+    let mut up = cluster.spawn(THREE_NODES);
+    wait_until_it_says(&up, "waiting: shard 3");
+    up.stop();
+    swap(&first, &second);
+    cluster.start(THREE_NODES);
+    assert_eq!(cluster.connect().counters(SHARDS), [1; SHARDS]);
+    eventually("a label", || {
+        fs::read_to_string(second.join("label")).is_ok_and(|it| it.contains("node 1"))
+    });
+}
+
+#[test]
+fn disks_that_are_swapped_under_running_nodes_are_left_alone_until_they_are_swapped_back() {
+    let mut cluster = counted("");
+    let [first, second] = [1, 2].map(|node| node_dir(&cluster, node));
+    swap(&first, &second);
+    let problems = || cluster.status().0["problems"].to_string();
+    eventually("the reason", || problems().contains("is the disk of node 2, and this is node 1"));
+    assert!(!first.join("shard-2").exists() && !second.join("shard-4").exists());
+    swap(&first, &second);
+    cluster.wait_until_healthy();
+    count_once(&cluster);
+    cluster.crash();
+    cluster.start(THREE_NODES);
+    assert_eq!(cluster.connect().counters(SHARDS), [2; SHARDS]);
+}
+
+#[test]
+fn nothing_is_saved_in_the_mount_point_of_a_disk_that_is_unmounted() {
+    let cluster = Cluster::stopped();
+    let (disk, dir) = (cluster.scratch().join("disk"), node_dir(&cluster, 0));
+    [&disk, &dir].iter().for_each(|it| fs::create_dir_all(it).unwrap());
+    // The mounts are in a namespace that ends with `up`.
+    let mut up = Command::new("unshare");
+    let script = r#"mount -t tmpfs disk "$0" && mount --bind "$0" "$1" && shift && exec "$@""#;
+    up.args(["--mount", "sh", "-c", script]).args([&disk, &dir]);
+    if !Command::new("unshare")
+        .args(["--mount", "true"])
+        .output()
+        .is_ok_and(|it| it.status.success())
+    {
+        return skip("mounting needs root");
+    }
+    let inner = cluster.command(&format!("up --port {} {THREE_NODES}", cluster.ports.first));
+    up.arg(inner.get_program()).args(inner.get_args());
+    let mut up = Running::spawn(up);
+    up.wait_until_ready();
+    count_once(&cluster);
+    let inside = |command: &[&str], paths: &[&PathBuf]| {
+        let mut nsenter = Command::new("nsenter");
+        nsenter.args(["--mount", "--target", &up.pid().to_string()]).args(command).args(paths);
+        assert!(nsenter.status().unwrap().success());
+    };
+    inside(&["umount", "--lazy"], &[&dir]);
+    eventually("the reason", || cluster.status().0["problems"].to_string().contains("unmounted"));
+    assert!(contents(&dir).is_empty());
+    inside(&["mount", "--bind"], &[&disk, &dir]);
+    cluster.wait_until_healthy();
+    assert_eq!(cluster.connect().counters(SHARDS), [1; SHARDS]);
+}
+
+#[test]
+fn another_clusters_disk_is_refused_untouched_with_or_without_its_label() {
+    let (mut ours, mut theirs) = (counted(""), counted(""));
+    ours.stop();
+    theirs.stop();
+    let dir = node_dir(&ours, 1);
+    swap(&dir, &node_dir(&theirs, 1));
+    for _ in 0..2 {
+        let (before, mut up) = (contents(&dir), ours.spawn(THREE_NODES));
+        wait_until_it_says(&up, "its disk belongs to another cluster");
+        up.stop();
+        assert!(before == contents(&dir));
+        let _ = fs::remove_file(dir.join("label"));
+    }
+}
+
+/// Runs one `node` of the cluster that `up` made. `edit` changes that node's part of the config.
+fn spawn_node(cluster: &Cluster, name: &str, id: u16, edit: &str) -> Running {
+    let config = fs::read_to_string(cluster.dir().join("cluster.toml")).unwrap();
+    let id_line = format!("id = {id}\n");
+    let path = cluster.dir().join(format!("{name}.toml"));
+    fs::write(&path, config.replace(&id_line, &format!("{id_line}{edit}\n"))).unwrap();
+    let mut node = tidemark(["node", "--id", &id.to_string(), "--config"]);
+    node.arg(path);
+    Running::spawn(node)
+}
+
+/// The nodes of a cluster in which every counter is 1, each with a supervisor of its own.
+fn separate_nodes() -> (Cluster, Vec<Running>) {
+    let mut cluster = counted("");
+    cluster.stop();
+    let mut nodes: Vec<_> =
+        (0..3).map(|id| spawn_node(&cluster, &format!("n{id}"), id, "")).collect();
+    nodes.iter_mut().for_each(Running::wait_until_ready);
+    (cluster, nodes)
+}
+
+fn status_of_nodes(cluster: &Cluster) -> Status {
+    let mut status = tidemark(["status", "--json", "--config"]);
+    Status::from(status.arg(cluster.dir().join("cluster.toml")).output().unwrap())
+}
+
+#[test]
+fn a_second_node_can_take_neither_the_disk_nor_the_id_of_one_that_runs() {
+    let ((cluster, _nodes), ports) = (separate_nodes(), Ports::reserve());
+    let elsewhere = format!("port = {}\ndir = 'second'", ports.first);
+    let sharing =
+        |id| spawn_node(&cluster, "second", id, &format!("{elsewhere}\ndata_dir = 'node-1'"));
+    assert!(sharing(2).refusal().contains("is the disk of node 1"));
+    assert!(sharing(1).refusal().contains("already in use by another node"));
+
+    let load = Load::start(&cluster.gateway(0), SHARDS);
+    let empty = spawn_node(&cluster, "second", 1, &elsewhere);
+    wait_until_it_says(&empty, "worker 0 of node 1 is already running");
+    load.finish();
+    assert_eq!(Status::wait_until_healthy(|| status_of_nodes(&cluster)).worldline(), 1);
+}
+
+#[test]
+fn a_cloned_node_never_joins_but_the_node_itself_may_move() {
+    let ((cluster, mut nodes), ports) = (separate_nodes(), Ports::reserve());
+    copy(&node_dir(&cluster, 1), &cluster.dir().join("copy"));
+    let port = format!("port = {}", ports.first);
+    let clone =
+        spawn_node(&cluster, "clone", 1, &format!("{port}\ndir = 'clone'\ndata_dir = 'copy'"));
+    wait_until_it_says(&clone, "its disk is a copy of node 1's");
+    count_once(&cluster);
+    let mut through_clone = Client::connect(&format!("127.0.0.11:{}", ports.first));
+    assert!(through_clone.call::<String>("SESSION NEW").is_err(), "its gateway must not serve");
+
+    nodes[1].stop();
+    drop(clone);
+    let mut moved = spawn_node(&cluster, "moved", 1, &port);
+    moved.wait_until_ready();
+    assert_eq!(cluster.connect().counters(SHARDS), [2; SHARDS]);
+    assert_eq!(status_of_nodes(&cluster).worldline(), 1);
+}
+
+#[test]
+fn a_copy_of_a_running_clusters_directory_names_neither_its_processes_nor_its_addresses() {
+    let (original, clone) = (counted(""), Cluster::stopped());
+    copy(&original.dir(), &clone.dir());
+    assert!(clone.status().pids("").is_empty() && clone.status().shards().is_empty());
+    let backup = format!("backup {}", clone.scratch().join("backup").display());
+    let bench = concat!("bench ", env!("CARGO_MANIFEST_DIR"), "/../../workloads/tidewater.toml");
+    for command in ["drain 1", &backup, &format!("{bench} --sessions 10 --seconds 1")] {
+        let said = Running::spawn(clone.command(command)).refusal();
+        assert!(said.contains("is not running"), "{said}");
+    }
+}
+
+#[test]
+fn a_clone_dials_none_of_the_originals_addresses_and_is_a_cluster_of_its_own() {
+    let (mut original, mut clone) = (counted("--copies 2"), Cluster::stopped());
+    let status = original.wait_until_healthy();
+    // All at one instant, as a snapshot of the file system would be.
+    status.pids("").into_iter().for_each(|pid| signal(pid, Signal::STOP));
+    copy(&original.dir(), &clone.dir());
+    status.pids("").into_iter().for_each(|pid| signal(pid, Signal::CONT));
+    original.crash();
+    let listen = |process: &serde_json::Value| {
+        wait_for("its port", || TcpListener::bind(process["address"].as_str()?).ok())
+    };
+    let originals: Vec<_> = status.processes().iter().map(listen).collect();
+
+    let mut up = clone.spawn(THREE_NODES);
+    eventually("the gateway", || std::net::TcpStream::connect(clone.gateway(0)).is_ok());
+    count_once(&clone);
+    up.wait_until_ready();
+    up.stop();
+    clone.start(THREE_NODES);
+    assert_eq!(clone.connect().counters(SHARDS), [2; SHARDS]);
+    for listener in originals {
+        listener.set_nonblocking(true).unwrap();
+        assert!(listener.accept().is_err(), "it dialled {:?}", listener.local_addr());
+    }
+}
+
+#[test]
+fn a_clone_never_takes_the_originals_store_in_etcd_but_the_original_may_change_its_port() {
+    let Some(etcd) = Etcd::start() else { return };
+    let (mut original, clone) =
+        (counted(&format!("--etcd {}", etcd.urls.join(","))), Cluster::stopped());
+    copy(&original.dir(), &clone.dir());
+    let labels = [0, 1, 2].map(|node| node_dir(&clone, node).join("label"));
+    let texts = labels.each_ref().map(|path| fs::read(path).unwrap());
+    labels.iter().for_each(|path| fs::remove_file(path).unwrap());
+    assert!(clone.refusal(THREE_NODES).contains("the store in etcd is in use"));
+    assert_eq!(original.wait_until_healthy().worldline(), 1);
+
+    labels.iter().zip(texts).for_each(|(path, text)| fs::write(path, text).unwrap());
+    original.crash();
+    assert!(clone.refusal(THREE_NODES).contains("this is a copy of a cluster"));
+    original.ports = Ports::reserve();
+    original.start(THREE_NODES);
+    assert_eq!(original.connect().counters(SHARDS), [1; SHARDS]);
+}
+
+#[test]
+fn data_stores_logs_and_backups_are_for_their_owner_alone() {
+    let mut cluster = counted("--copies 2");
+    let backup = cluster.dir().join("backup");
+    assert!(cluster.command("backup").arg(&backup).status().unwrap().success());
+    cluster.stop();
+    for part in ["node-0", "coordinator", "logs", "backup"] {
+        let files = contents(&cluster.dir().join(part));
+        assert!(!files.is_empty());
+        for path in files.keys() {
+            assert_eq!(path.metadata().unwrap().permissions().mode() & 0o077, 0, "{path:?}");
+        }
+    }
+}

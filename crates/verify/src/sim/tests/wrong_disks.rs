@@ -1,0 +1,53 @@
+//! Disks that an operator has mixed up. The simulator's disks have no labels, like those of 13c9553,
+//! so only the rule that nothing is deleted without fresh proof protects them.
+
+use tidemark_dpr::probe;
+
+use super::{allow_rollbacks, cluster_with, play};
+use crate::sim::run::{finish, note_fault, settle};
+use crate::sim::world::World;
+
+/// With the power off, each node is given the disk of the one `step` places on.
+fn pass_disks_on(world: &mut World, step: usize) {
+    let nodes = world.env.nodes;
+    note_fault(world, "the disks change places");
+    (0..nodes).for_each(|host| world.power_off(host));
+    let images: Vec<_> = (0..nodes).map(|host| world.env.machines[host].disk.image()).collect();
+    for host in 0..nodes {
+        world.env.machines[host].disk.restore(images[(host + step) % nodes].clone());
+    }
+}
+
+/// The nodes start one by one with the wrong disks, and later all together with the right ones.
+fn mix_up(seed: u64, nodes: usize, copies: usize) -> Result<(), String> {
+    let world = &mut cluster_with(seed, nodes, copies, 1, |shape| shape.settings.shards = nodes);
+    settle(world)?;
+    allow_rollbacks(world);
+    let step = world.env.dice.within(1..nodes);
+    pass_disks_on(world, step);
+    for host in 0..nodes {
+        world.boot(host);
+        let gap = world.env.dice.pick(&[0, 100, 2000]);
+        play(world, gap);
+    }
+    play(world, 3000);
+    // Where the wrong disks would do, the cluster has made them right, and they must stay.
+    if !super::status(world).healthy {
+        pass_disks_on(world, nodes - step);
+        (0..nodes).for_each(|host| world.boot(host));
+    }
+    finish(world).map(drop)
+}
+
+#[test]
+fn disks_that_change_places_lose_nothing() {
+    for (nodes, copies) in [(3, 1), (6, 2)] {
+        for seed in 0..12 {
+            mix_up(seed, nodes, copies)
+                .unwrap_or_else(|why| panic!("{seed}, {nodes} nodes: {why}"));
+        }
+        let bug = Some("delete on the view's word");
+        let is_lost = |seed| probe::observe(bug, || mix_up(seed, nodes, copies).is_err()).0;
+        assert!(!cfg!(debug_assertions) || (0..200).any(is_lost), "the story needs no proof");
+    }
+}
