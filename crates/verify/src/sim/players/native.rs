@@ -31,6 +31,13 @@ impl GameServer {
         GameServer { core, wires: Wires::default(), players }
     }
 
+    /// Makes all its players keep to one shard.
+    #[cfg(test)]
+    pub fn keeping_to(mut self, shard: tidemark_dpr::ShardId) -> GameServer {
+        self.players.iter_mut().for_each(|(player, _)| player.shards = vec![shard]);
+        self
+    }
+
     fn play(&mut self, env: &mut Env, me: Me, index: usize) {
         let (player, slot) = &mut self.players[index];
         let Some(what) = player.next(env) else { return };

@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
-use tidemark_dpr::probe;
+use tidemark_dpr::{ShardId, probe};
+use tidemark_wire::Trust;
 
 use super::{allow_rollbacks, cluster_with, play, status, worker_on};
-use crate::sim::env::COORDINATOR_PORT;
+use crate::sim::env::{COORDINATOR_PORT, PLAYER_HOSTS};
 use crate::sim::network::{Host, Pid};
+use crate::sim::players::native::GameServer;
 use crate::sim::run::finish;
 use crate::sim::world::{Role, World};
 
@@ -126,6 +128,9 @@ fn workers_do_without_relays_that_cannot_reach_the_coordinator_and_then_go_back_
         let relays = world.env.relays();
         await_only_relays(world);
         allow_rollbacks(world);
+        // All the other players may be waiting for the relays' shards, leaving nothing to commit.
+        let client = (PLAYER_HOSTS[0], Role::Client, Trust::Client);
+        world.spawn(client, |env, _, _| GameServer::new(env, 8).keeping_to(ShardId(0)));
         world.env.network.cuts.extend(relays.iter().flat_map(|&host| [(host, 0), (0, host)]));
         play(world, 9000);
         // Long enough for the relays to be tried again.
