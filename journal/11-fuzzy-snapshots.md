@@ -14,7 +14,7 @@ Writing that proof changed the design in two places.
 - *The walk must create a collection explicitly.* It can miss every cell of one whose members all change under it.
 
 A hash is walked by a cursor in hash order that survives resizes. A sorted set is walked by value, so that loading it is a
-run of appends.
+run of appends. (Writers could outrun that walk; see [71](71-snapshots-that-end.md).)
 
 **Do the tests see mistakes?** Four were planted. Leaving out the explicit create, skipping a member after the cursor's own
 was removed, and restoring a key without its alarm each failed a property test within seconds. A table cursor that jumped

@@ -14,7 +14,7 @@
 For restoring, writing node directories and a coordinator's store offline would be faster and atomic, but must be done on
 every machine, and is a second way to found a cluster. We write the keys as commands instead. That needs no server code, gives
 a new cluster id and token key, and can change the number of shards. The price: clients must stay away until it ends,
-which the cluster has enforced since [50](50-adoption-gaps.md).
+which the cluster has enforced since [50](50-adoption-gaps.md). Since [72](72-backups-of-any-size.md) the keys go as effects.
 
 **Measured** once each, on a quiet 32-core EPYC VM, with `tidemark up --workers 8` and `tidemark bench workloads/tidewater.toml
 --sessions 600000 --rate 2000000 --seconds 6`. The backup took 5.1 s of the six, at the default rate, and wrote 804 MiB to the

@@ -362,3 +362,20 @@ fn a_key_that_no_one_command_could_write_comes_back_and_survives_a_crash() {
     assert!(client.call::<Vec<String>>(&format!("LRANGE {name} 0 -1")).unwrap() == [element]);
     assert_eq!(client.call::<i64>(&format!("PEXPIRETIME {name}")).unwrap(), far_off);
 }
+
+#[test]
+fn a_restore_may_pass_the_memory_limit_a_little_but_not_by_far() {
+    let source = Cluster::up("--shards 2 --workers 1");
+    add_ballast(&source);
+    let small = back_up(&source, "small", "1GiB");
+    for key in 0..20 {
+        source.connect().call::<()>(&format!("SETRANGE {key} {} x", 8 << 20)).unwrap();
+    }
+    let large = back_up(&source, "large", "1GiB");
+
+    let target = Cluster::up("--shards 2 --workers 1 --max-memory 512KiB");
+    assert!(spawn(&target, "restore", &large).refusal().contains("memory limit"));
+    succeed(&target, "restore", &small);
+    assert_eq!(target.connect().call::<u64>("DBSIZE").unwrap(), 2000);
+    assert_eq!(target.connect().call::<()>("SET one more").unwrap_err().code(), Some("OOM"));
+}

@@ -10,6 +10,13 @@ use tidemark_store::{Changes, Reply, Store};
 /// No command starts with this, for it would have no name.
 const MARK: u8 = 0;
 
+/// How much memory a restore may fill on a worker with this limit. The backup of a cluster that was
+/// full must fit a like one, where the same keys can take more room: trees are packed differently,
+/// and the large value that crossed the limit may not come last.
+pub(super) fn memory_limit(limit_bytes: usize) -> usize {
+    limit_bytes.saturating_add(limit_bytes / 4 + (128 << 20))
+}
+
 /// What one request of a restore holds in place of commands.
 #[derive(Clone, Copy)]
 pub(crate) struct Piece<'a> {

@@ -10,7 +10,7 @@ use tidemark_dpr::{ClientId, Now, Time};
 use tidemark_store::{Command, CommandError, Hint};
 use tidemark_wire::{Event, Frame, Frames, Link, Outcome, Release, Request, Trust};
 
-use super::import::Piece;
+use super::import::{Piece, memory_limit};
 use super::{CHORES_EVERY, Visitor, Worker};
 
 /// About as many cache misses as a core can have outstanding.
@@ -62,11 +62,12 @@ impl<'a> Run<'a> {
         Ok(run)
     }
 
-    /// It is admitted as any write is. Its one command is never run.
+    /// It is admitted as any write is, and held to the memory limit if `may_grow`. Its one command
+    /// is never run.
     #[cold]
-    fn import() -> Run<'a> {
+    fn import(may_grow: bool) -> Run<'a> {
         let run = Run::parse(b"\x01\x04ping").expect("that is a command");
-        Run { is_write: true, may_grow: true, is_import: true, ..run }
+        Run { is_write: true, may_grow, is_import: true, ..run }
     }
 }
 
@@ -147,7 +148,11 @@ impl Worker {
             return request.reply(self.links.out(link), |_| Outcome::Busy);
         };
         let is_import = restore.is_some() && Piece::decode(request.commands).is_some();
-        match if is_import { Ok(Run::import()) } else { Run::parse(request.commands) } {
+        let run = match is_import {
+            true => Ok(Run::import(self.is_too_full_to_import())),
+            false => Run::parse(request.commands),
+        };
+        match run {
             Ok(run) => {
                 if run.is_write {
                     shard.receipts.prefetch(client, request.slot);
@@ -157,6 +162,12 @@ impl Worker {
             }
             Err(error) => self.reject(link, &request, &error.to_string()),
         }
+    }
+
+    #[cold]
+    fn is_too_full_to_import(&self) -> bool {
+        let used: usize = self.shards.iter().map(|shard| shard.memory_bytes()).sum();
+        self.config.tuning.max_memory_bytes.is_some_and(|limit| used > memory_limit(limit))
     }
 
     #[cold]
