@@ -1,13 +1,15 @@
 //! Any commands into a store: each gives one reply, and redo, undo and a snapshot all agree with it.
+//! Each is first tried under tight limits, and a refusal must leave no trace.
 
 #![no_main]
 
 use libfuzzer_sys::fuzz_target;
 use tidemark_fuzz::{START, command_from};
-use tidemark_store::{Changes, Command, Reply, SnapshotCursor, Store};
+use tidemark_store::{Changes, Command, Limits, Reply, SnapshotCursor, Store};
 
 /// Past this a run only tests the allocator.
 const MAX_BYTES: usize = 1 << 20;
+const ROOMY: Limits = Limits { work: 10_000_000, memory_bytes: MAX_BYTES, reply_bytes: MAX_BYTES };
 
 fuzz_target!(|input: &[u8]| {
     let (mut store, mut replayed, mut undos) = (Store::new(1), Store::new(2), Vec::new());
@@ -16,11 +18,20 @@ fuzz_target!(|input: &[u8]| {
         let encoded = command_from(line);
         let Ok((command, _)) = Command::parse(&encoded) else { continue };
         let (before, mut changes, mut reply) = (store.digest(), Changes::default(), Vec::new());
-        store.execute(command, now, &mut changes, &mut reply);
+        // The fuzzer varies the limits by way of the input's length.
+        let memory_bytes = store.memory_bytes() + input.len() % 7 * 10_000;
+        let tight = Limits { work: input.len() * 97 % 5000, memory_bytes, reply_bytes: 64 };
+        for limits in [tight, Limits { work: 200_000, ..tight }, ROOMY] {
+            let execution = store.execute_within([command], now, &mut changes, &mut reply, limits);
+            if execution.refusal.is_none() {
+                break;
+            }
+            assert_eq!((store.digest(), changes.bytes(), reply.len()), (before, 0, 0));
+        }
         if store.memory_bytes() + reply.len() > MAX_BYTES {
             return;
         }
-        assert!(Reply::decode(&reply).unwrap().1.is_empty());
+        assert!(reply.is_empty() || Reply::decode(&reply).unwrap().1.is_empty());
         now.0 += 400;
         store.expire(now, &mut changes, 1);
         let (redo, undo) = changes.seal();

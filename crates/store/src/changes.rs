@@ -13,6 +13,9 @@ const MAX_RESERVED_BYTES: usize = 4 << 20;
 /// With this many heavy values waiting for a caller that does not take them, more are freed inline.
 const MAX_GARBAGE: usize = 1024;
 
+/// How many inverses are decoded at once, to be applied in reverse.
+const REVERSED_AT_ONCE: usize = if cfg!(test) { 3 } else { 1024 };
+
 const AHEAD_BYTES: usize = 128;
 
 /// The changes made since the last [`seal`](Changes::seal).
@@ -24,13 +27,22 @@ pub struct Changes {
     effects: u64,
 }
 
+/// A point between two requests, to which [`Changes::revert`] can return.
+#[derive(Clone, Copy)]
+pub(crate) struct Savepoint {
+    redo_len: usize,
+    inverses_len: usize,
+    effects: u64,
+}
+
 impl Changes {
     #[inline]
     pub fn redo_len(&self) -> usize {
         self.redo.len()
     }
 
-    /// How many the redo holds.
+    /// How many the redo holds, as a measure of how long it takes to replay. One that is short to
+    /// log and slow to apply counts as many.
     pub fn effects(&self) -> u64 {
         self.effects
     }
@@ -73,9 +85,43 @@ impl Changes {
         (sealed.redo, sealed.undo)
     }
 
-    /// Applies an effect, and records it both ways.
     #[inline(always)]
-    pub(crate) fn make(&mut self, keyspace: &mut Keyspace, at: Located, effect: Effect) {
+    pub(crate) fn savepoint(&mut self) -> Savepoint {
+        // The next inverse names its key, so that reading can start there.
+        self.undo.writer = Writer::default();
+        let (redo_len, inverses_len) = (self.redo.len(), self.undo.inverses.len());
+        Savepoint { redo_len, inverses_len, effects: self.effects }
+    }
+
+    /// Takes back all that was made since the savepoint, and returns whether there was anything.
+    /// Nobody has seen it, so a snapshot that is under way is none the worse.
+    #[cold]
+    pub(crate) fn revert(
+        &mut self,
+        to: Savepoint,
+        keyspace: &mut Keyspace,
+        garbage: &mut Garbage,
+    ) -> bool {
+        self.undo.reverse_from(to.inverses_len, keyspace, garbage);
+        self.redo.truncate(to.redo_len);
+        for buffer in [&mut self.redo, &mut self.undo.inverses] {
+            buffer.shrink_to(MAX_RESERVED_BYTES.max(2 * buffer.len()));
+        }
+        self.writer = Writer::default();
+        std::mem::replace(&mut self.effects, to.effects) != to.effects
+    }
+
+    /// Counts the next effect as this many more.
+    pub(crate) fn weigh(&mut self, effects: usize) {
+        self.effects += effects as u64;
+    }
+
+    /// Applies an effect, and records it both ways. Returns about how much memory that took: the
+    /// redo's bytes, as many again for the data, and the inverse's.
+    #[inline(always)]
+    pub(crate) fn make(&mut self, keyspace: &mut Keyspace, at: Located, effect: Effect) -> usize {
+        let taken = |changes: &Changes| 2 * changes.redo.len() + changes.undo.inverses.len();
+        let before = taken(self);
         self.effects += 1;
         self.writer.write(&mut self.redo, at.key.name, effect);
         keyspace.apply(at, effect, &mut self.undo);
@@ -83,6 +129,7 @@ impl Changes {
         for buffer in [&self.redo, &self.undo.inverses] {
             prefetch_bytes(buffer.as_ptr_range().end.wrapping_add(AHEAD_BYTES), AHEAD_BYTES);
         }
+        taken(self) - before
     }
 }
 
@@ -109,15 +156,33 @@ impl Undo {
     }
 
     pub(crate) fn apply(mut self, keyspace: &mut Keyspace, garbage: &mut Garbage) {
-        let inverses: Result<Vec<_>, _> = Reader::new(&self.inverses).collect();
-        for (name, inverse) in inverses.expect("an undo never leaves memory").into_iter().rev() {
-            match inverse {
-                Effect::Restore => {
-                    keyspace.restore(self.moved.pop().expect("one for each restore"), garbage);
-                }
-                _ => keyspace.apply(keyspace.locate(keyspace.table().key(name)), inverse, garbage),
+        self.reverse_from(0, keyspace, garbage);
+    }
+
+    /// Applies the inverses from byte `start` on, newest first, and forgets them. They can only be
+    /// read forward, and take many times the room once decoded, so that is done a run at a time.
+    fn reverse_from(&mut self, start: usize, keyspace: &mut Keyspace, garbage: &mut Garbage) {
+        let (mut reader, mut runs) = (Reader::new(&self.inverses[start..]), Vec::new());
+        loop {
+            runs.push(reader.clone().take(REVERSED_AT_ONCE));
+            if reader.nth(REVERSED_AT_ONCE - 1).is_none() {
+                break;
             }
         }
+        for run in runs.into_iter().rev() {
+            let run: Result<Vec<_>, _> = run.collect();
+            for (name, inverse) in run.expect("an undo never leaves memory").into_iter().rev() {
+                if let Effect::Restore = inverse {
+                    let displaced = self.moved.pop().expect("one for each restore");
+                    self.moved_bytes -= displaced.memory_bytes();
+                    keyspace.restore(displaced, garbage);
+                } else {
+                    keyspace.apply(keyspace.locate(keyspace.table().key(name)), inverse, garbage);
+                }
+            }
+        }
+        self.inverses.truncate(start);
+        self.writer = Writer::default();
     }
 }
 
@@ -177,4 +242,14 @@ impl Past for Garbage {
             self.0.push(displaced);
         }
     }
+}
+
+/// The past of changes that are replayed by a thread that may pause: everything is freed at once.
+pub struct Forgotten;
+
+impl Past for Forgotten {
+    #[inline(always)]
+    fn record(&mut self, _: &[u8], _: Effect) {}
+
+    fn keep(&mut self, _: Displaced) {}
 }

@@ -13,6 +13,7 @@ use crate::data::{
 };
 use crate::effect::Effect;
 use crate::keyspace::{Keyspace, Located};
+use crate::limits::{Execution, Limits, Refusal, cost};
 
 /// The randomness of commands such as `SPOP`. Only their outcomes are logged.
 pub struct Dice {
@@ -30,16 +31,23 @@ impl Dice {
     }
 }
 
-/// The most that one operation may copy from key to key. Its worker does nothing else meanwhile.
-const MAX_COPIED_BYTES: usize = 128 << 20;
+/// The limits are looked at after this much work, which also takes about as many bytes at most.
+const REVIEW_EVERY: usize = if cfg!(test) { 500 } else { 64 << 10 };
 
-/// It lasts for one operation: a command, or a transaction.
+/// It lasts for one request, and counts that request's work. Once the request is refused, every
+/// charge and every write fails, and whatever the commands do meanwhile is undone.
 pub struct Db<'s> {
     keyspace: &'s mut Keyspace,
     changes: &'s mut Changes,
     pub dice: &'s Dice,
     pub now_ms: i64,
-    copied_bytes: usize,
+    /// Whether a command has begun that is held to the limit on memory.
+    pub may_grow: bool,
+    limits: Limits,
+    work: Cell<usize>,
+    /// When to look at the limits next.
+    review_at: Cell<usize>,
+    refusal: Cell<Option<Refusal>>,
 }
 
 impl<'s> Db<'s> {
@@ -49,9 +57,101 @@ impl<'s> Db<'s> {
         changes: &'s mut Changes,
         dice: &'s Dice,
         now: WallTime,
+        limits: Limits,
     ) -> Self {
-        let now_ms = now.0.try_into().unwrap_or(i64::MAX);
-        Db { keyspace, changes, dice, now_ms, copied_bytes: 0 }
+        Db {
+            keyspace,
+            changes,
+            dice,
+            now_ms: now.0.try_into().unwrap_or(i64::MAX),
+            may_grow: false,
+            limits,
+            work: Cell::new(0),
+            review_at: Cell::new(REVIEW_EVERY.min(limits.work)),
+            refusal: Cell::new(None),
+        }
+    }
+
+    #[inline]
+    pub fn finish(self) -> Execution {
+        Execution { work: self.work.get(), refusal: self.refusal.get() }
+    }
+
+    #[inline]
+    pub fn is_refused(&self) -> bool {
+        self.refusal.get().is_some()
+    }
+
+    /// Counts work, and fails if the request may not go on.
+    #[inline(always)]
+    pub fn charge(&self, work: usize) -> Result<(), Refusal> {
+        let total = self.work.get().saturating_add(work);
+        if total >= self.review_at.get() {
+            return self.review(total);
+        }
+        self.work.set(total);
+        Ok(())
+    }
+
+    /// Counts work that is done, and is no reason to refuse the request unless more follows.
+    #[inline(always)]
+    pub fn count(&self, work: usize) {
+        self.work.set(self.work.get() + work);
+    }
+
+    /// Fails if the request could not pay for this, which it will be charged as it goes.
+    pub fn expect_work(&self, work: usize) -> Result<(), Refusal> {
+        let is_too_much = self.work.get().saturating_add(work) > self.limits.work;
+        if is_too_much { Err(self.refuse(Refusal::Work)) } else { Ok(()) }
+    }
+
+    /// Fails if the data may not grow by this much.
+    pub fn expect_growth(&self, bytes: usize) -> Result<(), Refusal> {
+        let is_too_much = self.keyspace.memory_bytes() + bytes > self.limits.memory_bytes;
+        if is_too_much { Err(self.refuse(Refusal::Memory)) } else { Ok(()) }
+    }
+
+    /// A command that is allowed at the memory limit could otherwise store any amount as a name.
+    pub fn expect_key(&self, key: Key) -> Result<(), Refusal> {
+        const LONG_NAME_BYTES: usize = 1024;
+        let is_data = key.name.len() > LONG_NAME_BYTES && !self.exists(key);
+        if is_data { self.expect_growth(key.name.len()) } else { Ok(()) }
+    }
+
+    /// Pays for zeros that a string is about to be padded with. They take no room in the log, and
+    /// must be written again whenever it is replayed.
+    pub fn charge_padding(&mut self, bytes: usize) -> Result<(), Refusal> {
+        if bytes >= REVIEW_EVERY {
+            self.expect_growth(bytes)?;
+        }
+        self.changes.weigh(bytes / cost::EFFECT);
+        self.charge(bytes)
+    }
+
+    /// A copy that outlives the next write.
+    #[inline]
+    pub fn copy(&self, bytes: &[u8]) -> Result<Vec<u8>, Refusal> {
+        self.charge(cost::VISIT + bytes.len())?;
+        Ok(bytes.to_vec())
+    }
+
+    /// Returns the first reason that the request was refused for.
+    #[cold]
+    pub fn refuse(&self, refusal: Refusal) -> Refusal {
+        let first = self.refusal.get().unwrap_or(refusal);
+        self.refusal.set(Some(first));
+        self.review_at.set(0);
+        first
+    }
+
+    #[cold]
+    fn review(&self, total: usize) -> Result<(), Refusal> {
+        if self.is_refused() || total > self.limits.work {
+            return Err(self.refuse(Refusal::Work));
+        }
+        self.work.set(total);
+        self.review_at.set(total.saturating_add(REVIEW_EVERY).min(self.limits.work));
+        if self.may_grow { self.expect_growth(0) } else { Ok(()) }
     }
 
     /// Hashes a key, and deletes it if it has expired. Every key that a command uses comes from
@@ -68,7 +168,8 @@ impl<'s> Db<'s> {
     #[inline(never)]
     fn delete_if_expired(&mut self, key: Key) {
         if self.deadline(key).is_some_and(|deadline| deadline <= self.now_ms) {
-            self.write(key, Effect::Delete);
+            // The key goes even if that is too much work. The next charge then fails too.
+            _ = self.write(key, Effect::Delete);
         }
     }
 
@@ -127,55 +228,80 @@ impl<'s> Db<'s> {
         as_zset(self.entry(key))
     }
 
-    /// Asks leave to copy so much. A short command could otherwise log any amount.
-    pub fn may_copy(&mut self, bytes: usize) -> Result<(), Fail> {
-        if self.copied_bytes + bytes > MAX_COPIED_BYTES {
-            let most = MAX_COPIED_BYTES >> 20;
-            let why = format!("ERR one command or transaction may copy at most {most} MiB");
-            return Err(format!("{why}; copy the value a range at a time").into());
-        }
-        self.copied_bytes += bytes;
-        Ok(())
-    }
-
-    /// Makes a change. Nothing that can fail may come after a command's first.
+    /// Makes a change, and then pays for it. After a command's first, nothing may fail but by a
+    /// refusal.
     #[inline(never)]
-    pub fn write(&mut self, key: Key, effect: Effect) {
-        self.write_inline(key, effect);
+    pub fn write(&mut self, key: Key, effect: Effect) -> Result<(), Refusal> {
+        self.write_inline(key, effect)
     }
 
     /// [`write`](Self::write) for the busiest commands, compiled for the effect at hand.
     #[inline(always)]
-    pub fn write_inline(&mut self, key: Key, effect: Effect) {
-        let at = self.keyspace.locate(key);
-        self.changes.make(self.keyspace, at, effect);
+    pub fn write_inline(&mut self, key: Key, effect: Effect) -> Result<(), Refusal> {
+        self.make(self.keyspace.locate(key), effect)
     }
 
-    /// Returns whether there was a key to delete.
-    pub fn delete(&mut self, key: Key) -> bool {
+    #[inline(always)]
+    fn make(&mut self, at: Located, effect: Effect) -> Result<(), Refusal> {
+        let extra = match (effect, at.place) {
+            (Effect::Score(..) | Effect::Put(_, Some(_)), _) => cost::REORDER,
+            (Effect::Delete, Some(place)) if self.table().item(place).timer().is_some() => {
+                2 * cost::REORDER
+            }
+            (Effect::Expire(deadline), Some(place)) => {
+                // A deadline lies before the value, which moves when it comes or goes.
+                let entry = self.table().item(place);
+                let moves = entry.collection().is_none()
+                    && entry.deadline().is_some() != deadline.is_some();
+                let moving = if moves { cost::reading(entry.memory_bytes()) } else { 0 };
+                self.charge(moving)?;
+                self.changes.weigh(moving / cost::EFFECT);
+                cost::REORDER
+            }
+            _ => 0,
+        };
+        let bytes = self.changes.make(self.keyspace, at, effect);
+        self.count(cost::EFFECT + extra + cost::reading(2 * at.key.name.len()) + bytes);
+        self.charge(0)
+    }
+
+    /// Returns whether there was a key to delete. Its size does not matter: the value is moved to
+    /// the undo, and freed by another thread.
+    pub fn delete(&mut self, key: Key) -> Result<bool, Refusal> {
         let exists = self.exists(key);
         if exists {
-            self.write(key, Effect::Delete);
+            self.write(key, Effect::Delete)?;
         }
-        exists
+        Ok(exists)
     }
 
     /// Every command that removes cells ends with this, for an empty collection is no key.
-    pub fn delete_if_empty(&mut self, key: Key) {
+    pub fn delete_if_empty(&mut self, key: Key) -> Result<(), Refusal> {
         let empty = self.entry(key).is_some_and(|entry| match entry.value() {
             Value::String(_) => false,
             Value::Packed(_, packed) => packed.len() == 0,
             Value::Boxed(collection) => collection.len() == 0,
         });
-        if empty {
-            self.write(key, Effect::Delete);
-        }
+        if empty { self.write(key, Effect::Delete) } else { Ok(()) }
+    }
+
+    /// Makes a collection anew from the cells given, with the same deadline. That is the cheap way
+    /// to remove most of a large one: see [`is_mostly_removed`].
+    pub fn rebuild<'e>(
+        &mut self,
+        key: Key,
+        mut cells: impl ExactSizeIterator<Item = Effect<'e>>,
+    ) -> Result<(), Refusal> {
+        let deadline = self.deadline(key).filter(|_| cells.len() > 0);
+        self.delete(key)?;
+        cells.try_for_each(|cell| self.write(key, cell))?;
+        deadline.map_or(Ok(()), |at| self.write(key, Effect::Expire(Some(at))))
     }
 
     /// Gives a key that exists a deadline, or deletes it if that has passed.
-    pub fn expire_at(&mut self, key: Key, deadline: Deadline) {
+    pub fn expire_at(&mut self, key: Key, deadline: Deadline) -> Result<(), Refusal> {
         let passed = deadline <= self.now_ms;
-        self.write(key, if passed { Effect::Delete } else { Effect::Expire(Some(deadline)) });
+        self.write(key, if passed { Effect::Delete } else { Effect::Expire(Some(deadline)) })
     }
 
     #[inline]
@@ -184,6 +310,7 @@ impl<'s> Db<'s> {
     }
 
     /// Deals with up to `most` alarms that are due: deletes the key, or sets the alarm again.
+    /// It stops early at the limit on work.
     pub fn ring_alarms(&mut self, most: usize) {
         let due = self.keyspace.timers().iter().take_while(|&(alarm, _)| alarm <= self.now_ms);
         let due: Vec<_> = due.take(most).collect();
@@ -196,6 +323,7 @@ impl<'s> Db<'s> {
                     && self.table().key(entry.key()).hash == hash
             };
             let (place, entry) = self.table().find_by(hash, rings).expect("an alarm has a key");
+            let work = cost::EFFECT + entry.key().len();
             if entry.deadline() > Some(self.now_ms) {
                 self.keyspace.reset_alarm(hash, place);
             } else {
@@ -206,8 +334,17 @@ impl<'s> Db<'s> {
                 let at = Located { key: Key { name: &name, hash }, place: Some(place) };
                 changes.make(self.keyspace, at, Effect::Delete);
             }
+            if self.charge(work).is_err() {
+                return;
+            }
         }
     }
+}
+
+/// Whether to [`rebuild`](Db::rebuild) a collection of `len` cells, rather than remove so many.
+pub fn is_mostly_removed(removed: usize, len: usize) -> bool {
+    const MANY: usize = if cfg!(test) { 3 } else { 4096 };
+    removed >= MANY && removed > 2 * (len - removed)
 }
 
 type StringAndDeadline<'a> = (Option<Scalar<'a>>, Option<Deadline>);
@@ -240,8 +377,8 @@ impl Held<'_, '_, '_> {
     }
 
     #[inline(always)]
-    pub fn write(self, effect: Effect) {
-        self.db.changes.make(self.db.keyspace, self.at, effect);
+    pub fn write(self, effect: Effect) -> Result<(), Refusal> {
+        self.db.make(self.at, effect)
     }
 }
 

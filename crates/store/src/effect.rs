@@ -274,6 +274,7 @@ pub fn check_effects(bytes: &[u8]) -> Result<usize, Corrupt> {
 }
 
 /// Yields each effect with its key, and ends after the first error.
+#[derive(Clone)]
 pub struct Reader<'a> {
     rest: &'a [u8],
     len: usize,

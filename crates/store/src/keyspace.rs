@@ -5,7 +5,7 @@
 //! and removing one does nothing. Nor does removing a collection's last cell delete the key, for
 //! the collection may only look empty; a command that really empties one says `Delete` as well.
 
-use crate::changes::Garbage;
+use crate::changes::Forgotten;
 use crate::data::{
     Collection, Deadline, Entries, Entry, EntryMut, FieldTable, Key, Kind, Leads, Packed, Place,
     Region, Scalar, Score, Table, Timers, Value,
@@ -213,9 +213,9 @@ impl Keyspace {
 
     /// A run of [`Effect::Score`]s during a load, which must end with a [`sort`](Self::sort).
     #[inline(always)]
-    pub fn score_unsorted(&mut self, at: Located, run: &[NewScore], garbage: &mut Garbage) {
+    pub fn score_unsorted(&mut self, at: Located, run: &[NewScore]) {
         let create = run.iter().any(|(_, score)| score.is_some());
-        let Some(place) = self.open(at, Kind::Zset, create, garbage) else { return };
+        let Some(place) = self.open(at, Kind::Zset, create, &mut Forgotten) else { return };
         self.entries.edit_zset(place, |zset| {
             run.iter().for_each(|&(member, score)| zset.assign_unsorted(member, score));
         });

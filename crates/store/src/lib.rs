@@ -6,7 +6,8 @@
 //! come from a command, a log, a snapshot or an undo, so those four cannot disagree.
 //!
 //! In reading order: [`command`] and [`reply`] are the encodings; `commands` has a file for each
-//! family; `db` is what a command sees; `effect` and `keyspace` define and apply effects;
+//! family; `db` is what a command sees, and `limits` what it may take;
+//! `effect` and `keyspace` define and apply effects;
 //! `changes` and `snapshot` record them; `loader` builds a store from them; and `data` has the
 //! structures underneath.
 
@@ -20,6 +21,7 @@ mod db;
 mod effect;
 mod hint;
 mod keyspace;
+mod limits;
 mod loader;
 #[cfg(test)]
 mod manual;
@@ -36,6 +38,7 @@ pub use changes::{Changes, Undo};
 pub use command::{Command, CommandError, CrossSlot, Route, Spec, commands, encode_command};
 pub use effect::{Corrupt, check_effects};
 pub use hint::Hint;
+pub use limits::{Execution, Limits, MAX_WORK, Refusal};
 pub use loader::Loader;
 pub use reply::{Reply, format_double};
 pub use slot::{SLOTS, shard_of, slot_of};

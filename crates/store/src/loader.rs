@@ -1,6 +1,6 @@
 //! Building a store from a snapshot and redo, while nobody reads it yet.
 
-use crate::changes::Garbage;
+use crate::changes::Forgotten;
 use crate::data::{Key, Kind};
 use crate::effect::{Corrupt, Effect, Reader};
 use crate::keyspace::{Keyspace, NewScore};
@@ -28,9 +28,9 @@ impl Loader {
         Loader { keyspace: Keyspace::new(seed) }
     }
 
-    /// Takes what [`Store::apply`] does, and frees whatever the effects displace.
+    /// Takes what [`Store::apply`] does, and frees at once whatever an effect displaces.
     pub fn apply(&mut self, bytes: &[u8]) -> Result<(), Corrupt> {
-        let (mut reader, mut garbage) = (Reader::new(bytes), Garbage::default());
+        let mut reader = Reader::new(bytes);
         let (mut steps, mut scores) = (Vec::with_capacity(BATCH), Vec::new());
         let mut replay = Replay::default();
         while self.read_batch(&mut reader, &mut replay, &mut steps, &mut scores)? {
@@ -39,12 +39,12 @@ impl Loader {
             for (key, step) in steps.drain(..) {
                 match step {
                     Step::Effect(effect) => {
-                        replay.apply(&mut self.keyspace, key, effect, &mut garbage)
+                        replay.apply(&mut self.keyspace, key, effect, &mut Forgotten)
                     }
                     Step::Scores(count) => {
                         let run = rest.split_off(..count).expect("they were read together");
                         let at = replay.locate(&self.keyspace, key, Some(Kind::Zset));
-                        self.keyspace.score_unsorted(at, run, &mut garbage);
+                        self.keyspace.score_unsorted(at, run);
                     }
                 }
             }

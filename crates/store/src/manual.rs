@@ -16,23 +16,44 @@ connection, such as `HELLO`, `AUTH` and `MULTI`, are answered by the gateway.
 For all of them:
 
 - The keys of one command must be in one slot, as in Redis Cluster. Use `{tags}`.
-- A command marked *grows* is refused with `OOM` at the memory limit. Nothing is evicted.
+- A command marked *grows* is refused with `OOM` at the memory limit, and also if it would end more
+  than 2 MiB past that limit. Nothing is evicted.
 - A command marked *every shard* has no key, and cannot share a transaction with one that has.
 - A key's deadline is judged by the clock of the shard's machine. An expiry is a logged delete, so
   a key that has been seen to expire does not come back when a clock does.
-- A string holds at most 64 MiB. The replies to one command, transaction or run of pipelined
-  commands hold at most 128 MiB. A command past that still runs, and an error replaces its reply.
-- One command or transaction may copy at most 128 MiB (`COPY`, `RENAME`, the `…STORE`s).
-- Numbers are decimal, and an argument is read whole. Redis also happens to accept hexadecimal
+- A string holds at most 64 MiB, and the reply to one command or transaction 128 MiB.
+- A command or transaction that would take [too much work](#too-much-work) is refused, and changes nothing.
+- Numbers are decimal and shorter than 5 KiB, and an argument is read whole.
+  Redis also happens to accept hexadecimal
   floats, a space before a bound on scores, and an option that goes on after a zero byte.
 - The order of a hash's fields or a set's members can change in a rollback or a restart, and a
   cursor of `SCAN` or its relatives is not good across a restart or a move of its shard.
-- A command runs to its end while its worker's other requests wait, as in Redis. Deleting a value
-  of any size is quick; reading, copying or combining a large one is not.
 
 Not supported: blocking commands, scripts and functions, `WATCH` (use `SET … IFEQ` or `DEBIT`),
 streams, pub/sub, bitmaps, HyperLogLog, geo commands, `SORT`, `LCS`, `OBJECT`, `DUMP` and
 `RESTORE`, and databases other than 0.
+
+## Too much work
+
+A command runs to its end while its worker's other requests wait, as in Redis. Here every other
+worker's commits wait too, so a command or transaction may do only a few hundred milliseconds of
+work. Work is counted and not timed, so the bound is the same on any machine and under any load.
+Past it, the command or the whole transaction is undone and gets `ERR too much work…`. That is its
+own error: it takes one number in its session, and `SESSION RETRY` of a write gives it again.
+
+| With short elements, one command can | Up to about | Beyond that |
+| --- | --- | --- |
+| Delete, overwrite or expire a key, or `FLUSHALL` | Any size | |
+| Read a list, set or sorted set whole | 5,000,000 elements, or half that with scores or values | Read ranges, or `SSCAN`, `HSCAN`, `ZSCAN` |
+| Add, remove or copy elements, or delete keys by name | 1,000,000, or half that in a sorted set or with deadlines | Split it |
+| `LTRIM` or `ZREMRANGEBY…` | As many removed, or as many kept if most are removed | Remove a part at a time |
+| Combine sets or sorted sets | 1,000,000 members read, or half that if stored | Combine in the application, with `SSCAN` |
+| `KEYS` | 2,000,000 keys on a shard | `SCAN`, which looks at 262,144 keys at most, whatever its `COUNT` |
+| Match a pattern | 30,000,000 characters compared | Use a shorter pattern, or fewer `*` |
+| Run a transaction | 500,000 simple writes, or 100 MiB written | Split it |
+
+Long names and values count by their bytes, and a long key name counts again for each element that
+is written. Pipelined commands are judged one by one.
 ";
 
 /// The reference for users, in Markdown.

@@ -10,11 +10,14 @@ use crate::db::{Db, Dice};
 use crate::effect::{Corrupt, Effect, Reader};
 use crate::hint::{Hint, Reach};
 use crate::keyspace::Keyspace;
+use crate::limits::{Execution, Limits};
 use crate::replay::Replay;
 use crate::snapshot::{ExportedKey, SnapshotCursor};
 
 /// How many effects or expiring keys are prefetched together.
 pub(crate) const BATCH: usize = 32;
+/// A step of expiry ends early after this much work, as it may if the keys' names are long.
+const EXPIRY_STEP_WORK: usize = 1_000_000;
 
 /// One shard's keys and values.
 pub struct Store {
@@ -34,7 +37,7 @@ impl Store {
         Store { dice: Dice::new(keyspace.table().seed()), keyspace, garbage: Garbage::default() }
     }
 
-    /// Runs a command, and appends exactly one reply. A command that fails changes nothing.
+    /// Runs a command with no limits, and appends exactly one reply. One that fails changes nothing.
     ///
     /// Any command, even a read or one that fails, first deletes a key of its own that has
     /// expired, and that is in `changes`: a key once seen to be gone must not return with a clock
@@ -47,22 +50,36 @@ impl Store {
         changes: &mut Changes,
         reply: &mut Vec<u8>,
     ) {
-        self.execute_within(command, now, changes, reply, usize::MAX);
+        self.execute_within([command], now, changes, reply, Limits::NONE);
     }
 
-    /// Like [`execute`](Self::execute), but if the answer would make `reply` longer than `limit`,
-    /// a short error takes its place. Whatever the command changed stays changed.
+    /// Runs a request's commands, and appends a reply for each. If together they would pass a
+    /// limit, they are all undone and nothing is appended.
     #[inline]
-    pub fn execute_within(
+    pub fn execute_within<'a>(
         &mut self,
-        command: Command,
+        commands: impl IntoIterator<Item = Command<'a>>,
         now: WallTime,
         changes: &mut Changes,
         reply: &mut Vec<u8>,
-        limit: usize,
-    ) {
-        let mut db = Db::new(&mut self.keyspace, changes, &self.dice, now);
-        crate::commands::run(&mut db, command, reply, limit);
+        limits: Limits,
+    ) -> Execution {
+        let (savepoint, start) = (changes.savepoint(), reply.len());
+        let mut db = Db::new(&mut self.keyspace, changes, &self.dice, now, limits);
+        for command in commands {
+            crate::commands::run(&mut db, command, reply, start.saturating_add(limits.reply_bytes));
+            if db.is_refused() {
+                break;
+            }
+        }
+        let mut execution = db.finish();
+        if execution.refusal.is_some() {
+            reply.truncate(start);
+            if changes.revert(savepoint, &mut self.keyspace, &mut self.garbage) {
+                execution.work *= 2;
+            }
+        }
+        execution
     }
 
     /// The first stage of prefetching. Call it for a batch of some tens of commands, then
@@ -147,9 +164,10 @@ impl Store {
     /// Deletes keys that have expired, looking at no more than `max_keys`. Returns whether more
     /// are due.
     pub fn expire(&mut self, now: WallTime, changes: &mut Changes, max_keys: usize) -> bool {
-        let mut db = Db::new(&mut self.keyspace, changes, &self.dice, now);
+        let limits = Limits { work: EXPIRY_STEP_WORK, ..Limits::NONE };
+        let mut db = Db::new(&mut self.keyspace, changes, &self.dice, now, limits);
         let mut left = max_keys;
-        while left > 0 && db.alarm_is_due() {
+        while left > 0 && db.alarm_is_due() && !db.is_refused() {
             let batch = left.min(BATCH);
             db.ring_alarms(batch);
             left -= batch;
@@ -164,7 +182,7 @@ impl Store {
         self.keyspace.timers().first().map(|(alarm, _)| WallTime(alarm.max(0) as u64))
     }
 
-    /// A large value that `apply` or `undo` displaced, for another thread to drop.
+    /// A large value that `apply`, `undo` or a refusal displaced, for another thread to drop.
     pub fn take_garbage(&mut self) -> Option<Box<dyn Send>> {
         self.garbage.0.pop().map(|displaced| Box::new(displaced) as _)
     }

@@ -31,10 +31,10 @@ impl Effort {
         self.units += Self::OF_A_REQUEST + waits + (bytes / Self::BYTES_A_UNIT) as u64;
     }
 
-    /// Counts a later command of a request, which has to wait for its own misses.
+    /// Counts the later commands of a request, which have to wait for their own misses.
     #[inline]
-    pub fn add_unprefetched(&mut self) {
-        self.units += 2 * Self::OF_A_REQUEST;
+    pub fn add_unprefetched(&mut self, commands: u32) {
+        self.units += 2 * Self::OF_A_REQUEST * u64::from(commands);
     }
 
     /// Brings the average up to date. Time out of service does not count.

@@ -4,9 +4,11 @@
 //! and it gives back bytes to send and [`DiskTask`]s. It never waits for anything: a request that
 //! cannot run now is answered `Busy`. [`run()`] drives it with real sockets and threads.
 //!
-//! `requests` is the hot path, and ends in a `shard`. `ownership` follows the view, which
-//! comes by the `uplink`. `copies` carries the logs, and all that blocks is in `disk`.
+//! `requests` is the hot path, which keeps to a `budget` and ends in a `shard`. `ownership` follows
+//! the view, which comes by the `uplink`. `copies` carries the logs, and all that blocks is in
+//! `disk`.
 
+mod budget;
 mod copies;
 mod disk;
 mod effort;
@@ -36,6 +38,7 @@ use tidemark_wire::{
     DiskOrigin, Event, HighWater, Link, Links, Member, Message, RestoreId, Trust, View, WorkerId,
 };
 
+use self::budget::Budget;
 use self::copies::{Compactor, Copies, Scrubber};
 pub use self::disk::{DiskDone, DiskTask, Disks, Errand, Finished, ShardDisk};
 use self::loads::Loads;
@@ -166,7 +169,7 @@ pub struct Worker {
     garbage: Vec<Box<dyn Send>>,
     /// The highest open version that this worker has heard of in this world-line.
     highest: Version,
-    is_out_of_memory: bool,
+    budget: Budget,
     requests: u64,
     /// The bytes of large replies that each connection has been given for the events at hand.
     large_replies: BTreeMap<u32, usize>,
@@ -199,7 +202,7 @@ impl Worker {
             disk: VecDeque::new(),
             garbage: Vec::new(),
             highest: Version::default(),
-            is_out_of_memory: false,
+            budget: Budget::default(),
             requests: 0,
             large_replies: BTreeMap::new(),
             wall_clock: WallWatch::new(now),
@@ -452,7 +455,7 @@ impl Worker {
         let has_more_to_expire = self.expire(now);
         for shard in self.shards.iter_mut() {
             shard.writer.tick(now.time);
-            self.garbage.extend(shard.store.take_garbage());
+            self.garbage.extend(std::iter::from_fn(|| shard.store.take_garbage()));
         }
         self.plan_compaction(now.time);
         self.scrub(now.time);

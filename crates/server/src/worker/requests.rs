@@ -10,6 +10,7 @@ use tidemark_dpr::{ClientId, Now, Time};
 use tidemark_store::{Command, CommandError, Hint};
 use tidemark_wire::{Event, Frame, Frames, Link, Outcome, Release, Request, Trust};
 
+use super::budget::Budget;
 use super::import::{Piece, memory_limit};
 use super::{CHORES_EVERY, Visitor, Worker};
 
@@ -30,9 +31,10 @@ const EXPIRY_STEP: usize = 128;
 /// A request's commands, all checked, so that it can be run whole or not at all.
 pub(super) struct Run<'a> {
     pub first: Command<'a>,
-    pub rest: &'a [u8],
+    rest: &'a [u8],
     pub is_write: bool,
     pub may_grow: bool,
+    pub count: u32,
     /// The request holds a [`Piece`] of a restore instead of commands.
     pub is_import: bool,
 }
@@ -41,17 +43,12 @@ impl<'a> Run<'a> {
     #[inline]
     fn parse(commands: &'a [u8]) -> Result<Run<'a>, CommandError> {
         let (first, rest) = Command::parse(commands)?;
-        let mut run = Run {
-            first,
-            rest,
-            is_write: first.is_write(),
-            may_grow: first.may_grow(),
-            is_import: false,
-        };
-        let (mut unread, mut count) = (rest, 1);
+        let (is_write, may_grow) = (first.is_write(), first.may_grow());
+        let (mut run, mut unread) =
+            (Run { first, rest, is_write, may_grow, count: 1, is_import: false }, rest);
         while !unread.is_empty() {
-            count += 1;
-            if count > MAX_RUN_COMMANDS {
+            run.count += 1;
+            if run.count as usize > MAX_RUN_COMMANDS {
                 return Err(CommandError::TooMany(MAX_RUN_COMMANDS));
             }
             let (command, after) = Command::parse(unread)?;
@@ -68,6 +65,17 @@ impl<'a> Run<'a> {
     fn import(may_grow: bool) -> Run<'a> {
         let run = Run::parse(b"\x01\x04ping").expect("that is a command");
         Run { is_write: true, may_grow, is_import: true, ..run }
+    }
+
+    #[inline]
+    pub fn commands(&self) -> impl Iterator<Item = Command<'a>> {
+        let mut rest = self.rest;
+        std::iter::once(self.first).chain(std::iter::from_fn(move || {
+            let unread = Some(rest).filter(|bytes| !bytes.is_empty())?;
+            let (command, after) = Command::parse(unread).expect("the whole run has been checked");
+            rest = after;
+            Some(command)
+        }))
     }
 }
 
@@ -91,9 +99,9 @@ impl Worker {
         if events.is_empty() {
             return;
         }
+        self.budget.begin_turn(now.time);
         // Weighed afresh, so that a write is never refused for memory that has since been freed.
-        let used = || self.shards.iter().map(|shard| shard.memory_bytes()).sum::<usize>();
-        self.is_out_of_memory = self.config.tuning.max_memory_bytes.is_some_and(|it| used() > it);
+        self.weigh();
         let mut batch = Batch::new();
         self.large_replies.clear();
         for event in events {
@@ -109,6 +117,11 @@ impl Worker {
         self.execute(now, &mut batch);
     }
 
+    fn weigh(&mut self) {
+        let used = || self.shards.iter().map(|shard| shard.memory_bytes()).sum();
+        self.budget.weigh(self.config.tuning.max_memory_bytes, used);
+    }
+
     #[inline]
     fn handle_frames<'a>(&mut self, now: Now, link: Link, bytes: &'a [u8], batch: &mut Batch<'a>) {
         for frame in Frames(bytes) {
@@ -116,6 +129,9 @@ impl Worker {
                 return;
             }
             match frame {
+                Ok(Frame::Request(request)) if Budget::is_long_to_read(request.commands.len()) => {
+                    self.handle_large(now, link, request, batch);
+                }
                 Ok(Frame::Request(request)) => {
                     self.gather(link, request, batch);
                     if batch.len() == BATCH {
@@ -132,6 +148,24 @@ impl Worker {
                 }
             }
         }
+    }
+
+    /// Runs it alone, or refuses it without even reading it.
+    #[cold]
+    fn handle_large<'a>(
+        &mut self,
+        now: Now,
+        link: Link,
+        request: Request<'a>,
+        batch: &mut Batch<'a>,
+    ) {
+        self.execute(now, batch);
+        if !self.budget.allows_long() {
+            return request.reply(self.links.out(link), |_| Outcome::Busy);
+        }
+        self.gather(link, request, batch);
+        self.execute(now, batch);
+        self.budget.spend(request.commands.len());
     }
 
     #[inline]
@@ -214,7 +248,11 @@ impl Worker {
     #[inline]
     fn answer(&mut self, now: Now, pending: &Pending) {
         let Pending { link, client, request, run, prefetches, .. } = pending;
+        if self.budget.needs_weighing() {
+            self.weigh();
+        }
         let may_answer = self.is_open_for_work()
+            && self.budget.allows_any()
             && self.uplink.has_lease(now.time)
             && (self.large_replies.is_empty() || !self.is_glutted(*link));
         let view = self.view.as_ref().expect("a shard is loaded only under a view");
@@ -242,7 +280,7 @@ impl Worker {
             }
             let start = out.len();
             let aside = (!shard.is_writable).then(|| shard.begin_unlogged(now.time, request));
-            let mut outcome = shard.execute(now, *client, request, run, self.is_out_of_memory, out);
+            let mut outcome = shard.execute(now, *client, request, run, &mut self.budget, out);
             if aside.is_some_and(|earlier| !shard.end_unlogged(*earlier)) {
                 out.truncate(start);
                 outcome = Outcome::Busy;

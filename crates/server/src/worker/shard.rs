@@ -4,14 +4,15 @@ use std::time::Duration;
 
 use tidemark_dpr::probe::planted;
 use tidemark_dpr::{
-    Caller, Checkpoint, Claim, ClientId, NodeId, Now, Position, Receipts, ReceiptsUndo, ShardId,
-    Tenure, Time, Verdict, Version, Versions, WallTime,
+    Attempt, Caller, Checkpoint, Claim, ClientId, NodeId, Now, Position, Receipts, ReceiptsUndo,
+    ShardId, Tenure, Time, Verdict, Version, Versions, WallTime,
 };
 use tidemark_log::{CopyState, RunningHash, Writer};
-use tidemark_store::{Changes, Command, Reply, Store, Undo};
-use tidemark_wire::{MAX_FRAME_BYTES, Outcome, Request, Revision, ShardState, Stage};
+use tidemark_store::{Changes, Execution, Refusal, Reply, Store, Undo};
+use tidemark_wire::{Outcome, Request, Revision, ShardState, Stage};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::budget::Budget;
 use super::disk::Recovered;
 use super::effort::Effort;
 use super::import::{Import, Piece};
@@ -21,10 +22,10 @@ use super::taps::Tap;
 
 /// A rough size for one receipt and its place in the table.
 const RECEIPT_BYTES: usize = 112;
+const RUN_TOO_LARGE: &str =
+    "ERR too much for one request, so none of it ran; send fewer commands at once";
 /// A step of expiry looks at one receipt for this many keys that it may delete.
 const KEYS_PER_RECEIPT_SWEPT: usize = 16;
-/// For one request. They must fit in a frame, and are kept as a receipt.
-const MAX_REPLY_BYTES: usize = MAX_FRAME_BYTES / 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Duty {
@@ -186,7 +187,7 @@ impl Shard {
         client: ClientId,
         request: &Request,
         run: &Run,
-        is_out_of_memory: bool,
+        budget: &mut Budget,
         out: &mut Vec<u8>,
     ) -> Outcome {
         if let Some(after) = request.after {
@@ -195,31 +196,35 @@ impl Shard {
         let open = self.versions.open();
         let claim = run.is_write.then(|| claim_of(client, request));
         match claim.map_or(Verdict::New, |claim| self.receipts.check(&claim, open)) {
-            Verdict::New if is_out_of_memory && run.may_grow => return Outcome::OutOfMemory,
+            Verdict::New if budget.is_out_of_memory() && run.may_grow => {
+                return Outcome::OutOfMemory;
+            }
             Verdict::New => {}
             Verdict::Stale => return Outcome::Stale,
             Verdict::Repeat { version, replies } => {
                 out.extend_from_slice(replies);
+                budget.spend(replies.len());
                 // The receipt has been pinned, and that must be logged.
                 self.versions.record(request.after, now.time);
                 return Outcome::Ran(version);
             }
         }
+        let start = out.len();
+        if run.is_import {
+            self.import(request, out);
+        } else {
+            let limits = budget.limits(|| self.store.memory_bytes());
+            let Execution { work, refusal } =
+                self.store.execute_within(run.commands(), now.wall, &mut self.changes, out, limits);
+            let is_final = budget.allows_long();
+            budget.spend(work);
+            if let Some(outcome) = refusal.and_then(|it| refuse(it, is_final, request, run, out)) {
+                return outcome;
+            }
+        }
         self.versions.record(request.after, now.time);
-        let (start, limit) = (out.len(), out.len() + MAX_REPLY_BYTES);
-        match run.is_import {
-            true => self.import(request, out),
-            false => self.store.execute_within(run.first, now.wall, &mut self.changes, out, limit),
-        }
-        self.operations += 1;
-        let mut rest = run.rest;
-        while !rest.is_empty() {
-            let (command, after) = Command::parse(rest).expect("the whole run has been checked");
-            self.store.execute_within(command, now.wall, &mut self.changes, out, limit);
-            self.operations += 1;
-            self.effort.add_unprefetched();
-            rest = after;
-        }
+        self.operations += u64::from(run.count);
+        self.effort.add_unprefetched(run.count - 1);
         let is_failure = || matches!(Reply::decode(&out[start..]), Ok((Reply::Error(_), _)));
         if let Some(claim) =
             claim.filter(|_| !(planted("keep no receipt of a failure") && is_failure()))
@@ -381,6 +386,35 @@ impl Shard {
             is_tapped: self.tap.is_some(),
         }
     }
+}
+
+/// Answers a request that the store has undone. `is_final` says that it had all the time that any
+/// request can have. With no outcome, the refusal is each command's own error: it takes a number
+/// and leaves a receipt, so that every other attempt at the request gets the same answer.
+#[cold]
+fn refuse(
+    refusal: Refusal,
+    is_final: bool,
+    request: &Request,
+    run: &Run,
+    out: &mut Vec<u8>,
+) -> Option<Outcome> {
+    let is_only_attempt = request.attempt == Attempt::First || !run.is_write;
+    match refusal {
+        Refusal::Work | Refusal::Reply if !is_final => return Some(Outcome::Busy),
+        // A retry is owed a result, and might otherwise wait for ever for room.
+        Refusal::Memory if request.attempt != Attempt::Retry => return Some(Outcome::OutOfMemory),
+        // Each of them may be fine alone.
+        _ if run.count > 1 && is_only_attempt => {
+            out.extend_from_slice(RUN_TOO_LARGE.as_bytes());
+            return Some(Outcome::Invalid);
+        }
+        _ => {}
+    }
+    let error =
+        Reply::Error(if run.count > 1 { RUN_TOO_LARGE.into() } else { refusal.to_string() });
+    (0..run.count).for_each(|_| error.encode(out));
+    None
 }
 
 #[inline]

@@ -94,6 +94,10 @@ impl Rig {
 
     /// The session's request `number`, as a frame. A `;` parts the commands of a run.
     fn request(&self, number: u64, line: &str) -> Vec<u8> {
+        self.attempt(Attempt::First, number, line)
+    }
+
+    fn attempt(&self, attempt: Attempt, number: u64, line: &str) -> Vec<u8> {
         let (mut commands, mut bytes) = (Vec::new(), Vec::new());
         for line in line.split(';') {
             encode_command(&mut commands, &line.split(' ').map(str::as_bytes).collect::<Vec<_>>());
@@ -105,12 +109,24 @@ impl Rig {
             serial: number,
             after: None,
             stamp: Stamp(1),
-            attempt: Attempt::First,
+            attempt,
             token: Some(TokenClaim { session: SESSION, number }),
             commands: &commands,
         };
         request.encode(&mut bytes);
         bytes
+    }
+
+    /// Sends these frames in one turn at `now`. Returns each outcome and body, in order of number.
+    fn turn(&mut self, now: Time, frames: &[Vec<u8>]) -> Vec<(Outcome, Vec<u8>)> {
+        let event = Event::Received(self.visitor, frames.concat().into());
+        self.worker.handle_event(Now { time: now, ..Now::default() }, event);
+        let (heard, mut replies) = (self.heard(), BTreeMap::new());
+        for frame in Frames(&heard) {
+            let Ok(Frame::Reply(reply)) = frame else { panic!("no reply") };
+            replies.insert(reply.serial, (reply.outcome, reply.body.to_vec()));
+        }
+        replies.into_values().collect()
     }
 
     /// Sends it. `None` if the worker would not run it.
@@ -325,4 +341,76 @@ fn a_write_is_taken_as_soon_as_memory_has_been_freed() {
     assert_eq!(rig.ask(2, "incr coins"), None);
     assert_eq!(rig.ask(2, "del hoard"), Some(Reply::Int(1)));
     assert_eq!(rig.ask(3, "incr coins"), Some(Reply::Int(1)));
+}
+
+fn is_error(body: &[u8], start: &str) -> bool {
+    matches!(Reply::decode(body), Ok((Reply::Error(error), [])) if error.starts_with(start))
+}
+
+#[test]
+fn long_requests_take_turns_and_short_ones_run_between_them() {
+    let mut rig = Rig::serving(usize::MAX);
+    rig.ask(1, &format!("sadd set {}", "a".repeat(20_000)));
+    let scan = format!("sscan set 0 match *{}b", "a".repeat(1000));
+    let large = format!("get {}", "k".repeat(1 << 20));
+    let frames = [(2, &*scan), (3, &scan), (4, "incr coins"), (5, &large)];
+    let frames = frames.map(|(number, line)| rig.request(number, line));
+    let mut ran_at = |ms| {
+        let replies = rig.turn(Time(0) + Duration::from_millis(ms), &frames);
+        replies.iter().map(|(outcome, _)| *outcome != Outcome::Busy).collect::<Vec<_>>()
+    };
+    assert_eq!(ran_at(0), [true, false, true, false]);
+    assert_eq!(ran_at(150), [false, false, true, false]);
+    assert_eq!(ran_at(160), [false, false, true, false]);
+    assert_eq!(ran_at(250), [true, false, true, false]);
+}
+
+#[test]
+fn a_turn_ends_however_many_short_requests_it_brings() {
+    let mut rig = Rig::serving(usize::MAX);
+    rig.ask(1, &format!("sadd set {}", "a".repeat(10_000)));
+    let frames: Vec<_> = (2..2000).map(|n| rig.request(n, "sscan set 0 match *b")).collect();
+    let replies = rig.turn(Time(0), &frames);
+    let ran = replies.iter().filter(|(outcome, _)| *outcome != Outcome::Busy).count();
+    assert!((100..1000).contains(&ran), "{ran}");
+}
+
+#[test]
+fn too_much_work_is_a_commands_own_error_and_a_retry_gets_the_same() {
+    let mut rig = Rig::serving(usize::MAX);
+    let push = format!("rpush {}{}", "k".repeat(100_000), " x".repeat(10_000));
+    let first = rig.turn(Time(0), &[rig.request(1, &push)]);
+    assert!(matches!(first[0].0, Outcome::Ran(_)) && is_error(&first[0].1, "ERR too much work"));
+    assert_eq!(rig.turn(Time(0), &[rig.attempt(Attempt::Retry, 1, &push)]), first);
+    assert_eq!(rig.ask(2, "dbsize"), Some(Reply::Int(0)));
+}
+
+#[test]
+fn a_run_that_is_too_much_together_is_undone_whole() {
+    let run = format!("incr coins{}", ";setrange text 67000000 x;del text".repeat(5));
+    for attempt in [Attempt::First, Attempt::Again] {
+        let mut rig = Rig::serving(usize::MAX);
+        let (outcome, _) = rig.turn(Time(0), &[rig.attempt(attempt, 1, &run)]).remove(0);
+        // `Invalid` would tell a client that no earlier attempt can run either.
+        assert_eq!(outcome == Outcome::Invalid, attempt == Attempt::First);
+        assert_eq!(rig.ask(20, "dbsize"), Some(Reply::Int(0)));
+    }
+}
+
+#[test]
+fn neither_one_request_nor_one_turn_goes_far_past_the_memory_limit() {
+    const LIMIT: usize = 8 << 20;
+    let mut rig = Rig::serving(usize::MAX);
+    rig.worker.limit_memory(Some(LIMIT));
+    let huge = "setrange text 60000000 x";
+    assert_eq!(rig.turn(Time(0), &[rig.request(1, huge)])[0].0, Outcome::OutOfMemory);
+    let retried = rig.turn(Time(0), &[rig.attempt(Attempt::Retry, 1, huge)]);
+    assert!(is_error(&retried[0].1, "OOM"), "a retry would wait for ever");
+
+    let frames: Vec<_> =
+        (2..500).map(|n| rig.request(n, &format!("setrange {n} 60000 x"))).collect();
+    rig.turn(Time(0), &frames);
+    let used = rig.worker.shards.get(SHARD).unwrap().memory_bytes();
+    assert!((LIMIT..LIMIT + (1 << 20)).contains(&used), "{used}");
+    assert_eq!(rig.ask(500, "del 2 3"), Some(Reply::Int(2)));
 }

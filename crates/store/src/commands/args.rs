@@ -13,6 +13,9 @@ pub const NOT_POSITIVE: Fail = fail("ERR value is out of range, must be positive
 pub const OVERFLOW: Fail = fail("ERR increment or decrement would overflow");
 pub const NO_KEYS: Fail = fail("ERR numkeys should be greater than 0");
 
+/// Redis's own limit, where it has one. The text may be a stored value of any length.
+const MAX_FLOAT_BYTES: usize = 5 << 10;
+
 /// An option's name in lower case. Anything too long to be one is empty.
 pub struct Word([u8; 12], usize);
 
@@ -117,6 +120,9 @@ pub fn parse_float(arg: &[u8]) -> Option<f64> {
     if let Some(n) = parse_int(arg) {
         return Some(n as f64);
     }
+    if arg.len() >= MAX_FLOAT_BYTES {
+        return None;
+    }
     let x: f64 = str::from_utf8(arg).ok()?.parse().ok()?;
     let mantissa = arg.iter().take_while(|&&b| b | 0x20 != b'e');
     let lost =
@@ -145,6 +151,11 @@ const DECIMALS: usize = 17;
 
 impl Decimal {
     pub const ZERO: Decimal = Decimal { rounded: 0.0, exact: Some(0) };
+
+    /// The work of parsing two and adding them, if one is a stored value of `bytes`.
+    pub fn work(bytes: usize) -> usize {
+        2000 + 8 * bytes.min(MAX_FLOAT_BYTES)
+    }
 
     pub fn parse(arg: &[u8]) -> Option<Decimal> {
         let (rounded, text) = (parse_float(arg)?, str::from_utf8(arg).ok()?);

@@ -98,7 +98,7 @@ fn expire(db: &mut Db, mut args: Args, out: &mut Out, name: &str, clock: Clock) 
         Some(old) => !nx && (!gt || new > old) && (!lt || new < old),
     });
     if allowed {
-        db.expire_at(key, new);
+        db.expire_at(key, new)?;
     }
     Ok(out.int(allowed))
 }
@@ -107,7 +107,7 @@ fn persist(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     let key = db.key(args.bytes());
     let had_one = db.deadline(key).is_some();
     if had_one {
-        db.write(key, Effect::Expire(None));
+        db.write(key, Effect::Expire(None))?;
     }
     Ok(out.int(had_one))
 }

@@ -7,6 +7,7 @@ use crate::command::Args;
 use crate::data::{Fields, Kind, Scalar};
 use crate::db::{Db, Held};
 use crate::effect::Effect;
+use crate::limits::cost;
 use crate::reply::Item;
 
 pub const FAMILY: Family = Family {
@@ -49,8 +50,26 @@ pub const FAMILY: Family = Family {
 /// The hash that the next argument names.
 #[inline(always)]
 fn hash<'d>(db: &'d mut Db, args: &mut Args) -> Result<Fields<'d>, Fail> {
+    fields(db, args, Kind::Hash)
+}
+
+/// The hash or set that the next argument names, paid to be searched for each argument after it.
+#[inline(always)]
+pub fn fields<'d>(db: &'d mut Db, args: &mut Args, kind: Kind) -> Result<Fields<'d>, Fail> {
     let key = db.key(args.bytes());
-    db.fields(key, Kind::Hash)
+    let fields = db.fields(key, kind)?;
+    db.charge(args.len() * cost::search(fields))?;
+    Ok(fields)
+}
+
+/// The hash or set that the next argument names, paid to be walked.
+#[inline(always)]
+pub fn whole<'d>(db: &'d mut Db, args: &mut Args, kind: Kind) -> Result<Fields<'d>, Fail> {
+    let key = db.key(args.bytes());
+    let fields = db.fields(key, kind)?;
+    let values = if kind == Kind::Hash { cost::VISIT } else { 0 };
+    db.charge(fields.len() * (cost::step(fields.spread()) + values))?;
+    Ok(fields)
 }
 
 #[inline(always)]
@@ -65,7 +84,10 @@ fn set_all(db: &mut Db, mut args: Args, command: &'static str) -> Result<usize, 
         return Err(wrong_arity(command));
     }
     let before = db.fields(key, Kind::Hash)?.len();
-    args.pairs().for_each(|(name, value)| db.write_inline(key, set(name, Scalar::new(value))));
+    for (name, value) in args.pairs() {
+        db.charge(cost::search(db.fields(key, Kind::Hash)?))?;
+        db.write_inline(key, set(name, Scalar::new(value)))?;
+    }
     Ok(db.fields(key, Kind::Hash)?.len() - before)
 }
 
@@ -73,7 +95,7 @@ fn hsetnx(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     let (key, name) = (db.key(args.bytes()), args.bytes());
     let absent = db.fields(key, Kind::Hash)?.get(name).is_none();
     if absent {
-        db.write(key, set(name, Scalar::new(args.bytes())));
+        db.write(key, set(name, Scalar::new(args.bytes())))?;
     }
     Ok(out.int(absent))
 }
@@ -86,7 +108,7 @@ fn hmget(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
 }
 
 fn hgetall(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
-    let hash = hash(db, &mut args)?;
+    let hash = whole(db, &mut args, Kind::Hash)?;
     let done = out.item(Item::Map(hash.len()));
     hash.for_each(|(name, value)| {
         out.bulk(name);
@@ -96,7 +118,7 @@ fn hgetall(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
 }
 
 fn list(db: &mut Db, mut args: Args, out: &mut Out, values: bool) -> Outcome {
-    let hash = hash(db, &mut args)?;
+    let hash = whole(db, &mut args, Kind::Hash)?;
     let done = out.array(hash.len());
     hash.for_each(|(name, value)| {
         _ = if values { out.string(Some(value)) } else { out.bulk(name) }
@@ -117,12 +139,14 @@ pub fn remove_all(db: &mut Db, mut args: Args, out: &mut Out, kind: Kind) -> Out
     let key = db.key(args.bytes());
     let mut removed = 0;
     for name in args {
-        if db.fields(key, kind)?.get(name).is_some() {
-            db.write(key, Effect::Field(kind, name, None));
+        let fields = db.fields(key, kind)?;
+        db.charge(cost::search(fields) + cost::reading(key.name.len()))?;
+        if fields.get(name).is_some() {
+            db.write(key, Effect::Field(kind, name, None))?;
             removed += 1;
         }
     }
-    db.delete_if_empty(key);
+    db.delete_if_empty(key)?;
     Ok(out.count(removed))
 }
 
@@ -135,7 +159,7 @@ fn counter(key: &Held, name: &[u8]) -> Result<i64, Fail> {
 fn hincrby(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     let (key, name, amount) = (db.hold(args.bytes()), args.bytes(), args.int()?);
     let new = counter(&key, name)?.checked_add(amount).ok_or(OVERFLOW)?;
-    key.write(set(name, Scalar::Int(new)));
+    key.write(set(name, Scalar::Int(new)))?;
     Ok(out.int(new))
 }
 
@@ -143,7 +167,7 @@ fn hdebit(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     let (key, name, amount) = (db.hold(args.bytes()), args.bytes(), args::debit_amount(&mut args)?);
     let new = args::after_debit(counter(&key, name)?, amount)?;
     if amount > 0 {
-        key.write(set(name, Scalar::Int(new)));
+        key.write(set(name, Scalar::Int(new)))?;
     }
     Ok(out.int(new))
 }
@@ -155,20 +179,21 @@ fn hincrbyfloat(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
         return Err(fail("ERR value is NaN or Infinity"));
     }
     let old = db.fields(key, Kind::Hash)?.get(name);
+    db.charge(Decimal::work(old.map_or(0, Scalar::len)))?;
     let old = old.map_or(Some(Decimal::ZERO), |old| old.with_bytes(Decimal::parse));
     let new = old.ok_or(fail("ERR hash value is not a float"))?.plus(amount)?;
-    db.write(key, set(name, Scalar::new(new.as_bytes())));
+    db.write(key, set(name, Scalar::new(new.as_bytes())))?;
     Ok(out.bulk(new.as_bytes()))
 }
 
 fn hrandfield(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     let key = db.key(args.bytes());
     if args.len() == 0 {
-        let field = db.fields(key, Kind::Hash)?.sample(|| db.dice.roll());
+        let field = pick::fields(db, db.fields(key, Kind::Hash)?, 1)?.pop();
         return Ok(out.string(field.map(|(name, _)| Scalar::Bytes(name))));
     }
     let (count, with_values) = pick::count_and_flag(args, Some(b"withvalues"))?;
-    let picks = pick::fields(db.dice, db.fields(key, Kind::Hash)?, count);
+    let picks = pick::fields(db, db.fields(key, Kind::Hash)?, count)?;
     let done = out.item(if with_values { Item::Pairs } else { Item::Array }(picks.len()));
     for (name, value) in picks {
         out.bulk(name);

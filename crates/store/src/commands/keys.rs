@@ -3,17 +3,18 @@
 use super::args::Word;
 use super::scan::{self, Scan};
 use super::{
-    Fail, Family, NO_SUCH_KEY, Out, Outcome, SYNTAX, fail, grow, read, write, wrong_arity,
+    Fail, Family, NO_SUCH_KEY, Out, Outcome, SYNTAX, fail, grow, pick, read, write, wrong_arity,
+    zsets,
 };
 use crate::command::{Args, Keys};
-use crate::data::{Entry, Key};
+use crate::data::{Collection, Key, Kind};
 use crate::db::Db;
 use crate::effect::{Effect, Reader, Writer};
+use crate::limits::cost;
 use crate::reply::Item;
 use crate::snapshot;
 
-const COPIES: &str =
-    "Takes time in proportion to the size of the value, and refuses one over 128 MiB.";
+const COPIES: &str = "Copies the value, so it refuses one of more than about a million elements (half that for a sorted set) or 100 MiB.";
 const EACH_SHARD: &str = "Runs on each shard in turn, so it is not atomic across the cluster.";
 
 pub const FAMILY: Family = Family {
@@ -64,11 +65,12 @@ pub const FAMILY: Family = Family {
 };
 
 fn del(db: &mut Db, args: Args, out: &mut Out) -> Outcome {
-    let deleted = args.filter(|name| {
+    let mut deleted = 0;
+    for name in args {
         let key = db.key(name);
-        db.delete(key)
-    });
-    Ok(out.count(deleted.count()))
+        deleted += usize::from(db.delete(key)?);
+    }
+    Ok(out.count(deleted))
 }
 
 fn exists(db: &mut Db, args: Args, out: &mut Out) -> Outcome {
@@ -91,7 +93,8 @@ fn rename(db: &mut Db, mut args: Args, replace: bool) -> Result<bool, Fail> {
     if !db.exists(from) {
         return Err(NO_SUCH_KEY);
     }
-    Ok(from.name != to.name && duplicate(db, from, to, replace)? && db.delete(from))
+    db.expect_key(to)?;
+    Ok(from.name != to.name && duplicate(db, from, to, replace)? && db.delete(from)?)
 }
 
 fn copy(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
@@ -116,62 +119,95 @@ fn duplicate(db: &mut Db, from: Key, to: Key, replace: bool) -> Result<bool, Fai
     let Some(entry) = db.entry(from).filter(|_| replace || !db.exists(to)) else {
         return Ok(false);
     };
-    db.may_copy(entry.memory_bytes())?;
-    let entry = db.entry(from).expect("found above");
+    let cells = entry.collection().map_or(0, Collection::len);
+    let write = if entry.kind() == Kind::Zset { zsets::WRITE_WORK } else { cost::WRITE };
+    db.expect_work(cells * write + entry.memory_bytes())?;
+    // Reading it out takes a buffer, and passes every slot of a table.
+    db.charge(entry.memory_bytes() / 2)?;
     let (mut effects, mut writer) = (Vec::new(), Writer::default());
     snapshot::describe(entry, |effect| writer.write(&mut effects, &[], effect));
-    db.delete(to);
+    db.delete(to)?;
     for effect in Reader::new(&effects) {
-        db.write(to, effect.expect("just written").1);
+        db.write(to, effect.expect("just written").1)?;
     }
     Ok(true)
 }
 
 fn keys(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
-    let pattern = args.bytes();
-    let names = db.table().iter().map(Entry::key).filter(|name| scan::matches(pattern, name));
-    let mut names: Vec<_> = names.map(<[u8]>::to_vec).collect();
-    names.retain(|name| is_live(db, name));
+    let (pattern, table, mut names) = (args.bytes(), db.table(), Vec::new());
+    db.charge(table.len().max(1) * cost::step(table.spread()))?;
+    let mut result = Ok(());
+    table.scan(0, |entry| {
+        result = scan::matches(db, pattern, entry.key()).and_then(|is_match| {
+            names.extend(is_match.then(|| db.copy(entry.key())).transpose()?);
+            Ok(())
+        });
+        result.is_ok()
+    });
+    result?;
+    keep_live(db, &mut names)?;
     Ok(out.bulks(Item::Array, &names))
+}
+
+fn keep_live(db: &mut Db, names: &mut Vec<Vec<u8>>) -> Result<(), Fail> {
+    if db.alarm_is_due() {
+        db.charge(names.len() * cost::LOOKUP)?;
+        names.retain(|name| !db.is_refused() && is_live(db, name));
+    }
+    Ok(())
 }
 
 fn scan(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     let cursor = scan::cursor(args.bytes())?;
     let mut scan = Scan::parse(args, true)?;
-    let mut names = Vec::new();
+    let (mut names, spread) = (Vec::new(), db.table().spread());
+    // The last step may find nothing.
+    db.charge(cost::step(spread))?;
     let next = db.table().scan(cursor, |entry| {
-        if scan.wants(entry.key()) && scan.wants_kind(entry.kind()) {
-            names.push(entry.key().to_vec());
+        if scan.wants(db, spread, entry.key()) && scan.wants_kind(entry.kind()) {
+            names.extend(db.copy(entry.key()));
         }
-        scan.goes_on()
+        scan.goes_on(db)
     });
-    names.retain(|name| is_live(db, name));
+    keep_live(db, &mut names)?;
     scan::begin_reply(out, next);
     Ok(out.bulks(Item::Array, &names))
 }
 
 fn randomkey(db: &mut Db, _: Args, out: &mut Out) -> Outcome {
     // Each turn that finds an expired key deletes it, so this ends.
-    while let Some(name) = db.table().sample(|| db.dice.roll()).map(|entry| entry.key().to_vec()) {
+    loop {
+        db.charge(pick::sample_work(db.table().spread()))?;
+        let Some(entry) = db.table().sample(|| db.dice.roll()) else { return Ok(out.nil()) };
+        let name = db.copy(entry.key())?;
         if is_live(db, &name) {
             return Ok(out.bulk(&name));
         }
     }
-    Ok(out.nil())
 }
 
 fn flush(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     if args.len() > 1 || !args.all(|mode| matches!(Word::new(mode).get(), b"sync" | b"async")) {
         return Err(SYNTAX);
     }
-    db.write(db.table().key(&[]), Effect::Clear);
+    // An empty keyspace takes about this many bytes.
+    db.charge(8 << 10)?;
+    db.write(db.table().key(&[]), Effect::Clear)?;
     Ok(out.ok())
 }
 
-/// As in Redis, a command that fails does not stop the others.
+/// As in Redis, a command that fails does not stop the others. A refusal undoes them all.
 fn exec(db: &mut Db, args: Args, out: &mut Out) -> Outcome {
     let done = out.array(args.len());
-    args.commands().for_each(|command| super::run(db, command, out.bytes, out.limit));
+    let mut last_key = None;
+    for command in args.commands() {
+        let key = command.args().next();
+        db.count(if std::mem::replace(&mut last_key, key) == key { 0 } else { cost::NEXT_KEY });
+        super::run(db, command, out.bytes, out.limit);
+        if db.is_refused() {
+            break;
+        }
+    }
     Ok(done)
 }
 

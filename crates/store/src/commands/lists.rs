@@ -8,8 +8,9 @@ use super::{
 };
 use crate::command::{Args, Keys};
 use crate::data::{Key, List, Scalar};
-use crate::db::Db;
+use crate::db::{Db, is_mostly_removed};
 use crate::effect::Effect;
+use crate::limits::{Refusal, cost};
 use crate::reply::Item;
 
 const SHIFTS: &str = "Logs every element between the change and the nearer end of the list.";
@@ -68,12 +69,39 @@ impl End {
         let mut all = list.range(list.span());
         std::iter::from_fn(move || if self == End::Left { all.next() } else { all.next_back() })
     }
+
+    /// The indexes of the elements that equal `element`, among the first `most` from this end. It
+    /// pays as it goes, and ends early if the request is refused.
+    fn find(self, db: &Db, list: &List, element: &[u8], most: usize) -> impl Iterator<Item = i64> {
+        let work = |other: &[u8]| cost::VISIT / 2 + cost::reading(other.len().min(element.len()));
+        let paid =
+            self.walk(list).take(most).take_while(move |(_, it)| db.charge(work(it)).is_ok());
+        paid.filter(move |&(_, other)| other == element).map(|(index, _)| index)
+    }
+}
+
+fn copies<'a>(
+    db: &Db,
+    elements: impl Iterator<Item = (i64, &'a [u8])>,
+) -> Result<Vec<Vec<u8>>, Refusal> {
+    elements.map(|(_, element)| db.copy(element)).collect()
+}
+
+fn remove(db: &mut Db, key: Key, span: Range<i64>) -> Result<(), Fail> {
+    let Some(list) = db.list(key)?.filter(|_| !span.is_empty()) else { return Ok(()) };
+    let indexes: Vec<_> = list.range(span).map(|(index, _)| index).collect();
+    Ok(indexes.into_iter().try_for_each(|index| db.write(key, Effect::Element(index, None)))?)
+}
+
+/// The most elements that a span of this list's indexes can hold.
+fn len_of(list: &List, span: &Range<i64>) -> usize {
+    list.len().min(span.end.abs_diff(span.start) as usize)
 }
 
 fn push(db: &mut Db, key: Key, end: End, element: &[u8]) -> Result<(), Fail> {
     let span = db.list(key)?.map_or(0..0, List::span);
     let index = if end == End::Left { span.start - 1 } else { span.end };
-    db.write(key, Effect::Element(index, Some(element)));
+    db.write(key, Effect::Element(index, Some(element)))?;
     Ok(())
 }
 
@@ -89,9 +117,11 @@ fn push_all(db: &mut Db, mut args: Args, out: &mut Out, end: End, create: bool) 
 /// list.
 fn take(db: &mut Db, key: Key, end: End, count: usize) -> Result<Option<Vec<Vec<u8>>>, Fail> {
     let Some(list) = db.list(key)? else { return Ok(None) };
-    let (indexes, elements): (Vec<_>, _) =
-        end.walk(list).take(count).map(|(index, element)| (index, element.to_vec())).unzip();
-    indexes.into_iter().for_each(|index| db.write(key, Effect::Element(index, None)));
+    let (all, count) = (list.span(), count.min(list.len()));
+    db.expect_work(count * (cost::VISIT + cost::WRITE))?;
+    let elements = copies(db, end.walk(list).take(count))?;
+    let start = if end == End::Left { all.start } else { all.end - count as i64 };
+    remove(db, key, start..start + count as i64)?;
     Ok(Some(elements))
 }
 
@@ -99,7 +129,7 @@ fn pop(db: &mut Db, mut args: Args, out: &mut Out, end: End, name: &'static str)
     let key = db.key(args.bytes());
     let count = if args.len() > 1 { Err(wrong_arity(name)) } else { args.optional_count() }?;
     let elements = take(db, key, end, count.unwrap_or(1))?;
-    db.delete_if_empty(key);
+    db.delete_if_empty(key)?;
     Ok(match (count, elements) {
         (Some(_), Some(elements)) => out.bulks(Item::Array, &elements),
         (Some(_), None) => out.item(Item::NilArray),
@@ -112,7 +142,7 @@ fn lmpop(db: &mut Db, args: Args, out: &mut Out) -> Outcome {
     for name in pop.keys {
         let key = db.key(name);
         if let Some(elements) = take(db, key, End::new(pop.far_end), pop.count)? {
-            db.delete_if_empty(key);
+            db.delete_if_empty(key)?;
             out.array(2);
             out.bulk(name);
             return Ok(out.bulks(Item::Array, &elements));
@@ -139,7 +169,7 @@ fn shift(db: &mut Db, from: (Key, End), to: (Key, End), out: &mut Out) -> Outcom
         return Ok(out.nil());
     };
     push(db, to.0, to.1, &element)?;
-    db.delete_if_empty(from.0);
+    db.delete_if_empty(from.0)?;
     Ok(out.bulk(&element))
 }
 
@@ -162,8 +192,9 @@ fn absolute(list: &List, index: i64) -> Option<i64> {
 fn lrange(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     let (key, start, stop) = (db.key(args.bytes()), args.int()?, args.int()?);
     let Some(list) = db.list(key)? else { return Ok(out.array(0)) };
-    let elements: Vec<_> =
-        list.range(span(list, start, stop)).map(|(_, element)| element).collect();
+    let wanted = span(list, start, stop);
+    db.charge(len_of(list, &wanted) * cost::VISIT)?;
+    let elements: Vec<_> = list.range(wanted).map(|(_, element)| element).collect();
     Ok(out.bulks(Item::Array, &elements))
 }
 
@@ -177,7 +208,7 @@ fn lset(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     let key = db.key(args.bytes());
     let list = db.list(key)?.ok_or(NO_SUCH_KEY)?;
     let index = absolute(list, args.int()?).ok_or(fail("ERR index out of range"))?;
-    db.write(key, Effect::Element(index, Some(args.bytes())));
+    db.write(key, Effect::Element(index, Some(args.bytes())))?;
     Ok(out.ok())
 }
 
@@ -185,12 +216,18 @@ fn ltrim(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     let (key, start, stop) = (db.key(args.bytes()), args.int()?, args.int()?);
     let Some(list) = db.list(key)? else { return Ok(out.ok()) };
     let (all, kept) = (list.span(), span(list, start, stop));
-    if kept.is_empty() {
-        db.delete(key);
+    let removed = list.len() - len_of(list, &kept);
+    if kept.is_empty() || is_mostly_removed(removed, list.len()) {
+        db.expect_work((list.len() - removed) * cost::WRITE)?;
+        let elements = copies(db, list.range(kept))?;
+        db.rebuild(
+            key,
+            elements.iter().enumerate().map(|(at, it)| Effect::Element(at as i64, Some(it))),
+        )?;
     } else {
-        let lost = list.range(all.start..kept.start).chain(list.range(kept.end..all.end));
-        let lost: Vec<_> = lost.map(|(index, _)| index).collect();
-        lost.into_iter().for_each(|index| db.write(key, Effect::Element(index, None)));
+        db.expect_work(removed * cost::WRITE)?;
+        remove(db, key, all.start..kept.start)?;
+        remove(db, key, kept.end..all.end)?;
     }
     Ok(out.ok())
 }
@@ -198,24 +235,31 @@ fn ltrim(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
 /// Puts `new` in place of the elements at `old`, moving whichever side of them is shorter.
 fn replace(db: &mut Db, key: Key, old: Range<i64>, new: Vec<Vec<u8>>) -> Result<(), Fail> {
     let Some(list) = db.list(key)? else { return Ok(()) };
-    let copy = |span| list.range(span).map(|(_, element)| element.to_vec());
-    let all = list.span();
-    let (end, count, elements): (_, _, Vec<_>) = if old.start - all.start < all.end - old.end {
-        (End::Left, old.end - all.start, copy(all.start..old.start).chain(new).rev().collect())
+    let (all, growth) = (list.span(), new.len() as i64 - (old.end - old.start));
+    let (before, after) =
+        (len_of(list, &(all.start..old.start)), len_of(list, &(old.end..all.end)));
+    db.expect_work((before.min(after) + len_of(list, &old)) * cost::WRITE)?;
+    let (first, elements, vacated) = if before < after {
+        let mut elements = copies(db, list.range(all.start..old.start))?;
+        elements.extend(new);
+        (all.start - growth, elements, all.start..all.start - growth)
     } else {
-        (End::Right, all.end - old.start, new.into_iter().chain(copy(old.end..all.end)).collect())
+        let mut elements = new;
+        elements.extend(copies(db, list.range(old.end..all.end))?);
+        (old.start, elements, all.end + growth..all.end)
     };
-    take(db, key, end, count as usize)?;
-    elements.iter().try_for_each(|element| push(db, key, end, element))?;
-    db.delete_if_empty(key);
-    Ok(())
+    for (index, element) in (first..).zip(&elements) {
+        db.write(key, Effect::Element(index, Some(element)))?;
+    }
+    remove(db, key, vacated)?;
+    Ok(db.delete_if_empty(key)?)
 }
 
 fn linsert(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     let (key, after) = (db.key(args.bytes()), args.either([b"before", b"after"])?);
     let (pivot, element) = (args.bytes(), args.bytes());
     let Some(list) = db.list(key)? else { return Ok(out.int(0)) };
-    let Some((index, _)) = End::Left.walk(list).find(|&(_, other)| other == pivot) else {
+    let Some(index) = End::Left.find(db, list, pivot, usize::MAX).next() else {
         return Ok(out.int(-1));
     };
     let (at, len) = (index + i64::from(after), list.len());
@@ -227,12 +271,14 @@ fn lrem(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     let (key, count, element) = (db.key(args.bytes()), args.int()?, args.bytes());
     let Some(list) = db.list(key)? else { return Ok(out.int(0)) };
     let most = if count == 0 { usize::MAX } else { count.unsigned_abs() as usize };
-    let equal = End::new(count < 0).walk(list).filter(|&(_, other)| other == element);
-    let found: Vec<_> = equal.map(|(index, _)| index).take(most).collect();
+    let found: Vec<_> =
+        End::new(count < 0).find(db, list, element, usize::MAX).take(most).collect();
+    db.expect_work(found.len() * cost::WRITE)?;
     if let Some((&a, &b)) = found.first().zip(found.last()) {
         let old = a.min(b)..a.max(b) + 1;
         let kept = list.range(old.clone()).filter(|&(_, other)| other != element);
-        replace(db, key, old, kept.map(|(_, other)| other.to_vec()).collect())?;
+        let kept = copies(db, kept)?;
+        replace(db, key, old, kept)?;
     }
     Ok(out.count(found.len()))
 }
@@ -254,12 +300,14 @@ fn lpos(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     }
     let unless_zero = |most: usize| if most == 0 { usize::MAX } else { most };
     let found = db.list(key)?.into_iter().flat_map(|list| {
-        let looked_at = End::new(rank < 0).walk(list).take(unless_zero(max_len));
-        looked_at.filter(|&(_, other)| other == element).map(|(at, _)| at - list.span().start)
+        let (found, first) =
+            (End::new(rank < 0).find(db, list, element, unless_zero(max_len)), list.span().start);
+        found.map(move |at| at - first)
     });
     let mut found = found.skip(rank.unsigned_abs() as usize - 1);
     let Some(count) = count else { return Ok(out.item(found.next().map_or(Item::Nil, Item::Int))) };
     let found: Vec<_> = found.take(unless_zero(count)).collect();
+    db.charge(found.len() * cost::VISIT)?;
     let done = out.array(found.len());
     found.into_iter().for_each(|position| _ = out.int(position));
     Ok(done)

@@ -3,6 +3,10 @@
 //!
 //! A command checks its arguments and its keys' types in the order that Redis does, so that it
 //! gives the same error, and makes its first write only when nothing can fail any more.
+//!
+//! Its arguments, its writes and the bytes of its reply are paid for already. It must
+//! [`charge`](Db::charge) for any other work that grows with the data, such as a walk or a copy. A
+//! charge or a write may be refused at any point: pass the error on, and the store undoes the rest.
 
 mod args;
 mod expiry;
@@ -28,6 +32,7 @@ use crate::command::{Access, Args, Command, Keys, Spec};
 use crate::data::MAX_STRING_BYTES;
 use crate::db::Db;
 use crate::hint::Reach;
+use crate::limits::{Refusal, cost};
 use crate::reply::Item;
 
 pub struct Family {
@@ -58,30 +63,46 @@ pub const WRONG_TYPE: Fail =
 const SYNTAX: Fail = fail("ERR syntax error");
 const NO_SUCH_KEY: Fail = fail("ERR no such key");
 const TOO_LONG: Fail = fail("ERR string exceeds maximum allowed size (proto-max-bulk-len)");
-const REPLY_TOO_LONG: Fail = fail("ERR the command ran, but its reply is too long; ask for less");
 
 const fn fail(text: &'static str) -> Fail {
     Cow::Borrowed(text)
+}
+
+impl From<Refusal> for Fail {
+    /// Nobody sees this text. The [`Db`] has the reason, which is the whole request's.
+    #[inline]
+    fn from(_: Refusal) -> Fail {
+        fail("ERR refused")
+    }
 }
 
 fn wrong_arity(name: &'static str) -> Fail {
     crate::CommandError::Arity(name).to_string().into()
 }
 
-/// Runs a command, and appends its reply or its error.
+/// Runs a command, and appends its reply or its error. `reply` may grow to `limit` bytes.
 #[inline]
 pub fn run(db: &mut Db, command: Command, reply: &mut Vec<u8>, limit: usize) {
-    let start = reply.len();
+    let (start, args, bytes) = (reply.len(), command.args(), command.as_bytes().len());
     let mut out = Out { bytes: reply, limit, is_cut_short: false };
-    let outcome = if command.as_bytes().len() < MAX_STRING_BYTES {
-        (command.spec().run)(db, command.args(), &mut out)
-    } else {
-        Err(TOO_LONG)
+    // A transaction's commands pay for themselves.
+    let is_transaction = command.spec().keys == Keys::Nested;
+    let lookups = if is_transaction { 0 } else { args.len().saturating_sub(1) };
+    db.may_grow |= command.may_grow();
+    let outcome = match db.charge(cost::COMMAND + lookups * cost::LOOKUP + cost::reading(bytes)) {
+        Ok(()) if bytes < MAX_STRING_BYTES => (command.spec().run)(db, args, &mut out),
+        _ => Err(TOO_LONG),
     };
-    let is_too_long = out.is_cut_short || reply.len() > limit;
-    if let Some(error) = outcome.err().or(is_too_long.then_some(REPLY_TOO_LONG)) {
+    let is_cut_short = out.is_cut_short;
+    if !is_transaction {
+        db.count(reply.len() - start);
+    }
+    if let Err(error) = outcome {
         reply.truncate(start);
         Item::Error(&error).encode(reply);
+    }
+    if is_cut_short || reply.len() > limit {
+        db.refuse(Refusal::Reply);
     }
 }
 

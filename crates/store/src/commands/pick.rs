@@ -1,12 +1,13 @@
 //! Random choice, for `SPOP`, `SRANDMEMBER`, `HRANDFIELD` and `ZRANDMEMBER`.
 
-use std::collections::BTreeSet;
+use hashbrown::HashSet;
 
 use super::args::Word;
 use super::{Fail, SYNTAX, fail};
 use crate::command::Args;
 use crate::data::{Fields, Scalar};
-use crate::db::Dice;
+use crate::db::Db;
+use crate::limits::{Refusal, cost};
 
 /// A negative count asks for a reply of any size from one element, so it has a bound.
 const MAX_REPEATED_PICKS: i64 = 1 << 20;
@@ -25,30 +26,58 @@ pub fn count_and_flag(mut args: Args, flag: Option<&[u8]>) -> Result<(i64, bool)
     Ok((count, flagged))
 }
 
-/// Positions below `len`.
-pub fn positions(dice: &Dice, len: usize, count: i64) -> Vec<usize> {
-    let below = |bound: usize| dice.roll() as usize % bound;
+/// How many picks a count makes among `len` elements.
+fn picks(len: usize, count: i64) -> usize {
     if count < 0 && len > 0 {
-        return (count..0).map(|_| below(len)).collect();
+        count.unsigned_abs() as usize
+    } else {
+        len.min(count.max(0) as usize)
     }
-    // Floyd's way to draw a uniform subset in as many steps as it has elements.
-    let mut drawn = BTreeSet::new();
-    for top in len.saturating_sub(count.max(0) as usize)..len {
-        if !drawn.insert(below(top + 1)) {
-            drawn.insert(top);
-        }
-    }
-    drawn.into_iter().collect()
 }
 
-pub fn fields<'a>(dice: &Dice, fields: Fields<'a>, count: i64) -> Vec<(&'a [u8], Scalar<'a>)> {
-    let wanted = count.unsigned_abs() as usize;
-    if wanted >= fields.len() / 4 {
+/// Positions below `len`.
+pub fn positions(db: &Db, len: usize, count: i64) -> Result<Vec<usize>, Refusal> {
+    let (picks, below) = (picks(len, count), |bound: usize| db.dice.roll() as usize % bound);
+    db.charge(picks * cost::PICK)?;
+    if count < 0 {
+        return Ok((0..picks).map(|_| below(len)).collect());
+    }
+    // Floyd's way to draw a uniform subset in as many steps as it has elements.
+    let mut drawn = HashSet::with_capacity(picks);
+    let draw = |top| {
+        let at = Some(below(top + 1)).filter(|at| !drawn.contains(at)).unwrap_or(top);
+        drawn.insert(at);
+        at
+    };
+    let mut positions: Vec<_> = (len - picks..len).map(draw).collect();
+    positions.sort_unstable();
+    Ok(positions)
+}
+
+pub fn fields<'a>(
+    db: &Db,
+    fields: Fields<'a>,
+    count: i64,
+) -> Result<Vec<(&'a [u8], Scalar<'a>)>, Refusal> {
+    let (picks, step) = (picks(fields.len(), count), cost::step(fields.spread()));
+    if picks >= fields.len() / 4 || fields.searched() > 0 {
+        db.charge(fields.len() * step)?;
         let mut all = Vec::with_capacity(fields.len());
         fields.for_each(|field| all.push(field));
-        return positions(dice, all.len(), count).into_iter().map(|at| all[at]).collect();
+        return Ok(positions(db, all.len(), count)?.into_iter().map(|at| all[at]).collect());
     }
-    let mut seen = BTreeSet::new();
-    let samples = std::iter::from_fn(|| fields.sample(|| dice.roll()));
-    samples.filter(|&(name, _)| count < 0 || seen.insert(name)).take(wanted).collect()
+    db.expect_work(picks * cost::PICK)?;
+    // A field is known by its name's address, since names may be long.
+    let (mut seen, mut picked) = (HashSet::new(), Vec::new());
+    while picked.len() < picks {
+        db.charge(sample_work(fields.spread()))?;
+        let field = fields.sample(|| db.dice.roll()).expect("it has more fields than picks");
+        picked.extend((count < 0 || seen.insert(field.0.as_ptr())).then_some(field));
+    }
+    Ok(picked)
+}
+
+/// The work of sampling a table, which takes more tries the emptier it is.
+pub fn sample_work(spread: usize) -> usize {
+    cost::PICK + cost::LOOKUP * spread.min(64) + 2 * cost::SLOT * spread
 }

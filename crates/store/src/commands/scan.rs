@@ -4,7 +4,11 @@ use super::{Fail, Out, Outcome, SYNTAX, fail};
 use crate::command::Args;
 use crate::data::{Kind, Scalar};
 use crate::db::Db;
+use crate::limits::{Refusal, cost};
 use crate::reply::Item;
+
+/// `COUNT` is only a hint, so a larger one gives a shorter page rather than a refusal.
+const MAX_COUNT: i64 = 1 << 18;
 
 pub struct Scan<'a> {
     pattern: Option<&'a [u8]>,
@@ -23,11 +27,13 @@ impl<'a> Scan<'a> {
                 _ => return Err(SYNTAX),
             }
         }
-        Ok(scan)
+        Ok(Scan { count: scan.count.min(MAX_COUNT), ..scan })
     }
 
-    pub fn wants(&self, name: &[u8]) -> bool {
-        self.pattern.is_none_or(|pattern| matches(pattern, name))
+    /// Pays for reaching an item in a table of this spread, and says whether to return it.
+    pub fn wants(&self, db: &Db, spread: usize, name: &[u8]) -> bool {
+        db.charge(cost::LOOKUP + cost::step(spread)).is_ok()
+            && self.pattern.is_none_or(|pattern| matches(db, pattern, name) == Ok(true))
     }
 
     pub fn wants_kind(&self, kind: Kind) -> bool {
@@ -35,9 +41,9 @@ impl<'a> Scan<'a> {
     }
 
     /// Counts one item, and says whether to look at another.
-    pub fn goes_on(&mut self) -> bool {
+    pub fn goes_on(&mut self, db: &Db) -> bool {
         self.count -= 1;
-        self.count > 0
+        self.count > 0 && !db.is_refused()
     }
 }
 
@@ -59,11 +65,11 @@ pub fn fields(db: &mut Db, mut args: Args, out: &mut Out, kind: Kind) -> Outcome
     if fields.len() > 0 {
         let mut scan = Scan::parse(args, false)?;
         next = fields.scan(cursor, |(name, value)| {
-            if scan.wants(name) {
+            if scan.wants(db, fields.spread(), name) {
                 found.push(Scalar::Bytes(name));
                 found.extend((kind == Kind::Hash).then_some(value));
             }
-            scan.goes_on()
+            scan.goes_on(db)
         });
     }
     begin_reply(out, next);
@@ -73,41 +79,49 @@ pub fn fields(db: &mut Db, mut args: Args, out: &mut Out, kind: Kind) -> Outcome
 }
 
 /// Redis's globs: `*`, `?`, `[a-z]`, `[^a]` and `\`. Only the latest `*` is ever retried, so no
-/// pattern takes more than quadratic time.
-pub fn matches(mut pattern: &[u8], mut text: &[u8]) -> bool {
-    let mut last_star = None;
-    loop {
-        if let [b'*', rest @ ..] = pattern {
+/// pattern takes more than quadratic time, and it is paid for as it goes.
+pub fn matches(db: &Db, mut pattern: &[u8], mut text: &[u8]) -> Result<bool, Refusal> {
+    const STEPS_AT_ONCE: usize = 256;
+    let (mut last_star, mut steps) = (None, 0);
+    let is_match = loop {
+        steps += 1;
+        if steps >= STEPS_AT_ONCE {
+            db.charge(std::mem::take(&mut steps) * cost::MATCH_STEP)?;
+        }
+        if pattern == b"*" || (pattern.is_empty() && text.is_empty()) {
+            break true;
+        } else if let [b'*', rest @ ..] = pattern {
             pattern = rest;
             last_star = Some((pattern, text));
-        } else if pattern.is_empty() && text.is_empty() {
-            return true;
-        } else if let Some(rest) = text.first().and_then(|&byte| match_one(pattern, byte)) {
+            continue;
+        }
+        let (is_same, rest) = text.first().map_or((false, pattern), |&b| match_one(pattern, b));
+        steps += pattern.len() - rest.len();
+        if is_same {
             (pattern, text) = (rest, &text[1..]);
         } else if let Some((after_star, [_, later @ ..])) = last_star {
             (pattern, text) = (after_star, later);
             last_star = Some((pattern, text));
         } else {
-            return false;
+            break false;
         }
-    }
+    };
+    db.charge(steps * cost::MATCH_STEP).map(|()| is_match)
 }
 
-/// The rest of the pattern, if its first element matches `byte`.
-fn match_one(pattern: &[u8], byte: u8) -> Option<&[u8]> {
+/// Whether the pattern's first element matches `byte`, and the rest of the pattern.
+fn match_one(pattern: &[u8], byte: u8) -> (bool, &[u8]) {
     let (mut class, negated) = match pattern {
-        [] => return None,
-        [b'?', rest @ ..] => return Some(rest),
+        [] => return (false, pattern),
+        [b'?', rest @ ..] => return (true, rest),
         [b'[', b'^', class @ ..] => (class, true),
         [b'[', class @ ..] => (class, false),
-        [b'\\', literal, rest @ ..] | [literal, rest @ ..] => {
-            return (*literal == byte).then_some(rest);
-        }
+        [b'\\', literal, rest @ ..] | [literal, rest @ ..] => return (*literal == byte, rest),
     };
     let mut found = false;
     loop {
         let (a, b, rest) = match class {
-            [b']', rest @ ..] | rest @ [] => return (found != negated).then_some(rest),
+            [b']', rest @ ..] | rest @ [] => return (found != negated, rest),
             [b'\\', a, rest @ ..] => (a, a, rest),
             [a, b'-', b, rest @ ..] => (a, b, rest),
             [a, rest @ ..] => (a, a, rest),

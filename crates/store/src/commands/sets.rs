@@ -1,6 +1,6 @@
 //! Sets.
 
-use std::collections::BTreeSet;
+use hashbrown::hash_table::{Entry, HashTable};
 
 use super::args::NO_KEYS;
 use super::{Fail, Family, Out, Outcome, SYNTAX, fail, grow, hashes, pick, read, scan, write};
@@ -8,6 +8,7 @@ use crate::command::{Args, Keys};
 use crate::data::{Fields, Key, Kind, Scalar};
 use crate::db::Db;
 use crate::effect::{Effect, PRESENT};
+use crate::limits::{Refusal, cost};
 use crate::reply::Item;
 
 pub const FAMILY: Family = Family {
@@ -20,7 +21,7 @@ pub const FAMILY: Family = Family {
             .doc("key", "Counts members."),
         read("sismember", 3, sismember).doc("key member", "Says whether a member is there."),
         read("smismember", -3, smismember).doc("key member…", "Says which members are there."),
-        read("smembers", 2, |db, args, out| show(db, args, out, Op::Inter))
+        read("smembers", 2, smembers)
             .doc("key", "Returns every member.")
             .differs("A small set of integers is not sorted, as it happens to be in Redis."),
         write("spop", -2, spop).doc("key [count]", "Removes and returns random members."),
@@ -63,17 +64,43 @@ pub enum Op {
     Diff,
 }
 
+/// Numbers distinct members from 0, in the order that they are first seen.
+#[derive(Default)]
+pub struct Distinct<'d> {
+    pub members: Vec<&'d [u8]>,
+    /// Each member's number, and enough of its hash that the table can grow without reading it.
+    numbers: HashTable<(u32, u32)>,
+}
+
+impl<'d> Distinct<'d> {
+    pub fn number(&mut self, db: &Db, member: &'d [u8]) -> Result<usize, Refusal> {
+        db.charge(cost::LOOKUP + cost::reading(member.len()))?;
+        let (top, members) = (db.table().key(member).top(), &mut self.members);
+        let widen = |top: u32| u64::from(top) << 32 | u64::from(top);
+        let is_same = |&(n, other): &(u32, u32)| other == top && members[n as usize] == member;
+        Ok(match self.numbers.entry(widen(top), is_same, |&(_, top)| widen(top)) {
+            Entry::Occupied(found) => found.get().0 as usize,
+            Entry::Vacant(vacant) => {
+                vacant.insert((members.len() as u32, top));
+                members.push(member);
+                members.len() - 1
+            }
+        })
+    }
+}
+
 /// The set that the next argument names.
 fn set<'d>(db: &'d mut Db, args: &mut Args) -> Result<Fields<'d>, Fail> {
-    let key = db.key(args.bytes());
-    db.fields(key, Kind::Set)
+    hashes::fields(db, args, Kind::Set)
 }
 
 /// Returns whether the member is new.
 fn add(db: &mut Db, key: Key, member: &[u8]) -> Result<bool, Fail> {
-    let absent = db.fields(key, Kind::Set)?.get(member).is_none();
+    let set = db.fields(key, Kind::Set)?;
+    db.charge(2 * cost::search(set) + cost::reading(key.name.len()))?;
+    let absent = set.get(member).is_none();
     if absent {
-        db.write(key, Effect::Field(Kind::Set, member, Some(PRESENT)));
+        db.write(key, Effect::Field(Kind::Set, member, Some(PRESENT)))?;
     }
     Ok(absent)
 }
@@ -95,13 +122,32 @@ fn smismember(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     Ok(done)
 }
 
+fn smembers(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
+    let set = hashes::whole(db, &mut args, Kind::Set)?;
+    let done = out.item(Item::Set(set.len()));
+    set.for_each(|(member, _)| _ = out.bulk(member));
+    Ok(done)
+}
+
 fn spop(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     let key = db.key(args.bytes());
     let count = if args.len() > 1 { Err(SYNTAX) } else { args.optional_count() }?;
-    let picks = pick::fields(db.dice, db.fields(key, Kind::Set)?, count.unwrap_or(1) as i64);
-    let members: Vec<_> = picks.into_iter().map(|(member, _)| member.to_vec()).collect();
-    members.iter().for_each(|member| db.write(key, Effect::Field(Kind::Set, member, None)));
-    db.delete_if_empty(key);
+    let set = db.fields(key, Kind::Set)?;
+    if count.is_some_and(|count| count >= set.len()) {
+        db.charge(set.len() * cost::step(set.spread()))?;
+        let done = out.item(Item::Set(set.len()));
+        set.for_each(|(member, _)| _ = out.bulk(member));
+        db.delete(key)?;
+        return Ok(done);
+    }
+    db.expect_work(count.unwrap_or(1) * (2 * cost::PICK + cost::WRITE))?;
+    let picks = pick::fields(db, set, count.unwrap_or(1) as i64)?;
+    let members = copies(db, picks.into_iter().map(|(member, _)| member))?;
+    for member in &members {
+        db.charge(cost::PICK)?;
+        db.write(key, Effect::Field(Kind::Set, member, None))?;
+    }
+    db.delete_if_empty(key)?;
     Ok(match count {
         Some(_) => out.bulks(Item::Set, &members),
         None => out.string(members.first().map(|member| Scalar::Bytes(member))),
@@ -115,7 +161,7 @@ fn srandmember(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
         1 => Some(pick::count_and_flag(args, None)?.0),
         _ => return Err(SYNTAX),
     };
-    let picks = pick::fields(db.dice, db.fields(key, Kind::Set)?, count.unwrap_or(1));
+    let picks = pick::fields(db, db.fields(key, Kind::Set)?, count.unwrap_or(1))?;
     let members: Vec<_> = picks.into_iter().map(|(member, _)| member).collect();
     Ok(match count {
         Some(_) => out.bulks(Item::Array, &members),
@@ -131,52 +177,68 @@ fn smove(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     db.fields(to, Kind::Set)?;
     let present = db.fields(from, Kind::Set)?.get(member).is_some();
     if present && from.name != to.name {
+        db.expect_key(to)?;
         add(db, to, member)?;
-        db.write(from, Effect::Field(Kind::Set, member, None));
-        db.delete_if_empty(from);
+        db.write(from, Effect::Field(Kind::Set, member, None))?;
+        db.delete_if_empty(from)?;
     }
     Ok(out.int(present))
 }
 
-fn combine<'d, 'a>(
-    db: &'d mut Db,
-    names: impl Iterator<Item = &'a [u8]>,
-    op: Op,
-) -> Result<Vec<&'d [u8]>, Fail> {
-    let keys: Vec<_> = names.map(|name| db.key(name)).collect();
+fn copies<'a>(db: &Db, members: impl Iterator<Item = &'a [u8]>) -> Result<Vec<Vec<u8>>, Refusal> {
+    members.map(|member| db.copy(member)).collect()
+}
+
+/// An intersection or a difference stops once it has `most` members.
+fn combine<'d>(db: &'d Db, keys: &[Key], op: Op, most: usize) -> Result<Vec<&'d [u8]>, Fail> {
     let sets: Result<Vec<_>, _> = keys.iter().map(|&key| db.fields(key, Kind::Set)).collect();
     let mut sets = sets?;
-    let mut members = Vec::new();
     if op == Op::Union {
-        let mut seen = BTreeSet::new();
+        db.expect_work(sets.iter().map(|set| set.len() * (cost::VISIT + cost::LOOKUP)).sum())?;
+        let mut union = Distinct::default();
         for set in sets {
-            set.for_each(|(member, _)| members.extend(seen.insert(member).then_some(member)));
+            db.charge(set.len() * cost::step(set.spread()))?;
+            set.try_for_each(|(member, _)| union.number(db, member).map(drop))?;
         }
-        return Ok(members);
+        return Ok(union.members);
     }
     if op == Op::Inter {
         sets.sort_by_key(|set| set.len());
     }
-    sets[0].for_each(|(member, _)| {
-        if sets[1..].iter().all(|set| set.get(member).is_some() == (op == Op::Inter)) {
+    let (mut members, step) = (Vec::new(), cost::step(sets[0].spread()));
+    sets[0].scan(0, |(member, _)| {
+        let agrees = |set: &Fields| {
+            db.charge(lookup_work(cost::search(*set), member)).is_ok()
+                && set.get(member).is_some() == (op == Op::Inter)
+        };
+        if members.len() < most && db.charge(step).is_ok() && sets[1..].iter().all(agrees) {
             members.push(member);
         }
+        members.len() < most && !db.is_refused()
     });
     Ok(members)
 }
 
+/// The work of looking for a member of one set in another, where nothing was prefetched.
+pub fn lookup_work(search: usize, member: &[u8]) -> usize {
+    2 * cost::LOOKUP + search + cost::reading(member.len())
+}
+
 fn show(db: &mut Db, args: Args, out: &mut Out, op: Op) -> Outcome {
-    Ok(out.bulks(Item::Set, &combine(db, args, op)?))
+    let keys: Vec<_> = args.map(|name| db.key(name)).collect();
+    Ok(out.bulks(Item::Set, &combine(db, &keys, op, usize::MAX)?))
 }
 
 fn store(db: &mut Db, mut args: Args, out: &mut Out, op: Op) -> Outcome {
     let key = db.key(args.bytes());
-    let members: Vec<_> = combine(db, args, op)?.into_iter().map(<[u8]>::to_vec).collect();
-    db.may_copy(members.iter().map(|member| size_of::<Vec<u8>>() + member.len()).sum())?;
-    db.delete(key);
-    members
-        .iter()
-        .for_each(|member| db.write(key, Effect::Field(Kind::Set, member, Some(PRESENT))));
+    let keys: Vec<_> = args.map(|name| db.key(name)).collect();
+    let members = combine(db, &keys, op, usize::MAX)?;
+    db.expect_work(members.len() * (cost::VISIT + cost::WRITE))?;
+    let members = copies(db, members.into_iter())?;
+    db.delete(key)?;
+    for member in &members {
+        db.write(key, Effect::Field(Kind::Set, member, Some(PRESENT)))?;
+    }
     Ok(out.count(members.len()))
 }
 
@@ -187,16 +249,17 @@ fn sintercard(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     }
     let names: Vec<_> = args.by_ref().take(count).collect();
     let limit = args.limit()?;
-    Ok(out.count(combine(db, names.into_iter(), Op::Inter)?.len().min(limit)))
+    let keys: Vec<_> = names.into_iter().map(|name| db.key(name)).collect();
+    Ok(out.count(combine(db, &keys, Op::Inter, limit)?.len()))
 }
 
 #[test]
 fn a_union_takes_memory_for_its_result_however_often_a_key_is_named() {
-    use crate::{Changes, db::Dice, keyspace::Keyspace};
+    use crate::{Changes, Limits, db::Dice, keyspace::Keyspace};
     let (mut keyspace, mut changes, dice) = (Keyspace::new(0), Changes::default(), Dice::new(0));
-    let mut db = Db::new(&mut keyspace, &mut changes, &dice, Default::default());
+    let mut db = Db::new(&mut keyspace, &mut changes, &dice, Default::default(), Limits::NONE);
     let key = db.key(b"set");
     (0..100).for_each(|member| _ = add(&mut db, key, &[member]));
-    let union = combine(&mut db, std::iter::repeat_n(key.name, 1000), Op::Union).unwrap();
+    let union = combine(&db, &[key; 1000], Op::Union, usize::MAX).unwrap();
     assert!(union.len() == 100 && union.capacity() < 1000, "room for {}", union.capacity());
 }

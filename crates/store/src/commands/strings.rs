@@ -7,6 +7,7 @@ use crate::command::{Args, Keys};
 use crate::data::{Deadline, Key, MAX_STRING_BYTES, Scalar};
 use crate::db::{Db, Held};
 use crate::effect::Effect;
+use crate::limits::Refusal;
 
 pub const DECIMAL: &str = "Adds exactly below 1e21, to 17 decimals, where Redis's long doubles \
     can leave noise in the last digits.";
@@ -115,7 +116,7 @@ impl<'a> Options<'a> {
 fn set(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     let (key, value) = (db.key(args.bytes()), args.bytes());
     if args.len() == 0 {
-        db.write_inline(key, Effect::Put(Scalar::new(value), None));
+        db.write_inline(key, Effect::Put(Scalar::new(value), None))?;
         return Ok(out.ok());
     }
     let options = Options::parse(args, true)?;
@@ -132,16 +133,16 @@ fn set(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
         (false, false) => out.nil(),
     };
     if allowed {
-        put(db, key, value, if options.untimed { db.deadline(key) } else { deadline });
+        put(db, key, value, if options.untimed { db.deadline(key) } else { deadline })?;
     }
     Ok(done)
 }
 
-fn put(db: &mut Db, key: Key, value: &[u8], deadline: Option<Deadline>) {
+fn put(db: &mut Db, key: Key, value: &[u8], deadline: Option<Deadline>) -> Result<(), Refusal> {
     if deadline.is_some_and(|deadline| deadline <= db.now_ms) {
-        db.delete(key);
+        db.delete(key).map(drop)
     } else {
-        db.write_inline(key, Effect::Put(Scalar::new(value), deadline));
+        db.write_inline(key, Effect::Put(Scalar::new(value), deadline))
     }
 }
 
@@ -149,7 +150,7 @@ fn setnx(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     let key = db.key(args.bytes());
     let absent = !db.exists(key);
     if absent {
-        put(db, key, args.bytes(), None);
+        put(db, key, args.bytes(), None)?;
     }
     Ok(out.int(absent))
 }
@@ -157,21 +158,21 @@ fn setnx(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
 fn set_expiring(db: &mut Db, mut args: Args, out: &mut Out, name: &str, clock: Clock) -> Outcome {
     let key = db.key(args.bytes());
     let deadline = expiry::positive(db, clock, args.bytes(), name)?;
-    put(db, key, args.bytes(), Some(deadline));
+    put(db, key, args.bytes(), Some(deadline))?;
     Ok(out.ok())
 }
 
 fn getset(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     let key = db.key(args.bytes());
     let done = out.string(db.string(key)?);
-    put(db, key, args.bytes(), None);
+    put(db, key, args.bytes(), None)?;
     Ok(done)
 }
 
 fn getdel(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     let key = db.key(args.bytes());
     let done = out.string(db.string(key)?);
-    db.delete(key);
+    db.delete(key)?;
     Ok(done)
 }
 
@@ -181,9 +182,9 @@ fn getex(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     let Some(value) = db.string(key)? else { return Ok(out.nil()) };
     let done = out.string(Some(value));
     if let Some(deadline) = options.deadline(db, "getex")? {
-        db.expire_at(key, deadline);
+        db.expire_at(key, deadline)?;
     } else if options.untimed && db.deadline(key).is_some() {
-        db.write(key, Effect::Expire(None));
+        db.write(key, Effect::Expire(None))?;
     }
     Ok(done)
 }
@@ -201,7 +202,7 @@ fn mset(db: &mut Db, args: Args, out: &mut Out) -> Outcome {
     if args.len() % 2 == 1 {
         return Err(wrong_arity("mset"));
     }
-    put_all(db, args);
+    put_all(db, args)?;
     Ok(out.ok())
 }
 
@@ -214,16 +215,16 @@ fn msetnx(db: &mut Db, args: Args, out: &mut Out) -> Outcome {
         !db.exists(key)
     });
     if absent {
-        put_all(db, args);
+        put_all(db, args)?;
     }
     Ok(out.int(absent))
 }
 
-fn put_all(db: &mut Db, args: Args) {
-    for (name, value) in args.pairs() {
+fn put_all(db: &mut Db, args: Args) -> Result<(), Refusal> {
+    args.pairs().try_for_each(|(name, value)| {
         let key = db.key(name);
-        put(db, key, value, None);
-    }
+        put(db, key, value, None)
+    })
 }
 
 fn strlen(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
@@ -246,11 +247,12 @@ fn setrange(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
 
 /// Returns the new length.
 fn splice(db: &mut Db, key: Key, len: usize, offset: usize, bytes: &[u8]) -> Result<usize, Fail> {
-    let len = len.max(offset + bytes.len());
+    let (padding, len) = (offset.saturating_sub(len), len.max(offset + bytes.len()));
     if len > MAX_STRING_BYTES {
         return Err(TOO_LONG);
     }
-    db.write(key, Effect::Splice { len, offset, bytes });
+    db.charge_padding(padding)?;
+    db.write(key, Effect::Splice { len, offset, bytes })?;
     Ok(len)
 }
 
@@ -274,7 +276,7 @@ fn add(db: &mut Db, name: &[u8], amount: i64, out: &mut Out) -> Outcome {
     let key = db.hold(name);
     let (old, deadline) = counter(&key)?;
     let new = old.checked_add(amount).ok_or(OVERFLOW)?;
-    key.write(Effect::Put(Scalar::Int(new), deadline));
+    key.write(Effect::Put(Scalar::Int(new), deadline))?;
     Ok(out.int(new))
 }
 
@@ -288,7 +290,7 @@ fn debit(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     let (old, deadline) = counter(&key)?;
     let new = args::after_debit(old, amount)?;
     if new != old {
-        key.write(Effect::Put(Scalar::Int(new), deadline));
+        key.write(Effect::Put(Scalar::Int(new), deadline))?;
     }
     Ok(out.int(new))
 }
@@ -296,9 +298,10 @@ fn debit(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
 fn incrbyfloat(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     let key = db.key(args.bytes());
     let (old, deadline) = db.string_and_deadline(key)?;
+    db.charge(Decimal::work(old.map_or(0, Scalar::len)))?;
     let old = old.map_or(Some(Decimal::ZERO), |old| old.with_bytes(Decimal::parse));
     let (old, amount) = old.zip(Decimal::parse(args.bytes())).ok_or(NOT_FLOAT)?;
     let new = old.plus(amount)?;
-    put(db, key, new.as_bytes(), deadline);
+    put(db, key, new.as_bytes(), deadline)?;
     Ok(out.bulk(new.as_bytes()))
 }

@@ -1,14 +1,13 @@
 //! Unions, intersections and differences of sorted sets. A plain set counts as one whose scores
 //! are all 1.
 
-use std::collections::BTreeMap;
-
 use super::args::parse_float;
-use super::sets::Op;
+use super::sets::{Distinct, Op, lookup_work};
 use super::{Fail, Family, Out, Outcome, SYNTAX, fail, grow, read, zsets};
 use crate::command::{Args, Keys};
 use crate::data::{Fields, Key, Kind, Score, Scored, Text, Zset};
 use crate::db::Db;
+use crate::limits::{Refusal, cost};
 
 pub const FAMILY: Family = Family {
     title: "Sorted sets: combining",
@@ -61,24 +60,41 @@ impl<'d> Source<'d> {
         }
     }
 
-    fn score(self, member: &[u8]) -> Option<f64> {
-        match self {
-            Source::Sorted(zset) => zset.score(member).map(Score::get),
-            Source::Plain(set) => set.get(member).map(|_| 1.0),
-        }
+    fn score(self, db: &Db, member: &[u8]) -> Result<Option<f64>, Refusal> {
+        Ok(match self {
+            Source::Sorted(zset) => {
+                db.charge(lookup_work(0, member))?;
+                zset.score(member).map(Score::get)
+            }
+            Source::Plain(set) => {
+                db.charge(lookup_work(cost::search(set), member))?;
+                set.get(member).map(|_| 1.0)
+            }
+        })
     }
 
-    fn for_each(self, mut visit: impl FnMut(&'d [u8], f64)) {
+    fn try_for_each(
+        self,
+        db: &Db,
+        mut visit: impl FnMut(&'d [u8], f64) -> Result<(), Refusal>,
+    ) -> Result<(), Refusal> {
         match self {
-            Source::Sorted(zset) => zset.visit(0..zset.len(), false, |item| {
-                visit(item.member.as_bytes(), item.score.get());
-            }),
-            Source::Plain(set) => set.for_each(|(member, _)| visit(member, 1.0)),
+            Source::Sorted(zset) => {
+                db.charge(zset.len() * cost::VISIT)?;
+                zset.try_visit(0..zset.len(), |item| {
+                    visit(item.member.as_bytes(), item.score.get())
+                })
+            }
+            Source::Plain(set) => {
+                db.charge(set.len() * cost::step(set.spread()))?;
+                set.try_for_each(|(member, _)| visit(member, 1.0))
+            }
         }
     }
 }
 
-struct Plan<'d> {
+struct Plan<'d, 's> {
+    db: &'d Db<'s>,
     op: Op,
     /// Each with its weight.
     sources: Vec<(Source<'d>, f64)>,
@@ -95,9 +111,9 @@ fn sum(a: f64, b: f64) -> f64 {
     or_zero(a + b)
 }
 
-impl<'d> Plan<'d> {
+impl<'d, 's> Plan<'d, 's> {
     /// Reads `numkeys key…`.
-    fn new(db: &'d mut Db, args: &mut Args, op: Op, name: &str) -> Result<Self, Fail> {
+    fn new(db: &'d mut Db<'s>, args: &mut Args, op: Op, name: &str) -> Result<Self, Fail> {
         let count = args.int()?;
         if count < 1 {
             return Err(format!("ERR at least 1 input key is needed for '{name}' command").into());
@@ -106,8 +122,10 @@ impl<'d> Plan<'d> {
             return Err(SYNTAX);
         }
         let keys: Vec<_> = args.take(count as usize).map(|name| db.key(name)).collect();
+        let db = &*db;
         let sources = keys.iter().map(|&key| Source::of(db, key).map(|source| (source, 1.0)));
         Ok(Plan {
+            db,
             op,
             sources: sources.collect::<Result<_, _>>()?,
             aggregate: sum,
@@ -140,39 +158,68 @@ impl<'d> Plan<'d> {
     }
 
     /// The result, in order.
-    fn run(mut self) -> Vec<Scored> {
+    fn run(mut self) -> Result<Vec<Scored>, Refusal> {
+        let (db, scores) = (self.db, self.combine()?);
+        // Members of equal score are compared at each level of the sort.
+        let work = |(member, _): &(&[u8], f64)| cost::SORT + 4 * member.len();
+        db.charge(scores.iter().map(work).sum())?;
+        let scored =
+            |(member, x)| Some(Scored { score: Score::new(x)?, member: Text::new(member) });
+        let mut items: Vec<_> = scores.into_iter().filter_map(scored).collect();
+        items.sort_unstable_by(|a, b| {
+            a.digest().cmp(&b.digest()).then_with(|| a.member.compare(&b.member))
+        });
+        Ok(items)
+    }
+
+    /// The result's members and their scores, in no order.
+    fn combine(&mut self) -> Result<Vec<(&'d [u8], f64)>, Refusal> {
         if self.op != Op::Diff {
             // Also the order in which Redis adds, and so rounds.
             self.sources.sort_by_key(|(source, _)| source.len());
         }
-        let mut scores = BTreeMap::new();
-        let ((first, weight), others) = (self.sources[0], &self.sources[1..]);
-        first.for_each(|member, score| _ = scores.insert(member, or_zero(score * weight)));
-        for &(source, weight) in others {
-            match self.op {
-                Op::Diff => scores.retain(|member, _| source.score(member).is_none()),
-                Op::Inter => scores.retain(|member, total| {
-                    let score = source.score(member);
-                    score.map(|score| *total = (self.aggregate)(*total, score * weight)).is_some()
-                }),
-                Op::Union => source.for_each(|member, score| {
-                    let score = or_zero(score * weight);
-                    let total = scores.get(member).map(|&total| (self.aggregate)(total, score));
-                    scores.insert(member, total.unwrap_or(score));
-                }),
-            }
+        if self.op == Op::Union {
+            return self.unite();
         }
-        let scored =
-            |(member, x)| Some(Scored { score: Score::new(x)?, member: Text::new(member) });
-        let mut items: Vec<_> = scores.into_iter().filter_map(scored).collect();
-        items.sort_by_key(|item| item.score);
-        items
+        let (db, mut scores) = (self.db, Vec::new());
+        let ((first, weight), others) = (self.sources[0], &self.sources[1..]);
+        first.try_for_each(db, |member, score| {
+            let mut total = or_zero(score * weight);
+            for &(source, weight) in others {
+                match (self.op, source.score(db, member)?) {
+                    (Op::Inter, Some(score)) => total = (self.aggregate)(total, score * weight),
+                    (Op::Diff, None) => {}
+                    _ => return Ok(()),
+                }
+            }
+            scores.push((member, total));
+            Ok(())
+        })?;
+        Ok(scores)
+    }
+
+    fn unite(&self) -> Result<Vec<(&'d [u8], f64)>, Refusal> {
+        let lens = self.sources.iter().map(|(source, _)| source.len());
+        let (read, least) = (lens.clone().sum::<usize>(), lens.max().unwrap_or(0));
+        self.db.expect_work(read * (cost::VISIT + cost::LOOKUP) + least * cost::SORT)?;
+        let (mut union, mut totals) = (Distinct::default(), Vec::new());
+        for &(source, weight) in &self.sources {
+            source.try_for_each(self.db, |member, score| {
+                let score = or_zero(score * weight);
+                match totals.get_mut(union.number(self.db, member)?) {
+                    Some(total) => *total = (self.aggregate)(*total, score),
+                    None => totals.push(score),
+                }
+                Ok(())
+            })?;
+        }
+        Ok(union.members.into_iter().zip(totals).collect())
     }
 }
 
 fn show(db: &mut Db, mut args: Args, out: &mut Out, op: Op, name: &str) -> Outcome {
     let plan = Plan::new(db, &mut args, op, name)?.with_options(args, false)?;
-    let (with_scores, items) = (plan.with_scores, plan.run());
+    let (with_scores, items) = (plan.with_scores, plan.run()?);
     let done = out.members(items.len(), with_scores);
     items.iter().for_each(|item| out.member(item, with_scores));
     Ok(done)
@@ -180,12 +227,12 @@ fn show(db: &mut Db, mut args: Args, out: &mut Out, op: Op, name: &str) -> Outco
 
 fn store(db: &mut Db, mut args: Args, out: &mut Out, op: Op, name: &str) -> Outcome {
     let key = db.key(args.bytes());
-    let items = Plan::new(db, &mut args, op, name)?.with_options(args, true)?.run();
+    let items = Plan::new(db, &mut args, op, name)?.with_options(args, true)?.run()?;
     zsets::store(db, key, &items, out)
 }
 
 fn zintercard(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
-    let plan = Plan::new(db, &mut args, Op::Inter, "zintercard")?;
+    let mut plan = Plan::new(db, &mut args, Op::Inter, "zintercard")?;
     let limit = args.limit()?;
-    Ok(out.count(plan.run().len().min(limit)))
+    Ok(out.count(plan.combine()?.len().min(limit)))
 }

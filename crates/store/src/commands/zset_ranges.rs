@@ -7,7 +7,8 @@ use super::args;
 use super::{Fail, Family, Out, Outcome, SYNTAX, fail, grow, read, write, zsets};
 use crate::command::{Args, Keys};
 use crate::data::{Scored, Zset};
-use crate::db::Db;
+use crate::db::{Db, is_mostly_removed};
+use crate::limits::cost;
 
 pub const FAMILY: Family = Family {
     title: "Sorted sets: ranges",
@@ -147,7 +148,8 @@ impl<'a> Query<'a> {
     }
 
     #[inline]
-    fn ranks(&self, zset: &Zset) -> Range<usize> {
+    fn ranks(&self, db: &Db, zset: &Zset) -> Range<usize> {
+        db.count(cost::descent(zset.len()));
         let (all, part) = match self.bounds {
             Bounds::Ranks(start, stop) => (0..zset.len(), args::positions(start, stop, zset.len())),
             Bounds::Between(min, max) => {
@@ -163,17 +165,14 @@ impl<'a> Query<'a> {
             true => all.end - part.end..all.end - part.start,
         }
     }
-
-    fn copy(&self, zset: Option<&Zset>) -> Vec<Scored> {
-        zset.map_or_else(Vec::new, |zset| zsets::copy(zset, self.ranks(zset), false))
-    }
 }
 
 fn range(db: &mut Db, mut args: Args, out: &mut Out, fixed: Option<(By, bool)>) -> Outcome {
     let key = db.key(args.bytes());
     let query = Query::parse(args, fixed, false)?;
     let Some(zset) = db.zset(key)? else { return Ok(out.array(0)) };
-    let ranks = query.ranks(zset);
+    let ranks = query.ranks(db, zset);
+    db.charge(ranks.len() * (cost::VISIT << u8::from(query.with_scores)))?;
     let done = out.members(ranks.len(), query.with_scores);
     zset.visit(ranks, query.down, |item| out.member(item, query.with_scores));
     Ok(done)
@@ -181,19 +180,30 @@ fn range(db: &mut Db, mut args: Args, out: &mut Out, fixed: Option<(By, bool)>) 
 
 fn zrangestore(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     let (to, from) = (db.key(args.bytes()), db.key(args.bytes()));
-    let items = Query::parse(args, None, true)?.copy(db.zset(from)?);
+    let query = Query::parse(args, None, true)?;
+    let items = db.zset(from)?.map(|zset| zsets::copy(db, zset, query.ranks(db, zset)));
+    let items = items.transpose()?.unwrap_or_default();
     zsets::store(db, to, &items, out)
 }
 
 fn count(db: &mut Db, mut args: Args, out: &mut Out, by: By) -> Outcome {
     let key = db.key(args.bytes());
     let query = Query::new(by, false, args.bytes(), args.bytes())?;
-    Ok(out.count(db.zset(key)?.map_or(0, |zset| query.ranks(zset).len())))
+    Ok(out.count(db.zset(key)?.map_or(0, |zset| query.ranks(db, zset).len())))
 }
 
 fn remove(db: &mut Db, mut args: Args, out: &mut Out, by: By) -> Outcome {
     let key = db.key(args.bytes());
-    let items = Query::new(by, false, args.bytes(), args.bytes())?.copy(db.zset(key)?);
-    zsets::remove(db, key, &items);
-    Ok(out.count(items.len()))
+    let query = Query::new(by, false, args.bytes(), args.bytes())?;
+    let Some(zset) = db.zset(key)? else { return Ok(out.int(0)) };
+    let ranks = query.ranks(db, zset);
+    if is_mostly_removed(ranks.len(), zset.len()) {
+        let mut kept = zsets::copy(db, zset, 0..ranks.start)?;
+        kept.extend(zsets::copy(db, zset, ranks.end..zset.len())?);
+        db.rebuild(key, kept.iter().map(zsets::adding))?;
+    } else {
+        let items = zsets::copy(db, zset, ranks.clone())?;
+        zsets::remove(db, key, &items)?;
+    }
+    Ok(out.count(ranks.len()))
 }

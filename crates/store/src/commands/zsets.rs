@@ -10,11 +10,14 @@ use crate::data::{Key, Scalar, Score, Scored, Zset};
 use crate::db::Db;
 use crate::effect::Effect;
 use crate::hint::Reach;
+use crate::limits::{Refusal, cost};
 use crate::reply::{Item, format_double};
 
 const NAN: Fail = fail("ERR resulting score is not a number (NaN)");
 /// `ZSCAN` returns a set this small whole and in order, as Redis does.
 const SCANNED_WHOLE: usize = 128;
+/// The work of printing a score.
+const PRINT_WORK: usize = 600;
 
 pub const FAMILY: Family = Family {
     title: "Sorted sets",
@@ -61,25 +64,33 @@ fn zset<'d>(db: &'d mut Db, args: &mut Args) -> Result<Option<&'d Zset>, Fail> {
     db.zset(key)
 }
 
-/// Copies of the members with these ranks.
-pub fn copy(zset: &Zset, ranks: Range<usize>, down: bool) -> Vec<Scored> {
+/// The least that it costs to write or remove a member.
+pub const WRITE_WORK: usize = cost::WRITE + cost::REORDER;
+
+/// Copies of the members with these ranks, lowest first, each of which is to be written or removed.
+pub fn copy(db: &Db, zset: &Zset, ranks: Range<usize>) -> Result<Vec<Scored>, Refusal> {
+    db.expect_work(ranks.len() * (cost::VISIT + WRITE_WORK))?;
     let mut items = Vec::with_capacity(ranks.len());
-    zset.visit(ranks, down, |item| items.push(item.clone()));
-    items
+    zset.try_visit(ranks, |item| {
+        db.charge(cost::VISIT + item.member.as_bytes().len()).map(|()| items.push(item.clone()))
+    })?;
+    Ok(items)
 }
 
-pub fn remove(db: &mut Db, key: Key, items: &[Scored]) {
-    items.iter().for_each(|item| db.write(key, Effect::Score(item.member.as_bytes(), None)));
-    db.delete_if_empty(key);
+pub fn remove(db: &mut Db, key: Key, items: &[Scored]) -> Result<(), Refusal> {
+    items.iter().try_for_each(|item| db.write(key, Effect::Score(item.member.as_bytes(), None)))?;
+    db.delete_if_empty(key)
+}
+
+pub fn adding(item: &Scored) -> Effect<'_> {
+    Effect::Score(item.member.as_bytes(), Some(item.score))
 }
 
 /// Makes `key` a sorted set of exactly these members, and replies with how many.
 pub fn store(db: &mut Db, key: Key, items: &[Scored], out: &mut Out) -> Outcome {
-    db.may_copy(items.iter().map(|item| size_of::<Scored>() + item.member.as_bytes().len()).sum())?;
-    db.delete(key);
-    for item in items {
-        db.write(key, Effect::Score(item.member.as_bytes(), Some(item.score)));
-    }
+    db.expect_work(items.len() * WRITE_WORK)?;
+    db.delete(key)?;
+    items.iter().try_for_each(|item| db.write(key, adding(item)))?;
     Ok(out.count(items.len()))
 }
 
@@ -163,10 +174,11 @@ fn zadd(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     args.clone().pairs().try_for_each(|(score, _)| parse_score(score).map(drop))?;
     let (mut counted, mut last) = (0, None);
     for (score, member) in args.pairs() {
+        db.charge(cost::reading(key.name.len()))?;
         let old = db.zset(key)?.and_then(|zset| zset.score(member));
         last = options.decide(old, parse_score(score)?)?;
         if last.is_some() && last != old {
-            db.write_inline(key, Effect::Score(member, last));
+            db.write_inline(key, Effect::Score(member, last))?;
             counted += usize::from(old.is_none() || options.ch);
         }
     }
@@ -177,7 +189,7 @@ fn zincrby(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     let (key, amount, member) = (db.hold(args.bytes()), parse_score(args.bytes())?, args.bytes());
     let old = key.zset()?.and_then(|zset| zset.score(member));
     let new = Score::new(old.map_or(0.0, Score::get) + amount.get()).ok_or(NAN)?;
-    key.write(Effect::Score(member, Some(new)));
+    key.write(Effect::Score(member, Some(new)))?;
     Ok(out.score(Some(new)))
 }
 
@@ -185,12 +197,13 @@ fn zrem(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     let key = db.key(args.bytes());
     let mut removed = 0;
     for member in args {
+        db.charge(cost::LOOKUP + cost::reading(key.name.len()))?;
         if db.zset(key)?.is_some_and(|zset| zset.score(member).is_some()) {
-            db.write(key, Effect::Score(member, None));
+            db.write(key, Effect::Score(member, None))?;
             removed += 1;
         }
     }
-    db.delete_if_empty(key);
+    db.delete_if_empty(key)?;
     Ok(out.count(removed))
 }
 
@@ -199,6 +212,7 @@ fn zscore(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
 }
 
 fn zmscore(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
+    db.charge(args.len() * cost::LOOKUP)?;
     let zset = zset(db, &mut args)?;
     let done = out.array(args.len());
     args.for_each(|member| _ = out.score(zset.and_then(|zset| zset.score(member))));
@@ -216,8 +230,11 @@ fn rank(db: &mut Db, mut args: Args, out: &mut Out, down: bool) -> Outcome {
 fn take(db: &mut Db, key: Key, count: usize, highest: bool) -> Result<Vec<Scored>, Fail> {
     let Some(zset) = db.zset(key)? else { return Ok(Vec::new()) };
     let (len, count) = (zset.len(), count.min(zset.len()));
-    let items = copy(zset, if highest { len - count..len } else { 0..count }, highest);
-    remove(db, key, &items);
+    let mut items = copy(db, zset, if highest { len - count..len } else { 0..count })?;
+    if highest {
+        items.reverse();
+    }
+    remove(db, key, &items)?;
     Ok(items)
 }
 
@@ -257,7 +274,9 @@ fn zrandmember(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
         if counted { pick::count_and_flag(args, Some(b"withscores"))? } else { (1, false) };
     let mut items = Vec::new();
     if let Some(zset) = db.zset(key)? {
-        for rank in pick::positions(db.dice, zset.len(), count) {
+        let ranks = pick::positions(db, zset.len(), count)?;
+        db.charge(ranks.len() * cost::descent(zset.len()))?;
+        for rank in ranks {
             zset.visit(rank..rank + 1, false, |item| items.push(item));
         }
     }
@@ -274,16 +293,20 @@ fn zscan(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     let (mut items, mut next) = (Vec::new(), None);
     if let Some(zset) = db.zset(key)? {
         let mut scan = Scan::parse(args, false)?;
+        let mut offer = |item: &'_ Scored| {
+            (scan.wants(db, zset.spread(), item.member.as_bytes()), scan.goes_on(db))
+        };
         if zset.len() <= SCANNED_WHOLE {
-            zset.visit(0..zset.len(), false, |item| items.push(item));
+            zset.visit(0..zset.len(), false, |item| items.extend(offer(item).0.then_some(item)));
         } else {
             next = zset.scan(cursor, |item| {
-                items.push(item);
-                scan.goes_on()
+                let (is_wanted, goes_on) = offer(item);
+                items.extend(is_wanted.then_some(item));
+                goes_on
             });
         }
-        items.retain(|item| scan.wants(item.member.as_bytes()));
     }
+    db.charge(items.len() * PRINT_WORK)?;
     scan::begin_reply(out, next);
     let done = out.array(2 * items.len());
     for item in items {

@@ -75,6 +75,24 @@ impl<'a> Fields<'a> {
         }
     }
 
+    /// See [`Table::spread`].
+    #[inline]
+    pub fn spread(self) -> usize {
+        match self {
+            Fields::Small(_) => 1,
+            Fields::Large(fields) => fields.table.spread(),
+        }
+    }
+
+    /// How many fields a look-up passes, other than by their hashes.
+    #[inline]
+    pub fn searched(self) -> usize {
+        match self {
+            Fields::Small(packed) => packed.len(),
+            Fields::Large(_) => 0,
+        }
+    }
+
     #[inline]
     pub fn get(self, name: &[u8]) -> Option<Scalar<'a>> {
         match self {
@@ -91,6 +109,22 @@ impl<'a> Fields<'a> {
             visit(field);
             true
         });
+    }
+
+    /// Visits every field, unless `visit` fails.
+    #[inline(always)]
+    pub fn try_for_each<E>(
+        self,
+        mut visit: impl FnMut(Field<'a>) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let mut result = Ok(());
+        self.scan(0, |field| {
+            if result.is_ok() {
+                result = visit(field);
+            }
+            result.is_ok()
+        });
+        result
     }
 
     /// See [`Table::scan`]. A small value is visited whole.

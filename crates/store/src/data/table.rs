@@ -109,6 +109,12 @@ impl<T: Slot> Table<T> {
         self.slots * size_of::<Option<T>>() + self.segments.len() * size_of::<Segment<T>>()
     }
 
+    /// About how many slots a walk passes for each item. Many, if the table was once much larger.
+    #[inline]
+    pub fn spread(&self) -> usize {
+        if self.segments.len() == 1 { 1 } else { self.slots / self.len.max(1) }
+    }
+
     #[inline]
     pub fn key<'a>(&self, name: &'a [u8]) -> Key<'a> {
         Key::new(name, self.seed)
@@ -289,8 +295,18 @@ impl<T: Slot> Table<T> {
         if let Some(item) = (0..TRIES).find_map(|_| draw()) {
             return Some(item);
         }
-        // Nearly every segment is empty, so there are few items to count.
-        self.iter().nth(random() as usize % self.len.max(1))
+        // Nearly every segment is empty, so take the next item after a random point.
+        let mut found = None;
+        for cursor in [random() >> 16, 0] {
+            self.scan(cursor, |item| {
+                found.get_or_insert(item);
+                false
+            });
+            if found.is_some() {
+                break;
+            }
+        }
+        found
     }
 }
 

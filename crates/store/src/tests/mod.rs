@@ -4,6 +4,7 @@
 
 mod encodings;
 mod generate;
+mod limits;
 mod model;
 mod recovery;
 mod snapshots;
@@ -11,7 +12,7 @@ mod stories;
 
 use tidemark_dpr::WallTime;
 
-use crate::{Changes, Command, Loader, Reply, Store, encode_command};
+use crate::{Changes, Command, Execution, Limits, Loader, Reply, Store, encode_command};
 
 /// A store, its clock and its unsealed changes.
 struct Shard {
@@ -57,6 +58,19 @@ impl Shard {
         let (reply, rest) = Reply::decode(&bytes).unwrap();
         assert!(rest.is_empty(), "more than one reply");
         reply
+    }
+
+    /// Checks that a refusal leaves no trace. Also returns the reply.
+    fn execute_within(&mut self, encoded: &[u8], limits: Limits) -> (Execution, Vec<u8>) {
+        let trace = |it: &Shard| (it.store.digest(), it.changes.bytes(), it.changes.effects());
+        let (before, now, mut reply) = (trace(self), WallTime(self.now_ms), Vec::new());
+        let command = Command::parse(encoded).ok().map(|(command, _)| command);
+        let execution =
+            self.store.execute_within(command, now, &mut self.changes, &mut reply, limits);
+        if execution.refusal.is_some() {
+            assert_eq!((trace(self), reply.len()), (before, 0), "{}", encoded.escape_ascii());
+        }
+        (execution, reply)
     }
 
     fn say(&mut self, line: &str) -> Reply {

@@ -1,4 +1,5 @@
 //! Undo, replay and fuzzy snapshots, on random sequences of every command while time passes.
+//! Some of the commands are refused part way.
 
 use proptest::prelude::{ProptestConfig, any, proptest};
 use rand::rngs::StdRng;
@@ -6,7 +7,7 @@ use rand::{Rng, SeedableRng};
 
 use super::generate::{FLUSHES, Generator, TEMPLATES, templates};
 use super::{Shard, encode, load};
-use crate::{Command, Loader, Reply, SnapshotCursor, Store, commands};
+use crate::{Command, Limits, Loader, Reply, SnapshotCursor, Store, commands};
 
 const ADDITIONS: &str = "debit K I; hdebit K M I; set K V ifeq V";
 
@@ -46,7 +47,21 @@ impl Game {
                 self.shard.expire(2);
             }
             let command = self.command();
-            self.shard.execute(&command);
+            if self.rng.random_ratio(1, 8) {
+                let limits = self.tight_limits();
+                self.shard.execute_within(&command, limits);
+            } else {
+                self.shard.execute(&command);
+            }
+        }
+    }
+
+    fn tight_limits(&mut self) -> Limits {
+        let (none, memory_bytes) = (Limits::NONE, self.shard.store.memory_bytes());
+        match self.rng.random_range(0..4) {
+            0 => Limits { memory_bytes: memory_bytes + self.rng.random_range(0..200), ..none },
+            1 => Limits { reply_bytes: self.rng.random_range(0..30), ..none },
+            _ => Limits { work: self.rng.random_range(0..4000), ..none },
         }
     }
 }
@@ -137,6 +152,22 @@ proptest! {
             if failed || !Command::parse(&command).unwrap().0.is_write() {
                 assert_eq!(game.shard.changes.bytes(), before, "{}", command.escape_ascii());
             }
+        }
+    }
+
+    #[test]
+    fn a_command_under_limits_is_refused_or_does_all_that_it_would_without(seed in any::<u64>()) {
+        let [mut free, mut held] = [(); 2].map(|()| Game::new(seed));
+        [&mut free, &mut held].into_iter().for_each(|game| game.play(300));
+        loop {
+            let (command, limits) = (held.command(), held.tight_limits());
+            let (execution, reply) = held.shard.execute_within(&command, limits);
+            // After a refusal the two may differ in chance, and in the order of fields.
+            if execution.refusal.is_some() {
+                break;
+            }
+            assert_eq!(reply, free.shard.execute_within(&command, Limits::NONE).1);
+            assert_eq!(held.shard.store.digest(), free.shard.store.digest());
         }
     }
 

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use tidemark_dpr::WallTime;
 
 use super::{Shard, bulk, encode, words};
-use crate::{Command, Reply, SnapshotCursor, Store};
+use crate::{Reply, SnapshotCursor, Store};
 
 fn is_error(reply: &Reply, code: &str) -> bool {
     matches!(reply, Reply::Error(text) if text.starts_with(code))
@@ -183,44 +183,6 @@ fn ranks_stay_exact_while_a_tall_tree_grows_and_is_emptied_from_either_end_or_at
             shard.say(&format!("zrem z {}", left.remove(rank).1));
         }
         assert!(shard.store.is_empty());
-    }
-}
-
-#[test]
-fn one_operation_copies_only_so_much_and_a_refusal_changes_nothing() {
-    let mut shard = Shard::new(0);
-    for member in [b'a', b'b', b'c'] {
-        shard.execute(&encode(&[b"sadd".to_vec(), b"big".to_vec(), vec![member; 43 << 20]]));
-    }
-    shard.say("set old 1");
-    let logged = shard.changes.redo_len();
-    for line in
-        ["copy big old replace", "rename big old", "sunionstore old big", "zunionstore old 1 big"]
-    {
-        assert!(is_error(&shard.say(line), "ERR one command or transaction may copy"), "{line}");
-    }
-    assert_eq!((shard.changes.redo_len(), shard.say("get old")), (logged, bulk("1")));
-
-    shard.say("spop big");
-    let parts = [b"exec".to_vec(), words("copy big x"), words("copy big y")];
-    let Reply::Array(replies) = shard.execute(&encode(&parts)) else { panic!() };
-    assert!(replies[0] == Reply::Int(1) && is_error(&replies[1], "ERR one command"));
-}
-
-#[test]
-fn replies_keep_to_their_limit_whatever_they_are_made_of() {
-    const LIMIT: usize = 1000;
-    let mut shard = Shard::new(0);
-    shard.say(&format!("rpush l{}", " x".repeat(300)));
-    let positions = words("lpos l x count 0");
-    for encoded in [
-        encode(&[vec![b"exec".to_vec()], vec![positions; 100]].concat()),
-        words(&format!("smismember s{}", " x".repeat(LIMIT))),
-        words(&format!("expire l 1 {}", "x".repeat(LIMIT))),
-    ] {
-        let (command, mut reply) = (Command::parse(&encoded).unwrap().0, Vec::new());
-        shard.store.execute_within(command, WallTime(1), &mut shard.changes, &mut reply, LIMIT);
-        assert!(reply.len() <= LIMIT, "{}: {} bytes", command.spec().name, reply.len());
     }
 }
 

@@ -185,20 +185,20 @@ impl Worker {
     fn overgrown<'a>(&self, idle: impl Iterator<Item = &'a Shard> + Clone) -> Option<&'a Shard> {
         let sizes = self.shards.iter().map(files_and_live_bytes);
         let (files, live) = sizes.fold((0.0, 0.0), |sum, size| (sum.0 + size.0, sum.1 + size.1));
-        let mut worthwhile = idle.filter(|shard| {
+        let mut logged = idle.filter(|it| it.is_serving() && it.writer.footprint().log_bytes > 0);
+        let worthwhile = logged.clone().filter(|shard| {
             let (files, live) = files_and_live_bytes(shard);
-            shard.is_serving()
-                && shard.writer.footprint().log_bytes > 0
-                && files - live > self.config.tuning.min_log_bytes as f64
+            files - live > self.config.tuning.min_log_bytes as f64
         });
         let gain = |shard: &Shard| {
             let (files, live) = files_and_live_bytes(shard);
             files / (live + 1.0)
         };
         let trigger = trigger(self.config.worker.index, self.config.node_workers);
-        let best = worthwhile.clone().max_by(|a, b| gain(a).total_cmp(&gain(b)));
+        let best = worthwhile.max_by(|a, b| gain(a).total_cmp(&gain(b)));
         let best = best.filter(|_| files > live * trigger);
-        let slow = worthwhile.find(|shard| is_slow_to_load(shard, &self.config.tuning));
+        // However short it is: a few bytes of log can pad a string with megabytes of zeros.
+        let slow = logged.find(|shard| is_slow_to_load(shard, &self.config.tuning));
         let chosen = slow.or(best);
         if chosen.is_some() && best.is_none() {
             reached("worker: cuts a log only for its effects");

@@ -124,6 +124,29 @@ impl Zset {
         self.order.visit(ranks, down, &mut visit);
     }
 
+    /// Visits members upward, until `visit` fails.
+    pub fn try_visit<'a, E>(
+        &'a self,
+        ranks: Range<usize>,
+        mut visit: impl FnMut(&'a Scored) -> Result<(), E>,
+    ) -> Result<(), E> {
+        const AT_ONCE: usize = if cfg!(test) { 5 } else { 1024 };
+        ranks.clone().step_by(AT_ONCE).try_for_each(|start| {
+            let mut result = Ok(());
+            self.visit(start..ranks.end.min(start + AT_ONCE), false, |item| {
+                if result.is_ok() {
+                    result = visit(item);
+                }
+            });
+            result
+        })
+    }
+
+    /// See [`Table::spread`].
+    pub fn spread(&self) -> usize {
+        self.members.spread()
+    }
+
     /// See [`Table::scan`].
     pub fn scan<'a>(
         &'a self,

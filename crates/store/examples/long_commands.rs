@@ -1,0 +1,112 @@
+//! Holds the prices in `limits.rs` against the processor. It runs the longest commands of each kind
+//! under a worker's limits, and prints what each was charged beside the time that it took. A
+//! million units should take about a millisecond or less.
+//!
+//!     cargo run --release -p tidemark-store --example long_commands [WORD]
+//!
+//! With a word, it runs only the rows that contain it.
+
+use std::time::Duration;
+
+use rustix::time::{ClockId, clock_gettime};
+use tidemark_dpr::WallTime;
+use tidemark_store::{Changes, Command, Limits, MAX_WORK, Store, encode_command};
+
+#[path = "../../cli/src/heap/allocator.rs"]
+mod allocator;
+#[allow(dead_code, reason = "no thread keeps a stock here")]
+#[path = "../../cli/src/heap/slabs.rs"]
+mod slabs;
+
+/// In a line, `N*a,b` is those arguments `N` times with `#` counting up, and `N^a` is one argument
+/// of `N` letters. A line that starts `N@` is a transaction of `N` rounds of the commands after it.
+const DATA: &str = "\
+sadd s1 1000000*m#; sadd s5 5000000*m#; sadd half 500000*m#; sadd small 128*member#
+sadd a 1000000^a; rpush l1 1000000*m#; rpush l5 5000000*m#; hset h1 1000000*f#,v#
+zadd z1 1000000*#.5,m#; zadd z5 2500000*#,m#; zadd z5 2500000*#,n#
+zadd tied 300000*0,a-long-common-prefix-#
+mset 1000000*k#,v; set big 60000000^x; 1000000@set t# v ex 1000
+sadd sparse 3000000*m#; srem sparse 2999000*m#";
+
+const ROWS: &str = "\
+smembers s1; smembers s5; lrange l1 0 -1; lrange l5 0 -1; hgetall h1; zrange z1 0 -1 withscores
+zrange z5 0 -1; get big; set new 67000000^x; set big 67000000^x; setrange new 67000000 x
+rename big new; rename s1 new; rename l1 new; rename z1 new; copy half new; copy s5 new
+sadd new 1000000*m#; rpush new 1000000*m#; hset new 500000*f#,v#; zadd new 500000*#,m#
+zadd z5 500000*#7,m#; mset 500000*n#,v; del 1000000*k#; del 1000000*t#; mget 1000000*k#
+srem s5 1000000*m#; zrem z5 500000*m#; zmscore z5 1000000*m#; smismember small 1000000*member127
+sunion s1 half; sunion s5; sinter s1 s5; sdiff s5 s1; sunionstore new half; sunionstore new s1
+zunion 1 z1; zunion 2 tied tied; zunionstore new 1 tied; zunionstore new 1 z5; zinter 2 z1 z5
+zrangestore new z5 0 600000; zremrangebyrank z5 0 600000; zremrangebyrank z5 100 -1
+zpopmin z5 600000; ltrim l5 0 99; ltrim l5 2000000 -1; lpop l5 1000000; spop s5 500000
+linsert l1 before m500000 x; lrem l1 0 m500000; lrem l5 0 absent; lpos l5 absent
+srandmember s5 -1000000; srandmember s1 900000; zrandmember z5 -1000000; zscan z1 0 count 9999999
+sscan s5 0 count 9999999; scan 0 count 9999999; keys *; keys *a*b*c; del s5 z5 l5; flushall
+sscan a 0 match *500000^ab; 50@setrange n# 67000000 x; 50@setrange n 67000000 x|del n
+9999@expire big 99|persist big; 1000000@incr n#; 1000000@zincrby z5 # m#; 1000000@zrank z5 m#7
+1000000@incrbyfloat n 0.1; 1000000@hincrby h1 f#x 1; 1000000@lindex l5 #7; 300000@sadd n# m
+300000@zadd n# 1 m; 1000000@zcount z5 #7 +inf; 1000000@expire k# #7
+99999@smembers sparse; 999999@srandmember sparse; rpush 1000000^k 9999*m#";
+
+fn encode(line: &str, round: usize) -> Vec<u8> {
+    let mut args: Vec<Vec<u8>> = Vec::new();
+    let count = |word: &str, mark| {
+        let (count, rest) = word.split_once(mark)?;
+        Some((count.parse::<usize>().ok()?, rest.to_owned()))
+    };
+    if let Some((rounds, lines)) = count(line, '@') {
+        args.push(b"exec".into());
+        (0..rounds).for_each(|n| args.extend(lines.split('|').map(|line| encode(line, n))));
+    } else {
+        for word in line.split(' ') {
+            let (star, bare) = word.strip_prefix('*').map_or(("", word), |bare| ("*", bare));
+            let fill = |word: &str, n: usize| word.replace('#', &n.to_string()).into_bytes();
+            if let Some((times, words)) = count(word, '*') {
+                (0..times).for_each(|n| args.extend(words.split(',').map(|word| fill(word, n))));
+            } else if let Some((times, text)) = count(bare, '^') {
+                args.push([star, &text[..1].repeat(times), &text[1..]].concat().into());
+            } else {
+                args.push(fill(word, round));
+            }
+        }
+    }
+    let mut encoded = Vec::new();
+    encode_command(&mut encoded, &args.iter().map(Vec::as_slice).collect::<Vec<_>>());
+    encoded
+}
+
+fn lines(text: &str) -> impl Iterator<Item = &str> {
+    text.split([';', '\n']).map(str::trim)
+}
+
+/// The thread's own time, which a busy machine disturbs less.
+fn time<T>(run: impl FnOnce() -> T) -> (T, u128) {
+    let now = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
+    let (start, result) = (now(), run());
+    (result, (now() - start).as_millis())
+}
+
+fn main() {
+    let (word, mut store) = (std::env::args().nth(1).unwrap_or_default(), Store::new(1));
+    for encoded in lines(DATA).map(|line| encode(line, 0)) {
+        let command = Command::parse(&encoded).unwrap().0;
+        store.execute(command, WallTime(1), &mut Changes::default(), &mut Vec::new());
+    }
+    let limits = Limits { work: MAX_WORK, reply_bytes: 128 << 20, ..Limits::NONE };
+    println!("{:48} {:>8} {:>6} {:>8} {:>6}", "", "millions", "ms", "undo ms", "MiB");
+    for line in lines(ROWS).filter(|line| line.contains(&word)) {
+        let (encoded, mut changes, mut reply) = (encode(line, 0), Changes::default(), Vec::new());
+        let command = Command::parse(&encoded).unwrap().0;
+        let before = store.memory_bytes();
+        let (execution, ms) =
+            time(|| store.execute_within([command], WallTime(1), &mut changes, &mut reply, limits));
+        let grown = (store.memory_bytes() + changes.bytes()).saturating_sub(before) >> 20;
+        let ((), undo_ms) = time(|| store.undo(changes.seal().1));
+        while store.take_garbage().is_some() {}
+        let refusal = execution.refusal.map_or(String::new(), |why| format!("refused: {why:?}"));
+        println!(
+            "{line:48} {:8} {ms:6} {undo_ms:8} {grown:6} {refusal}",
+            execution.work / 1_000_000
+        );
+    }
+}

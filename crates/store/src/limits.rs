@@ -1,0 +1,109 @@
+//! What one request may take, and how its work is counted.
+//!
+//! A worker does nothing else while a request runs, and the whole cluster's commits wait for it.
+//! The store has no clock, so commands count their work instead, in units of about a nanosecond.
+//! They charge for a step before they take it wherever its size is known, so that most refusals
+//! cost nothing. Each byte that a request adds to the data, the redo, the undo or the reply costs a
+//! unit too, so the same count bounds its memory. The example `long_commands` holds these
+//! prices against the processor.
+
+use thiserror::Error;
+
+/// The most work that a worker lets one request do.
+pub const MAX_WORK: usize = 300_000_000;
+
+/// Prices, in units of work.
+pub(crate) mod cost {
+    use crate::data::Fields;
+
+    /// With finding its first key, which has been prefetched.
+    pub const COMMAND: usize = 40;
+    /// Finding a key, field or member by name. Every other argument pays for one.
+    pub const LOOKUP: usize = 80;
+    /// Passing an element in a walk, and perhaps writing it to the reply.
+    pub const VISIT: usize = 40;
+    /// Passing an empty slot of a table.
+    pub const SLOT: usize = 3;
+    /// Drawing an element at random.
+    pub const PICK: usize = 200;
+    /// An element's share of a sort.
+    pub const SORT: usize = 150;
+    pub const EFFECT: usize = 130;
+    /// What to expect of an effect on a short element, with its bytes.
+    pub const WRITE: usize = EFFECT + 30;
+    /// A transaction turns to another key. Nothing was prefetched, and since its work cannot be
+    /// foreseen, it is also the likeliest kind of request to be undone.
+    pub const NEXT_KEY: usize = 280;
+    /// What an effect costs besides, if it changes a sorted set or the index of deadlines.
+    pub const REORDER: usize = 250;
+    /// One step of matching a pattern.
+    pub const MATCH_STEP: usize = 4;
+
+    /// Reaching the next item of a table that has this [spread](crate::data::Table::spread).
+    #[inline(always)]
+    pub const fn step(spread: usize) -> usize {
+        VISIT + SLOT * spread
+    }
+
+    /// Finding a place by rank or by score in a sorted set of `len` members.
+    #[inline(always)]
+    pub const fn descent(len: usize) -> usize {
+        25 * (len | 1).ilog2() as usize
+    }
+
+    /// Searching a small hash or set, which has no table. Its fields are read one by one.
+    #[inline(always)]
+    pub fn search(fields: Fields) -> usize {
+        5 * fields.searched()
+    }
+
+    /// Hashing, comparing or moving bytes, which takes no new memory.
+    #[inline(always)]
+    pub const fn reading(bytes: usize) -> usize {
+        bytes / 4
+    }
+}
+
+/// A request that would pass any of these is undone and refused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Limits {
+    pub work: usize,
+    /// How large [`Store::memory_bytes`](crate::Store::memory_bytes) may become. It is looked at
+    /// after every so much work, so a small request can pass it by a few hundred KiB at most.
+    /// Commands that only change or remove data may pass it.
+    pub memory_bytes: usize,
+    pub reply_bytes: usize,
+}
+
+impl Limits {
+    pub const NONE: Limits =
+        Limits { work: usize::MAX, memory_bytes: usize::MAX, reply_bytes: usize::MAX };
+}
+
+/// Which limit a request would have passed. Displayed as the error that a client gets.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Error)]
+pub enum Refusal {
+    #[error(
+        "ERR too much work for one command or transaction, so it changed nothing; split it, or \
+         work a part at a time with SCAN, SSCAN, HSCAN, ZSCAN, a range or a simpler pattern"
+    )]
+    Work,
+    #[error(
+        "OOM the command or transaction needs more memory than is left, so it changed nothing; \
+         delete some data, or raise max-memory"
+    )]
+    Memory,
+    #[error(
+        "ERR the reply is too long, so the command or transaction changed nothing; ask for less"
+    )]
+    Reply,
+}
+
+/// What became of a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Execution {
+    /// All that it took, with the undoing if it was refused.
+    pub work: usize,
+    /// If there is one, the request has left no trace in the data, the changes or the reply.
+    pub refusal: Option<Refusal>,
+}

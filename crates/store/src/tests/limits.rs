@@ -1,0 +1,154 @@
+//! What a request may take. Every refusal here is also checked to leave no trace.
+
+use super::{Shard, bulk, encode, load, words};
+use crate::{Limits, MAX_WORK, Refusal, Reply};
+
+const WORKER: Limits = Limits { work: MAX_WORK, ..Limits::NONE };
+
+fn refusal(shard: &mut Shard, encoded: &[u8], limits: Limits) -> Option<Refusal> {
+    shard.execute_within(encoded, limits).0.refusal
+}
+
+fn transaction(lines: impl IntoIterator<Item = String>) -> Vec<u8> {
+    let commands = lines.into_iter().map(|line| words(&line));
+    encode(&[b"exec".to_vec()].into_iter().chain(commands).collect::<Vec<_>>())
+}
+
+/// A set, hash, list and sorted set of `count` elements that start with `stem`, and as many keys.
+fn filled(count: usize, stem: &str) -> Shard {
+    let mut shard = Shard::new(0);
+    for n in 0..count {
+        for line in ["sadd s #", "hset h # #", "rpush l #", "zadd z 0 #", "set # v"] {
+            shard.say(&line.replace('#', &format!("{stem}{n}")));
+        }
+    }
+    shard
+}
+
+/// These take longer the more elements there are. Those marked `+` also do the longer those are.
+const WALKS: &str = "\
+smembers s; hgetall h; hkeys h; hvals h; lrange l 0 -1; zrange z 0 -1; zrevrange z 0 -1
+zrangebyscore z -inf +inf; zrangebylex z - +; +keys *x; +scan 0 count 9999 match *x
++sscan s 0 count 9999 match *x; +hscan h 0 count 9999 match *x; +zscan z 0 count 9999 match *x
++sunion s s; +sinter s s; +sdiff s s; +sintercard 2 s s; +sunionstore t s; +sinterstore t s
++sdiffstore t s; +zunion 1 z; +zinter 2 z s; +zdiff 2 z z; +zintercard 2 z z; +zunionstore t 1 s
++zinterstore t 1 z; +zdiffstore t 1 z; +zrangestore t z 0 -1; +copy s t; +rename h t; +rename l t
++renamenx z t; +lpop l 9999; +lmpop 1 l right count 9999; +zpopmin z 9999; spop s 9999
++zmpop 1 z max count 9999; srandmember s 9999; hrandfield h 9999; zrandmember z 9999; lpos l x
+lrem l 0 x; linsert l before x y";
+
+#[test]
+fn a_walk_pays_for_each_element_and_for_the_bytes_that_it_reads() {
+    let limits = Limits { work: 50_000, ..Limits::NONE };
+    let (mut many, mut long) = (filled(3000, ""), filled(20, &"e".repeat(20_000)));
+    for line in WALKS.split([';', '\n']).map(str::trim) {
+        let command = words(line.trim_start_matches('+'));
+        assert_eq!(refusal(&mut filled(20, ""), &command, limits), None, "{line}");
+        assert_eq!(refusal(&mut many, &command, limits), Some(Refusal::Work), "{line}");
+        if line.starts_with('+') {
+            assert_eq!(refusal(&mut long, &command, limits), Some(Refusal::Work), "{line}");
+        }
+    }
+}
+
+#[test]
+fn removing_all_or_most_of_anything_is_little_work() {
+    let limits = Limits { work: 20_000, ..Limits::NONE };
+    for (line, check, left) in [
+        ("del s h l z", "dbsize", 3000),
+        ("flushall", "dbsize", 0),
+        ("set z 1", "strlen z", 1),
+        ("pexpireat h 1", "exists h", 0),
+        ("ltrim l 5 7", "llen l", 3),
+        ("ltrim l 5 7", "pexpiretime l", 500),
+        ("zremrangebyrank z 1 -3", "zcard z", 3),
+        ("zremrangebyrank z 1 -3", "pexpiretime z", 500),
+        ("zremrangebyscore z -inf +inf", "exists z", 0),
+    ] {
+        let mut shard = filled(3000, "");
+        _ = (shard.say("pexpireat l 500"), shard.say("pexpireat z 500"));
+        assert_eq!(refusal(&mut shard, &words(line), Limits { memory_bytes: 0, ..limits }), None);
+        assert_eq!(shard.say(check), Reply::Int(left), "{line}");
+    }
+}
+
+#[test]
+fn a_pattern_that_takes_quadratic_time_is_refused() {
+    let mut shard = Shard::new(0);
+    shard.say(&format!("sadd s {}", "a".repeat(1_000_000)));
+    for pattern in ["*#b", "*[#]b"].map(|it| it.replace('#', &"a".repeat(500_000))) {
+        let scan = words(&format!("sscan s 0 match {pattern}"));
+        assert_eq!(refusal(&mut shard, &scan, WORKER), Some(Refusal::Work));
+    }
+    assert_eq!(refusal(&mut shard, &words("sscan s 0 match *a*b"), WORKER), None);
+}
+
+#[test]
+fn each_element_pays_for_a_long_key_name() {
+    let (mut shard, name) = (Shard::new(0), "k".repeat(100_000));
+    let limits = Limits { work: 1_000_000, ..Limits::NONE };
+    for (verb, cell) in [("rpush", " x"), ("sadd", " x"), ("hset", " x y"), ("zadd", " 1 x")] {
+        let command = words(&format!("{verb} {name}{}", cell.repeat(100)));
+        assert_eq!(refusal(&mut shard, &command, limits), Some(Refusal::Work), "{verb}");
+    }
+}
+
+#[test]
+fn a_short_transaction_cannot_take_gigabytes_even_if_it_deletes_them_again() {
+    let mut shard = Shard::new(0);
+    shard.say("set gold 10");
+    for after in ["get #", "del #"] {
+        let round =
+            |n: usize| ["setrange # 67000000 x", after].map(|it| it.replace('#', &n.to_string()));
+        let command =
+            transaction(["debit gold 1".into()].into_iter().chain((0..50).flat_map(round)));
+        assert_eq!(refusal(&mut shard, &command, WORKER), Some(Refusal::Work));
+    }
+    assert_eq!(shard.say("get gold"), bulk("10"));
+    assert_eq!(refusal(&mut shard, &words("setrange k 67000000 x"), WORKER), None);
+    assert!(shard.changes.effects() > 100_000, "it would not hasten a compaction");
+}
+
+#[test]
+fn growth_is_refused_as_it_passes_the_limit_on_memory() {
+    let mut shard = filled(1000, "");
+    let limits = Limits { memory_bytes: shard.store.memory_bytes() + 10_000, ..WORKER };
+    for command in [
+        words("setrange k 20000 x"),
+        words(&format!("set k {}", "x".repeat(20_000))),
+        words(&format!("rename 1 {}", "x".repeat(20_000))),
+        words(&format!("smove s {} 1", "x".repeat(20_000))),
+        words("copy z t"),
+        transaction((0..1000).map(|n| format!("set new{n} {n:050}"))),
+    ] {
+        let (execution, _) = shard.execute_within(&command, limits);
+        assert_eq!(execution.refusal, Some(Refusal::Memory), "{}", command.escape_ascii());
+    }
+    for line in ["setrange k 5000 x", "rename z t"] {
+        assert_eq!(refusal(&mut shard, &words(line), limits), None, "{line}");
+    }
+}
+
+#[test]
+fn a_command_whose_reply_is_too_long_changes_nothing() {
+    let mut shard = Shard::new(0);
+    shard.say(&format!("rpush l{}", " x".repeat(400)));
+    for command in [
+        transaction(vec!["lpos l x count 0".into(); 100]),
+        words(&format!("smismember s{}", " x".repeat(1000))),
+        words("lpop l 400"),
+    ] {
+        let limits = Limits { reply_bytes: 1000, ..WORKER };
+        assert_eq!(refusal(&mut shard, &command, limits), Some(Refusal::Reply));
+    }
+}
+
+#[test]
+fn a_step_of_expiry_ends_early_among_long_names() {
+    let mut shard = Shard::new(0);
+    (0..20).for_each(|n| _ = shard.say(&format!("set {n}{} v pxat 5", "k".repeat(500_000))));
+    shard.now_ms = 5;
+    assert!(shard.expire(100) && shard.store.len() > 15);
+    while shard.expire(100) {}
+    assert!(load(1, &[shard.changes.redo()]).is_empty());
+}
