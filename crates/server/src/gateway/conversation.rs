@@ -14,7 +14,7 @@ use tidemark_wire::View;
 
 use super::buffer::Buffer;
 use super::catalog::Verb;
-use super::data::{Run, Transaction};
+use super::data::{Run, SentRun, Transaction};
 use super::refusal::{Halt, Refusal};
 use super::resp::{Limits, Protocol, Writer};
 use super::session::{Errand, Inquiry};
@@ -74,7 +74,7 @@ pub enum Step {
 
 /// What to do with the client's next completion.
 pub enum Pending {
-    Run { operations: u32 },
+    Run(SentRun),
     Sweep(Box<Sweep>),
     Errand(Errand),
     Inquiry(Inquiry),
@@ -159,7 +159,7 @@ impl Conversation {
     #[inline]
     pub fn complete(&mut self, turn: &mut Turn, session: Session, result: Result<Answer, Failure>) {
         match self.pending.take().expect("each request completes once") {
-            Pending::Run { operations } => self.finish_run(session, operations, result),
+            Pending::Run(run) => self.finish_run(turn, session, run, result),
             Pending::Sweep(sweep) => self.continue_sweep(turn, session, sweep, result),
             Pending::Errand(errand) => self.finish_errand(turn, session, errand, result),
             Pending::Inquiry(inquiry) => self.resume_inquiry(turn, session, inquiry, result),
@@ -208,6 +208,7 @@ impl Conversation {
         let queued = self.transaction.as_ref().map_or(0, |transaction| transaction.held_bytes());
         let gathered = match &self.pending {
             Some(Pending::Sweep(sweep)) => sweep.held_bytes(),
+            Some(Pending::Run(run)) => run.held_bytes(),
             _ => 0,
         };
         self.output.held_bytes() + queued + gathered

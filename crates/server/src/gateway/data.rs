@@ -2,12 +2,13 @@
 
 use tidemark_client::{Answer, Call, Failure, Mode};
 use tidemark_dpr::probe::planted;
-use tidemark_dpr::{Session, ShardId, Standing};
+use tidemark_dpr::{Session, ShardId, Standing, Time};
 use tidemark_store::{Command, Route, encode_command, shard_of};
 use tidemark_wire::{MAX_REQUEST_BYTES, View};
 
 use super::catalog::Verb;
 use super::conversation::{Conversation, Pending, Step, Turn};
+use super::deadlines::with_grace;
 use super::refusal::{Halt, Refusal};
 
 const MAX_RUN_OPERATIONS: u32 = 64;
@@ -64,6 +65,24 @@ impl Run {
             turn.scratch.truncate(length);
         }
         belongs
+    }
+}
+
+/// A run that has been sent. A shard refuses one whose commands are too much work together, and
+/// they are then sent again one by one, so that none fails for its neighbours' sake.
+pub struct SentRun {
+    shard: ShardId,
+    deadline: Time,
+    /// How many of its commands the request in flight holds, and how many wait behind it.
+    sent: u32,
+    unsent: u32,
+    /// Those of its commands that may yet be sent singly.
+    commands: Vec<u8>,
+}
+
+impl SentRun {
+    pub fn held_bytes(&self) -> usize {
+        self.commands.capacity()
     }
 }
 
@@ -152,26 +171,54 @@ impl Conversation {
         let (commands, deadline) = (&turn.scratch[..], Some(turn.deadline));
         let call = Call { shard, commands, operations, mode: Mode::Native, deadline };
         turn.core.submit(turn.now, self.take_session(), call, turn.id);
-        self.pending = Some(Pending::Run { operations });
+        let commands = if operations > 1 { commands.to_vec() } else { Vec::new() };
+        let run = SentRun { shard, deadline: turn.deadline, sent: operations, unsent: 0, commands };
+        self.pending = Some(Pending::Run(run));
     }
 
     #[inline]
-    pub fn finish_run(&mut self, session: Session, count: u32, result: Result<Answer, Failure>) {
+    pub fn finish_run(
+        &mut self,
+        turn: &mut Turn,
+        session: Session,
+        mut run: SentRun,
+        result: Result<Answer, Failure>,
+    ) {
         self.session = Some(session);
         match result {
             Ok(Answer { replies, .. }) => {
                 let is_small = replies.len() <= MAX_RUN_BYTES;
-                self.run_limit = if is_small { MAX_RUN_OPERATIONS.min(4 * count) } else { 1 };
-                self.relay(&replies, count);
+                self.run_limit = if is_small { MAX_RUN_OPERATIONS.min(4 * run.sent) } else { 1 };
+                self.relay(&replies, run.sent);
             }
-            Err(failure) => self.fail_data(failure, count),
+            Err(Failure::Invalid(_)) if run.sent > 1 => run.unsent = run.sent,
+            Err(failure) => return self.fail_run(failure, run.sent, run.unsent),
         }
+        if run.unsent > 0 && !self.is_over {
+            self.submit_next(turn, run);
+        }
+    }
+
+    #[cold]
+    fn submit_next(&mut self, turn: &mut Turn, mut run: SentRun) {
+        let commands = Command::parse(&run.commands).expect("it was checked").0.as_bytes();
+        let deadline = Some(with_grace(run.deadline, turn.now.time, turn.config.op_timeout));
+        let call = Call { shard: run.shard, commands, operations: 1, mode: Mode::Native, deadline };
+        turn.core.submit(turn.now, self.take_session(), call, turn.id);
+        run.commands.drain(..commands.len());
+        self.pending = Some(Pending::Run(SentRun { sent: 1, unsent: run.unsent - 1, ..run }));
     }
 
     /// Answers each command of a run that failed. A lost session refuses whatever follows by
     /// itself, and any other failure halts the session.
     #[cold]
     pub fn fail_data(&mut self, failure: Failure, commands: u32) {
+        self.fail_run(failure, commands, 0);
+    }
+
+    /// The same, where `unsent` more were waiting to be sent singly, and so cannot be in doubt.
+    #[cold]
+    fn fail_run(&mut self, failure: Failure, commands: u32, unsent: u32) {
         let first = Refusal::of_connection(failure);
         let halt = Halt::after(&first);
         if !matches!(first, Refusal::Rollback(_)) {
@@ -183,6 +230,10 @@ impl Conversation {
         };
         self.reply().error(first);
         for _ in 1..commands {
+            self.reply().error(&rest);
+        }
+        let rest = if rest == Refusal::InDoubt { Refusal::Halted(halt) } else { rest };
+        for _ in 0..unsent {
             self.reply().error(&rest);
         }
     }

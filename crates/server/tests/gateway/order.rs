@@ -157,3 +157,21 @@ fn a_flush_that_stops_half_way_is_never_said_not_to_have_run() {
     rig.pass_ms(OP_TIMEOUT_MS);
     assert_starts(rig.hear(id), "-INDOUBT");
 }
+
+#[test]
+fn a_run_that_is_too_much_work_together_is_sent_again_one_by_one() {
+    let mut rig = Rig::new();
+    let id = rig.connect();
+    rig.say(id, "GET {a}; INCR {a}; DECR {a}; DEBIT {a} 1; DEL {a}; GET {b}");
+    rig.serve();
+    assert_eq!(rig.requests(), [["incr", "decr", "debit", "del"]]);
+    rig.respond(Outcome::Invalid, &Reply::Nil);
+    assert_eq!(rig.requests(), [["incr"]]);
+    rig.serve();
+    assert_eq!(rig.requests(), [["decr"]]);
+    rig.pass_ms(OP_TIMEOUT_MS + 1);
+    let heard = rig.hear(id);
+    let codes = heard.split(' ').filter(|word| word.starts_with([':', '-']) && word.len() > 1);
+    let codes: Vec<_> = codes.filter(|word| !word.starts_with("--")).collect();
+    assert_eq!(codes, [":1", ":1", "-INDOUBT", "-HALTED", "-HALTED", "-HALTED"]);
+}
