@@ -5,10 +5,11 @@
 //! [`Reader`] pulls [`Item`]s without copying, [`Item::encode`] writes them, and [`Reply`] is the
 //! owned tree.
 
-use std::io::Write;
+use std::io::{Cursor, Write};
 
 use thiserror::Error;
 
+use crate::data::parse_int;
 use crate::varint;
 
 /// How deep [`Reply::decode`] lets aggregates nest. Real replies reach four.
@@ -243,17 +244,33 @@ pub fn format_double(out: &mut Vec<u8>, x: f64) {
     if let Some(n) = varint::whole(x) {
         return out.extend_from_slice(itoa::Buffer::new().format(n).as_bytes());
     }
-    let scientific = format!("{x:.16e}");
-    let Some((digits, exponent)) = scientific.split_once('e') else {
-        return out.extend_from_slice(scientific.to_lowercase().as_bytes());
+    // A reply may hold millions of scores, so the digits are found once, and nothing is allocated.
+    let mut buffer = Cursor::new([0; 32]);
+    write!(buffer, "{:.16e}", x.abs()).expect("17 digits and an exponent fit");
+    let text = &buffer.get_ref()[..buffer.position() as usize];
+    out.extend((x < 0.0).then_some(b'-'));
+    let Some((&[first, b'.', ref rest @ .., b'e'], exponent)) = text.split_first_chunk::<19>()
+    else {
+        return out.extend(text.iter().map(u8::to_ascii_lowercase));
     };
-    let exponent: i32 = exponent.parse().expect("Rust printed it");
-    let written = if (-4..17).contains(&exponent) {
-        write!(out, "{}", trim_fraction(&format!("{x:.*}", (16 - exponent) as usize)))
-    } else {
-        write!(out, "{}e{exponent:+03}", trim_fraction(digits))
-    };
-    written.expect("a Vec takes every write");
+    let exponent = parse_int(exponent).expect("Rust printed it");
+    let rest = &rest[..rest.iter().rposition(|&digit| digit != b'0').map_or(0, |last| last + 1)];
+    if (-4..0).contains(&exponent) {
+        out.extend_from_slice(&b"0.000"[..(1 - exponent) as usize]);
+        out.push(first);
+        return out.extend_from_slice(rest);
+    }
+    let is_plain = (0..17).contains(&exponent);
+    let whole_digits = if is_plain { exponent as usize } else { 0 };
+    out.push(first);
+    out.extend(rest.iter().copied().chain(std::iter::repeat(b'0')).take(whole_digits));
+    if let Some(fraction @ [_, ..]) = rest.get(whole_digits..) {
+        out.push(b'.');
+        out.extend_from_slice(fraction);
+    }
+    if !is_plain {
+        write!(out, "e{exponent:+03}").expect("a Vec takes every write");
+    }
 }
 
 pub(crate) fn trim_fraction(number: &str) -> &str {

@@ -5,6 +5,7 @@
 #[path = "../common/mod.rs"]
 mod common;
 mod faults;
+mod limits;
 mod raw;
 mod sessions;
 mod stock;

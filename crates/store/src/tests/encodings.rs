@@ -4,6 +4,7 @@ use proptest::prelude::{any, proptest};
 
 use super::{Shard, bulk, encode, words};
 use crate::reply::Reader;
+use crate::reply::trim_fraction;
 use crate::{
     Command, CommandError, CrossSlot, Reply, Route, Store, commands, format_double, slot_of,
 };
@@ -124,6 +125,26 @@ proptest! {
             _ = Command::parse(&bytes).map(|(command, _)| command.route());
             _ = (Reply::decode(&bytes), Reader::new(&bytes).skip_value());
             _ = (Shard::new(0).execute(&bytes), Store::new(0).apply(&bytes));
+        }
+    }
+}
+
+proptest::proptest! {
+    #[test]
+    fn a_score_is_printed_with_17_digits_and_no_trailing_zeros(
+        digits in -99_999i32..99_999,
+        exponent in -25..25,
+        any in proptest::num::f64::NORMAL,
+    ) {
+        for x in [f64::from(digits) * 10f64.powi(exponent), any] {
+            let (mut out, scientific) = (Vec::new(), format!("{x:.16e}"));
+            let (mantissa, exponent) = scientific.split_once('e').unwrap();
+            let expected = match exponent.parse::<i32>().unwrap() {
+                power @ -4..17 => trim_fraction(&format!("{x:.*}", (16 - power) as usize)).into(),
+                power => format!("{}e{power:+03}", trim_fraction(mantissa)),
+            };
+            format_double(&mut out, x);
+            assert_eq!(String::from_utf8(out).unwrap(), expected);
         }
     }
 }
