@@ -8,12 +8,13 @@
 A session loses only its newest operations, so a credit can never outlive its debit. What is left to
 handle is a debit with no credit: a rollback took the credit, or the payee's shard would not run it.
 From the debit on, the gold is in `trade`'s hands. It does not return or give up until the
-gold is in one purse or the other, so do not interrupt it.
+gold is in one purse or the other.
 """
 
 import sys
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from itertools import cycle
 from typing import Any
 
@@ -33,6 +34,13 @@ def trade(session: tidemark.Session, payer: str, payee: str, amount: int) -> boo
     rollback that took earlier work took the whole trade too, and is the caller's to acknowledge.
     The gold can end in neither purse only if the session expires, by default a day into an outage.
     """
+    # A signal's handler, as for Ctrl-C or a task's time limit, raises in the main thread only. So
+    # the trade runs in another, and such an exception goes on from here once the trade has ended.
+    with ThreadPoolExecutor(1) as thread:
+        return thread.submit(move_gold, session, payer, payee, amount).result()
+
+
+def move_gold(session: tidemark.Session, payer: str, payee: str, amount: int) -> bool:
     start = session.issued
     debit = None  # The number of the debit, while it stands.
     while True:

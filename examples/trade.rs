@@ -9,7 +9,8 @@
 //! A session loses only its newest operations, so a credit can never outlive its debit. What is
 //! left to handle is a debit with no credit: a rollback took the credit, or the payee's shard would
 //! not run it. From the debit on, the gold is in `trade`'s hands. It does not return or give up
-//! until the gold is in one purse or the other, so do not drop its future.
+//! until the gold is in one purse or the other, so never drop its future. To put a time
+//! limit on a trade, spawn it as a task and stop waiting for that.
 
 use std::error::Error as StdError;
 use std::time::Duration;

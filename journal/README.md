@@ -72,3 +72,4 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 86 | [Stopping in any order, hung workers, and callers that never log in](86-stops-hangs-and-strangers.md) |
 | 79 | [A halted connection, and what stock clients hide](79-a-halted-connection.md) |
 | 87 | [Five wrong servers that the generator would have passed](87-wrong-servers.md) |
+| 83 | [One set of session rules, and three implementations](83-one-set-of-session-rules.md) |

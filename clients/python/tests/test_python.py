@@ -2,14 +2,20 @@
 
 import asyncio
 import itertools
+import runpy
+import signal
 import sys
+import threading
 import unittest
+from pathlib import Path
 
 import redis
 from cluster import Cluster, paused
 
 import tidemark
 import tidemark.asyncio
+
+EXAMPLE = Path(__file__).parents[3] / "examples" / "trade.py"
 
 
 class Interrupt(BaseException):
@@ -66,6 +72,26 @@ class Python(unittest.TestCase):
             if finished_in_a_row == 20:
                 break
         self.assertGreater(doubts, 20)
+
+    def test_a_trade_interrupted_after_its_debit_is_finished_first(self):
+        session, handled = self.connect().session(), threading.Event()
+        session.execute("SET", "gold:{b}", 100)
+        execute = session.execute
+
+        def handler(*_):
+            handled.set()
+            raise Interrupt
+
+        def then_a_signal(*command):
+            reply = execute(*command)
+            while command[0] == "DEBIT" and not handled.wait(0.2):
+                signal.pthread_kill(threading.main_thread().ident, signal.SIGUSR1)
+            return reply
+
+        self.addCleanup(signal.signal, signal.SIGUSR1, signal.signal(signal.SIGUSR1, handler))
+        session.execute = then_a_signal
+        self.assertRaises(Interrupt, runpy.run_path(str(EXAMPLE))["trade"], session, "b", "a", 30)
+        self.assertEqual([self.cluster.get(f"gold:{{{p}}}") for p in "ba"], [b"70", b"30"])
 
     def test_decoding_leaves_as_bytes_what_is_not_text(self):
         session = self.connect(decode_responses=True).session()
