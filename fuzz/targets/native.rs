@@ -27,7 +27,7 @@ struct Fields {
     slot: u16,
     serial: u64,
     after: Option<(u16, u64)>,
-    stamp: u32,
+    stamp: u64,
     attempt: u8,
     token: Option<(u8, u64)>,
 }

@@ -62,12 +62,13 @@ pub fn headline(report: &Report) -> String {
     let draining: String = status.draining.iter().map(|n| format!(", node {n} drains")).collect();
     format!(
         "{health}: {} of {} shards serve, world-line {}{draining}\n\
-         {} keys, {} in memory, {} on disk, {} uncommitted",
+         {} keys, {} in memory ({} of it receipts), {} on disk, {} uncommitted",
         status.shards.iter().filter(|shard| shard.serves()).count(),
         status.shards.len(),
         status.worldline,
         total(|state| state.keys),
         ByteSize(total(|state| state.memory_bytes)),
+        ByteSize(total(|state| state.receipt_bytes)),
         ByteSize(total(|state| state.disk_bytes)),
         ByteSize(total(|state| state.uncommitted_bytes)),
     )

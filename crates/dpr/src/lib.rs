@@ -25,9 +25,9 @@ pub use ids::{
     ClientId, ClusterId, Incarnation, NodeId, Position, ShardId, Tenure, Version, WorldLine,
 };
 pub use receipts::{
-    Attempt, Caller, Claim, CorruptReceipts, MAX_SLOTS, Receipts, ReceiptsCursor, ReceiptsUndo,
-    Stamp, Verdict,
+    Attempt, Caller, Claim, CorruptReceipts, LARGE_REPLIES_BYTES, MAX_SLOTS, MIN_TOMBSTONE_LIFE,
+    Receipts, ReceiptsCursor, ReceiptsUndo, Stamp, Sweep, Verdict,
 };
 pub use session::{AckError, Edge, Rollback, Session, SessionId, Standing};
-pub use time::{Now, Time, WallTime, WallWatch};
+pub use time::{Now, Time, WallTime};
 pub use versions::{Checkpoint, Versions};

@@ -42,30 +42,3 @@ pub struct Now {
     pub time: Time,
     pub wall: WallTime,
 }
-
-/// Notices when the wall clock jumps, by holding it against the monotonic one.
-#[derive(Clone, Copy, Debug)]
-pub struct WallWatch {
-    last: Now,
-    steady_since: Time,
-}
-
-impl WallWatch {
-    /// The most that the two clocks may part between two looks.
-    const TOLERANCE: Duration = Duration::from_secs(2);
-    const STEADY_AFTER: Duration = Duration::from_secs(600);
-
-    pub fn new(now: Now) -> WallWatch {
-        WallWatch { last: now, steady_since: now.time }
-    }
-
-    /// Whether the wall clock has gone so long without a jump that things may expire by it.
-    pub fn is_steady(&mut self, now: Now) -> bool {
-        let last = std::mem::replace(&mut self.last, now);
-        let expected_ms = last.wall.0 + (now.time - last.time).as_millis() as u64;
-        if Duration::from_millis(now.wall.0.abs_diff(expected_ms)) > Self::TOLERANCE {
-            self.steady_since = now.time;
-        }
-        now.time - self.steady_since > Self::STEADY_AFTER
-    }
-}

@@ -77,7 +77,7 @@ impl Shard {
     fn claim(&self, slot: u16, attempt: Attempt) -> Claim {
         let (caller, number) =
             (Caller::Session(SessionId(slot.into())), self.numbers[usize::from(slot)]);
-        Claim { caller, number, fingerprint: 0, stamp: Stamp(self.seconds), attempt }
+        Claim { caller, number, fingerprint: 0, stamp: Stamp(self.seconds.into()), attempt }
     }
 
     fn change(&mut self, change: &Change) {
@@ -86,33 +86,56 @@ impl Shard {
         match *change {
             Change::Write(slot, attempt) => {
                 self.numbers[usize::from(slot)] += 1;
-                self.receipts.record(&self.claim(slot, attempt), open, &self.seconds.to_le_bytes());
+                let replies = self.seconds.to_le_bytes().repeat(1 + usize::from(slot));
+                self.receipts.record(&self.claim(slot, attempt), open, &replies);
             }
             Change::Repeat(slot) => {
                 self.receipts.check(&self.claim(slot, Attempt::Again), open);
             }
             Change::Release(slot) => {
-                self.receipts.release(SessionId(slot.into()), self.numbers[usize::from(slot)]);
+                let Claim { caller, number, .. } = self.claim(slot, Attempt::First);
+                self.receipts.release(caller, number, open);
             }
-            Change::Sweep => self.receipts.sweep(WallTime(u64::MAX), Duration::from_secs(10), 4),
+            Change::Sweep => {
+                let (now, stamp) = (Time(0) + Duration::from_secs(open.0), Stamp(open.0));
+                let retention = Duration::from_secs(10);
+                self.receipts.sweep(Sweep { now, stamp, retention, is_short_of_memory: false }, 4);
+            }
         }
     }
 }
 
+/// How each session's first requests would be answered: with their replies, by running them, or
+/// not at all. That shows the tombstones too.
+fn answers(receipts: &Receipts, shard: &Shard) -> Vec<Result<Option<Vec<u8>>, ()>> {
+    let mut answers = Vec::new();
+    for slot in 0..12 {
+        for number in 1..=4 {
+            let claim = Claim { number, stamp: Stamp(1), ..shard.claim(slot, Attempt::Again) };
+            answers.push(match receipts.clone().check(&claim, Version(0)) {
+                Verdict::Repeat { replies, .. } => Ok(Some(replies.to_vec())),
+                Verdict::New => Ok(None),
+                Verdict::Stale => Err(()),
+            });
+        }
+    }
+    answers
+}
+
 /// Each receipt as a snapshot writes it, in a fixed order, and apart from them the horizon.
 fn contents(receipts: &Receipts) -> (Vec<Vec<u8>>, Stamp) {
-    let mut bytes = Vec::new();
-    let mut cursor = ReceiptsCursor::default();
-    receipts.snapshot_step(&mut cursor, &mut bytes, 0);
-    let (_, horizon): (u8, Stamp) = postcard::from_bytes(&bytes).unwrap();
-    let entry = |_| {
+    const SESSION_ENTRY: u8 = 1;
+    let (mut cursor, mut entries) = (ReceiptsCursor::default(), Vec::new());
+    loop {
         let mut bytes = Vec::new();
-        receipts.snapshot_step(&mut cursor, &mut bytes, 1);
-        postcard::take_from_bytes::<(u8, Stamp)>(&bytes).unwrap().1.to_vec()
-    };
-    let mut entries: Vec<_> = (0..receipts.len()).map(entry).collect();
-    entries.sort();
-    (entries, horizon)
+        let is_done = receipts.snapshot_step(&mut cursor, &mut bytes, 0);
+        let ((_, horizon), entry) = postcard::take_from_bytes::<(u8, Stamp)>(&bytes).unwrap();
+        entries.extend((entry.first() == Some(&SESSION_ENTRY)).then(|| entry.to_vec()));
+        if is_done {
+            entries.sort();
+            return (entries, horizon);
+        }
+    }
 }
 
 proptest! {
@@ -179,6 +202,7 @@ proptest! {
             undos.push((before, shard.receipts.seal(&mut log)));
             replayed.apply(&log).unwrap();
             prop_assert_eq!(contents(&replayed), contents(&shard.receipts));
+            prop_assert_eq!(answers(&replayed, &shard), answers(&shard.receipts, &shard));
         }
         for ((entries, horizon), undo) in undos.into_iter().rev() {
             shard.receipts.undo(undo);
@@ -200,7 +224,9 @@ proptest! {
         for changes in &during {
             for (index, change) in changes.iter().enumerate() {
                 shard.change(change);
-                shard.receipts.snapshot_step(&mut cursor, &mut snapshot, usize::from(index == 2));
+                if index == 2 {
+                    shard.receipts.snapshot_step(&mut cursor, &mut snapshot, 0);
+                }
             }
             shard.receipts.seal(&mut log);
         }
@@ -209,5 +235,6 @@ proptest! {
         loaded.apply(&snapshot).unwrap();
         loaded.apply(&log).unwrap();
         prop_assert_eq!(contents(&loaded), contents(&shard.receipts));
+        prop_assert_eq!(answers(&loaded, &shard), answers(&shard.receipts, &shard));
     }
 }

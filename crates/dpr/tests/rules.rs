@@ -206,9 +206,9 @@ fn a_failed_write_is_repeated_as_the_same_failure() {
 fn a_hint_releases_only_the_receipt_with_its_number() {
     let (mut receipts, second) = (Receipts::default(), claim(2, Attempt::First));
     receipts.record(&second, Version(1), b"ok");
-    receipts.release(SessionId(1), 1);
+    receipts.release(second.caller, 1, Version(1));
     assert_eq!(receipts.len(), 1);
-    receipts.release(SessionId(1), 2);
+    receipts.release(second.caller, 2, Version(1));
     assert!(receipts.is_empty());
 }
 
@@ -224,22 +224,8 @@ fn a_retry_pins_the_receipt_and_is_answered_in_the_pins_own_version() {
     assert!(receipts.is_changed(), "the pin must be logged");
 
     receipts.record(&claim(2, Attempt::First), Version(4), b"ok");
-    receipts.release(SessionId(1), 2);
+    receipts.release(first.caller, 2, Version(4));
     assert_eq!(receipts.check(&first, Version(4)), Verdict::Stale);
-}
-
-#[test]
-fn an_attempt_that_outlives_its_receipt_is_refused() {
-    let (mut receipts, old) = (Receipts::default(), claim(1, Attempt::Again));
-    receipts.record(&old, Version(1), b"ok");
-    receipts.sweep(WallTime(900_000), Duration::from_secs(60), 10);
-    assert_eq!(receipts.len(), 1, "one clock alone expires nothing");
-
-    let newer = Claim { caller: Caller::Slot(ClientId(9), 0), stamp: Stamp(900), ..old };
-    receipts.record(&newer, Version(1), b"ok");
-    receipts.sweep(WallTime(900_000), Duration::from_secs(60), 10);
-    assert_eq!(receipts.len(), 1);
-    assert_eq!(receipts.check(&old, Version(1)), Verdict::Stale);
 }
 
 fn in_slot(slot: u16, serial: u64) -> Claim {
@@ -275,7 +261,7 @@ fn undoing_a_version_empties_its_slots_and_no_others() {
     receipts.undo(undo);
 
     let mut snapshot = Vec::new();
-    assert!(receipts.snapshot_step(&mut Default::default(), &mut snapshot, 100));
+    assert!(receipts.snapshot_step(&mut Default::default(), &mut snapshot, 1000));
     let mut loaded = Receipts::default();
     loaded.apply(&snapshot).unwrap();
     for mut receipts in [receipts, loaded] {

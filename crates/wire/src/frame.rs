@@ -109,7 +109,7 @@ struct Head {
 struct RequestHead {
     head: Head,
     after_shard: U16,
-    stamp: U32,
+    stamp: U64,
 }
 
 #[derive(FromBytes, IntoBytes, KnownLayout, Immutable, Unaligned)]

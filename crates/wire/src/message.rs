@@ -30,6 +30,12 @@ pub enum Message {
     /// The numbers on one link grow, from 1.
     Confirm(u64),
     Release(Vec<Release>),
+    /// The large reply to this client's request has arrived, so its slot need not keep it.
+    Received {
+        shard: ShardId,
+        slot: u16,
+        serial: u64,
+    },
 
     // A worker to a client.
     /// Answers every `Confirm` up to this number.
@@ -295,6 +301,8 @@ pub struct ShardState {
     pub retired: Option<NodeId>,
     pub keys: u64,
     pub memory_bytes: u64,
+    /// The part of `memory_bytes` that receipts take.
+    pub receipt_bytes: u64,
     pub disk_bytes: u64,
     /// Since this owner loaded it.
     pub operations: u64,

@@ -6,9 +6,12 @@ use std::time::Duration;
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64;
 use serde::{Deserialize, Serialize};
-use tidemark_dpr::{Edge, Now, Session, SessionId, ShardId, Version, WallTime, WorldLine};
+use tidemark_dpr::{Edge, Now, Session, SessionId, ShardId, Stamp, Version, WallTime, WorldLine};
 
-const FORMAT: u8 = 1;
+/// A [`Body`], and then a stamp.
+const FORMAT: u8 = 2;
+/// The first release's tokens had no stamp.
+const UNSTAMPED_FORMAT: u8 = 1;
 const MAC_BYTES: usize = 16;
 
 /// Drawn when the cluster is founded, so a token is good in no other cluster.
@@ -44,8 +47,8 @@ pub enum BadToken {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Token {
     pub session: Session,
-    /// When the token was made. It stamps every attempt at the session's next request.
-    pub made: WallTime,
+    /// For every attempt at the session's next request.
+    pub stamp: Stamp,
     /// The shard and number of the last request, if that was a write and so left a receipt.
     pub receipt: Option<(ShardId, u64)>,
 }
@@ -75,6 +78,7 @@ impl Token {
     pub fn encode(
         session: &Session,
         receipt: Option<(ShardId, u64)>,
+        stamp: Stamp,
         key: &TokenKey,
         now: Now,
     ) -> String {
@@ -86,7 +90,7 @@ impl Token {
         });
         let (id, worldline, spans) = (session.id(), session.worldline(), spans.collect());
         let body = Body { format: FORMAT, id, worldline, issued, made: now.wall, receipt, spans };
-        let mut bytes = postcard::to_stdvec(&body).expect("a vector takes any write");
+        let mut bytes = postcard::to_stdvec(&(body, stamp)).expect("a vector takes any write");
         let mac = key.mac(&bytes);
         bytes.extend_from_slice(&mac);
         BASE64.encode(bytes)
@@ -99,10 +103,14 @@ impl Token {
         if u128::from_le_bytes(*mac) != u128::from_le_bytes(key.mac(bytes)) {
             return Err(BadToken::Invalid);
         }
-        let body: Body = postcard::from_bytes(bytes).map_err(|_| BadToken::Invalid)?;
-        if body.format != FORMAT || !body.is_possible() {
-            return Err(BadToken::Invalid);
-        }
+        let (body, rest): (Body, _) =
+            postcard::take_from_bytes(bytes).map_err(|_| BadToken::Invalid)?;
+        let stamp = match body.format {
+            FORMAT => postcard::from_bytes(rest).ok(),
+            UNSTAMPED_FORMAT => Some(Stamp::of_first_release(body.made)),
+            _ => None,
+        };
+        let stamp = stamp.filter(|_| body.is_possible()).ok_or(BadToken::Invalid)?;
         let idle = Duration::from_millis(now.wall.0.saturating_sub(body.made.0));
         if idle > ttl {
             return Err(BadToken::Expired);
@@ -113,7 +121,7 @@ impl Token {
             (body.issued - later, Edge { shard, version }, Duration::from_millis(age_ms) + idle)
         });
         let session = Session::restore(body.id, body.worldline, body.issued, spans, now.time);
-        Ok(Token { session, made: body.made, receipt: body.receipt })
+        Ok(Token { session, stamp, receipt: body.receipt })
     }
 }
 
@@ -136,7 +144,7 @@ mod tests {
                 receipt: None,
                 spans,
             };
-            let bytes = postcard::to_stdvec(&body).unwrap();
+            let bytes = postcard::to_stdvec(&(body, Stamp(1))).unwrap();
             let text = BASE64.encode([&bytes[..], &key.mac(&bytes)].concat());
             Token::decode(text.as_bytes(), &key, Duration::MAX, Now::default()).map(drop)
         };

@@ -53,9 +53,10 @@ impl Settings {
         if self.copies == 1 { 1 } else { self.copies + 1 }
     }
 
-    /// How long receipts and recovery cuts are kept: a session's life, and room for clocks.
+    /// How long receipts and recovery cuts are kept: a session's life, and a margin for gateways'
+    /// clocks and for a request that is under way as its token expires.
     pub fn retention(&self) -> Duration {
-        self.session_ttl + Duration::from_secs(600)
+        self.session_ttl + self.session_ttl.clamp(Duration::from_secs(10), Duration::from_secs(600))
     }
 }
 

@@ -17,6 +17,7 @@ use tidemark_wire::{
 
 const KEY: TokenKey = TokenKey([7; 32]);
 const TTL: Duration = Duration::from_secs(60);
+const STAMP: Stamp = Stamp(1 << 40);
 const NOW: Now = Now { time: Time(5_000_000_000), wall: WallTime(1_800_000_000_000) };
 
 fn edge() -> impl Strategy<Value = Edge> {
@@ -25,7 +26,7 @@ fn edge() -> impl Strategy<Value = Edge> {
 
 prop_compose! {
     fn request()(
-        (worldline, shard, serial, stamp) in any::<(u32, u16, u64, u32)>(),
+        (worldline, shard, serial, stamp) in any::<(u32, u16, u64, u64)>(),
         slot in 0..tidemark_dpr::MAX_SLOTS as u16,
         after in option::of(edge()),
         attempt in select(&[Attempt::First, Attempt::Again, Attempt::Retry][..]),
@@ -147,15 +148,15 @@ proptest! {
     #[test]
     fn a_token_gives_back_its_session(session in session(), receipt in option::of(any::<(u16, u64)>())) {
         let receipt = receipt.map(|(shard, number)| (ShardId(shard), number));
-        let text = Token::encode(&session, receipt, &KEY, NOW);
+        let text = Token::encode(&session, receipt, STAMP, &KEY, NOW);
         prop_assert!(text.bytes().all(|byte| byte.is_ascii_graphic()));
         let token = Token::decode(text.as_bytes(), &KEY, TTL, NOW);
-        prop_assert_eq!(token, Ok(Token { session, made: NOW.wall, receipt }));
+        prop_assert_eq!(token, Ok(Token { session, stamp: STAMP, receipt }));
     }
 
     #[test]
     fn a_token_that_is_changed_cut_short_or_foreign_is_refused(session in session(), at: Index, flip in 1..=255u8) {
-        let text = Token::encode(&session, None, &KEY, NOW).into_bytes();
+        let text = Token::encode(&session, None, STAMP, &KEY, NOW).into_bytes();
         let mut changed = text.clone();
         *at.get_mut(&mut changed) ^= flip;
         let short = &text[..at.index(text.len())];
@@ -169,7 +170,7 @@ proptest! {
 fn a_token_ages_while_it_is_idle_and_then_expires() {
     let mut session = Session::new(SessionId(1));
     session.record(Edge { shard: ShardId(0), version: Version(1) }, 1, NOW.time);
-    let text = Token::encode(&session, None, &KEY, NOW);
+    let text = Token::encode(&session, None, STAMP, &KEY, NOW);
     let elsewhere = |idle_ms| {
         let now = Now { time: Time(0), wall: WallTime(NOW.wall.0 + idle_ms) };
         let token = Token::decode(text.as_bytes(), &KEY, TTL, now);

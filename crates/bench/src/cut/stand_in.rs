@@ -274,6 +274,7 @@ impl Shard {
             holders: nodes.collect(),
             keys: 100_000,
             memory_bytes: 50 << 20,
+            receipt_bytes: 1 << 20,
             disk_bytes: 100 << 20,
             operations: self.persisted / 100,
             ..ShardState::default()

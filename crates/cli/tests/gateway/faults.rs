@@ -66,6 +66,26 @@ fn a_killed_workers_losses_are_told_exactly_by_every_gateway_until_acknowledged(
 }
 
 #[test]
+fn a_do_held_in_a_paused_gateway_does_nothing_after_it_was_repeated_unseen() {
+    let cluster = Cluster::up(&format!("{TWO_NODES} --op-timeout-ms 30000"));
+    let (mut paused, mut other) = (Raw::to(&cluster, 0), Raw::to(&cluster, 1));
+    let (gateway, worker) = (pid(&cluster, "gateway", 0), pid(&cluster, "worker", 1));
+    let mut token = paused.call("SESSION NEW");
+    pause(gateway);
+    paused.send(&format!("SESSION DO {token} INCR {{a}}"));
+    assert_eq!(other.with_token("DO", &mut token, "INCR {a}"), ":1");
+    assert_eq!(other.with_token("DO", &mut token, "INCR {b}"), ":1");
+    assert_eq!(other.call(&format!("SESSION WAIT 60000 {token}")), ":2");
+    assert_eq!(other.call("INCR {a}later; SESSION WAIT 60000"), ":1; :1");
+    signal(worker, Signal::KILL);
+    eventually("a rollback", || cluster.status().worldline() > 1);
+    signal(gateway, Signal::CONT);
+    let late = paused.read();
+    assert!(late.starts_with("-BADTOKEN") || late.ends_with(" :1]"), "{late}");
+    assert_eq!(other.call("GET {a}"), "1");
+}
+
+#[test]
 fn an_attempt_held_in_a_paused_gateway_does_nothing_after_its_retry_and_a_rollback() {
     let cluster = Cluster::up(&format!("{TWO_NODES} --op-timeout-ms 30000"));
     let (mut paused, mut other) = (Raw::to(&cluster, 0), Raw::to(&cluster, 1));

@@ -7,6 +7,7 @@ mod common;
 mod faults;
 mod limits;
 mod raw;
+mod receipts;
 mod sessions;
 mod stock;
 

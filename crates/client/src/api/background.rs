@@ -159,7 +159,8 @@ fn start(core: &mut Core<Sender<Done>>, now: Now, job: Job) {
         }
         Job::Export { mut state, done } => {
             state.catch_up(&view.frontier);
-            let _ = done.send(Token::encode(&state, None, &view.token_key, now));
+            let _ =
+                done.send(Token::encode(&state, None, view.frontier.stamp(), &view.token_key, now));
         }
         Job::Import { token, done } => {
             let ttl = view.settings.session_ttl;

@@ -66,7 +66,7 @@ pub enum Failure {
     #[error("the shard is at its memory limit; it did not run")]
     OutOfMemory,
     /// This attempt did not run. For a token, it says nothing of any other.
-    #[error("the session has moved past this request, or this machine's clock is far behind")]
+    #[error("the session has moved past this request, or its token is too old")]
     Stale,
     #[error("{0}")]
     Invalid(String),

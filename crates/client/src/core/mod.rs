@@ -146,7 +146,7 @@ impl<T> Core<T> {
             return self.completions.push_back((key, Err(Failure::Invalid(why))));
         }
         let (kind, stamp) = match mode {
-            Mode::Native => (Kind::Native, Stamp::from(now.wall)),
+            Mode::Native => (Kind::Native, Stamp::default()),
             Mode::Token { stamp } => (Kind::Token, stamp),
             Mode::Retry { stamp } => (Kind::Retry, stamp),
         };

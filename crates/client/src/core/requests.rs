@@ -6,8 +6,8 @@
 use std::time::Duration;
 
 use tidemark_dpr::probe::{planted, reached};
-use tidemark_dpr::{Attempt, Edge, ShardId, Standing, Time};
-use tidemark_wire::{Link, Outcome, Reply, Request, TokenClaim};
+use tidemark_dpr::{Attempt, Edge, LARGE_REPLIES_BYTES, ShardId, Standing, Time};
+use tidemark_wire::{Link, Message, Outcome, Reply, Request, TokenClaim};
 
 use super::table::{Goal, Held, Key, Kind, Pending, Place, Ticket, Until};
 use super::{Answer, Core, Failure, Replies};
@@ -54,6 +54,9 @@ impl<T> Core<T> {
             let why = format!("ERR the cluster has no shard {}", run.shard);
             return self.complete(key, Err(Failure::Invalid(why)));
         };
+        if run.kind == Kind::Native && !run.is_doubtful() {
+            run.stamp = view.frontier.stamp();
+        }
         // An attempt that may have run in this world-line has already taken the risk.
         let is_at_risk = run.unanswered_in == Some(session.worldline());
         if !is_at_risk && !session.may_send(now, self.max_exposure) {
@@ -148,7 +151,9 @@ impl<T> Core<T> {
         // A full shard says nothing of an earlier attempt, which may have run or may yet.
         let is_full =
             outcome == Outcome::OutOfMemory && !planted("believe OOM of a doubtful request");
-        if outcome == Outcome::Busy || (is_full && run.is_doubtful()) {
+        // A client that has slept for long stamps a request by an old view, until it has a new one.
+        let is_behind = outcome == Outcome::Stale && run.kind == Kind::Native && !run.is_doubtful();
+        if outcome == Outcome::Busy || (is_full && run.is_doubtful()) || is_behind {
             *place = Place::InLane;
             self.lane_chains.push(lane.queue(true), key);
             if let Some(pause) = lane.refused() {
@@ -167,11 +172,12 @@ impl<T> Core<T> {
                 let at = Edge { shard, version };
                 session.record(at, run.operations.into(), now);
                 self.meter.count(at, run.operations);
+                if body.len() >= LARGE_REPLIES_BYTES && run.kind == Kind::Native {
+                    self.links.send(link, &Message::Received { shard, slot, serial });
+                }
                 self.complete(key, Ok(Answer { at: Some(at), replies: Replies::from_slice(body) }));
             }
-            Outcome::Stale if run.kind == Kind::Native && run.is_doubtful() => {
-                self.complete(key, Err(Failure::InDoubt));
-            }
+            Outcome::Stale if run.kind == Kind::Native => self.complete(key, Err(Failure::InDoubt)),
             Outcome::Stale => self.complete(key, Err(Failure::Stale)),
             Outcome::OutOfMemory => self.complete(key, Err(Failure::OutOfMemory)),
             // Every attempt carries the same commands, so none of them can have run.

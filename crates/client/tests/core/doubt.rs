@@ -33,6 +33,21 @@ fn after_a_broken_link_the_very_same_request_is_sent_again() {
     assert_eq!(script.done().session.issued(), 1);
 }
 
+#[test]
+fn a_request_takes_a_newer_stamp_only_while_no_attempt_at_it_can_have_run() {
+    let mut script = Script::new();
+    script.start(1, Mode::Native, None);
+    let first = script.one_sent();
+    script.answer(first, Outcome::Stale);
+    script.commit([5; 3]);
+    let second = script.one_sent();
+    assert!(second.request.stamp > first.request.stamp);
+    script.cut_link(second.link);
+    script.commit([9; 3]);
+    script.pass(1);
+    assert_eq!(script.one_sent().request.stamp, second.request.stamp);
+}
+
 /// Starts a request to one worker on each kind of link: first the client's own, then a carried one.
 fn on_both_links(script: &mut Script) -> [Sent; 2] {
     [false, true].map(|is_carried| {

@@ -5,9 +5,15 @@
 //! a few numbered *slots*, and reuses a slot only when its request is over, so a handful of
 //! receipts serve millions of sessions. A token can turn up at any gateway, so there the receipt
 //! must be in the session's own name.
+//!
+//! A receipt that nothing has replaced or released expires by its [`Stamp`], a while after its
+//! token would have. No wall clock is involved.
 
+mod replies;
 mod sessions;
 mod slots;
+mod stamps;
+mod tombstones;
 
 use std::collections::BTreeMap;
 use std::hash::{BuildHasherDefault, Hash, Hasher};
@@ -16,19 +22,35 @@ use std::time::Duration;
 use indexmap::IndexMap;
 use postcard::fixint;
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
 
-use self::sessions::{Receipt, Saved, Sessions};
+pub use self::replies::LARGE_REPLIES_BYTES;
+use self::sessions::{Changes, Receipt, Sessions};
 pub use self::slots::MAX_SLOTS;
 use self::slots::{Filled, Slot, Slots};
+pub use self::stamps::Stamp;
+use self::stamps::{Ages, Uptime};
+pub use self::tombstones::MIN_TOMBSTONE_LIFE;
+use self::tombstones::Tombstone;
 use crate::probe::reached;
-use crate::{ClientId, SessionId, Version, WallTime};
+use crate::{ClientId, SessionId, Time, Version};
 
-/// Walking one client's slots counts for this many sessions' receipts.
-const CLIENT_WEIGHT: usize = 64;
+/// A table with no more places than this is not worth shrinking.
+const SMALL_TABLE: usize = 64;
 
 type Table<Id, T> = IndexMap<Id, T, BuildHasherDefault<FoldHasher>>;
-type Replies = SmallVec<[u8; 16]>;
+
+/// An entry holds its hash too. The index has nine bytes a place, and an eighth of them are spare.
+#[inline]
+fn table_bytes<Id, T>(table: &Table<Id, T>) -> usize {
+    table.len() * size_of::<(u64, Id, T)>() + table.capacity() * 9 * 8 / 7
+}
+
+/// Gives back the memory of a table that is mostly empty.
+fn shrink<Id, T>(table: &mut Table<Id, T>) {
+    if table.capacity() > SMALL_TABLE.max(4 * table.len()) {
+        table.shrink_to(2 * table.len());
+    }
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Caller {
@@ -37,21 +59,9 @@ pub enum Caller {
     Session(SessionId),
 }
 
-/// Seconds since the Unix epoch. Every attempt at one request carries the same stamp.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
-)]
-pub struct Stamp(pub u32);
-
-impl From<WallTime> for Stamp {
-    #[inline]
-    fn from(wall: WallTime) -> Stamp {
-        Stamp((wall.0 / 1000) as u32)
-    }
-}
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Attempt {
+    /// As far as its sender knows. A stock client may have sent a token's request elsewhere too.
     First,
     /// The same sender again, after a broken connection or a rollback.
     Again,
@@ -84,19 +94,35 @@ pub enum Verdict<'a> {
 
 /// Takes back one version's changes.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-pub struct ReceiptsUndo(Saved, Filled);
+pub struct ReceiptsUndo(Changes, Filled);
 
-/// How far a snapshot or a sweep has got in each table.
+impl ReceiptsUndo {
+    pub fn bytes(&self) -> usize {
+        self.0.memory_bytes()
+    }
+}
+
+/// How far a snapshot has got. It takes in nothing that is added behind its back, so it ends.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct ReceiptsCursor {
     sessions: Walk,
     clients: Walk,
+    /// A client that has been written up to this slot.
+    unfinished: Option<(ClientId, u16)>,
+    /// The generations of tombstones that are still to be written, from and to.
+    generations: Option<(usize, usize)>,
 }
 
-impl ReceiptsCursor {
-    fn is_done(self) -> bool {
-        [self.sessions, self.clients] == [Walk(Some(0)); 2]
-    }
+/// What a step of expiry goes by.
+#[derive(Clone, Copy, Debug)]
+pub struct Sweep {
+    pub now: Time,
+    /// The stamp that a request made now would have.
+    pub stamp: Stamp,
+    /// How long after its stamp was current a receipt is kept.
+    pub retention: Duration,
+    /// Whether to keep no more tombstones than were promised.
+    pub is_short_of_memory: bool,
 }
 
 /// How many entries remain. A walk goes from the end of a table to its start, because a removal
@@ -105,31 +131,37 @@ impl ReceiptsCursor {
 struct Walk(Option<usize>);
 
 impl Walk {
-    /// The next `count` indexes of a table of `len`, highest first.
-    fn take(&mut self, count: usize, len: usize) -> impl Iterator<Item = usize> + use<> {
-        let end = self.0.map_or(len, |remaining| remaining.min(len));
-        let start = end.saturating_sub(count);
-        self.0 = Some(start);
-        (start..end).rev()
+    /// The next index of a table of `len`.
+    fn next(&mut self, len: usize) -> Option<usize> {
+        let next = self.0.map_or(len, |remaining| remaining.min(len)).checked_sub(1);
+        self.0 = Some(next.unwrap_or(0));
+        next
     }
 }
 
-/// What logs and snapshots hold.
+/// What logs and snapshots hold. Files name these by their place, so new ones go last.
 #[derive(Serialize, Deserialize)]
-enum Entry<S = Slot> {
+enum Entry<S = Slot, R = Receipt, A = Ages> {
     Horizon(Stamp),
-    Session(SessionId, Option<Receipt>),
+    Session(SessionId, Option<R>),
     /// The slots that follow are this client's.
     Client(#[serde(with = "fixint::le")] u128, Stamp),
     Slot(u16, S),
     NoClient(#[serde(with = "fixint::le")] u128),
+    /// The session's receipt, which had this number and stamp, has become a tombstone.
+    Released(SessionId, u64, Stamp),
+    /// Tombstones, with the highest of their stamps and when the last was added.
+    Generation(Stamp, Uptime, Vec<Tombstone>),
+    Ages(A),
+    /// When the releases that follow were made.
+    Uptime(Uptime),
 }
 
 struct Journal<'a>(&'a mut Vec<u8>);
 
 impl Journal<'_> {
-    fn write(&mut self, entry: Entry<&Slot>) {
-        *self.0 = postcard::to_extend(&entry, std::mem::take(self.0)).expect("a vector can grow");
+    fn write(&mut self, entry: Entry<&Slot, &Receipt, &Ages>) {
+        postcard::to_io(&entry, &mut *self.0).expect("a vector takes any write");
     }
 }
 
@@ -142,14 +174,15 @@ pub struct Receipts {
     slots: Slots,
     sessions: Sessions,
     /// The newest stamp of any receipt that has expired. Refusing unknown requests up to it makes
-    /// expiry safe whatever the clocks say.
+    /// expiry safe, however early it comes.
     horizon: Stamp,
-    newest: Stamp,
-    sweep: ReceiptsCursor,
+    ages: Ages,
+    /// How far the search for expired receipts has got, among sessions and among clients.
+    sweep: (Walk, Walk),
 }
 
 impl Receipts {
-    /// How many sessions and native clients are remembered.
+    /// How many sessions and native clients have receipts.
     pub fn len(&self) -> usize {
         self.sessions.receipts.len() + self.slots.clients.len()
     }
@@ -158,9 +191,21 @@ impl Receipts {
         self.len() == 0
     }
 
+    /// The memory that receipts take, with their replies and tombstones, but not their undo.
+    #[inline]
+    pub fn memory_bytes(&self) -> usize {
+        self.sessions.memory_bytes() + self.slots.memory_bytes()
+    }
+
+    /// The memory that the open version's undo takes.
+    #[inline]
+    pub fn undo_bytes(&self) -> usize {
+        self.sessions.changes.memory_bytes()
+    }
+
     /// Whether anything has changed since the last [`seal`](Self::seal).
     pub fn is_changed(&self) -> bool {
-        !self.sessions.saved.is_empty() || !self.slots.changed.is_empty()
+        !self.sessions.changes.is_empty() || !self.slots.changed.is_empty() || self.ages.is_changed
     }
 
     /// Starts to fetch what checking a write in this slot will touch.
@@ -183,44 +228,68 @@ impl Receipts {
     /// debit must not succeed because money has arrived since.
     #[inline]
     pub fn record(&mut self, claim: &Claim, open: Version, replies: &[u8]) {
-        self.newest = self.newest.max(claim.stamp);
         match claim.caller {
             Caller::Slot(client, slot) => self.slots.record(client, slot, claim, open, replies),
             Caller::Session(id) => self.sessions.record(id, claim, open, replies),
         }
     }
 
-    /// Drops the receipt for a session's request `number`, whose reply is known to have arrived.
-    /// Numbers are reused after a rollback, so the news must be from this world-line.
-    pub fn release(&mut self, session: SessionId, number: u64) {
-        self.sessions.release(session, number);
+    /// Releases the receipt for the caller's request `number`, whose reply is known to have arrived.
+    /// A session's numbers are reused after a rollback, so the news must be from this world-line.
+    pub fn release(&mut self, caller: Caller, number: u64, open: Version) {
+        match caller {
+            Caller::Slot(client, slot) => self.slots.release(client, slot, number, open),
+            Caller::Session(id) => self.sessions.release(id, |it| it == number, self.ages.uptime),
+        }
     }
 
-    /// Looks at the next `count` callers, and drops those older than `keep`. Both this machine's
-    /// clock and some client's must say so, so that one wild clock expires nothing.
-    pub fn sweep(&mut self, now: WallTime, keep: Duration, count: usize) {
-        let now = Stamp::from(now).min(self.newest);
+    /// A new request was not run, but it still shows that the session's earlier replies arrived.
+    /// Otherwise its own receipt could keep a session out of memory until it expired.
+    pub fn release_before(&mut self, claim: &Claim) {
+        if let Caller::Session(id) = claim.caller {
+            self.sessions.release(id, |number| number < claim.number, self.ages.uptime);
+        }
+    }
+
+    /// Lets time pass, and drops what has expired among the next `count` sessions and clients.
+    /// Returns whether there are more to look at.
+    pub fn sweep(&mut self, by: Sweep, count: usize) -> bool {
+        let is_empty = self.is_empty() && self.sessions.tombstones.is_empty();
+        if self.ages.advance(by.now, by.stamp, by.retention, is_empty) {
+            self.sessions.tombstones.close_generation();
+            if self.is_swept() {
+                self.sweep = Default::default();
+            }
+        }
+        let Ages { uptime, expired_below, .. } = self.ages;
         let mut expires = |stamp: Stamp| {
-            let is_old = u64::from(stamp.0) + keep.as_secs() < u64::from(now.0);
+            let is_old = stamp < expired_below;
             if is_old {
                 reached("receipts: one expires");
                 self.horizon = self.horizon.max(stamp);
+                self.ages.is_changed = true;
             }
             is_old
         };
-        for index in self.sweep.sessions.take(count, self.sessions.receipts.len()) {
-            if expires(self.sessions.receipts[index].stamp) {
-                self.sessions.remove(index);
+        let (sessions, slots) = (&mut self.sessions, &mut self.slots);
+        for _ in 0..count {
+            let Some(index) = self.sweep.0.next(sessions.receipts.len()) else { break };
+            if expires(sessions.receipts[index].stamp) {
+                sessions.expire(index);
             }
         }
-        for index in self.sweep.clients.take(count, self.slots.clients.len()) {
-            if expires(self.slots.clients[index].stamp) {
-                self.slots.expire(index);
+        for _ in 0..count {
+            let Some(index) = self.sweep.1.next(slots.clients.len()) else { break };
+            if expires(slots.clients[index].stamp) {
+                slots.expire(index);
             }
         }
-        if self.sweep.is_done() {
-            self.sweep = ReceiptsCursor::default();
-        }
+        sessions.tombstones.trim(uptime, by.is_short_of_memory, expires);
+        !self.is_swept()
+    }
+
+    fn is_swept(&self) -> bool {
+        self.sweep == (Walk(Some(0)), Walk(Some(0)))
     }
 
     /// Ends the open version: appends its changes to `log`, and returns their undo.
@@ -228,33 +297,54 @@ impl Receipts {
         let mut journal = Journal(log);
         if self.is_changed() {
             journal.write(Entry::Horizon(self.horizon));
+            journal.write(match std::mem::take(&mut self.ages.is_changed) {
+                true => Entry::Ages(&self.ages),
+                false => Entry::Uptime(self.ages.uptime),
+            });
         }
         ReceiptsUndo(self.sessions.seal(&mut journal), self.slots.seal(&mut journal))
     }
 
-    pub fn undo(&mut self, ReceiptsUndo(saved, filled): ReceiptsUndo) {
-        self.sessions.undo(saved);
+    pub fn undo(&mut self, ReceiptsUndo(changes, filled): ReceiptsUndo) {
+        self.sessions.undo(changes);
         self.slots.undo(filled);
     }
 
-    /// Appends about `count` more receipts of a snapshot to `out`. Returns whether that was the end.
+    /// Appends about `bytes` more of a snapshot to `out`, and at least one receipt or generation of
+    /// tombstones. Returns whether that was the end.
     pub fn snapshot_step(
         &self,
         cursor: &mut ReceiptsCursor,
         out: &mut Vec<u8>,
-        count: usize,
+        bytes: usize,
     ) -> bool {
-        let mut journal = Journal(out);
+        let (limit, mut journal) = (out.len() + bytes, Journal(out));
         journal.write(Entry::Horizon(self.horizon));
-        for index in cursor.sessions.take(count, self.sessions.receipts.len()) {
-            let (id, receipt) = self.sessions.receipts.get_index(index).expect("in the table");
-            journal.write(Entry::Session(*id, Some(receipt.clone())));
+        let Sessions { receipts, tombstones, .. } = &self.sessions;
+        let (generation, end) = cursor.generations.get_or_insert(tombstones.generations());
+        let clients = &self.slots.clients;
+        loop {
+            if generation < end {
+                tombstones.write(*generation, &mut journal);
+                *generation += 1;
+            } else if let Some(index) = cursor.sessions.next(receipts.len()) {
+                let (id, receipt) = receipts.get_index(index).expect("in the table");
+                journal.write(Entry::Session(*id, Some(receipt)));
+            } else if let Some((id, first)) = cursor
+                .unfinished
+                .take()
+                .or_else(|| Some((*clients.get_index(cursor.clients.next(clients.len())?)?.0, 0)))
+            {
+                let next = clients.get(&id).and_then(|it| it.write(id, first, limit, &mut journal));
+                cursor.unfinished = next.map(|slot| (id, slot));
+            } else {
+                journal.write(Entry::Ages(&self.ages));
+                return true;
+            }
+            if journal.0.len() >= limit {
+                return false;
+            }
         }
-        for index in cursor.clients.take(count.div_ceil(CLIENT_WEIGHT), self.slots.clients.len()) {
-            let (id, client) = self.slots.clients.get_index(index).expect("in the table");
-            client.write(*id, None, &mut journal);
-        }
-        cursor.is_done()
     }
 
     /// Replays what [`seal`](Self::seal) or [`snapshot_step`](Self::snapshot_step) wrote.
@@ -269,7 +359,17 @@ impl Receipts {
                 Entry::Client(id, stamp) => {
                     client = Some(self.slots.put_client(ClientId(id), stamp))
                 }
-                Entry::NoClient(id) => drop(self.slots.clients.swap_remove(&ClientId(id))),
+                Entry::NoClient(id) => self.slots.remove(ClientId(id)),
+                Entry::Released(id, number, stamp) => {
+                    self.sessions.put(id, None);
+                    let tombstone = Tombstone::new(id, number);
+                    self.sessions.tombstones.add(tombstone, stamp, self.ages.uptime);
+                }
+                Entry::Generation(newest, added_at, tombstones) => {
+                    self.sessions.tombstones.load(newest, added_at, tombstones);
+                }
+                Entry::Ages(ages) => self.ages = ages,
+                Entry::Uptime(uptime) => self.ages.uptime = uptime,
                 Entry::Slot(slot, held) => {
                     if !client.is_some_and(|client| self.slots.put_slot(client, slot, held)) {
                         return Err(CorruptReceipts);
@@ -277,6 +377,8 @@ impl Receipts {
                 }
             }
         }
+        shrink(&mut self.sessions.receipts);
+        shrink(&mut self.slots.clients);
         Ok(())
     }
 }
@@ -286,12 +388,18 @@ impl Hash for Receipts {
     fn hash<H: Hasher>(&self, state: &mut H) {
         self.sessions.receipts.iter().collect::<BTreeMap<_, _>>().hash(state);
         self.slots.clients.iter().collect::<BTreeMap<_, _>>().hash(state);
-        (self.horizon, self.newest, self.sweep, &self.sessions.saved, &self.slots.changed)
-            .hash(state);
+        (&self.sessions.tombstones, &self.sessions.changes, &self.slots.changed).hash(state);
+        (self.horizon, &self.ages, self.sweep).hash(state);
     }
 }
 
 /// Callers are random already, so one multiplication spreads them, the same way in every run.
+#[inline]
+fn spread(id: u128) -> u64 {
+    let product = u128::from(id as u64 ^ (id >> 64) as u64) * 0x9E37_79B9_7F4A_7C15;
+    product as u64 ^ (product >> 64) as u64
+}
+
 #[derive(Default)]
 struct FoldHasher(u64);
 
@@ -302,8 +410,7 @@ impl Hasher for FoldHasher {
 
     #[inline]
     fn write_u128(&mut self, id: u128) {
-        let product = u128::from(id as u64 ^ (id >> 64) as u64) * 0x9E37_79B9_7F4A_7C15;
-        self.0 = product as u64 ^ (product >> 64) as u64;
+        self.0 = spread(id);
     }
 
     #[inline]

@@ -6,7 +6,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Claim, Entry, Journal, Replies, Stamp, Table, Verdict};
+use super::replies::Replies;
+use super::{Claim, Entry, Journal, Stamp, Table, Verdict, shrink, table_bytes};
 use crate::cache::prefetch;
 use crate::{ClientId, Version};
 
@@ -39,6 +40,8 @@ pub(super) struct Slots {
     /// The clients that the open version has changed or dropped.
     pub changed: Vec<ClientId>,
     guesses: Guesses,
+    /// What the clients take outside the table: their slots, and the replies in those.
+    heap_bytes: usize,
 }
 
 /// Where clients last were in the table, by a byte of their ids. A write looks its client up three
@@ -62,28 +65,53 @@ impl PartialEq for Guesses {
 impl Eq for Guesses {}
 
 impl Client {
+    /// Puts `new` in a slot and returns what was there, keeping `heap_bytes` right.
     #[inline]
-    fn slot_mut(&mut self, slot: u16) -> &mut Slot {
+    fn replace(&mut self, slot: u16, new: Slot, heap_bytes: &mut usize) -> Slot {
         let index = usize::from(slot);
         if index >= self.slots.len() {
+            let before = self.slots.capacity();
             self.slots.resize_with(index + 1, Slot::default);
+            *heap_bytes += (self.slots.capacity() - before) * size_of::<Slot>();
         }
-        &mut self.slots[index]
+        *heap_bytes += new.replies.heap_bytes();
+        let old = std::mem::replace(&mut self.slots[index], new);
+        *heap_bytes -= old.replies.heap_bytes();
+        old
     }
 
-    /// Writes the given slots, or with `None` all of them.
-    pub fn write(&self, id: ClientId, slots: Option<&[u16]>, journal: &mut Journal) {
+    fn heap_bytes(&self) -> usize {
+        let replies: usize = self.slots.iter().map(|slot| slot.replies.heap_bytes()).sum();
+        self.slots.capacity() * size_of::<Slot>() + replies
+    }
+
+    /// Writes slots from `first` on, until the journal has reached `limit` bytes. Returns the slot
+    /// to go on from, unless that was all.
+    pub fn write(
+        &self,
+        id: ClientId,
+        first: u16,
+        limit: usize,
+        journal: &mut Journal,
+    ) -> Option<u16> {
         journal.write(Entry::Client(id.0, self.stamp));
-        let mut write =
-            |slot: u16| journal.write(Entry::Slot(slot, &self.slots[usize::from(slot)]));
-        match slots {
-            Some(slots) => slots.iter().copied().for_each(&mut write),
-            None => (0..self.slots.len() as u16).for_each(&mut write),
+        let end = self.slots.len() as u16;
+        for slot in first..end {
+            journal.write(Entry::Slot(slot, &self.slots[usize::from(slot)]));
+            if journal.0.len() >= limit && slot + 1 < end {
+                return Some(slot + 1);
+            }
         }
+        None
     }
 }
 
 impl Slots {
+    #[inline]
+    pub fn memory_bytes(&self) -> usize {
+        table_bytes(&self.clients) + self.heap_bytes
+    }
+
     #[inline]
     fn guess(&self, id: ClientId) -> Option<usize> {
         let index = usize::from(self.guesses.0[usize::from(id.0 as u8)]);
@@ -107,12 +135,12 @@ impl Slots {
     #[inline]
     pub fn check(&self, client: ClientId, slot: u16, serial: u64) -> Option<Verdict<'_>> {
         let held = self.get(client, slot)?;
-        (held.serial > 0).then(|| match serial.cmp(&held.serial) {
-            std::cmp::Ordering::Greater => Verdict::New,
-            std::cmp::Ordering::Equal => {
-                Verdict::Repeat { version: held.version, replies: &held.replies }
+        (held.serial > 0).then(|| match held.replies.get() {
+            _ if serial > held.serial => Verdict::New,
+            Some(replies) if serial == held.serial => {
+                Verdict::Repeat { version: held.version, replies }
             }
-            std::cmp::Ordering::Less => Verdict::Stale,
+            _ => Verdict::Stale,
         })
     }
 
@@ -129,10 +157,23 @@ impl Slots {
         self.guesses.0[usize::from(id.0 as u8)] = index as u16;
         let client = &mut self.clients[index];
         client.stamp = client.stamp.max(claim.stamp);
-        let held = client.slot_mut(slot);
-        held.serial = claim.number;
-        held.replies = Replies::from_slice(replies);
-        if std::mem::replace(&mut held.version, open) != open {
+        let new = Slot { serial: claim.number, version: open, replies: Replies::new(replies) };
+        self.fill(id, index, slot, new);
+    }
+
+    /// Drops the replies to a request that is over. The slot still refuses a late attempt at it.
+    pub fn release(&mut self, id: ClientId, slot: u16, serial: u64, open: Version) {
+        let is_held = |held: &Slot| held.serial == serial && held.replies.heap_bytes() > 0;
+        if self.get(id, slot).is_some_and(is_held) {
+            let index = self.clients.get_index_of(&id).expect("it has a slot");
+            self.fill(id, index, slot, Slot { serial, version: open, replies: Replies::default() });
+        }
+    }
+
+    #[inline]
+    fn fill(&mut self, id: ClientId, index: usize, slot: u16, new: Slot) {
+        let (client, open) = (&mut self.clients[index], new.version);
+        if client.replace(slot, new, &mut self.heap_bytes).version != open {
             if client.filled.is_empty() {
                 self.changed.push(id);
             }
@@ -141,7 +182,13 @@ impl Slots {
     }
 
     pub fn expire(&mut self, index: usize) {
-        self.changed.extend(self.clients.swap_remove_index(index).map(|(id, _)| id));
+        let id = *self.clients.get_index(index).expect("in the table").0;
+        self.remove(id);
+        self.changed.push(id);
+    }
+
+    pub fn remove(&mut self, id: ClientId) {
+        self.heap_bytes -= self.clients.swap_remove(&id).map_or(0, |client| client.heap_bytes());
     }
 
     pub fn seal(&mut self, journal: &mut Journal) -> Filled {
@@ -154,16 +201,22 @@ impl Slots {
             let next = Vec::with_capacity(client.filled.len());
             let filled = std::mem::replace(&mut client.filled, next);
             filled.iter().for_each(|&slot| prefetch(&client.slots[usize::from(slot)]));
-            client.write(id, Some(&filled), journal);
+            journal.write(Entry::Client(id.0, client.stamp));
+            for &slot in &filled {
+                journal.write(Entry::Slot(slot, &client.slots[usize::from(slot)]));
+            }
             undo.push((id, filled));
         }
+        shrink(&mut self.clients);
         undo
     }
 
     pub fn undo(&mut self, undo: Filled) {
         for (id, filled) in undo {
             if let Some(client) = self.clients.get_mut(&id) {
-                filled.into_iter().for_each(|slot| *client.slot_mut(slot) = Slot::default());
+                for slot in filled {
+                    client.replace(slot, Slot::default(), &mut self.heap_bytes);
+                }
             }
         }
     }
@@ -180,6 +233,6 @@ impl Slots {
     /// Returns whether the client and the slot are possible.
     pub fn put_slot(&mut self, client: usize, slot: u16, held: Slot) -> bool {
         let client = self.clients.get_index_mut(client).filter(|_| usize::from(slot) < MAX_SLOTS);
-        client.map(|(_, client)| *client.slot_mut(slot) = held).is_some()
+        client.map(|(_, client)| client.replace(slot, held, &mut self.heap_bytes)).is_some()
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! An *errand* is a command in the hands of a gateway or a native client, which may send it twice.
 //! The application gives up on an errand by starting another with `RETRY`; the first goes on.
+//! A stock client does the same unseen, with another `DO`: a *repeat*.
 
 use std::time::Duration;
 
@@ -25,6 +26,10 @@ enum Rule {
     UndoReceipts,
     RefuseBelowTheHorizon,
     KeepTheSerial,
+    LeaveTombstones,
+    /// The two limits of a repeat, which the documents state.
+    KeepTombstonesForARepeat,
+    ExcuseALostRepeat,
 }
 
 #[derive(Clone, Copy)]
@@ -32,6 +37,7 @@ struct Retries {
     is_native: bool,
     writes: u8,
     retries: u8,
+    repeats: u8,
     resends: u8,
     rollbacks: u32,
     may_expire: bool,
@@ -82,13 +88,20 @@ struct State {
     hints: Vec<(WorldLine, u64)>,
     retries: u8,
     resends: u8,
+    repeated: Vec<Write>,
+    /// A repeat was answered and then lost, so its other attempt may yet run in its place.
+    is_excused: bool,
+    /// An attempt that the application was waiting for has been called stale.
+    is_refused: bool,
     has_expired: bool,
+    has_dropped_tombstones: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Step {
     Do,
     Retry,
+    Repeat,
     Send(usize),
     Deliver(usize),
     AnswerHeld,
@@ -98,6 +111,7 @@ enum Step {
     Commit,
     RollBack,
     Expire,
+    DropTombstones,
 }
 
 impl State {
@@ -161,7 +175,9 @@ impl Retries {
             false => (Caller::Session(SESSION), errand.session.issued() + 1),
         };
         let (write, attempt) = (errand.write, errand.attempt);
-        let claim = Claim { caller, number, fingerprint: 0, stamp: Stamp(write.into()), attempt };
+        // Different writes may well be the same command, but then a lost repeat can stand for the next.
+        let fingerprint = if self.repeats > 0 { write.into() } else { 0 };
+        let claim = Claim { caller, number, fingerprint, stamp: Stamp(write.into()), attempt };
         let own = state.requests.iter_mut().filter(|request| request.errand == index);
         own.for_each(|request| request.is_awaited = false);
         state.requests.push(Request { errand: index, worldline, write, claim, is_awaited: true });
@@ -179,11 +195,14 @@ impl Retries {
             Some(Rule::PinRepeats) => claim.attempt = Attempt::First,
             Some(Rule::RetryNamesThePinsVersion) if is_retry => claim.attempt = Attempt::Again,
             Some(Rule::RefuseBelowTheHorizon) if state.has_expired => claim.stamp = Stamp(99),
+            // No tombstone is looked for above the stamps that it was left with.
+            Some(Rule::LeaveTombstones) if !is_awaited => claim.stamp = Stamp(99),
             _ => {}
         }
+        let is_awaited = is_awaited && state.is_waiting && errand + 1 == state.errands.len();
         let open = state.versions.open();
         let (version, reply) = match state.receipts.check(&claim, open) {
-            Verdict::Stale => return,
+            Verdict::Stale => return state.is_refused |= is_awaited,
             Verdict::Repeat { version, replies } => (version, replies[0]),
             Verdict::New => {
                 let reply = state.applied.len() as u8;
@@ -193,12 +212,15 @@ impl Retries {
             }
         };
         state.versions.record(None, NOW);
-        if !is_awaited || !state.is_waiting || errand + 1 != state.errands.len() {
+        if !is_awaited {
             return;
         }
         if is_retry && self.has(Rule::AnswerRetryOnceCommitted) {
             state.errands[errand].held = Some((version, reply));
-        } else if state.resends < self.resends || state.retries < self.retries {
+        } else if state.resends < self.resends
+            || state.retries < self.retries
+            || state.repeated.len() < self.repeats.into()
+        {
             // The reply may yet be lost, so taking it is a step of its own.
             state.errands[errand].held = Some((version, reply));
         } else {
@@ -218,6 +240,9 @@ impl Retries {
 
     fn acknowledge(&self, state: &mut State) -> Option<()> {
         let Standing::Lost(loss) = state.token.catch_up(&state.frontier) else { return None };
+        let first_lost = state.answered[loss.kept as usize].0;
+        state.is_excused |=
+            state.repeated.contains(&first_lost) && self.has(Rule::ExcuseALostRepeat);
         state.told_lost.extend(state.answered.drain(loss.kept as usize..).map(|(write, _)| write));
         if state.is_waiting {
             state.told_lost.push(state.writes);
@@ -243,13 +268,20 @@ impl Retries {
         frontier.fenced = frontier.worldline;
     }
 
-    /// Some other caller and this shard agree that a long time has passed.
+    /// Every receipt expires, however new it is.
     fn expire(state: &mut State) {
-        let (caller, attempt) = (Caller::Slot(ClientId(9), 0), Attempt::First);
-        let claim = Claim { caller, number: 1, fingerprint: 0, stamp: Stamp(99), attempt };
-        state.receipts.record(&claim, state.versions.open(), &[0]);
-        state.receipts.sweep(WallTime(99_000), Duration::ZERO, 2);
+        let (stamp, retention) = (Stamp(99), Duration::ZERO);
+        state.receipts.sweep(Sweep { now: NOW, stamp, retention, is_short_of_memory: false }, 2);
         state.has_expired = true;
+    }
+
+    /// Time passes while memory is short.
+    fn drop_tombstones(state: &mut State) {
+        let (stamp, retention) = (Stamp(0), Duration::MAX);
+        for now in [NOW, NOW + MIN_TOMBSTONE_LIFE] {
+            state.receipts.sweep(Sweep { now, stamp, retention, is_short_of_memory: true }, 2);
+        }
+        state.has_dropped_tombstones = true;
     }
 }
 
@@ -274,15 +306,27 @@ impl Model for Retries {
             hints: vec![],
             retries: 0,
             resends: 0,
+            repeated: vec![],
+            is_excused: false,
+            is_refused: false,
             has_expired: false,
+            has_dropped_tombstones: false,
         }]
     }
 
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
         let is_sealed = state.frontier.cut[SHARD].next() < state.versions.open();
+        let is_doing = state.errands.last().is_some_and(|it| it.attempt != Attempt::Retry);
+        let may_repeat = is_doing && state.repeated.len() < self.repeats.into();
+        let may_drop = (self.repeats == 0 || !self.has(Rule::KeepTombstonesForARepeat))
+            && !(self.is_native || self.may_expire || state.has_dropped_tombstones)
+            && state.receipts.is_empty()
+            && !state.answered.is_empty();
         let possible = [
             (Step::Do, !state.is_waiting && state.writes < self.writes),
             (Step::Retry, state.is_waiting && state.retries < self.retries),
+            (Step::Repeat, state.is_waiting && may_repeat),
+            (Step::DropTombstones, may_drop),
             (Step::AnswerHeld, true),
             (Step::Acknowledge, true),
             (Step::Seal, state.versions.is_used() && !is_sealed),
@@ -307,13 +351,18 @@ impl Model for Retries {
                 state.retries += 1;
                 state.start(Attempt::Retry);
             }
+            Step::Repeat => {
+                state.repeated.push(state.writes);
+                state.start(Attempt::First);
+            }
+            Step::DropTombstones => Self::drop_tombstones(&mut state),
             Step::Send(errand) => self.send(&mut state, errand)?,
             Step::Deliver(request) => self.deliver(&mut state, request),
             Step::AnswerHeld => self.answer_held(&mut state)?,
             Step::Hint(index) => {
                 let (worldline, number) = state.hints.remove(index);
                 if worldline == state.frontier.worldline || !self.has(Rule::HintMatchesWorldLine) {
-                    state.receipts.release(SESSION, number);
+                    state.receipts.release(Caller::Session(SESSION), number, state.versions.open());
                 }
             }
             Step::Acknowledge => self.acknowledge(&mut state)?,
@@ -331,9 +380,19 @@ impl Model for Retries {
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
-            Property::always(ONCE, |_, state: &State| state.applied.is_sorted_by(|a, b| a < b)),
+            Property::always(ONCE, |_, state: &State| {
+                let mut applied = state.applied.clone();
+                if state.is_excused {
+                    applied.sort();
+                }
+                applied.is_sorted_by(|a, b| a < b)
+            }),
             Property::always(LOST, |_, state: &State| {
-                !state.told_lost.iter().any(|write| state.applied.contains(write))
+                let may_return = |write| state.is_excused && state.repeated.contains(write);
+                state
+                    .told_lost
+                    .iter()
+                    .all(|write| !state.applied.contains(write) || may_return(write))
             }),
             Property::always(REPLY, |_, state: &State| {
                 let mut token = state.token.clone();
@@ -344,6 +403,9 @@ impl Model for Retries {
                 let mut kept = state.answered[..kept as usize].iter();
                 kept.all(|(write, reply)| state.applied.get(usize::from(*reply)) == Some(write))
             }),
+            Property::always(SERVED, |_, state: &State| {
+                !state.is_refused || state.has_expired || state.is_excused
+            }),
             Property::sometimes("every write lands after a loss", |model: &Self, state: &State| {
                 !state.told_lost.is_empty() && state.applied.contains(&model.writes)
             }),
@@ -353,17 +415,20 @@ impl Model for Retries {
 
 const ONCE: &str = "writes take effect once each, in order";
 const LOST: &str = "a write that was reported lost stays lost";
+const SERVED: &str = "the newest token is never called stale";
 const REPLY: &str = "a surviving write got the reply of its one execution";
 
 const TOKEN: Retries = Retries {
     is_native: false,
     writes: 2,
     retries: 1,
+    repeats: 0,
     resends: 1,
     rollbacks: 1,
     may_expire: false,
     without: None,
 };
+const STOCK: Retries = Retries { retries: 0, repeats: 1, ..TOKEN };
 const NATIVE: Retries = Retries { is_native: true, retries: 0, writes: 3, resends: 2, ..TOKEN };
 
 #[test]
@@ -374,6 +439,13 @@ fn a_tokens_write_takes_effect_once_however_late_an_attempt_arrives() {
 #[test]
 fn a_tokens_write_takes_effect_once_through_two_rollbacks() {
     prove(Retries { rollbacks: 2, resends: 0, ..TOKEN });
+}
+
+#[test]
+fn a_repeated_do_takes_effect_once_however_late_an_attempt_arrives() {
+    prove(STOCK);
+    prove(Retries { repeats: 2, resends: 0, ..STOCK });
+    prove(Retries { retries: 1, resends: 0, may_expire: true, ..STOCK });
 }
 
 #[test]
@@ -393,11 +465,14 @@ fn every_rule_of_retries_is_needed() {
         (TOKEN, Rule::PinRepeats, ONCE),
         (TOKEN, Rule::AnswerRetryOnceCommitted, LOST),
         (TOKEN, Rule::RetryNamesThePinsVersion, ONCE),
-        (TOKEN, Rule::HintMatchesWorldLine, ONCE),
+        (TOKEN, Rule::HintMatchesWorldLine, SERVED),
         (TOKEN, Rule::RefuseOldWorldLines, LOST),
         (TOKEN, Rule::UndoReceipts, REPLY),
         (Retries { may_expire: true, ..TOKEN }, Rule::RefuseBelowTheHorizon, ONCE),
         (NATIVE, Rule::KeepTheSerial, ONCE),
+        (STOCK, Rule::LeaveTombstones, ONCE),
+        (STOCK, Rule::KeepTombstonesForARepeat, ONCE),
+        (STOCK, Rule::ExcuseALostRepeat, LOST),
     ] {
         refute(Retries { without: Some(rule), ..model }, property);
     }

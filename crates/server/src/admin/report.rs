@@ -131,6 +131,7 @@ fn shard_json(shard: &ShardStatus) -> Value {
         "stalled_ms": state.map_or(0, |state| state.stalled_for.as_millis() as u64),
         "keys": state.map_or(0, |state| state.keys),
         "memory_bytes": state.map_or(0, |state| state.memory_bytes),
+        "receipt_bytes": state.map_or(0, |state| state.receipt_bytes),
         "disk_bytes": state.map_or(0, |state| state.disk_bytes),
         "operations": state.map_or(0, |state| state.operations),
         "undone_operations": state.map_or(0, |state| state.undone_operations),

@@ -2,6 +2,7 @@
 
 use tidemark_client::Failure;
 use tidemark_dpr::Rollback;
+use tidemark_dpr::probe::planted;
 use tidemark_store::{CommandError, CrossSlot};
 use tidemark_wire::BadToken;
 
@@ -51,7 +52,9 @@ pub enum Refusal {
     OutOfMemory,
     #[error("BADTOKEN {0}")]
     BadToken(#[from] BadToken),
-    #[error("BADTOKEN the session has moved past this token; always use the newest")]
+    #[error(
+        "BADTOKEN the session has moved past this token, or it is too old; always use the newest"
+    )]
     Superseded,
     #[error("NOAUTH Authentication required.")]
     NoAuth,
@@ -101,6 +104,15 @@ impl Refusal {
             Failure::Invalid(reason) => {
                 Refusal::other(reason.strip_prefix("ERR ").unwrap_or(&reason))
             }
+        }
+    }
+
+    /// For `SESSION DO` of a write. A stock client may have sent it to another gateway before, and
+    /// only the shard could say whether that attempt ran.
+    pub fn of_token_write(failure: Failure) -> Refusal {
+        match failure {
+            Failure::NotRun if !planted("call a repeated DO not run") => Refusal::InDoubt,
+            failure => Refusal::of_token(failure),
         }
     }
 

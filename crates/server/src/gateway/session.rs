@@ -174,14 +174,13 @@ impl Conversation {
         token: &[u8],
         args: &[&[u8]],
     ) -> Result<Step, Refusal> {
-        let too_late = if is_retry { Refusal::InDoubt } else { Refusal::NotRun };
-        if let Some(outcome) = turn.without_view(too_late) {
+        if let Some(outcome) = turn.without_view(Refusal::InDoubt) {
             // A refusal ends the transaction too, or the connection's next user would be inside it.
             self.transaction.take_if(|_| outcome.is_err());
             return outcome;
         }
         let transaction = self.transaction.take();
-        let Token { mut session, made, receipt } = decode(turn, token)?;
+        let Token { mut session, stamp, receipt } = decode(turn, token)?;
         turn.scratch.clear();
         let command = match (transaction, Verb::named(args[0])) {
             (Some(transaction), _) => transaction.encode(turn.scratch)?,
@@ -201,7 +200,6 @@ impl Conversation {
             let (worldline, session) = (session.worldline(), session.id());
             turn.core.release(Release { worldline, shard, session, number });
         }
-        let stamp = made.into();
         let mode = if is_retry { Mode::Retry { stamp } } else { Mode::Token { stamp } };
         let (commands, deadline) = (&turn.scratch[..], Some(turn.deadline));
         let call = Call { shard, commands, operations: 1, mode, deadline };
@@ -224,7 +222,11 @@ impl Conversation {
                 self.relay(&answer.replies, 1);
             }
             Err(failure) => {
-                let refusal = if errand.is_retry { Refusal::of_retry } else { Refusal::of_token };
+                let refusal = match (errand.is_retry, errand.writes) {
+                    (true, _) => Refusal::of_retry,
+                    (false, Some(_)) => Refusal::of_token_write,
+                    (false, None) => Refusal::of_token,
+                };
                 self.reply().error(refusal(failure));
             }
         }
@@ -307,5 +309,5 @@ fn decode(turn: &Turn, text: &[u8]) -> Result<Token, Refusal> {
 fn next_token(turn: &Turn, mut session: Session, receipt: Option<(ShardId, u64)>) -> String {
     let view = turn.view();
     session.catch_up(&view.frontier);
-    Token::encode(&session, receipt, &view.token_key, turn.now)
+    Token::encode(&session, receipt, view.frontier.stamp(), &view.token_key, turn.now)
 }

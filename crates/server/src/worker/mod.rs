@@ -32,7 +32,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use tidemark_dpr::probe::{planted, reached};
-use tidemark_dpr::{ClientId, ClusterId, Incarnation, Now, ShardId, Time, Version, WallWatch};
+use tidemark_dpr::{Caller, ClientId, ClusterId, Incarnation, Now, ShardId, Time, Version};
 use tidemark_log::{Limits, SpoolLimits};
 use tidemark_wire::{
     DiskOrigin, Event, HighWater, Link, Links, Member, Message, RestoreId, Trust, View, WorkerId,
@@ -173,7 +173,6 @@ pub struct Worker {
     requests: u64,
     /// The bytes of large replies that each connection has been given for the events at hand.
     large_replies: BTreeMap<u32, usize>,
-    wall_clock: WallWatch,
     /// When a shard next needs attention: a checkpoint, a job to send, a report.
     tend_at: Time,
     chores_at: Time,
@@ -205,7 +204,6 @@ impl Worker {
             budget: Budget::default(),
             requests: 0,
             large_replies: BTreeMap::new(),
-            wall_clock: WallWatch::new(now),
             tend_at: now.time,
             chores_at: now.time,
             is_stop_put_off: false,
@@ -393,6 +391,11 @@ impl Worker {
             }
             Message::Release(releases) if visitor.trust == Trust::Peer => {
                 self.release_receipts(now.time, &releases);
+            }
+            Message::Received { shard, slot, serial } => {
+                if let Some(client) = visitor.client {
+                    self.release_receipt(now.time, shard, Caller::Slot(client, slot), serial);
+                }
             }
             Message::Restoring(id) if visitor.trust == Trust::Peer => {
                 self.visitors[link.index()] = Some(Visitor { restore: Some(id), ..visitor });

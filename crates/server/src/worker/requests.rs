@@ -6,7 +6,7 @@
 
 use smallvec::SmallVec;
 use tidemark_dpr::probe::planted;
-use tidemark_dpr::{ClientId, Now, Time};
+use tidemark_dpr::{Caller, ClientId, Now, ShardId, Sweep, Time};
 use tidemark_store::{Command, CommandError, Hint};
 use tidemark_wire::{Event, Frame, Frames, Link, Outcome, Release, Request, Trust};
 
@@ -307,29 +307,38 @@ impl Worker {
 
     /// A hint from before a rollback could name a request number that has since been reused.
     pub(super) fn release_receipts(&mut self, now: Time, releases: &[Release]) {
-        let Some(view) = self.view.as_ref().filter(|_| self.is_open_for_work()) else { return };
-        for release in releases.iter().filter(|hint| hint.worldline == view.frontier.worldline) {
-            if let Some(shard) = self.shards.get_mut(release.shard).filter(|s| s.may_log()) {
-                shard.receipts.release(release.session, release.number);
-                shard.note_changes(now);
-            }
+        let worldline = self.view.as_ref().map(|view| view.frontier.worldline);
+        for hint in releases.iter().filter(|hint| Some(hint.worldline) == worldline) {
+            self.release_receipt(now, hint.shard, Caller::Session(hint.session), hint.number);
         }
-        self.tend_at = self.tend_at.min(now + CHORES_EVERY);
     }
 
-    /// Returns whether more keys are due.
+    pub(super) fn release_receipt(&mut self, now: Time, id: ShardId, caller: Caller, number: u64) {
+        let is_open = self.is_open_for_work();
+        if let Some(shard) = self.shards.get_mut(id).filter(|it| is_open && it.may_log()) {
+            shard.receipts.release(caller, number, shard.versions.open());
+            shard.note_changes(now);
+            self.tend_at = self.tend_at.min(now + CHORES_EVERY);
+        }
+    }
+
+    /// Returns whether more keys or receipts may be due.
     pub(super) fn expire(&mut self, now: Now) -> bool {
         let Some(view) = self.view.as_ref().filter(|_| self.is_open_for_work()) else {
             return false;
         };
         let max_bytes = self.config.tuning.max_uncommitted_bytes;
-        // A gateway may share a clock that has jumped, and then every older token would be refused.
-        let retention = self.wall_clock.is_steady(now).then(|| view.settings.retention());
+        let sweep = Sweep {
+            now: now.time,
+            stamp: view.frontier.stamp(),
+            retention: view.settings.retention(),
+            is_short_of_memory: self.budget.is_out_of_memory(),
+        };
         let mut has_more = false;
         for shard in self.shards.iter_mut() {
             shard.import.take_if(|_| view.restore.is_none());
             if shard.may_log() && shard.has_room(now.time, view.settings.max_loss, max_bytes) {
-                has_more |= shard.expire(now, retention, EXPIRY_STEP);
+                has_more |= shard.expire(now, sweep, EXPIRY_STEP);
             }
         }
         has_more

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tidemark_dpr::probe::planted;
 use tidemark_dpr::{
     Attempt, Caller, Checkpoint, Claim, ClientId, NodeId, Now, Position, Receipts, ReceiptsUndo,
-    ShardId, Tenure, Time, Verdict, Version, Versions, WallTime,
+    ShardId, Sweep, Tenure, Time, Verdict, Version, Versions, WallTime,
 };
 use tidemark_log::{CopyState, RunningHash, Writer};
 use tidemark_store::{Changes, Execution, Refusal, Reply, Store, Undo};
@@ -20,12 +20,10 @@ use super::payload::pack;
 use super::requests::Run;
 use super::taps::Tap;
 
-/// A rough size for one receipt and its place in the table.
-const RECEIPT_BYTES: usize = 112;
 const RUN_TOO_LARGE: &str =
     "ERR too much for one request, so none of it ran; send fewer commands at once";
-/// A step of expiry looks at one receipt for this many keys that it may delete.
-const KEYS_PER_RECEIPT_SWEPT: usize = 16;
+/// However little data a shard has, its receipts may take this much while memory is short.
+const MIN_RECEIPT_ROOM_BYTES: usize = 1 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Duty {
@@ -166,11 +164,22 @@ impl Shard {
 
     #[inline]
     fn uncommitted_bytes(&self) -> usize {
-        self.versions.sealed_bytes() + self.changes.bytes() + self.receipt_bytes
+        let receipts = self.receipt_bytes + self.receipts.undo_bytes();
+        self.versions.sealed_bytes() + self.changes.bytes() + receipts
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.store.memory_bytes() + self.receipts.len() * RECEIPT_BYTES
+        self.store.memory_bytes() + self.receipts.memory_bytes()
+    }
+
+    /// Whether a new write must be refused while memory is short. One that cannot grow the data
+    /// still leaves a receipt, and tokens could leave those without end. A slot is reused, so a
+    /// session without a token can always delete.
+    #[cold]
+    fn needs_memory(&self, request: &Request, run: &Run) -> bool {
+        let room = self.store.memory_bytes().max(MIN_RECEIPT_ROOM_BYTES);
+        run.may_grow
+            || (run.is_write && request.token.is_some() && self.receipts.memory_bytes() > room)
     }
 
     /// About how many effects a load would replay after the snapshot.
@@ -196,10 +205,11 @@ impl Shard {
         let open = self.versions.open();
         let claim = run.is_write.then(|| claim_of(client, request));
         match claim.map_or(Verdict::New, |claim| self.receipts.check(&claim, open)) {
-            Verdict::New if budget.is_out_of_memory() && run.may_grow => {
-                return Outcome::OutOfMemory;
+            Verdict::New => {
+                if budget.is_out_of_memory() && self.needs_memory(request, run) {
+                    return self.not_run(now.time, claim, Outcome::OutOfMemory);
+                }
             }
-            Verdict::New => {}
             Verdict::Stale => return Outcome::Stale,
             Verdict::Repeat { version, replies } => {
                 out.extend_from_slice(replies);
@@ -219,7 +229,7 @@ impl Shard {
             let is_final = budget.allows_long();
             budget.spend(work);
             if let Some(outcome) = refusal.and_then(|it| refuse(it, is_final, request, run, out)) {
-                return outcome;
+                return self.not_run(now.time, claim, outcome);
             }
         }
         self.versions.record(request.after, now.time);
@@ -234,6 +244,14 @@ impl Shard {
             self.hash.follow(self.changes.redo());
         }
         Outcome::Ran(open)
+    }
+
+    /// A request that is refused still lets its session's last receipt go.
+    #[cold]
+    fn not_run(&mut self, now: Time, claim: Option<Claim>, outcome: Outcome) -> Outcome {
+        claim.inspect(|claim| self.receipts.release_before(claim));
+        self.note_changes(now);
+        outcome
     }
 
     #[cold]
@@ -260,13 +278,10 @@ impl Shard {
         redo.is_empty()
     }
 
-    /// Deletes up to `count` expired keys and receipts, as logged writes. Says if more keys are due.
-    /// With no `retention`, every receipt is kept.
-    pub fn expire(&mut self, now: Now, retention: Option<Duration>, count: usize) -> bool {
-        let has_more = self.store.expire(now.wall, &mut self.changes, count);
-        if let Some(retention) = retention {
-            self.receipts.sweep(now.wall, retention, count / KEYS_PER_RECEIPT_SWEPT);
-        }
+    /// Deletes up to `count` expired keys and receipts, as logged writes. Says if more may be due.
+    pub fn expire(&mut self, now: Now, sweep: Sweep, count: usize) -> bool {
+        let has_more = self.store.expire(now.wall, &mut self.changes, count)
+            | self.receipts.sweep(sweep, count);
         self.note_changes(now.time);
         has_more
     }
@@ -290,7 +305,7 @@ impl Shard {
             let (block, receipts_undo) = pack(effects, |out| receipts.seal(out));
             self.receipt_bytes = 0;
             self.logged_bytes += block.len() as u64;
-            let bytes = block.len() + undo.bytes();
+            let bytes = block.len() + undo.bytes() + receipts_undo.bytes();
             let count = *operations - std::mem::replace(sealed_operations, *operations);
             Checkpoint {
                 position: writer.append(self.hash.finish(block)),
@@ -379,6 +394,7 @@ impl Shard {
             holders,
             keys: self.store.len() as u64,
             memory_bytes: self.memory_bytes() as u64,
+            receipt_bytes: self.receipts.memory_bytes() as u64,
             disk_bytes: footprint.snapshot_bytes + footprint.log_bytes,
             operations: self.operations,
             undone_operations: self.undone_operations,

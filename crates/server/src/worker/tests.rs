@@ -23,6 +23,7 @@ struct Rig {
     view: View,
     coordinator: Link,
     visitor: Link,
+    session: SessionId,
 }
 
 impl Rig {
@@ -49,7 +50,7 @@ impl Rig {
         let visitor = worker.links().accept();
         worker.handle_event(Now::default(), Event::Accepted(visitor, Trust::Peer));
 
-        let mut rig = Rig { worker, view: founded(member), coordinator, visitor };
+        let mut rig = Rig { worker, view: founded(member), coordinator, visitor, session: SESSION };
         rig.tell(coordinator, Message::Lead(Revision(1)));
         rig.announce();
         rig.worker.tick(Now::default());
@@ -110,7 +111,7 @@ impl Rig {
             after: None,
             stamp: Stamp(1),
             attempt,
-            token: Some(TokenClaim { session: SESSION, number }),
+            token: Some(TokenClaim { session: self.session, number }),
             commands: &commands,
         };
         request.encode(&mut bytes);
@@ -172,7 +173,7 @@ fn a_release_hint_from_an_old_world_line_is_ignored() {
         rig.ask(1, "incr coins")
     };
     assert_eq!(count_after_a_hint_from(WorldLine(1)), Some(Reply::Int(1)));
-    assert_eq!(count_after_a_hint_from(WorldLine(2)), Some(Reply::Int(2)));
+    assert_eq!(count_after_a_hint_from(WorldLine(2)), None, "only a tombstone is left");
 }
 
 #[test]
@@ -413,4 +414,22 @@ fn neither_one_request_nor_one_turn_goes_far_past_the_memory_limit() {
     let used = rig.worker.shards.get(SHARD).unwrap().memory_bytes();
     assert!((LIMIT..LIMIT + (1 << 20)).contains(&used), "{used}");
     assert_eq!(rig.ask(500, "del 2 3"), Some(Reply::Int(2)));
+}
+
+#[test]
+fn tokens_cannot_pile_up_receipts_past_the_memory_limit_with_writes_that_grow_no_data() {
+    const MIB: usize = 1 << 20;
+    let mut rig = Rig::serving(usize::MAX);
+    rig.ask(1, &format!("setrange text {MIB} x"));
+    rig.worker.limit_memory(Some(4 * MIB));
+    let mut ask_as = |session, line: &str| {
+        rig.session = SessionId(session);
+        rig.ask(1, line).is_some()
+    };
+    assert_eq!((2..100).filter(|&session| ask_as(session, "getex text")).count(), 3);
+    assert!(ask_as(100, "get text"));
+
+    rig.session = SessionId(2);
+    assert_eq!(rig.ask(2, "incr coins"), None);
+    assert_eq!(rig.ask(2, "incr coins"), Some(Reply::Int(1)), "it has freed its own receipt");
 }

@@ -13,7 +13,13 @@ type Fault = fn(&mut Rig);
 const FAULTS: [(Fault, &str); 4] = [
     (|rig| rig.pass_ms(OP_TIMEOUT_MS), "INDOUBT"),
     (|rig| rig.respond(Outcome::OutOfMemory, &Reply::Nil), "OOM"),
-    (|rig| rig.respond(Outcome::Stale, &Reply::Nil), "INDOUBT"),
+    (
+        |rig| {
+            rig.respond(Outcome::Stale, &Reply::Nil);
+            rig.pass_ms(OP_TIMEOUT_MS);
+        },
+        "TRYAGAIN",
+    ),
     (
         |rig| {
             rig.respond(Outcome::Busy, &Reply::Nil);

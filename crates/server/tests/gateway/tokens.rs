@@ -106,7 +106,18 @@ fn a_retry_is_never_told_that_it_did_not_run() {
     let id = blind.connect();
     blind.say(id, &format!("{retry}; SESSION DO {token} INCR {{a}}; SESSION NEW"));
     blind.pass_ms(OP_TIMEOUT_MS);
-    assert_eq!(blind.hear_codes(id), "-INDOUBT -TRYAGAIN -TRYAGAIN");
+    assert_eq!(blind.hear_codes(id), "-INDOUBT -INDOUBT -TRYAGAIN");
+}
+
+#[test]
+fn a_write_that_may_be_an_unseen_repeat_is_never_told_that_it_did_not_run() {
+    for (command, error) in [("INCR {a}", "-INDOUBT"), ("GET {a}", "-TRYAGAIN")] {
+        let (mut rig, id, token) = after_one_write();
+        rig.stop_serving();
+        rig.say(id, &format!("SESSION DO {token} {command}"));
+        rig.pass_ms(OP_TIMEOUT_MS);
+        assert_starts(rig.hear(id), error);
+    }
 }
 
 #[test]
@@ -160,7 +171,7 @@ fn a_token_idle_past_the_ttl_is_refused() {
 
 #[test]
 fn a_tokens_transaction_ends_even_if_the_gateway_has_no_view_to_run_it_by() {
-    for (verb, error) in [("DO", "-TRYAGAIN"), ("RETRY", "-INDOUBT")] {
+    for (verb, error) in [("DO", "-INDOUBT"), ("RETRY", "-INDOUBT")] {
         let mut rig = Rig::without_view(None);
         let id = rig.connect();
         rig.say(id, &format!("MULTI; INCR a; SESSION {verb} token EXEC"));

@@ -12,7 +12,7 @@ use super::run::{add_players, await_health, finish, found};
 use super::shape::{Shape, Weather};
 use super::world::{Process, Role, World};
 use super::{Campaign, cores};
-use crate::history::Fault;
+use crate::history::{Event, Fault, Outcome};
 
 mod bad_disks;
 mod compaction;
@@ -69,6 +69,9 @@ mod planted {
         a_retry_applied_twice_is_caught: "apply a retry twice",
         a_retry_answered_before_it_commits_is_caught: "answer a retry before it commits",
         a_pinned_receipt_released_is_caught: "release a pinned receipt",
+        a_receipt_released_without_a_tombstone_is_caught: "leave no tombstone",
+        a_tombstone_that_outlives_a_rollback_is_caught: "keep a tombstone through a rollback",
+        a_repeated_do_called_not_run_is_caught: "call a repeated DO not run",
         a_failure_without_a_receipt_is_caught: "keep no receipt of a failure",
         a_receipt_that_outlives_a_rollback_is_caught: "keep receipts through a rollback",
         a_shard_that_does_not_follow_the_highest_version_is_caught: "ignore the highest version",
@@ -407,6 +410,30 @@ fn clocks_that_jump_ahead_and_back_expire_no_receipts() {
         play(world, 500);
     }
     finish(world).unwrap();
+}
+
+#[test]
+fn every_session_writes_again_once_clocks_that_were_long_ahead_are_put_right() {
+    for (seed, machines) in [(0, 0..3), (1, 0..1), (2, 1..2)] {
+        let ttl = Duration::from_secs(5);
+        let world = &mut cluster_with(seed, 3, 1, 1, |shape| shape.settings.session_ttl = ttl);
+        (world.env.history.may_expire, world.env.history.max_loss) = (true, Duration::MAX);
+        world.env.history.clock_error = Duration::MAX;
+        let mut play_with_clocks_ahead_by = |days: i64, span| {
+            let machines = world.env.machines[machines.clone()].iter_mut();
+            machines.for_each(|machine| machine.wall_offset_ms = days * 86_400_000);
+            probe::observe(None, || world.run_for(span)).1
+        };
+        let reached = play_with_clocks_ahead_by(365, 5 * ttl);
+        assert!(reached.contains_key("receipts: one expires"));
+        play_with_clocks_ahead_by(0, ttl);
+        let corrected = world.env.now;
+        play(world, 1000);
+        let events = world.env.history.sessions.iter().flat_map(|session| &session.events);
+        let is_refusal = |it: &&Event| matches!(it.outcome, Outcome::Expired | Outcome::Unknown);
+        assert_eq!(events.filter(is_refusal).filter(|it| it.sent > corrected).count(), 0);
+        finish(world).unwrap();
+    }
 }
 
 #[test]

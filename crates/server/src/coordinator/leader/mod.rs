@@ -16,6 +16,7 @@ mod operator;
 mod placement;
 mod pulses;
 mod resignation;
+mod retention;
 mod rollback;
 mod roster;
 mod status;
@@ -26,7 +27,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidemark_dpr::probe::reached;
-use tidemark_dpr::{CutFinder, Deps, NodeId, Now, ShardId, Time, Version, WallWatch};
+use tidemark_dpr::{CutFinder, Deps, NodeId, Now, ShardId, Time, Version};
 use tidemark_wire::{
     Change, Feed, Link, Links, Message, Phase, Readings, Revision, ShardState, Step, View, WorkerId,
 };
@@ -36,6 +37,7 @@ use self::delays::Delays;
 use self::placement::{Ailments, Balance, Plans};
 use self::pulses::LeaseRequest;
 use self::resignation::Resignation;
+use self::retention::Retention;
 use self::rollback::Failure;
 use self::roster::Roster;
 pub(super) use self::roster::{SignsOfLife, Vigil};
@@ -93,7 +95,7 @@ pub(super) struct Leader {
     /// The highest version open in `view`'s world-line.
     highest: Version,
     since: Time,
-    wall_clock: WallWatch,
+    retention: Retention,
     term: Revision,
     next: Batch,
     writing: Option<(Revision, Batch)>,
@@ -126,7 +128,7 @@ impl Leader {
         vigil: Vigil,
         now: Now,
     ) -> Leader {
-        let (wall_clock, now) = (WallWatch::new(now), now.time);
+        let now = now.time;
         let mut finder = CutFinder::new(view.frontier.cut.clone(), positions);
         for (shard, placement) in ShardId::all(view.settings.shards).zip(&view.layout.shards) {
             finder.set_in_service(shard, !matches!(placement.phase, Phase::Loading(_)));
@@ -143,7 +145,7 @@ impl Leader {
             readings: Readings::default(),
             highest: view.frontier.cut.highest().next(),
             since: now,
-            wall_clock,
+            retention: Retention::default(),
             term: view.revision,
             next: Batch::default(),
             writing: None,
@@ -327,12 +329,8 @@ impl Leader {
     }
 
     fn forget_old_recoveries(&mut self, now: Now) {
-        let is_steady = self.wall_clock.is_steady(now);
-        let Some((&ended, oldest)) = self.view.frontier.recoveries.first_key_value() else {
-            return;
-        };
-        let age = Duration::from_millis(now.wall.0.saturating_sub(oldest.at.0));
-        if age > self.view.settings.retention() && is_steady {
+        let (frontier, keep) = (&self.view.frontier, self.view.settings.retention());
+        if let Some(ended) = self.retention.next_to_forget(frontier, keep, now) {
             reached("coordinator: forgets a recovery cut");
             self.decide(Change::Forget(ended));
         }

@@ -79,6 +79,9 @@ fn shard_states(registry: &mut Registry, shards: &[ShardStatus]) {
     gauge("shard_copies", "Nodes that could recover it now", |state| state.holders.len() as f64);
     gauge("shard_keys", "Its keys", |state| state.keys as f64);
     gauge("shard_memory_bytes", "Its data in memory", |state| state.memory_bytes as f64);
+    gauge("shard_receipt_bytes", "The part of that which is receipts", |state| {
+        state.receipt_bytes as f64
+    });
     gauge("shard_disk_bytes", "Its log and snapshots", |state| state.disk_bytes as f64);
     let operations = states().map(|(labels, state)| (labels, state.operations));
     counters(registry, "shard_operations", "Operations since its owner loaded it", operations);

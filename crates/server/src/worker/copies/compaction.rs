@@ -41,7 +41,6 @@ const MAX_STEPS: u64 = 8;
 /// batches are all long would log many times its data before a snapshot ended.
 const BATCH_TIME_A_STEP: Duration = Duration::from_micros(200);
 const BLOCKED_RETRY: Duration = Duration::from_millis(1);
-const RECEIPT_BYTES: usize = 48;
 
 #[derive(Default)]
 pub(in crate::worker) struct Compactor {
@@ -110,8 +109,7 @@ impl Snapshot {
     fn step(&mut self, shard: &mut Shard, tuning: &Tuning, now: Time) -> bool {
         let budget = tuning.snapshot_step_bytes;
         let (chunk, is_done) = if let Some(cursor) = &mut self.receipts {
-            let count = budget.div_ceil(RECEIPT_BYTES);
-            pack(Vec::new(), |out| shard.receipts.snapshot_step(cursor, out, count))
+            pack(Vec::new(), |out| shard.receipts.snapshot_step(cursor, out, budget))
         } else {
             if self.chunk.is_empty() {
                 self.chunk.reserve(tuning.snapshot_chunk_bytes + 2 * budget);

@@ -2,6 +2,9 @@
 //!
 //! A token player sometimes has an attempt held up in the network, gives up on it, and retries
 //! elsewhere. It keeps listening to the first connection, so that the late reply is checked too.
+//!
+//! Or it repeats the `DO`, as a stock client does unseen. It keeps to the documented limits of that:
+//! it takes `OOM` for doubt, and gives the session up if a rollback takes the repeat's answer.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -11,7 +14,7 @@ use tidemark_dpr::{Rollback, ShardId, Time, WorldLine};
 use tidemark_store::Reply;
 
 use super::{Move, Player};
-use crate::history::{Ask, Outcome, SessionKind, Words, Workload};
+use crate::history::{Ask, OpId, Outcome, SessionKind, Words, Workload};
 use crate::sim::env::Env;
 use crate::sim::network::{Arrival, Me, Socket};
 use crate::sim::process::{Inbox, Program};
@@ -29,12 +32,25 @@ pub struct RedisClient {
     patience: Option<(Time, Outcome)>,
     /// Other connections, each with one request whose answer the player does not go by.
     strays: BTreeMap<Socket, (Time, Ask)>,
+    /// The `DO` that awaits its answer, if it would be repeated.
+    repeatable: Option<String>,
+    /// The newest operation, if it has been repeated and is not known to be committed.
+    repeated: Option<OpId>,
 }
 
 impl RedisClient {
     pub fn new(env: &mut Env, kind: SessionKind) -> RedisClient {
         let (player, asked, strays) = (Player::new(kind, env), VecDeque::new(), BTreeMap::new());
-        RedisClient { player, token: None, socket: None, asked, patience: None, strays }
+        RedisClient {
+            player,
+            token: None,
+            socket: None,
+            asked,
+            patience: None,
+            strays,
+            repeatable: None,
+            repeated: None,
+        }
     }
 
     fn has_token(&self) -> bool {
@@ -56,7 +72,11 @@ impl RedisClient {
             self.player.due = None;
             self.send(env, me, vec![(None, render("SESSION RESET"))]);
         }
-        let Some(what) = self.player.next(env) else { return };
+        let Some(mut what) = self.player.next(env) else { return };
+        self.repeated.take_if(|_| self.player.is_settled());
+        if self.repeated.is_some() && self.player.in_doubt.is_none() {
+            what = Move::Wait(Duration::from_millis(200));
+        }
         let token = self.token.as_deref().unwrap_or_default();
         let command = |op| env.history.workload.command(op);
         let line = |ask| match (ask, &what) {
@@ -67,7 +87,9 @@ impl RedisClient {
             (_, Move::Wait(wait)) => render(&format!("SESSION WAIT {} {token}", wait.as_millis())),
             _ => render(&format!("SESSION INFO {token}")),
         };
-        let lines = what.asks().into_iter().map(|ask| (Some(ask), line(ask))).collect();
+        let lines: Vec<_> = what.asks().into_iter().map(|ask| (Some(ask), line(ask))).collect();
+        let is_do = self.has_token() && matches!(what, Move::Do(_)) && self.player.told.is_none();
+        self.repeatable = (is_do && env.dice.chance(0.5)).then(|| lines[0].1.clone());
         let socket = self.send(env, me, lines);
 
         let is_errand = self.has_token() && matches!(what, Move::Do(_) | Move::Retry(_));
@@ -131,9 +153,22 @@ impl RedisClient {
             return;
         }
         let (sent, ask) = self.asked.pop_front().expect("a gateway answers only what it is asked");
-        let (outcome, token) =
+        let is_repeats_oom = self.repeated.is_some()
+            && matches!(&reply, Reply::Error(error) if error.starts_with("OOM"));
+        let (mut outcome, token) =
             self.interpret(workload, ask.unwrap_or(Ask::Ack(WorldLine(0))), reply);
         self.token = token.or(self.token.take());
+        if is_repeats_oom {
+            outcome = Outcome::Dropped;
+        }
+        if let Outcome::Rollback(loss) = &outcome
+            && let Some(op) = self.repeated.take()
+            && self.player.in_doubt.is_none()
+            && ask == Some(Ask::Info)
+            && loss.kept + 1 == loss.issued
+        {
+            return self.give_up_on_repeat(env, op);
+        }
         let is_over = matches!(outcome, Outcome::Expired | Outcome::Error(_));
         if let Some(ask) = ask {
             self.player.record(env, sent, ask, outcome);
@@ -145,6 +180,31 @@ impl RedisClient {
             self.patience = None;
             self.player.rest(env);
         }
+    }
+
+    /// The repeat's answer was lost, and its token has lost nothing. So the other attempt may yet run
+    /// in its place, and all that can be checked is that it does so once at most.
+    fn give_up_on_repeat(&mut self, env: &mut Env, op: OpId) {
+        let events = &mut env.history.sessions[self.player.log].events;
+        let answered = events.iter().rposition(|event| event.ask == Ask::Do(op));
+        events.truncate(answered.expect("it has been answered") + 1);
+        events.last_mut().expect("it is there").outcome = Outcome::Dropped;
+        self.hang_up(env, Outcome::Dropped);
+        self.start_over(env);
+    }
+
+    /// The connection has broken, or has been silent for too long.
+    fn lose_connection(&mut self, env: &mut Env, me: Me, outcome: Outcome) {
+        let (Some(line), Some(&(sent, Some(Ask::Do(op)))), Some(socket)) =
+            (self.repeatable.take(), self.asked.front(), self.socket)
+        else {
+            return self.hang_up(env, outcome);
+        };
+        self.strays.insert(socket, (sent, Ask::Stray(op)));
+        (self.socket, self.repeated) = (None, Some(op));
+        self.asked.clear();
+        self.send(env, me, vec![(Some(Ask::Do(op)), line)]);
+        self.asked[0].0 = sent;
     }
 
     /// Leaves the connection, with `outcome` for all that it has not answered.
@@ -168,7 +228,7 @@ impl RedisClient {
     }
 
     fn start_over(&mut self, env: &mut Env) {
-        self.token = None;
+        (self.token, self.repeated) = (None, None);
         std::mem::take(&mut self.strays).into_keys().for_each(|socket| env.close(socket));
         self.player.start_over(env);
     }
@@ -218,12 +278,12 @@ impl Program for RedisClient {
                         self.receive(env, socket, parse(&mut bytes));
                     }
                 }
-                _ if self.socket == Some(socket) => self.hang_up(env, Outcome::Unknown),
+                _ if self.socket == Some(socket) => self.lose_connection(env, me, Outcome::Unknown),
                 _ => {}
             }
         }
         if let Some((_, outcome)) = self.patience.take_if(|(until, _)| *until <= env.now) {
-            self.hang_up(env, outcome);
+            self.lose_connection(env, me, outcome);
         }
         if self.player.told.is_some() && !was_told {
             self.try_every_door(env, me);

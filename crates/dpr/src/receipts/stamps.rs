@@ -1,0 +1,108 @@
+//! How old a receipt is, without a wall clock.
+//!
+//! A request is stamped with how far the cut had got when it, or its token, was made. The cut never
+//! goes back, so a new request's stamp is above every stamp that has expired, whatever any clock
+//! has said. To turn a stamp into an age, a shard counts the time for which it has served, and
+//! notes now and then which stamp is current.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Frontier, Time, WallTime};
+
+/// The first release stamped requests with 32 bits of wall-clock seconds. Starting above those makes
+/// them older than any other, even if their clock was ahead.
+const FIRST: u64 = 1 << 32;
+/// So a receipt outlives its retention by an eighth at most.
+const NOTES_PER_RETENTION: u64 = 16;
+/// The most uptime that an idle shard forgets when it is loaded again.
+const MAX_UNLOGGED_MS: u64 = 60_000;
+
+/// Every attempt at one request carries the same stamp.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Stamp(pub u64);
+
+impl Stamp {
+    /// The stamp of a token from the first release, which was made at this wall-clock time.
+    pub fn of_first_release(made: WallTime) -> Stamp {
+        Stamp((made.0 / 1000).min(FIRST - 1))
+    }
+}
+
+impl Frontier {
+    /// The stamp for a request or a token that is made now. Any one shard's place in the cut will
+    /// do, since even an idle shard follows the others.
+    #[inline]
+    pub fn stamp(&self) -> Stamp {
+        Stamp(FIRST + self.cut.versions().first().map_or(0, |version| version.0))
+    }
+}
+
+/// Milliseconds for which a shard has served, under all of its owners.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub(super) struct Uptime(u64);
+
+impl Uptime {
+    pub fn since(self, earlier: Uptime) -> Duration {
+        Duration::from_millis(self.0.saturating_sub(earlier.0))
+    }
+}
+
+/// Which stamps were current when. That stays true through a rollback, so it is never undone.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(super) struct Ages {
+    pub uptime: Uptime,
+    /// Every stamp below this is older than the retention.
+    pub expired_below: Stamp,
+    /// Oldest first.
+    notes: VecDeque<(Uptime, Stamp)>,
+    /// The moment up to which this process has counted.
+    #[serde(skip)]
+    counted_to: Option<Time>,
+    #[serde(skip)]
+    unlogged_ms: u64,
+    #[serde(skip)]
+    pub is_changed: bool,
+}
+
+impl Ages {
+    /// Counts the time up to `now`, and returns whether it made a note. A shard that `is_empty` of
+    /// receipts makes none, so it has nothing to log.
+    pub fn advance(
+        &mut self,
+        now: Time,
+        stamp: Stamp,
+        retention: Duration,
+        is_empty: bool,
+    ) -> bool {
+        let counted_to = self.counted_to.get_or_insert(now);
+        let elapsed_ms = (now - *counted_to).as_millis() as u64;
+        *counted_to = *counted_to + Duration::from_millis(elapsed_ms);
+        self.uptime.0 = self.uptime.0.saturating_add(elapsed_ms);
+        if is_empty {
+            return false;
+        }
+        let gap = retention / NOTES_PER_RETENTION as u32;
+        let is_due = self.notes.back().is_none_or(|&(at, _)| self.uptime.since(at) >= gap);
+        if is_due {
+            self.notes.push_back((self.uptime, stamp));
+            while let Some(&(at, stamp)) = self.notes.front()
+                && self.uptime.since(at) >= retention
+            {
+                self.expired_below = self.expired_below.max(stamp);
+                self.notes.pop_front();
+            }
+        }
+        self.unlogged_ms += elapsed_ms;
+        if is_due || self.unlogged_ms >= MAX_UNLOGGED_MS {
+            (self.is_changed, self.unlogged_ms) = (true, 0);
+        }
+        is_due
+    }
+}

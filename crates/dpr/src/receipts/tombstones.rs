@@ -1,0 +1,186 @@
+//! What is left of a token session's released receipt: the number that the session has moved past.
+//!
+//! A stock client sends `SESSION DO` again by itself when its connection breaks. Nothing marks that
+//! attempt as a repeat, so if it is the first to arrive, nothing pins its receipt. The tombstone
+//! then refuses the other attempt, however far the session has gone on since.
+//!
+//! Keeping one for every session and shard until the session expires would take far more memory
+//! than the data (journal 75). So they are kept in *generations*, small tables that are filled one
+//! after another and dropped whole, the oldest first.
+
+use std::collections::VecDeque;
+use std::hash::{Hash, Hasher};
+use std::time::Duration;
+
+use hashbrown::HashTable;
+use postcard::fixint;
+use serde::{Deserialize, Serialize};
+
+use super::stamps::Uptime;
+use super::{Entry, Journal, Stamp, spread};
+use crate::SessionId;
+use crate::probe::reached;
+
+/// A tombstone is kept at least this long, unless its token has expired.
+pub const MIN_TOMBSTONE_LIFE: Duration = Duration::from_secs(30);
+/// It is kept longer while the shard's tombstones take no more than this, and memory is not short.
+const SPARE_BYTES: usize = 4 << 20;
+/// Exactly fills a table of 32,768 places, which takes 544 KiB.
+const GENERATION_SIZE: usize = 28_672;
+const NUMBER_BITS: u32 = 48;
+
+/// The low 80 bits of a session's random id, and then the number of its request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(super) struct Tombstone(#[serde(with = "fixint::le")] u128);
+
+impl Tombstone {
+    #[inline]
+    pub fn new(session: SessionId, number: u64) -> Tombstone {
+        Tombstone(session.0 << NUMBER_BITS | u128::from(number.min((1 << NUMBER_BITS) - 1)))
+    }
+
+    #[inline]
+    fn session(&self) -> u128 {
+        self.0 >> NUMBER_BITS
+    }
+
+    #[inline]
+    fn hash(&self) -> u64 {
+        spread(self.session())
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+struct Generation {
+    table: HashTable<Tombstone>,
+    /// No request that these tombstones stand for had a higher stamp.
+    newest: Stamp,
+    added_at: Uptime,
+    is_closed: bool,
+}
+
+/// A tombstone that was added, and the one that it replaced.
+pub(super) type Added = (Tombstone, Option<Tombstone>);
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Tombstones {
+    /// Oldest first.
+    generations: VecDeque<Generation>,
+    /// How many generations have been dropped, so that a snapshot can keep its place.
+    dropped: usize,
+    bytes: usize,
+}
+
+impl Tombstones {
+    pub fn is_empty(&self) -> bool {
+        self.generations.is_empty()
+    }
+
+    #[inline]
+    pub fn memory_bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// Whether the session is known to have moved past this request. A busy session's stamp is
+    /// recent, so it looks in only a generation or two.
+    #[inline]
+    pub fn covers(&self, request: Tombstone, stamp: Stamp) -> bool {
+        let is_past = |it: &Tombstone| it.session() == request.session() && *it >= request;
+        let mut candidates = self.generations.iter().filter(|it| it.newest >= stamp);
+        candidates.any(|generation| generation.table.find(request.hash(), is_past).is_some())
+    }
+
+    pub fn add(&mut self, new: Tombstone, stamp: Stamp, now: Uptime) -> Added {
+        let last = self.generations.back();
+        let is_full = last.is_some_and(|last| last.table.len() >= GENERATION_SIZE);
+        if is_full || last.is_none_or(|last| last.is_closed) {
+            let table = HashTable::with_capacity(if is_full { GENERATION_SIZE } else { 0 });
+            self.bytes += table.allocation_size();
+            self.generations.push_back(Generation { table, ..Generation::default() });
+        }
+        let open = self.generations.back_mut().expect("there is one now");
+        (open.newest, open.added_at) = (open.newest.max(stamp), now);
+        if let Some(old) = open.table.find_mut(new.hash(), |it| it.session() == new.session()) {
+            return (new, Some(std::mem::replace(old, new.max(*old))));
+        }
+        self.bytes -= open.table.allocation_size();
+        open.table.insert_unique(new.hash(), new, Tombstone::hash);
+        self.bytes += open.table.allocation_size();
+        (new, None)
+    }
+
+    pub fn undo(&mut self, (added, replaced): Added) {
+        let mut tables = self.generations.iter_mut().rev().map(|it| &mut it.table);
+        let place = tables.find_map(|table| table.find_entry(added.hash(), |it| *it == added).ok());
+        match (place, replaced) {
+            (Some(mut place), Some(replaced)) => *place.get_mut() = replaced,
+            (Some(place), None) => drop(place.remove()),
+            (None, _) => {}
+        }
+    }
+
+    /// Starts a new generation with the next tombstone, so that the present one can grow old.
+    pub fn close_generation(&mut self) {
+        self.generations.back_mut().into_iter().for_each(|last| last.is_closed = true);
+    }
+
+    /// Drops the generations that `expires` by their stamps, and the old ones that there is no room
+    /// for. That is not logged, since a load that brings some back drops them again.
+    pub fn trim(&mut self, now: Uptime, is_short: bool, mut expires: impl FnMut(Stamp) -> bool) {
+        while let Some(oldest) = self.generations.front() {
+            if !expires(oldest.newest) {
+                let has_room = !is_short && self.bytes <= SPARE_BYTES;
+                if has_room || now.since(oldest.added_at) < MIN_TOMBSTONE_LIFE {
+                    return;
+                }
+                reached("receipts: tombstones are dropped for room");
+            }
+            self.bytes -= oldest.table.allocation_size();
+            self.generations.pop_front();
+            self.dropped += 1;
+        }
+    }
+
+    /// The numbers of the generations that a snapshot must write. Later ones are in the log.
+    pub fn generations(&self) -> (usize, usize) {
+        (self.dropped, self.dropped + self.generations.len())
+    }
+
+    pub fn write(&self, generation: usize, journal: &mut Journal) {
+        if let Some(it) = generation.checked_sub(self.dropped).and_then(|n| self.generations.get(n))
+        {
+            let tombstones = it.table.iter().copied().collect();
+            journal.write(Entry::Generation(it.newest, it.added_at, tombstones));
+        }
+    }
+
+    /// The inverse of [`write`](Self::write).
+    pub fn load(&mut self, newest: Stamp, added_at: Uptime, tombstones: Vec<Tombstone>) {
+        self.close_generation();
+        tombstones.into_iter().for_each(|it| _ = self.add(it, newest, added_at));
+    }
+
+    fn sorted(&self) -> Vec<(Tombstone, Stamp)> {
+        let mut all = Vec::new();
+        for generation in &self.generations {
+            all.extend(generation.table.iter().map(|it| (*it, generation.newest)));
+        }
+        all.sort_unstable();
+        all
+    }
+}
+
+/// For the model checker, as is `Hash`.
+impl PartialEq for Tombstones {
+    fn eq(&self, other: &Tombstones) -> bool {
+        self.sorted() == other.sorted()
+    }
+}
+
+impl Eq for Tombstones {}
+
+impl Hash for Tombstones {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.sorted().hash(state);
+    }
+}

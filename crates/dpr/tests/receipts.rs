@@ -1,0 +1,217 @@
+//! Receipts, as short stories: what they refuse, what they take, and when they go.
+
+use std::time::Duration;
+
+use tidemark_dpr::*;
+
+const RETENTION: Duration = Duration::from_secs(160);
+const SECOND: Duration = Duration::from_secs(1);
+const MIB: usize = 1 << 20;
+
+/// Receipts, with the log that they have written and the time that they are told.
+struct Shard {
+    receipts: Receipts,
+    log: Vec<u8>,
+    frontier: Frontier,
+    now: Time,
+    is_short_of_memory: bool,
+}
+
+impl Shard {
+    fn new() -> Shard {
+        let (receipts, frontier) = (Receipts::default(), Frontier::new(1));
+        Shard { receipts, log: Vec::new(), frontier, now: Time(0), is_short_of_memory: false }
+    }
+
+    fn open(&self) -> Version {
+        self.frontier.cut[ShardId(0)].next()
+    }
+
+    /// A request that is made now.
+    fn claim(&self, caller: Caller, number: u64) -> Claim {
+        let (stamp, attempt) = (self.frontier.stamp(), Attempt::First);
+        Claim { caller, number, fingerprint: 7, stamp, attempt }
+    }
+
+    fn check(&mut self, claim: Claim) -> Verdict<'_> {
+        self.receipts.check(&claim, self.open())
+    }
+
+    fn write(&mut self, caller: Caller, number: u64, replies: &[u8]) -> Claim {
+        let claim = self.claim(caller, number);
+        assert_eq!(self.check(claim), Verdict::New);
+        self.receipts.record(&claim, self.open(), replies);
+        claim
+    }
+
+    fn release(&mut self, claim: Claim) {
+        self.receipts.release(claim.caller, claim.number, self.open());
+    }
+
+    /// As in a cluster, the cut moves only when there is something to log.
+    fn commit(&mut self) -> ReceiptsUndo {
+        if self.receipts.is_changed() {
+            self.frontier.cut[ShardId(0)] = self.open();
+        }
+        self.receipts.seal(&mut self.log)
+    }
+
+    fn idle(&mut self, span: Duration) {
+        let (end, is_short_of_memory) = (self.now + span, self.is_short_of_memory);
+        while self.now < end {
+            self.now = self.now + SECOND;
+            let (now, stamp) = (self.now, self.frontier.stamp());
+            let sweep = Sweep { now, stamp, retention: RETENTION, is_short_of_memory };
+            while self.receipts.sweep(sweep, 128) {}
+            self.commit();
+        }
+    }
+
+    /// The new process's monotonic clock has nothing to do with the old one's.
+    fn restart(&mut self) {
+        self.commit();
+        (self.receipts, self.now) = (Receipts::default(), Time(self.now.0 / 3));
+        self.receipts.apply(&self.log).unwrap();
+    }
+
+    /// Replaces the log with a snapshot, and returns the size of its largest step.
+    fn compact(&mut self) -> usize {
+        self.commit();
+        self.log.clear();
+        let (mut cursor, mut largest, mut is_done) = (ReceiptsCursor::default(), 0, false);
+        while !is_done {
+            let start = self.log.len();
+            is_done = self.receipts.snapshot_step(&mut cursor, &mut self.log, 16 << 10);
+            largest = largest.max(self.log.len() - start);
+        }
+        largest
+    }
+}
+
+fn session(id: u128) -> Caller {
+    Caller::Session(SessionId(id))
+}
+
+fn slot(slot: u16) -> Caller {
+    Caller::Slot(ClientId(5), slot)
+}
+
+#[test]
+fn a_late_first_attempt_is_refused_after_its_session_has_moved_on_and_through_restarts() {
+    let mut shard = Shard::new();
+    let debit = shard.write(session(1), 1, b"70");
+    shard.release(debit);
+    assert!(shard.receipts.is_empty());
+    assert_eq!(shard.check(debit), Verdict::Stale);
+    shard.restart();
+    assert_eq!(shard.check(debit), Verdict::Stale);
+    shard.compact();
+    shard.restart();
+    for _ in 0..40 {
+        shard.idle(10 * SECOND);
+        assert_eq!(shard.check(debit), Verdict::Stale);
+    }
+    assert_eq!(shard.receipts.memory_bytes(), 0);
+    shard.write(session(1), 2, b"40");
+}
+
+#[test]
+fn a_rollback_takes_back_a_tombstone_and_restores_the_one_before() {
+    let mut shard = Shard::new();
+    let kept = shard.write(session(1), 1, b"ok");
+    shard.release(kept);
+    shard.commit();
+    let lost = shard.write(session(1), 2, b"ok");
+    shard.release(lost);
+    let undo = shard.commit();
+    shard.receipts.undo(undo);
+    assert_eq!(shard.check(kept), Verdict::Stale);
+    assert_eq!(shard.check(lost), Verdict::New);
+}
+
+#[test]
+fn a_busy_shard_keeps_its_tombstones_for_half_a_minute_and_no_more_than_it_must() {
+    const PER_SECOND: u128 = 20_000;
+    let (mut shard, mut firsts) = (Shard::new(), Vec::new());
+    for second in 0..60 {
+        for id in second * PER_SECOND..(second + 1) * PER_SECOND {
+            let claim = shard.write(session(id), 1, b"ok");
+            shard.release(claim);
+            firsts.extend((id % PER_SECOND == 0).then_some(claim));
+        }
+        shard.idle(SECOND);
+        shard.log.clear();
+    }
+    let promised = MIN_TOMBSTONE_LIFE.as_secs() as usize;
+    let bytes_each = shard.receipts.memory_bytes() / (promised * PER_SECOND as usize);
+    assert!(bytes_each < 25, "{bytes_each}");
+    assert!(shard.compact() < MIB);
+    shard.restart();
+    for &claim in &firsts[61 - promised..] {
+        assert_eq!(shard.check(claim), Verdict::Stale);
+    }
+    shard.is_short_of_memory = true;
+    shard.idle(MIN_TOMBSTONE_LIFE + SECOND);
+    assert!(shard.receipts.memory_bytes() < 1000);
+}
+
+#[test]
+fn large_replies_are_counted_until_they_have_arrived_and_never_make_a_large_step() {
+    let (mut shard, large) = (Shard::new(), vec![7; MIB]);
+    let callers = (0..4).flat_map(|n| [session(n.into()), slot(n)]);
+    let claims: Vec<_> = callers.map(|caller| shard.write(caller, 1, &large)).collect();
+    assert!(matches!(shard.check(claims[0]), Verdict::Repeat { .. }), "which pins it");
+    assert_eq!(shard.compact() / MIB, 1);
+    shard.restart();
+    assert_eq!(shard.receipts.memory_bytes() / MIB, 8);
+
+    claims.iter().for_each(|&claim| shard.release(claim));
+    assert_eq!(shard.commit().bytes() / MIB, 4, "a session's receipt is undone exactly");
+    for _ in 0..2 {
+        assert!(shard.receipts.memory_bytes() < 4096);
+        claims.iter().for_each(|&claim| assert_eq!(shard.check(claim), Verdict::Stale));
+        shard.restart();
+    }
+}
+
+#[test]
+fn a_refused_request_still_frees_the_receipt_before_it() {
+    let mut shard = Shard::new();
+    let taken = shard.write(session(1), 1, &vec![7; MIB]);
+    shard.receipts.release_before(&taken);
+    assert!(shard.receipts.memory_bytes() > MIB);
+    shard.receipts.release_before(&shard.claim(session(1), 2));
+    assert!(shard.receipts.memory_bytes() < 4096);
+}
+
+#[test]
+fn an_idle_shard_frees_its_receipts_on_time_however_often_it_restarts() {
+    let mut shard = Shard::new();
+    let callers = (1..10_000).flat_map(|id| [session(id), Caller::Slot(ClientId(id), 0)]);
+    let claims: Vec<_> = callers.map(|caller| shard.write(caller, 1, b"ok")).collect();
+    for restarts in 0..12 {
+        if restarts < 8 {
+            assert_eq!(shard.receipts.len(), claims.len());
+        }
+        shard.idle(RETENTION / 8 + 2 * SECOND);
+        shard.restart();
+    }
+    assert_eq!(shard.receipts.memory_bytes(), 0);
+    claims.iter().for_each(|&claim| assert_eq!(shard.check(claim), Verdict::Stale));
+
+    let logged = shard.log.len();
+    shard.idle(RETENTION);
+    assert_eq!(shard.log.len(), logged, "a shard with no receipts logs nothing");
+    shard.write(session(1), 2, b"ok");
+    shard.write(slot(0), 2, b"ok");
+}
+
+#[test]
+fn a_horizon_that_the_first_release_took_from_a_clock_far_ahead_refuses_only_its_own_tokens() {
+    let mut shard = Shard::new();
+    let horizon = (0_u8, u32::MAX);
+    shard.receipts.apply(&postcard::to_stdvec(&horizon).unwrap()).unwrap();
+    let stamp = Stamp::of_first_release(WallTime(1_800_000_000_000));
+    assert_eq!(shard.check(Claim { stamp, ..shard.claim(session(1), 1) }), Verdict::Stale);
+    shard.write(session(1), 1, b"ok");
+}
