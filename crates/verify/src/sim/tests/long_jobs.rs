@@ -85,7 +85,9 @@ fn finish_quickly(world: &mut World) -> Result<(), String> {
 fn guards_against(bug: &'static str, story: impl Fn(u64) -> Result<(), String>) {
     (0..3).for_each(|seed| probe::observe(None, || story(seed)).0.unwrap());
     if cfg!(debug_assertions) {
-        assert!(probe::observe(Some(bug), || story(0)).0.is_err(), "the story misses: {bug}");
+        // On one seed, a load may be over before the fault that was meant to stop it.
+        let is_caught = (0..3).any(|seed| probe::observe(Some(bug), || story(seed)).0.is_err());
+        assert!(is_caught, "the story misses: {bug}");
     }
 }
 
