@@ -71,7 +71,8 @@ fn files_that_are_meddled_with_under_a_busy_cluster_are_replaced_before_they_are
         meddle(seed).unwrap();
     }
     let is_lost = |seed| probe::observe(Some("probe only idle copies"), || meddle(seed).is_err()).0;
-    assert!(!cfg!(debug_assertions) || (0..200).any(is_lost), "the story needs no probe");
+    // About one seed in 110 shows it, and the search stops at the first.
+    assert!(!cfg!(debug_assertions) || (0..2000).any(is_lost), "the story needs no probe");
 }
 
 pub(super) fn copies_on(world: &World, host: usize) -> usize {
