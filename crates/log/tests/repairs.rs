@@ -113,6 +113,22 @@ fn a_file_that_cannot_be_read_after_a_restart_is_kept_until_it_has_been_replaced
 }
 
 #[test]
+fn a_scrub_survives_a_change_to_the_file_that_it_is_in() {
+    for seed in 0..20 {
+        let (mut rig, [disk]) = Rig::in_memory(1);
+        (0..8).for_each(|_| _ = rig.write("a"));
+        rig.writer.scrub(24 << 10);
+        rig.pump();
+        disk.meddle(seed);
+        rig.wait_ms(1100);
+        let b = rig.write("b");
+        rig.writer.scrub(u64::MAX);
+        rig.wait_ms(100);
+        assert!(rig.writer.is_persisted(b), "seed {seed}");
+    }
+}
+
+#[test]
 fn an_idle_copy_says_when_its_disk_has_no_room_whatever_is_left() {
     for room in [0, 4096, 8192, 500_000] {
         let (mut rig, [disk]) = Rig::in_memory(1);

@@ -103,6 +103,7 @@ impl Directory {
     pub fn survey(&mut self, listing: &Listing, mut index: Index, see: See<'_>) -> Result<()> {
         self.notice_lost_marker(&listing.markers);
         index.spooled.clear();
+        index.scrub.restart_file();
         index.files.retain(|name, file| {
             listing.files.get(name).is_some_and(|stat| stat.size == file.size && file.is_in(stat))
         });

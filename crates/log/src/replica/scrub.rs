@@ -32,6 +32,11 @@ impl Scrub {
         Self { number, ..Self::default() }
     }
 
+    /// Goes back to the start of its file, which may have changed.
+    pub fn restart_file(&mut self) {
+        *self = Self::start_of(self.number);
+    }
+
     /// Checks records until one ends past `until`. Says whether they were as indexed.
     fn advance(&mut self, mut records: Records, file: &Contents, until: u64) -> io::Result<bool> {
         records.skip_to(self.at);
