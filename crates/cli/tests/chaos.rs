@@ -35,6 +35,13 @@ fn a_worker_whose_event_loop_is_held_up_costs_no_rollback() {
     }
 }
 
+#[test]
+fn swapped_disks_and_a_clone_take_nothing_from_sessions_under_load() {
+    for fault in ["swap-disks", "clone"] {
+        chaos(&format!("--seconds 1 --faults {fault} --shards 4 --nodes 2 --workers 2"));
+    }
+}
+
 fn has_firewall() -> bool {
     let firewall = Command::new("unshare").args(["--net", "nft", "add table ip probe"]).output();
     firewall.is_ok_and(|output| output.status.success())

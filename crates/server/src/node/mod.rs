@@ -17,6 +17,7 @@ mod scribe;
 mod supervisor;
 
 use std::net::{SocketAddr, TcpListener};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 use std::{fmt, io};
@@ -110,7 +111,13 @@ pub fn run(mut cluster: Cluster, node: NodeId) -> Result<(), NodeError> {
 
 /// Finds what would stop a process from starting, while there is still one place to say it.
 fn preflight(cluster: &mut Cluster, nodes: &[NodeId]) -> Result<(), NodeError> {
-    let Config { tls, etcd_tls, .. } = &cluster.config;
+    let Config { tls, etcd_tls, peer_secret_file, password_file, .. } = &cluster.config;
+    let keys = tls.iter().map(|tls| &tls.key).chain(etcd_tls.iter().flat_map(|tls| &tls.key));
+    for path in keys.chain(peer_secret_file).chain(password_file) {
+        if path.metadata().is_ok_and(|file| file.mode() & 0o004 != 0) {
+            tracing::warn!("any user may read the secret in {}; `chmod o-r` it", path.display());
+        }
+    }
     let own = tls.iter().flat_map(|tls| [&tls.ca, &tls.cert, &tls.key]);
     let etcds = etcd_tls.iter().flat_map(|tls| tls.cert.iter().chain(&tls.key).chain([&tls.ca]));
     for path in own.chain(etcds) {

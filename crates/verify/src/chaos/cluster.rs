@@ -126,6 +126,11 @@ impl Cluster {
         self.dir.join(format!("cluster/node-{node}"))
     }
 
+    /// A path in the run's directory.
+    pub fn scratch(&self, name: &str) -> PathBuf {
+        self.dir.join(name)
+    }
+
     /// Where an old copy of a node's files is kept.
     pub fn backup_dir(&self, node: usize) -> PathBuf {
         self.dir.join(format!("backup-{node}"))

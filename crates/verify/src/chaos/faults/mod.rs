@@ -5,6 +5,7 @@
 //! ruin a disk, begin from a healthy cluster and are given time to show their whole effect.
 
 mod disks;
+mod mistakes;
 mod network;
 mod processes;
 
@@ -86,6 +87,10 @@ pub enum FaultKind {
     Stale,
     /// A node comes back with files corrupted, cut short or missing
     Damage,
+    /// Two nodes' disks change places under them for a while
+    SwapDisks,
+    /// Start a copy of the cluster's directory on other ports, and empty it. No rollback
+    Clone,
     /// Drain a node. No rollback
     Drain,
     /// Drain a node, and crash while shards move
@@ -105,6 +110,7 @@ impl FaultKind {
             }
             LoseMachine | Wipe | WipeInTurn | Stale | Damage => shape.copies > 1,
             Drain | CrashInDrain => shape.nodes > shape.copies,
+            SwapDisks => shape.nodes > 1,
             Etcd | Quorum => shape.etcd,
             _ => true,
         }
@@ -166,6 +172,8 @@ impl Injector<'_> {
             FaultKind::StallLink => return self.without_rollback(|this| this.stall_links(node)),
             FaultKind::Hold => return self.without_rollback(Self::hold_event_loop),
             FaultKind::WipeInTurn => return self.wipe_in_turn(),
+            FaultKind::SwapDisks => self.swap_disks(node)?,
+            FaultKind::Clone => return self.without_rollback(Self::run_clone),
             FaultKind::PowerLoss => self.lose_power(node)?,
             FaultKind::DiskError => self.fail_disk(node)?,
             FaultKind::Gateway => return self.without_rollback(|this| this.disturb("gateway")),

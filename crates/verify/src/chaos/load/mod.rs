@@ -4,7 +4,7 @@
 mod connection;
 mod final_read;
 mod native;
-mod resp;
+pub(super) mod resp;
 mod token;
 
 use std::net::SocketAddr;
