@@ -71,15 +71,18 @@ fn swapped_disks_are_refused_untouched() {
 }
 
 #[test]
-fn swapped_disks_with_no_labels_are_neither_harmed_nor_given_the_wrong_ones() {
+fn swapped_disks_with_no_labels_are_known_by_their_shards() {
     let mut cluster = counted("");
     cluster.crash();
     let [first, second] = [0, 1].map(|node| node_dir(&cluster, node));
     [&first, &second].iter().for_each(|dir| fs::remove_file(dir.join("label")).unwrap());
     swap(&first, &second);
+    let before = (contents(&first), contents(&second));
     let mut up = cluster.spawn(THREE_NODES);
-    wait_until_it_says(&up, "waiting: shard 3");
+    wait_until_it_says(&up, "holds the shards of node 1, and lacks those of node 0");
+    wait_until_it_says(&up, "holds the shards of node 0, and lacks those of node 1");
     up.stop();
+    assert!(before == (contents(&first), contents(&second)));
     swap(&first, &second);
     cluster.start(THREE_NODES);
     assert_eq!(cluster.connect().counters(SHARDS), [1; SHARDS]);
@@ -206,7 +209,8 @@ fn a_cloned_node_never_joins_but_the_node_itself_may_move() {
     wait_until_it_says(&clone, "its disk is a copy of node 1's");
     count_once(&cluster);
     let mut through_clone = Client::connect(&format!("127.0.0.11:{}", ports.first));
-    assert!(through_clone.call::<String>("SESSION NEW").is_err(), "its gateway must not serve");
+    through_clone.0.set_read_timeout(Some(std::time::Duration::from_secs(1))).unwrap();
+    assert!(through_clone.call::<u64>("DBSIZE").is_err(), "its gateway must not serve");
 
     nodes[1].stop();
     drop(clone);

@@ -223,12 +223,14 @@ impl HighWater {
 }
 
 /// Where a node's disk comes from.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DiskOrigin {
     /// The cluster that its label or its files name.
     pub cluster: Option<ClusterId>,
     /// It is a copy of the disk of a node that ran at another address, and may still.
     pub is_copy: bool,
+    /// Its shards, if it has no label. They are then the only sign of whose disk it is.
+    pub unlabelled: Vec<ShardId>,
 }
 
 /// A request for a lease, which the grant repeats. The lease runs from `sent`.

@@ -5,9 +5,9 @@
 //! that the path still leads to the directory and label that were accepted, and then works through
 //! that directory's descriptor. Nothing is written to a directory that is refused.
 //!
-//! A directory with no label is accepted. If it is empty it is labelled at once. If it holds shards,
-//! it was written by 13c9553 or is damaged, and may be another node's. So it is labelled only once
-//! the cluster has been seen to serve every shard with the disks where they now are.
+//! A directory with no label is labelled at once if it is empty. If it holds shards, it was written
+//! by 13c9553 or is damaged, and may be another node's. The leader refuses it if its shards show
+//! that, and it is labelled only once the cluster has served every shard with the disks as they are.
 
 mod label;
 mod lock;
@@ -144,7 +144,7 @@ impl DataDir {
     pub fn survey(&self) -> Result<(DiskOrigin, Vec<ShardId>), DataDirError> {
         let Some(root) = self.root()? else { return Ok(Default::default()) };
         let shards = DiskVolume(root.path()).shards().map_err(|error| self.0.unusable(error))?;
-        Ok((root.origin, shards))
+        Ok((root.origin.clone(), shards))
     }
 
     /// Like [`root`](Self::root), but makes the directory if there is none.
@@ -184,15 +184,19 @@ impl Shared {
         // A directory that has only moved, or a copy that has taken its place, is still the node.
         let is_copy =
             found.as_ref().is_some_and(|it| it.directory != directory && it.address != address);
+        let unlabelled = match found {
+            None => DiskVolume(path.clone()).shards().map_err(unusable)?,
+            Some(_) => Vec::new(),
+        };
         let label = self.cluster.get().map(|&cluster| Label { cluster, node, address, directory });
         if let Some(label) = label.filter(|label| Some(label) != found.as_ref() && !is_copy)
-            && (found.is_some() || self.is_confirmed.load(Ordering::Acquire) || is_empty(&path))
+            && (unlabelled.is_empty() || self.is_confirmed.load(Ordering::Acquire))
             && let Err(error) = label.write(&path).and_then(|()| make_private(&dir))
         {
             // A node with a full disk must still run. The next confirmation tries again.
             tracing::debug!("cannot label {}: {error}", self.path.display());
         }
-        Ok(Some(Root { dir, state, origin: DiskOrigin { cluster, is_copy } }))
+        Ok(Some(Root { dir, state, origin: DiskOrigin { cluster, is_copy, unlabelled } }))
     }
 
     /// Returns the cluster that the directory belongs to, if it shows one.
@@ -232,10 +236,6 @@ fn devices_above(dir: &Path, own: u64) -> Vec<u64> {
     let dir = dir.canonicalize().unwrap_or_default();
     let devices = dir.ancestors().filter_map(|above| Some(fs::metadata(above).ok()?.dev()));
     devices.filter(|&device| device != own).collect()
-}
-
-fn is_empty(dir: &Path) -> bool {
-    DiskVolume(dir.into()).shards().is_ok_and(|shards| shards.is_empty())
 }
 
 /// A mount point is usually open to all, and so are the files that 13c9553 wrote.

@@ -3,8 +3,8 @@
 
 use std::time::Duration;
 
-use tidemark_dpr::Time;
 use tidemark_dpr::probe::reached;
+use tidemark_dpr::{NodeId, ShardId, Time};
 use tidemark_wire::{Join, Member, WorkerId};
 
 use super::Leader;
@@ -25,6 +25,12 @@ impl Leader {
                  mount node {node}'s own disk, or give it an empty directory"
             ));
         }
+        if let Some(owner) = self.likelier_owner(join) {
+            return Some(format!(
+                "its disk holds the shards of node {owner}, and lacks those of node {node}. Nothing \
+                 on it has been changed; give each node its own disk, or this one an empty directory"
+            ));
+        }
         if join.worker.index >= join.node_workers {
             return Some("its index is out of range".to_owned());
         }
@@ -43,6 +49,27 @@ impl Leader {
                  stop that one, and this one will replace it after {REPLACE_AFTER:?}"
             ),
         })
+    }
+
+    /// Another node, if a disk with no label does not fit the node that has it, and fits that one.
+    ///
+    /// Lacking shards is not enough, since a damaged disk does too. Nor is having others, since they
+    /// may have been placed elsewhere while the node was away.
+    fn likelier_owner(&self, join: &Join) -> Option<NodeId> {
+        // What a process found at its start says nothing once it has been at work.
+        let on_disk = Some(&join.disk.unlabelled).filter(|_| join.seen.is_none())?;
+        let copies =
+            |shard: &ShardId| self.view.layout.shards.get(shard.index()).map(|it| &it.copies);
+        let is_placed = |shard: &ShardId, node| copies(shard).is_some_and(|it| it.contains(&node));
+        let fits = |node| on_disk.iter().all(|shard| is_placed(shard, node));
+        let owner = copies(on_disk.first()?)?.iter().copied().find(|&node| fits(node))?;
+        let is_lacking = |shard: ShardId| {
+            is_placed(&shard, join.worker.node)
+                && self.finder.positions()[shard.index()].offset > 0
+                && !on_disk.contains(&shard)
+        };
+        (!fits(join.worker.node) && ShardId::all(self.view.settings.shards).any(is_lacking))
+            .then_some(owner)
     }
 
     /// The workers on record for the same node, at another address.

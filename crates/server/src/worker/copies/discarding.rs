@@ -68,7 +68,9 @@ impl Inventory {
     pub fn handle_allowed(&mut self, allowed: Deletions) -> Vec<ShardId> {
         self.has_all_been_served |= allowed.spools.is_some();
         let mut going = Vec::new();
-        for (shard, since) in allowed.copies {
+        // Until every shard has been served the disks may be mixed up, and an operator who puts them
+        // back must find each as it was.
+        for (shard, since) in allowed.copies.into_iter().filter(|_| self.has_all_been_served) {
             if self.shards.get(&shard).is_some_and(|files| files.unwanted_since == Some(since)) {
                 reached("worker: discards a copy");
                 self.shards.remove(&shard);

@@ -241,7 +241,7 @@ impl Worker {
             node_workers: self.config.node_workers,
             dead: self.config.dead.clone(),
             is_blank: self.config.on_disk.is_empty(),
-            disk: self.config.disk,
+            disk: self.config.disk.clone(),
             seen: self.view.as_ref().map(|view| (view.cluster, view.revision)),
             high_water: self.high_water(),
         };
