@@ -67,6 +67,9 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 60 | [The gateway waits less](60-the-gateway-waits-less.md) |
 | 61 | [The tail: seats, a courier's backlog, and a generator that helps itself](61-the-tail.md) |
 | 62 | [Moving a coordinator, and refusing an old store](62-moving-a-coordinator.md) |
+| 63 | [Whose disk is this?](63-whose-disk.md) |
+| 64 | [Proof before deleting](64-proof-before-deleting.md) |
+| 65 | [Clones](65-clones.md) |
 | 71 | [Snapshots that end, whatever is written](71-snapshots-that-end.md) |
 | 72 | [Backups and restores with no limit on a key's size](72-backups-of-any-size.md) |
 | 86 | [Stopping in any order, hung workers, and callers that never log in](86-stops-hangs-and-strangers.md) |

@@ -145,8 +145,8 @@ impl Tidying {
 
     /// Deletes the spools of dead processes that no shard's marker names.
     ///
-    /// A worker listens on a port of its own, so any other process with its index is dead. So is one
-    /// whose index the node no longer has, which is left to worker 0.
+    /// One run of one node has the disk, so any other process with this worker's index is dead. So is
+    /// one whose index the node no longer has, which is left to worker 0.
     pub fn collect(&self, node_workers: u16, shards: usize) -> io::Result<()> {
         let (me, files) = (self.shelf.id, self.shelf.list()?);
         let heir = |id: SpoolId| if id.worker < node_workers { id.worker } else { 0 };
