@@ -76,3 +76,6 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 79 | [A halted connection, and what stock clients hide](79-a-halted-connection.md) |
 | 87 | [Five wrong servers that the generator would have passed](87-wrong-servers.md) |
 | 83 | [One set of session rules, and three implementations](83-one-set-of-session-rules.md) |
+| 73 | [Receipts are counted at their size](73-what-receipts-take.md) |
+| 74 | [Requests are stamped by the cut, not by a clock](74-stamps-from-the-cut.md) |
+| 75 | [A `DO` that a stock client repeats unseen](75-a-repeated-do.md) |
