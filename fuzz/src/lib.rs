@@ -61,7 +61,8 @@ fn coordinator() -> Coordinator {
         colleagues: Vec::new(),
         settings: Settings { shards: SHARDS, copies: 1, max_loss, session_ttl, lease },
         founders: vec![1],
-        is_store_shared: false,
+        latecomers: Vec::new(),
+is_store_shared: false,
         evict_stalled_after: None,
         balance_above: None,
         crowd_above: usize::MAX,
@@ -80,7 +81,7 @@ fn worker() -> Worker {
         relays: Vec::new(),
         on_disk: Vec::new(),
         disk: Default::default(),
-        high_water: None,
+        mark: None,
         tuning: Tuning { max_memory_bytes: Some(16 << 20), ..Tuning::default() },
     };
     Worker::new(config, START)
@@ -165,6 +166,10 @@ impl Cluster {
             let shard = task.shard;
             let done = self.disks[shard.index()].run(vec![task]);
             done.into_iter().for_each(|done| self.worker.handle_disk(now, shard, done));
+            is_busy = true;
+        }
+        while self.worker.poll_show().is_some() {
+            self.worker.handle_verdict(tidemark_wire::Verdict::Accepted);
             is_busy = true;
         }
         while self.worker.take_garbage().is_some() {}

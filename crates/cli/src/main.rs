@@ -7,6 +7,7 @@ mod drain;
 mod heap;
 mod node;
 mod process;
+mod rewind;
 mod status;
 mod target;
 mod top;
@@ -42,6 +43,8 @@ enum Command {
     Backup(backup::BackupArgs),
     /// Load a backup into a running cluster that has no keys
     Restore(backup::RestoreArgs),
+    /// Start a stopped cluster from an old copy of its store, and lose all that came after
+    Rewind(rewind::Args),
     /// Check the promises on real processes, under load and real faults
     Chaos(Box<tidemark_verify::chaos::Args>),
     /// Run a workload against Tidemark or Redis, and check every answer
@@ -72,6 +75,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Drain(args) => drain::run(args),
         Command::Backup(args) => backup::backup(args),
         Command::Restore(args) => backup::restore(args),
+        Command::Rewind(args) => rewind::run(args),
         Command::Chaos(args) => tidemark_verify::chaos::run(*args),
         Command::Bench(args) => bench::run(args),
         Command::BenchMerge(args) => tidemark_bench::merge(&args),

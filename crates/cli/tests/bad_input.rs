@@ -130,7 +130,6 @@ fn an_old_store_is_refused_though_every_worker_has_restarted() {
 
     fs::rename(&store, &newest).unwrap();
     fs::rename(&old, &store).unwrap();
-    // Each try moves the store's revision on.
     (0..20).for_each(|_| assert_says(&cluster.refusal(""), "it is an old copy"));
     fs::rename(&store, &old).unwrap();
     fs::rename(&newest, &store).unwrap();

@@ -274,6 +274,40 @@ fn an_etcd_that_asks_for_no_certificate_needs_only_its_authority_named() {
 }
 
 #[test]
+fn an_etcd_that_is_emptied_is_written_again_by_the_leader_and_otherwise_founds_nothing() {
+    let Some(etcd) = Etcd::start() else { return };
+    let fleet = Fleet(Cluster::stopped());
+    fleet.configure(&format!("founders = 1\netcd = {:?}", etcd.urls), 2);
+    let mut nodes = fleet.start(2);
+    let load = Load::start(&fleet.0.gateway(1), SHARDS);
+    fleet.run("drain 0");
+    etcd.wipe();
+    eventually("a repair", || nodes.iter().any(|it| it.output().contains("writing it again")));
+    load.wait_for_progress();
+    let rounds = load.finish();
+    nodes.iter_mut().for_each(Running::stop);
+    nodes = fleet.start(2);
+    assert_eq!(fleet.0.connect().counters(SHARDS), [rounds; SHARDS]);
+    nodes.iter_mut().for_each(Running::stop);
+
+    // The only founder holds no shard, and starts first.
+    etcd.wipe();
+    let has_refused = |node: &Running, words: &str| {
+        eventually("a refusal", || node.output().contains(words));
+        assert!(!node.has_said_ready());
+    };
+    nodes[0] = fleet.spawn(0);
+    has_refused(&nodes[0], "store is empty, but node 0");
+    // Its disk is lost too.
+    nodes[0].stop();
+    fs::remove_dir_all(fleet.0.dir().join("node-0")).unwrap();
+    nodes[0] = fleet.spawn(0);
+    eventually("a wait", || fleet.status().0["problems"].to_string().contains("waits for node 1"));
+    nodes[1] = fleet.spawn(1);
+    has_refused(&nodes[0], "store is empty, but node 1");
+}
+
+#[test]
 fn the_example_config_is_valid() {
     let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/tidemark.toml");
     tidemark_server::node::Config::load(path.as_ref()).unwrap().validate().unwrap();

@@ -7,6 +7,7 @@
 mod bundle;
 mod frame;
 mod links;
+mod mark;
 mod message;
 pub mod net;
 mod readings;
@@ -20,10 +21,10 @@ pub use frame::{
     TokenClaim, whole_frames,
 };
 pub use links::{Action, Event, Link, Links, Trust};
+pub use mark::{Mark, Show, Verdict};
 pub use message::{
-    BackupAsk, BackupPart, Beat, ClusterStatus, Deletions, Detour, DiskOrigin, HighWater, Join,
-    Message, Pulse, Release, RestoreStep, ShardReport, ShardState, ShardStatus, Stage,
-    WorkerStatus,
+    BackupAsk, BackupPart, Beat, ClusterStatus, Deletions, Detour, DiskOrigin, Join, Message,
+    Pulse, Release, RestoreStep, ShardReport, ShardState, ShardStatus, Stage, WorkerStatus,
 };
 pub use readings::{Latencies, Readings};
 pub use token::{BadToken, Token, TokenKey};

@@ -12,8 +12,8 @@ use tidemark_dpr::{
 use tidemark_log::{Ack, CopyStatus, Job};
 
 use crate::{
-    Bundle, Feed, Member, Outline, Phase, Placement, Readings, RestoreId, Revision, Settings, View,
-    WorkerId,
+    Bundle, Feed, Mark, Member, Outline, Phase, Placement, Readings, RestoreId, Revision, Settings,
+    Show, Verdict, WorkerId,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -117,6 +117,10 @@ pub enum Message {
     /// A worker that is stopping, to the owners of the shards whose copies it holds.
     Stopping,
 
+    /// A coordinator to a worker of a witness, and back.
+    Show(Show),
+    Verdict(Show, Verdict),
+
     /// A worker to the leader: it would like to delete these files.
     AskToDelete(Deletions),
     /// The part of that which is proved to be safe.
@@ -201,25 +205,8 @@ pub struct Join {
     pub disk: DiskOrigin,
     /// The cluster that it has heard from, and the newest revision that it heard.
     pub seen: Option<(ClusterId, Revision)>,
-    /// Unlike `seen`, this outlives the process.
-    pub high_water: Option<HighWater>,
-}
-
-/// A cut of `cluster` that reached `version` has been announced, so its store must have one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct HighWater {
-    pub cluster: ClusterId,
-    pub version: Version,
-}
-
-impl HighWater {
-    pub fn of(view: &View) -> HighWater {
-        HighWater { cluster: view.cluster, version: view.frontier.cut.highest() }
-    }
-
-    pub fn is_above(&self, view: &View) -> bool {
-        self.cluster == view.cluster && self.version > view.frontier.cut.highest()
-    }
+    /// The newest mark that it knows its node to have. Unlike `seen`, this outlives the process.
+    pub mark: Option<Mark>,
 }
 
 /// Where a node's disk comes from.

@@ -11,7 +11,7 @@ use tidemark_dpr::{
 use tidemark_log::{CopyState, CopyStatus};
 use tidemark_wire::{
     Beat, Change, Feed, Join, Member, Message, Phase, Placement, Pulse, Revision, ShardReport,
-    ShardState, Stage, WorkerId,
+    ShardState, Stage, Verdict, WorkerId,
 };
 
 use super::Plan;
@@ -79,7 +79,7 @@ impl StandIn {
             is_blank: true,
             disk: Default::default(),
             seen: None,
-            high_water: None,
+            mark: None,
         }
     }
 
@@ -97,6 +97,8 @@ impl StandIn {
             Message::Refused(reason) => bail!("the coordinator refused a stand-in: {reason}"),
             Message::Lead(_) => ensure!(self.revision.is_none(), "the coordinator began again"),
             Message::Outline(_) => return Ok(Some(Message::GetView)),
+            // A real witness would take a sync's time over it.
+            Message::Show(show) => return Ok(Some(Message::Verdict(*show, Verdict::Accepted))),
             Message::Feed(Feed::Step(_)) if self.revision.is_none() => {}
             Message::Highest(_, version) => {
                 self.highest = self.highest.max(*version);

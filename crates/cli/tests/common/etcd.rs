@@ -71,6 +71,11 @@ impl Etcd {
         Some(status.get("leader")? == &status["header"]["member_id"])
     }
 
+    /// Deletes every key.
+    pub fn wipe(&self) {
+        self.post(0, "kv/deleterange", r#"{"key": "AA==", "range_end": "AA=="}"#).unwrap();
+    }
+
     /// A call to the JSON gateway.
     pub fn post(&self, member: usize, method: &str, body: &str) -> Option<Value> {
         let request =

@@ -55,6 +55,31 @@ impl DiskVolume {
         });
         clusters.next().filter(|&first| clusters.all(|other| other == first))
     }
+
+    /// These three are as in [`Volume`](super::Volume).
+    pub fn read_file(&self, name: &str) -> io::Result<Vec<u8>> {
+        match fs::read(self.0.join(name)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+            result => result,
+        }
+    }
+
+    pub fn overwrite(&self, name: &str, offset: usize, bytes: &[u8]) -> io::Result<()> {
+        let path = self.0.join(name);
+        let has_contents = path.metadata().is_ok_and(|metadata| metadata.len() > 0);
+        let file = File::options().write(true).create(!has_contents).mode(0o600).open(path)?;
+        if !has_contents {
+            // First, so that whoever finds contents knows that the name is durable.
+            DiskFs::new(self.0.clone()).sync_dir()?;
+        }
+        file.write_all_at(bytes, offset as u64)?;
+        file.sync_data()
+    }
+
+    pub fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        fs::rename(self.0.join(from), self.0.join(to))?;
+        DiskFs::new(self.0.clone()).sync_dir()
+    }
 }
 
 /// A directory on a real disk.

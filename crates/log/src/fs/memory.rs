@@ -274,6 +274,38 @@ impl Volume for MemDisk {
     fn dir(&self, name: &str) -> Box<dyn Fs> {
         self.fs(name)
     }
+
+    fn read_file(&self, name: &str) -> io::Result<Vec<u8>> {
+        let mut state = self.operate()?;
+        Ok(state.file(&at_top(name)).map(|file| file.bytes.clone()).unwrap_or_default())
+    }
+
+    fn overwrite(&self, name: &str, offset: usize, bytes: &[u8]) -> io::Result<()> {
+        let (mut state, end) = (self.operate()?, offset + bytes.len());
+        let size = state.file(&at_top(name)).map_or(0, |file| file.bytes.len());
+        let is_full = state.capacity.is_some_and(|capacity| state.bytes_used() >= capacity);
+        if is_full && end > size.next_multiple_of(SECTOR_BYTES) {
+            return Err(ErrorKind::StorageFull.into());
+        } else if state.syncs_fail {
+            return Err(io::Error::other("simulated fsync failure"));
+        }
+        let file = state.image.files.entry(at_top(name)).or_default();
+        file.bytes.resize(end.max(size), 0);
+        file.bytes[offset..end].copy_from_slice(bytes);
+        (file.clean, file.name_is_durable) = (file.bytes.len(), true);
+        Ok(())
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        let files = &mut self.operate()?.image.files;
+        let file = files.remove(&at_top(from)).ok_or(ErrorKind::NotFound)?;
+        files.insert(at_top(to), file);
+        Ok(())
+    }
+}
+
+fn at_top(name: &str) -> Path {
+    (String::new(), name.to_owned())
 }
 
 struct MemFs {

@@ -50,6 +50,16 @@ pub trait Volume: Send + Sync {
     /// Says that every shard is being served, so this disk is not one that another node lacks.
     /// Does no I/O.
     fn confirm(&self) {}
+
+    /// The whole of a small file that lies beside the directories. One that does not exist is empty.
+    fn read_file(&self, name: &str) -> io::Result<Vec<u8>>;
+
+    /// Writes into such a file in place, making it if need be, and syncs it. Within a sector that the
+    /// file already has, this needs no free space.
+    fn overwrite(&self, name: &str, offset: usize, bytes: &[u8]) -> io::Result<()>;
+
+    /// Durably gives such a file another name, in place of any file that has it.
+    fn rename(&self, from: &str, to: &str) -> io::Result<()>;
 }
 
 /// One directory. Creations and removals are durable only after [`Fs::sync_dir`].

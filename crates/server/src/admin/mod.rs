@@ -2,6 +2,7 @@
 
 pub mod holdup;
 mod report;
+pub mod rewind;
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;

@@ -6,14 +6,17 @@
 //! [`run()`] drives it with real sockets and a real store.
 //!
 //! `standby` and `leader` are the two roles, `store` is where they write, and `record` is what.
+//! `witnesses` keep a store that has gone back from being used.
 
 mod colleagues;
 mod leader;
 mod record;
+mod rewind;
 mod run;
 mod site;
 mod standby;
 mod store;
+mod witnesses;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -22,11 +25,13 @@ use std::time::Duration;
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{NodeId, Now, Time};
 use tidemark_wire::{
-    Bundle, Event, Frame, Frames, Join, Link, Links, Message, Settings, Strands, Trust,
+    Bundle, Event, Frame, Frames, Join, Link, Links, Message, Settings, Show, Strands, Trust,
+    Verdict,
 };
 
 use self::colleagues::Colleagues;
 use self::leader::{Leader, SignsOfLife};
+pub use self::rewind::Rewind;
 pub use self::run::{CoordinatorError, CoordinatorOptions, run};
 pub use self::site::Site;
 use self::standby::{Progress, Setbacks, Standby};
@@ -51,6 +56,8 @@ pub struct CoordinatorConfig {
     pub settings: Settings,
     /// How many workers each founding node runs, from node 0.
     pub founders: Vec<u16>,
+    /// The other nodes in the config. Any of them might hold the data of an earlier cluster.
+    pub latecomers: Vec<NodeId>,
     /// Whether other coordinators can reach the store.
     pub is_store_shared: bool,
     /// How long a shard's disks may stall before it is taken out of service, at the price of a
@@ -82,6 +89,10 @@ pub struct Coordinator {
     request: Option<StoreRequest>,
     /// Whether the store has a request of ours. It is given one at a time.
     is_store_busy: bool,
+    /// What the store holds, while this coordinator leads. A store that loses it is written again.
+    written: Option<Contents>,
+    /// The leader's swap that is on its way there.
+    writing: Option<Swap>,
     may_abdicate_at: Time,
     setbacks: Setbacks,
     refusal: Option<String>,
@@ -99,9 +110,11 @@ impl Coordinator {
             visitors: BTreeMap::new(),
             strands: Strands::default(),
             signs: SignsOfLife::new(),
-            role: Role::Standby(Box::new(Standby::new(now.time))),
+            role: Role::Standby(Box::new(Standby::new(now.time, None))),
             request: None,
             is_store_busy: false,
+            written: None,
+            writing: None,
             may_abdicate_at: now.time,
             setbacks: Setbacks::default(),
             refusal: None,
@@ -170,6 +183,11 @@ impl Coordinator {
 
     pub fn handle_store(&mut self, now: Now, reply: StoreReply) {
         self.is_store_busy = false;
+        if let (Some(swap), Some(written), StoreReply::Swapped) =
+            (self.writing.take(), &mut self.written, &reply)
+        {
+            written.call(StoreRequest::Swap(swap));
+        }
         match (&mut self.role, reply) {
             (Role::Leader(_), StoreReply::Swapped)
                 if planted("announce before the store has it") => {}
@@ -179,13 +197,17 @@ impl Coordinator {
             (Role::Leader(_), StoreReply::Failed(reason)) => self.step_down(now.time, &reason),
             (Role::Leader(_), _) => {
                 reached("coordinator: two lead at once");
-                self.step_down(now.time, "another coordinator has taken over");
+                self.step_down(
+                    now.time,
+                    "another coordinator has taken over, or the store has gone back",
+                );
             }
             (Role::Standby(standby), reply) => {
                 match standby.handle_store(now, &self.config, self.setbacks, reply) {
                     Progress::None => {}
                     Progress::Refuse(reason) => self.refusal = Some(reason),
-                    Progress::Lead(record, vigil) => {
+                    Progress::Lead(record, written, vigil) => {
+                        self.written = Some(written);
                         reached("coordinator: takes the lead");
                         tracing::info!(revision = record.view.revision.0, "leading");
                         let leader = Leader::new(self.config.clone(), *record, vigil, now);
@@ -217,7 +239,9 @@ impl Coordinator {
                 reached("coordinator: abdicates");
                 self.may_abdicate_at = now.time + ABDICATE_AT_MOST_EVERY;
                 self.step_down(now.time, "it hears from under half the nodes");
-                self.role = Role::Standby(Box::new(Standby::after_abdicating(now.time)));
+                if let Role::Standby(standby) = &mut self.role {
+                    standby.stand_aside();
+                }
                 None
             }
             Role::Leader(leader) => {
@@ -226,9 +250,13 @@ impl Coordinator {
                 if swap.is_some() && planted("announce before the store has it") {
                     leader.handle_swapped(now.time, &mut self.links);
                 }
+                self.writing = swap.clone().or(self.writing.take());
                 swap.map(StoreRequest::Swap)
             }
         };
+        if let Role::Standby(standby) = &mut self.role {
+            standby.show_mark(now.time, &self.visitors, &mut self.links);
+        }
         if request.is_some() {
             (self.request, self.is_store_busy) = (request, true);
         }
@@ -274,6 +302,7 @@ impl Coordinator {
                     self.links.send(link, &Message::MayDelete(allowed));
                 }
             }
+            (Message::Verdict(show, verdict), _) => self.handle_verdict(now, link, show, verdict),
             (Message::Detour(detour), Role::Standby(_)) => {
                 self.colleagues.tell(now, &Message::Detoured(detour), &mut self.links);
             }
@@ -314,8 +343,27 @@ impl Coordinator {
         }
     }
 
+    fn handle_verdict(&mut self, now: Time, link: Link, show: Show, verdict: Verdict) {
+        let Some(Some(join)) = self.visitors.get(&link) else { return };
+        let from = (join.worker.node, link);
+        if let (Role::Leader(leader), Verdict::Holds(mark)) = (&self.role, &verdict)
+            && leader.is_refuted_by(mark)
+        {
+            self.step_down(now, "a witness has a mark that this coordinator never wrote");
+        }
+        match &mut self.role {
+            Role::Leader(leader) => {
+                leader.handle_verdict(now, from, show, verdict, &mut self.links)
+            }
+            Role::Standby(standby) => standby.handle_verdict(now, from, show, verdict),
+        }
+    }
+
     fn welcome(&mut self, now: Time, link: Link, join: Join) {
-        let Role::Leader(leader) = &mut self.role else { return };
+        let leader = match &mut self.role {
+            Role::Leader(leader) => leader,
+            Role::Standby(standby) => return standby.handle_join(join.worker.node),
+        };
         if let Some(reason) = leader.refusal(now, &join) {
             self.visitors.insert(link, None);
             self.links.send(link, &Message::Refused(reason));
@@ -335,7 +383,7 @@ impl Coordinator {
         if matches!(&self.role, Role::Leader(leader) if leader.is_crowd()) {
             self.setbacks.note(now);
         }
-        self.role = Role::Standby(Box::new(Standby::new(now)));
+        self.role = Role::Standby(Box::new(Standby::new(now, self.written.take())));
         // Workers join again, and so start afresh with whoever leads next.
         std::mem::take(&mut self.visitors).into_keys().for_each(|link| self.links.close(link));
     }

@@ -1,5 +1,6 @@
 //! What the coordinator keeps in its store, split by how often each part changes.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::de::DeserializeOwned;
@@ -9,14 +10,16 @@ use tidemark_wire::{
     Change, Copies, Layout, Node, Phase, Placement, Revision, Settings, TokenKey, View,
 };
 
+use super::witnesses::Marking;
 use super::{Contents, CoordinatorConfig, Swap};
 
 const FORMAT: u32 = 2;
 const HEAD: &str = "head";
 const CUT: &str = "cut";
 const LAYOUT: &str = "layout";
-/// Missing until the first restore.
+/// A store from before there were marks may lack these two.
 const RESTORE: &str = "restore";
+const MARK: &str = "mark";
 const RECOVERY_PREFIX: &str = "recovery/";
 
 /// One run of one coordinator.
@@ -40,6 +43,7 @@ pub(super) struct Record {
     pub positions: Vec<Position>,
     /// The process that wrote last.
     pub leader: CoordinatorId,
+    pub marking: Marking,
 }
 
 impl CoordinatorConfig {
@@ -49,6 +53,10 @@ impl CoordinatorConfig {
 
     fn derive_id(&self, purpose: &str) -> u128 {
         u128::from_le_bytes(*self.derive(purpose).first_chunk().expect("a key is longer"))
+    }
+
+    pub(super) fn mark_seed(&self) -> u64 {
+        self.derive_id("tidemark mark ids") as u64
     }
 
     pub(super) fn process_id(&self) -> CoordinatorId {
@@ -80,7 +88,8 @@ impl Record {
             frontier: Frontier::new(shards),
             restore: None,
         };
-        Record { view, positions: vec![Position::default(); shards], leader: config.process_id() }
+        let (positions, marking) = (vec![Position::default(); shards], Marking::first(&view));
+        Record { view, positions, leader: config.process_id(), marking }
     }
 
     pub fn decode(contents: &Contents) -> Result<Record, String> {
@@ -105,18 +114,30 @@ impl Record {
         let restore = if has_restore { read(contents, RESTORE)? } else { None };
         let revision = contents.revision;
         let view = View { revision, cluster, token_key, settings, layout, frontier, restore };
-        Ok(Record { view, positions, leader })
+        let has_mark = contents.entries.contains_key(MARK);
+        let marking = if has_mark { read(contents, MARK)? } else { Marking::first(&view) };
+        Ok(Record { view, positions, leader, marking })
     }
 
-    /// The swap that makes this record's `leader` the leader.
-    pub fn claim(&self) -> Swap {
-        let expected = self.view.revision;
-        let puts = vec![
-            head(&self.view, self.leader),
-            entry(CUT, &(&self.view.frontier.cut, &self.positions)),
-            entry(LAYOUT, &self.view.layout),
-        ];
-        Swap { expected, next: Revision(expected.0 + 1), puts, deletes: Vec::new() }
+    /// The swap that puts this record, at its own revision, in the place of `found`.
+    pub fn replace(&self, found: &Contents) -> Swap {
+        let Record { view, positions, leader, marking } = self;
+        let mut entries = BTreeMap::from([
+            head(view, *leader),
+            entry(CUT, &(&view.frontier.cut, positions)),
+            entry(LAYOUT, &view.layout),
+            entry(RESTORE, &view.restore),
+            entry(MARK, marking),
+        ]);
+        let recoveries = view.frontier.recoveries.iter();
+        entries.extend(recoveries.map(|(ended, it)| entry(&recovery_name(ended), it)));
+        let is_stale = |name: &&String| {
+            name.starts_with(RECOVERY_PREFIX) && !entries.contains_key(name.as_str())
+        };
+        let deletes = found.entries.keys().filter(is_stale).cloned().collect();
+        entries.retain(|name, value| found.entries.get(name) != Some(value));
+        let puts = entries.into_iter().collect();
+        Swap { expected: found.revision, next: view.revision, puts, deletes }
     }
 }
 
@@ -126,9 +147,10 @@ pub(super) fn write(
     view: &View,
     positions: &[Position],
     leader: CoordinatorId,
+    marking: &Marking,
     changes: &[Change],
 ) {
-    swap.puts.push(head(view, leader));
+    swap.puts.extend([head(view, leader), entry(MARK, marking)]);
     if changes.iter().any(|change| matches!(change, Change::Cut(_))) {
         swap.puts.push(entry(CUT, &(&view.frontier.cut, positions)));
     }
@@ -138,14 +160,19 @@ pub(super) fn write(
     if changes.iter().any(|change| matches!(change, Change::Restore(_))) {
         swap.puts.push(entry(RESTORE, &view.restore));
     }
-    let name = |ended: &WorldLine| format!("{RECOVERY_PREFIX}{ended}");
     for change in changes {
         match change {
-            Change::RolledBack(ended, recovery) => swap.puts.push(entry(&name(ended), recovery)),
-            Change::Forget(ended) => swap.deletes.push(name(ended)),
+            Change::RolledBack(ended, recovery) => {
+                swap.puts.push(entry(&recovery_name(ended), recovery))
+            }
+            Change::Forget(ended) => swap.deletes.push(recovery_name(ended)),
             Change::Cut(_) | Change::Node(..) | Change::Shard(..) | Change::Restore(_) => {}
         }
     }
+}
+
+fn recovery_name(ended: &WorldLine) -> String {
+    format!("{RECOVERY_PREFIX}{ended}")
 }
 
 fn head(view: &View, leader: CoordinatorId) -> (String, Vec<u8>) {

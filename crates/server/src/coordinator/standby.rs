@@ -1,20 +1,29 @@
 //! Waiting to lead: watching the store for a leader that has gone quiet, and claiming it.
 //!
+//! Before it claims, it shows the store's mark to the witnesses. So a store that has gone back is
+//! refused untouched, unless this coordinator led last and can write it again from memory.
+//!
 //! Timing here is only a courtesy. Two coordinators that both think it is their turn meet at the
 //! swap, and one loses.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use tidemark_dpr::probe::reached;
 use tidemark_dpr::{ClusterId, NodeId, Now, Time};
-use tidemark_wire::{HighWater, Join, Revision, WorkerId};
+use tidemark_wire::{Join, Link, Links, Mark, Revision, Show, Verdict};
 
 use super::leader::Vigil;
 use super::record::Record;
-use super::{Contents, CoordinatorConfig, StoreReply, StoreRequest};
+use super::witnesses::Witnesses;
+use super::{Contents, CoordinatorConfig, CoordinatorStore, StoreReply, StoreRequest, Swap};
 
 const WATCH_EVERY: Duration = Duration::from_millis(50);
 const FOUND_EVERY: Duration = Duration::from_millis(10);
+/// How long a new cluster waits for the nodes that are not founders, in case it is not new.
+const LATECOMER_PATIENCE: Duration = Duration::from_secs(10);
+/// No store can be stopped, put back and started again between two reads as close as this.
+const MAX_WATCH_GAP: Duration = Duration::from_millis(300);
 /// How long a leader may go without writing. Each rank waits a little longer than the one before.
 const PATIENCE: Duration = Duration::from_millis(450);
 const PATIENCE_PER_RANK: Duration = Duration::from_millis(60);
@@ -23,6 +32,9 @@ const ABDICATION: Duration = Duration::from_secs(2);
 /// How long a lost lead makes a coordinator more patient, and how many times that can double.
 const SETBACKS_LAST: Duration = Duration::from_secs(60);
 const MAX_SETBACKS: u32 = 3;
+
+const OLD_COPY: &str = "it is an old copy, so put the newest back. If that is lost, \
+                        `tidemark rewind` gives up what came after this one";
 
 /// The times that this coordinator has lately lost the lead of a crowd, though it lived.
 ///
@@ -47,7 +59,8 @@ impl Setbacks {
 
 pub(super) enum Progress {
     None,
-    Lead(Box<Record>, Vigil),
+    /// With what the store now holds.
+    Lead(Box<Record>, Contents, Vigil),
     Refuse(String),
 }
 
@@ -56,17 +69,45 @@ pub(super) enum Progress {
 #[derive(Default)]
 struct Evidence {
     joined: BTreeSet<NodeId>,
-    has_data: Option<WorkerId>,
+    has_data: Option<NodeId>,
     newest: Option<(ClusterId, Revision)>,
-    high_water: BTreeMap<NodeId, HighWater>,
+    marks: BTreeMap<NodeId, Mark>,
 }
 
+impl Evidence {
+    fn note_mark(&mut self, node: NodeId, mark: Mark) {
+        self.has_data = Some(node);
+        let known = self.marks.entry(node).or_insert(mark);
+        *known = std::cmp::max_by_key(*known, mark, Mark::age_order);
+    }
+
+    fn refuting(&self, stored: &Mark) -> Option<(&NodeId, &Mark)> {
+        self.marks.iter().find(|(_, mark)| mark.refutes(stored))
+    }
+
+    /// The newest revision of this cluster's that a worker has heard.
+    fn heard(&self, cluster: ClusterId) -> Revision {
+        self.newest.filter(|(of, _)| *of == cluster).unwrap_or_default().1
+    }
+}
+
+#[derive(Clone, Copy)]
 enum Step {
     Read,
     Watch,
     /// Read it again, and claim it if it is still at this revision.
     Check(Revision),
-    Claim(Box<Record>),
+    /// The claim has been sent.
+    Claim,
+}
+
+/// A claim that waits for the witnesses.
+struct Claim {
+    record: Box<Record>,
+    found: Contents,
+    swap: Swap,
+    witnesses: Witnesses,
+    has_objection: bool,
 }
 
 pub(super) struct Standby {
@@ -81,14 +122,25 @@ pub(super) struct Standby {
     has_seen_leader: bool,
     /// Whether the record, when last read, showed the cluster at other addresses.
     is_elsewhere: bool,
-    /// A reply that comes while this is false is to a request made as leader.
-    has_asked: bool,
+    has_seen_a_record: bool,
+    /// When the request that is out was made. A reply without one is to a request made as leader.
+    asked_at: Option<Time>,
+    /// When the request before it was made, if that was answered.
+    watched_at: Option<Time>,
+    /// Whether it has seen a leader write to the store, and has not looked away since. Such a store
+    /// has not gone back, since every leader checks it first.
+    has_watched: bool,
+    /// What the store held when this coordinator stopped leading.
+    written: Option<Contents>,
+    claim: Option<Claim>,
+    /// Witnesses' objections, which become evidence when the store is next asked.
+    objections: BTreeMap<NodeId, Mark>,
     evidence: Evidence,
     excuse: String,
 }
 
 impl Standby {
-    pub fn new(now: Time) -> Standby {
+    pub fn new(now: Time, written: Option<Contents>) -> Standby {
         let excuse = "this coordinator is reading its store".to_owned();
         Standby {
             step: Step::Read,
@@ -98,14 +150,22 @@ impl Standby {
             shown: None,
             has_seen_leader: false,
             is_elsewhere: false,
-            has_asked: false,
+            has_seen_a_record: false,
+            asked_at: None,
+            watched_at: None,
+            has_watched: false,
+            written,
+            claim: None,
+            objections: BTreeMap::new(),
             evidence: Evidence::default(),
             excuse,
         }
     }
 
-    pub fn after_abdicating(now: Time) -> Standby {
-        Standby::new(now + ABDICATION)
+    /// Stays out of the running for a while, having just abdicated.
+    pub fn stand_aside(&mut self) {
+        self.began = self.began + ABDICATION;
+        self.ask_at = self.began;
     }
 
     /// Why it is not leading, for an operator.
@@ -126,14 +186,65 @@ impl Standby {
         let evidence = &mut self.evidence;
         evidence.joined.insert(join.worker.node);
         if !join.is_blank || join.disk.cluster.is_some() || join.seen.is_some() {
-            evidence.has_data = Some(join.worker);
+            evidence.has_data = Some(join.worker.node);
         }
-        if let Some(mark) = join.high_water {
-            let known = evidence.high_water.entry(join.worker.node).or_insert(mark);
-            *known = std::cmp::max_by_key(*known, mark, |it| it.version);
-        }
+        join.mark.into_iter().for_each(|mark| evidence.note_mark(join.worker.node, mark));
         let both = evidence.newest.into_iter().chain(join.seen);
         evidence.newest = both.max_by_key(|&(_, revision)| revision);
+    }
+
+    pub fn handle_join(&mut self, node: NodeId) {
+        self.claim.iter_mut().for_each(|claim| claim.witnesses.handle_join(node));
+    }
+
+    pub fn show_mark(
+        &mut self,
+        now: Time,
+        visitors: &BTreeMap<Link, Option<Join>>,
+        links: &mut Links,
+    ) {
+        if let Some(Claim { record, witnesses, .. }) = &mut self.claim {
+            // A copy of a node's disk does not speak for the node while that is on record elsewhere.
+            let is_clone = |join: &Join| {
+                let recorded = record.view.layout.member(join.worker);
+                join.disk.is_copy && recorded.is_some_and(|it| it.address != join.member.address)
+            };
+            let links_to = |node: NodeId| {
+                let is_its = |join: &Join| join.worker.node == node && !is_clone(join);
+                let its = visitors.iter().filter(|(_, join)| join.as_ref().is_some_and(is_its));
+                its.map(|(&link, _)| link).collect()
+            };
+            witnesses.show(now, &record.marking, record.marking.audience(), links_to, links);
+        }
+    }
+
+    pub fn handle_verdict(
+        &mut self,
+        now: Time,
+        from: (NodeId, Link),
+        show: Show,
+        verdict: Verdict,
+    ) {
+        if let Verdict::Holds(mark) = verdict {
+            self.objections.insert(from.0, mark);
+        }
+        let Some(claim) = &mut self.claim else { return };
+        let stored = &claim.record.marking.mark;
+        let is_founding = claim.record.view.revision == Revision(1);
+        if matches!(&verdict, Verdict::Holds(mark) if is_founding || mark.refutes(stored)) {
+            (claim.has_objection, self.ask_at) = (true, now);
+        }
+        claim.witnesses.handle_verdict(now, from, show, verdict);
+    }
+
+    /// The claim, once the witnesses allow it. One who has watched the store needs only as many of
+    /// them as a leader does, which is how one node of two takes over from the other.
+    fn allowed_claim(&self) -> Option<&Claim> {
+        self.claim.as_ref().filter(|Claim { record, witnesses, has_objection, .. }| {
+            !has_objection
+                && (witnesses.vouch_for(&record.marking)
+                    || (self.has_watched && witnesses.have_synced(&record.marking)))
+        })
     }
 
     pub fn poll_store<'a>(
@@ -141,15 +252,21 @@ impl Standby {
         now: Time,
         joins: impl Iterator<Item = &'a Join>,
     ) -> Option<StoreRequest> {
-        if now < self.ask_at {
+        self.has_watched &= self.watched_at.is_some_and(|at| now - at <= MAX_WATCH_GAP);
+        if let Some(swap) = self.allowed_claim().map(|claim| claim.swap.clone()) {
+            (self.step, self.asked_at) = (Step::Claim, Some(now));
+            return Some(StoreRequest::Swap(swap));
+        } else if now < self.ask_at {
             return None;
         }
         joins.for_each(|join| self.note(join));
-        self.has_asked = true;
-        Some(match &self.step {
-            Step::Read | Step::Check(_) => StoreRequest::Read,
+        for (node, mark) in std::mem::take(&mut self.objections) {
+            self.evidence.note_mark(node, mark);
+        }
+        self.asked_at = Some(now);
+        Some(match self.step {
             Step::Watch => StoreRequest::ReadRevision,
-            Step::Claim(record) => StoreRequest::Swap(record.claim()),
+            _ => StoreRequest::Read,
         })
     }
 
@@ -160,24 +277,27 @@ impl Standby {
         setbacks: Setbacks,
         reply: StoreReply,
     ) -> Progress {
-        if !std::mem::take(&mut self.has_asked) {
-            return Progress::None;
-        }
+        let Some(asked_at) = self.asked_at.take() else { return Progress::None };
         let now = now.time;
         self.ask_at = now + WATCH_EVERY;
+        self.note_watch(now, asked_at, &reply);
+        let claim = self.claim.take();
         match (std::mem::replace(&mut self.step, Step::Read), reply) {
-            (Step::Claim(mut record), StoreReply::Swapped) => {
+            (Step::Claim, StoreReply::Swapped) => {
+                let Claim { record, mut found, swap, .. } = claim.expect("it was sent");
                 // A leader that has the store to itself grants leases without moving its revision.
-                let shown_at = self.note_revision(now, record.view.revision);
+                let shown_at = self.note_revision(now, found.revision);
                 let leases_asked_by = if config.is_store_shared { shown_at } else { now };
-                record.view.revision.0 += 1;
-                return Progress::Lead(record, Vigil { began: self.began, leases_asked_by });
+                found.call(StoreRequest::Swap(swap));
+                return Progress::Lead(record, found, Vigil { began: self.began, leases_asked_by });
             }
             (step, StoreReply::Contents(contents)) => {
                 self.note_revision(now, contents.revision);
                 let is_quiet = matches!(step, Step::Check(at) if at == contents.revision);
-                if let Err(reason) = self.consider(now, config, &contents, is_quiet) {
-                    return Progress::Refuse(reason);
+                match self.consider(now, config, &contents, is_quiet) {
+                    Ok(Some(record)) => self.prepare_claim(now, record, contents, claim),
+                    Ok(None) => {}
+                    Err(reason) => return Progress::Refuse(reason),
                 }
             }
             (_, StoreReply::Revision(revision)) => {
@@ -210,31 +330,60 @@ impl Standby {
 
     /// Returns when the store first showed this revision.
     fn note_revision(&mut self, now: Time, revision: Revision) -> Time {
+        self.has_seen_a_record |= revision > Revision::default();
         self.has_seen_leader |= self.shown.take_if(|(shown, _)| *shown != revision).is_some();
         self.shown.get_or_insert((revision, now)).1
     }
 
-    /// Decides what to do about the store's contents. An error is a reason never to lead.
+    fn note_watch(&mut self, now: Time, asked_at: Time, reply: &StoreReply) {
+        let revision = match reply {
+            StoreReply::Revision(revision) => Some(*revision),
+            StoreReply::Contents(contents) => Some(contents.revision),
+            _ => None,
+        };
+        let before = std::mem::replace(&mut self.watched_at, revision.map(|_| asked_at));
+        let is_unbroken = before.is_some_and(|before| now - before <= MAX_WATCH_GAP);
+        self.has_watched = match revision.zip(self.shown) {
+            Some((revision, (shown, _))) if is_unbroken && revision >= shown => {
+                self.has_watched || revision > shown
+            }
+            _ => false,
+        };
+    }
+
+    /// Decides what to do about the store's contents, and gives the record to claim it with, if it is
+    /// time. An error is a reason never to lead.
     fn consider(
         &mut self,
         now: Time,
         config: &CoordinatorConfig,
         contents: &Contents,
         is_quiet: bool,
-    ) -> Result<(), String> {
-        if contents.revision == Revision::default() {
-            return self.consider_founding(now, config);
-        }
-        let mut record = Record::decode(contents).map_err(|reason| {
-            format!("the coordinator's store cannot be used: {reason}; restore it, or run the version that wrote it")
-        })?;
-        self.check_site(config, &record)?;
-        self.check(config, &record)?;
-        if config.is_store_shared && !is_quiet && record.leader != config.process_id() {
-            self.excuse = "this coordinator is a standby".to_owned();
-            self.step = Step::Watch;
-            return Ok(());
-        }
+    ) -> Result<Option<Record>, String> {
+        let decode = |contents| {
+            Record::decode(contents).map_err(|reason| {
+                format!("the coordinator's store cannot be used: {reason}; restore it, or run the version that wrote it")
+            })
+        };
+        let is_empty = contents.revision == Revision::default();
+        let found = (!is_empty).then(|| decode(contents)).transpose()?;
+        let mut record = match (self.lost_record(found.as_ref()), found) {
+            (Some(mut lost), _) => {
+                lost.view.revision = lost.view.revision.max(self.evidence.heard(lost.view.cluster));
+                lost
+            }
+            (None, None) => return self.consider_founding(now, config),
+            (None, Some(found)) => {
+                self.check_site(config, &found)?;
+                self.check(config, &found)?;
+                if config.is_store_shared && !is_quiet && found.leader != config.process_id() {
+                    self.excuse = "this coordinator is a standby".to_owned();
+                    self.step = Step::Watch;
+                    return Ok(None);
+                }
+                found
+            }
+        };
         // A shorter lease would not cover those that are out, so it can only grow.
         let lease = record.view.settings.lease.max(config.settings.lease);
         record.view.settings = config.settings.clone();
@@ -244,8 +393,7 @@ impl Standby {
             tracing::info!("the cluster has new addresses, so its workers' old ones are forgotten");
             record.view.layout.nodes.values_mut().for_each(|node| node.workers.fill(None));
         }
-        (self.step, self.ask_at) = (Step::Claim(Box::new(record)), now);
-        Ok(())
+        Ok(Some(record))
     }
 
     /// An embedded store is copied along with its cluster, but one in etcd stays the original's.
@@ -266,28 +414,81 @@ impl Standby {
         }
     }
 
-    fn consider_founding(&mut self, now: Time, config: &CoordinatorConfig) -> Result<(), String> {
-        if let Some(worker) = self.evidence.has_data {
+    /// The record that this coordinator wrote as leader, if the store has gone back to before that and
+    /// no node is known to have seen a later one.
+    fn lost_record(&mut self, found: Option<&Record>) -> Option<Record> {
+        let written = self.written.as_ref().and_then(|it| Record::decode(it).ok());
+        let lost = written.filter(|Record { view, marking, .. }| {
+            let is_older = |found: &Record| {
+                found.view.cluster == view.cluster
+                    && found.view.revision < view.revision
+                    && !found.marking.mark.refutes(&marking.mark)
+            };
+            found.is_none_or(is_older) && self.evidence.refuting(&marking.mark).is_none()
+        });
+        self.written.take_if(|_| lost.is_none());
+        lost
+    }
+
+    /// The witnesses' answers to an `earlier` claim still count if the store has not moved since.
+    fn prepare_claim(
+        &mut self,
+        now: Time,
+        mut record: Record,
+        found: Contents,
+        earlier: Option<Claim>,
+    ) {
+        let is_same = |it: &Claim| it.found == found && it.record.marking == record.marking;
+        let earlier = earlier.filter(is_same);
+        if earlier.is_none() && record.view.revision > found.revision {
+            reached("coordinator: writes a store again that has gone back");
+            tracing::warn!(
+                "the coordinator's store has been emptied or put back; writing it again"
+            );
+        }
+        let has_objection = earlier.as_ref().is_some_and(|it| it.has_objection);
+        let witnesses = earlier.map_or(Witnesses::to_check(now), |it| it.witnesses);
+        self.excuse = format!(
+            "the coordinator waits for witnesses, to be sure that its store is not an old copy: {}",
+            witnesses.excuses(&record.marking)
+        );
+        record.view.revision.0 += 1;
+        let (swap, record) = (record.replace(&found), Box::new(record));
+        self.step = Step::Check(found.revision);
+        self.claim = Some(Claim { record, found, swap, witnesses, has_objection });
+    }
+
+    fn consider_founding(
+        &mut self,
+        now: Time,
+        config: &CoordinatorConfig,
+    ) -> Result<Option<Record>, String> {
+        if let Some(node) = self.evidence.has_data {
             return Err(format!(
-                "the coordinator's store is empty, but node {} holds shards' data; restore the \
-                 store, or delete every node's data to start a new cluster",
-                worker.node
+                "the coordinator's store is empty, but node {node} has been part of a cluster; restore \
+                 the store, or delete every node's data to start a new cluster"
             ));
         }
-        let mut founders = (0..config.founders.len() as u16).map(NodeId);
-        if let Some(node) = founders.find(|node| !self.evidence.joined.contains(node)) {
-            self.excuse = format!("the cluster is new, and waits for node {node} to join");
-            self.ask_at = now + if config.is_store_shared { WATCH_EVERY } else { FOUND_EVERY };
-        } else {
-            (self.step, self.ask_at) = (Step::Claim(Box::new(Record::found(config))), now);
+        // The joins that a standby keeps may be from before the cluster was founded.
+        if self.has_seen_a_record {
+            return Err("the coordinator's store has been emptied; restore it".to_owned());
         }
-        Ok(())
+        let founders = (0..config.founders.len() as u16).map(NodeId);
+        let empty_for = now - self.note_revision(now, Revision::default());
+        let latecomers = config.latecomers.iter().filter(|_| empty_for < LATECOMER_PATIENCE);
+        let mut awaited = founders.chain(latecomers.copied());
+        let Some(node) = awaited.find(|node| !self.evidence.joined.contains(node)) else {
+            return Ok(Some(Record::found(config)));
+        };
+        self.excuse = format!("the cluster is new, and waits for node {node} to join");
+        self.ask_at = now + if config.is_store_shared { WATCH_EVERY } else { FOUND_EVERY };
+        Ok(None)
     }
 
     fn check(
         &self,
         config: &CoordinatorConfig,
-        Record { view, .. }: &Record,
+        Record { view, marking, .. }: &Record,
     ) -> Result<(), String> {
         let (stored, asked) = (&view.settings, &config.settings);
         if (stored.shards, stored.copies) != (asked.shards, asked.copies) {
@@ -296,24 +497,21 @@ impl Standby {
                 stored.shards, stored.copies, asked.shards, asked.copies
             ));
         }
-        let mut marks = self.evidence.high_water.iter();
-        if let Some((node, mark)) = marks.find(|(_, mark)| mark.is_above(view)) {
+        if let Some((node, mark)) = self.evidence.refuting(&marking.mark) {
+            let Mark { count, highest, .. } = marking.mark;
             return Err(format!(
-                "the coordinator's store has committed version {} but node {node} has heard of {}; \
-                 it is an old copy, so restore the newest",
-                view.frontier.cut.highest(),
-                mark.version
+                "the coordinator's store ends at change {count} (version {highest}), and lacks change \
+                 {} (version {}), which node {node} has seen; {OLD_COPY}",
+                mark.count, mark.highest
             ));
         }
-        match self.evidence.newest {
-            Some((cluster, heard)) if cluster == view.cluster && heard > view.revision => {
-                Err(format!(
-                    "the coordinator's store is at revision {} but workers have heard {}; it is an old \
-                 copy, so restore the newest",
-                    view.revision.0, heard.0
-                ))
-            }
-            _ => Ok(()),
+        let (Revision(stored), Revision(heard)) =
+            (view.revision, self.evidence.heard(view.cluster));
+        if heard > stored {
+            return Err(format!(
+                "the coordinator's store is at revision {stored} but workers have heard {heard}; {OLD_COPY}"
+            ));
         }
+        Ok(())
     }
 }

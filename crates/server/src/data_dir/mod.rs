@@ -248,6 +248,21 @@ impl Volume for DataDir {
         Box::new(CheckedFs { data_dir: self.clone(), name: name.to_owned(), last: None })
     }
 
+    fn read_file(&self, name: &str) -> io::Result<Vec<u8>> {
+        let root = self.root().map_err(io::Error::other)?;
+        root.map_or(Ok(Vec::new()), |root| DiskVolume(root.path()).read_file(name))
+    }
+
+    fn overwrite(&self, name: &str, offset: usize, bytes: &[u8]) -> io::Result<()> {
+        let root = self.create_root().map_err(io::Error::other)?;
+        DiskVolume(root.path()).overwrite(name, offset, bytes)
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        let root = self.create_root().map_err(io::Error::other)?;
+        DiskVolume(root.path()).rename(from, to)
+    }
+
     fn join(&self, cluster: ClusterId) {
         self.0.cluster.get_or_init(|| cluster);
         self.0.is_label_due.store(true, Ordering::Release);

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use tidemark_dpr::{Incarnation, NodeId};
 use tidemark_wire::WorkerId;
 
-use super::{Cluster, Role};
+use super::{Cluster, Machine, Role};
 use crate::coordinator::embedded::{EmbeddedError, EmbeddedStore};
 use crate::coordinator::etcd::{EtcdOptions, EtcdStore};
 use crate::coordinator::{
@@ -129,16 +129,7 @@ fn serve_shards(cluster: &Cluster, orders: Orders, index: u16) -> Result<(), Fai
 
 fn coordinate(cluster: &Cluster, node: NodeId) -> Result<(), Failure> {
     let (machine, config) = (cluster.machine(node)?, &cluster.config);
-    let store: Box<dyn CoordinatorStore> = if config.etcd.is_empty() {
-        Box::new(open_store(&machine.store_dir())?)
-    } else {
-        Box::new(EtcdStore::new(&EtcdOptions {
-            urls: config.etcd.clone(),
-            cluster_name: config.name.clone(),
-            source_ip: machine.source_ip(),
-            tls: config.etcd_tls.as_ref().map(Into::into).or(cluster.security().tls),
-        })?)
-    };
+    let store = open_store(cluster, machine)?;
     let workers_on = |id: usize| {
         let node = config.nodes.iter().find(|node| usize::from(node.id.0) == id);
         node.and_then(|node| node.workers).unwrap_or(config.workers)
@@ -162,6 +153,9 @@ fn coordinate(cluster: &Cluster, node: NodeId) -> Result<(), Failure> {
         },
         settings: config.settings(),
         founders: (0..config.founders()).map(workers_on).collect(),
+        latecomers: (config.nodes.iter().map(|node| node.id))
+            .filter(|id| usize::from(id.0) >= config.founders())
+            .collect(),
         is_store_shared: !config.etcd.is_empty(),
         // A node's memory limit is shared evenly by its workers, so its shards must be too.
         balance_above: Some(config.tuning.balance_above)
@@ -177,9 +171,26 @@ fn coordinate(cluster: &Cluster, node: NodeId) -> Result<(), Failure> {
     )?)
 }
 
+/// The store as a coordinator on `machine` uses it.
+pub(crate) fn open_store(
+    cluster: &Cluster,
+    machine: &Machine,
+) -> Result<Box<dyn CoordinatorStore>, Failure> {
+    let config = &cluster.config;
+    if config.etcd.is_empty() {
+        return Ok(Box::new(open_embedded(&machine.store_dir())?));
+    }
+    Ok(Box::new(EtcdStore::new(&EtcdOptions {
+        urls: config.etcd.clone(),
+        cluster_name: config.name.clone(),
+        source_ip: machine.source_ip(),
+        tls: config.etcd_tls.as_ref().map(Into::into).or(cluster.security().tls),
+    })?))
+}
+
 /// redb panics on some damaged files, such as one cut short at the wrong page. A release build
 /// cannot catch a panic, so a hook says what it means.
-fn open_store(dir: &Path) -> Result<EmbeddedStore, EmbeddedError> {
+fn open_embedded(dir: &Path) -> Result<EmbeddedStore, EmbeddedError> {
     let (usual_hook, named) = (take_hook(), dir.to_owned());
     set_hook(Box::new(move |panic| {
         let why = format!("redb panicked on reading it ({})", panic.to_string().replace('\n', " "));

@@ -146,7 +146,7 @@ impl Cluster {
     }
 
     /// Does no I/O.
-    pub(super) fn data_dir(&self, node: NodeId) -> DataDir {
+    pub(crate) fn data_dir(&self, node: NodeId) -> DataDir {
         let machine = &self.machines[&node];
         let (address, lock) = (machine.address(Role::Gateway), machine.lock);
         DataDir::new(machine.data_dir.clone(), Claimant { node, address, lock })

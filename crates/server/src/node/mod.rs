@@ -22,6 +22,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 use std::{fmt, io};
 
+pub(crate) use child::open_store;
 pub use child::{serve, spawn_coordinator};
 pub use cluster::{Cluster, Machine};
 pub use config::{Config, DEFAULT_PORT, EtcdTlsPaths, Knobs, NodeConfig, TlsPaths};

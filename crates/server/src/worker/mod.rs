@@ -12,7 +12,6 @@ mod budget;
 mod copies;
 mod disk;
 mod effort;
-mod high_water;
 pub(crate) mod import;
 mod loads;
 mod ownership;
@@ -26,6 +25,7 @@ mod taps;
 #[cfg(test)]
 mod tests;
 mod uplink;
+mod witness;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
@@ -35,7 +35,7 @@ use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{Caller, ClientId, ClusterId, Incarnation, Now, ShardId, Time, Version};
 use tidemark_log::{Limits, SpoolLimits};
 use tidemark_wire::{
-    DiskOrigin, Event, HighWater, Link, Links, Member, Message, RestoreId, Trust, View, WorkerId,
+    DiskOrigin, Event, Link, Links, Mark, Member, Message, RestoreId, Trust, View, WorkerId,
 };
 
 use self::budget::Budget;
@@ -49,6 +49,8 @@ use self::subscribers::Subscribers;
 use self::taps::Backups;
 pub use self::uplink::Lifeline;
 use self::uplink::Uplink;
+pub use self::witness::MarkFile;
+use self::witness::Shows;
 use crate::cores::Backlog;
 
 /// How often to look at timeouts, expiry and compaction while any shard has work outstanding.
@@ -117,8 +119,8 @@ pub struct WorkerConfig {
     /// The shards that had a directory on this node's disk at start-up.
     pub on_disk: Vec<ShardId>,
     pub disk: DiskOrigin,
-    /// The mark that was there.
-    pub high_water: Option<HighWater>,
+    /// The newest mark that this node is known to have.
+    pub mark: Option<Mark>,
     pub tuning: Tuning,
 }
 
@@ -154,6 +156,7 @@ pub struct Worker {
     visitors: Vec<Option<Visitor>>,
     view: Option<View>,
     uplink: Uplink,
+    shows: Shows,
     subscribers: Subscribers,
     shards: Shards,
     loads: Loads,
@@ -189,6 +192,7 @@ impl Worker {
             visitors: Vec::new(),
             view: None,
             uplink: Uplink::new(&config.coordinators),
+            shows: Shows::default(),
             subscribers: Subscribers::default(),
             shards: Shards::default(),
             loads: Loads::default(),
@@ -349,6 +353,7 @@ impl Worker {
     fn close(&mut self, now: Time, link: Link) {
         self.links.close(link);
         self.subscribers.remove(link);
+        self.shows.forget(link);
         self.remove_taps(link);
         self.uplink.handle_closed(now, link);
         self.handle_keeper_closed(now, link);
@@ -361,10 +366,6 @@ impl Worker {
             *visitor = None;
         }
         link
-    }
-
-    fn high_water(&self) -> Option<HighWater> {
-        self.view.as_ref().map(HighWater::of).or(self.config.high_water)
     }
 
     fn visitor(&self, link: Link) -> Option<Visitor> {

@@ -1,20 +1,20 @@
 //! The worker as a process: one thread for the event loop, a few for its disk, one that frees large
-//! things, the lifeline, and in a node's first worker one that keeps its high-water mark.
+//! things, the lifeline, and one that syncs marks while its node is a witness.
 
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
-use std::sync::mpsc::channel;
+use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::Duration;
 use std::{io, thread};
 
+use mio::Waker;
 use tidemark_dpr::{Incarnation, Time};
 use tidemark_wire::net::{Clock, Hub, Security};
 use tidemark_wire::trunk::Trunks;
-use tidemark_wire::{Member, Trust, WorkerId};
+use tidemark_wire::{Member, Show, Trust, Verdict, WorkerId};
 
 use super::disk::DiskThreads;
-use super::high_water::{self, Gauge};
-use super::{Disks, Exit, Lifeline, Tuning, Worker, WorkerConfig};
+use super::{Disks, Exit, Lifeline, MarkFile, Tuning, Worker, WorkerConfig};
 use crate::cores::{Seating, Slice};
 use crate::data_dir::{DataDir, DataDirError};
 use crate::signals::StopSignal;
@@ -58,8 +58,7 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
     let stop = StopSignal::watch(hub.waker())?;
     let volume = Arc::new(dir.clone());
     let (disk, on_disk) = dir.survey()?;
-    let high_water = dir.root()?.and_then(|root| high_water::read(&root.path()));
-    let mut gauge = (worker.index == 0).then(|| Gauge::start(dir)).transpose()?;
+    let marks = MarkFile::new(volume.clone(), worker.index);
     Lifeline::new(worker, &coordinators, &relays, options.lease)
         .spawn(options.source_ip, &options.security)?;
     let member = Member { address: options.advertise, incarnation: options.incarnation };
@@ -72,13 +71,15 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
         relays,
         on_disk,
         disk,
-        high_water,
+        mark: marks.newest(),
         tuning,
     };
 
     let clock = Clock::new();
     let disks = Disks::new(volume, &config);
     let (meter, disks) = (disks.meter(), DiskThreads::start(disks, hub.waker())?);
+    let (shows, verdicts) = judge_marks(marks, hub.waker())?;
+    let mut is_judging = false;
     let mut worker = Worker::new(config, clock.now());
     let (dustbin, garbage) = channel::<Box<dyn Send>>();
     thread::Builder::new().name("free".to_owned()).spawn(|| garbage.into_iter().for_each(drop))?;
@@ -102,12 +103,18 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
         while let Some(thing) = worker.take_garbage() {
             dustbin.send(thing).expect("the freeing thread lives as long as the process");
         }
-        gauge.iter_mut().for_each(|gauge| gauge.review(now.time, || worker.high_water()));
+        if is_judging && let Ok(verdict) = verdicts.try_recv() {
+            worker.handle_verdict(verdict);
+            is_judging = false;
+        }
+        if let Some(show) = worker.poll_show() {
+            shows.send(show).expect("the witness's thread lives as long as the process");
+            is_judging = true;
+        }
         match worker.exit() {
             None => {}
             Some(Exit::Refused(reason)) => return Err(WorkerError::Refused(reason)),
             Some(Exit::Stopped) => {
-                gauge.into_iter().for_each(|gauge| gauge.finish(worker.high_water()));
                 // The process is about to end, which frees gigabytes faster than we could.
                 std::mem::forget(worker);
                 return Ok(());
@@ -130,6 +137,23 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
         hub.flush(worker.links());
         events.clear();
     }
+}
+
+/// Starts the thread that waits on the file of marks. Every commit waits for it, so it queues behind
+/// no other disk work.
+fn judge_marks(
+    mut marks: MarkFile,
+    waker: Arc<Waker>,
+) -> io::Result<(Sender<Show>, Receiver<Verdict>)> {
+    let ((ask, shows), (answer, verdicts)) = (channel(), channel());
+    thread::Builder::new().name("witness".to_owned()).spawn(move || {
+        for show in shows {
+            // Neither fails unless the event loop has ended.
+            let _ = answer.send(marks.judge(show));
+            let _ = waker.wake();
+        }
+    })?;
+    Ok((ask, verdicts))
 }
 
 /// Chooses between sleeping and spinning. When requests come microseconds apart, a sleep saves

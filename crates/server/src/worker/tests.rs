@@ -39,7 +39,7 @@ impl Rig {
             relays: Vec::new(),
             on_disk: Vec::new(),
             disk: Default::default(),
-            high_water: None,
+            mark: None,
             tuning: Tuning { max_uncommitted_bytes, ..Tuning::default() },
         };
         let mut worker = Worker::new(config, Now::default());

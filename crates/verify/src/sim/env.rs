@@ -1,6 +1,6 @@
 //! All that lies outside the processes: the true time, machines, the network and the store.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -28,6 +28,9 @@ pub const GATEWAY_PORT: u16 = 6379;
 pub const COORDINATOR_PORT: u16 = 6380;
 pub const RELAY_PORT: u16 = 6382;
 const FIRST_WORKER_PORT: u16 = 6389;
+const MAX_PAST_STORES: usize = 8;
+/// No store is put back in an instant.
+const STORE_DOWNTIME: Duration = Duration::from_millis(310);
 const EPOCH_MS: u64 = 1_800_000_000_000;
 
 pub fn worker_address(worker: WorkerId) -> SocketAddr {
@@ -57,15 +60,67 @@ pub struct Store {
     pub late: Vec<(Time, StoreRequest)>,
     pub stalled_until: Time,
     pub failing_until: Time,
+    /// Its contents before each of the last few changes, newest first.
+    past: VecDeque<Contents>,
+    /// What it should hold, while it has gone back.
+    newest: Option<Contents>,
 }
 
 impl Store {
     pub fn call(&mut self, now: Time, request: StoreRequest) -> StoreReply {
         self.late.sort_by_key(|(at, _)| *at);
-        for (_, late) in self.late.extract_if(.., |(at, _)| *at <= now) {
-            self.contents.call(late);
+        for (_, late) in self.late.extract_if(.., |(at, _)| *at <= now).collect::<Vec<_>>() {
+            self.apply(late);
+        }
+        self.apply(request)
+    }
+
+    fn apply(&mut self, request: StoreRequest) -> StoreReply {
+        if let StoreRequest::Swap(swap) = &request
+            && swap.expected == self.contents.revision
+            && !swap.puts.is_empty()
+        {
+            let is_founded = !self.contents.entries.is_empty();
+            if self.newest.take_if(|newest| swap.next > newest.revision).is_some() {
+                self.past.clear();
+            } else if self.newest.is_none()
+                && is_founded
+                && swap.puts.iter().any(|(name, _)| name == "mark")
+            {
+                self.past.truncate(MAX_PAST_STORES - 1);
+                self.past.push_front(self.contents.clone());
+            }
         }
         self.contents.call(request)
+    }
+
+    /// Loses so many changes, if it has had them, or everything.
+    pub fn go_back(&mut self, now: Time, changes: Option<usize>) -> Option<()> {
+        let old =
+            self.past.get(changes.unwrap_or(MAX_PAST_STORES) - 1).filter(|_| !self.is_old())?;
+        let old = if changes.is_some() { old.clone() } else { Contents::default() };
+        self.put(now, old);
+        Some(())
+    }
+
+    #[cfg(test)]
+    pub fn copy(&self) -> Contents {
+        self.contents.clone()
+    }
+
+    pub fn put(&mut self, now: Time, old: Contents) {
+        self.newest = Some(std::mem::replace(&mut self.contents, old));
+        self.stalled_until = self.stalled_until.max(now + STORE_DOWNTIME);
+        self.late.clear();
+    }
+
+    /// Whether it has gone back, and no coordinator has written it again.
+    pub fn is_old(&self) -> bool {
+        self.newest.is_some()
+    }
+
+    pub fn put_newest_back(&mut self) {
+        self.newest.take().into_iter().for_each(|newest| self.contents = newest);
     }
 }
 

@@ -44,6 +44,8 @@ enum Fault {
     FailSyncs,
     StoreStall,
     StoreFailure,
+    /// The store is emptied or put back to an older copy, perhaps while every node is off.
+    OldStore,
     ClockJump,
     Drain,
     AddNode,
@@ -71,7 +73,7 @@ const GENTLE: [Fault; 10] = {
 };
 /// Gentle too, in a cluster that has relays.
 const OF_RELAYS: [Fault; 3] = [Fault::CrashRelay, Fault::PauseRelay, Fault::StallRelayLink];
-const HARSH: [Fault; 19] = {
+const HARSH: [Fault; 20] = {
     use Fault::*;
     [
         CrashWorker,
@@ -92,6 +94,7 @@ const HARSH: [Fault; 19] = {
         FailSyncs,
         StoreStall,
         StoreFailure,
+        OldStore,
         ClockJump,
     ]
 };
@@ -122,6 +125,8 @@ enum Cure {
     HealDisk(Host),
     SetClock(Host, i64),
     Undrain,
+    /// Unless a coordinator has written the store again.
+    PutStoreBack,
 }
 
 #[derive(Default)]
@@ -268,6 +273,7 @@ impl Nemesis {
             Fault::MemoryFull => machine.memory_full_until = until.max(machine.memory_full_until),
             Fault::StoreStall => env.store.stalled_until = until.max(env.store.stalled_until),
             Fault::StoreFailure => env.store.failing_until = until.max(env.store.failing_until),
+            Fault::OldStore => return self.put_old_store(world),
             Fault::ClockJump => return jump_clock(world, host),
             Fault::Drain => return Some(drain(env, host)),
             Fault::AddNode => add_node(world)?,
@@ -275,11 +281,24 @@ impl Nemesis {
         Some(Cure::Nothing)
     }
 
+    /// The last change may never have been announced, and then need not be missed. So two go at least.
+    fn put_old_store(&mut self, world: &mut World) -> Option<Cure> {
+        let env = &mut world.env;
+        let changes = env.dice.pick(&[Some(2), Some(2), Some(3), Some(8), None]);
+        self.harmed.is_none().then(|| env.store.go_back(env.now, changes))??;
+        if env.dice.chance(0.6)
+            && let Cure::Boot(hosts) = power_off(world, 0..world.env.nodes)
+        {
+            hosts.into_iter().for_each(|host| world.boot(host));
+        }
+        Some(Cure::PutStoreBack)
+    }
+
     /// The node loses power, and comes back with an empty, old or damaged disk.
     fn harm_disk(&mut self, world: &mut World, host: Host) -> Option<Cure> {
         let env = &world.env;
         let is_off = env.network.powered_off.contains(&host);
-        if env.shape.settings.copies < 2 || self.harmed.is_some() || is_off {
+        if env.shape.settings.copies < 2 || self.harmed.is_some() || is_off || env.store.is_old() {
             return None;
         }
         self.harmed = Some(host);
@@ -448,5 +467,6 @@ fn apply(world: &mut World, cure: Cure) {
         Cure::HealDisk(host) => env.machines[host].disk.heal(),
         Cure::SetClock(host, offset_ms) => env.machines[host].wall_offset_ms = offset_ms,
         Cure::Undrain => env.draining = None,
+        Cure::PutStoreBack => env.store.put_newest_back(),
     }
 }

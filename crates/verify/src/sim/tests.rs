@@ -17,6 +17,7 @@ use crate::history::{Event, Fault, Outcome};
 mod bad_disks;
 mod compaction;
 mod long_jobs;
+mod old_store;
 mod relays;
 mod repairs;
 mod wrong_disks;
@@ -90,6 +91,7 @@ mod planted {
         a_transaction_counted_twice_is_caught: "count a transaction twice",
         a_doubtful_request_called_not_run_is_caught: "believe OOM of a doubtful request",
         a_halted_session_that_goes_on_is_caught: "go on after a halt",
+        an_old_store_claimed_unchecked_is_caught: "trust any store",
         info_from_a_stale_view_is_caught: "answer INFO from a stale view",
     }
 }

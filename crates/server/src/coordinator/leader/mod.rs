@@ -1,8 +1,9 @@
-//! The leader's loop: take reports, decide, write the store, and only then announce.
+//! The leader's loop: take reports, decide, write the store, show the witnesses, and only then announce.
 //!
 //! It keeps two views. `view` has every decision so far, and `announced` has those that the store
-//! holds. One swap at a time carries the difference, along with the lease requests that came before
-//! it began: its success is the proof that this coordinator still led after they were made.
+//! holds and the witnesses know of. One swap at a time carries the difference, along with the lease
+//! requests that came before it began: its success is the proof that this coordinator still led after
+//! they were made. While a change waits for its witnesses (`marks`), swaps carry only such requests.
 //!
 //! This file is that loop. What comes in is handled in `admission`, `pulses`, `deletion` and
 //! `operator`. Each *review* then asks the `roster` who is alive, and decides on a `rollback` or
@@ -12,6 +13,7 @@ mod admission;
 mod crowd;
 mod delays;
 mod deletion;
+mod marks;
 mod operator;
 mod placement;
 mod pulses;
@@ -34,6 +36,7 @@ use tidemark_wire::{
 
 use self::crowd::{Allowance, Greetings, HealthAskers, LevelWatch, Stragglers};
 use self::delays::Delays;
+use self::marks::Marks;
 use self::placement::{Ailments, Balance, Plans};
 use self::pulses::LeaseRequest;
 use self::resignation::Resignation;
@@ -42,6 +45,7 @@ use self::rollback::Failure;
 use self::roster::Roster;
 pub(super) use self::roster::{SignsOfLife, Vigil};
 use super::record::{self, Record};
+use super::witnesses::Marking;
 use super::{CoordinatorConfig, Swap};
 
 const REVIEW_EVERY: Duration = Duration::from_millis(25);
@@ -63,6 +67,8 @@ const ABDICATE_AFTER: Duration = Duration::from_secs(1);
 #[derive(Default)]
 struct Batch {
     changes: Vec<Change>,
+    /// If it changes the record.
+    marking: Option<Marking>,
     leases: BTreeMap<WorkerId, LeaseRequest>,
     /// Operators who have asked for the status.
     askers: BTreeSet<Link>,
@@ -97,8 +103,13 @@ pub(super) struct Leader {
     since: Time,
     retention: Retention,
     term: Revision,
+    /// The store's revision, which moves on without `announced` while nothing changes.
+    stored: Revision,
+    marks: Marks,
     next: Batch,
     writing: Option<(Revision, Batch)>,
+    /// Leases that a swap has earned, and when they stop waiting to share a packet with its change.
+    grants: Option<(Time, Vec<LeaseRequest>)>,
     /// When the latest swap began.
     wrote_at: Time,
     /// When the oldest report that no search has seen arrived.
@@ -124,10 +135,11 @@ pub(super) struct Leader {
 impl Leader {
     pub fn new(
         config: CoordinatorConfig,
-        Record { view, positions, .. }: Record,
+        Record { view, positions, marking, .. }: Record,
         vigil: Vigil,
         now: Now,
     ) -> Leader {
+        let marks = Marks::new(marking, config.mark_seed(), now);
         let now = now.time;
         let mut finder = CutFinder::new(view.frontier.cut.clone(), positions);
         for (shard, placement) in ShardId::all(view.settings.shards).zip(&view.layout.shards) {
@@ -147,8 +159,11 @@ impl Leader {
             since: now,
             retention: Retention::default(),
             term: view.revision,
+            stored: view.revision,
+            marks,
             next: Batch::default(),
             writing: None,
+            grants: None,
             wrote_at: now,
             unsearched_since: None,
             delays: Delays::default(),
@@ -184,7 +199,9 @@ impl Leader {
         self.allowance.spend_on(&change, self.roster.workers.len());
         self.view.apply(&change);
         self.next.changes.push(change);
-        self.write_by = Some(Time::default());
+        if !self.marks.is_holding() {
+            self.write_by = Some(Time::default());
+        }
     }
 
     /// Moves the cut as far as the reports allow.
@@ -222,12 +239,15 @@ impl Leader {
         self.decide(Change::Cut(self.finder.cut().clone()));
     }
 
-    /// The revision that decisions made now will have, at the latest.
+    /// The revision that decisions made now will have, at the earliest. No view has it without them.
     fn next_revision(&self) -> Revision {
-        Revision(self.writing.as_ref().map_or(self.announced.revision, |(next, _)| *next).0 + 1)
+        Revision(self.writing.as_ref().map_or(self.stored, |(next, _)| *next).0 + 1)
     }
 
     pub fn tick(&mut self, now: Now, signs: &SignsOfLife, links: &mut Links) {
+        if self.grants.as_ref().is_some_and(|(by, _)| *by <= now.time) {
+            self.send_grants(links);
+        }
         if let Some(late) = self.stragglers.take_due(now.time, self.roster.links()) {
             links.broadcast(late, &Message::Highest(self.view.frontier.worldline, self.highest));
         }
@@ -245,6 +265,8 @@ impl Leader {
                 self.review_balance(now.time);
             }
             self.forget_old_recoveries(now);
+            self.review_witnesses(now);
+            self.show_mark(now.time, links);
             self.announce_fence(now.time, links);
         } else if self.announced.frontier.fenced < self.announced.frontier.worldline {
             self.announce_fence(now.time, links);
@@ -252,14 +274,17 @@ impl Leader {
     }
 
     pub fn next_deadline(&self, is_store_busy: bool) -> Time {
-        let search_at = self.unsearched_since.map(|_| self.search_at);
+        let search_at =
+            self.unsearched_since.filter(|_| !self.marks.is_holding()).map(|_| self.search_at);
         let store_work = self.write_by.into_iter().chain(search_at).filter(|_| !is_store_busy);
-        store_work.chain(self.stragglers.due).fold(self.review_at, Time::min)
+        let grants_by = self.grants.as_ref().map(|(by, _)| *by);
+        store_work.chain(self.stragglers.due).chain(grants_by).fold(self.review_at, Time::min)
     }
 
     /// The next swap, if one is due. The previous one must have succeeded.
     pub fn poll_swap(&mut self, now: Time) -> Option<Swap> {
-        if let Some(since) = self.unsearched_since.filter(|_| now >= self.search_at) {
+        let may_change = !self.marks.is_holding();
+        if let Some(since) = self.unsearched_since.filter(|_| may_change && now >= self.search_at) {
             self.search_at = now + MIN_SEARCH_GAP;
             // A level cut travels as one number. A ragged one is long, and soon overtaken.
             if self.is_crowd() {
@@ -271,17 +296,21 @@ impl Leader {
         self.write_by.take_if(|by| *by <= now)?;
         self.next.health_askers = self.health_askers.take_due(now, self.gathering_time());
         self.write_for_health_askers(now);
-        let batch = std::mem::take(&mut self.next);
-        let expected = self.announced.revision;
+        let mut batch = std::mem::take(&mut self.next);
+        let expected = self.stored;
         let mut swap = Swap { expected, next: expected, puts: Vec::new(), deletes: Vec::new() };
-        if !batch.changes.is_empty() {
+        if !may_change {
+            self.next.changes = std::mem::take(&mut batch.changes);
+        } else if !batch.changes.is_empty() || self.marks.needs_change() {
+            let marking = self.marks.next(now, self.view.frontier.cut.highest());
             let (positions, leader) = (self.finder.positions(), self.config.process_id());
-            record::write(&mut swap, &self.view, positions, leader, &batch.changes);
+            record::write(&mut swap, &self.view, positions, leader, &marking, &batch.changes);
+            batch.marking = Some(marking);
         }
         if self.config.is_store_shared {
             self.write_within(now, WRITE_EVERY);
         }
-        if self.config.is_store_shared || !batch.changes.is_empty() {
+        if self.config.is_store_shared || batch.marking.is_some() {
             swap.next = Revision(expected.0 + 1);
         }
         (self.writing, self.wrote_at) = (Some((swap.next, batch)), now);
@@ -289,25 +318,49 @@ impl Leader {
     }
 
     pub fn handle_swapped(&mut self, now: Time, links: &mut Links) {
-        let (revision, Batch { changes, leases, askers, health_askers }) =
+        let (revision, Batch { changes, marking, leases, askers, health_askers }) =
             self.writing.take().expect("a swap was out");
         self.delays.note_swap(now, now - self.wrote_at);
-        if !changes.is_empty() {
-            self.announce(
-                Step { revision, changes, fenced: self.announced.frontier.fenced },
-                links,
-            );
+        self.stored = revision;
+        self.send_grants(links);
+        // A leader's cost is in packets, so grants wait a moment for the change, but never for a disk.
+        let may_wait = marking.is_some() && leases.values().all(|it| !it.beat.is_urgent);
+        self.grants = Some((now + self.gathering_time(), leases.into_values().collect()));
+        if let Some(marking) = marking {
+            let fenced = self.announced.frontier.fenced;
+            self.marks.hold(now, marking, Step { revision, changes, fenced });
+            self.show_mark(now, links);
+            self.announce_witnessed(now, links);
         }
-        (self.announced.revision, self.view.revision) = (revision, revision);
-        for LeaseRequest { link, holder, beat, arrived } in leases.into_values() {
-            self.roster.grant(holder, arrived, self.announced.frontier.worldline);
-            links.send(link, &Message::Grant(beat));
+        if !may_wait {
+            self.send_grants(links);
         }
         if !askers.is_empty() {
             links.broadcast(askers, &Message::Status(Box::new(self.status(now))));
         }
         self.tell_health(now, health_askers, links);
         self.announce_fence(now, links);
+    }
+
+    fn announce_witnessed(&mut self, now: Time, links: &mut Links) {
+        let Some(step) = self.marks.release() else { return };
+        if !step.changes.is_empty() {
+            self.view.revision = step.revision;
+            self.announce(step, links);
+        }
+        self.send_grants(links);
+        self.announce_fence(now, links);
+        if !self.next.changes.is_empty() {
+            self.write_within(now, Duration::ZERO);
+        }
+    }
+
+    fn send_grants(&mut self, links: &mut Links) {
+        let requests = self.grants.take().into_iter().flat_map(|(_, requests)| requests);
+        for LeaseRequest { link, holder, beat, arrived } in requests {
+            self.roster.grant(holder, arrived, self.announced.frontier.worldline);
+            links.send(link, &Message::Grant(beat));
+        }
     }
 
     fn announce(&mut self, step: Step, links: &mut Links) {

@@ -24,11 +24,11 @@ pub(super) struct LeaseRequest {
 }
 
 impl Leader {
-    /// Whether a worker has heard of a revision or a cut that this leader never wrote.
+    /// Whether a worker has heard of a revision or a change that this leader never wrote.
     pub fn is_behind(&self, join: &Join) -> bool {
         join.seen.is_some_and(|(cluster, revision)| {
-            cluster == self.view.cluster && revision > self.announced.revision
-        }) || join.high_water.is_some_and(|mark| mark.is_above(&self.announced))
+            cluster == self.view.cluster && revision > self.stored
+        }) || join.mark.is_some_and(|mark| self.is_refuted_by(&mark))
     }
 
     /// Returns a link that this one replaces.
@@ -43,6 +43,7 @@ impl Leader {
         links.share(link, self.greetings.outline(&self.announced));
         self.repeat_orders(link, links);
         self.review_soon();
+        self.marks.handle_join(join.worker.node);
         self.roster.join(now, link, join)
     }
 

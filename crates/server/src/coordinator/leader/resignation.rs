@@ -60,6 +60,6 @@ impl Leader {
             && now - *since < RELEASE_TIMEOUT;
         let is_idle = self.writing.is_none() && self.next.changes.is_empty();
         ((is_committed && is_idle && !is_awaited) || now - *since >= FLUSH_TIMEOUT)
-            .then_some(self.announced.revision)
+            .then_some(self.stored)
     }
 }

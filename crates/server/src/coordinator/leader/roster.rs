@@ -109,6 +109,20 @@ impl Roster {
         self.workers.values().filter_map(|presence| presence.link)
     }
 
+    fn workers_of(&self, node: NodeId) -> impl Iterator<Item = &Presence> {
+        let workers = WorkerId { node, index: 0 }..=WorkerId { node, index: u16::MAX };
+        self.workers.range(workers).map(|(_, presence)| presence)
+    }
+
+    pub fn links_to(&self, node: NodeId) -> Vec<Link> {
+        self.workers_of(node).filter_map(|presence| presence.link).collect()
+    }
+
+    /// Whether every worker of the node has been told to stop.
+    pub fn is_stopping(&self, node: NodeId) -> bool {
+        self.workers_of(node).map(|presence| presence.is_stopping).min().unwrap_or(false)
+    }
+
     /// Returns the link that this one replaces.
     pub fn join(&mut self, now: Time, link: Link, join: Join) -> Option<Link> {
         for &dead in &join.dead {
@@ -194,8 +208,7 @@ impl Roster {
     }
 
     fn is_node_talking(&self, now: Time, node: NodeId) -> bool {
-        let workers = WorkerId { node, index: 0 }..=WorkerId { node, index: u16::MAX };
-        self.workers.range(workers).any(|(_, presence)| now - presence.alive < self.lease / 2)
+        self.workers_of(node).any(|presence| now - presence.alive < self.lease / 2)
     }
 
     /// Only the path from its machine to the leader's is down, and such a stall seldom lasts.

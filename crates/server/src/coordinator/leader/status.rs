@@ -43,8 +43,13 @@ impl Leader {
     /// Gives only what has been announced, so nothing in it can later be taken back.
     pub(super) fn status(&self, now: Time) -> ClusterStatus {
         let layout = &self.announced.layout;
-        let shards: Vec<_> =
+        let mut shards: Vec<_> =
             ShardId::all(layout.shards.len()).map(|shard| self.shard_status(now, shard)).collect();
+        if let Some((problem, is_blocking)) = self.witness_problem(now) {
+            for shard in shards.iter_mut().filter(|it| is_blocking || it.problem.is_none()) {
+                shard.problem = Some(problem.clone());
+            }
+        }
         let workers = layout.members().map(|(worker, member)| WorkerStatus {
             worker,
             member,

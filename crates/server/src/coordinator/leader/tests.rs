@@ -6,7 +6,7 @@ use std::time::Duration;
 use tidemark_dpr::{Cut, Deps, Incarnation, NodeId, Now, Position, Report, ShardId, Version};
 use tidemark_wire::{
     Bundle, Event, Feed, Frame, Frames, Join, Link, Links, Member, Message, Phase, Pulse, Settings,
-    ShardReport, ShardState, Stage, Strand, Strands, View, WorkerId,
+    ShardReport, ShardState, Show, Stage, Strand, Strands, Verdict, View, WorkerId,
 };
 
 use super::{Leader, Vigil};
@@ -41,6 +41,7 @@ impl Rig {
                 lease: second,
             },
             founders: vec![1; WORKERS.into()],
+            latecomers: Vec::new(),
             is_store_shared: true,
             evict_stalled_after: None,
             balance_above: None,
@@ -66,7 +67,7 @@ impl Rig {
                 is_blank: true,
                 disk: Default::default(),
                 seen: None,
-                high_water: None,
+                mark: None,
             };
             leader.handle_join(now.time, link, join, &mut links);
             (link, worker)
@@ -103,9 +104,7 @@ impl Rig {
         }
         let signs = self.workers.iter().map(|&(_, worker)| (worker, self.now.time)).collect();
         self.leader.tick(self.now, &signs, &mut self.links);
-        if self.leader.poll_swap(self.now.time).is_some() {
-            self.leader.handle_swapped(self.now.time, &mut self.links);
-        }
+        self.swap();
         self.sent()
     }
 
@@ -135,14 +134,28 @@ impl Rig {
                     self.leader.handle_pulse(self.now.time, link, worker, pulse, &mut self.links);
                 }
             }
-            if self.leader.poll_swap(self.now.time).is_some() {
-                self.leader.handle_swapped(self.now.time, &mut self.links);
-            }
+            self.swap();
             cuts.push(self.leader.announced.frontier.cut.clone());
             bytes += self.sent().values().map(Vec::len).sum::<usize>();
         }
         cuts.dedup();
         (cuts, bytes)
+    }
+
+    /// The store takes the next swap, if one is due, and the witnesses accept its mark.
+    fn swap(&mut self) {
+        let now = self.now.time;
+        if self.leader.poll_swap(now).is_none() {
+            return;
+        }
+        let marking = self.leader.writing.as_ref().and_then(|(_, batch)| batch.marking.clone());
+        self.leader.handle_swapped(now, &mut self.links);
+        let Some(marking) = marking else { return };
+        let show = Show { mark: marking.mark, may_be_first: true, sent: now };
+        for node in marking.audience() {
+            let from = (node, self.workers[usize::from(node.0)].0);
+            self.leader.handle_verdict(now, from, show, Verdict::Accepted, &mut self.links);
+        }
     }
 
     fn sent(&mut self) -> BTreeMap<Link, Vec<u8>> {

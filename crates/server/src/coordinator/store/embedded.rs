@@ -4,19 +4,25 @@
 //! against what redb alone would let through.
 //!
 //! - redb cannot tell a damaged last commit from a torn one, and falls back to the one before. So
-//!   after each commit its revision goes to a *witness* file, and a store behind its witness is
-//!   refused. The witness needs no fsync, since it is only ever a lower bound.
+//!   after each commit its revision goes to a second file, and a store behind that is refused. It
+//!   needs no fsync, since it is only ever a lower bound.
 //! - redb does not verify what it reads from a file that was closed cleanly. So each commit records
 //!   a checksum of the whole contents.
 //! - After a failed fsync or a kill, the page cache may hold a commit that the disk does not. So
 //!   opening copies the contents to a new file, and nothing is read from a store before that.
+//!
+//! From then on the contents are in memory. After a failed write, or if anything else deletes, replaces
+//! or writes to the files, they are written again from there.
 
 use std::fs::{self, File, TryLockError};
-use std::io;
-use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
+use std::os::fd::OwnedFd;
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+use std::{io, mem, thread};
 
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
+use rustix::fs::inotify;
 use tidemark_log::{DiskFs, Fs};
 use tidemark_wire::Revision;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -25,7 +31,12 @@ use super::{Contents, CoordinatorStore, StoreReply, StoreRequest, Swap};
 
 const STORE_FILE: &str = "store.redb";
 const FRESH_FILE: &str = "store.redb.new";
-const WITNESS_FILE: &str = "witness";
+/// Its name is older than the nodes that are called witnesses.
+const REVISION_FILE: &str = "witness";
+
+/// A coordinator that was just killed keeps its lock until the kernel has taken its watch down.
+const LOCK_PATIENCE: Duration = Duration::from_secs(1);
+const LOCK_POLL: Duration = Duration::from_millis(5);
 
 const ENTRIES: TableDefinition<&str, &[u8]> = TableDefinition::new("entries");
 /// One row: the revision, and the sum of the entries' checksums.
@@ -47,14 +58,33 @@ pub enum EmbeddedError {
 pub struct EmbeddedStore {
     dir: PathBuf,
     /// Also the lock.
-    witness: File,
-    /// `None` after a failed write, until the store has been opened again.
+    revision_file: File,
+    contents: Contents,
+    /// `None` while the file cannot be relied on.
     open: Option<Open>,
 }
 
 struct Open {
     database: Database,
-    contents: Contents,
+    /// As the last commit left the file.
+    stamp: Stamp,
+    /// Can be read once someone else has written to the file and closed it. The stamp would miss a
+    /// write that came during a commit. The system may have no watch to spare.
+    watch: Option<OwnedFd>,
+}
+
+/// A file's device and inode, its length, and when it was written.
+type Stamp = ((u64, u64), u64, (i64, i64));
+
+fn stamp(it: fs::Metadata) -> Stamp {
+    ((it.dev(), it.ino()), it.len(), (it.mtime(), it.mtime_nsec()))
+}
+
+impl Open {
+    fn is_untouched(&self, path: &Path) -> bool {
+        let has_event = |watch| rustix::io::read(watch, &mut [0; 256]).is_ok();
+        path.metadata().is_ok_and(|it| stamp(it) == self.stamp) && !self.watch.iter().any(has_event)
+    }
 }
 
 impl EmbeddedStore {
@@ -65,23 +95,25 @@ impl EmbeddedStore {
 
     /// Opens the store in `dir`, or makes an empty one if there has never been one.
     pub fn open(dir: &Path) -> Result<EmbeddedStore, EmbeddedError> {
-        let disk = |error: io::Error| EmbeddedError::Disk { dir: dir.into(), error: error.into() };
-        fs::DirBuilder::new().recursive(true).mode(0o700).create(dir).map_err(disk)?;
-        let witness = private_file(&dir.join(WITNESS_FILE)).map_err(disk)?;
-        witness.try_lock().map_err(|error| match error {
-            TryLockError::WouldBlock => EmbeddedError::InUse(dir.into()),
-            TryLockError::Error(error) => disk(error),
-        })?;
-        let mut store = EmbeddedStore { dir: dir.into(), witness, open: None };
-        store.open = Some(store.reopen()?);
+        let (revision_file, contents) = (lock(dir)?, Contents::default());
+        let mut store = EmbeddedStore { dir: dir.into(), revision_file, contents, open: None };
+        store.contents = store.recover()?;
+        store.open = Some(store.write_afresh()?);
         Ok(store)
     }
 
-    fn reopen(&self) -> Result<Open, EmbeddedError> {
-        let contents = self.recover()?;
-        let database = rewrite(&self.dir, &contents).map_err(|error| self.disk(error))?;
-        self.testify(contents.revision).map_err(|error| self.disk(error.into()))?;
-        Ok(Open { database, contents })
+    fn write_afresh(&mut self) -> Result<Open, EmbeddedError> {
+        let inode = |metadata: io::Result<fs::Metadata>| metadata.ok().map(|it| stamp(it).0);
+        if inode(self.dir.join(REVISION_FILE).metadata()) != inode(self.revision_file.metadata()) {
+            self.revision_file = lock(&self.dir)?;
+        }
+        let database = rewrite(&self.dir, &self.contents).map_err(|error| self.disk(error))?;
+        let watch = inotify::init(inotify::CreateFlags::NONBLOCK | inotify::CreateFlags::CLOEXEC);
+        let path = self.dir.join(STORE_FILE);
+        let is_set =
+            |it: &OwnedFd| inotify::add_watch(it, &path, inotify::WatchFlags::CLOSE_WRITE).is_ok();
+        let watch = watch.ok().filter(is_set);
+        Ok(Open { database, stamp: self.finish_commit(self.contents.revision)?, watch })
     }
 
     fn recover(&self) -> Result<Contents, EmbeddedError> {
@@ -94,23 +126,26 @@ impl EmbeddedStore {
                 other => damaged(other.to_string()),
             })?;
         }
-        let (Revision(found), Revision(known)) = (contents.revision, self.witnessed());
+        let (Revision(found), Revision(known)) = (contents.revision, self.noted_revision());
         if found < known {
             return Err(damaged(format!("it is at revision {found}, but {known} was written")));
         }
         Ok(contents)
     }
 
-    fn witnessed(&self) -> Revision {
+    fn noted_revision(&self) -> Revision {
         let mut words = [[0; 8]; 2];
-        let is_whole = self.witness.read_exact_at(words.as_flattened_mut(), 0).is_ok()
+        let is_whole = self.revision_file.read_exact_at(words.as_flattened_mut(), 0).is_ok()
             && xxh3_64(&words[0]).to_le_bytes() == words[1];
         Revision(if is_whole { u64::from_le_bytes(words[0]) } else { 0 })
     }
 
-    fn testify(&self, revision: Revision) -> io::Result<()> {
+    fn finish_commit(&self, revision: Revision) -> Result<Stamp, EmbeddedError> {
         let word = revision.0.to_le_bytes();
-        self.witness.write_all_at([word, xxh3_64(&word).to_le_bytes()].as_flattened(), 0)
+        let note = [word, xxh3_64(&word).to_le_bytes()];
+        let noted = self.revision_file.write_all_at(note.as_flattened(), 0);
+        let metadata = noted.and_then(|()| self.dir.join(STORE_FILE).metadata());
+        metadata.map(stamp).map_err(|error| self.disk(error.into()))
     }
 
     fn disk(&self, error: redb::Error) -> EmbeddedError {
@@ -118,15 +153,26 @@ impl EmbeddedStore {
     }
 
     fn try_call(&mut self, request: StoreRequest) -> Result<StoreReply, EmbeddedError> {
-        let mut open = self.open.take().map_or_else(|| self.reopen(), Ok)?;
+        let path = self.dir.join(STORE_FILE);
+        if let Some(Open { database, .. }) = self.open.take_if(|open| !open.is_untouched(&path)) {
+            tracing::warn!(
+                "something else has deleted or changed {}; writing it again",
+                path.display()
+            );
+            // Closing it would read and write a file that may now hold anything.
+            mem::forget(database);
+        }
+        let mut open = self.open.take().map_or_else(|| self.write_afresh(), Ok)?;
         if let StoreRequest::Swap(swap) = &request
-            && swap.expected == open.contents.revision
+            && swap.expected == self.contents.revision
             && !(swap.next == swap.expected && swap.puts.is_empty() && swap.deletes.is_empty())
         {
             commit(&open.database, swap).map_err(|error| self.disk(error))?;
-            self.testify(swap.next).map_err(|error| self.disk(error.into()))?;
+            let stamp = self.finish_commit(swap.next)?;
+            // If another file has taken its name meanwhile, the next call must notice.
+            open.stamp = (open.stamp.0, stamp.1, stamp.2);
         }
-        let reply = open.contents.call(request);
+        let reply = self.contents.call(request);
         self.open = Some(open);
         Ok(reply)
     }
@@ -136,6 +182,21 @@ impl CoordinatorStore for EmbeddedStore {
     fn call(&mut self, request: StoreRequest) -> StoreReply {
         self.try_call(request).unwrap_or_else(|error| StoreReply::Failed(error.to_string()))
     }
+}
+
+fn lock(dir: &Path) -> Result<File, EmbeddedError> {
+    let disk = |error: io::Error| EmbeddedError::Disk { dir: dir.into(), error: error.into() };
+    fs::DirBuilder::new().recursive(true).mode(0o700).create(dir).map_err(disk)?;
+    let file = private_file(&dir.join(REVISION_FILE)).map_err(disk)?;
+    let start = Instant::now();
+    while let Err(error) = file.try_lock() {
+        match error {
+            TryLockError::WouldBlock if start.elapsed() < LOCK_PATIENCE => thread::sleep(LOCK_POLL),
+            TryLockError::WouldBlock => return Err(EmbeddedError::InUse(dir.into())),
+            TryLockError::Error(error) => return Err(disk(error)),
+        }
+    }
+    Ok(file)
 }
 
 /// The store holds the key that signs tokens.

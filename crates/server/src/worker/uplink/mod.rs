@@ -243,7 +243,7 @@ impl Worker {
             is_blank: self.config.on_disk.is_empty(),
             disk: self.config.disk.clone(),
             seen: self.view.as_ref().map(|view| (view.cluster, view.revision)),
-            high_water: self.high_water(),
+            mark: self.config.mark,
         };
         self.links.send(link, &Message::Join(join));
     }
@@ -269,6 +269,10 @@ impl Worker {
             }
             Message::Relaying => uplink.route_of(link).into_iter().for_each(Route::handle_relaying),
             Message::Echo(_) => self.handle_echo(now.time, link),
+            Message::Show(show) => {
+                uplink.route_of(link).into_iter().for_each(|route| route.handle_show(now.time));
+                return self.handle_show(link, show);
+            }
             _ if uplink.leader != Some(link) => {}
             Message::Outline(outline) => self.handle_outline(now.time, link, outline),
             Message::Feed(Feed::Step(_)) if !uplink.is_in_step => {}

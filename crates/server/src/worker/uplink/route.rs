@@ -24,6 +24,8 @@ const MAX_REDIAL_DOUBLINGS: u32 = 6;
 /// A relay that is paused breaks no link. One that has brought no new leader by now is left.
 /// So is one that has not answered at all, or the link to a standby would be dead when it led.
 const TAKEOVER_PATIENCE: Duration = Duration::from_millis(700);
+/// Longer than a coordinator that waits for a witness goes without asking it again.
+const SHOW_PATIENCE: Duration = Duration::from_millis(400);
 /// How many relays in a row must fail to answer before they are passed over, and for how long.
 const MAX_MUTE_RELAYS: usize = 3;
 const UNRELAYED_FOR: Duration = Duration::from_secs(5);
@@ -103,6 +105,11 @@ impl Route {
 
     pub fn handle_relaying(&mut self) {
         (self.mute_relays, self.answer_by) = (0, None);
+    }
+
+    /// A coordinator that shows marks may be about to lead, and needs this link for the answer.
+    pub fn handle_show(&mut self, now: Time) {
+        self.redial_at = self.redial_at.map(|at| at.max(now + SHOW_PATIENCE));
     }
 
     pub fn handle_echo(&mut self, now: Time) {

@@ -19,7 +19,7 @@ fn new_worker() -> Worker {
         relays: Vec::new(),
         on_disk: Vec::new(),
         disk: Default::default(),
-        high_water: None,
+        mark: None,
         tuning: Tuning::default(),
     };
     Worker::new(config, Now::default())

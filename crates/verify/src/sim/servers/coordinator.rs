@@ -15,6 +15,8 @@ pub struct CoordinatorProcess {
     wires: Wires,
     /// The call to the store, and when it moves on.
     call: Option<(Time, Call)>,
+    /// Only then may it refuse to lead.
+    has_met_an_old_store: bool,
 }
 
 enum Call {
@@ -34,6 +36,7 @@ impl CoordinatorProcess {
                 .collect(),
             settings: env.shape.settings.clone(),
             founders: env.shape.founders.clone(),
+            latecomers: Vec::new(),
             is_store_shared: env.shape.coordinators > 1,
             balance_above: env.shape.balance_above,
             evict_stalled_after: env.shape.evict_stalled_after,
@@ -42,7 +45,12 @@ impl CoordinatorProcess {
         };
         env.network.listen(address(me.host, COORDINATOR_PORT), me.pid);
         let coordinator = Coordinator::new(config, env.clock(me));
-        CoordinatorProcess { coordinator, wires: Wires::default(), call: None }
+        CoordinatorProcess {
+            coordinator,
+            wires: Wires::default(),
+            call: None,
+            has_met_an_old_store: false,
+        }
     }
 }
 
@@ -84,6 +92,7 @@ impl Program for CoordinatorProcess {
         for event in self.wires.events(self.coordinator.links(), inbox) {
             self.coordinator.handle_event(now, event);
         }
+        self.has_met_an_old_store |= env.store.is_old();
         match self.call.take_if(|(due, _)| *due <= env.now) {
             Some((_, Call::Asking(request))) => self.call = Some(ask(env, me, request)),
             Some((_, Call::Answering(reply))) => self.coordinator.handle_store(now, reply),
@@ -91,7 +100,8 @@ impl Program for CoordinatorProcess {
         }
         self.coordinator.tick(now);
         if let Some(reason) = self.coordinator.refusal() {
-            panic!("a coordinator refused to lead: {reason}");
+            assert!(self.has_met_an_old_store, "a coordinator refused to lead: {reason}");
+            reached("coordinator: refuses an old store");
         }
         if let Some(request) = self.coordinator.poll_store() {
             assert!(self.call.is_none(), "the store takes one request at a time");
@@ -101,6 +111,10 @@ impl Program for CoordinatorProcess {
         self.wires.flush(self.coordinator.links(), env, me);
         let call = self.call.iter().map(|(due, _)| *due);
         call.chain(env.true_time(me, self.coordinator.next_deadline())).min()
+    }
+
+    fn is_done(&self) -> bool {
+        self.coordinator.refusal().is_some()
     }
 
     fn die(&mut self, env: &mut Env, _: Me) {

@@ -6,8 +6,10 @@ use tidemark_dpr::probe::reached;
 use tidemark_dpr::{Incarnation, ShardId, Time};
 use tidemark_log::Volume;
 use tidemark_server::relay;
-use tidemark_server::worker::{Disks, Errand, Exit, Finished, Lifeline, Worker, WorkerConfig};
-use tidemark_wire::{Member, WorkerId};
+use tidemark_server::worker::{
+    Disks, Errand, Exit, Finished, Lifeline, MarkFile, Worker, WorkerConfig,
+};
+use tidemark_wire::{Member, Show, Verdict, WorkerId};
 
 use crate::sim::env::{Env, RELAY_PORT, worker_address};
 use crate::sim::network::{self, Arrival, Me, Socket};
@@ -25,6 +27,7 @@ pub struct WorkerProcess {
     disks: Disks,
     /// The part of the disks' count of bytes read that has had its time.
     bytes_read: u64,
+    marks: MarkFile,
     /// Each with the time of its next step.
     threads: Vec<(Time, DiskThread)>,
 }
@@ -35,6 +38,8 @@ enum DiskThread {
     /// It has this many bytes of a load still to read, as far as anyone else can tell.
     Reading(Finished, u64),
     Returning(Finished),
+    Judging(Show),
+    Judged(Verdict),
 }
 
 impl WorkerProcess {
@@ -44,6 +49,7 @@ impl WorkerProcess {
             machine.disk.shard(*shard).list().is_ok_and(|files| !files.is_empty())
         };
         let dead = machine.dead.iter().filter(|(id, _)| *id == worker);
+        let marks = MarkFile::new(Arc::new(machine.disk.clone()), worker.index);
         let config = WorkerConfig {
             worker,
             member: Member { address, incarnation },
@@ -56,7 +62,7 @@ impl WorkerProcess {
             ),
             on_disk: ShardId::all(env.shape.settings.shards).filter(has_files).collect(),
             disk: Default::default(),
-            high_water: None,
+            mark: marks.newest(),
             tuning: (env.shape.retune)(draw_tuning(&mut env.dice)),
         };
         env.may_outrun.insert(config.worker, may_outrun(&config.tuning, env.shape.max_disk_us));
@@ -71,6 +77,7 @@ impl WorkerProcess {
             lifeline_wires: Wires::default(),
             disks: Disks::new(Arc::new(machine.disk.clone()), &config),
             bytes_read: 0,
+            marks,
             worker: Worker::new(config, env.clock(me)),
             wires: Wires::default(),
             unread: Vec::new(),
@@ -101,6 +108,11 @@ impl WorkerProcess {
                     self.read_on(env, me, finished, meter.bytes() - before);
                 }
                 DiskThread::Reading(finished, bytes) => self.read_on(env, me, finished, bytes),
+                DiskThread::Judging(show) => {
+                    let thread = DiskThread::Judged(self.marks.judge(show));
+                    self.threads.push((env.now + env.disk_time() / 2, thread));
+                }
+                DiskThread::Judged(verdict) => self.worker.handle_verdict(verdict),
                 DiskThread::Returning(finished) => {
                     for (shard, done) in self.disks.handle_finished(finished) {
                         self.worker.handle_disk(env.clock(me), shard, done);
@@ -125,6 +137,11 @@ impl WorkerProcess {
     fn feed_disks(&mut self, env: &mut Env, me: Me) {
         while let Some(task) = self.worker.poll_disk() {
             self.disks.handle_task(task);
+        }
+        if let Some(show) = self.worker.poll_show() {
+            // It is one write and one sync, where an errand may be many.
+            let due = env.now + env.disk_time() / 2 + env.machines[me.host].disk_delay;
+            self.threads.push((due, DiskThread::Judging(show)));
         }
         while let Some(errand) = self.disks.poll_errand() {
             let due = env.now + env.disk_time() + env.machines[me.host].disk_delay;

@@ -29,7 +29,7 @@ impl Rig {
             relays: Vec::new(),
             on_disk: Vec::new(),
             disk: Default::default(),
-            high_water: None,
+            mark: None,
             tuning: Tuning { spool, ..Tuning::default() },
         };
         let writer = |_| {

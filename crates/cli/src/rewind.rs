@@ -1,0 +1,58 @@
+//! `tidemark rewind`: the last resort when only an old copy of the coordinator's store is left.
+
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::ensure;
+use tidemark_server::admin::rewind::Plan;
+use tidemark_server::admin::runs;
+use tidemark_wire::Mark;
+
+use crate::target::Target;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Do not ask first
+    #[arg(long)]
+    yes: bool,
+    #[command(flatten)]
+    target: Target,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let plan = Plan::make(&args.target.settings()?)?;
+    let (kept, worldline) = plan.kept;
+    println!("The store ends at {}, in world-line {worldline}.", describe(kept));
+    match plan.seen.filter(|seen| seen.refutes(&kept)) {
+        Some(seen) => println!("The cluster went on at least to {}.", describe(seen)),
+        None => println!("No node on this machine has seen a later change, so it may not be old."),
+    }
+    println!(
+        "\nGoing back to it loses, for good:\n  \
+         - every write after that, though clients were told that it was committed;\n  \
+         - every drain and every move of a shard after that;\n  \
+         - every session. Tokens will get BADTOKEN, and programs that use the native client must be restarted.\n"
+    );
+    if !plan.unchecked.is_empty() {
+        println!(
+            "Shards {} are on other machines, so their logs were not checked. One whose log no longer \
+             reaches back will never serve. Copy every node's data first.\n",
+            runs(&plan.unchecked)
+        );
+    }
+    if !args.yes {
+        println!("A newer store will be of no use afterwards. Type `rewind` to go on:");
+        let answer = std::io::stdin().lines().next().transpose()?.unwrap_or_default();
+        ensure!(answer.trim() == "rewind", "not confirmed, so nothing has been changed");
+    }
+    plan.carry_out()?;
+    println!("Rewound. Start every node.");
+    Ok(())
+}
+
+fn describe(Mark { count, highest, at, .. }: Mark) -> String {
+    if count == 0 {
+        return format!("version {highest}");
+    }
+    let time = humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(at.0));
+    format!("change {count} (version {highest}), made at {time}")
+}

@@ -1,0 +1,142 @@
+//! The coordinator's store is deleted, replaced or put back, and `tidemark rewind` is the last resort.
+
+mod common;
+
+use std::fs;
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+
+use common::*;
+
+const SHARDS: usize = 2;
+/// Tests share their cores, and a starved worker must not be taken for a dead one.
+const SMALL: &str = "--shards 2 --workers 2 --lease-ms 3000";
+
+fn store(cluster: &Cluster) -> PathBuf {
+    cluster.dir().join("coordinator")
+}
+
+fn copy(from: &Path, to: &Path) {
+    let _ = fs::remove_dir_all(to);
+    assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
+}
+
+fn count_and_commit(cluster: &Cluster) -> Vec<u64> {
+    let mut client = cluster.connect();
+    let counters = client.count(SHARDS);
+    client.commit();
+    counters
+}
+
+/// Whether it succeeded, and all that it printed.
+fn rewind(cluster: &Cluster, answer: &str) -> (bool, String) {
+    let mut command = cluster.command("rewind");
+    command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
+    let mut child = command.spawn().unwrap();
+    // It may have ended without asking.
+    let _ = writeln!(child.stdin.take().unwrap(), "{answer}");
+    let output = child.wait_with_output().unwrap();
+    (output.status.success(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
+}
+
+#[track_caller]
+fn assert_no_rewind(cluster: &Cluster, answer: &str, words: &str) {
+    let (has_worked, said) = rewind(cluster, answer);
+    assert!(!has_worked && said.contains(words), "{said}");
+}
+
+#[test]
+fn a_store_that_lacks_only_a_rollback_is_refused() {
+    let mut cluster = Cluster::up(SMALL);
+    count_and_commit(&cluster);
+    cluster.crash();
+    let old = cluster.scratch().join("old");
+    copy(&store(&cluster), &old);
+    cluster.start("");
+    assert_eq!(cluster.status().worldline(), 2);
+    cluster.crash();
+    copy(&old, &store(&cluster));
+    assert!(cluster.refusal("").contains("it is an old copy"));
+}
+
+#[test]
+fn a_store_that_is_deleted_or_replaced_while_it_is_in_use_is_written_again() {
+    let meddlings: [fn(&Path, &Path); 4] = [
+        |file, _| fs::remove_file(file).unwrap(),
+        |file, old| fs::copy(old, file).map(drop).unwrap(),
+        |file, old| fs::rename(old, file).unwrap(),
+        |file, old| fs::rename(file.parent().unwrap(), old.with_extension("dir")).unwrap(),
+    ];
+    let mut cluster = Cluster::up(SMALL);
+    let (file, old) = (store(&cluster).join("store.redb"), cluster.scratch().join("old"));
+    for meddle in meddlings {
+        fs::copy(&file, &old).unwrap();
+        count_and_commit(&cluster);
+        let pids = cluster.status().pids("");
+        meddle(&file, &old);
+        let counters = count_and_commit(&cluster);
+        assert!(cluster.running().output().lines().all(|line| !line.contains("is gone")));
+        pids.into_iter().for_each(|pid| signal(pid, Signal::KILL));
+        cluster.start("");
+        assert_eq!(cluster.connect().counters(SHARDS), counters);
+    }
+}
+
+#[test]
+fn a_rewind_asks_first_and_then_uses_no_world_line_or_token_again() {
+    let mut cluster = Cluster::up("--shards 2 --copies 2 --workers 3 --lease-ms 3000");
+    let kept = count_and_commit(&cluster);
+    assert_no_rewind(&cluster, "rewind", "stop every node first");
+    cluster.crash();
+    let old = cluster.scratch().join("old");
+    copy(&store(&cluster), &old);
+
+    // The second time, the history that is lost began with a rewind of the same copy.
+    for _ in 0..2 {
+        cluster.start("");
+        cluster.crash();
+        cluster.start("");
+        let (mut client, key) = (cluster.connect(), key_on(0, SHARDS));
+        let token: String = client.call("SESSION NEW").unwrap();
+        let (token, _): (String, u64) =
+            client.call(&format!("SESSION DO {token} INCR {key}")).unwrap();
+        assert_eq!(client.call(&format!("SESSION WAIT 30000 {token}")), Ok(1));
+        // This token says by itself that the write is committed.
+        let (token, _): (String, u64) =
+            client.call(&format!("SESSION DO {token} GET {key}")).unwrap();
+        let used = cluster.status().worldline();
+        cluster.stop();
+
+        copy(&old, &store(&cluster));
+        assert_no_rewind(&cluster, "yes", "nothing has been changed");
+        assert!(cluster.refusal("").contains("tidemark rewind"));
+        let (has_worked, said) = rewind(&cluster, "rewind");
+        assert!(has_worked && said.contains("went on at least to change"), "{said}");
+
+        cluster.start("");
+        assert!(cluster.wait_until_healthy().worldline() > used);
+        let mut client = cluster.connect();
+        assert_eq!(client.counters(SHARDS), kept);
+        let told = client.call::<redis::Value>(&format!("SESSION INFO {token}")).unwrap_err();
+        assert_eq!(told.code(), Some("BADTOKEN"));
+        let counters = count_and_commit(&cluster);
+        cluster.crash();
+        cluster.start("");
+        assert_eq!(cluster.connect().counters(SHARDS), counters);
+        cluster.stop();
+    }
+}
+
+#[test]
+fn a_rewind_that_the_logs_do_not_reach_changes_nothing() {
+    let mut cluster = Cluster::up(SMALL);
+    let counters = count_and_commit(&cluster);
+    cluster.stop();
+    let (shard, aside) = (cluster.dir().join("node-0/shard-1"), cluster.scratch().join("aside"));
+    fs::rename(&shard, &aside).unwrap();
+    assert_no_rewind(&cluster, "rewind", "restore a backup");
+    fs::rename(&aside, &shard).unwrap();
+    cluster.start("");
+    assert_eq!((cluster.connect().counters(SHARDS), cluster.status().worldline()), (counters, 1));
+}
