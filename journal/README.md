@@ -70,6 +70,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 63 | [Whose disk is this?](63-whose-disk.md) |
 | 64 | [Proof before deleting](64-proof-before-deleting.md) |
 | 65 | [Clones](65-clones.md) |
+| 69 | [Bounding the work and the memory of a request](69-bounding-a-request.md) |
 | 71 | [Snapshots that end, whatever is written](71-snapshots-that-end.md) |
 | 72 | [Backups and restores with no limit on a key's size](72-backups-of-any-size.md) |
 | 86 | [Stopping in any order, hung workers, and callers that never log in](86-stops-hangs-and-strangers.md) |

@@ -33,6 +33,8 @@ impl Dice {
 
 /// The limits are looked at after this much work, which also takes about as many bytes at most.
 const REVIEW_EVERY: usize = if cfg!(test) { 500 } else { 64 << 10 };
+/// A request may write as much in all as its store may hold, or this if that is more.
+const ALWAYS_WRITABLE_BYTES: usize = if cfg!(test) { 100_000 } else { 32 << 20 };
 
 /// It lasts for one request, and counts that request's work. Once the request is refused, every
 /// charge and every write fails, and whatever the commands do meanwhile is undone.
@@ -44,6 +46,10 @@ pub struct Db<'s> {
     /// Whether a command has begun that is held to the limit on memory.
     pub may_grow: bool,
     limits: Limits,
+    /// How long the redo was when the request began.
+    redo_start: usize,
+    /// The zeros that it has padded strings with, which the redo leaves out.
+    padded_bytes: usize,
     work: Cell<usize>,
     /// When to look at the limits next.
     review_at: Cell<usize>,
@@ -60,6 +66,8 @@ impl<'s> Db<'s> {
         limits: Limits,
     ) -> Self {
         Db {
+            redo_start: changes.redo_len(),
+            padded_bytes: 0,
             keyspace,
             changes,
             dice,
@@ -124,6 +132,7 @@ impl<'s> Db<'s> {
         if bytes >= REVIEW_EVERY {
             self.expect_growth(bytes)?;
         }
+        self.padded_bytes += bytes;
         self.changes.weigh(bytes / cost::EFFECT);
         self.charge(bytes)
     }
@@ -151,7 +160,14 @@ impl<'s> Db<'s> {
         }
         self.work.set(total);
         self.review_at.set(total.saturating_add(REVIEW_EVERY).min(self.limits.work));
-        if self.may_grow { self.expect_growth(0) } else { Ok(()) }
+        if !self.may_grow {
+            return Ok(());
+        }
+        self.expect_growth(0)?;
+        // What it has written and then deleted is in the undo, and takes memory all the same.
+        let written = self.changes.redo_len() - self.redo_start + self.padded_bytes;
+        let is_too_much = written > self.limits.memory_bytes.max(ALWAYS_WRITABLE_BYTES);
+        if is_too_much { Err(self.refuse(Refusal::Work)) } else { Ok(()) }
     }
 
     /// Hashes a key, and deletes it if it has expired. Every key that a command uses comes from

@@ -31,8 +31,8 @@ pub(crate) mod cost {
     pub const EFFECT: usize = 130;
     /// What to expect of an effect on a short element, with its bytes.
     pub const WRITE: usize = EFFECT + 30;
-    /// A transaction turns to another key. Nothing was prefetched, and since its work cannot be
-    /// foreseen, it is also the likeliest kind of request to be undone.
+    /// A transaction turns to another key, or member of a sorted set. Nothing was prefetched, and
+    /// since its work cannot be foreseen, it is also the likeliest kind of request to be undone.
     pub const NEXT_KEY: usize = 280;
     /// What an effect costs besides, if it changes a sorted set or the index of deadlines.
     pub const REORDER: usize = 250;

@@ -79,13 +79,16 @@ fn set<'a>(name: &'a [u8], value: Scalar<'a>) -> Effect<'a> {
 
 /// Returns how many fields are new.
 fn set_all(db: &mut Db, mut args: Args, command: &'static str) -> Result<usize, Fail> {
+    const PAID_AT_ONCE: usize = 32;
     let key = db.key(args.bytes());
     if args.len() % 2 == 1 {
         return Err(wrong_arity(command));
     }
     let before = db.fields(key, Kind::Hash)?.len();
-    for (name, value) in args.pairs() {
-        db.charge(cost::search(db.fields(key, Kind::Hash)?))?;
+    for (count, (name, value)) in (1usize..).zip(args.pairs()) {
+        if count.is_multiple_of(PAID_AT_ONCE) {
+            db.charge(PAID_AT_ONCE * cost::search(db.fields(key, Kind::Hash)?))?;
+        }
         db.write_inline(key, set(name, Scalar::new(value)))?;
     }
     Ok(db.fields(key, Kind::Hash)?.len() - before)

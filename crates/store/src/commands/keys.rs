@@ -10,6 +10,7 @@ use crate::command::{Args, Keys};
 use crate::data::{Collection, Key, Kind};
 use crate::db::Db;
 use crate::effect::{Effect, Reader, Writer};
+use crate::hint::Reach;
 use crate::limits::cost;
 use crate::reply::Item;
 use crate::snapshot;
@@ -202,7 +203,9 @@ fn exec(db: &mut Db, args: Args, out: &mut Out) -> Outcome {
     let mut last_key = None;
     for command in args.commands() {
         let key = command.args().next();
-        db.count(if std::mem::replace(&mut last_key, key) == key { 0 } else { cost::NEXT_KEY });
+        let is_cached = std::mem::replace(&mut last_key, key) == key
+            && matches!(command.spec().reach, Reach::Key);
+        db.count(if is_cached { 0 } else { cost::NEXT_KEY });
         super::run(db, command, out.bytes, out.limit);
         if db.is_refused() {
             break;

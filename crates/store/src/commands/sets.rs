@@ -140,7 +140,7 @@ fn spop(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
         db.delete(key)?;
         return Ok(done);
     }
-    db.expect_work(count.unwrap_or(1) * (2 * cost::PICK + cost::WRITE))?;
+    db.expect_work(count.unwrap_or(1) * (3 * cost::PICK + cost::WRITE))?;
     let picks = pick::fields(db, set, count.unwrap_or(1) as i64)?;
     let members = copies(db, picks.into_iter().map(|(member, _)| member))?;
     for member in &members {

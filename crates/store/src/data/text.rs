@@ -3,10 +3,13 @@
 
 use std::cmp::Ordering;
 
-use super::Entry;
+use super::{Entry, Key, Scalar, Value};
 
 const SHORT_BYTES: usize = 14;
 const PREFIX_BYTES: usize = 7;
+/// A sorted set's member keeps its hash if it is longer than this. Otherwise a change to a short
+/// member could take any time, by moving long neighbours, which must then be found in the table.
+const REHASHED_BYTES: usize = if cfg!(test) { 32 } else { 256 };
 
 pub enum Text {
     /// Padded with zeros and followed by the length, so that these sort as their strings do.
@@ -28,6 +31,28 @@ impl Text {
                 Text::Short(short)
             }
         }
+    }
+
+    /// A text that will be asked for its [`hash`](Self::hash).
+    #[inline]
+    pub fn hashed(key: Key) -> Self {
+        match key.name.first_chunk() {
+            Some(&prefix) if key.name.len() > REHASHED_BYTES => {
+                let hash = Value::String(Scalar::Int(key.hash as i64));
+                Text::Long(prefix, Entry::holding(0, key.name, None, hash))
+            }
+            _ => Text::new(key.name),
+        }
+    }
+
+    #[inline]
+    pub fn hash(&self, seed: u64) -> u64 {
+        if let Text::Long(_, whole) = self
+            && let Value::String(Scalar::Int(hash)) = whole.value()
+        {
+            return hash as u64;
+        }
+        Key::new(self.as_bytes(), seed).hash
     }
 
     #[inline]

@@ -130,6 +130,18 @@ fn growth_is_refused_as_it_passes_the_limit_on_memory() {
 }
 
 #[test]
+fn what_a_transaction_writes_and_deletes_again_keeps_to_the_limit_on_memory_too() {
+    let limits = Limits { memory_bytes: 1_000_000, ..WORKER };
+    for write in ["setrange new 300000 x", "copy old new"] {
+        let mut shard = Shard::new(0);
+        shard.say("setrange old 300000 x");
+        let rounds = |n| transaction([write, "del new"].repeat(n).into_iter().map(String::from));
+        assert_eq!(refusal(&mut shard, &rounds(10), limits), Some(Refusal::Work), "{write}");
+        assert_eq!(refusal(&mut shard, &rounds(2), limits), None, "{write}");
+    }
+}
+
+#[test]
 fn a_command_whose_reply_is_too_long_changes_nothing() {
     let mut shard = Shard::new(0);
     shard.say(&format!("rpush l{}", " x".repeat(400)));

@@ -192,7 +192,7 @@ impl Zset {
 
     #[inline(never)]
     fn add(&mut self, key: Key, score: Score, lead: Lead) {
-        let (item, mut moved) = (Scored { score, member: Text::new(key.name) }, Moved::new());
+        let (item, mut moved) = (Scored { score, member: Text::hashed(key) }, Moved::new());
         self.heap_bytes += item.member.heap_bytes();
         let handle = self.order.insert(item, lead, &mut moved);
         self.follow(&mut moved);
@@ -209,8 +209,7 @@ impl Zset {
 
     #[cold]
     fn follow_all(&mut self, moved: Moved) {
-        let hash =
-            |&(_, to): &(_, Handle)| self.members.key(self.order.get(to).member.as_bytes()).hash;
+        let hash = |&(_, to): &(_, Handle)| self.order.get(to).member.hash(self.members.seed());
         let hashes: Vec<_> = moved.iter().map(hash).collect();
         hashes.iter().for_each(|&hash| self.members.prefetch_slot(hash));
         for (hash, (from, to)) in hashes.into_iter().zip(moved) {

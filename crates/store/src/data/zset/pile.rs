@@ -97,9 +97,9 @@ impl Zset {
     /// Nothing may read it until it is [sorted](Self::sort).
     #[inline(always)]
     pub fn assign_unsorted(&mut self, name: &[u8], score: Option<Score>) {
-        let hash = self.members.key(name).hash;
+        let key = self.members.key(name);
         let pile = self.pile.get_or_insert_with(|| Pile::new(self.members.region()));
-        pile.waiting.push((hash, Text::new(name), score));
+        pile.waiting.push((key.hash, Text::hashed(key), score));
         if pile.waiting.len() == MAX_WAITING {
             self.heap_bytes = pile.catch_up(&mut self.members, self.heap_bytes);
         }
