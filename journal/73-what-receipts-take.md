@@ -28,7 +28,7 @@ wrote 9.5 GB, and that 150,000 one-shot sessions gave `OOM` for good. There were
 - A write to the same shard sends no hint, since it replaces the receipt. Once refused for memory it replaced nothing, so a session could be locked out by
   its own last reply. A refused request now releases the receipt before it.
 
-**Measured** on one shard, with the release build of 13c9553 and a debug build of 7906764. The machine was busy, so there are no timings.
+**Measured** on one shard, with the release build of 13c9553 and debug builds of the change that became 7906764. The machine was busy, so there are no timings.
 
 | | Before | After |
 | --- | --- | --- |
