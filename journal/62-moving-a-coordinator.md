@@ -1,5 +1,7 @@
 # Moving a coordinator, and refusing an old store
 
+The file that this entry ends with has been replaced by [witnesses](66-witnesses.md).
+
 **The problem.** The guide said to change the config and restart each node in turn. Nobody had tried it. We did, with
 `tidemark node` in a network namespace for each machine, a real etcd, and 16 token sessions that checked every answer.
 

@@ -71,6 +71,8 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 64 | [Proof before deleting](64-proof-before-deleting.md) |
 | 65 | [Clones](65-clones.md) |
 | 69 | [Bounding the work and the memory of a request](69-bounding-a-request.md) |
+| 66 | [Witnesses of the coordinator's store](66-witnesses.md) |
+| 67 | [A store that is lost: repairing it, not founding over it, and rewinding](67-a-lost-store.md) |
 | 71 | [Snapshots that end, whatever is written](71-snapshots-that-end.md) |
 | 72 | [Backups and restores with no limit on a key's size](72-backups-of-any-size.md) |
 | 86 | [Stopping in any order, hung workers, and callers that never log in](86-stops-hangs-and-strangers.md) |

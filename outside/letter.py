@@ -316,6 +316,24 @@ def a_shard_or_store_that_is_gone_never_starts_empty(cluster):
         same(cluster.start().connect().call("GET", A), "1")
 
 
+@rule(nodes=3, workers=3)
+def a_store_that_lacks_one_commit_is_refused(cluster):
+    c, store, old = cluster.connect(), f"{cluster.dir}/coordinator", f"{cluster.dir}/old"
+    same([c.call("SET", A, 1), c.call("SESSION", "WAIT", 5000)], ["OK", 1])
+    time.sleep(1)
+    shutil.copytree(store, old)
+    pids = [cluster.up.pid] + [p["pid"] for p in cluster.status()["processes"]]
+    same([c.call("SET", A, 2), c.call("SESSION", "WAIT", 5000)], ["OK", 2])
+    kill(pids)
+    os.rename(store, f"{cluster.dir}/newest")
+    os.rename(old, store)
+    refused = subprocess.run(cluster.command(), capture_output=True, text=True, timeout=30)
+    assert refused.returncode and "old copy" in refused.stderr and "ready" not in refused.stdout, refused
+    shutil.rmtree(store)
+    os.rename(f"{cluster.dir}/newest", store)
+    same(cluster.start().connect().call("GET", A), "2")
+
+
 @rule(nodes=3, copies=2, workers=3)
 def an_idle_cluster_replaces_files_deleted_from_one_node_at_a_time(cluster):
     c = cluster.connect()

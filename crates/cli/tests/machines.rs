@@ -308,6 +308,43 @@ fn an_etcd_that_is_emptied_is_written_again_by_the_leader_and_otherwise_founds_n
 }
 
 #[test]
+fn an_old_etcd_is_refused_until_it_is_rewound_though_a_witness_is_gone_for_good() {
+    use tidemark_server::coordinator::etcd::{EtcdOptions, EtcdStore};
+    use tidemark_server::coordinator::{CoordinatorStore, StoreReply, StoreRequest, Swap};
+
+    let Some(etcd) = Etcd::start() else { return };
+    let (urls, cluster_name) = (etcd.urls.clone(), "main".to_owned());
+    let options = EtcdOptions { urls, cluster_name, source_ip: None, tls: None };
+    let mut store = EtcdStore::new(&options).unwrap();
+    let (fleet, top) = (Fleet(Cluster::stopped()), format!("founders = 3\netcd = {:?}", etcd.urls));
+    fleet.configure(&top, 3);
+    let count_once = || {
+        let mut nodes = fleet.start(3);
+        let mut client = fleet.0.connect();
+        client.count(SHARDS);
+        client.commit();
+        Status::wait_until_healthy(|| fleet.status());
+        nodes.iter().for_each(|node| signal(node.pid(), Signal::TERM));
+        nodes.iter_mut().for_each(|node| assert!(node.wait_for_exit().success()));
+    };
+    count_once();
+    let StoreReply::Contents(old) = store.call(StoreRequest::Read) else { panic!("no contents") };
+    (0..2).for_each(|_| count_once());
+    etcd.wipe();
+    let (expected, puts) = (Default::default(), old.entries.into_iter().collect());
+    let swap = Swap { expected, next: old.revision, puts, deletes: Vec::new() };
+    assert_eq!(store.call(StoreRequest::Swap(swap)), StoreReply::Swapped);
+
+    let mut node = fleet.spawn(1);
+    eventually("a refusal", || node.output().contains("it is an old copy"));
+    node.stop();
+    fleet.configure(&top, 2);
+    assert!(fleet.run("rewind --yes").contains("Rewound"));
+    let _nodes = fleet.start(2);
+    assert_eq!(fleet.0.connect().counters(SHARDS), [1; SHARDS]);
+}
+
+#[test]
 fn the_example_config_is_valid() {
     let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/tidemark.toml");
     tidemark_server::node::Config::load(path.as_ref()).unwrap().validate().unwrap();
