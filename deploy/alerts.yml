@@ -24,6 +24,13 @@ groups:
         annotations:
           summary: A disk is holding the commit point back. `tidemark top` says which.
 
+      - alert: TidemarkShardReadOnly
+        expr: count(tidemark_shard_read_only == 1) > 0
+        for: 10s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} shards refuse writes, because their disks are full or failing"
+
       - alert: TidemarkRollback
         # The series moves with the leader, so it is joined up before it is compared.
         expr: delta(max(tidemark_rollbacks_total)[10m:15s]) > 0

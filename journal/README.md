@@ -82,3 +82,6 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 73 | [Receipts are counted at their size](73-what-receipts-take.md) |
 | 74 | [Requests are stamped by the cut, not by a clock](74-stamps-from-the-cut.md) |
 | 75 | [A `DO` that a stock client repeats unseen](75-a-repeated-do.md) |
+| 76 | [Memory is a copy: repairs, evictions and stops](76-memory-is-a-copy.md) |
+| 77 | [Full disks and bad sectors](77-full-disks-and-bad-sectors.md) |
+| 78 | [Every timeout, and what it measures](78-timeouts.md) |

@@ -7,6 +7,7 @@ use std::io::Write;
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::Duration;
 
 use common::*;
 use tidemark_server::coordinator::embedded::EmbeddedStore;
@@ -239,6 +240,13 @@ impl SmallDisk {
         fs::write(self.0.join("ballast"), vec![1; 32 << 20]).unwrap_err();
     }
 
+    /// Leaves enough that shards do not yet refuse writes.
+    fn fill_all_but_2_mib(&self) {
+        let disk = rustix::fs::statvfs(&self.0).unwrap();
+        let bytes = disk.f_bavail * disk.f_frsize - (2 << 20);
+        fs::write(self.0.join("ballast"), vec![1; bytes as usize]).unwrap();
+    }
+
     fn empty(&self) {
         fs::remove_file(self.0.join("ballast")).unwrap();
     }
@@ -258,7 +266,7 @@ fn a_full_disk_commits_nothing_more_says_so_and_loses_nothing() {
     let mut client = cluster.connect();
     client.count(2);
     client.commit();
-    disk.fill();
+    disk.fill_all_but_2_mib();
     client.call::<()>(&format!("SET large {}", "x".repeat(4 << 20))).unwrap();
     eventually("the reason", || cluster.status().0["problems"].to_string().contains("No space"));
     assert_eq!(client.call("SESSION WAIT 200"), Ok(2));
@@ -289,4 +297,66 @@ fn the_embedded_store_outlives_a_full_disk() {
     drop(store);
     let revision = EmbeddedStore::open(&disk.0).unwrap().call(StoreRequest::ReadRevision);
     assert_eq!(revision, StoreReply::Revision(Revision(1)));
+}
+
+/// Returns once `status` has a problem with these words.
+fn await_problem(cluster: &Cluster, words: &str) {
+    eventually(words, || cluster.status().0["problems"].to_string().contains(words));
+}
+
+#[test]
+fn a_cluster_on_one_full_disk_is_read_and_backed_up_even_after_a_crash() {
+    let mut cluster = Cluster::stopped();
+    let Some(disk) = SmallDisk::mount(cluster.dir()) else { return };
+    cluster.start(&format!("{SMALL} --lease-ms 5000"));
+    let mut client = cluster.connect();
+    client.call::<()>("SET gold 30").unwrap();
+    client.commit();
+    for round in ["first", "second"] {
+        disk.fill();
+        await_problem(&cluster, "serving only reads");
+        assert_eq!(cluster.connect().call("GET gold"), Ok(30));
+        let backup = cluster.scratch().join(round);
+        let taken = cluster.command(&format!("backup {}", backup.display())).output().unwrap();
+        assert!(taken.status.success(), "{taken:?}");
+        cluster.crash();
+        disk.fill();
+        cluster.start("--lease-ms 5000");
+    }
+    disk.empty();
+    cluster.wait_until_healthy();
+    assert_eq!(cluster.connect().call("INCR gold"), Ok(31));
+}
+
+#[test]
+fn a_worker_that_has_the_only_copy_of_a_shard_is_not_killed_for_a_pause_and_puts_off_its_stop() {
+    let mut cluster = Cluster::stopped();
+    let Some(disk) = SmallDisk::mount(cluster.dir().join("node-0")) else { return };
+    let flags = "--shards 1 --workers 1 --lease-ms 200";
+    cluster.start(flags);
+    let mut client = cluster.connect();
+    client.call::<()>(&format!("SET large {}", "x".repeat(1 << 20))).unwrap();
+    client.commit();
+    // A file that is still open would give its space back only after the disk had been filled.
+    cluster.stop();
+    cluster.start(flags);
+    let worker = cluster.status().pids("worker")[0];
+    // The shard's files go while the worker cannot look, and nothing can be written in their place.
+    signal(worker, Signal::STOP);
+    fs::remove_dir_all(disk.0.join("shard-0")).unwrap();
+    disk.fill();
+    signal(worker, Signal::CONT);
+    await_problem(&cluster, ".snap: No space");
+    std::thread::sleep(Duration::from_millis(500));
+
+    // A supervisor kills a worker that has stood still for 17 leases.
+    signal(worker, Signal::STOP);
+    std::thread::sleep(Duration::from_secs(5));
+    signal(worker, Signal::CONT);
+    signal(worker, Signal::TERM);
+    std::thread::sleep(Duration::from_secs(1));
+    disk.empty();
+    eventually("it has stopped", || !is_alive(worker));
+    cluster.wait_until_healthy();
+    assert_eq!(cluster.connect().call("STRLEN large"), Ok(1 << 20));
 }

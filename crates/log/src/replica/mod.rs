@@ -132,6 +132,13 @@ impl Replica {
         self.directory.load(target, apply)
     }
 
+    /// Verifies the files now, and not when a stream opens. That is also when any error is reported.
+    pub fn read_files(&mut self) {
+        if self.stream.is_none() {
+            let _ = self.directory.refresh_changed();
+        }
+    }
+
     /// Reads the blocks that end at `loaded`, as many as fit in `bytes`. They only save a refill,
     /// so after an error there are none.
     pub fn recent(&mut self, loaded: Position, bytes: u64) -> Recent {

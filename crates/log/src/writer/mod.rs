@@ -23,8 +23,8 @@ use crate::job::{Ack, Hashed, Job, Payload, Recent, StreamId};
 
 /// A copy that holds up a snapshot, and acknowledges nothing for this long, is left out of it.
 const SNAPSHOT_PATIENCE: Duration = Duration::from_secs(1);
-/// The same, if the shard depends on that snapshot and no other copy is waiting.
-const REPAIR_PATIENCE: Duration = Duration::from_secs(10);
+/// The same, if no other copy wants the snapshot. Leaving it out would only make it start again.
+const LONE_SNAPSHOT_PATIENCE: Duration = Duration::from_secs(10);
 /// How long commits wait for the only copy to be repaired. A small shard is whole again by then.
 const REPAIR_WAIT: Duration = Duration::from_millis(250);
 
@@ -287,10 +287,8 @@ impl Writer {
         if self.producing.is_none() {
             return;
         }
-        // Leaving out the only copy that wants a snapshot just makes it start again.
         let wanting = self.streams().filter(|it| it.in_snapshot || it.needs_refill).count();
-        let is_repair = wanting == 1 && !self.is_persisted(self.committed());
-        let patience = if is_repair { REPAIR_PATIENCE } else { SNAPSHOT_PATIENCE };
+        let patience = if wanting == 1 { LONE_SNAPSHOT_PATIENCE } else { SNAPSHOT_PATIENCE };
         let stalled = |stream: &Stream| {
             stream.blocks_snapshot(&self.limits)
                 && stream.is_waiting()

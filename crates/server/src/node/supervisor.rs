@@ -34,7 +34,7 @@ const MAX_BACKOFF: Duration = Duration::from_secs(3);
 /// One that ran for this long starts with a clean record.
 const STEADY_AFTER: Duration = Duration::from_secs(10);
 /// A worker whose event loop stands still for this many leases is killed. The coordinator has given
-/// up on it by then, so this costs no rollback of its own.
+/// up on it by then, so this costs no rollback of its own. One that has the only copy of a shard is spared.
 const LEASES_FOR_A_HUNG_WORKER: u32 = 17;
 
 /// Gateways go first, so that no new work comes; coordinators last, since the workers' last
@@ -179,7 +179,8 @@ impl Supervisor {
                 return true;
             }
             if Instant::now() >= deadline {
-                let is_at_work = |watchdog: &Watchdog| watchdog.silent_for() < patience / 2;
+                let is_at_work =
+                    |it: &Watchdog| it.silent_for() < patience / 2 || it.has_only_copy();
                 let is_forced = signal == Signal::KILL || (has_warned && self.is_told_to_stop);
                 if is_forced || !left().filter_map(Post::watchdog).any(is_at_work) {
                     return false;
@@ -216,7 +217,7 @@ impl Post {
             return;
         };
         watchdog.tick(Instant::now());
-        if watchdog.silent_for() >= hung_after {
+        if watchdog.silent_for() >= hung_after && !watchdog.has_only_copy() {
             *was_killed_as_hung = true;
             self.signal(Signal::KILL);
         }

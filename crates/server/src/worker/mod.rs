@@ -455,6 +455,7 @@ impl Worker {
     fn do_chores(&mut self, now: Now) {
         self.connect_to_coordinators(now.time);
         self.start_loads(now.time);
+        self.read_copies();
         self.tidy_spools(now.time);
         let has_more_to_expire = self.expire(now);
         for shard in self.shards.iter_mut() {

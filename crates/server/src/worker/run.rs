@@ -90,7 +90,7 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
     let mut watchdog = WatchdogFeeder::default();
     loop {
         let now = clock.now();
-        watchdog.tick(now.time);
+        watchdog.tick(now.time, || worker.only_in_memory().is_some());
         for (shard, done) in disks.finished() {
             worker.handle_disk(now, shard, done);
         }

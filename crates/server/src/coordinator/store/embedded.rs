@@ -27,6 +27,7 @@ use tidemark_log::{DiskFs, Fs};
 use tidemark_wire::Revision;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use super::reserve::Reserve;
 use super::{Contents, CoordinatorStore, StoreReply, StoreRequest, Swap};
 
 const STORE_FILE: &str = "store.redb";
@@ -62,6 +63,7 @@ pub struct EmbeddedStore {
     contents: Contents,
     /// `None` while the file cannot be relied on.
     open: Option<Open>,
+    reserve: Reserve,
 }
 
 struct Open {
@@ -96,16 +98,32 @@ impl EmbeddedStore {
     /// Opens the store in `dir`, or makes an empty one if there has never been one.
     pub fn open(dir: &Path) -> Result<EmbeddedStore, EmbeddedError> {
         let (revision_file, contents) = (lock(dir)?, Contents::default());
-        let mut store = EmbeddedStore { dir: dir.into(), revision_file, contents, open: None };
-        store.contents = store.recover()?;
-        store.open = Some(store.write_afresh()?);
+        let (dir, reserve) = (dir.into(), Reserve::open(dir));
+        let mut store = EmbeddedStore { dir, revision_file, contents, open: None, reserve };
+        store.contents = store.with_room(|store| store.recover())?;
+        store.open = Some(store.with_room(Self::write_afresh)?);
         Ok(store)
+    }
+
+    /// Repeats `attempt` with more of the reserve, for as long as it fails for want of space.
+    fn with_room<T>(
+        &mut self,
+        mut attempt: impl FnMut(&mut Self) -> Result<T, EmbeddedError>,
+    ) -> Result<T, EmbeddedError> {
+        loop {
+            match attempt(self) {
+                Err(EmbeddedError::Disk { error: redb::Error::Io(error), .. })
+                    if error.kind() == io::ErrorKind::StorageFull && self.reserve.release() => {}
+                result => return result.inspect(|_| self.reserve.refill()),
+            }
+        }
     }
 
     fn write_afresh(&mut self) -> Result<Open, EmbeddedError> {
         let inode = |metadata: io::Result<fs::Metadata>| metadata.ok().map(|it| stamp(it).0);
         if inode(self.dir.join(REVISION_FILE).metadata()) != inode(self.revision_file.metadata()) {
             self.revision_file = lock(&self.dir)?;
+            self.reserve = Reserve::open(&self.dir);
         }
         let database = rewrite(&self.dir, &self.contents).map_err(|error| self.disk(error))?;
         let watch = inotify::init(inotify::CreateFlags::NONBLOCK | inotify::CreateFlags::CLOEXEC);
@@ -152,7 +170,8 @@ impl EmbeddedStore {
         EmbeddedError::Disk { dir: self.dir.clone(), error }
     }
 
-    fn try_call(&mut self, request: StoreRequest) -> Result<StoreReply, EmbeddedError> {
+    /// Makes the file hold what `contents` will once they have been given `request`.
+    fn write(&mut self, request: &StoreRequest) -> Result<(), EmbeddedError> {
         let path = self.dir.join(STORE_FILE);
         if let Some(Open { database, .. }) = self.open.take_if(|open| !open.is_untouched(&path)) {
             tracing::warn!(
@@ -163,7 +182,7 @@ impl EmbeddedStore {
             mem::forget(database);
         }
         let mut open = self.open.take().map_or_else(|| self.write_afresh(), Ok)?;
-        if let StoreRequest::Swap(swap) = &request
+        if let StoreRequest::Swap(swap) = request
             && swap.expected == self.contents.revision
             && !(swap.next == swap.expected && swap.puts.is_empty() && swap.deletes.is_empty())
         {
@@ -172,15 +191,17 @@ impl EmbeddedStore {
             // If another file has taken its name meanwhile, the next call must notice.
             open.stamp = (open.stamp.0, stamp.1, stamp.2);
         }
-        let reply = self.contents.call(request);
         self.open = Some(open);
-        Ok(reply)
+        Ok(())
     }
 }
 
 impl CoordinatorStore for EmbeddedStore {
     fn call(&mut self, request: StoreRequest) -> StoreReply {
-        self.try_call(request).unwrap_or_else(|error| StoreReply::Failed(error.to_string()))
+        match self.with_room(|store| store.write(&request)) {
+            Ok(()) => self.contents.call(request),
+            Err(error) => StoreReply::Failed(error.to_string()),
+        }
     }
 }
 

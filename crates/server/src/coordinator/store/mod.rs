@@ -4,6 +4,7 @@
 
 pub mod embedded;
 pub mod etcd;
+mod reserve;
 
 use std::collections::BTreeMap;
 

@@ -30,6 +30,8 @@ pub(super) struct Copies {
     /// The links that this worker has opened to keepers.
     keepers: BTreeMap<WorkerId, (Link, Member)>,
     on_disk: Inventory,
+    /// The directories that were here at start-up, until the disk has been asked to read them.
+    unread: Vec<ShardId>,
     /// The links on which owners have sent jobs here.
     owners: BTreeSet<Link>,
     /// The keepers that have said that they are stopping, until others take their place.
@@ -41,9 +43,17 @@ pub(super) struct Copies {
 
 impl Copies {
     pub fn new(on_disk: &[ShardId]) -> Copies {
-        let on_disk = Inventory::new(on_disk);
+        let (unread, on_disk) = (on_disk.to_vec(), Inventory::new(on_disk));
         let (keepers, owners, stopped) = Default::default();
-        Copies { keepers, on_disk, owners, stopped, tidy_at: Time::default(), closing: None }
+        Copies {
+            keepers,
+            on_disk,
+            unread,
+            owners,
+            stopped,
+            tidy_at: Time::default(),
+            closing: None,
+        }
     }
 
     pub fn note_files(&mut self, shard: ShardId, wanted_at: Revision) {
@@ -195,6 +205,28 @@ impl Worker {
             self.copies.owners.retain(|&owner| self.links.is_open(owner));
             self.copies.owners.insert(link);
         }
+    }
+
+    /// After a start, reads the copies that it keeps for others. Their owners cannot serve until it
+    /// has, and they would ask only once they had loaded.
+    pub(super) fn read_copies(&mut self) {
+        if self.copies.unread.is_empty() || self.admitted_view().is_none() {
+            return;
+        }
+        let (view, me) = (self.view.as_ref().expect("it is admitted"), self.config.worker);
+        let is_kept = |&shard: &ShardId| {
+            view.layout.shards.get(shard.index()).is_some_and(|placement| {
+                placement.owner != me.node
+                    && placement.copies.contains(&me.node)
+                    && view.layout.worker_on(me.node, shard) == me
+            })
+        };
+        let kept = std::mem::take(&mut self.copies.unread).into_iter().filter(is_kept);
+        self.disk.extend(kept.map(|shard| DiskTask {
+            cluster: view.cluster,
+            shard,
+            work: Work::Read,
+        }));
     }
 
     pub(super) fn tell_owners_of_stop(&mut self) {

@@ -40,6 +40,8 @@ pub(super) enum Work {
         position: Position,
         seed: u64,
     },
+    /// Reads a copy's files, so that a stream can open at once.
+    Read,
     /// Drops what a rehearsal loaded.
     Forget,
     /// Leaves the files to another process.
@@ -153,6 +155,7 @@ impl ShardDisk {
                     let has_worked = self.rehearsed.is_some();
                     done.push(DiskDone(Done::Rehearsal { position, has_worked }));
                 }
+                Work::Read => replica.read_files(),
                 Work::Forget => {}
                 Work::LetGo(revision) => {
                     replica.let_go();

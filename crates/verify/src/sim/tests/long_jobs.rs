@@ -117,6 +117,19 @@ fn a_long_repair_of_the_only_copy_stops_no_commit_and_costs_no_rollback() {
 }
 
 #[test]
+fn what_commits_during_a_repair_survives_a_loss_of_power_if_the_bad_sector_was_a_misread() {
+    for seed in 0..6 {
+        let world = &mut under_repair(seed, 1);
+        allow_rollbacks(world);
+        play(world, 1000 + 700 * seed);
+        assert!(!status(world).healthy);
+        black_out(world);
+        world.env.machines[0].disk.mend_sectors();
+        finish_quickly(world).unwrap();
+    }
+}
+
+#[test]
 fn a_shard_that_is_evicted_during_its_repair_comes_back_from_memory() {
     guards_against("drop a shard that is out of service", |seed| {
         let world = &mut under_repair(seed, 1);
@@ -208,6 +221,22 @@ fn a_load_that_outlasts_every_timeout_stays_on_its_node_and_so_do_its_copies() {
         }
         finish_quickly(world)
     });
+}
+
+#[test]
+fn after_a_restart_copies_are_read_while_their_owner_loads() {
+    let world = &mut cluster_with(0, 3, 2, 1, one_large_shard);
+    play(world, GROW_MS);
+    slow_down_reads(world, 20);
+    // The owner's disk is so much slower that the others have long finished.
+    world.env.machines[0].read_time_per_kib *= 2;
+    allow_rollbacks(world);
+    black_out(world);
+    play(world, 1000);
+    let is_loaded = |world: &World| status(world).shards[0].state.iter().any(|it| it.keys > 0);
+    assert!(play_until(world, 200, is_loaded) > Duration::from_secs(10));
+    play_until_healthy(world, 1);
+    finish_quickly(world).unwrap();
 }
 
 #[test]
