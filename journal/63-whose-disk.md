@@ -43,7 +43,7 @@ that lay beneath its first one. A worker that starts later cannot know, and trea
 We expected the proof before deleting to be enough for directories with no label, and the simulator agreed. On real processes, six
 nodes with two copies came back with 918 keys. Some shards could be loaded by luck, were refilled onto the wrong disks, and then had
 truthful proof that their other copies were spare. Nothing was destroyed, but once the disks were put back the data was on nodes where
-nobody looked. Two rules closed that. No copy is deleted until every shard has been served. And the leader refuses a disk with no label
+nobody looked. Two rules closed that. No copy is deleted until every shard has been served. And the coordinator refuses a disk with no label
 if its shards all belong on another node, some do not belong on this one, and it lacks one of this node's that has data.
 
 Three nodes with two copies all hold every shard, so their old disks cannot be told apart, and need not be. They are labelled

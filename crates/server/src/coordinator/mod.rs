@@ -6,7 +6,8 @@
 //! [`run()`] drives it with real sockets and a real store.
 //!
 //! `standby` and `leader` are the two roles, `store` is where they write, and `record` is what.
-//! `witnesses` keep a store that has gone back from being used.
+//! `witnesses` keep a store that has gone back from being used, and `site` and `wrong_disk` keep
+//! out clones and other nodes' disks.
 
 mod colleagues;
 mod leader;
@@ -17,6 +18,7 @@ mod site;
 mod standby;
 mod store;
 mod witnesses;
+mod wrong_disk;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -255,6 +257,7 @@ impl Coordinator {
             }
         };
         if let Role::Standby(standby) = &mut self.role {
+            standby.turn_away_wrong_disks(&mut self.visitors, &mut self.links);
             standby.show_mark(now.time, &self.visitors, &mut self.links);
         }
         if request.is_some() {

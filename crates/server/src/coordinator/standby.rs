@@ -11,11 +11,12 @@ use std::time::Duration;
 
 use tidemark_dpr::probe::reached;
 use tidemark_dpr::{ClusterId, NodeId, Now, Time};
-use tidemark_wire::{Join, Link, Links, Mark, Revision, Show, Verdict};
+use tidemark_wire::{Join, Link, Links, Mark, Message, Revision, Show, Verdict};
 
 use super::leader::Vigil;
 use super::record::Record;
 use super::witnesses::Witnesses;
+use super::wrong_disk;
 use super::{Contents, CoordinatorConfig, CoordinatorStore, StoreReply, StoreRequest, Swap};
 
 const WATCH_EVERY: Duration = Duration::from_millis(50);
@@ -110,6 +111,12 @@ struct Claim {
     has_objection: bool,
 }
 
+impl Claim {
+    fn is_founding(&self) -> bool {
+        self.record.view.revision == Revision(1)
+    }
+}
+
 pub(super) struct Standby {
     step: Step,
     ask_at: Time,
@@ -197,6 +204,25 @@ impl Standby {
         self.claim.iter_mut().for_each(|claim| claim.witnesses.handle_join(node));
     }
 
+    /// A wrong disk must neither be written to nor speak for its node. But while a cluster is being
+    /// founded, any disk's mark is evidence that it is not new.
+    pub fn turn_away_wrong_disks(
+        &self,
+        visitors: &mut BTreeMap<Link, Option<Join>>,
+        links: &mut Links,
+    ) {
+        let Some(Claim { record, .. }) = self.claim.as_ref().filter(|it| !it.is_founding()) else {
+            return;
+        };
+        for (&link, visitor) in visitors {
+            let refusal = |join| wrong_disk::refusal(&record.view, &record.positions, join);
+            if let Some(reason) = visitor.as_ref().and_then(refusal) {
+                links.send(link, &Message::Refused(reason));
+                *visitor = None;
+            }
+        }
+    }
+
     pub fn show_mark(
         &mut self,
         now: Time,
@@ -204,13 +230,8 @@ impl Standby {
         links: &mut Links,
     ) {
         if let Some(Claim { record, witnesses, .. }) = &mut self.claim {
-            // A copy of a node's disk does not speak for the node while that is on record elsewhere.
-            let is_clone = |join: &Join| {
-                let recorded = record.view.layout.member(join.worker);
-                join.disk.is_copy && recorded.is_some_and(|it| it.address != join.member.address)
-            };
             let links_to = |node: NodeId| {
-                let is_its = |join: &Join| join.worker.node == node && !is_clone(join);
+                let is_its = |join: &Join| join.worker.node == node;
                 let its = visitors.iter().filter(|(_, join)| join.as_ref().is_some_and(is_its));
                 its.map(|(&link, _)| link).collect()
             };
@@ -230,7 +251,7 @@ impl Standby {
         }
         let Some(claim) = &mut self.claim else { return };
         let stored = &claim.record.marking.mark;
-        let is_founding = claim.record.view.revision == Revision(1);
+        let is_founding = claim.is_founding();
         if matches!(&verdict, Verdict::Holds(mark) if is_founding || mark.refutes(stored)) {
             (claim.has_objection, self.ask_at) = (true, now);
         }
