@@ -12,7 +12,7 @@ six disks change places.
 | 13c9553, 13c9553 | 6, 2 | 21 of 42 files deleted | 672 |
 | now, now | 3, 1 | both nodes refuse to start; no file deleted | 1,000 |
 | now, now | 6, 2 | all six refuse; no file deleted | 1,000 |
-| 13c9553, now | 3, 1 | both nodes' workers are refused; the third tidies its own disk as after any crash | 1,000 |
+| 13c9553, now | 3, 1 | both nodes' workers are refused; no file deleted | 1,000 |
 | 13c9553, now | 6, 2 | all six nodes' workers are refused; no file deleted | 1,000 |
 
 Files named their cluster and shard but not their node, and nothing locked `data_dir`: the only lock was in `dir/run`. The

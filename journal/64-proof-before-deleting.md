@@ -40,6 +40,7 @@ Everything in a node's directory also goes through the check of its label and lo
 | Keys, by `restore` | `backup/target.rs`, `claim` | The store says that they are an unfinished restore's, and the cluster has been closed since it was empty |
 | A backup's files, when it starts again | `backup/files.rs` | The directory was empty, and this run made its first file. A finished backup is never touched |
 | `cluster.toml` and `seeds`, by `up` | `node/local.rs` | Rewritten under the directory's lock. The first is removed only by the run that made it. Neither holds data |
+| A node's mark | `worker/witness.rs` | It is overwritten only by one that the witness accepts, and never on a disk that the coordinator would refuse |
 | The log before last | `node/scribe.rs` | None is needed |
 
 A new snapshot is synced but not read back before older files are pruned. That rests on the assumption that a disk keeps what it has

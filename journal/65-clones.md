@@ -3,7 +3,7 @@
 ## The problem
 
 `cp -a` a running cluster's directory, run `up` on it with another port, and write to it as it starts. In five tries of 100 `SET`s,
-13c9553 overwrote 46 of the original's keys. Now it overwrites none, and all five clones came up. The clone has the original's id, secret
+13c9553 overwrote the original's keys 46 times, and 158 in a second run. Now it never does, and every clone came up. The clone has the original's id, secret
 and store, and the store names the original's workers, down to their incarnations. The coordinator announced that view, and everyone
 dialled it. The copied list of processes and `seeds` did the same to `status`, `drain`, `backup` and `bench`.
 

@@ -52,6 +52,19 @@ fn contents(dir: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
 }
 
 #[track_caller]
+fn assert_unchanged(dir: &Path, before: &BTreeMap<PathBuf, Vec<u8>>) {
+    let after = contents(dir);
+    let changed = after.keys().chain(before.keys()).find(|&it| before.get(it) != after.get(it));
+    assert_eq!(changed, None);
+}
+
+/// A killed process may still finish the write that it is in. It holds this lock until it has.
+fn crash_and_wait(cluster: &mut Cluster) {
+    cluster.crash();
+    fs::File::open(cluster.dir().join("run/up.json")).unwrap().lock().unwrap();
+}
+
+#[track_caller]
 fn wait_until_it_says(running: &Running, words: &str) {
     eventually(words, || running.output().contains(words));
 }
@@ -59,12 +72,13 @@ fn wait_until_it_says(running: &Running, words: &str) {
 #[test]
 fn swapped_disks_are_refused_untouched() {
     let mut cluster = counted("");
-    cluster.crash();
+    crash_and_wait(&mut cluster);
     let [first, second] = [0, 1].map(|node| node_dir(&cluster, node));
     swap(&first, &second);
-    let before = (contents(&first), contents(&second));
+    let before = [&first, &second].map(|dir| contents(dir));
     assert!(cluster.refusal("").contains("is the disk of node 1, and this is node 0"));
-    assert!(before == (contents(&first), contents(&second)));
+    assert_unchanged(&first, &before[0]);
+    assert_unchanged(&second, &before[1]);
     swap(&first, &second);
     cluster.start(THREE_NODES);
     assert_eq!(cluster.connect().counters(SHARDS), [1; SHARDS]);
@@ -73,16 +87,17 @@ fn swapped_disks_are_refused_untouched() {
 #[test]
 fn swapped_disks_with_no_labels_are_known_by_their_shards() {
     let mut cluster = counted("");
-    cluster.crash();
+    crash_and_wait(&mut cluster);
     let [first, second] = [0, 1].map(|node| node_dir(&cluster, node));
     [&first, &second].iter().for_each(|dir| fs::remove_file(dir.join("label")).unwrap());
     swap(&first, &second);
-    let before = (contents(&first), contents(&second));
+    let before = [&first, &second].map(|dir| contents(dir));
     let mut up = cluster.spawn(THREE_NODES);
     wait_until_it_says(&up, "holds the shards of node 1, and lacks those of node 0");
     wait_until_it_says(&up, "holds the shards of node 0, and lacks those of node 1");
     up.stop();
-    assert!(before == (contents(&first), contents(&second)));
+    assert_unchanged(&first, &before[0]);
+    assert_unchanged(&second, &before[1]);
     swap(&first, &second);
     cluster.start(THREE_NODES);
     assert_eq!(cluster.connect().counters(SHARDS), [1; SHARDS]);
@@ -152,7 +167,7 @@ fn another_clusters_disk_is_refused_untouched_with_or_without_its_label() {
         let (before, mut up) = (contents(&dir), ours.spawn(THREE_NODES));
         wait_until_it_says(&up, "its disk belongs to another cluster");
         up.stop();
-        assert!(before == contents(&dir));
+        assert_unchanged(&dir, &before);
         let _ = fs::remove_file(dir.join("label"));
     }
 }
