@@ -1,10 +1,10 @@
-"""What stock clients do on the session port, by default and with the settings in README.md."""
+"""What stock clients do when things fail, by default and with the settings in README.md."""
 
 import time
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 
-from rig import LIBRARIES, Cluster, Proxy, codes, connect, documented_settings, eventually
+from rig import DURABLE, LIBRARIES, Cluster, Proxy, codes, connect, documented_settings, eventually
 
 # A paused worker is waited for, and costs no rollback.
 LONG_LEASE = ["--lease-ms", "60000", "--max-loss-ms", "60000", "--evict-stalled-ms", "0"]
@@ -66,7 +66,7 @@ class BrokenConnections(unittest.TestCase):
     def test_with_the_settings_a_command_whose_reply_is_lost_runs_once(self):
         for library in LIBRARIES:
             with self.subTest(library):
-                call = connect(self, library, self.proxy.port, documented_settings(library))
+                call = connect(self, library, self.proxy.port, documented_settings("On the session port", library))
                 self.assertEqual(call(f"INCR {library}"), [1])
                 self.proxy.cuts_next_reply = True
                 self.expect_ended(call, library)
@@ -75,12 +75,22 @@ class BrokenConnections(unittest.TestCase):
     def test_with_the_settings_a_connection_that_broke_while_idle_is_not_replaced(self):
         for library in LIBRARIES:
             with self.subTest(library):
-                call = connect(self, library, self.proxy.port, documented_settings(library))
+                call = connect(self, library, self.proxy.port, documented_settings("On the session port", library))
                 self.assertEqual(call(f"INCR {library}"), [1])
                 self.proxy.cut()
                 time.sleep(0.3)
                 self.expect_ended(call, library)
                 self.assertEqual(self.cluster.call(f"GET {library}"), "1")
+
+    def test_with_the_settings_a_pool_reconnects_and_sends_nothing_again(self):
+        proxy = Proxy(self, self.cluster.port + DURABLE)
+        for library in LIBRARIES:
+            with self.subTest(library):
+                call = connect(self, library, proxy.port, documented_settings("On the fast and durable ports", library))
+                self.assertEqual(call(f"INCR {library}"), [1])
+                proxy.cuts_next_reply = True
+                self.assertRegex(str(call(f"INCR {library}")[0]), "^-")
+                self.assertEqual(call(f"GET {library}"), ["2"])
 
     def expect_ended(self, call, key):
         for command in [f"INCR {key}", f"INCR {key}", "SESSION WAIT 0"]:

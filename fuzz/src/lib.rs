@@ -9,7 +9,7 @@ use tidemark_client::Core;
 use tidemark_dpr::{ClientId, Incarnation, NodeId, Now, ShardId, Time, WallTime};
 use tidemark_log::MemDisk;
 use tidemark_server::coordinator::{Contents, Coordinator, CoordinatorConfig, CoordinatorStore};
-use tidemark_server::gateway::{ConnectionId, Gateway, GatewayConfig};
+use tidemark_server::gateway::{ConnectionId, Gateway, GatewayConfig, Port, Ports, Tag};
 use tidemark_server::worker::{ShardDisk, Tuning, Worker, WorkerConfig};
 use tidemark_wire::{Action, Event, Link, Links, Member, Settings, TokenKey, Trust, WorkerId};
 
@@ -35,7 +35,7 @@ pub struct Cluster {
     pub gateway: Gateway,
     coordinator: Coordinator,
     store: Contents,
-    core: Core<ConnectionId>,
+    core: Core<Tag>,
     disks: Vec<ShardDisk>,
     far_ends: BTreeMap<(Process, Link), (Process, Link)>,
     /// What the worker has sent on links that a target made.
@@ -94,7 +94,7 @@ impl Cluster {
         let mut cluster = Cluster {
             now: START,
             worker: worker(),
-            gateway: Gateway::new(GatewayConfig { op_timeout, password: None, first_client_id: 1 }),
+            gateway: Gateway::new(GatewayConfig { op_timeout, password: None, ports: Ports::above(6379), first_client_id: 1 }),
             coordinator: coordinator(),
             store: Contents::default(),
             core: Core::new(CLIENT_ID, vec![address(Process::Worker)]),
@@ -108,9 +108,13 @@ impl Cluster {
     }
 
     pub fn connect(&mut self) -> ConnectionId {
+        self.connect_to(Port::Session)
+    }
+
+    pub fn connect_to(&mut self, port: Port) -> ConnectionId {
         let id = ConnectionId(self.connections);
         self.connections += 1;
-        self.gateway.handle_accept(self.now, &mut self.core, id, address(Process::Client));
+        self.gateway.handle_accept(self.now, &mut self.core, id, address(Process::Client), port);
         id
     }
 

@@ -4,6 +4,7 @@
 
 use libfuzzer_sys::fuzz_target;
 use tidemark_fuzz::{Cluster, assert_resp};
+use tidemark_server::gateway::Port;
 
 /// Stands for a good token, which the fuzzer could never guess.
 const TOKEN: u8 = 0xff;
@@ -11,7 +12,8 @@ const TOKEN: u8 = 0xff;
 fuzz_target!(|input: &[u8]| {
     let Some((&piece, input)) = input.split_first() else { return };
     let mut cluster = Cluster::serving();
-    let (helper, id) = (cluster.connect(), cluster.connect());
+    let port = Port::ALL[usize::from(piece) % Port::ALL.len()];
+    let (helper, id) = (cluster.connect(), cluster.connect_to(port));
     let reply = cluster.say(helper, b"SESSION NEW\r\n");
     let token = reply.split(|&byte| byte == b'\n').nth(1).unwrap().trim_ascii();
     let input = input.split(|&byte| byte == TOKEN).collect::<Vec<_>>().join(token);

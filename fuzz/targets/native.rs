@@ -43,6 +43,7 @@ fn encode(fields: Fields, lines: &[u8], out: &mut Vec<u8>) {
         after: after.map(|(on, version)| Edge { shard: ShardId(on), version: Version(version) }),
         stamp: Stamp(stamp),
         attempt: [Attempt::First, Attempt::Again, Attempt::Retry][usize::from(attempt % 3)],
+        asks_last_change: attempt >= 128,
         token: token.map(|(id, number)| TokenClaim { session: SessionId(id.into()), number }),
         commands: &commands,
     };

@@ -10,7 +10,8 @@ pub struct Args {
     /// Where the cluster keeps its files. Run again on the same one, it recovers
     #[arg(long, value_name = "D", default_value = local::DEFAULT_DIR)]
     dir: PathBuf,
-    /// The gateways' port. All other ports lie in the 999 above it
+    /// The gateways' session port. The fast port is P+4 and the durable port P+5. All other ports
+    /// lie in the 999 above it
     #[arg(long, value_name = "P", default_value_t = DEFAULT_PORT)]
     port: u16,
     /// Fixed when the cluster is made [default: 128]

@@ -68,7 +68,13 @@ fn a_bad_flag_is_refused_before_any_file_is_made() {
 #[test]
 fn a_port_in_use_is_named_and_fixes_nothing_about_the_directory() {
     let mut cluster = Cluster::stopped();
-    for (ip, offset) in [("127.0.0.1", 0), ("127.0.0.10", 1), ("127.0.0.10", 11)] {
+    for (ip, offset) in [
+        ("127.0.0.1", 0),
+        ("127.0.0.1", 4),
+        ("127.0.0.10", 5),
+        ("127.0.0.10", 1),
+        ("127.0.0.10", 11),
+    ] {
         let squatter = TcpListener::bind((ip, cluster.ports.first + offset)).unwrap();
         let words = format!("{} is already in use", squatter.local_addr().unwrap());
         assert_says(&cluster.refusal(SMALL), &words);

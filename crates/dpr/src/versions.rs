@@ -139,6 +139,11 @@ impl<U> Versions<U> {
         self.opened_at = now;
     }
 
+    /// The undo of each sealed version that is not committed, newest first.
+    pub fn undos(&mut self) -> impl Iterator<Item = (Version, &mut U)> {
+        self.sealed.iter_mut().rev().map(|sealed| (sealed.version, &mut sealed.checkpoint.undo))
+    }
+
     /// The next report, if more is persisted than has been reported.
     ///
     /// A copy that was refilled from a snapshot can recover later positions but not earlier ones.

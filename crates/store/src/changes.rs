@@ -2,6 +2,8 @@
 
 use tidemark_dpr::cache::prefetch_bytes;
 
+use crate::changed_keys::ChangedKeys;
+use crate::command::Command;
 use crate::effect::{Corrupt, Effect, Reader, Writer, check_effects};
 use crate::keyspace::{Displaced, Keyspace, Located, Past};
 use crate::replay::Replay;
@@ -75,6 +77,11 @@ impl Changes {
         Ok(())
     }
 
+    /// Whether they changed any key of this command's, if only by deleting it.
+    pub fn has_changed(&mut self, command: Command) -> bool {
+        self.undo.has_changed(command)
+    }
+
     /// Hands over the redo and the undo, and starts again with room for a little more than they
     /// held.
     pub fn seal(&mut self) -> (Vec<u8>, Undo) {
@@ -142,12 +149,26 @@ pub struct Undo {
     /// One for each [`Effect::Restore`] among the inverses.
     moved: Vec<Displaced>,
     moved_bytes: usize,
+    /// Made when first asked for.
+    changed_keys: Option<Box<ChangedKeys>>,
 }
 
 impl Undo {
     #[inline]
     pub fn bytes(&self) -> usize {
         self.inverses.len() + self.moved_bytes
+    }
+
+    /// As [`Changes::has_changed`].
+    pub fn has_changed(&mut self, command: Command) -> bool {
+        if self.inverses.is_empty() {
+            return false;
+        }
+        // The next inverse names its key, so that reading can go on from there.
+        self.writer = Writer::default();
+        let keys = self.changed_keys.get_or_insert_default();
+        keys.catch_up(&self.inverses, &self.moved);
+        keys.has_any_of(command)
     }
 
     /// Whether it holds large values, so that a thread that must not pause should not drop it.

@@ -13,6 +13,7 @@
 
 #![deny(unsafe_code)]
 
+mod changed_keys;
 mod changes;
 pub mod command;
 mod commands;

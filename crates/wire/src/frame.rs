@@ -21,6 +21,8 @@ const TOKEN_REQUEST: u8 = 2;
 const REPLY: u8 = 3;
 /// Only on a trunk: the frames that follow belong to the channel that this one names.
 const CHANNEL: u8 = 4;
+/// Set beside a request's attempt.
+const ASKS_LAST_CHANGE: u8 = 0x80;
 const CHANNEL_HEAD: [u8; 5] = [3, 0, 0, 0, CHANNEL];
 
 #[derive(Debug, thiserror::Error)]
@@ -51,6 +53,9 @@ pub struct Request<'a> {
     pub after: Option<Edge>,
     pub stamp: Stamp,
     pub attempt: Attempt,
+    /// For reads that will wait for their commit. Their outcome then names the version that last
+    /// changed their keys, or version 0 if that is committed.
+    pub asks_last_change: bool,
     /// Present if the receipt is to be kept under the session's name rather than the slot's.
     pub token: Option<TokenClaim>,
     /// One or more encoded commands.
@@ -127,7 +132,7 @@ impl<'a> Request<'a> {
         let head = Head {
             length: (length as u32).into(),
             kind: if self.token.is_some() { TOKEN_REQUEST } else { REQUEST },
-            code: self.attempt as u8,
+            code: self.attempt as u8 | if self.asks_last_change { ASKS_LAST_CHANGE } else { 0 },
             shard: self.shard.0.into(),
             worldline: self.worldline.0.into(),
             slot: self.slot.into(),
@@ -165,7 +170,8 @@ impl<'a> Request<'a> {
             after: (after.version != Version(0)).then_some(after),
             stamp: Stamp(stamp.get()),
             attempt: *[Attempt::First, Attempt::Again, Attempt::Retry]
-                .get(usize::from(head.code))?,
+                .get(usize::from(head.code & !ASKS_LAST_CHANGE))?,
+            asks_last_change: head.code & ASKS_LAST_CHANGE != 0,
             token,
             commands,
         })

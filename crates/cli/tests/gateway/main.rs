@@ -6,6 +6,7 @@
 mod common;
 mod faults;
 mod limits;
+mod ports;
 mod raw;
 mod receipts;
 mod sessions;

@@ -1,21 +1,33 @@
 //! A Redis client that hides nothing: no retries, no conversions, and the exact shape of replies.
 
 use std::io::{BufRead, BufReader, Read, Write};
-use std::net::TcpStream;
+use std::net::{SocketAddr, TcpStream};
+
+use tidemark_server::gateway::{Port, Ports};
 
 use crate::common::{Cluster, PATIENCE};
 
 pub struct Raw<S = TcpStream>(pub BufReader<S>);
 
 pub fn socket(cluster: &Cluster, node: u16) -> TcpStream {
-    let socket = TcpStream::connect(cluster.gateway(node)).unwrap();
+    socket_on(cluster, node, Port::Session)
+}
+
+fn socket_on(cluster: &Cluster, node: u16, port: Port) -> TcpStream {
+    let session: SocketAddr = cluster.gateway(node).parse().unwrap();
+    let socket =
+        TcpStream::connect((session.ip(), Ports::above(session.port()).number(port))).unwrap();
     socket.set_read_timeout(Some(PATIENCE)).unwrap();
     socket
 }
 
 impl Raw {
     pub fn to(cluster: &Cluster, node: u16) -> Raw {
-        Raw(BufReader::new(socket(cluster, node)))
+        Raw::on(cluster, node, Port::Session)
+    }
+
+    pub fn on(cluster: &Cluster, node: u16, port: Port) -> Raw {
+        Raw(BufReader::new(socket_on(cluster, node, port)))
     }
 }
 

@@ -21,6 +21,9 @@ pub struct Call<'a> {
 pub enum Mode {
     /// This client's. Nobody else can repeat the request.
     Native,
+    /// Nobody's: the commands only read, and the session does not count them. The answer names the
+    /// version that last changed what they saw, or none if that is known to be committed.
+    Read,
     /// The session's, so that any gateway can repeat it. The stamp is the token's.
     Token { stamp: Stamp },
     /// As `Token`, for a request that someone may have sent before. It completes only once it is

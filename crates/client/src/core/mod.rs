@@ -146,14 +146,25 @@ impl<T> Core<T> {
             return self.completions.push_back((key, Err(Failure::Invalid(why))));
         }
         let (kind, stamp) = match mode {
-            Mode::Native => (Kind::Native, Stamp::default()),
+            Mode::Native | Mode::Read => (Kind::Native, Stamp::default()),
             Mode::Token { stamp } => (Kind::Token, stamp),
             Mode::Retry { stamp } => (Kind::Retry, stamp),
         };
         // A retry's reply waits for its commit, so it would say nothing about replies.
         let is_timed = kind != Kind::Retry && self.meter.picks();
         let (ticket, unanswered_in, held) = (None, None, None);
-        let run = Run { shard, operations, kind, is_timed, stamp, ticket, unanswered_in, held };
+        let asks_last_change = mode == Mode::Read;
+        let run = Run {
+            shard,
+            operations,
+            kind,
+            asks_last_change,
+            is_timed,
+            stamp,
+            ticket,
+            unanswered_in,
+            held,
+        };
         let key = self.admit(now.time, session, Goal::Run(run), commands, deadline, tag);
         if is_timed {
             self.meter.start(now.time, key);

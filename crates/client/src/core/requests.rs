@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use tidemark_dpr::probe::{planted, reached};
-use tidemark_dpr::{Attempt, Edge, LARGE_REPLIES_BYTES, ShardId, Standing, Time};
+use tidemark_dpr::{Attempt, Edge, LARGE_REPLIES_BYTES, ShardId, Standing, Time, Version};
 use tidemark_wire::{Link, Message, Outcome, Reply, Request, TokenClaim};
 
 use super::table::{Goal, Held, Key, Kind, Pending, Place, Ticket, Until};
@@ -125,6 +125,7 @@ impl<T> Core<T> {
             after: session.after(),
             stamp: run.stamp,
             attempt,
+            asks_last_change: run.asks_last_change,
             token: (!is_native).then_some(claim),
             commands,
         };
@@ -167,6 +168,10 @@ impl<T> Core<T> {
                 let (at, replies) = (Edge { shard, version }, Replies::from_slice(body));
                 run.held = Some(Box::new(Held { worldline, at, replies }));
                 self.advance_held(now, key);
+            }
+            Outcome::Ran(version) if run.asks_last_change => {
+                let at = (version != Version(0)).then_some(Edge { shard, version });
+                self.complete(key, Ok(Answer { at, replies: Replies::from_slice(body) }));
             }
             Outcome::Ran(version) => {
                 let at = Edge { shard, version };

@@ -43,6 +43,8 @@ pub struct Run {
     pub shard: ShardId,
     pub operations: u32,
     pub kind: Kind,
+    /// For [`Mode::Read`](super::Mode::Read), whose kind is `Native`.
+    pub asks_last_change: bool,
     /// Whether it is one of the meter's samples.
     pub is_timed: bool,
     pub stamp: Stamp,

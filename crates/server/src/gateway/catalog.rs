@@ -19,6 +19,7 @@ pub enum Verb {
     Multi,
     Exec,
     Discard,
+    WaitAof,
     Ping,
     Echo,
     Time,
@@ -56,6 +57,7 @@ impl Verb {
             b"MULTI" => Verb::Multi,
             b"EXEC" => Verb::Exec,
             b"DISCARD" => Verb::Discard,
+            b"WAITAOF" => Verb::WaitAof,
             b"PING" => Verb::Ping,
             b"ECHO" => Verb::Echo,
             b"TIME" => Verb::Time,
@@ -85,7 +87,7 @@ impl Feature {
     fn of(name: &[u8]) -> Option<Feature> {
         Some(match name {
             b"WATCH" | b"UNWATCH" => Feature::Watch,
-            b"WAIT" | b"WAITAOF" => Feature::Wait,
+            b"WAIT" => Feature::Wait,
             b"BLPOP" | b"BRPOP" | b"BRPOPLPUSH" | b"BLMOVE" | b"BLMPOP" | b"BZPOPMIN"
             | b"BZPOPMAX" | b"BZMPOP" => Feature::Blocking,
             b"EVAL" | b"EVALSHA" | b"EVAL_RO" | b"EVALSHA_RO" | b"SCRIPT" | b"FUNCTION"
@@ -119,6 +121,7 @@ const OWN: &[(&str, i32, &str)] = &[
     ("multi", 1, "Starts a transaction on one slot"),
     ("exec", 1, "Runs the transaction as one operation"),
     ("discard", 1, "Drops the transaction"),
+    ("waitaof", 4, "On the fast and durable ports, waits for this connection's writes to commit"),
     ("ping", -1, "Checks that the gateway answers"),
     ("echo", 2, "Returns its argument"),
     ("time", 1, "Returns the gateway's clock"),
@@ -255,6 +258,9 @@ pub fn config(reply: &mut Writer, turn: &Turn, patterns: &[&[u8]]) {
         ("databases", "1".to_owned()),
         ("maxmemory-policy", "noeviction".to_owned()),
         ("timeout", "0".to_owned()),
+        ("port", turn.config.ports.session.to_string()),
+        ("fast-port", turn.config.ports.fast.to_string()),
+        ("durable-port", turn.config.ports.durable.to_string()),
         ("op-timeout-ms", turn.config.op_timeout.as_millis().to_string()),
     ];
     if let Some(view) = turn.core.view() {

@@ -1,7 +1,7 @@
-//! One connection's bytes, and the order of its commands.
+//! One connection's bytes: how far it may read ahead, and when its replies leave.
 //!
-//! A command starts only when the one before it has been answered. That is what makes a pipeline a
-//! prefix: nothing can overtake a command that then fails to run.
+//! Commands start in the order that they came. One that cannot start yet stays in the input, and
+//! holds up all behind it.
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -10,18 +10,21 @@ use tidemark_client::{Answer, Failure};
 use tidemark_dpr::{Frontier, Session, Time};
 
 use super::buffer::Buffer;
-use super::conversation::{Conversation, Step, Turn};
+use super::conversation::{Conversation, Purpose, Step, Turn};
 use super::data::Run;
 use super::deadlines::{Deadlines, with_grace};
+use super::limits::MAX_BACKLOG_BYTES;
+use super::port::Port;
 use super::resp::{Limits, Parser, ProtocolError};
 
-/// How many commands a connection may run before the others have had a turn.
-const COMMANDS_PER_TURN: usize = 64;
-/// How far reading may get ahead of running.
+/// How many commands a connection may start before the others have had a turn. It is about what one
+/// read brings, so that a pipeline leaves for its workers together.
+const COMMANDS_PER_TURN: usize = 1024;
+/// A command that the gateway answers by itself counts as this many, since some take long.
+const LOCAL_COMMAND_WEIGHT: usize = 16;
+/// How far reading may get ahead of running. Stock clients write a whole pipeline before they read
+/// any of it, so while their replies are backlogged it may get ahead by as much as those.
 const MAX_READ_AHEAD_BYTES: usize = 64 << 10;
-/// Commands stop running while this much waits to be sent. Stock clients write a whole pipeline
-/// before they read any of it, so as much again may then be read ahead.
-const MAX_BACKLOG_BYTES: usize = 16 << 20;
 /// How long replies may wait for the rest of their pipeline, so as to share one write with it.
 const MAX_CORK: Duration = Duration::from_millis(2);
 const MAX_CORKED_BYTES: usize = 16 << 10;
@@ -33,8 +36,8 @@ pub struct Connection {
     /// The input holds no whole command.
     is_starved: bool,
     has_input_ended: bool,
-    /// The peer is gone, or has been dropped.
-    is_abandoned: bool,
+    /// Set once the peer is gone, or has been dropped: how many requests have yet to come back.
+    abandoned_requests: Option<usize>,
     /// When the next command gives up waiting for the gateway's first view.
     parked_until: Option<Time>,
     /// Until when the output is kept from the driver.
@@ -50,7 +53,7 @@ impl Connection {
             deadlines: Deadlines::default(),
             is_starved: true,
             has_input_ended: false,
-            is_abandoned: false,
+            abandoned_requests: None,
             parked_until: None,
             corked_until: None,
             conversation,
@@ -71,7 +74,8 @@ impl Connection {
 
     pub fn abandon(&mut self) {
         (self.input, self.parser, self.deadlines) = Default::default();
-        (self.is_abandoned, self.parked_until) = (true, None);
+        self.abandoned_requests.get_or_insert(self.conversation.requests());
+        self.parked_until = None;
         self.conversation.abandon();
     }
 
@@ -88,11 +92,20 @@ impl Connection {
     }
 
     #[inline]
-    pub fn complete(&mut self, turn: &mut Turn, session: Session, result: Result<Answer, Failure>) {
-        if self.is_abandoned {
-            return self.conversation.pending = None;
+    pub fn complete(
+        &mut self,
+        turn: &mut Turn,
+        purpose: Purpose,
+        session: Session,
+        result: Result<Answer, Failure>,
+    ) {
+        match &mut self.abandoned_requests {
+            Some(requests) => *requests -= 1,
+            None => self.conversation.complete(turn, purpose, session, result),
         }
-        self.conversation.complete(turn, session, result);
+        if self.conversation.is_broken {
+            self.abandon();
+        }
     }
 
     pub fn catch_up(&mut self, frontier: &Frontier) {
@@ -107,17 +120,40 @@ impl Connection {
             self.abandon();
         }
         self.deadlines.note(self.input.bytes().len(), turn.now.time, turn.config.op_timeout);
-        let has_more = (0..COMMANDS_PER_TURN).all(|_| {
-            let is_held = self.conversation.pending.is_some() || self.is_backlogged();
-            !is_held && !self.conversation.is_over && self.run_next(turn)
-        });
+        let has_more = match self.conversation.port {
+            Port::Session => self.start_commands(turn),
+            Port::Fast | Port::Durable => {
+                self.conversation.answer_plain(turn);
+                let has_more = self.start_commands(turn);
+                let is_backlogged = self.is_backlogged();
+                self.conversation.plain.send(turn, is_backlogged);
+                // An answer may free a command that was waiting for it.
+                self.conversation.answer_plain(turn) || has_more
+            }
+        };
+        if self.conversation.is_broken {
+            self.abandon();
+        }
         self.cork(turn.now.time);
         has_more
     }
 
     #[inline]
+    fn start_commands(&mut self, turn: &mut Turn) -> bool {
+        let mut started = 0;
+        while started < COMMANDS_PER_TURN {
+            let takes = self.conversation.takes_commands(turn) && !self.is_backlogged();
+            if !takes || !self.run_next(turn) {
+                return false;
+            }
+            started += if self.conversation.is_idle() { LOCAL_COMMAND_WEIGHT } else { 1 };
+        }
+        true
+    }
+
+    #[inline]
     fn cork(&mut self, now: Time) {
-        let is_mid_pipeline = self.conversation.pending.is_some() && !self.input.bytes().is_empty();
+        let is_mid_pipeline = self.conversation.session.is_none() && !self.input.bytes().is_empty();
         let is_worthwhile = (1..MAX_CORKED_BYTES).contains(&self.conversation.output.bytes().len());
         let until = self.corked_until.unwrap_or(now + MAX_CORK);
         self.corked_until = (is_mid_pipeline && is_worthwhile && now < until).then_some(until);
@@ -127,10 +163,12 @@ impl Connection {
     #[inline]
     fn run_next(&mut self, turn: &mut Turn) -> bool {
         self.parked_until = None;
-        self.try_next(turn).unwrap_or_else(|error| {
+        let is_taken = self.try_next(turn).unwrap_or_else(|error| {
             self.conversation.end_with(error);
             false
-        })
+        });
+        self.conversation.file_reply(turn);
+        is_taken
     }
 
     #[inline]
@@ -158,6 +196,7 @@ impl Connection {
         match step {
             None => self.starve(),
             Some(Step::NeedsView) => self.parked_until = Some(turn.deadline),
+            Some(Step::Later) => {}
             Some(Step::Taken) => {
                 self.take_command();
                 return Ok(true);
@@ -212,19 +251,25 @@ impl Connection {
         let is_patient = self.is_backlogged() && !self.conversation.is_stranger();
         let most = if is_patient { MAX_BACKLOG_BYTES } else { MAX_READ_AHEAD_BYTES };
         let has_room = self.is_starved || self.input.bytes().len() < most;
-        !self.has_input_ended && !self.is_abandoned && (has_room || self.conversation.is_over)
+        !self.has_input_ended
+            && self.abandoned_requests.is_none()
+            && (has_room || self.conversation.is_over)
     }
 
     #[inline]
     pub fn is_finished(&self) -> bool {
-        let Conversation { is_over, pending, output, .. } = &self.conversation;
-        *is_over && pending.is_none() && output.bytes().is_empty()
+        let conversation = &self.conversation;
+        let requests = || conversation.requests() + self.abandoned_requests.unwrap_or(0);
+        let has_sent_all = || conversation.is_idle() && conversation.output.bytes().is_empty();
+        conversation.is_over && has_sent_all() && requests() == 0
     }
 
     /// When it next needs a turn, even if nothing happens.
     #[inline]
     pub fn alarm(&self) -> Option<Time> {
-        self.corked_until.or(self.parked_until).or(self.conversation.stranger_until)
+        let Conversation { plain, stranger_until, .. } = &self.conversation;
+        let alarms = [self.corked_until, self.parked_until, plain.alarm(), *stranger_until];
+        alarms.into_iter().flatten().min()
     }
 
     #[inline]

@@ -1,7 +1,7 @@
 //! What one connection has said so far, and who handles the next thing that it says.
 //!
-//! The handlers are in `data`, `sweep`, `session`, `local` and `catalog`. Each writes a reply, or
-//! returns a [`Refusal`], or hands a request to the client and notes what is [`Pending`].
+//! The handlers are in `data`, `sweep`, `session`, `plain`, `local` and `catalog`. Each writes a
+//! reply, or returns a [`Refusal`], or hands a request to the client and notes what is [`Pending`].
 
 use std::fmt::Display;
 use std::net::SocketAddr;
@@ -9,20 +9,39 @@ use std::time::Duration;
 
 use tidemark_client::{Answer, Core, Failure};
 use tidemark_dpr::{Now, Session, Time};
-use tidemark_store::reply::Reader;
+use tidemark_store::reply::{Malformed, Reader};
 use tidemark_wire::View;
 
 use super::buffer::Buffer;
 use super::catalog::Verb;
 use super::data::{Run, SentRun, Transaction};
+use super::outbox::{Outbox, PlaceId, Running, SpareBuffers};
+use super::plain::{BatchId, Pipeline};
 use super::refusal::{Halt, Refusal};
 use super::resp::{Limits, Protocol, Writer};
 use super::session::{Errand, Inquiry};
 use super::sweep::Sweep;
-use super::{ConnectionId, GatewayConfig};
+use super::{ConnectionId, GatewayConfig, Port, Ports};
 
 /// How long a connection may hold its place without giving the password.
 const AUTH_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// What the gateway's client hands back with each result.
+#[derive(Clone, Copy, Debug)]
+pub struct Tag {
+    pub(super) connection: ConnectionId,
+    pub(super) purpose: Purpose,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Purpose {
+    /// A session's command.
+    Place(PlaceId),
+    /// Plain commands.
+    Batch(BatchId),
+    /// A commit that a plain command waits for.
+    Watch,
+}
 
 /// What a connection borrows from the gateway while it runs.
 pub struct Turn<'a> {
@@ -30,22 +49,19 @@ pub struct Turn<'a> {
     /// When the current command's time is up.
     pub deadline: Time,
     pub id: ConnectionId,
-    pub core: &'a mut Core<ConnectionId>,
+    pub core: &'a mut Core<Tag>,
     pub config: &'a GatewayConfig,
     /// Where the next request's commands are encoded.
     pub scratch: &'a mut Vec<u8>,
+    pub spare: &'a mut SpareBuffers,
+    /// How many commands the connection may have unanswered.
+    pub max_depth: usize,
 }
 
-impl<'a> Turn<'a> {
+impl Turn<'_> {
     #[inline]
-    pub fn new(
-        now: Now,
-        id: ConnectionId,
-        core: &'a mut Core<ConnectionId>,
-        config: &'a GatewayConfig,
-        scratch: &'a mut Vec<u8>,
-    ) -> Self {
-        Turn { now, deadline: now.time + config.op_timeout, id, core, config, scratch }
+    pub fn tag(&self, purpose: Purpose) -> Tag {
+        Tag { connection: self.id, purpose }
     }
 
     #[inline]
@@ -70,9 +86,11 @@ pub enum Step {
     Run(Run),
     /// Nothing was done. Offer it again when there is a view, or its time is up.
     NeedsView,
+    /// Nothing was done. Offer it again when an earlier command has been answered.
+    Later,
 }
 
-/// What to do with the client's next completion.
+/// What to do when a session's request completes.
 pub enum Pending {
     Run(SentRun),
     Sweep(Box<Sweep>),
@@ -80,14 +98,34 @@ pub enum Pending {
     Inquiry(Inquiry),
 }
 
+impl Pending {
+    /// Only a command of the connection's own session holds any, and it runs alone.
+    #[inline]
+    pub fn held_bytes(&self) -> usize {
+        match self {
+            Pending::Run(run) => run.held_bytes(),
+            Pending::Sweep(sweep) => sweep.held_bytes(),
+            Pending::Errand(_) | Pending::Inquiry(_) => 0,
+        }
+    }
+}
+
 pub struct Conversation {
+    pub port: Port,
+    pub ports: Ports,
     pub output: Buffer,
     pub protocol: Protocol,
     /// The connection's own session, unless the client has it.
     pub session: Option<Session>,
     /// Set once one of that session's data commands has failed, until `SESSION RESET`.
     pub halt: Option<Halt>,
-    pub pending: Option<Pending>,
+    /// What is unanswered. One or the other is empty.
+    pub outbox: Outbox,
+    pub plain: Pipeline,
+    /// The place of the command whose request has just completed. Otherwise, it is a new command.
+    resumed: Option<PlaceId>,
+    /// The current command's reply, if it must wait for earlier ones.
+    draft: Vec<u8>,
     pub transaction: Option<Box<Transaction>>,
     /// How many commands the next run may hold.
     pub run_limit: u32,
@@ -95,23 +133,37 @@ pub struct Conversation {
     pub stranger_until: Option<Time>,
     /// No further command will run.
     pub is_over: bool,
+    /// Nothing more may be sent either, so the connection must be abandoned.
+    pub is_broken: bool,
     pub client_id: u64,
     pub client_name: Option<String>,
     pub peer: SocketAddr,
 }
 
 impl Conversation {
-    pub fn new(session: Session, client_id: u64, peer: SocketAddr) -> Conversation {
+    pub fn new(
+        session: Session,
+        client_id: u64,
+        peer: SocketAddr,
+        port: Port,
+        ports: Ports,
+    ) -> Self {
         Conversation {
+            port,
+            ports,
             output: Buffer::default(),
             protocol: Protocol::Resp2,
             session: Some(session),
             halt: None,
-            pending: None,
+            outbox: Outbox::default(),
+            plain: Pipeline::new(port == Port::Durable),
+            resumed: None,
+            draft: Vec::new(),
             transaction: None,
             run_limit: 1,
             stranger_until: None,
             is_over: false,
+            is_broken: false,
             client_id,
             client_name: None,
             peer,
@@ -127,6 +179,25 @@ impl Conversation {
         self.stranger_until.is_some()
     }
 
+    /// Nothing starts while the connection's own session has a request in flight.
+    #[inline]
+    pub fn takes_commands(&self, turn: &Turn) -> bool {
+        let has_room = self.outbox.has_room(turn.max_depth) && self.plain.has_room(turn.max_depth);
+        has_room && self.session.is_some() && !self.is_over
+    }
+
+    #[inline]
+    pub fn is_idle(&self) -> bool {
+        self.outbox.is_empty() && self.plain.is_empty()
+    }
+
+    /// How many completions the client still owes it.
+    #[inline]
+    pub fn requests(&self) -> usize {
+        self.outbox.running() + self.plain.requests()
+    }
+
+    /// Call [`file_reply`](Self::file_reply) after this, or after any other way to a new reply.
     #[inline]
     pub fn execute(&mut self, turn: &mut Turn, args: &[&[u8]]) -> Step {
         let Some((name, rest)) = args.split_first() else { return Step::Taken };
@@ -135,7 +206,8 @@ impl Conversation {
                 Err(Refusal::NoAuth)
             }
             verb if self.transaction.is_some() => self.in_transaction(turn, verb, args),
-            None => self.start_data(turn, args),
+            None if self.port == Port::Session => self.start_data(turn, args),
+            None => self.start_plain(turn, args),
             Some(Verb::Session) => self.session_command(turn, rest),
             Some(verb) => self.local_command(turn, verb, args),
         };
@@ -157,18 +229,85 @@ impl Conversation {
     }
 
     #[inline]
-    pub fn complete(&mut self, turn: &mut Turn, session: Session, result: Result<Answer, Failure>) {
-        match self.pending.take().expect("each request completes once") {
+    pub fn complete(
+        &mut self,
+        turn: &mut Turn,
+        purpose: Purpose,
+        session: Session,
+        result: Result<Answer, Failure>,
+    ) {
+        match purpose {
+            Purpose::Place(place) => self.resume(turn, place, session, result),
+            Purpose::Batch(batch) => self.plain.complete(batch, session.worldline(), result),
+            Purpose::Watch => self.plain.end_watch(),
+        }
+    }
+
+    #[inline]
+    fn resume(
+        &mut self,
+        turn: &mut Turn,
+        place: PlaceId,
+        session: Session,
+        result: Result<Answer, Failure>,
+    ) {
+        let reply_bytes = result.as_ref().map_or(0, |answer| answer.replies.len());
+        let Running { pending, protocol, .. } = self.outbox.resume(place, reply_bytes);
+        let latest_protocol = std::mem::replace(&mut self.protocol, protocol);
+        self.resumed = Some(place);
+        match pending {
             Pending::Run(run) => self.finish_run(turn, session, run, result),
             Pending::Sweep(sweep) => self.continue_sweep(turn, session, sweep, result),
             Pending::Errand(errand) => self.finish_errand(turn, session, errand, result),
             Pending::Inquiry(inquiry) => self.resume_inquiry(turn, session, inquiry, result),
         }
+        self.file_reply(turn);
+        (self.protocol, self.resumed) = (latest_protocol, None);
+        self.outbox.drain(self.output.tail(), turn.spare);
     }
 
     #[inline]
+    fn place(&self) -> PlaceId {
+        self.resumed.unwrap_or_else(|| self.outbox.back())
+    }
+
+    /// Notes that the current command waits for a request of `session`, and gives that its tag.
+    #[inline]
+    pub fn suspend(&mut self, turn: &Turn, session: &Session, pending: Pending) -> Tag {
+        let (place, protocol) = (self.place(), self.protocol);
+        self.outbox.suspend(place, Running { pending, session: session.id(), protocol });
+        turn.tag(Purpose::Place(place))
+    }
+
+    /// Writes the current command's reply.
+    #[inline]
     pub fn reply(&mut self) -> Writer<'_> {
-        Writer::new(self.output.tail(), self.protocol)
+        let is_first = self.outbox.is_first(self.place()) && self.plain.is_empty();
+        Writer::new(if is_first { self.output.tail() } else { &mut self.draft }, self.protocol)
+    }
+
+    /// Puts the current command's reply in line, if it could not be sent at once.
+    #[inline]
+    pub fn file_reply(&mut self, turn: &mut Turn) {
+        if self.draft.is_empty() {
+            return;
+        }
+        let reply = std::mem::replace(&mut self.draft, turn.spare.take());
+        if self.plain.is_empty() {
+            self.outbox.answer(self.place(), reply);
+        } else {
+            self.plain.push_answered(&reply);
+            turn.spare.give(reply);
+        }
+    }
+
+    /// Answers what plain commands it can, and returns whether there were any.
+    #[inline]
+    pub fn answer_plain(&mut self, turn: &mut Turn) -> bool {
+        self.plain.answer(turn, self.output.tail()).unwrap_or_else(|error| {
+            self.break_off(error);
+            false
+        })
     }
 
     /// Passes on `count` replies from a shard.
@@ -176,11 +315,16 @@ impl Conversation {
     pub fn relay(&mut self, replies: &[u8], count: u32) {
         let (mut replies, mut writer) = (Reader::new(replies), self.reply());
         if let Err(error) = (0..count).try_for_each(|_| writer.value(&mut replies)) {
-            // Half a reply may have been written, and no error can follow that. Only a broken
-            // worker does this.
-            tracing::error!(%error, "dropped a client; is a worker another version of Tidemark?");
-            self.abandon();
+            self.break_off(error);
         }
+    }
+
+    /// Half a reply may have been written, and no error can follow that. Only a broken worker does
+    /// this.
+    #[cold]
+    fn break_off(&mut self, error: Malformed) {
+        tracing::error!(%error, "dropped a client; is a worker another version of Tidemark?");
+        (self.is_over, self.is_broken) = (true, true);
     }
 
     #[inline]
@@ -194,24 +338,17 @@ impl Conversation {
         self.is_over = true;
     }
 
-    /// Ends without a word, and frees all that it holds.
+    /// Ends without a word, and frees all that it holds. Its requests must not be completed.
     pub fn abandon(&mut self) {
-        (self.output, self.transaction, self.stranger_until) = Default::default();
+        (self.output, self.draft, self.transaction, self.stranger_until) = Default::default();
+        (self.outbox, self.plain) = (Outbox::default(), Pipeline::new(false));
         self.is_over = true;
-        if let Some(Pending::Sweep(sweep)) = &mut self.pending {
-            sweep.abandon();
-        }
     }
 
     #[inline]
     pub fn held_bytes(&self) -> usize {
         let queued = self.transaction.as_ref().map_or(0, |transaction| transaction.held_bytes());
-        let gathered = match &self.pending {
-            Some(Pending::Sweep(sweep)) => sweep.held_bytes(),
-            Some(Pending::Run(run)) => run.held_bytes(),
-            _ => 0,
-        };
-        self.output.held_bytes() + queued + gathered
+        self.output.held_bytes() + self.outbox.held_bytes() + self.plain.held_bytes() + queued
     }
 }
 

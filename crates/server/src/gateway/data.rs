@@ -9,6 +9,7 @@ use tidemark_wire::{MAX_REQUEST_BYTES, View};
 use super::catalog::Verb;
 use super::conversation::{Conversation, Pending, Step, Turn};
 use super::deadlines::with_grace;
+use super::port::Port;
 use super::refusal::{Halt, Refusal};
 
 const MAX_RUN_OPERATIONS: u32 = 64;
@@ -147,11 +148,14 @@ impl Conversation {
     /// What becomes of a data command that may not be sent to a shard now.
     #[inline]
     fn hold_data(&mut self, turn: &Turn) -> Option<Result<Step, Refusal>> {
+        if !self.outbox.is_empty() {
+            return Some(Ok(Step::Later));
+        }
         if let Some(refusal) = self.refusal_if_halted(turn) {
             return Some(Err(refusal));
         }
         let outcome = turn.without_view(Refusal::NotRun)?;
-        self.halt = outcome.as_ref().err().map(Halt::after);
+        self.halt = outcome.as_ref().err().map(|refusal| Halt::after(refusal, self.ports));
         Some(outcome)
     }
 
@@ -170,10 +174,11 @@ impl Conversation {
     pub fn submit_run(&mut self, turn: &mut Turn, Run { shard, operations, .. }: Run) {
         let (commands, deadline) = (&turn.scratch[..], Some(turn.deadline));
         let call = Call { shard, commands, operations, mode: Mode::Native, deadline };
-        turn.core.submit(turn.now, self.take_session(), call, turn.id);
         let commands = if operations > 1 { commands.to_vec() } else { Vec::new() };
         let run = SentRun { shard, deadline: turn.deadline, sent: operations, unsent: 0, commands };
-        self.pending = Some(Pending::Run(run));
+        let session = self.take_session();
+        let tag = self.suspend(turn, &session, Pending::Run(run));
+        turn.core.submit(turn.now, session, call, tag);
     }
 
     #[inline]
@@ -201,12 +206,16 @@ impl Conversation {
 
     #[cold]
     fn submit_next(&mut self, turn: &mut Turn, mut run: SentRun) {
-        let commands = Command::parse(&run.commands).expect("it was checked").0.as_bytes();
+        let length = Command::parse(&run.commands).expect("it was checked").0.as_bytes().len();
+        turn.scratch.clear();
+        turn.scratch.extend(run.commands.drain(..length));
         let deadline = Some(with_grace(run.deadline, turn.now.time, turn.config.op_timeout));
-        let call = Call { shard: run.shard, commands, operations: 1, mode: Mode::Native, deadline };
-        turn.core.submit(turn.now, self.take_session(), call, turn.id);
-        run.commands.drain(..commands.len());
-        self.pending = Some(Pending::Run(SentRun { sent: 1, unsent: run.unsent - 1, ..run }));
+        let (shard, commands) = (run.shard, &turn.scratch[..]);
+        let call = Call { shard, commands, operations: 1, mode: Mode::Native, deadline };
+        let rest = SentRun { sent: 1, unsent: run.unsent - 1, ..run };
+        let session = self.take_session();
+        let tag = self.suspend(turn, &session, Pending::Run(rest));
+        turn.core.submit(turn.now, session, call, tag);
     }
 
     /// Answers each command of a run that failed. A lost session refuses whatever follows by
@@ -220,7 +229,7 @@ impl Conversation {
     #[cold]
     fn fail_run(&mut self, failure: Failure, commands: u32, unsent: u32) {
         let first = Refusal::of_connection(failure);
-        let halt = Halt::after(&first);
+        let halt = Halt::after(&first, self.ports);
         if !matches!(first, Refusal::Rollback(_)) {
             self.halt = Some(halt);
         }
@@ -246,7 +255,8 @@ impl Conversation {
         args: &[&[u8]],
     ) -> Result<Step, Refusal> {
         match (verb, args) {
-            (Some(Verb::Exec), [_]) => return self.exec(turn),
+            (Some(Verb::Exec), [_]) if self.port == Port::Session => return self.exec(turn),
+            (Some(Verb::Exec), [_]) => return self.exec_plain(turn),
             (Some(Verb::Exec), _) => return Err(Refusal::arity("exec")),
             (Some(Verb::Session), [_, rest @ ..]) => {
                 return self.session_in_transaction(turn, rest);

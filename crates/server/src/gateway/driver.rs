@@ -19,7 +19,7 @@ use tidemark_dpr::{Now, Time};
 use tidemark_wire::net::{Hub, Stream, Tls};
 
 use super::tempo::Tempo;
-use super::{ConnectionId, Gateway};
+use super::{ConnectionId, Gateway, Port, Tag};
 
 /// The most that is read from one client in one turn.
 const READ_BYTES: usize = 32 << 10;
@@ -30,6 +30,7 @@ const LINGER: Duration = Duration::from_secs(5);
 pub struct Arrival {
     pub socket: std::net::TcpStream,
     pub peer: SocketAddr,
+    pub port: Port,
 }
 
 struct Client {
@@ -47,7 +48,7 @@ struct Client {
 }
 
 pub struct Driver {
-    reactor: Reactor<ConnectionId>,
+    reactor: Reactor<Tag>,
     gateway: Gateway,
     arrivals: mpsc::Receiver<Arrival>,
     /// Raised by whoever sends an arrival, and lowered here.
@@ -64,7 +65,7 @@ pub struct Driver {
 
 impl Driver {
     pub fn new(
-        reactor: Reactor<ConnectionId>,
+        reactor: Reactor<Tag>,
         gateway: Gateway,
         arrivals: mpsc::Receiver<Arrival>,
         count: Arc<AtomicUsize>,
@@ -172,7 +173,7 @@ impl Driver {
         }
     }
 
-    fn admit(&mut self, Arrival { socket, peer }: Arrival) -> io::Result<()> {
+    fn admit(&mut self, Arrival { socket, peer, port }: Arrival) -> io::Result<()> {
         let key = self.clients.vacant_key();
         let mut stream = Stream::new(mio::net::TcpStream::from_std(socket), self.tls.as_ref())?;
         let (token, interest) =
@@ -189,7 +190,7 @@ impl Driver {
             linger_until: None,
         });
         let now = self.reactor.now();
-        self.gateway.handle_accept(now, self.reactor.core(), ConnectionId(key), peer);
+        self.gateway.handle_accept(now, self.reactor.core(), ConnectionId(key), peer, port);
         Ok(())
     }
 

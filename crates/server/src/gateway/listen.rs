@@ -2,7 +2,7 @@
 //! the least busy of the threads that serve them.
 
 use std::io::{self, ErrorKind, Write};
-use std::net::{IpAddr, SocketAddr, TcpListener, TcpStream};
+use std::net::{IpAddr, SocketAddr, TcpListener};
 use std::num::NonZero;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
@@ -18,7 +18,7 @@ use tidemark_wire::Trust;
 use tidemark_wire::net::{self, Security, Tls};
 
 use super::driver::{Arrival, Driver};
-use super::{Gateway, GatewayConfig};
+use super::{Gateway, GatewayConfig, Port, Ports};
 
 /// With many threads, each has about one request for a worker at a time, so they share links. Fewer
 /// than this have only their own.
@@ -36,7 +36,9 @@ const KEEPALIVE: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Debug)]
 pub struct GatewayOptions {
-    pub listen: Vec<SocketAddr>,
+    /// Each of these addresses has all three ports.
+    pub listen: Vec<IpAddr>,
+    pub ports: Ports,
     /// Some workers' addresses.
     pub seeds: Vec<SocketAddr>,
     pub source_ip: Option<IpAddr>,
@@ -70,7 +72,10 @@ struct Door {
 
 /// Serves until something fails. A gateway has nothing to save, so any signal may simply end it.
 pub fn run(options: GatewayOptions) -> Result<(), GatewayError> {
-    let listeners = options.listen.iter().map(|&address| blocking_listener(address));
+    let ports = options.listen.iter().flat_map(|&ip| Port::ALL.map(|port| (ip, port)));
+    let listeners = ports.map(|(ip, port)| {
+        Ok((blocking_listener(SocketAddr::new(ip, options.ports.number(port)))?, port))
+    });
     let listeners = listeners.collect::<io::Result<Vec<_>>>()?;
     let tls = options.security.tls.as_ref().map(Tls::server).transpose()?;
     let (failed, failures) = mpsc::channel();
@@ -84,12 +89,13 @@ pub fn run(options: GatewayOptions) -> Result<(), GatewayError> {
     let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
     let (share, of) = CLIENT_SHARE_OF_FILES;
     let max_clients = (files / of * share).min(MAX_CLIENTS as u64) as usize;
-    for listener in listeners {
+    for (listener, port) in listeners {
         let doors = doors.clone();
-        let accepting = move || accept(&listener, &doors, max_clients);
+        let accepting = move || accept(&listener, port, &doors, max_clients);
         thread::Builder::new().name("accept".into()).spawn(accepting)?;
     }
-    tracing::info!(listen = ?options.listen, threads = doors.len(), max_clients, "gateway started");
+    let GatewayOptions { listen, ports, .. } = options;
+    tracing::info!(?listen, ?ports, threads = doors.len(), max_clients, "gateway started");
     drop(failed);
     Err(GatewayError::Poll(failures.recv().expect("a serving thread ends only with an error")))
 }
@@ -108,8 +114,8 @@ fn serve(
     failed: &mpsc::Sender<io::Error>,
 ) -> io::Result<Door> {
     let (op_timeout, password) = (options.op_timeout, options.security.password.clone());
-    let first_client_id = first_client_id();
-    let gateway = Gateway::new(GatewayConfig { op_timeout, password, first_client_id });
+    let (ports, first_client_id) = (options.ports, first_client_id());
+    let gateway = Gateway::new(GatewayConfig { op_timeout, password, ports, first_client_id });
     let reactor = match switchboard {
         Some(switchboard) => Reactor::sharing(&options.for_client(), switchboard),
         None => Reactor::connecting_as(Trust::Peer, &options.for_client()),
@@ -131,13 +137,13 @@ fn first_client_id() -> u64 {
     rand::random_range(1..1 << 52)
 }
 
-fn accept(listener: &TcpListener, doors: &[Door], max_clients: usize) {
+fn accept(listener: &TcpListener, port: Port, doors: &[Door], max_clients: usize) {
     let mut is_failing = false;
     loop {
         match listener.accept() {
             Ok((socket, peer)) => {
                 is_failing = false;
-                if let Err(error) = admit(socket, peer, doors, max_clients) {
+                if let Err(error) = admit(Arrival { socket, peer, port }, doors, max_clients) {
                     tracing::debug!(%peer, %error, "lost a client as it connected");
                 }
             }
@@ -152,21 +158,17 @@ fn accept(listener: &TcpListener, doors: &[Door], max_clients: usize) {
     }
 }
 
-fn admit(
-    mut socket: TcpStream,
-    peer: SocketAddr,
-    doors: &[Door],
-    max_clients: usize,
-) -> io::Result<()> {
+fn admit(mut arrival: Arrival, doors: &[Door], max_clients: usize) -> io::Result<()> {
+    let socket = &mut arrival.socket;
     socket.set_nonblocking(true)?;
     let clients = |door: &Door| door.clients.load(Relaxed);
     if doors.iter().map(clients).sum::<usize>() >= max_clients {
         return socket.write_all(b"-ERR max number of clients reached\r\n");
     }
     socket.set_nodelay(true)?;
-    SockRef::from(&socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE))?;
+    SockRef::from(&*socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE))?;
     let door = doors.iter().min_by_key(|door| clients(door)).expect("there is a thread");
     door.clients.fetch_add(1, Relaxed);
-    door.arrivals.send(Arrival { socket, peer }).map_err(io::Error::other)?;
+    door.arrivals.send(arrival).map_err(io::Error::other)?;
     door.waker.wake()
 }

@@ -4,10 +4,12 @@
 use tidemark_store::reply::Item;
 use tidemark_store::slot_of;
 
-use super::catalog::{self, REDIS_VERSION, Verb};
+use super::catalog::{self, Feature, REDIS_VERSION, Verb};
 use super::conversation::{Conversation, Keyword, Step, Turn, integer};
+use super::plain::Wait;
+use super::port::Port;
 use super::refusal::Refusal;
-use super::resp::{Protocol, Writer};
+use super::resp::Protocol;
 
 const MAX_NAME_BYTES: usize = 1024;
 
@@ -59,9 +61,15 @@ impl Conversation {
             }
             (Verb::Tidemark, [seeds]) if is(seeds, "SEEDS") => return self.seeds(turn),
             (Verb::Tidemark, [other, ..]) => return Err(Refusal::subcommand("TIDEMARK", other)),
+            (Verb::WaitAof, _) if self.port == Port::Session => {
+                return Err(Feature::Wait.refusal(args[0]));
+            }
+            (Verb::WaitAof, [local, replicas, timeout_ms]) => {
+                return self.start_wait(turn, Wait::of_waitaof(local, replicas, timeout_ms)?);
+            }
             (Verb::Unsupported(feature), _) => return Err(feature.refusal(args[0])),
             // A web page can make a browser post to a local port, with commands for a body.
-            (Verb::Http, _) => self.abandon(),
+            (Verb::Http, _) => (self.is_over, self.is_broken) = (true, true),
             _ => return Err(Refusal::arity(catalog::name_of(args[0]))),
         }
         Ok(Step::Taken)
@@ -137,8 +145,8 @@ impl Conversation {
 
     fn client(&mut self, subcommand: &[u8], args: &[&[u8]]) -> Result<(), Refusal> {
         let (id, peer, resp) = (self.client_id, self.peer, self.protocol as u8);
-        let name = self.client_name.as_deref();
-        let mut reply = Writer::new(self.output.tail(), self.protocol);
+        let name = self.client_name.clone();
+        let (name, mut reply) = (name.as_deref(), self.reply());
         match (Keyword::of(subcommand).bytes(), args) {
             (b"ID", []) => reply.int(id),
             (b"GETNAME", []) => {
@@ -146,7 +154,8 @@ impl Conversation {
             }
             (b"SETNAME", [name]) => {
                 self.client_name = client_name(name)?;
-                reply.ok()
+                self.reply().ok();
+                return Ok(());
             }
             (b"INFO", []) | (b"LIST", _) => {
                 let name = name.unwrap_or_default();

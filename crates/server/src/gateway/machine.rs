@@ -13,12 +13,16 @@ use tidemark_client::Core;
 use tidemark_dpr::{Now, Time, WorldLine};
 
 use super::connection::Connection;
-use super::conversation::{Conversation, Turn};
+use super::conversation::{Conversation, Tag, Turn};
+use super::limits::{MAX_DEPTH, MIN_DEPTH};
+use super::outbox::SpareBuffers;
+use super::port::{Port, Ports};
 
-/// The most that one gateway's connections hold between them. Past it, the greediest is dropped.
+/// The most that one gateway's connections hold between them. Past half of it, pipelines are
+/// kept shallow. Past all of it, the greediest connection is dropped.
 const MAX_HELD_BYTES: usize = 256 << 20;
 /// What every connection may hold uncounted. The number of connections bounds the sum of these.
-const ALLOWANCE_BYTES: usize = 40 << 10;
+const ALLOWANCE_BYTES: usize = 80 << 10;
 /// What the shared encoding buffer keeps allocated after a large command.
 const KEPT_SCRATCH_BYTES: usize = 256 << 10;
 
@@ -31,6 +35,8 @@ pub struct GatewayConfig {
     /// How long a command may take from when it arrives.
     pub op_timeout: Duration,
     pub password: Option<String>,
+    /// For errors that send a client to another port.
+    pub ports: Ports,
     /// Where `CLIENT ID` counts from, so that threads and processes give different ones.
     pub first_client_id: u64,
 }
@@ -56,6 +62,7 @@ pub struct Gateway {
     /// The world-line of the last view seen.
     worldline: Option<WorldLine>,
     scratch: Vec<u8>,
+    spare: SpareBuffers,
 }
 
 impl Gateway {
@@ -70,19 +77,22 @@ impl Gateway {
             accepted: 0,
             worldline: None,
             scratch: Vec::new(),
+            spare: SpareBuffers::default(),
         }
     }
 
     pub fn handle_accept(
         &mut self,
         now: Now,
-        core: &mut Core<ConnectionId>,
+        core: &mut Core<Tag>,
         id: ConnectionId,
         peer: SocketAddr,
+        port: Port,
     ) {
         let client_id = self.config.first_client_id + self.accepted;
         self.accepted += 1;
-        let mut conversation = Conversation::new(core.new_session(), client_id, peer);
+        let (session, ports) = (core.new_session(), self.config.ports);
+        let mut conversation = Conversation::new(session, client_id, peer, port, ports);
         conversation.require_password(&self.config, now.time);
         if self.slots.len() <= id.0 {
             self.slots.resize_with(id.0 + 1, || None);
@@ -106,7 +116,7 @@ impl Gateway {
         self.wake(id);
     }
 
-    /// The connection is broken. It is finished once any request of its own has come back.
+    /// The connection is broken. It is finished once its requests have come back.
     pub fn handle_reset(&mut self, id: ConnectionId) {
         self.slot(id).connection.abandon();
         self.wake(id);
@@ -122,7 +132,7 @@ impl Gateway {
     }
 
     /// Takes the client's completions, and gives a turn to each connection that can use one.
-    pub fn advance(&mut self, now: Now, core: &mut Core<ConnectionId>) {
+    pub fn advance(&mut self, now: Now, core: &mut Core<Tag>) {
         self.follow_worldline(core);
         while let Some(&(_, id)) = self.alarms.first().filter(|&&(at, _)| at <= now.time) {
             self.alarms.pop_first();
@@ -188,7 +198,7 @@ impl Gateway {
 
     /// The first view frees the commands that waited for it. After a rollback, idle connections'
     /// sessions catch up at once, since the cut that judges them is not kept for ever.
-    fn follow_worldline(&mut self, core: &Core<ConnectionId>) {
+    fn follow_worldline(&mut self, core: &Core<Tag>) {
         let Some(frontier) = core.view().map(|view| &view.frontier) else { return };
         if self.worldline.replace(frontier.worldline) == Some(frontier.worldline) {
             return;
@@ -201,21 +211,34 @@ impl Gateway {
         }
     }
 
-    fn take_completions(&mut self, now: Now, core: &mut Core<ConnectionId>) {
+    fn take_completions(&mut self, now: Now, core: &mut Core<Tag>) {
         while let Some(completion) = core.poll_completion() {
-            let id = completion.tag;
-            let slot = self.slots[id.0].as_mut().expect("a connection outlives its request");
-            let mut turn = Turn::new(now, id, core, &self.config, &mut self.scratch);
-            slot.connection.complete(&mut turn, completion.session, completion.result);
+            let Tag { connection: id, purpose } = completion.tag;
+            let (slot, mut turn) = self.lend(now, core, id);
+            slot.connection.complete(&mut turn, purpose, completion.session, completion.result);
             self.wake(id);
             self.recount(id);
         }
     }
 
-    fn give_turn(&mut self, now: Now, core: &mut Core<ConnectionId>, id: ConnectionId) {
-        let slot = self.slots[id.0].as_mut().expect("a removed connection leaves every queue");
-        let mut turn = Turn::new(now, id, core, &self.config, &mut self.scratch);
+    #[inline]
+    fn lend<'a>(
+        &'a mut self,
+        now: Now,
+        core: &'a mut Core<Tag>,
+        id: ConnectionId,
+    ) -> (&'a mut Slot, Turn<'a>) {
+        let Gateway { config, slots, scratch, spare, .. } = self;
+        let slot = slots[id.0].as_mut().expect("a connection outlives its requests and its turns");
+        let deadline = now.time + config.op_timeout;
+        let max_depth = if self.held_bytes < MAX_HELD_BYTES / 2 { MAX_DEPTH } else { MIN_DEPTH };
+        (slot, Turn { now, deadline, id, core, config, scratch, spare, max_depth })
+    }
+
+    fn give_turn(&mut self, now: Now, core: &mut Core<Tag>, id: ConnectionId) {
+        let (slot, mut turn) = self.lend(now, core, id);
         slot.is_ready = slot.connection.run(&mut turn);
+        let slot = self.slots[id.0].as_mut().expect("it has just run");
         if slot.is_ready {
             self.ready.push_back(id);
         }

@@ -1,10 +1,12 @@
 //! The top-level errors of the contract, and which one a failure is to each kind of request.
 
 use tidemark_client::Failure;
-use tidemark_dpr::Rollback;
 use tidemark_dpr::probe::planted;
+use tidemark_dpr::{Rollback, WorldLine};
 use tidemark_store::{CommandError, CrossSlot};
 use tidemark_wire::BadToken;
+
+use super::Ports;
 
 /// Why a connection's own session runs no more data commands. This is what keeps a credit from
 /// running behind its unexecuted debit. Closing the connection would not, since stock clients then
@@ -12,17 +14,18 @@ use tidemark_wire::BadToken;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Halt {
     first_error: &'static str,
+    ports: Ports,
 }
 
 impl Halt {
-    pub fn after(refusal: &Refusal) -> Halt {
+    pub fn after(refusal: &Refusal, ports: Ports) -> Halt {
         let first_error = match refusal {
             Refusal::NotRun => "TRYAGAIN",
             Refusal::InDoubt => "INDOUBT",
             Refusal::OutOfMemory => "OOM",
             _ => "ERR",
         };
-        Halt { first_error }
+        Halt { first_error, ports }
     }
 }
 
@@ -38,10 +41,20 @@ pub enum Refusal {
     Rollback(#[from] Rollback),
     #[error(
         "HALTED not executed, because an earlier command got {}; send SESSION RESET on this same \
-         connection, or reconnect",
-        .0.first_error
+         connection, or reconnect. A pool should use the durable port {} or the fast port {}",
+        .0.first_error,
+        .0.ports.durable,
+        .0.ports.fast
     )]
     Halted(Halt),
+    /// For a wait on the fast port.
+    #[error("ROLLBACK worldline={0}")]
+    LostWrite(WorldLine),
+    #[error(
+        "ERR a connection to this port has no session; give a token, or use the session port {}",
+        .0.session
+    )]
+    NoSession(Ports),
     #[error("TRYAGAIN the shard could not be reached in time; the command was not executed")]
     NotRun,
     #[error("TRYAGAIN this gateway cannot learn the cluster's state just now")]

@@ -17,6 +17,8 @@ use tidemark_wire::{Release, Token};
 use super::catalog::Verb;
 use super::conversation::{Conversation, Keyword, Pending, Step, Turn, integer};
 use super::data::{encode, shard_for};
+use super::plain::Wait;
+use super::port::Port;
 use super::refusal::Refusal;
 
 /// How long past its limit a `WAIT` may spend on confirming its figure.
@@ -103,6 +105,13 @@ impl Conversation {
             (b"DO", [token, _, ..]) => return self.start_errand(turn, false, token, &args[1..]),
             (b"RETRY", [token, _, ..]) => return self.start_errand(turn, true, token, &args[1..]),
             (b"NEW", []) => return self.new_token(turn),
+            (b"WAIT", [limit]) if self.port != Port::Session => {
+                let wait = Wait::of_session(Duration::from_millis(integer(limit)?));
+                return self.start_wait(turn, wait);
+            }
+            (b"INFO" | b"RESET", []) | (b"ACK", [_]) if self.port != Port::Session => {
+                return Err(Refusal::NoSession(self.ports));
+            }
             (b"RESET", []) => {
                 (self.session, self.halt) = (Some(turn.core.new_session()), None);
                 self.reply().ok();
@@ -125,6 +134,9 @@ impl Conversation {
             (b"ACK", _) => return Err(Refusal::arity("session|ack")),
             _ => return Err(Refusal::subcommand("SESSION", subcommand)),
         };
+        if !self.plain.is_empty() || (token.is_none() && !self.outbox.is_empty()) {
+            return Ok(Step::Later);
+        }
         if let (Question::Wait { .. }, None) = (question, token)
             && let Some(refusal) = self.refusal_if_halted(turn)
         {
@@ -137,6 +149,9 @@ impl Conversation {
             Some(Token { session, receipt, .. }) => (session, Holder::Token { receipt }),
             None => (self.take_session(), Holder::Connection),
         };
+        if self.outbox.is_running(session.id()) {
+            return Ok(Step::Later);
+        }
         self.pursue(turn, session, Inquiry { question, holder, stage: Stage::Asked });
         Ok(Step::Taken)
     }
@@ -179,8 +194,13 @@ impl Conversation {
             self.transaction.take_if(|_| outcome.is_err());
             return outcome;
         }
+        let token = decode(turn, token);
+        let is_busy = |token: &Token| self.outbox.is_running(token.session.id());
+        if !self.plain.is_empty() || token.as_ref().is_ok_and(is_busy) {
+            return Ok(Step::Later);
+        }
         let transaction = self.transaction.take();
-        let Token { mut session, stamp, receipt } = decode(turn, token)?;
+        let Token { mut session, stamp, receipt } = token?;
         turn.scratch.clear();
         let command = match (transaction, Verb::named(args[0])) {
             (Some(transaction), _) => transaction.encode(turn.scratch)?,
@@ -203,8 +223,8 @@ impl Conversation {
         let mode = if is_retry { Mode::Retry { stamp } } else { Mode::Token { stamp } };
         let (commands, deadline) = (&turn.scratch[..], Some(turn.deadline));
         let call = Call { shard, commands, operations: 1, mode, deadline };
-        turn.core.submit(turn.now, session, call, turn.id);
-        self.pending = Some(Pending::Errand(Errand { is_retry, writes }));
+        let tag = self.suspend(turn, &session, Pending::Errand(Errand { is_retry, writes }));
+        turn.core.submit(turn.now, session, call, tag);
         Ok(Step::Taken)
     }
 
@@ -250,19 +270,18 @@ impl Conversation {
         let is_own = inquiry.holder == Holder::Connection;
         let outcome = match inquiry.judge(&mut session, turn) {
             Verdict::Wait { until } => {
-                turn.core.wait_committed(turn.now, session, Some(until), turn.id);
-                self.pending = Some(Pending::Inquiry(Inquiry { stage: Stage::Waited, ..inquiry }));
-                return;
+                let inquiry = Inquiry { stage: Stage::Waited, ..inquiry };
+                let tag = self.suspend(turn, &session, Pending::Inquiry(inquiry));
+                return turn.core.wait_committed(turn.now, session, Some(until), tag);
             }
             Verdict::Confirm if inquiry.stage < Stage::Confirmed => {
                 let deadline = match inquiry.question {
                     Question::Wait { .. } => turn.deadline.min(turn.now.time + WAIT_GRACE),
                     _ => turn.deadline,
                 };
-                turn.core.confirm(turn.now, session, Some(deadline), turn.id);
-                let stage = Stage::Confirmed;
-                self.pending = Some(Pending::Inquiry(Inquiry { stage, ..inquiry }));
-                return;
+                let inquiry = Inquiry { stage: Stage::Confirmed, ..inquiry };
+                let tag = self.suspend(turn, &session, Pending::Inquiry(inquiry));
+                return turn.core.confirm(turn.now, session, Some(deadline), tag);
             }
             Verdict::Answer => Ok(()),
             Verdict::Confirm => Err(Refusal::CannotKnow),

@@ -1,5 +1,7 @@
-//! Commands about the whole keyspace. They visit shards one after another, and each visit is an
-//! operation of the connection's session. So they see no single moment, and are not atomic.
+//! Commands about the whole keyspace. They see no single moment, and are not atomic.
+//!
+//! On the session port they visit shards one after another, and each visit is an operation of the
+//! connection's session. As plain commands they go to every shard at once.
 
 use tidemark_client::{Answer, Call, Failure, Mode};
 use tidemark_dpr::{Session, ShardId, Time};
@@ -32,6 +34,34 @@ enum Goal {
 }
 
 impl Sweep {
+    /// The command is already encoded in the turn's scratch.
+    pub fn plan(turn: &Turn, args: &[&[u8]]) -> Result<Sweep, Refusal> {
+        let shards = turn.view().settings.shards;
+        let mut command = turn.scratch.clone();
+        let (goal, first) = match Keyword::of(args[0]).bytes() {
+            b"DBSIZE" => (Goal::Size(0), 0),
+            b"FLUSHALL" | b"FLUSHDB" => (Goal::Flush, 0),
+            b"KEYS" => (Goal::Keys { count: 0, encoded: Vec::new() }, 0),
+            b"RANDOMKEY" => {
+                let scattered = turn.now.time.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
+                (Goal::RandomKey, scattered as usize % shards)
+            }
+            b"SCAN" => {
+                let split =
+                    |cursor: u64| (cursor >> SHARD_CURSOR_BITS, cursor % (1 << SHARD_CURSOR_BITS));
+                let cursor = integer(args[1]).ok().map(split);
+                let cursor = cursor.filter(|&(shard, _)| shard < shards as u64);
+                let (shard, within) = cursor.ok_or_else(|| Refusal::other("invalid cursor"))?;
+                let within = within.to_string();
+                command.clear();
+                encode_command(&mut command, &[&[args[0], within.as_bytes()], &args[2..]].concat());
+                (Goal::Scan, shard as usize)
+            }
+            _ => return Err(Refusal::other("this command is only for native clients")),
+        };
+        Ok(Sweep { goal, command, first, visited: 0, shards, due: turn.deadline })
+    }
+
     pub fn held_bytes(&self) -> usize {
         match &self.goal {
             Goal::Keys { encoded, .. } => self.command.capacity() + encoded.capacity(),
@@ -39,12 +69,18 @@ impl Sweep {
         }
     }
 
-    pub fn abandon(&mut self) {
-        (self.goal, self.command) = (Goal::Flush, Vec::new());
+    pub fn command(&self) -> &[u8] {
+        &self.command
+    }
+
+    /// Those that it has yet to visit, in order.
+    pub fn shards(&self) -> impl Iterator<Item = ShardId> {
+        let visits = if let Goal::Scan = self.goal { 1 } else { self.shards };
+        (self.visited..visits).map(|visit| ShardId(((self.first + visit) % self.shards) as u16))
     }
 
     /// Takes one shard's reply, and gives the whole command's once that is known.
-    fn absorb(&mut self, reply: &[u8]) -> Result<Option<Vec<u8>>, Malformed> {
+    pub fn absorb(&mut self, reply: &[u8]) -> Result<Option<Vec<u8>>, Malformed> {
         self.visited += 1;
         let is_last = self.visited == self.shards;
         let (mut reader, mut whole) = (Reader::new(reply), Vec::new());
@@ -88,34 +124,10 @@ impl Sweep {
 }
 
 impl Conversation {
-    /// The command is already encoded in the turn's scratch.
     pub fn start_sweep(&mut self, turn: &mut Turn, args: &[&[u8]]) -> Result<Step, Refusal> {
-        let shards = turn.view().settings.shards;
-        let mut command = turn.scratch.clone();
-        let (goal, first) = match Keyword::of(args[0]).bytes() {
-            b"DBSIZE" => (Goal::Size(0), 0),
-            b"FLUSHALL" | b"FLUSHDB" => (Goal::Flush, 0),
-            b"KEYS" => (Goal::Keys { count: 0, encoded: Vec::new() }, 0),
-            b"RANDOMKEY" => {
-                let scattered = turn.now.time.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
-                (Goal::RandomKey, scattered as usize % shards)
-            }
-            b"SCAN" => {
-                let split =
-                    |cursor: u64| (cursor >> SHARD_CURSOR_BITS, cursor % (1 << SHARD_CURSOR_BITS));
-                let cursor = integer(args[1]).ok().map(split);
-                let cursor = cursor.filter(|&(shard, _)| shard < shards as u64);
-                let (shard, within) = cursor.ok_or_else(|| Refusal::other("invalid cursor"))?;
-                let within = within.to_string();
-                command.clear();
-                encode_command(&mut command, &[&[args[0], within.as_bytes()], &args[2..]].concat());
-                (Goal::Scan, shard as usize)
-            }
-            _ => return Err(Refusal::other("this command is only for native clients")),
-        };
+        let sweep = Box::new(Sweep::plan(turn, args)?);
         let session = self.take_session();
-        let sweep = Sweep { goal, command, first, visited: 0, shards, due: turn.deadline };
-        self.visit(turn, session, Box::new(sweep));
+        self.visit(turn, session, sweep);
         Ok(Step::Taken)
     }
 
@@ -139,11 +151,12 @@ impl Conversation {
     }
 
     fn visit(&mut self, turn: &mut Turn, session: Session, sweep: Box<Sweep>) {
-        let shard = ShardId(((sweep.first + sweep.visited) % sweep.shards) as u16);
+        let shard = sweep.shards().next().expect("its reply is not yet known");
         let deadline = Some(with_grace(sweep.due, turn.now.time, turn.config.op_timeout));
-        let commands = &sweep.command[..];
+        turn.scratch.clone_from(&sweep.command);
+        let tag = self.suspend(turn, &session, Pending::Sweep(sweep));
+        let commands = &turn.scratch[..];
         let call = Call { shard, commands, operations: 1, mode: Mode::Native, deadline };
-        turn.core.submit(turn.now, session, call, turn.id);
-        self.pending = Some(Pending::Sweep(sweep));
+        turn.core.submit(turn.now, session, call, tag);
     }
 }

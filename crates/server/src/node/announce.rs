@@ -2,6 +2,7 @@
 //! It has a thread of its own, since standard output may be a pipe that nobody reads.
 
 use std::io::{self, Write};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
@@ -11,6 +12,7 @@ use tidemark_dpr::NodeId;
 
 use super::{Cluster, ProcessList, Role};
 use crate::admin::{Admin, Report};
+use crate::gateway::Ports;
 
 const FIRST_POLL: Duration = Duration::from_millis(10);
 const SLOWEST_POLL: Duration = Duration::from_millis(500);
@@ -32,9 +34,12 @@ pub fn when_ready(
     thread::Builder::new().name("announce".into()).spawn(move || {
         wait(&cluster, &nodes, &list);
         flag.store(true, Ordering::Relaxed);
-        let front = cluster.listeners(nodes[0], Role::Gateway).pop().expect("a gateway listens");
+        let ip = cluster.gateway_ips(nodes[0]).pop().expect("a gateway listens");
+        let Ports { session, fast, durable } = cluster.machines[&nodes[0]].gateway_ports;
+        let [session, fast, durable] = [session, fast, durable].map(|it| SocketAddr::new(ip, it));
         say(&format!(
-            "ready: {} shards on {}; Redis clients connect to {front}",
+            "ready: {} shards on {}; Redis clients connect to {session} (session), \
+             {fast} (fast) or {durable} (durable)",
             cluster.config.shards,
             match cluster.config.nodes.len() {
                 1 => "1 node".into(),

@@ -209,7 +209,8 @@ fn serve_redis(cluster: &Cluster, node: NodeId) -> Result<(), Failure> {
     // On a large machine that also runs the clients, a thread too many costs more than it serves.
     let usual = if cluster.is_local && share >= LARGE_SHARE { share * 7 / 16 } else { share / 2 };
     Ok(gateway::run(GatewayOptions {
-        listen: cluster.listeners(node, Role::Gateway),
+        listen: cluster.gateway_ips(node),
+        ports: cluster.machine(node)?.gateway_ports,
         seeds: cluster.seeds(node),
         source_ip: cluster.machine(node)?.source_ip(),
         threads: knobs.gateway_threads.unwrap_or(usual.clamp(1, MAX_DEFAULT_GATEWAY_THREADS)),

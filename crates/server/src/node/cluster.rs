@@ -8,12 +8,11 @@ use serde::{Deserialize, Serialize};
 use tidemark_dpr::NodeId;
 use tidemark_wire::net::Security;
 
-use super::config::{Config, FIRST_WORKER_PORT_OFFSET, NodeConfig, require};
+use super::config::{Config, FIRST_WORKER_PORT_OFFSET, NodeConfig, RELAY_PORT_OFFSET, require};
 use super::{NodeError, Role};
 use crate::data_dir::{Claimant, DataDir, LockId};
+use crate::gateway::{Port, Ports};
 use crate::relay;
-
-const RELAY_PORT_OFFSET: u16 = 3;
 
 /// It holds secrets, so it has no `Debug`.
 #[derive(Clone, Serialize, Deserialize)]
@@ -32,6 +31,7 @@ pub struct Machine {
     pub ip: IpAddr,
     pub listen_ip: IpAddr,
     pub port: u16,
+    pub gateway_ports: Ports,
     pub workers: u16,
     pub dir: PathBuf,
     pub data_dir: PathBuf,
@@ -54,6 +54,7 @@ impl Machine {
             ip,
             listen_ip: node.listen.as_deref().map_or(Ok(ip), resolve)?,
             port: node.port.unwrap_or(config.port),
+            gateway_ports: config.gateway_ports(node),
             workers: node.workers.unwrap_or(config.workers),
             data_dir: node.data_dir.clone().unwrap_or(dir.join(format!("node-{}", node.id))),
             dir,
@@ -197,11 +198,22 @@ impl Cluster {
 
     /// Everything that one process listens on.
     pub fn listeners(&self, node: NodeId, role: Role) -> Vec<SocketAddr> {
-        let own = self.machines[&node].listen(role);
-        let is_front = self.is_local && node == NodeId(0) && role == Role::Gateway;
-        let front = is_front.then(|| SocketAddr::from((Ipv4Addr::LOCALHOST, own.port())));
-        let relay = self.relay_listener(node, role);
-        [own].into_iter().chain(front).chain(relay).collect()
+        let machine = &self.machines[&node];
+        if role != Role::Gateway {
+            return [machine.listen(role)]
+                .into_iter()
+                .chain(self.relay_listener(node, role))
+                .collect();
+        }
+        let ports =
+            |ip| Port::ALL.map(|port| SocketAddr::new(ip, machine.gateway_ports.number(port)));
+        self.gateway_ips(node).into_iter().flat_map(ports).collect()
+    }
+
+    /// Where a node's gateway listens. The last is the one to tell people.
+    pub fn gateway_ips(&self, node: NodeId) -> Vec<IpAddr> {
+        let front = (self.is_local && node == NodeId(0)).then_some(Ipv4Addr::LOCALHOST.into());
+        [self.machines[&node].listen_ip].into_iter().chain(front).collect()
     }
 
     /// Where this process's relay listens, if it has one. If there are relays at all, every node's

@@ -12,9 +12,11 @@ use tidemark_wire::net::TlsFiles;
 
 use super::NodeError;
 use crate::coordinator::{CROWD, etcd};
+use crate::gateway::Ports;
 
 pub const DEFAULT_PORT: u16 = 6379;
 pub const DEFAULT_SHARDS: usize = 128;
+pub const RELAY_PORT_OFFSET: u16 = 3;
 /// A node's ports lie from its own to 999 above, and workers start at this one.
 pub const FIRST_WORKER_PORT_OFFSET: u16 = 10;
 const MAX_NODE_WORKERS: u16 = 1000 - FIRST_WORKER_PORT_OFFSET;
@@ -32,7 +34,12 @@ pub struct Config {
     pub copies: Option<usize>,
     /// Holds `node-N/`, `coordinator/` and `run/`.
     pub dir: PathBuf,
+    /// The gateways' session port. Every other port is above it, unless it is given.
     pub port: u16,
+    /// By default, 4 above a node's `port`.
+    pub fast_port: Option<u16>,
+    /// By default, 5 above it.
+    pub durable_port: Option<u16>,
     /// On each node.
     pub workers: u16,
     /// Without it, one coordinator keeps an embedded store.
@@ -56,6 +63,8 @@ pub struct NodeConfig {
     /// What it listens on and connects from, if not `address`.
     pub listen: Option<String>,
     pub port: Option<u16>,
+    pub fast_port: Option<u16>,
+    pub durable_port: Option<u16>,
     pub workers: Option<u16>,
     pub dir: Option<PathBuf>,
     /// Where its shards are kept, if not `dir/node-N`.
@@ -168,6 +177,8 @@ impl Default for Config {
             copies: None,
             dir: "/var/lib/tidemark".into(),
             port: DEFAULT_PORT,
+            fast_port: None,
+            durable_port: None,
             workers: 4,
             etcd: Vec::new(),
             peer_secret_file: None,
@@ -237,6 +248,13 @@ impl Config {
         }
     }
 
+    pub fn gateway_ports(&self, node: &NodeConfig) -> Ports {
+        let usual = Ports::above(node.port.unwrap_or(self.port));
+        let fast = node.fast_port.or(self.fast_port).unwrap_or(usual.fast);
+        let durable = node.durable_port.or(self.durable_port).unwrap_or(usual.durable);
+        Ports { fast, durable, ..usual }
+    }
+
     pub fn runs_coordinator(&self, node: &NodeConfig) -> bool {
         node.coordinator.unwrap_or(node.id.0 < if self.etcd.is_empty() { 1 } else { 3 })
     }
@@ -278,6 +296,21 @@ impl Config {
             require(
                 port > 0 && port.checked_add(FIRST_WORKER_PORT_OFFSET + workers - 1).is_some(),
                 format!("port {port} is no use: node {id} also needs the ports just above it"),
+            )?;
+            let Ports { fast, durable, .. } = self.gateway_ports(node);
+            let first_worker = port + FIRST_WORKER_PORT_OFFSET;
+            let taken = [
+                0..=0,
+                port..=port + RELAY_PORT_OFFSET,
+                first_worker..=first_worker + (workers - 1),
+            ];
+            require(
+                fast != durable
+                    && !taken.iter().any(|it| it.contains(&fast) || it.contains(&durable)),
+                format!(
+                    "node {id} cannot have {fast} and {durable} as its fast and durable ports; \
+                     choose two that it uses for nothing else"
+                ),
             )?;
         }
         require(

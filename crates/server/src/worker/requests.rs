@@ -285,6 +285,10 @@ impl Worker {
                 out.truncate(start);
                 outcome = Outcome::Busy;
             }
+            // Only now, since the open version's changes may have been set aside.
+            if request.asks_last_change && !run.is_write && matches!(outcome, Outcome::Ran(_)) {
+                outcome = Outcome::Ran(shard.last_change(run));
+            }
             shard.effort.add(*prefetches, request.commands.len() + out.len() - start);
             if shard.versions.open() > self.highest {
                 (self.highest, self.tend_at) = (shard.versions.open(), now.time);

@@ -8,6 +8,7 @@ use tidemark_dpr::{
     ShardId, Sweep, Tenure, Time, Verdict, Version, Versions, WallTime,
 };
 use tidemark_log::{CopyState, RunningHash, Writer};
+use tidemark_store::command::Keys;
 use tidemark_store::{Changes, Execution, Refusal, Reply, Store, Undo};
 use tidemark_wire::{Outcome, Request, Revision, ShardState, Stage};
 use xxhash_rust::xxh3::xxh3_64;
@@ -252,6 +253,23 @@ impl Shard {
         claim.inspect(|claim| self.receipts.release_before(claim));
         self.note_changes(now);
         outcome
+    }
+
+    /// The newest uncommitted version that changed a key of these commands, or else version 0.
+    #[inline(never)]
+    pub fn last_change(&mut self, run: &Run) -> Version {
+        let mut newest = Version(0);
+        for command in run.commands() {
+            if command.spec().keys == Keys::Shard || self.changes.has_changed(command) {
+                return self.versions.open();
+            }
+            let mut sealed = self.versions.undos().filter(|_| !planted("overlook a sealed change"));
+            let changed = |(version, undo): (Version, &mut VersionUndo)| {
+                undo.store.has_changed(command).then_some(version)
+            };
+            newest = newest.max(sealed.find_map(changed).unwrap_or_default());
+        }
+        newest
     }
 
     #[cold]

@@ -111,6 +111,7 @@ impl Rig {
             after: None,
             stamp: Stamp(1),
             attempt,
+            asks_last_change: false,
             token: Some(TokenClaim { session: self.session, number }),
             commands: &commands,
         };

@@ -3,7 +3,7 @@
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::select;
-use tidemark_server::gateway::ConnectionId;
+use tidemark_server::gateway::{ConnectionId, Port};
 
 use crate::assert_starts;
 use crate::rig::{OP_TIMEOUT_MS, Rig};
@@ -106,15 +106,17 @@ fn a_request_from_a_web_page_runs_nothing() {
 }
 
 const WORDS: &str = "SESSION DO RETRY INFO WAIT ACK NEW token MULTI EXEC DISCARD RESET HELLO AUTH \
-                     CLIENT COMMAND CONFIG GET INCR MGET SCAN KEYS FLUSHALL PING {a} {b} 0 2 3 -1";
+                     CLIENT COMMAND CONFIG GET INCR MGET SCAN KEYS FLUSHALL PING {a} {b} 0 2 3 -1 \
+                     MSET DEL WAITAOF";
 
 proptest! {
     #[test]
     fn no_order_of_words_and_faults_panics_or_wedges_a_connection(
         script in vec((vec(select(WORDS.split(' ').collect::<Vec<_>>()), 0..5), 0..12u8), 0..60),
+        port in select(&Port::ALL[..]),
     ) {
         let mut rig = Rig::new();
-        let id = rig.connect();
+        let id = rig.connect_to(port);
         let token = rig.new_token(id);
         for (words, event) in script {
             let lead = ["", "", "SESSION ", "SESSION DO token "][usize::from(event % 4)];
@@ -128,6 +130,9 @@ proptest! {
             }
         }
         rig.gateway.handle_end(id);
+        // `WAITAOF` may wait for ever.
+        rig.commit();
+        rig.publish();
         for _ in 0..200 {
             rig.pass_ms(OP_TIMEOUT_MS);
             rig.hear(id);

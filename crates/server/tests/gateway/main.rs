@@ -4,6 +4,8 @@
 mod bounds;
 mod halt;
 mod order;
+mod overlap;
+mod plain;
 mod rig;
 mod tokens;
 

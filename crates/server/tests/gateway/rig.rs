@@ -9,7 +9,7 @@ use tidemark_client::Core;
 use tidemark_dpr::{
     ClientId, ClusterId, Frontier, Incarnation, NodeId, Now, Recovery, Time, WallTime,
 };
-use tidemark_server::gateway::{ConnectionId, Gateway, GatewayConfig};
+use tidemark_server::gateway::{ConnectionId, Gateway, GatewayConfig, Port, Ports, Tag};
 use tidemark_store::{Command, Reply};
 use tidemark_wire::{
     Event, Feed, Frame, Frames, Layout, Link, Member, Message, Node, Outcome, Phase, Placement,
@@ -22,7 +22,7 @@ const SHARDS: usize = 2;
 
 pub struct Rig {
     pub gateway: Gateway,
-    core: Core<ConnectionId>,
+    core: Core<Tag>,
     now: Now,
     connections: usize,
     /// The cluster's. The gateway has it as of the last `publish` or `confirm`.
@@ -45,7 +45,12 @@ impl Rig {
         let (op_timeout, password) =
             (Duration::from_millis(OP_TIMEOUT_MS), password.map(str::to_owned));
         let mut rig = Rig {
-            gateway: Gateway::new(GatewayConfig { op_timeout, password, first_client_id: 1 }),
+            gateway: Gateway::new(GatewayConfig {
+                op_timeout,
+                password,
+                ports: Ports::above(7000),
+                first_client_id: 1,
+            }),
             core: Core::new(ClientId(7), vec![address()]),
             now: Now { time: Time(1_000_000_000), wall: WallTime(1_800_000_000_000) },
             connections: 0,
@@ -60,9 +65,13 @@ impl Rig {
     }
 
     pub fn connect(&mut self) -> ConnectionId {
+        self.connect_to(Port::Session)
+    }
+
+    pub fn connect_to(&mut self, port: Port) -> ConnectionId {
         let id = ConnectionId(self.connections);
         self.connections += 1;
-        self.gateway.handle_accept(self.now, &mut self.core, id, address());
+        self.gateway.handle_accept(self.now, &mut self.core, id, address(), port);
         id
     }
 
@@ -116,6 +125,11 @@ impl Rig {
             _ => unreachable!("only requests are kept"),
         };
         self.requests.iter().map(names).collect()
+    }
+
+    /// Leaves the oldest request for last.
+    pub fn skip_request(&mut self) {
+        self.requests.rotate_left(1);
     }
 
     /// Runs the oldest request in the open version. Each of its commands gives 1.

@@ -191,3 +191,33 @@ fn an_unknown_option_is_quoted_as_redis_would() {
     let reply = Shard::new(0).say("expire k 1 l'été\r\n!");
     assert_eq!(reply, Reply::Error("ERR Unsupported option l'été  !".into()));
 }
+
+#[test]
+fn a_version_knows_which_keys_it_changed_however_often_it_is_asked() {
+    let has_changed = |shard: &mut Shard, line: &str| {
+        shard.changes.has_changed(crate::Command::parse(&super::words(line)).unwrap().0)
+    };
+    let mut shard = Shard::new(1);
+    for line in
+        ["set cold 1", "set gone 1", "setrange large 5000 x", "set brief 1 px 5", "rpush l a"]
+    {
+        shard.say(line);
+    }
+    shard.changes.seal();
+    shard.now_ms += 10;
+    for (change, key) in [
+        ("del gone", "gone"),
+        ("del large", "large"),
+        ("get brief", "brief"),
+        ("rpush l b", "l"),
+        ("rpush l c", "l"),
+        ("lmove l m left left", "m"),
+    ] {
+        shard.say(change);
+        assert!(has_changed(&mut shard, &format!("mget cold {key}")), "{change}");
+        assert!(has_changed(&mut shard, &format!("zunion 2 cold {key}")), "{change}");
+        assert!(!has_changed(&mut shard, "mget cold never"), "{change}");
+    }
+    shard.say("flushall");
+    assert!(has_changed(&mut shard, "get cold"));
+}

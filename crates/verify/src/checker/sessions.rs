@@ -146,9 +146,13 @@ impl Checker<'_> {
     fn refuse(&mut self, dialogue: &mut Dialogue, index: OpIndex, at: At) {
         self.expect_fault(at);
         self.report.tally.not_run += 1;
-        self.ops[index as usize].fate = Fate::NotRun;
+        let kind = self.history.sessions[at.session as usize].kind;
+        let may_have_run = kind == SessionKind::Plain
+            && self.may_roll_back(self.op(index).sent, self.event(at).replied);
+        self.ops[index as usize].fate =
+            if may_have_run { Fate::ToldLost(at) } else { Fate::NotRun };
         dialogue.in_doubt.pop();
-        if self.history.sessions[at.session as usize].kind != SessionKind::Connection {
+        if kind != SessionKind::Connection {
             dialogue.newest = self.op(index).previous;
         }
     }

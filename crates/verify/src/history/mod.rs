@@ -111,6 +111,9 @@ pub enum SessionKind {
     Token,
     /// Record each operation of a request by itself, with the request's times and fate.
     Native,
+    /// Stands for commands on the fast or durable port. One that gets `TRYAGAIN` has no effect, but
+    /// may have run and been seen before a rollback took it.
+    Plain,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

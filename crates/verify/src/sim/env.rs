@@ -8,6 +8,7 @@ use bytes::Bytes;
 use tidemark_dpr::{Incarnation, NodeId, Now, Time, WallTime};
 use tidemark_log::MemDisk;
 use tidemark_server::coordinator::{Contents, CoordinatorStore, StoreReply, StoreRequest};
+use tidemark_server::gateway::{Port, Ports};
 use tidemark_server::relay;
 use tidemark_wire::{ClusterStatus, WorkerId};
 
@@ -242,6 +243,12 @@ impl Env {
 
     pub fn connect(&mut self, me: Me, to: SocketAddr) -> Socket {
         self.network.connect(me, to, self.now, &mut self.dice)
+    }
+
+    /// To any of the gateways.
+    pub fn connect_to_gateway(&mut self, me: Me, port: Port) -> Socket {
+        let ip = self.dice.pick(&self.gateways()).ip();
+        self.connect(me, SocketAddr::new(ip, Ports::above(GATEWAY_PORT).number(port)))
     }
 
     pub fn send(&mut self, socket: Socket, bytes: Bytes) {

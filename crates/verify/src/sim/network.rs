@@ -117,6 +117,11 @@ impl Network {
         socket
     }
 
+    /// The address that an accepted socket's peer dialled.
+    pub fn local_address(&self, accepted: Socket) -> SocketAddr {
+        self.ends[accepted.peer().0].dialled.expect("its peer dialled")
+    }
+
     /// Nothing that the socket sends arrives before `until`.
     pub fn hold(&mut self, socket: Socket, until: Time) {
         self.ends[socket.0].held_until = until;

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use tidemark_dpr::probe::reached;
 use tidemark_dpr::{Time, WorldLine};
+use tidemark_server::gateway::Port;
 use tidemark_wire::Trust;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -13,7 +14,9 @@ use super::nemesis::Nemesis;
 use super::players::auditor::Auditor;
 use super::players::native::GameServer;
 use super::players::operator::Operator;
+use super::players::plain::PlainClient;
 use super::players::redis::RedisClient;
+use super::players::shared::SharedConnection;
 use super::shape::{Shape, Weather};
 use super::world::{Role, World};
 use crate::checker::{Tally, check};
@@ -110,6 +113,16 @@ pub fn add_players(world: &mut World) {
             world.spawn(client, |env, _, _| RedisClient::new(env, kind));
         }
     }
+    // These are more than a shard with the smallest bound on uncommitted bytes can take in one
+    // commit, and a client that it refuses may lose the race for several. So they stay out of runs
+    // in which no request may time out, and yet the timeout is hardly longer than a commit.
+    if (LONGEST_COMMIT..2 * LONGEST_COMMIT).contains(&world.env.shape.op_timeout) {
+        return;
+    }
+    let [first, second] = PLAYER_HOSTS.map(|host| (host, Role::Client, Trust::Client));
+    world.spawn(first, |env, _, _| PlainClient::new(env, Port::Fast));
+    world.spawn(second, |env, _, _| PlainClient::new(env, Port::Durable));
+    world.spawn(first, |env, _, _| SharedConnection::new(env, 3));
 }
 
 fn play_through_faults(world: &mut World) -> Result<(), String> {

@@ -92,6 +92,10 @@ mod planted {
         a_doubtful_request_called_not_run_is_caught: "believe OOM of a doubtful request",
         a_halted_session_that_goes_on_is_caught: "go on after a halt",
         an_old_store_claimed_unchecked_is_caught: "trust any store",
+        a_durable_reply_before_its_commit_is_caught: "answer before the commit",
+        a_durable_read_of_an_uncommitted_change_is_caught: "overlook a sealed change",
+        a_batch_resent_ahead_of_its_turn_is_caught: "resend a batch ahead of its turn",
+        a_wait_that_forgets_a_lost_write_is_caught: "forget a lost plain write",
         info_from_a_stale_view_is_caught: "answer INFO from a stale view",
     }
 }

@@ -1,11 +1,14 @@
 //! The applications: sessions that play, sleep, retry and acknowledge, and write down everything.
 //!
-//! A [`Player`] decides what to ask next. [`native`] and [`redis`] carry that to the cluster.
+//! A [`Player`] decides what to ask next. [`native`], [`redis`] and [`shared`] carry that to the
+//! cluster. The clients in [`plain`] have no sessions.
 
 pub mod auditor;
 pub mod native;
 pub mod operator;
+pub mod plain;
 pub mod redis;
+pub mod shared;
 
 use std::time::Duration;
 

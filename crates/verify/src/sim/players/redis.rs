@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use tidemark_dpr::probe::reached;
 use tidemark_dpr::{Rollback, ShardId, Time, WorldLine};
+use tidemark_server::gateway::Port;
 use tidemark_store::Reply;
 
 use super::{Move, Player};
@@ -20,7 +21,7 @@ use crate::sim::network::{Arrival, Me, Socket};
 use crate::sim::process::{Inbox, Program};
 
 /// How long past the gateway's own timeout a player waits for a reply.
-const GRACE: Duration = Duration::from_millis(1500);
+pub const GRACE: Duration = Duration::from_millis(1500);
 
 pub struct RedisClient {
     player: Player,
@@ -78,15 +79,7 @@ impl RedisClient {
             what = Move::Wait(Duration::from_millis(200));
         }
         let token = self.token.as_deref().unwrap_or_default();
-        let command = |op| env.history.workload.command(op);
-        let line = |ask| match (ask, &what) {
-            (Ask::Do(op), _) if token.is_empty() => render_as("", &command(op)),
-            (Ask::Do(op), _) => render_as(&format!("SESSION DO {token}"), &command(op)),
-            (Ask::Retry(op), _) => render_as(&format!("SESSION RETRY {token}"), &command(op)),
-            (Ask::Ack(worldline), _) => render(&format!("SESSION ACK {worldline} {token}")),
-            (_, Move::Wait(wait)) => render(&format!("SESSION WAIT {} {token}", wait.as_millis())),
-            _ => render(&format!("SESSION INFO {token}")),
-        };
+        let line = |ask| render_ask(&env.history.workload, token, ask, &what);
         let lines: Vec<_> = what.asks().into_iter().map(|ask| (Some(ask), line(ask))).collect();
         let is_do = self.has_token() && matches!(what, Move::Do(_)) && self.player.told.is_none();
         self.repeatable = (is_do && env.dice.chance(0.5)).then(|| lines[0].1.clone());
@@ -118,10 +111,7 @@ impl RedisClient {
         if self.has_token() && (self.player.told.is_some() || env.dice.chance(0.3)) {
             self.socket.take().inspect(|&socket| env.close(socket));
         }
-        let socket = *self.socket.get_or_insert_with(|| {
-            let gateway = env.dice.pick(&env.gateways());
-            env.connect(me, gateway)
-        });
+        let socket = *self.socket.get_or_insert_with(|| env.connect_to_gateway(me, Port::Session));
         let (mut bytes, timeouts) = (String::new(), lines.len() as u32);
         for (ask, line) in lines {
             bytes += &line;
@@ -135,16 +125,16 @@ impl RedisClient {
     fn receive(&mut self, env: &mut Env, socket: Socket, reply: Reply) {
         let waiting = self.asked.front().filter(|_| self.socket == Some(socket));
         let ask = self.strays.get(&socket).map(|it| it.1).or(waiting.and_then(|it| it.1));
-        if let (Some(Ask::Do(op) | Ask::Retry(op) | Ask::Stray(op)), Reply::Status(_)) =
-            (ask, &reply)
-            && env.history.workload.command(op).transaction().is_some()
+        if let Some(Ask::Do(op) | Ask::Retry(op) | Ask::Stray(op)) = ask
+            && is_queueing(&env.history.workload, op, &reply)
         {
-            // `MULTI`'s, or a queued command's. `EXEC` never gives a status.
             return;
         }
         let workload = &env.history.workload;
         if let Some((sent, ask)) = self.strays.remove(&socket) {
-            if let (outcome @ Outcome::Value(_), _) = self.interpret(workload, ask, reply) {
+            if let (outcome @ Outcome::Value(_), _) =
+                interpret(workload, ask, reply, self.has_token())
+            {
                 self.player.record(env, sent, ask, outcome);
             }
             return env.close(socket);
@@ -156,7 +146,7 @@ impl RedisClient {
         let is_repeats_oom = self.repeated.is_some()
             && matches!(&reply, Reply::Error(error) if error.starts_with("OOM"));
         let (mut outcome, token) =
-            self.interpret(workload, ask.unwrap_or(Ask::Ack(WorldLine(0))), reply);
+            interpret(workload, ask.unwrap_or(Ask::Ack(WorldLine(0))), reply, self.has_token());
         self.token = token.or(self.token.take());
         if is_repeats_oom {
             outcome = Outcome::Dropped;
@@ -232,34 +222,6 @@ impl RedisClient {
         std::mem::take(&mut self.strays).into_keys().for_each(|socket| env.close(socket));
         self.player.start_over(env);
     }
-
-    /// What a reply means, and the next token if it has one.
-    fn interpret(&self, workload: &Workload, ask: Ask, reply: Reply) -> (Outcome, Option<String>) {
-        let value_of = |reply: &Reply| match ask {
-            Ask::Do(op) | Ask::Retry(op) | Ask::Stray(op) => workload.value(op, reply),
-            Ask::Info | Ask::Ack(_) => reply.into(),
-        };
-        let text = |bytes: &[u8]| Some(String::from_utf8_lossy(bytes).into_owned());
-        let items = if let Reply::Array(items) = &reply { &items[..] } else { &[] };
-        match (ask, &reply, items) {
-            (_, Reply::Error(error), _) if !error.starts_with("INSUFFICIENT") => {
-                (refusal(error), None)
-            }
-            (Ask::Ack(_), Reply::Bulk(token), _) => (Outcome::Acked, text(token)),
-            (Ask::Ack(_), Reply::Status(_), _) => (Outcome::Acked, None),
-            (Ask::Info, &Reply::Int(committed), _) => {
-                (Outcome::Progress { committed: committed as u64, issued: None }, None)
-            }
-            (Ask::Info, _, &[_, _, _, Reply::Int(issued), _, Reply::Int(committed), ..]) => {
-                let (committed, issued) = (committed as u64, Some(issued as u64));
-                (Outcome::Progress { committed, issued }, None)
-            }
-            (_, _, [Reply::Bulk(token), value]) if self.has_token() => {
-                (Outcome::Value(value_of(value)), text(token))
-            }
-            _ => (Outcome::Value(value_of(&reply)), None),
-        }
-    }
 }
 
 impl Program for RedisClient {
@@ -293,6 +255,42 @@ impl Program for RedisClient {
     }
 }
 
+/// Whether a reply is `MULTI`'s, or a queued command's. `EXEC` never gives a status.
+pub fn is_queueing(workload: &Workload, op: OpId, reply: &Reply) -> bool {
+    matches!(reply, Reply::Status(_)) && workload.command(op).transaction().is_some()
+}
+
+/// What a reply means, and the next token if it has one.
+pub fn interpret(
+    workload: &Workload,
+    ask: Ask,
+    reply: Reply,
+    has_token: bool,
+) -> (Outcome, Option<String>) {
+    let value_of = |reply: &Reply| match ask {
+        Ask::Do(op) | Ask::Retry(op) | Ask::Stray(op) => workload.value(op, reply),
+        Ask::Info | Ask::Ack(_) => reply.into(),
+    };
+    let text = |bytes: &[u8]| Some(String::from_utf8_lossy(bytes).into_owned());
+    let items = if let Reply::Array(items) = &reply { &items[..] } else { &[] };
+    match (ask, &reply, items) {
+        (_, Reply::Error(error), _) if !error.starts_with("INSUFFICIENT") => (refusal(error), None),
+        (Ask::Ack(_), Reply::Bulk(token), _) => (Outcome::Acked, text(token)),
+        (Ask::Ack(_), Reply::Status(_), _) => (Outcome::Acked, None),
+        (Ask::Info, &Reply::Int(committed), _) => {
+            (Outcome::Progress { committed: committed as u64, issued: None }, None)
+        }
+        (Ask::Info, _, &[_, _, _, Reply::Int(issued), _, Reply::Int(committed), ..]) => {
+            let (committed, issued) = (committed as u64, Some(issued as u64));
+            (Outcome::Progress { committed, issued }, None)
+        }
+        (_, _, [Reply::Bulk(token), value]) if has_token => {
+            (Outcome::Value(value_of(value)), text(token))
+        }
+        _ => (Outcome::Value(value_of(&reply)), None),
+    }
+}
+
 fn refusal(error: &str) -> Outcome {
     let words: Vec<&str> = error.split([' ', '=']).collect();
     let number = |word: &str| word.parse::<u64>().expect("a rollback gives numbers");
@@ -309,20 +307,33 @@ fn refusal(error: &str) -> Outcome {
     }
 }
 
+/// One of a move's requests. The token is empty for a connection's own session.
+pub fn render_ask(workload: &Workload, token: &str, ask: Ask, what: &Move) -> String {
+    let command = |op| workload.command(op);
+    match (ask, what) {
+        (Ask::Do(op), _) if token.is_empty() => render_as("", &command(op)),
+        (Ask::Do(op), _) => render_as(&format!("SESSION DO {token}"), &command(op)),
+        (Ask::Retry(op), _) => render_as(&format!("SESSION RETRY {token}"), &command(op)),
+        (Ask::Ack(worldline), _) => render(&format!("SESSION ACK {worldline} {token}")),
+        (_, Move::Wait(wait)) => render(&format!("SESSION WAIT {} {token}", wait.as_millis())),
+        _ => render(&format!("SESSION INFO {token}")),
+    }
+}
+
 /// A command after `prefix`. For a transaction, it is the `EXEC` that takes the prefix.
-fn render_as(prefix: &str, words: &Words) -> String {
+pub fn render_as(prefix: &str, words: &Words) -> String {
     let Some(commands) = words.transaction() else { return render(&format!("{prefix} {words}")) };
     let queued: String = commands.iter().map(|command| render(&command.to_string())).collect();
     render("MULTI") + &queued + &render(&format!("{prefix} EXEC"))
 }
 
-fn render(line: &str) -> String {
+pub fn render(line: &str) -> String {
     let words = line.split_whitespace().map(|word| format!("${}\r\n{word}\r\n", word.len()));
     format!("*{}\r\n{}", words.clone().count(), words.collect::<String>())
 }
 
 /// Takes one RESP2 value from the front of `bytes`.
-fn parse(bytes: &mut &[u8]) -> Reply {
+pub fn parse(bytes: &mut &[u8]) -> Reply {
     let end = bytes.iter().position(|&byte| byte == b'\r').expect("a whole reply");
     let (kind, line) = (bytes[0], str::from_utf8(&bytes[1..end]).expect("a line of text"));
     *bytes = &bytes[end + 2..];

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use tidemark_client::Core;
 use tidemark_dpr::{ClientId, Time};
-use tidemark_server::gateway::{ConnectionId, Gateway, GatewayConfig};
+use tidemark_server::gateway::{ConnectionId, Gateway, GatewayConfig, Port, Ports, Tag};
 
 use crate::sim::env::{Env, GATEWAY_PORT};
 use crate::sim::network::{Arrival, Me, Socket, address};
@@ -13,7 +13,7 @@ use crate::sim::process::{Inbox, Program, Wires};
 
 pub struct GatewayProcess {
     gateway: Gateway,
-    core: Core<ConnectionId>,
+    core: Core<Tag>,
     wires: Wires,
     ids: BTreeMap<Socket, ConnectionId>,
     /// By id.
@@ -24,12 +24,19 @@ pub struct GatewayProcess {
 
 impl GatewayProcess {
     pub fn new(env: &mut Env, me: Me) -> GatewayProcess {
-        let op_timeout = env.shape.op_timeout;
-        env.network.listen(address(me.host, GATEWAY_PORT), me.pid);
+        let (op_timeout, ports) = (env.shape.op_timeout, Ports::above(GATEWAY_PORT));
+        for port in Port::ALL {
+            env.network.listen(address(me.host, ports.number(port)), me.pid);
+        }
         let mut seeds = env.seeds();
         seeds.sort_by_key(|seed| seed.ip() != address(me.host, 0).ip());
         GatewayProcess {
-            gateway: Gateway::new(GatewayConfig { op_timeout, password: None, first_client_id: 1 }),
+            gateway: Gateway::new(GatewayConfig {
+                op_timeout,
+                password: None,
+                ports,
+                first_client_id: 1,
+            }),
             core: Core::new(ClientId(env.dice.wide_bits()), seeds),
             wires: Wires::default(),
             ids: BTreeMap::new(),
@@ -77,7 +84,11 @@ impl Program for GatewayProcess {
             match (arrival, self.ids.get(&socket).copied()) {
                 (Arrival::Accepted(_), _) => {
                     let id = self.admit(socket);
-                    self.gateway.handle_accept(now, &mut self.core, id, address(0, 0));
+                    let number = env.network.local_address(socket).port();
+                    let is_dialled =
+                        |port: &Port| Ports::above(GATEWAY_PORT).number(*port) == number;
+                    let port = Port::ALL.into_iter().find(is_dialled).expect("it listens there");
+                    self.gateway.handle_accept(now, &mut self.core, id, address(0, 0), port);
                 }
                 (Arrival::Data(bytes), Some(id)) => self.gateway.handle_input(id, &bytes),
                 (Arrival::Closed, Some(id)) => {

@@ -1,0 +1,78 @@
+//! The contract's "Ports for stock clients", on real processes.
+
+use tidemark_server::gateway::Port::{Durable, Fast};
+
+use crate::TWO_NODES;
+use crate::common::{Cluster, Signal, eventually, signal};
+use crate::raw::{Raw, assert_starts};
+
+/// A wait for commit ends at a checkpoint, so what follows it stays uncommitted for this long.
+const RARE_CHECKPOINTS: &str = "--checkpoint-ms 2000 --max-loss-ms 30000 --op-timeout-ms 30000";
+
+#[test]
+fn commands_that_span_slots_give_what_one_redis_would() {
+    let cluster = Cluster::up("--shards 8 --workers 2");
+    let keys: Vec<_> = (0..50).map(|n| format!("k{n}")).collect();
+    let (all, pairs) = (keys.join(" "), keys.iter().map(|key| format!("{key} {key}")));
+    let pairs = pairs.collect::<Vec<_>>().join(" ");
+    for port in [Fast, Durable] {
+        let mut raw = Raw::on(&cluster, 0, port);
+        let written = raw.call(&format!("MSET {pairs} k0 last; DBSIZE; MGET none {all} k1"));
+        assert_eq!(written, format!("+OK; :50; [$-1 last {} k1]", keys[1..].join(" ")));
+        assert_eq!(raw.call("EXISTS k1 k2 k1 none; TOUCH k1 k2; KEYS k49"), ":3; :2; [k49]");
+        assert_eq!(raw.call("DEL k1 k2 k1 none; UNLINK k2 k3; DBSIZE"), ":2; :1; :47");
+        assert_starts(raw.call("SCAN 0 COUNT 1000"), &format!("[{} [k", 1u64 << 48));
+        assert_starts(raw.call("MSET k1 1 k2"), "-ERR wrong number of arguments");
+        assert_starts(raw.call("RENAME k4 k5"), "-CROSSSLOT");
+        assert_eq!(raw.call("MULTI; INCR n; INCR n; EXEC"), "+OK; +QUEUED; +QUEUED; [:1 :2]");
+        assert_eq!(raw.call("FLUSHALL; SET only 1; RANDOMKEY; DEL only"), "+OK; +OK; only; :1");
+        assert_eq!(raw.call("WAITAOF 1 0 0; SESSION WAIT 0"), "[:1 :0]; :1");
+    }
+}
+
+#[test]
+fn a_long_pipeline_keeps_each_keys_order() {
+    let cluster = Cluster::up("--shards 8 --workers 2 --op-timeout-ms 60000");
+    for (port, name) in [(Fast, "fast"), (Durable, "durable")] {
+        let mut raw = Raw::on(&cluster, 0, port);
+        let commands = (0..40_000).map(|n| format!("INCR {name}{}", n % 100));
+        raw.send(&commands.collect::<Vec<_>>().join(";"));
+        (0..40_000).for_each(|n| assert_eq!(raw.read(), format!(":{}", n / 100 + 1)));
+    }
+}
+
+#[test]
+fn a_durable_read_waits_for_its_own_key_and_for_no_other() {
+    let flags = "--checkpoint-ms 3600000 --max-loss-ms 3600000 --op-timeout-ms 500";
+    let mut cluster = Cluster::up("--shards 1");
+    let keys = "SET {k}cold 1; SET {k}gone 1; SET {k}large 1; SETRANGE {k}large 100000 x";
+    Raw::on(&cluster, 0, Durable).call(keys);
+    cluster.stop();
+    cluster.start(flags);
+
+    // An idle shard seals at once, and then not for an hour.
+    let (mut fast, mut durable) = (Raw::on(&cluster, 0, Fast), Raw::on(&cluster, 0, Durable));
+    let is_stuck = || fast.call("SET {k}hot 1; SESSION WAIT 300") == "+OK; :0";
+    eventually("commits to stop", is_stuck);
+    fast.call("DEL {k}gone {k}large");
+    assert_eq!(durable.call("GET {k}cold; GET {k}never; MGET {k}cold none"), "1; $-1; [1 $-1]");
+    for read in ["GET {k}hot", "GET {k}gone", "EXISTS {k}cold {k}large", "DBSIZE"] {
+        assert_starts(durable.call(read), "-TRYAGAIN");
+    }
+}
+
+#[test]
+fn through_a_rollback_the_fast_port_loses_a_write_and_the_durable_port_runs_it_again() {
+    let cluster = Cluster::up(&format!("{TWO_NODES} {RARE_CHECKPOINTS}"));
+    let worker = cluster.status().pids_where(|it| it["role"] == "worker" && it["node"] == 1)[0];
+    let (mut fast, mut durable) = (Raw::on(&cluster, 0, Fast), Raw::on(&cluster, 0, Durable));
+    assert_eq!(durable.call("SET {a}durable 10; SET {b}durable 10"), "+OK; +OK");
+    assert_eq!(fast.call("INCR {a}fast"), ":1");
+    durable.send("INCR {a}durable; GET {a}fast; INCR {a}durable; INCR {b}durable");
+    eventually("the writes to run", || fast.call("GET {a}durable") == "12");
+    signal(worker, Signal::KILL);
+
+    assert_eq!([(); 4].map(|()| durable.read()), [":11", "$-1", ":12", ":11"]);
+    assert_eq!(fast.call("GET {a}fast; GET {a}durable"), "$-1; 12");
+    assert_eq!(fast.call("SESSION WAIT 0; SESSION WAIT 0"), "-ROLLBACK worldline=2; :1");
+}

@@ -1,0 +1,63 @@
+//! Which keys a version changed, for a read that waits only if what it saw is uncommitted.
+//!
+//! The undo already names them. So writes keep no other record, and the first read that asks
+//! indexes as much of the undo as is new. A shard that is never asked pays nothing.
+
+use hashbrown::HashTable;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::command::{Command, Keys};
+use crate::effect::{Effect, Reader};
+use crate::keyspace::Displaced;
+
+#[derive(Default)]
+pub(crate) struct ChangedKeys {
+    /// Two names with one hash only make a read wait when it need not.
+    hashes: HashTable<u64>,
+    has_all: bool,
+    /// How much of the undo has been indexed.
+    inverse_bytes: usize,
+    moved: usize,
+}
+
+impl ChangedKeys {
+    /// The first inverse that is new since the last call must name its key.
+    pub fn catch_up(&mut self, inverses: &[u8], moved: &[Displaced]) {
+        for inverse in Reader::new(&inverses[self.inverse_bytes..]) {
+            match inverse.expect("an undo never leaves memory") {
+                (_, Effect::Restore) => {}
+                (key, _) => self.insert(key),
+            }
+        }
+        for displaced in &moved[self.moved..] {
+            match displaced {
+                Displaced::Entry(entry) => self.insert(entry.key()),
+                Displaced::Everything(_) => self.has_all = true,
+            }
+        }
+        (self.inverse_bytes, self.moved) = (inverses.len(), moved.len());
+    }
+
+    fn insert(&mut self, key: &[u8]) {
+        let hash = xxh3_64(key);
+        self.hashes.entry(hash, |&other| other == hash, |&other| other).or_insert(hash);
+    }
+
+    /// Whether the command may have seen one of them.
+    pub fn has_any_of(&self, command: Command) -> bool {
+        let has = |key| {
+            let hash = xxh3_64(key);
+            self.has_all || self.hashes.find(hash, |&other| other == hash).is_some()
+        };
+        let mut args = command.args();
+        match command.spec().keys {
+            Keys::None => false,
+            Keys::First(count) => args.take(count).any(has),
+            Keys::Every(step) => args.step_by(step).any(has),
+            // Taking an option for a key does no harm.
+            Keys::CountedAt(_) => args.any(has),
+            Keys::Shard => self.has_all || !self.hashes.is_empty(),
+            Keys::Nested => command.nested().any(|inner| self.has_any_of(inner)),
+        }
+    }
+}
