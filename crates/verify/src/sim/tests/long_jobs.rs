@@ -132,7 +132,8 @@ fn what_commits_during_a_repair_survives_a_loss_of_power_if_the_bad_sector_was_a
 #[test]
 fn a_shard_that_is_evicted_during_its_repair_comes_back_from_memory() {
     guards_against("drop a shard that is out of service", |seed| {
-        let world = &mut under_repair(seed, 1);
+        // With other nodes as its witnesses, the rollback does not itself wait for the slow disk.
+        let world = &mut under_repair(seed, 3);
         allow_rollbacks(world);
         // The store is on this disk too, so the disk is made slow and not frozen.
         world.env.machines[0].disk_delay = Duration::from_secs(6);
