@@ -1,6 +1,6 @@
 //! One leader of 1,000 workers and 8,192 shards, judged by the bytes that it sends.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidemark_dpr::{Cut, Deps, Incarnation, NodeId, Now, Position, Report, ShardId, Version};
@@ -22,6 +22,8 @@ struct Rig {
     links: Links,
     strands: Strands,
     workers: Vec<(Link, WorkerId)>,
+    /// Nodes that accept no mark.
+    frozen: Vec<NodeId>,
     now: Now,
 }
 
@@ -73,7 +75,7 @@ impl Rig {
             (link, worker)
         };
         let workers = (0..WORKERS).map(join).collect();
-        Rig { leader, links, strands: Strands::default(), workers, now }
+        Rig { leader, links, strands: Strands::default(), workers, frozen: Vec::new(), now }
     }
 
     /// Every worker joins again, through one of 32 relays.
@@ -152,7 +154,7 @@ impl Rig {
         self.leader.handle_swapped(now, &mut self.links);
         let Some(marking) = marking else { return };
         let show = Show { mark: marking.mark, may_be_first: true, sent: now };
-        for node in marking.audience() {
+        for node in marking.audience().filter(|node| !self.frozen.contains(node)) {
             let from = (node, self.workers[usize::from(node.0)].0);
             self.leader.handle_verdict(now, from, show, Verdict::Accepted, &mut self.links);
         }
@@ -336,4 +338,38 @@ fn a_version_commits_once_the_shard_that_it_waits_for_leaves_service() {
     rig.now.time = rig.now.time + TURN;
     rig.leader.poll_swap(rig.now.time);
     assert_eq!(rig.leader.view.frontier.cut[waiting], through);
+}
+
+#[test]
+fn a_crowd_has_nine_witnesses_and_replaces_four_whose_disks_freeze_at_once() {
+    let mut rig = Rig::founded();
+    (0..150).for_each(|_| drop(rig.turn()));
+    // Returns the nodes that were shown a mark. All but the frozen accept it.
+    let turn = |rig: &mut Rig| {
+        let (sent, mut shown) = (rig.turn(), Vec::new());
+        for (link, worker) in rig.workers.clone() {
+            for message in sent.get(&link).into_iter().flat_map(|bytes| messages(bytes)) {
+                let Message::Show(show) = message else { continue };
+                shown.push(worker.node);
+                if !rig.frozen.contains(&worker.node) {
+                    let (now, from) = (rig.now.time, (worker.node, link));
+                    rig.leader.handle_verdict(now, from, show, Verdict::Accepted, &mut rig.links);
+                }
+            }
+        }
+        shown
+    };
+    let shown_for = |rig: &mut Rig, turns: usize| -> BTreeSet<NodeId> {
+        (0..turns).flat_map(|_| turn(rig)).collect()
+    };
+    shown_for(&mut rig, 10);
+    let witnesses = Vec::from_iter(shown_for(&mut rig, 5));
+    assert_eq!(witnesses.len(), 9);
+    assert!(witnesses.windows(2).all(|pair| pair[1].0 - pair[0].0 > 40), "{witnesses:?}");
+
+    rig.frozen = witnesses[..4].to_vec();
+    shown_for(&mut rig, 30);
+    let now_witnesses = rig.leader.marks.next(rig.now.time, Version(0)).witnesses;
+    assert!(now_witnesses.len() == 9 && rig.frozen.iter().all(|it| !now_witnesses.contains(it)));
+    assert!(!rig.leader.marks.needs_change() && !rig.leader.marks.is_holding());
 }
