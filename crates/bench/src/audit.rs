@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 
 use anyhow::Result;
 use itoa::Buffer;
+use tidemark_dpr::Session;
 
 use crate::bulk::{Bulk, Run};
 use crate::keys::Kind;
@@ -38,7 +39,7 @@ pub enum Question {
 /// A rollback meanwhile changes nothing: these reads see only what is committed. The model is left
 /// as it was, so that it can be audited against again.
 pub fn audit(
-    link: &mut impl Link<Run<Question>>,
+    link: &mut impl Link<Run<Question>, Session = Session>,
     model: &mut Model,
     window: Window,
     progress: &Counter,
@@ -102,7 +103,11 @@ fn read_standings(reply: &mut Replies) -> Option<Vec<Standing>> {
 }
 
 fn list_boards(
-    bulk: &mut Bulk<impl Link<Run<Question>>, Question, impl FnMut(Question, &[u8]) -> Result<()>>,
+    bulk: &mut Bulk<
+        impl Link<Run<Question>, Session = Session>,
+        Question,
+        impl FnMut(Question, &[u8]) -> Result<()>,
+    >,
     world: &World,
     sizes: &[(u32, u32)],
 ) -> Result<()> {
@@ -121,7 +126,11 @@ fn list_boards(
 
 /// The listings have been checked against the model, so they give every rank and top ten exactly.
 fn ask_ranks(
-    bulk: &mut Bulk<impl Link<Run<Question>>, Question, impl FnMut(Question, &[u8]) -> Result<()>>,
+    bulk: &mut Bulk<
+        impl Link<Run<Question>, Session = Session>,
+        Question,
+        impl FnMut(Question, &[u8]) -> Result<()>,
+    >,
     world: &World,
     listings: &BTreeMap<u32, Vec<Standing>>,
 ) -> Result<()> {
@@ -139,7 +148,11 @@ fn ask_ranks(
 }
 
 fn ask_everything(
-    bulk: &mut Bulk<impl Link<Run<Question>>, Question, impl FnMut(Question, &[u8]) -> Result<()>>,
+    bulk: &mut Bulk<
+        impl Link<Run<Question>, Session = Session>,
+        Question,
+        impl FnMut(Question, &[u8]) -> Result<()>,
+    >,
     world: &World,
     stripe: Stripe,
     progress: &Counter,

@@ -6,12 +6,12 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
-use tidemark_client::{Completion, Failure};
+use tidemark_client::Failure;
 use tidemark_dpr::{Session, ShardId};
 use tidemark_store::encode_command;
 use tidemark_store::reply::Reader;
 
-use crate::target::{Link, PATIENCE, acknowledge};
+use crate::target::{Completion, Link, PATIENCE};
 
 /// Runs in flight from one thread. With many shards runs are short, so there are more of them.
 const MIN_SESSIONS: usize = 32;
@@ -50,7 +50,7 @@ pub struct Bulk<'l, L, Q, F> {
 
 impl<'l, L, Q, F> Bulk<'l, L, Q, F>
 where
-    L: Link<Run<Q>>,
+    L: Link<Run<Q>, Session = Session>,
     F: FnMut(Q, &[u8]) -> Result<()>,
 {
     pub fn new(link: &'l mut L, shards: usize, on_reply: F) -> Self {
@@ -134,7 +134,7 @@ where
 
     fn complete(
         &mut self,
-        Completion { mut session, tag: run, result }: Completion<Run<Q>>,
+        Completion { mut session, tag: run, result }: Completion<Session, Run<Q>>,
     ) -> Result<()> {
         match result {
             Ok(answer) => {
@@ -146,7 +146,7 @@ where
             }
             Err(Failure::Lost(rollback)) => {
                 self.has_lost = true;
-                acknowledge(self.link, &mut session, rollback)?;
+                self.link.acknowledge(&mut session, rollback)?;
                 self.send(session, run);
             }
             Err(Failure::OutOfMemory) => {

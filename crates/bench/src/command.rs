@@ -1,6 +1,7 @@
 //! `tidemark bench` and `tidemark bench-merge`.
 
 use std::io::{Write, stderr};
+use std::net::{SocketAddr, ToSocketAddrs};
 use std::num::NonZero;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -9,16 +10,18 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 use tidemark_client::{Options, discover, seeds_in};
-use tidemark_server::admin;
 use tidemark_server::cores::Cores;
-use tidemark_server::node::Role;
+use tidemark_server::node::{Process, Role, local};
 use tidemark_wire::net::Security;
 
 use crate::random::Stripe;
 use crate::report::{Outcome, Report};
-use crate::run::{Restart, Settings};
+use crate::run::{self, Controls, ProcessorTimes, Settings};
+use crate::target::Target;
 use crate::target::native::Tidemark;
 use crate::target::redis::Redis;
+use crate::target::tasks::{self, AsyncLink};
+use crate::target::tokens::{Gateway, TokenLink};
 use crate::workload::Workload;
 
 #[derive(Debug, clap::Args)]
@@ -28,6 +31,9 @@ pub struct Args {
     workload: PathBuf,
     #[command(flatten)]
     target: TargetArgs,
+    /// How the measured operations reach Tidemark
+    #[arg(long, value_enum, default_value = "reactor", conflicts_with = "redis")]
+    client: ClientKind,
     /// Operations offered a second; 0 is as fast as it goes [default: the workload's]
     #[arg(long, value_name = "OPS")]
     rate: Option<f64>,
@@ -70,13 +76,23 @@ pub struct Args {
     json: bool,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+enum ClientKind {
+    /// The low-level Rust API
+    Reactor,
+    /// The async Rust API
+    Async,
+    /// Token sessions over the Redis protocol, through the gateways
+    Resp,
+}
+
 #[derive(Debug, clap::Args)]
 #[group(required = true, multiple = false)]
 struct TargetArgs {
     /// The directory of a running `tidemark up`
     #[arg(long, value_name = "D")]
     dir: Option<PathBuf>,
-    /// Any gateway of a Tidemark cluster. It is only asked where the workers are
+    /// Any gateway of a Tidemark cluster. Only --client resp sends it the load
     #[arg(long, value_name = "ADDRESS")]
     cluster: Option<String>,
     /// Any node of a Redis Cluster
@@ -135,6 +151,14 @@ impl Args {
         })
     }
 
+    fn gateways(&self) -> Result<Vec<SocketAddr>> {
+        if let Some(address) = &self.target.cluster {
+            return Ok(address.to_socket_addrs()?.take(1).collect());
+        }
+        let cluster = local::open(self.dir().expect("one target is required"))?;
+        Ok(cluster.machines.values().map(|machine| machine.address(Role::Gateway)).collect())
+    }
+
     fn restart(&self) -> Result<()> {
         if let Some(command) = &self.restart_with {
             // Standard output is for the report.
@@ -142,8 +166,8 @@ impl Args {
             ensure!(status.success(), "`{command}` failed ({status})");
             return Ok(());
         }
-        let report = admin::Report::of_dir(self.dir().expect("--restart needs it"))?;
-        for worker in report.processes.iter().filter(|it| matches!(it.role, Role::Worker(_))) {
+        let processes = local::processes(self.dir().expect("--restart needs it"));
+        for worker in processes.iter().filter(|it| matches!(it.role, Role::Worker(_))) {
             let pid = Pid::from_raw(worker.pid as i32).context("a worker has no pid")?;
             kill_process(pid, Signal::KILL)?;
         }
@@ -159,18 +183,45 @@ impl Args {
 pub fn run(args: &Args, security: Security) -> Result<()> {
     let settings = args.settings()?;
     let restart = || args.restart();
-    let restart = (args.restart || args.restart_with.is_some()).then_some(&restart as Restart);
+    let processor_times = || args.dir().map(processor_times).unwrap_or_default();
+    let controls = Controls {
+        restart: (args.restart || args.restart_with.is_some()).then_some(&restart),
+        processor_times: args.dir().map(|_| &processor_times as _),
+    };
     let seeds = match &args.target {
         TargetArgs { redis: Some(address), .. } => {
             let redis = Redis::new(address, security.password)?;
-            return print(crate::run::run(&redis, &settings, restart)?, args.json);
+            return print(run::run(&redis, |_| redis.connect(), &settings, controls)?, args.json);
         }
         TargetArgs { cluster: Some(gateway), .. } => discover(gateway, &security)?,
         TargetArgs { dir, .. } => seeds_in(dir.as_deref().expect("one target is required"))?,
     };
     let options = Options { seeds, source_ip: None, security };
-    let tidemark = Tidemark::new(options, args.couriers(settings.threads))?;
-    print(crate::run::run(&tidemark, &settings, restart)?, args.json)
+    let couriers =
+        if args.client == ClientKind::Reactor { args.couriers(settings.threads) } else { 0 };
+    let tidemark = Tidemark::new(options.clone(), couriers)?;
+    let outcome = match args.client {
+        ClientKind::Reactor => run::run(&tidemark, |_| tidemark.connect(), &settings, controls),
+        ClientKind::Async => {
+            let client = tasks::connect(&options, settings.threads)?;
+            run::run(&tidemark, |_| Ok(AsyncLink::new(client.clone())), &settings, controls)
+        }
+        ClientKind::Resp => {
+            ensure!(options.security.tls.is_none(), "--client resp does not speak TLS");
+            let (gateways, password) = (args.gateways()?, options.security.password);
+            let connect = |lane: usize| {
+                let address = gateways[lane % gateways.len()];
+                TokenLink::new(Gateway { address, password: password.clone() })
+            };
+            run::run(&tidemark, connect, &settings, controls)
+        }
+    };
+    print(outcome?, args.json)
+}
+
+fn processor_times(dir: &Path) -> ProcessorTimes {
+    let timed = |process: Process| Some((process.pid, process.processor_time()?));
+    local::processes(dir).into_iter().filter_map(timed).collect()
 }
 
 /// Prints the report of a whole run from those of its parts. Fails on any wrong answer or error.

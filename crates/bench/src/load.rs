@@ -3,6 +3,7 @@
 
 use anyhow::{Result, bail};
 use itoa::Buffer;
+use tidemark_dpr::Session;
 use tidemark_store::reply::Item;
 
 use crate::bulk::{Bulk, Run};
@@ -24,7 +25,7 @@ fn expect_no_error((): (), reply: &[u8]) -> Result<()> {
 }
 
 /// Empties this thread's share of the boards and queues. All must be done before any is filled.
-pub fn clear(link: &mut impl Link<Run<()>>, model: &Model) -> Result<()> {
+pub fn clear(link: &mut impl Link<Run<()>, Session = Session>, model: &Model) -> Result<()> {
     let world = model.world;
     loop {
         let mut bulk = Bulk::new(link, world.shards(), expect_no_error);
@@ -40,12 +41,20 @@ pub fn clear(link: &mut impl Link<Run<()>>, model: &Model) -> Result<()> {
     }
 }
 
-pub fn load(link: &mut impl Link<Run<()>>, model: &Model, progress: &Counter) -> Result<()> {
+pub fn load(
+    link: &mut impl Link<Run<()>, Session = Session>,
+    model: &Model,
+    progress: &Counter,
+) -> Result<()> {
     while !load_once(link, model, progress)? {}
     Ok(())
 }
 
-fn load_once(link: &mut impl Link<Run<()>>, model: &Model, progress: &Counter) -> Result<bool> {
+fn load_once(
+    link: &mut impl Link<Run<()>, Session = Session>,
+    model: &Model,
+    progress: &Counter,
+) -> Result<bool> {
     let world = model.world;
     let mut bulk = Bulk::new(link, world.shards(), expect_no_error);
     let numbers = 0..world.workload.world.items.max(crate::world::MAX_STARTING_COUNT + 1);

@@ -34,6 +34,12 @@ pub enum Operation {
 }
 
 impl Operation {
+    /// Whether its answer is held to what other sessions were answered in the same world-line.
+    pub fn sees_others(self) -> bool {
+        use Operation::*;
+        matches!(self, Debit { .. } | Credit { .. } | Peek { .. } | Top | Match { .. })
+    }
+
     /// The first operation of an action that falls due for `me`.
     #[inline]
     pub fn first(action: Action, me: u32, due: Time, world: &World, rng: &mut Rng) -> Operation {

@@ -1,6 +1,8 @@
 //! A run from end to end: clear, load, warm up, measure, end every session, and audit. If asked, it
 //! then restarts the cluster and audits again, which shows that the disks hold what memory did.
 
+use std::collections::BTreeMap;
+use std::sync::mpsc::{Receiver, RecvTimeoutError, channel};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
@@ -10,13 +12,13 @@ use tidemark_server::cores::Cores;
 use crate::audit::audit;
 use crate::barrier::Barrier;
 use crate::guard;
-use crate::lane::{Lane, Ready, Window};
+use crate::lane::{Job, Lane, Ready, Window};
 use crate::load::{clear, load};
 use crate::model::{Model, Roster};
 use crate::progress::{Goal, in_parallel};
 use crate::random::Stripe;
 use crate::report::{Outcome, Setup, Tally};
-use crate::target::Target;
+use crate::target::{Link, Target};
 use crate::workload::Workload;
 use crate::world::World;
 
@@ -40,12 +42,22 @@ pub struct Settings {
     pub may_overwrite: bool,
 }
 
-pub type Restart<'a> = &'a dyn Fn() -> Result<()>;
+/// What only the caller knows how to do to the cluster.
+#[derive(Clone, Copy, Default)]
+pub struct Controls<'a> {
+    pub restart: Option<&'a dyn Fn() -> Result<()>>,
+    /// Gives the processor time that each of its processes has used so far, by pid.
+    pub processor_times: Option<&'a (dyn Fn() -> ProcessorTimes + Sync)>,
+}
 
-pub fn run<T: Target>(
+pub type ProcessorTimes = BTreeMap<u32, Duration>;
+
+/// `connect` makes the link of each thread that plays, by its number.
+pub fn run<T: Target, L: Link<Job> + Send>(
     target: &T,
+    connect: impl Fn(usize) -> Result<L> + Sync,
     settings: &Settings,
-    restart: Option<Restart>,
+    Controls { restart, processor_times }: Controls,
 ) -> Result<Outcome> {
     let Settings { ref workload, seed, warmup, window, part, .. } = *settings;
     let threads = settings.threads.min(part.len(workload.sessions));
@@ -77,7 +89,22 @@ pub fn run<T: Target>(
     })?;
     let load_s = began.elapsed().as_secs_f64();
 
-    let (times, mut tallies) = measure(target, settings, &mut models, &mut barrier)?;
+    let lanes = models.iter().enumerate();
+    let ready = in_parallel("connecting", Goal::Players(1), lanes, |(lane, model), _| {
+        Ok(Ready::new(connect(lane)?, model))
+    })?;
+    barrier.wait(target)?;
+    let tick = Duration::from_millis(if window <= FINE_TIMELINE_UP_TO { 100 } else { 1_000 });
+    let (start, end) = (Time(0) + warmup, Time(0) + warmup + window);
+    let times = Window { zero: Instant::now(), start, end, tick };
+    let (mut tallies, server_cores) = std::thread::scope(|scope| {
+        let (is_running, ended) = channel();
+        let cores =
+            processor_times.map(|read| scope.spawn(move || cores_used(read, times, &ended)));
+        let tallies = measure(ready, &mut models, settings, times, target.max_loss());
+        drop(is_running);
+        tallies.map(|tallies| (tallies, cores.map(|it| it.join().expect("it does not panic"))))
+    })?;
     barrier.wait(target)?;
 
     let began = Instant::now();
@@ -108,36 +135,46 @@ pub fn run<T: Target>(
         window_ms: window.as_millis() as u64,
         tick_ms: times.tick.as_millis() as u64,
     };
-    Ok(Outcome { setup, part, threads, load_s, audit_s, tally })
+    Ok(Outcome { setup, part, threads, load_s, audit_s, server_cores, tally })
 }
 
-fn measure(
-    target: &impl Target,
-    &Settings { warmup, window, in_flight, cores, .. }: &Settings,
+fn measure<L: Link<Job> + Send>(
+    mut ready: Vec<Ready<L>>,
     models: &mut [Model],
-    barrier: &mut Barrier,
-) -> Result<(Window, Vec<Tally>)> {
-    let mut ready = in_parallel("connecting", Goal::Players(1), &*models, |model, _| {
-        Ok(Ready::new(target.connect()?, model))
-    })?;
-    barrier.wait(target)?;
-    let total = warmup + window;
-    let tick = Duration::from_millis(if window <= FINE_TIMELINE_UP_TO { 100 } else { 1_000 });
-    let times =
-        Window { zero: Instant::now(), start: Time(0) + warmup, end: Time(0) + total, tick };
+    &Settings { warmup, window, in_flight, cores, .. }: &Settings,
+    times: Window,
+    max_loss: Duration,
+) -> Result<Vec<Tally>> {
     tracing::info!("loaded; warming up for {warmup:?}, then measuring for {window:?}");
     let pages = ready.iter_mut().zip(&*models).map(|(ready, model)| ready.page(model, times));
     let pages: Vec<_> = pages.collect();
     let _seats = cores.map(|cores| cores.seat_threads("courier")).transpose()?;
-    let lanes = ready.into_iter().zip(models).enumerate();
-    let tallies = in_parallel(
+    let (lanes, total) = (ready.into_iter().zip(models).enumerate(), warmup + window);
+    in_parallel(
         "measuring",
         Goal::Time { warmup, total },
         lanes,
         |(lane, (ready, model)), progress| {
             let _seat = cores.map(|cores| cores.seat_this_thread());
-            Lane::new(ready, model, (&pages, lane), times, in_flight).run(progress)
+            Lane::new(ready, model, (&pages, lane), times, (in_flight, max_loss)).run(progress)
         },
-    )?;
-    Ok((times, tallies))
+    )
+}
+
+/// The cluster's processor time for each second of the window. It is read every second, so that a
+/// process that dies still counts.
+fn cores_used(read: &dyn Fn() -> ProcessorTimes, window: Window, ended: &Receiver<()>) -> f64 {
+    let sleep_until = |time: Time| ended.recv_timeout(time - window.now());
+    let _ = sleep_until(window.start);
+    let (first, began) = (read(), window.now());
+    let mut last = first.clone();
+    while window.now() < window.end {
+        let slept = sleep_until(window.end.min(window.now() + Duration::from_secs(1)));
+        last.extend(read());
+        if slept == Err(RecvTimeoutError::Disconnected) {
+            break;
+        }
+    }
+    let total = |times: &ProcessorTimes| times.values().sum::<Duration>();
+    total(&last).saturating_sub(total(&first)).div_duration_f64(window.now() - began)
 }

@@ -105,6 +105,7 @@ fn a_run_reports_what_the_contract_lists_and_can_be_repeated_through_a_gateway()
         "/commit_ms/p99",
         "/commit_ms/max",
         "/debits_worked_share",
+        "/server_cores",
     ] {
         assert!(report.pointer(figure).and_then(Value::as_f64) > Some(0.0), "{figure}");
     }
@@ -163,6 +164,16 @@ fn every_answer_is_right_through_the_death_of_a_worker_the_coordinator_and_every
 #[test]
 fn every_answer_is_right_through_those_deaths_when_threads_share_their_connections() {
     run_through_deaths("--seconds 15 --threads 3 --couriers 2");
+}
+
+#[test]
+fn every_answer_is_right_through_those_deaths_with_the_async_client() {
+    run_through_deaths("--seconds 15 --threads 3 --client async");
+}
+
+#[test]
+fn every_answer_is_right_through_those_deaths_with_tokens() {
+    run_through_deaths("--seconds 15 --threads 3 --client resp");
 }
 
 fn run_through_deaths(bench_flags: &str) {

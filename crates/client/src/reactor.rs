@@ -107,6 +107,15 @@ impl<T> Reactor<T> {
         self.turn_within(if is_urgent { Some(Duration::ZERO) } else { timeout })
     }
 
+    /// For a caller that waits for the hub's registry by itself, between turns that do not wait.
+    /// Writes what is left, and returns how long that wait may be.
+    pub fn prepare_to_wait(&mut self) -> Option<Duration> {
+        self.flush();
+        let own = self.core.next_deadline().map(|deadline| deadline - self.now().time);
+        let timeout = [own, self.hub.own_timeout()].into_iter().flatten().min();
+        self.line.as_ref().map_or(timeout, |line| line.settle(timeout, false))
+    }
+
     fn turn_within(&mut self, mut timeout: Option<Duration>) -> io::Result<()> {
         if timeout == Some(Duration::ZERO) {
             if let Some(line) = &mut self.line {

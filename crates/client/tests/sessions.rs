@@ -6,7 +6,7 @@ use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener};
 use std::pin::pin;
 use std::sync::{Arc, Mutex};
-use std::task::{Context, Waker};
+use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use pollster::block_on;
@@ -17,7 +17,7 @@ use tidemark_dpr::{Recovery, Version, WallTime};
 use tidemark_store::{Changes, Command, Store};
 use tidemark_wire::net::Hub;
 use tidemark_wire::{
-    BadToken, Change, Event, Feed, Frame, Frames, Link, Links, Message, Outcome, Trust, View,
+    BadToken, Change, Event, Feed, Frame, Frames, Link, Links, Message, Outcome, Phase, Trust, View,
 };
 
 /// Runs every shard in one version, which commits or rolls back when the test says so.
@@ -215,6 +215,80 @@ fn a_dropped_command_goes_on_and_nothing_follows_it_until_it_is_settled() {
         assert_eq!(session.settle().await, Some(Err(Error::Insufficient)));
         assert_eq!((session.settle().await, session.issued()), (None, 1));
         assert_eq!(session.get("gold:{bob}").await, Ok(None));
+    });
+}
+
+#[test]
+fn a_call_that_times_out_says_whether_its_command_may_have_run() {
+    let (cluster, client) = Cluster::with_client();
+    let (mut session, soon) = (client.session(), Duration::from_millis(300));
+    block_on(session.incr_by("gold", 1)).unwrap();
+    assert_eq!(block_on(session.within(soon).committed()), Err(Error::Unavailable));
+
+    // The worker reads nothing while its lock is held, so the command is sent and not answered.
+    let stalled = cluster.worker.lock().unwrap();
+    assert_eq!(block_on(session.within(soon).incr_by("gold", 1)), Err(Error::TimedOut));
+    assert_eq!(block_on(session.incr_by("gold", 1)), Err(Error::Unsettled));
+    drop(stalled);
+    assert_eq!(block_on(session.settle()), Some(Ok(Reply::Int(2))));
+
+    // A shard that is out of service is sent nothing.
+    let set_phase = |phase| {
+        let shards = &mut cluster.worker.lock().unwrap().view.layout.shards;
+        shards.iter_mut().for_each(|placement| placement.phase = phase);
+    };
+    set_phase(Phase::Loading(Default::default()));
+    cluster.commit();
+    block_on(session.committed()).unwrap();
+    assert_eq!(block_on(session.within(soon).incr_by("gold", 1)), Err(Error::Unavailable));
+    set_phase(Phase::Serving);
+    assert_eq!((block_on(session.incr_by("gold", 1)), session.issued()), (Ok(3), 3));
+}
+
+#[test]
+fn a_future_that_is_never_polled_again_holds_up_neither_its_command_nor_other_sessions() {
+    let (_cluster, client) = Cluster::with_client();
+    let (mut idle, mut other) = (client.session(), client.session());
+    // The client is first left to fall asleep.
+    std::thread::sleep(Duration::from_millis(100));
+    let mut forgotten = pin!(idle.incr_by("gold", 5));
+    assert!(forgotten.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending());
+    while block_on(other.get("gold")).unwrap().is_none() {}
+    assert_eq!(block_on(forgotten), Ok(5));
+}
+
+#[test]
+fn sessions_that_move_between_threads_and_are_cancelled_at_random_get_their_own_answers() {
+    let cluster = Cluster::start(&Security::default());
+    let config = Config { threads: 4.try_into().unwrap(), ..Config::default() };
+    let client = block_on(Client::connect_to_workers(vec![cluster.address], config)).unwrap();
+    let play = |player: u32| {
+        let mut session = client.session();
+        tokio::spawn(async move {
+            for count in 1..=200 {
+                let mut call = Box::pin(session.incr_by(format!("gold:{player}"), 1));
+                let mut polls_left = rand::random_range(1..8);
+                let outcome = std::future::poll_fn(|context| match call.as_mut().poll(context) {
+                    Poll::Pending if polls_left == 1 => Poll::Ready(None),
+                    outcome => {
+                        polls_left -= 1;
+                        outcome.map(Some)
+                    }
+                });
+                let outcome = outcome.await;
+                drop(call);
+                match outcome {
+                    Some(total) => assert_eq!(total, Ok(count)),
+                    None => assert_eq!(session.settle().await, Some(Ok(Reply::Int(count)))),
+                }
+            }
+        })
+    };
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(8).build().unwrap();
+    runtime.block_on(async {
+        for player in (0..100).map(play).collect::<Vec<_>>() {
+            player.await.unwrap();
+        }
     });
 }
 

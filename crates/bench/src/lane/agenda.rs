@@ -8,6 +8,7 @@ use super::seats::Seats;
 use crate::model::Model;
 use crate::operation::Operation;
 use crate::random::{Rng, Weighted};
+use crate::target::PlayerSession;
 use crate::workload::Action;
 
 /// A seat is fetched this many actions ahead, and its player's records half as many.
@@ -27,7 +28,7 @@ pub struct Agenda {
 }
 
 impl Agenda {
-    pub fn new(model: &Model, seats: &Seats, rng: &mut Rng) -> Agenda {
+    pub fn new(model: &Model, seats: &Seats<impl PlayerSession>, rng: &mut Rng) -> Agenda {
         let mix = model.world.workload.mix.iter().map(|(&action, &weight)| (action, weight));
         let mix = Weighted::new(&mix.collect::<Vec<_>>());
         let mut agenda = Agenda { mix, plans: VecDeque::with_capacity(LOOKAHEAD) };
@@ -36,17 +37,24 @@ impl Agenda {
     }
 
     #[inline]
-    fn draw(&mut self, seats: &Seats, rng: &mut Rng) {
+    fn draw(&mut self, seats: &Seats<impl PlayerSession>, rng: &mut Rng) {
         let action = self.mix.pick(rng.bits());
         self.plans.push_back(Plan { action, seat: seats.draw(rng), prepared: None });
     }
 
     #[inline]
-    pub fn pop(&mut self, due: Time, model: &Model, seats: &Seats, rng: &mut Rng) -> Plan {
+    pub fn pop(
+        &mut self,
+        due: Time,
+        model: &Model,
+        seats: &Seats<impl PlayerSession>,
+        rng: &mut Rng,
+    ) -> Plan {
         let soon = &mut self.plans[LOOKAHEAD / 2];
         if let Some(player) = seats.player_if_free(soon.seat) {
             let operation = Operation::first(soon.action, player, due, model.world, rng);
             model.prefetch(player, operation);
+            seats.prefetch_session(soon.seat);
             soon.prepared = Some((player, operation));
         }
         let plan = self.plans.pop_front().expect("one is drawn for each that is taken");

@@ -1,19 +1,24 @@
 //! What a lane does when a session comes back: check, time, and go on with the action.
 
+use std::time::Duration;
+
 use anyhow::{Result, bail};
-use tidemark_client::{Answer, Completion, Failure};
-use tidemark_dpr::{Rollback, Session, Time};
+use tidemark_client::{Answer, Failure};
+use tidemark_dpr::{Rollback, Time};
 
 use super::fate::Answered;
 use super::{Job, Lane, Step};
 use crate::model::{self, show};
 use crate::operation::Operation;
-use crate::target::{Link, acknowledge};
+use crate::target::{Completion, Link, PlayerSession};
 
 /// The clock is read again after this many, so time spent on a long queue is charged to it.
 const ANSWERS_PER_CLOCK_READ: u32 = 32;
 /// What an answer will touch is fetched this many answers ahead.
 const LOOKAHEAD: usize = 6;
+/// Without the cut, commits are timed by having a session wait this often, while few are waiting.
+const SAMPLE_EVERY: Duration = Duration::from_millis(2);
+const SEATS_PER_SAMPLE: usize = 16;
 
 impl<L: Link<Job>> Lane<'_, '_, L> {
     /// Handles every completion, and says if there was any.
@@ -28,15 +33,15 @@ impl<L: Link<Job>> Lane<'_, '_, L> {
             }
             match job.step {
                 Step::Send(..) => self.in_flight -= 1,
-                Step::AwaitCommit => self.awaiting_commit -= 1,
+                Step::AwaitCommit { .. } => self.awaiting_commit -= 1,
             }
             let next = match (result, job.step) {
                 (Ok(answer), Step::Send(operation, _)) => {
-                    self.answered(&session, &job, operation, &answer, now)
+                    self.answered(&mut session, &job, operation, &answer, now)?
                 }
-                (Ok(_), Step::AwaitCommit) => {
-                    if job.seat.is_some() && self.link.frontier().is_some() {
-                        self.meter.purchase(job.due, now);
+                (Ok(_), Step::AwaitCommit { is_purchase }) => {
+                    if job.seat.is_some() && self.model.has_debit {
+                        self.time_wait(&job, is_purchase, now);
                     }
                     None
                 }
@@ -48,8 +53,9 @@ impl<L: Link<Job>> Lane<'_, '_, L> {
             match (next, job.seat) {
                 (Some(step), _) => self.send(session, Job { due: now, step, ..job }),
                 (None, Some(seat)) => self.seats.put(seat, job.player, session),
-                (None, None) if session.after().is_some() => {
-                    self.send(session, Job { due: now, step: Step::AwaitCommit, ..job });
+                (None, None) if !session.is_committed() => {
+                    let step = Step::AwaitCommit { is_purchase: false };
+                    self.send(session, Job { due: now, step, ..job });
                 }
                 (None, None) => {
                     self.seats.log_out(job.player);
@@ -58,6 +64,15 @@ impl<L: Link<Job>> Lane<'_, '_, L> {
             }
         }
         Ok(count > 0)
+    }
+
+    fn time_wait(&mut self, job: &Job, is_purchase: bool, now: Time) {
+        if is_purchase {
+            self.meter.purchase(job.due, now);
+        }
+        if self.link.frontier().is_none() {
+            self.meter.commit(job.due, now, self.model.world.players.realm_of(job.player), 1);
+        }
     }
 
     #[inline]
@@ -73,12 +88,12 @@ impl<L: Link<Job>> Lane<'_, '_, L> {
     #[inline]
     fn answered(
         &mut self,
-        session: &Session,
+        session: &mut L::Session,
         &Job { due, player, .. }: &Job,
         operation: Operation,
         Answer { at, replies }: &Answer,
         now: Time,
-    ) -> Option<Step> {
+    ) -> Result<Option<Step>> {
         self.meter.reply(due, now);
         let worldline = session.worldline();
         let answer = model::Answer { bytes: replies, due, now, worldline };
@@ -86,7 +101,13 @@ impl<L: Link<Job>> Lane<'_, '_, L> {
         let tally = &mut self.meter.tally;
         tally.answers_checked += 1;
         if let Some(rule) = verdict.broken {
-            tally.wrong(|| format!("player {player}: {operation:?} got {}; {rule}", show(replies)));
+            if operation.sees_others() && self.link.may_have_run_after(worldline)? {
+                tally.answers_checked -= 1;
+            } else {
+                tally.wrong(|| {
+                    format!("player {player}: {operation:?} got {}; {rule}", show(replies))
+                });
+            }
         }
         if let Operation::Debit { .. } = operation {
             tally.debits += 1;
@@ -98,35 +119,56 @@ impl<L: Link<Job>> Lane<'_, '_, L> {
                 Answered { worldline, at, player, realm, number, effect: verdict.effect };
             self.fates.record(answered, frontier, now, &mut self.meter);
         }
-        match operation {
-            Operation::Loot { is_purchase: true, .. } => Some(Step::AwaitCommit),
-            _ => verdict.next.map(|operation| Step::Send(operation, None)),
+        let mut is_sampled = false;
+        if let Some(history) = session.history() {
+            let safe_before = Time(due.0.saturating_sub(self.max_loss.as_nanos() as u64));
+            history.record(verdict.effect, now, safe_before);
+            is_sampled = now >= self.sample_at
+                && verdict.next.is_none()
+                && self.awaiting_commit <= self.seats.len() as usize / SEATS_PER_SAMPLE;
         }
+        Ok(match operation {
+            Operation::Loot { is_purchase: true, .. } => {
+                Some(Step::AwaitCommit { is_purchase: true })
+            }
+            _ if is_sampled => {
+                self.sample_at = now + SAMPLE_EVERY;
+                Some(Step::AwaitCommit { is_purchase: false })
+            }
+            _ => verdict.next.map(|operation| Step::Send(operation, None)),
+        })
     }
 
     /// Undoes what the session lost. If that begins in the middle of a trade, gives the rest of it.
     #[cold]
     fn roll_back(
         &mut self,
-        session: &mut Session,
+        session: &mut L::Session,
         job: &Job,
         told: Rollback,
     ) -> Result<Option<Step>> {
         let (player, tally) = (job.player, &mut self.meter.tally);
-        let lost = self.fates.take_doomed(player);
+        let doomed = self.fates.take_doomed(player);
         let is_told = |number| told.kept < number && number <= told.issued;
-        if !is_told(session.issued()) || !lost.iter().all(|entry| is_told(entry.number)) {
+        if !is_told(session.issued()) || !doomed.iter().all(|entry| is_told(entry.number)) {
             tally.wrong(|| format!("player {player}: {told} does not agree with the cut"));
         }
-        lost.iter().rev().for_each(|entry| self.model.undo(player, entry.effect));
-        acknowledge(&mut self.link, session, told)?;
+        let lost = match session.history() {
+            Some(history) => {
+                self.fates.note_told(told.worldline);
+                history.roll_back(told)
+            }
+            None => doomed.iter().map(|entry| entry.effect).collect(),
+        };
+        lost.iter().rev().for_each(|&effect| self.model.undo(player, effect));
+        self.link.acknowledge(session, told)?;
         let realm = self.model.world.players.realm_of(player);
         tally.realms[realm as usize].lost_ops += told.issued.saturating_sub(told.kept);
         tally.sessions_rolled_back += 1;
         if let Step::Send(_, Some(action)) = job.step {
             self.refused.push_back((job.due, action));
         }
-        let repair = lost.first().and_then(|entry| entry.effect.repair());
+        let repair = lost.first().and_then(|effect| effect.repair());
         tally.trades_finished += u64::from(repair.is_some());
         Ok(repair.map(|operation| Step::Send(operation, None)))
     }

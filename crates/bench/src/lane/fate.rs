@@ -142,6 +142,12 @@ impl Fates {
         }
     }
 
+    /// With no cut to follow, rollbacks are counted by what sessions are told.
+    pub fn note_told(&mut self, worldline: WorldLine) {
+        self.rollbacks += u32::from(worldline > self.worldline);
+        self.worldline = self.worldline.max(worldline);
+    }
+
     fn doom(&mut self, entry: Entry) {
         self.doomed.entry(entry.player).or_default().push(entry);
     }

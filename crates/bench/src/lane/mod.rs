@@ -15,7 +15,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use tidemark_dpr::{Session, Time};
+use tidemark_dpr::Time;
 
 use self::agenda::{Agenda, Plan};
 use self::fate::Fates;
@@ -62,15 +62,17 @@ pub struct Job {
 enum Step {
     /// With the action, if this is its first operation.
     Send(Operation, Option<Action>),
-    AwaitCommit,
+    AwaitCommit {
+        is_purchase: bool,
+    },
 }
 
-pub struct Lane<'a, 'm, L> {
+pub struct Lane<'a, 'm, L: Link<Job>> {
     link: L,
     model: &'m mut Model<'a>,
     encoder: Encoder<'a>,
     rng: Rng,
-    seats: Seats,
+    seats: Seats<L::Session>,
     timetable: Timetable<'m>,
     agenda: Agenda,
     fates: Fates,
@@ -88,13 +90,16 @@ pub struct Lane<'a, 'm, L> {
     in_flight: usize,
     awaiting_commit: usize,
     last_completion: Time,
+    max_loss: Duration,
+    /// When a session is next to wait for its commit, only so that it can be timed.
+    sample_at: Time,
 }
 
 /// What a lane sets up before the clock starts.
-pub struct Ready<L> {
+pub struct Ready<L: Link<Job>> {
     link: L,
     rng: Rng,
-    seats: Seats,
+    seats: Seats<L::Session>,
 }
 
 impl<L: Link<Job>> Ready<L> {
@@ -122,7 +127,7 @@ impl<'a, 'm, L: Link<Job>> Lane<'a, 'm, L> {
         model: &'m mut Model<'a>,
         (pages, lane): (&'m [Page], usize),
         window: Window,
-        in_flight: usize,
+        (in_flight, max_loss): (usize, Duration),
     ) -> Self {
         let Ready { mut link, mut rng, seats } = ready;
         let workload = &model.world.workload;
@@ -151,6 +156,8 @@ impl<'a, 'm, L: Link<Job>> Lane<'a, 'm, L> {
             in_flight: 0,
             awaiting_commit: 0,
             last_completion: Time(0),
+            max_loss,
+            sample_at: Time(0),
             link,
             model,
             rng,
@@ -163,7 +170,7 @@ impl<'a, 'm, L: Link<Job>> Lane<'a, 'm, L> {
         self.offer_load(progress)?;
         self.end_sessions()?;
         let told: u64 = self.meter.tally.realms.iter().map(|realm| realm.lost_ops).sum();
-        if told != self.fates.lost {
+        if self.link.frontier().is_some() && told != self.fates.lost {
             let lost = self.fates.lost;
             self.meter
                 .tally
@@ -273,7 +280,7 @@ impl<'a, 'm, L: Link<Job>> Lane<'a, 'm, L> {
     }
 
     #[inline]
-    fn send(&mut self, session: Session, mut job: Job) {
+    fn send(&mut self, session: L::Session, mut job: Job) {
         let Step::Send(operation, _) = &mut job.step else {
             self.awaiting_commit += 1;
             return self.link.wait_committed(session, job);
@@ -315,7 +322,10 @@ impl<'a, 'm, L: Link<Job>> Lane<'a, 'm, L> {
     fn end_session(&mut self, seat: u32, now: Time) -> bool {
         let Some(player) = self.seats.player_if_free(seat) else { return false };
         let session = self.seats.take(seat);
-        self.send(session, Job { due: now, player, seat: None, step: Step::AwaitCommit });
+        self.send(
+            session,
+            Job { due: now, player, seat: None, step: Step::AwaitCommit { is_purchase: false } },
+        );
         true
     }
 

@@ -1,10 +1,9 @@
 //! One thread's live sessions. A seat has a fixed place in the actors' Zipf law, and players pass
 //! through it.
 
-use tidemark_dpr::{Session, SessionId};
-
 use crate::memory::{on_huge_pages, prefetch};
 use crate::random::{Rng, Stripe, Zipf};
+use crate::target::PlayerSession;
 
 /// Set on the player of a seat whose session is away.
 const BUSY: u32 = 1 << 31;
@@ -12,33 +11,30 @@ const BUSY: u32 = 1 << 31;
 /// a backlog so deep, that almost every draw is busy.
 const MAX_DRAWS: usize = 64;
 
-#[repr(align(64))]
-struct Aligned(Session);
-
-pub struct Seats {
+pub struct Seats<S> {
     law: Zipf,
     players: Vec<u32>,
-    sessions: Vec<Aligned>,
+    sessions: Vec<S>,
     free: usize,
     /// Where the search for any free seat goes on.
     cursor: u32,
     offline: Vec<u32>,
 }
 
-impl Seats {
+impl<S: PlayerSession> Seats<S> {
     /// Seats `count` of the stripe's players, drawn at random.
     pub fn new(
         law: Zipf,
         count: u32,
         (stripe, total_players): (Stripe, u32),
         rng: &mut Rng,
-        mut new_session: impl FnMut() -> Session,
-    ) -> Seats {
+        mut new_session: impl FnMut() -> S,
+    ) -> Seats<S> {
         let mut offline: Vec<u32> = stripe.iter(total_players).collect();
         let drawn =
             (0..count).map(|_| offline.swap_remove(rng.below(offline.len() as u32) as usize));
         let players = on_huge_pages(count as usize, drawn);
-        let sessions = on_huge_pages(count as usize, (0..count).map(|_| Aligned(new_session())));
+        let sessions = on_huge_pages(count as usize, (0..count).map(|_| new_session()));
         Seats { law, players, sessions, free: count as usize, cursor: 0, offline }
     }
 
@@ -65,6 +61,12 @@ impl Seats {
         prefetch(&self.sessions[seat as usize]);
     }
 
+    /// The second step, once the seat itself has arrived.
+    #[inline]
+    pub fn prefetch_session(&self, seat: u32) {
+        self.sessions[seat as usize].prefetch();
+    }
+
     /// Draws again while the seat is busy. There must be a free one.
     pub fn draw_free(&mut self, rng: &mut Rng) -> u32 {
         let is_free = |seat: &u32| self.players[*seat as usize] & BUSY == 0;
@@ -82,16 +84,16 @@ impl Seats {
     }
 
     #[inline]
-    pub fn take(&mut self, seat: u32) -> Session {
+    pub fn take(&mut self, seat: u32) -> S {
         self.players[seat as usize] |= BUSY;
         self.free -= 1;
-        std::mem::replace(&mut self.sessions[seat as usize].0, Session::new(SessionId(0)))
+        std::mem::replace(&mut self.sessions[seat as usize], S::vacant())
     }
 
     #[inline]
-    pub fn put(&mut self, seat: u32, player: u32, session: Session) {
+    pub fn put(&mut self, seat: u32, player: u32, session: S) {
         self.players[seat as usize] = player;
-        self.sessions[seat as usize].0 = session;
+        self.sessions[seat as usize] = session;
         self.free += 1;
     }
 

@@ -19,6 +19,7 @@ pub struct Outcome {
     pub threads: u32,
     pub load_s: f64,
     pub audit_s: f64,
+    pub server_cores: Option<f64>,
     pub tally: Tally,
 }
 
@@ -48,6 +49,8 @@ pub struct Report {
     pub commit_ms: Percentiles<f64>,
     pub purchase_wait_ms: Percentiles<f64>,
     pub longest_gap_ms: f64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub server_cores: Option<f64>,
     pub answers_checked: u64,
     pub audit_checks: u64,
     pub wrong_answers: u64,
@@ -132,7 +135,7 @@ impl Outcome {
 impl Report {
     pub fn new(outcome: Outcome) -> Report {
         let part = (outcome.part != Stripe::ALL).then(|| outcome.clone());
-        let Outcome { setup, threads, load_s, audit_s, mut tally, .. } = outcome;
+        let Outcome { setup, threads, load_s, audit_s, server_cores, mut tally, .. } = outcome;
         if part.is_none() {
             let imbalances = tally.imbalances();
             tally.wrong_answers += imbalances.len() as u64;
@@ -157,6 +160,7 @@ impl Report {
             commit_ms: Percentiles::of(&all.commit_us, as_ms),
             purchase_wait_ms: Percentiles::of(&tally.purchase_wait_us, as_ms),
             longest_gap_ms: as_ms(all.longest_gap_us),
+            server_cores: server_cores.map(|cores| (cores * 100.0).round() / 100.0),
             answers_checked: tally.answers_checked,
             audit_checks: tally.audit_checks,
             wrong_answers: tally.wrong_answers,

@@ -43,6 +43,9 @@ impl Report {
             let (commit, lost) = (realm.commit_ms.in_ms(), Count(realm.lost_ops));
             row(&format!("realm {index}"), format!("{commit}   {lost} lost"));
         }
+        if let Some(cores) = self.server_cores {
+            row("servers", format!("{cores:.1} cores"));
+        }
         if let Some(share) = self.debits_worked_share {
             row("debits", format!("{:.2}% worked", share * 100.0));
         }

@@ -4,19 +4,20 @@ use std::num::NonZero;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use tidemark_client::{Call, Completion, Mode, Options, Reactor, Switchboard};
-use tidemark_dpr::{Frontier, Now, Session, ShardId};
-use tidemark_wire::{Revision, Trust};
+use tidemark_client::{Call, Mode, Options, Reactor, Switchboard};
+use tidemark_dpr::{Frontier, Now, Rollback, Session, ShardId};
+use tidemark_wire::{Revision, Settings, Trust};
 
-use super::{Link, Target};
+use super::{Completion, Link, Target};
 use crate::keys::Topology;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(30);
+const NO_ANSWER: &str = "no worker answers; is the cluster up?";
 
 pub struct Tidemark {
     options: Options,
     switchboard: Option<Switchboard>,
-    shards: usize,
+    settings: Settings,
 }
 
 impl Tidemark {
@@ -24,10 +25,10 @@ impl Tidemark {
     pub fn new(options: Options, couriers: usize) -> Result<Tidemark> {
         let start = |couriers| Switchboard::start(Trust::Client, &options, couriers);
         let switchboard = NonZero::new(couriers).map(start).transpose()?;
-        let mut tidemark = Tidemark { options, switchboard, shards: 0 };
-        let mut link = tidemark.connect::<()>()?;
-        tidemark.shards = link.frontier().expect("connecting waits for it").1.cut.shards();
-        Ok(tidemark)
+        let mut reactor = Reactor::<()>::new(&options)?;
+        reactor.wait_for_view(CONNECT_TIMEOUT).context(NO_ANSWER)?;
+        let settings = reactor.core().view().expect("it was waited for").settings.clone();
+        Ok(Tidemark { options, switchboard, settings })
     }
 }
 
@@ -36,7 +37,11 @@ impl Target for Tidemark {
     type Link<T: Send> = NativeLink<T>;
 
     fn topology(&self) -> Topology {
-        Topology::even(self.shards)
+        Topology::even(self.settings.shards)
+    }
+
+    fn max_loss(&self) -> Duration {
+        self.settings.max_loss
     }
 
     fn connect<T: Send>(&self) -> Result<NativeLink<T>> {
@@ -44,7 +49,7 @@ impl Target for Tidemark {
             Some(switchboard) => Reactor::sharing(&self.options, switchboard)?,
             None => Reactor::new(&self.options)?,
         };
-        reactor.wait_for_view(CONNECT_TIMEOUT).context("no worker answers; is the cluster up?")?;
+        reactor.wait_for_view(CONNECT_TIMEOUT).context(NO_ANSWER)?;
         Ok(NativeLink { now: reactor.now(), reactor })
     }
 }
@@ -56,6 +61,8 @@ pub struct NativeLink<T> {
 }
 
 impl<T> Link<T> for NativeLink<T> {
+    type Session = Session;
+
     #[inline]
     fn new_session(&mut self) -> Session {
         self.reactor.core().new_session()
@@ -82,13 +89,20 @@ impl<T> Link<T> for NativeLink<T> {
     }
 
     #[inline]
-    fn poll_completion(&mut self) -> Option<Completion<T>> {
-        self.reactor.core().poll_completion()
+    fn poll_completion(&mut self) -> Option<Completion<Session, T>> {
+        let tidemark_client::Completion { session, tag, result } =
+            self.reactor.core().poll_completion()?;
+        Some(Completion { session, tag, result })
     }
 
     #[inline]
     fn peek_tag(&mut self, ahead: usize) -> Option<&T> {
         self.reactor.core().peek_tag(ahead)
+    }
+
+    fn acknowledge(&mut self, session: &mut Session, rollback: Rollback) -> Result<()> {
+        let (_, frontier) = self.frontier().expect("a rollback is learnt from a frontier");
+        Ok(session.acknowledge(rollback.worldline, frontier)?)
     }
 
     fn workers(&mut self) -> usize {

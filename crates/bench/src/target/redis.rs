@@ -11,16 +11,15 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use mio::net::TcpStream;
 use mio::{Events, Interest, Poll, Token};
-use tidemark_client::{Answer, Completion, Replies};
-use tidemark_dpr::{Frontier, Session, SessionId, ShardId};
+use tidemark_client::{Answer, Replies};
+use tidemark_dpr::{Session, SessionId, ShardId};
 use tidemark_store::{Reply, SLOTS};
-use tidemark_wire::Revision;
 
-use super::{Link, Target, resp};
+use super::resp::{self, Blocking};
+use super::{Completion, Link, Target};
 use crate::keys::Topology;
 
 const READ_BYTES: usize = 256 << 10;
-const SETUP_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct Redis {
     masters: Vec<SocketAddr>,
@@ -31,13 +30,13 @@ pub struct Redis {
 impl Redis {
     /// Asks the node at `address` which master owns each slot.
     pub fn new(address: &str, password: Option<String>) -> Result<Redis> {
-        let mut stream = dial(address, password.as_deref())?;
-        let Reply::Array(ranges) = ask(&mut stream, "CLUSTER", "SLOTS")? else {
+        let asked = address.to_socket_addrs()?.next().context("no such address")?;
+        let mut node = Blocking::dial(asked, password.as_deref())?;
+        let [Reply::Array(ranges)] = &node.ask_many(&[b"CLUSTER", b"SLOTS"], 1)?[..] else {
             bail!("CLUSTER SLOTS gave no list");
         };
         let (mut masters, mut owners) = (Vec::new(), vec![None; SLOTS]);
-        let asked = stream.peer_addr()?;
-        for range in &ranges {
+        for range in ranges {
             let (slots, master) = slot_range(range, asked).context("CLUSTER SLOTS is malformed")?;
             let known = masters.iter().position(|&known| known == master);
             owners[slots].fill(Some(ShardId(known.unwrap_or(masters.len()) as u16)));
@@ -60,32 +59,6 @@ fn slot_range(range: &Reply, asked: SocketAddr) -> Option<(std::ops::Range<usize
     is_sane.then(|| (*first as usize..*last as usize + 1, SocketAddr::new(ip, *port as u16)))
 }
 
-fn dial(address: impl ToSocketAddrs, password: Option<&str>) -> Result<std::net::TcpStream> {
-    let mut stream = std::net::TcpStream::connect(address).context("cannot reach Redis")?;
-    stream.set_nodelay(true)?;
-    stream.set_read_timeout(Some(SETUP_TIMEOUT))?;
-    if let Some(password) = password {
-        ask(&mut stream, "AUTH", password)?;
-    }
-    Ok(stream)
-}
-
-fn ask(stream: &mut std::net::TcpStream, name: &str, arg: &str) -> Result<Reply> {
-    let (mut request, mut input, mut reply) = (Vec::new(), Vec::new(), Vec::new());
-    resp::write_command(name, [arg.as_bytes()].into_iter(), &mut request);
-    stream.write_all(&request)?;
-    while resp::read_replies(&input, 1, &mut reply)?.is_none() {
-        let mut chunk = [0; 4096];
-        let length = stream.read(&mut chunk)?;
-        ensure!(length > 0, "Redis closed the connection");
-        input.extend_from_slice(&chunk[..length]);
-    }
-    match Reply::decode(&reply)?.0 {
-        Reply::Error(error) => bail!("Redis answered {name} with: {error}"),
-        reply => Ok(reply),
-    }
-}
-
 impl Target for Redis {
     const HAS_DEBIT: bool = false;
     type Link<T: Send> = RedisLink<T>;
@@ -97,8 +70,7 @@ impl Target for Redis {
     fn connect<T: Send>(&self) -> Result<RedisLink<T>> {
         let (poll, mut masters) = (Poll::new()?, Vec::new());
         for (index, address) in self.masters.iter().enumerate() {
-            let stream = dial(address, self.password.as_deref())?;
-            stream.set_nonblocking(true)?;
+            let stream = Blocking::dial(*address, self.password.as_deref())?.into_nonblocking()?;
             let mut stream = TcpStream::from_std(stream);
             poll.registry().register(&mut stream, Token(index), Interest::READABLE)?;
             masters.push(Master {
@@ -118,7 +90,7 @@ pub struct RedisLink<T> {
     poll: Poll,
     events: Events,
     masters: Vec<Master<T>>,
-    done: VecDeque<Completion<T>>,
+    done: VecDeque<Completion<Session, T>>,
     scratch: Vec<u8>,
     encoded: Vec<u8>,
 }
@@ -160,7 +132,7 @@ impl<T> Master<T> {
     }
 
     /// Completes the calls whose replies have all arrived.
-    fn complete(&mut self, done: &mut VecDeque<Completion<T>>) -> Result<()> {
+    fn complete(&mut self, done: &mut VecDeque<Completion<Session, T>>) -> Result<()> {
         let (mut used, mut ends) = (0, Vec::with_capacity(self.calls.len().min(256)));
         let mut replies = Vec::with_capacity(self.input.len());
         for &(_, count, _) in &self.calls {
@@ -180,6 +152,8 @@ impl<T> Master<T> {
 }
 
 impl<T> Link<T> for RedisLink<T> {
+    type Session = Session;
+
     fn new_session(&mut self) -> Session {
         Session::new(SessionId(0))
     }
@@ -201,7 +175,7 @@ impl<T> Link<T> for RedisLink<T> {
 
     fn turn(&mut self, timeout: Duration) -> Result<()> {
         self.masters.iter_mut().try_for_each(Master::write)?;
-        poll_precisely(&mut self.poll, &mut self.events, timeout)?;
+        resp::poll_precisely(&mut self.poll, &mut self.events, timeout)?;
         for event in &self.events {
             let master = &mut self.masters[event.token().0];
             master.read(&mut self.scratch)?;
@@ -211,7 +185,7 @@ impl<T> Link<T> for RedisLink<T> {
     }
 
     #[inline]
-    fn poll_completion(&mut self) -> Option<Completion<T>> {
+    fn poll_completion(&mut self) -> Option<Completion<Session, T>> {
         self.done.pop_front()
     }
 
@@ -222,26 +196,5 @@ impl<T> Link<T> for RedisLink<T> {
 
     fn workers(&mut self) -> usize {
         self.masters.len()
-    }
-
-    fn frontier(&mut self) -> Option<(Revision, &Frontier)> {
-        None
-    }
-}
-
-/// mio rounds a timeout up to a millisecond, which would be charged to Redis as latency.
-fn poll_precisely(poll: &mut Poll, events: &mut Events, timeout: Duration) -> io::Result<()> {
-    #[cfg(target_os = "linux")]
-    let timeout = {
-        use rustix::event::{PollFd, PollFlags};
-        if !timeout.is_zero() {
-            let mut set = [PollFd::new(poll.registry(), PollFlags::IN)];
-            let _ = rustix::event::poll(&mut set, timeout.try_into().ok().as_ref());
-        }
-        Duration::ZERO
-    };
-    match poll.poll(events, Some(timeout)) {
-        Err(error) if error.kind() == io::ErrorKind::Interrupted => Ok(()),
-        result => result,
     }
 }

@@ -1,36 +1,113 @@
 //! Between the store's encodings and RESP2, so that one encoder and one checker serve both targets.
 
-use anyhow::{Context, Result, bail};
-use tidemark_store::Command;
+use std::io::{self, Read, Write};
+use std::net::{SocketAddr, TcpStream};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use mio::{Events, Poll};
 use tidemark_store::reply::Item;
+use tidemark_store::{Command, Reply};
 
 use crate::operation::text;
+
+const BLOCKING_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// A connection for setting up, whose caller waits for each answer.
+pub struct Blocking(TcpStream);
+
+impl Blocking {
+    pub fn dial(address: SocketAddr, password: Option<&str>) -> Result<Blocking> {
+        let stream =
+            TcpStream::connect(address).with_context(|| format!("cannot reach {address}"))?;
+        stream.set_nodelay(true)?;
+        stream.set_read_timeout(Some(BLOCKING_TIMEOUT))?;
+        let mut connection = Blocking(stream);
+        if let Some(password) = password {
+            connection.ask_many(&[b"AUTH", password.as_bytes()], 1)?;
+        }
+        Ok(connection)
+    }
+
+    /// Pipelines one command `count` times. An error reply is an error.
+    pub fn ask_many(&mut self, words: &[&[u8]], count: usize) -> Result<Vec<Reply>> {
+        let (mut request, mut input, mut encoded) = (Vec::new(), Vec::new(), Vec::new());
+        (0..count).for_each(|_| write_words(words, &mut request));
+        self.0.write_all(&request)?;
+        while read_replies(&input, count, &mut encoded)?.is_none() {
+            let mut chunk = [0; 64 << 10];
+            let length = self.0.read(&mut chunk)?;
+            ensure!(length > 0, "the server closed the connection");
+            input.extend_from_slice(&chunk[..length]);
+        }
+        let mut unread = &encoded[..];
+        let decode = |_| match Reply::decode(unread)? {
+            (Reply::Error(error), _) => bail!("{} got: {error}", words[0].escape_ascii()),
+            (reply, rest) => {
+                unread = rest;
+                Ok(reply)
+            }
+        };
+        (0..count).map(decode).collect()
+    }
+
+    pub fn into_nonblocking(self) -> io::Result<TcpStream> {
+        self.0.set_nonblocking(true).map(|()| self.0)
+    }
+}
+
+/// mio rounds a timeout up to a millisecond, which would be charged to the server as latency.
+pub fn poll_precisely(poll: &mut Poll, events: &mut Events, timeout: Duration) -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    let timeout = {
+        use rustix::event::{PollFd, PollFlags};
+        if !timeout.is_zero() {
+            let mut set = [PollFd::new(poll.registry(), PollFlags::IN)];
+            let _ = rustix::event::poll(&mut set, timeout.try_into().ok().as_ref());
+        }
+        Duration::ZERO
+    };
+    match poll.poll(events, Some(timeout)) {
+        Err(error) if error.kind() == io::ErrorKind::Interrupted => Ok(()),
+        result => result,
+    }
+}
 
 pub fn write_commands(mut commands: &[u8], out: &mut Vec<u8>) {
     while !commands.is_empty() {
         let (command, rest) = Command::parse(commands).expect("the generator's own command");
-        write_command(command.spec().name, command.args(), out);
+        write_header(1 + command.args().len(), out);
+        write_bulk(command.spec().name.as_bytes(), out);
+        command.args().for_each(|arg| write_bulk(arg, out));
         commands = rest;
     }
 }
 
+pub fn write_words(words: &[&[u8]], out: &mut Vec<u8>) {
+    write_header(words.len(), out);
+    words.iter().for_each(|word| write_bulk(word, out));
+}
+
 #[inline]
-pub fn write_command<'a>(
-    name: &'a str,
-    args: impl ExactSizeIterator<Item = &'a [u8]>,
-    out: &mut Vec<u8>,
-) {
-    let line = |out: &mut Vec<u8>, kind: u8, count: usize| {
-        out.push(kind);
-        out.extend_from_slice(text(&mut itoa::Buffer::new(), count));
-        out.extend_from_slice(b"\r\n");
-    };
-    line(out, b'*', 1 + args.len());
-    for arg in std::iter::once(name.as_bytes()).chain(args) {
-        line(out, b'$', arg.len());
-        out.extend_from_slice(arg);
-        out.extend_from_slice(b"\r\n");
+pub fn write_header(words: usize, out: &mut Vec<u8>) {
+    write_line(b'*', words, out);
+}
+
+#[inline]
+pub fn write_bulk(bytes: &[u8], out: &mut Vec<u8>) {
+    write_line(b'$', bytes.len(), out);
+    out.extend_from_slice(bytes);
+    out.extend_from_slice(b"\r\n");
+}
+
+#[inline]
+fn write_line(kind: u8, count: usize, out: &mut Vec<u8>) {
+    if count < 10 {
+        return out.extend_from_slice(&[kind, b'0' + count as u8, b'\r', b'\n']);
     }
+    out.push(kind);
+    out.extend_from_slice(text(&mut itoa::Buffer::new(), count));
+    out.extend_from_slice(b"\r\n");
 }
 
 /// Appends the `count` replies that `input` starts with, and says how many bytes they took.
@@ -49,9 +126,9 @@ pub fn read_replies(input: &[u8], count: usize, out: &mut Vec<u8>) -> Result<Opt
 }
 
 #[inline]
-fn read_item<'a>(input: &mut &'a [u8]) -> Result<Option<Item<'a>>> {
+pub fn read_item<'a>(input: &mut &'a [u8]) -> Result<Option<Item<'a>>> {
     let Some(end) = input.windows(2).position(|pair| pair == b"\r\n") else { return Ok(None) };
-    let (&kind, line) = input[..end].split_first().context("an empty line from Redis")?;
+    let (&kind, line) = input[..end].split_first().context("the server sent an empty line")?;
     let line = str::from_utf8(line)?;
     *input = &input[end + 2..];
     Ok(Some(match (kind, line) {

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use tidemark_client::{Answer, Completion, Failure};
+use tidemark_client::{Answer, Failure};
 use tidemark_dpr::{
     Cut, Edge, Frontier, Recovery, Rollback, Session, SessionId, ShardId, Standing, Time, Version,
     WallTime,
@@ -16,7 +16,9 @@ use tidemark_store::{Changes, Command, Reply, Route, Store, Undo, encode_command
 use tidemark_wire::Revision;
 
 use crate::keys::Topology;
-use crate::target::{Link, Target};
+use crate::report::Outcome;
+use crate::run::{Controls, Settings, run};
+use crate::target::{Completion, Link, Target};
 
 const SHARDS: usize = 8;
 const OPERATIONS_PER_VERSION: u64 = 50;
@@ -73,6 +75,14 @@ impl Fake {
         };
         configure(&mut cluster);
         Fake(Arc::new(Mutex::new(cluster)))
+    }
+
+    pub fn run(
+        &self,
+        settings: &Settings,
+        restart: Option<&dyn Fn() -> Result<()>>,
+    ) -> Result<Outcome> {
+        run(self, |_| self.connect(), settings, Controls { restart, ..Controls::default() })
     }
 
     /// Runs a command behind the generator's back.
@@ -175,10 +185,12 @@ pub struct FakeLink<T> {
     fake: Fake,
     known: (Revision, Frontier),
     calls: Vec<(Session, Option<Request>, T)>,
-    done: VecDeque<Completion<T>>,
+    done: VecDeque<Completion<Session, T>>,
 }
 
 impl<T> Link<T> for FakeLink<T> {
+    type Session = Session;
+
     fn new_session(&mut self) -> Session {
         Session::new(SessionId(0))
     }
@@ -228,7 +240,7 @@ impl<T> Link<T> for FakeLink<T> {
         Ok(())
     }
 
-    fn poll_completion(&mut self) -> Option<Completion<T>> {
+    fn poll_completion(&mut self) -> Option<Completion<Session, T>> {
         self.done.pop_front()
     }
 
@@ -236,8 +248,8 @@ impl<T> Link<T> for FakeLink<T> {
         self.done.get(ahead).map(|completion| &completion.tag)
     }
 
-    fn workers(&mut self) -> usize {
-        1
+    fn acknowledge(&mut self, session: &mut Session, rollback: Rollback) -> Result<()> {
+        Ok(session.acknowledge(rollback.worldline, &self.known.1)?)
     }
 
     fn frontier(&mut self) -> Option<(Revision, &Frontier)> {

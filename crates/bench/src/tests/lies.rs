@@ -8,7 +8,7 @@ use tidemark_store::Reply::{self, Bulk, Double, Error, Int, Map, Nil, Pairs};
 use super::fake::{Fake, Run};
 use super::{assert_clean, play, settings};
 use crate::report::Report;
-use crate::run::{Settings, run};
+use crate::run::Settings;
 
 #[track_caller]
 fn assert_blamed(report: &Report, rule: &str) {
@@ -244,7 +244,7 @@ fn the_audit_after_a_restart_finds_what_the_disks_did_not_hold() {
             fake.call(command);
             Ok(())
         };
-        Report::new(run(&fake, &settings(""), Some(&restart)).unwrap())
+        Report::new(fake.run(&settings(""), Some(&restart)).unwrap())
     };
     assert_clean(&restarted(&[b"get", b"gold:{1}"]));
     assert_blamed(&restarted(&[b"incr", b"gold:{1}"]), "after the restart, audit: gold is not");

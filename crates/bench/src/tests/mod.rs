@@ -8,7 +8,7 @@ use std::time::Duration;
 use self::fake::Fake;
 use crate::random::Stripe;
 use crate::report::{Outcome, Report};
-use crate::run::{Settings, run};
+use crate::run::Settings;
 use crate::workload::Workload;
 
 const EVERY_ACTION: &str = "[mix]
@@ -34,7 +34,7 @@ fn settings(sections: &str) -> Settings {
 }
 
 fn play(fake: &Fake, settings: &Settings) -> Report {
-    Report::new(run(fake, settings, None).unwrap())
+    Report::new(fake.run(settings, None).unwrap())
 }
 
 #[track_caller]
@@ -92,7 +92,7 @@ fn a_run_is_not_confused_by_what_an_earlier_one_left() {
 
 #[test]
 fn a_cluster_that_holds_other_data_is_left_alone_unless_it_may_be_overwritten() {
-    let refusal = |fake: &Fake| run(fake, &settings(""), None).unwrap_err().to_string();
+    let refusal = |fake: &Fake| fake.run(&settings(""), None).unwrap_err().to_string();
     let (live, used) = (Fake::new(|_| ()), Fake::new(|_| ()));
     live.call(&[b"SET", b"gold:{7}", b"12"]);
     assert!(refusal(&live).contains("\"gold:{7}\""));

@@ -25,6 +25,13 @@ pub enum Error {
     #[error("unexpected reply {0:?}; is the cluster a different version of Tidemark?")]
     Unexpected(Reply),
 
+    // The command may have run, or may yet.
+    /// It goes on. [`settle`](super::Session::settle) gives its outcome, and must come next.
+    #[error(
+        "the command was not answered in time and may still run; call settle() for its outcome"
+    )]
+    TimedOut,
+
     // The command has no effect, and the session can go on.
     /// Every call fails with this until it is [acknowledged](super::Session::acknowledge).
     #[error(transparent)]
@@ -32,6 +39,9 @@ pub enum Error {
     /// The future of an earlier command was dropped. [`settle`](super::Session::settle) it first.
     #[error("an earlier command was abandoned and may have run; call settle() for its outcome")]
     Unsettled,
+    /// The call's time ran out before its command could run, or before a wait for commit was over.
+    #[error("the cluster could not serve the call in time; it had no effect")]
+    Unavailable,
     #[error("the shard is at its memory limit; the command did not run")]
     OutOfMemory,
     /// An unknown command, a wrong number of arguments, keys in different slots, and the like.

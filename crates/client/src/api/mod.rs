@@ -1,28 +1,30 @@
-//! The async API: background threads own the sockets, and sessions post jobs to them.
+//! The async API. A session submits its calls to a [`driver`], of which the [`pool`] has one or more.
 //!
-//! A job is posted whole when its future is first polled, and runs to its end whatever becomes of
+//! A call is submitted whole when its future is first polled, and runs to its end whatever becomes of
 //! that future. So cancelling can never leave an operation half sent, or its result unrecorded.
 
-mod background;
 mod commands;
+mod driver;
 mod error;
 mod fork;
+mod pool;
 mod session;
+mod uncommitted;
 
 use std::net::{IpAddr, SocketAddr};
 use std::num::NonZeroUsize;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures_channel::oneshot;
 use rand::Rng;
 use tidemark_dpr::SessionId;
 use tidemark_wire::net::{Security, os_rng};
+use tidemark_wire::{Release, Token};
 
 use crate::{ConnectError, Options, discover};
-use background::{Background, Job};
 pub use error::{Error, Operation, Rollback};
+use pool::Pool;
 pub use session::Session;
 
 #[derive(Clone, Debug)]
@@ -31,29 +33,40 @@ pub struct Config {
     pub security: Security,
     /// The address to connect from, if it matters.
     pub source_ip: Option<IpAddr>,
-    /// How many background threads share the sessions. Each has one link to each worker.
+    /// How many of the application's threads always do their own I/O. Others share theirs, until the
+    /// rate calls for more. Set it if each of several threads runs an executor of its own.
     pub threads: NonZeroUsize,
     /// How long connecting waits for a worker to describe the cluster.
     pub connect_timeout: Duration,
+    /// How long each call may take, unless [`Session::within`] says otherwise. With none, a call
+    /// waits for as long as the cluster is out of reach.
+    pub timeout: Option<Duration>,
 }
 
 impl Default for Config {
     fn default() -> Config {
         let (security, connect_timeout) = (Security::default(), Duration::from_secs(10));
-        Config { security, source_ip: None, threads: NonZeroUsize::MIN, connect_timeout }
+        Config {
+            security,
+            source_ip: None,
+            threads: NonZeroUsize::MIN,
+            connect_timeout,
+            timeout: None,
+        }
     }
 }
 
 /// A connection to a whole cluster, which mends itself. Clones share it. Its threads end when the
 /// last clone and the last session are dropped.
 ///
-/// Those threads do not survive `fork`. In a child, its sessions fail with [`Error::Forked`].
+/// Requests are sent and replies read by the tasks that wait for them, on any executor. A task that
+/// waits goes on asking to be polled for up to 150 µs, and then leaves the waiting to a thread.
+///
+/// It does not survive `fork`. In a child, its sessions fail with [`Error::Forked`].
 #[derive(Clone)]
-pub struct Client(Arc<Shared>);
-
-struct Shared {
-    threads: Vec<Arc<Background>>,
-    sessions_made: AtomicUsize,
+pub struct Client {
+    pool: Arc<Pool>,
+    timeout: Option<Duration>,
 }
 
 impl Client {
@@ -77,33 +90,38 @@ impl Client {
     }
 
     fn start(mut seeds: Vec<SocketAddr>, config: Config) -> Result<Client, ConnectError> {
-        let Config { security, source_ip, threads, connect_timeout } = config;
+        let Config { security, source_ip, threads, connect_timeout, timeout } = config;
         // Or every game server would take its feed from the same worker.
         rand::seq::SliceRandom::shuffle(&mut seeds[..], &mut os_rng());
         let options = Options { seeds, source_ip, security };
-        let start = |_| Background::start(&options, connect_timeout).map(Arc::new);
-        let threads = (0..threads.get()).map(start).collect::<Result<_, _>>()?;
-        Ok(Client(Arc::new(Shared { threads, sessions_made: AtomicUsize::new(0) })))
+        Ok(Client {
+            pool: Arc::new(Pool::start(options, threads.get(), connect_timeout)?),
+            timeout,
+        })
     }
 
     /// A new session. Making one costs the cluster nothing, and nor does dropping one.
     pub fn session(&self) -> Session {
-        Session::new(self.next_thread(), tidemark_dpr::Session::new(SessionId(os_rng().random())))
+        let state = tidemark_dpr::Session::new(SessionId(os_rng().random()));
+        Session::new(self.pool.clone(), state, self.timeout)
     }
 
     /// Takes over a session from its newest token, which [`Session::export`] made. A gateway's token
     /// is good only if this client has the peer secret, and then no other kind is.
     /// The token must not be used again, nor have a command in doubt.
     pub async fn import(&self, token: &str) -> Result<Session, Error> {
-        let (thread, token) = (self.next_thread(), token.to_owned());
-        thread.check_process()?;
-        let state = thread.post(|done| Job::Import { token, done }).await;
-        Ok(Session::new(thread, state.map_err(|_| Error::Stopped)??))
-    }
-
-    fn next_thread(&self) -> Arc<Background> {
-        let turn = self.0.sessions_made.fetch_add(1, Ordering::Relaxed);
-        self.0.threads[turn % self.0.threads.len()].clone()
+        self.pool.check_process()?;
+        let state = self.pool.driver(0).with_core(|core, now| {
+            let view = core.view().expect("the first driver began with one");
+            let Token { session, receipt, .. } =
+                Token::decode(token.as_bytes(), &view.token_key, view.settings.session_ttl, now)?;
+            if let Some((shard, number)) = receipt {
+                let (worldline, session) = (session.worldline(), session.id());
+                core.release(Release { worldline, shard, session, number });
+            }
+            Ok::<_, Error>(session)
+        })?;
+        Ok(Session::new(self.pool.clone(), state, self.timeout))
     }
 }
 

@@ -1,22 +1,31 @@
 //! One player's operations, in order, and what has become of them.
 
-use std::collections::VecDeque;
+use std::cell::Cell;
 use std::fmt;
 use std::sync::Arc;
+use std::time::Duration;
 
-use bytes::Bytes;
-use futures_channel::oneshot::Receiver;
-use tidemark_dpr::{AckError, ShardId};
+use tidemark_dpr::{AckError, ShardId, WorldLine};
+use tidemark_store::reply::Malformed;
 use tidemark_store::{Command, Reply, Route, encode_command, shard_of};
+use tidemark_wire::Token;
 
-use super::background::{Background, Done, Job};
-use super::{Error, Operation, Rollback};
-use crate::Failure;
+use super::driver::{Job, Outcome};
+use super::pool::{Pool, Ticket};
+use super::uncommitted::Uncommitted;
+use super::{Error, Rollback};
+use crate::{Failure, Replies};
+
+/// A thread keeps a buffer of up to this size to encode its next command in.
+const MAX_SCRATCH_BYTES: usize = 64 << 10;
+
+thread_local!(static SCRATCH: Cell<Vec<u8>> = const { Cell::new(Vec::new()) });
 
 /// A sequence of operations of which, after any failure, exactly a prefix survives.
 ///
-/// Commands take `&mut self`, so each is answered before the next is sent. A command waits for as
-/// long as the cluster is out of reach, and takes effect once however often it has to be sent.
+/// Commands take `&mut self`, so each is answered before the next is sent. Unless it has a
+/// [timeout](Self::within), a command waits for as long as the cluster is out of reach. It takes
+/// effect once however often it has to be sent.
 ///
 /// # Cancelling
 ///
@@ -25,17 +34,60 @@ use crate::Failure;
 /// [`settle`](Self::settle) has given the outcome, so a credit cannot follow a debit whose result
 /// nobody saw. Dropping any other future leaves the session as it was.
 pub struct Session {
-    thread: Arc<Background>,
+    pool: Arc<Pool>,
     state: tidemark_dpr::Session,
-    /// Kept to name in a rollback. The bound on loss limits them to about a second's worth.
-    uncommitted: VecDeque<Operation>,
-    unsettled: Option<(Bytes, Receiver<Done>)>,
+    uncommitted: Uncommitted,
+    /// The command under way, or one whose outcome nobody has seen.
+    unsettled: Option<Ticket>,
+    /// The driver of its last call. That one knows of any rollback that the session was told of.
+    driver: usize,
+    timeout: Option<Duration>,
+    next_timeout: Option<Duration>,
     ended: Option<Box<Error>>,
 }
 
+/// A wait for commit that ends with its future.
+struct Wait<'a>(&'a Pool, Option<Ticket>);
+
+impl Drop for Wait<'_> {
+    fn drop(&mut self) {
+        self.1.into_iter().for_each(|ticket| self.0.abandon(ticket));
+    }
+}
+
+impl Drop for Session {
+    fn drop(&mut self) {
+        drop(Wait(&self.pool, self.unsettled));
+    }
+}
+
 impl Session {
-    pub(super) fn new(thread: Arc<Background>, state: tidemark_dpr::Session) -> Session {
-        Session { thread, state, uncommitted: VecDeque::new(), unsettled: None, ended: None }
+    pub(super) fn new(
+        pool: Arc<Pool>,
+        state: tidemark_dpr::Session,
+        timeout: Option<Duration>,
+    ) -> Session {
+        let (uncommitted, unsettled, driver, next_timeout, ended) = Default::default();
+        Session { pool, state, uncommitted, unsettled, driver, timeout, next_timeout, ended }
+    }
+
+    /// Gives the next call a timeout of its own. A command that cannot be sent in that time fails
+    /// with [`Error::Unavailable`]. One that was sent and not answered fails with
+    /// [`Error::TimedOut`], and goes on until it is [settled](Self::settle).
+    ///
+    /// ```no_run
+    /// # async fn read(session: &mut tidemark_client::Session) -> Result<(), tidemark_client::Error> {
+    /// let state = session.within(std::time::Duration::from_millis(50)).get("state:{ann}").await?;
+    /// # Ok(()) }
+    /// ```
+    pub fn within(&mut self, timeout: Duration) -> &mut Session {
+        self.next_timeout = Some(timeout);
+        self
+    }
+
+    /// The world-line that it was in when it was last used. Each rollback begins a new one.
+    pub fn worldline(&self) -> WorldLine {
+        self.state.worldline()
     }
 
     /// The number of the latest answered operation. The first is 1.
@@ -50,15 +102,20 @@ impl Session {
 
     /// Runs any command whose keys share a slot: its name, then its arguments.
     pub async fn command(&mut self, args: &[&[u8]]) -> Result<Reply, Error> {
+        decode(self.command_encoded(args).await?)
+    }
+
+    /// Like [`command`](Self::command), but gives the reply as the store encoded it, which needs no
+    /// allocation if it is short. A command's own error is such a reply too.
+    #[inline]
+    pub async fn command_encoded(&mut self, args: &[&[u8]]) -> Result<Replies, Error> {
+        let timeout = self.next_timeout.take().or(self.timeout);
         self.check_usable()?;
-        let mut command = Vec::with_capacity(args.iter().map(|arg| arg.len() + 3).sum());
-        encode_command(&mut command, args);
-        let (shard, command) = (self.shard_for(&command)?, Bytes::from(command));
-        let state = self.state.clone();
-        let done =
-            self.thread.post(|done| Job::Run { state, shard, command: command.clone(), done });
-        self.unsettled = Some((command, done));
-        self.settle().await.expect("a command was just posted")
+        let shard = self.prepare(args)?;
+        let job = Job { state: self.state.clone(), shard: Some(shard), timeout };
+        let job = Some((job, self.uncommitted.unanswered()));
+        let outcome = self.pool.call(job, &mut self.unsettled, &mut self.driver).await;
+        self.conclude(outcome)
     }
 
     /// Runs commands whose keys all share a slot as one operation, like `MULTI`…`EXEC`. As in
@@ -74,33 +131,30 @@ impl Session {
         }
     }
 
-    /// The outcome of the command whose future was dropped, or `None` if there is none.
+    /// The outcome of the command that timed out or whose future was dropped, or `None` if there is
+    /// none. It has no timeout, but its own future may be dropped.
     pub async fn settle(&mut self) -> Option<Result<Reply, Error>> {
-        let (_, done) = self.unsettled.as_mut()?;
-        if let Err(forked) = self.thread.check_process() {
+        self.unsettled?;
+        if let Err(forked) = self.pool.check_process() {
             return Some(Err(forked));
         }
-        let done = done.await;
-        let (encoded, _) = self.unsettled.take()?;
-        let Ok(Done { state, result }) = done else { return Some(Err(self.end(Error::Stopped))) };
-        if result.is_ok() {
-            self.uncommitted.push_back(Operation { number: state.issued(), encoded });
+        loop {
+            match self.pool.call(None, &mut self.unsettled, &mut self.driver).await {
+                Outcome::Overdue => {}
+                outcome => return Some(self.conclude(outcome).and_then(decode)),
+            }
         }
-        self.adopt(state);
-        Some(match result {
-            Ok(Ok(Reply::Error(text))) => Err(Error::from_reply(text)),
-            Ok(Ok(reply)) => Ok(reply),
-            Ok(Err(malformed)) => Err(Error::Unexpected(Reply::Error(malformed.to_string()))),
-            Err(failure) => Err(self.explain(failure)),
-        })
     }
 
     /// Waits until every operation so far is committed, and so will survive any failure.
     pub async fn committed(&mut self) -> Result<(), Error> {
+        let timeout = self.next_timeout.take().or(self.timeout);
         self.check_usable()?;
-        let state = self.state.clone();
-        let done = self.thread.post(|done| Job::WaitCommitted { state, done }).await;
-        let Done { state, result } = done.map_err(|_| Error::Stopped)?;
+        let (job, mut wait) =
+            (Job { state: self.state.clone(), shard: None, timeout }, Wait(&self.pool, None));
+        let outcome = self.pool.call(Some((job, &[])), &mut wait.1, &mut self.driver).await;
+        drop(wait);
+        let Outcome::Done(state, result) = outcome else { return Err(Error::Stopped) };
         self.adopt(state);
         result.map(drop).map_err(|failure| self.explain(failure))
     }
@@ -109,14 +163,17 @@ impl Session {
     /// Repeating it does nothing, and never accepts a later loss.
     pub async fn acknowledge(&mut self, rollback: &Rollback) -> Result<(), Error> {
         self.check_usable()?;
-        let (state, worldline) = (self.state.clone(), rollback.worldline);
-        let done = self.thread.post(|done| Job::Acknowledge { state, worldline, done }).await;
-        match done.map_err(|_| Error::Stopped)? {
-            Ok(state) => self.adopt(state),
-            Err(AckError::Expired) => return Err(Error::Expired),
-            Err(error) => return Err(Error::Invalid(error.to_string())),
+        let (issued, state) = (self.issued(), &mut self.state);
+        let outcome = self.pool.driver(self.driver).with_core(|core, _| {
+            state.acknowledge(rollback.worldline, &core.view().expect("it is in use").frontier)
+        });
+        if self.issued() < issued {
+            self.uncommitted = Uncommitted::default();
         }
-        Ok(())
+        outcome.map_err(|error| match error {
+            AckError::Expired => Error::Expired,
+            error => Error::Invalid(error.to_string()),
+        })
     }
 
     /// Hands the session over as a token, for [`import`](super::Client::import). Gateways accept it
@@ -124,15 +181,45 @@ impl Session {
     /// This value is of no more use: two holders would each number their own operations.
     pub async fn export(&mut self) -> Result<String, Error> {
         self.check_usable()?;
-        let state = self.state.clone();
-        let token = self.thread.post(|done| Job::Export { state, done }).await;
-        let token = token.map_err(|_| Error::Stopped)?;
+        let mut state = self.state.clone();
+        let token = self.pool.driver(self.driver).with_core(|core, now| {
+            let view = core.view().expect("it is in use");
+            state.catch_up(&view.frontier);
+            Token::encode(&state, None, view.frontier.stamp(), &view.token_key, now)
+        });
         self.end(Error::Exported);
         Ok(token)
     }
 
+    /// Encodes a command, finds its shard, and keeps it as the one that is unanswered.
+    #[inline]
+    fn prepare(&mut self, args: &[&[u8]]) -> Result<ShardId, Error> {
+        let mut command = SCRATCH.take();
+        encode_command(&mut command, args);
+        let shard = self.shard_for(&command)?;
+        self.uncommitted.push(self.state.issued() + 1, &command);
+        command.clear();
+        command.shrink_to(MAX_SCRATCH_BYTES);
+        SCRATCH.set(command);
+        Ok(shard)
+    }
+
+    #[inline]
+    fn conclude(&mut self, outcome: Outcome) -> Result<Replies, Error> {
+        match outcome {
+            Outcome::Done(state, result) => {
+                self.uncommitted.settle(result.is_ok());
+                self.adopt(state);
+                result.map_err(|failure| self.explain(failure))
+            }
+            Outcome::Overdue => Err(Error::TimedOut),
+            Outcome::Stopped => Err(self.end(Error::Stopped)),
+        }
+    }
+
+    #[inline]
     fn check_usable(&self) -> Result<(), Error> {
-        self.thread.check_process()?;
+        self.pool.check_process()?;
         match &self.ended {
             Some(why) => Err(Error::clone(why)),
             None if self.unsettled.is_some() => Err(Error::Unsettled),
@@ -144,32 +231,28 @@ impl Session {
         let invalid = |why: &dyn fmt::Display| Error::Invalid(why.to_string());
         let (command, _) = Command::parse(encoded).map_err(|error| invalid(&error))?;
         match command.route().map_err(|error| invalid(&error))? {
-            Route::Slot(slot) => Ok(shard_of(slot, self.thread.shards)),
+            Route::Slot(slot) => Ok(shard_of(slot, self.pool.shards)),
             Route::Anywhere => Ok(ShardId(0)),
             Route::EveryShard => Err(invalid(&"ERR it spans every shard; send it to a gateway")),
         }
     }
 
     fn adopt(&mut self, state: tidemark_dpr::Session) {
-        let open = state.committed() + 1..=state.issued();
-        while self.uncommitted.front().is_some_and(|oldest| !open.contains(&oldest.number)) {
-            self.uncommitted.pop_front();
-        }
+        self.uncommitted.drop_through(state.committed());
         self.state = state;
     }
 
     fn explain(&mut self, failure: Failure) -> Error {
         match failure {
             Failure::Lost(tidemark_dpr::Rollback { worldline, kept, issued }) => {
-                let lost = self.uncommitted.iter().cloned().collect();
+                let lost = self.uncommitted.operations();
                 Error::Rollback(Rollback { worldline, kept, issued, lost })
             }
             Failure::Expired => Error::Expired,
             Failure::InDoubt => self.end(Error::InDoubt),
             Failure::OutOfMemory => Error::OutOfMemory,
-            Failure::NotRun | Failure::Stale | Failure::Invalid(_) => {
-                Error::Invalid(failure.to_string())
-            }
+            Failure::NotRun => Error::Unavailable,
+            Failure::Stale | Failure::Invalid(_) => Error::Invalid(failure.to_string()),
         }
     }
 
@@ -178,11 +261,19 @@ impl Session {
     }
 }
 
+fn decode(encoded: Replies) -> Result<Reply, Error> {
+    match Reply::decode(&encoded) {
+        Ok((Reply::Error(text), _)) => Err(Error::from_reply(text)),
+        Ok((reply, _)) => Ok(reply),
+        Err(Malformed) => Err(Error::Unexpected(Reply::Error(Malformed.to_string()))),
+    }
+}
+
 impl fmt::Debug for Session {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.debug_struct("Session")
             .field("issued", &self.issued())
-            .field("uncommitted", &self.uncommitted)
+            .field("uncommitted", &self.uncommitted.operations())
             .field("is_unsettled", &self.unsettled.is_some())
             .finish_non_exhaustive()
     }

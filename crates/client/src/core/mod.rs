@@ -59,6 +59,8 @@ pub struct Core<T> {
     deadlines: Groups<Time>,
     /// A session stays in the table until it is polled, which spares it one move.
     completions: VecDeque<(Key, Result<Answer, Failure>)>,
+    /// `None` unless requests in doubt outlast their deadlines.
+    overdue: Option<VecDeque<Key>>,
     /// How old a session's oldest uncommitted reply may be when it sends again.
     max_exposure: Duration,
     latest: Time,
@@ -83,6 +85,7 @@ impl<T> Core<T> {
             parked: Groups::new(),
             deadlines: Groups::new(),
             completions: VecDeque::new(),
+            overdue: None,
             max_exposure: Duration::ZERO,
             latest: Time(0),
             refusal: None,
@@ -93,6 +96,21 @@ impl<T> Core<T> {
     /// Makes this the client of one restore. It must not have sent a request yet.
     pub fn restore_as(&mut self, id: RestoreId) {
         self.peers.restore = Some(id);
+    }
+
+    /// From now on a request that may have run does not fail at its deadline, which would end a
+    /// native session. It goes on, and [`poll_overdue`](Self::poll_overdue) says that it is late.
+    pub fn outlast_deadlines_when_in_doubt(&mut self) {
+        self.overdue.get_or_insert_default();
+    }
+
+    pub fn has_overdue(&self) -> bool {
+        self.overdue.as_ref().is_some_and(|overdue| !overdue.is_empty())
+    }
+
+    /// All of these must be taken before any completion is.
+    pub fn poll_overdue(&mut self) -> Option<&T> {
+        self.overdue.as_mut()?.pop_front().map(|key| &self.table[key].tag)
     }
 
     pub fn links(&mut self) -> &mut Links {

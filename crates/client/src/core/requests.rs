@@ -245,6 +245,14 @@ impl<T> Core<T> {
 
     /// Fails an entry whose deadline has passed. Returns the lane that may now have room.
     pub(super) fn expire(&mut self, now: Time, key: Key) -> Option<ShardId> {
+        let Pending { goal, place, deadline, .. } = &mut self.table[key];
+        if let (Some(overdue), Goal::Run(run)) = (&mut self.overdue, goal)
+            && (run.is_doubtful() || matches!(place, Place::InFlight(..)))
+        {
+            self.deadlines.remove(deadline.take().expect("it has just passed"), key);
+            overdue.push_back(key);
+            return None;
+        }
         if let (&mut Pending { place: Place::InFlight(link, _), .. }, commands) =
             self.table.with_commands(key)
             && self.peers.forsake(link, commands.len())

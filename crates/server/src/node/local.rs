@@ -19,7 +19,7 @@ use tidemark_wire::even_share;
 
 use super::config::{DEFAULT_SHARDS, require};
 use super::{Cluster, Config, Knobs, NodeConfig, NodeError, ProcessList, Scribe, TlsPaths};
-use super::{State, preflight, supervisor};
+use super::{Process, State, preflight, supervisor};
 use crate::coordinator::embedded::EmbeddedStore;
 
 pub const DEFAULT_DIR: &str = "tidemark-data";
@@ -96,10 +96,9 @@ fn publish_seeds(path: &Path, seeds: &str) -> Result<File, NodeError> {
 /// The cluster that `up` is running in `dir`. If none is, the addresses in its files may be those of
 /// some other cluster, such as the one that `dir` was copied from.
 pub fn open_running(dir: &Path) -> Result<Cluster, NodeError> {
-    let processes = ProcessList::read(dir, PROCESS_LIST_NAME);
     let cluster = open(dir)?;
     require(
-        processes.iter().any(|process| process.state != State::Gone),
+        !processes(dir).is_empty(),
         format!("the cluster in {} is not running; start it with `tidemark up`", dir.display()),
     )?;
     Ok(cluster)
@@ -110,6 +109,13 @@ pub fn open(dir: &Path) -> Result<Cluster, NodeError> {
     let none = || format!("{} holds no cluster; start one with `tidemark up`", dir.display());
     let config = remembered(dir)?.ok_or_else(|| NodeError::Invalid(none()))?;
     Cluster::new(config).map(local)
+}
+
+/// The processes of the cluster in `dir` that exist now, its supervisor among them.
+pub fn processes(dir: &Path) -> Vec<Process> {
+    let mut processes = ProcessList::read(dir, PROCESS_LIST_NAME);
+    processes.retain(|process| process.state != State::Gone);
+    processes
 }
 
 fn local(mut cluster: Cluster) -> Cluster {

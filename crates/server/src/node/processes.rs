@@ -72,6 +72,15 @@ impl Process {
         self.node.map_or(self.role.to_string(), |node| format!("node-{node}/{}", self.role))
     }
 
+    /// What all its threads have used so far, in the kernel too.
+    pub fn processor_time(&self) -> Option<Duration> {
+        let stat = fs::read_to_string(format!("/proc/{}/stat", self.pid)).ok()?;
+        // Fields 14 and 15 of proc_pid_stat(5), in hundredths of a second.
+        let times = stat.rsplit_once(") ")?.1.split(' ').skip(11).take(2);
+        let ticks = times.map(|ticks| ticks.parse::<u64>().ok()).sum::<Option<u64>>()?;
+        Some(Duration::from_millis(ticks * 10))
+    }
+
     fn checked(mut self) -> Process {
         let same = inspect(self.pid).filter(|(started, _)| *started == self.started);
         self.state = same.map_or(State::Gone, |(_, state)| state);

@@ -197,7 +197,8 @@ impl Hub {
         Ok(())
     }
 
-    fn own_timeout(&self) -> Option<Duration> {
+    /// How soon it must be polled, even if no socket becomes ready.
+    pub fn own_timeout(&self) -> Option<Duration> {
         if !self.to_read.is_empty() || !self.broken.is_empty() {
             return Some(Duration::ZERO);
         }

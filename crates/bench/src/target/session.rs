@@ -1,0 +1,129 @@
+//! What the generator needs to know of a session, whichever client holds it.
+
+use smallvec::SmallVec;
+use tidemark_dpr::{Rollback, Session, SessionId, Time, WorldLine};
+
+use crate::memory::prefetch;
+use crate::model::Effect;
+
+pub trait PlayerSession: Send {
+    /// What a seat holds while its session is away.
+    fn vacant() -> Self;
+    fn issued(&self) -> u64;
+    /// The world-line in which its last operation ran.
+    fn worldline(&self) -> WorldLine;
+    /// Whether it is known to have nothing left to lose.
+    fn is_committed(&self) -> bool;
+    /// `None` if the client shows the cut, so that the lane can keep one record for all.
+    fn history(&mut self) -> Option<&mut History>;
+    /// Starts to fetch whatever it points to.
+    fn prefetch(&self) {}
+}
+
+impl PlayerSession for Session {
+    #[inline]
+    fn vacant() -> Session {
+        Session::new(SessionId(0))
+    }
+
+    #[inline]
+    fn issued(&self) -> u64 {
+        self.issued()
+    }
+
+    #[inline]
+    fn worldline(&self) -> WorldLine {
+        self.worldline()
+    }
+
+    fn is_committed(&self) -> bool {
+        self.after().is_none()
+    }
+
+    #[inline]
+    fn history(&mut self) -> Option<&mut History> {
+        None
+    }
+}
+
+/// What an application can know of its session: how many operations it has made, and which of
+/// them it might still be told to undo.
+#[derive(Default)]
+pub struct History {
+    pub issued: u64,
+    pub committed: u64,
+    pub worldline: WorldLine,
+    /// Oldest first, each with its number and the time of its reply.
+    effects: SmallVec<[(u64, Time, Effect); 3]>,
+}
+
+impl History {
+    /// Notes the newest operation. By promise 5, whatever was answered before `safe_before` cannot
+    /// be lost together with it, and so by promise 2 cannot be lost at all.
+    #[inline]
+    pub fn record(&mut self, effect: Option<Effect>, now: Time, safe_before: Time) {
+        let is_safe = |&&(number, replied, _): &&(u64, Time, Effect)| {
+            number <= self.committed || replied < safe_before
+        };
+        let safe = self.effects.iter().take_while(is_safe).count();
+        self.effects.drain(..safe);
+        self.effects.extend(effect.map(|effect| (self.issued, now, effect)));
+    }
+
+    /// Accepts a loss, and gives the lost effects, oldest first.
+    pub fn roll_back(&mut self, Rollback { kept, .. }: Rollback) -> Vec<Effect> {
+        (self.issued, self.committed) = (kept, kept);
+        let lost = self.effects.drain(..).filter(|(number, ..)| *number > kept);
+        lost.map(|(.., effect)| effect).collect()
+    }
+}
+
+/// An application's own handle on a session, with its history. Only a pointer moves about.
+pub struct Tracked<S>(Option<Box<(History, S)>>);
+
+impl<S> Tracked<S> {
+    pub fn new(handle: S) -> Tracked<S> {
+        Tracked(Some(Box::new((History::default(), handle))))
+    }
+
+    #[inline]
+    pub fn parts(&mut self) -> &mut (History, S) {
+        self.0.as_mut().expect("a vacant seat is not used")
+    }
+
+    #[inline]
+    fn known(&self) -> &History {
+        &self.0.as_ref().expect("a vacant seat is not used").0
+    }
+}
+
+impl<S: Send> PlayerSession for Tracked<S> {
+    #[inline]
+    fn vacant() -> Self {
+        Tracked(None)
+    }
+
+    #[inline]
+    fn issued(&self) -> u64 {
+        self.known().issued
+    }
+
+    #[inline]
+    fn worldline(&self) -> WorldLine {
+        self.known().worldline
+    }
+
+    fn is_committed(&self) -> bool {
+        self.known().committed == self.known().issued
+    }
+
+    #[inline]
+    fn history(&mut self) -> Option<&mut History> {
+        Some(&mut self.parts().0)
+    }
+
+    #[inline]
+    fn prefetch(&self) {
+        self.0.as_deref().map(prefetch);
+    }
+}

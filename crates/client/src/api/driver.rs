@@ -1,0 +1,365 @@
+//! A [`Reactor`] that is turned by the tasks that wait for it.
+//!
+//! Waking a task from another thread costs more than the whole of its request. So one of the
+//! waiting futures is the *leader*: each time that it is polled it turns the reactor, wakes the
+//! futures whose results have come, and asks to be polled again. They are woken on the executor's
+//! own thread, whichever executor that is. When the leader has its own result, it wakes another
+//! future to take its place.
+//!
+//! Nothing depends on a leader being polled. The [pool](super::pool)'s thread turns any driver that
+//! no task has turned for a millisecond, and does all the waiting that takes longer than a spin.
+
+use std::os::fd::{AsFd, OwnedFd};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Mutex, MutexGuard, PoisonError, TryLockError};
+use std::task::{Poll, Waker};
+use std::time::Duration;
+
+use slab::Slab;
+use tidemark_dpr::{Now, Session, ShardId, Time};
+
+use crate::{Call, Completion, Core, Failure, Mode, Reactor, Replies};
+
+/// A driver that no task has turned for this long is left to the pool's thread.
+pub const UNLED_AFTER: Duration = Duration::from_millis(1);
+/// The next leader is one of this many newest calls, which have the longest to wait.
+const CANDIDATES: usize = 16;
+/// An empty buffer larger than this is given back.
+const MAX_IDLE_BYTES: usize = 1 << 20;
+
+/// A call works on a copy of its session's state, which the session adopts with the result.
+pub struct Job {
+    pub state: Session,
+    /// Where its command runs. With none, it waits for the session to be committed.
+    pub shard: Option<ShardId>,
+    pub timeout: Option<Duration>,
+}
+
+pub enum Outcome {
+    Done(Session, Result<Replies, Failure>),
+    /// Its time is up, and it may have run. It goes on, and will be done later.
+    Overdue,
+    Stopped,
+}
+
+/// Names a call from when it is submitted until it is done or abandoned.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Key(usize);
+
+#[derive(Clone, Copy)]
+pub struct Tag {
+    key: Key,
+    is_command: bool,
+}
+
+enum Slot {
+    Waiting(Option<Waker>),
+    Ready(Outcome),
+    Abandoned,
+}
+
+/// What tasks share. Its lock is never held across a system call.
+#[derive(Default)]
+struct Calls {
+    slots: Slab<Slot>,
+    inbox: Inbox,
+    leader: Option<Key>,
+    newest: [usize; CANDIDATES],
+    submitted: usize,
+    is_stopped: bool,
+}
+
+/// Each job comes with the length of its command, and the commands lie end to end.
+#[derive(Default)]
+struct Inbox {
+    jobs: Vec<(Key, Job, usize)>,
+    commands: Vec<u8>,
+}
+
+struct Io {
+    reactor: Reactor<Tag>,
+    /// Swapped for the full one, so that tasks need not wait while that is read.
+    inbox: Inbox,
+    woken: Vec<Waker>,
+    commands_running: usize,
+    /// When it last had a job to start or a result to give.
+    active_at: Time,
+}
+
+/// What the caller must do for the driver.
+#[derive(PartialEq, Eq)]
+pub enum Help {
+    None,
+    /// No task will turn it, so the pool's thread must.
+    WakeThread,
+}
+
+#[repr(align(128))]
+pub struct Driver {
+    calls: Mutex<Calls>,
+    io: Mutex<Io>,
+    /// How long a leader goes on turning while nothing happens.
+    spin: Duration,
+    /// When a task last turned it, or zero if that task then gave up the lead.
+    led_at_ns: AtomicU64,
+    jobs_started: AtomicU64,
+    /// Readable when the reactor has something to do.
+    pub readiness: OwnedFd,
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+impl Driver {
+    pub fn new(mut reactor: Reactor<Tag>, spin: Duration) -> std::io::Result<Driver> {
+        reactor.core().outlast_deadlines_when_in_doubt();
+        let readiness = reactor.hub().registry().as_fd().try_clone_to_owned()?;
+        let (inbox, woken, commands_running, active_at) = Default::default();
+        let io = Mutex::new(Io { reactor, inbox, woken, commands_running, active_at });
+        let (calls, led_at_ns, jobs_started) = Default::default();
+        Ok(Driver { calls, io, spin, led_at_ns, jobs_started, readiness })
+    }
+
+    /// Returns `None` if the driver has stopped. The caller leads if nobody does, but its first turn
+    /// comes only when it is next polled, so that other tasks' calls can join the batch.
+    #[inline]
+    pub fn submit(&self, job: Job, command: &[u8], waker: &Waker) -> Option<Key> {
+        let slot = Slot::Waiting(Some(waker.clone()));
+        let mut guard = lock(&self.calls);
+        let calls = &mut *guard;
+        if calls.is_stopped {
+            return None;
+        }
+        let key = Key(calls.slots.insert(slot));
+        calls.inbox.jobs.push((key, job, command.len()));
+        calls.inbox.commands.extend_from_slice(command);
+        calls.newest[calls.submitted % CANDIDATES] = key.0;
+        calls.submitted = calls.submitted.wrapping_add(1);
+        let is_leader = *calls.leader.get_or_insert(key) == key;
+        drop(guard);
+        if is_leader {
+            waker.wake_by_ref();
+        }
+        Some(key)
+    }
+
+    /// After any outcome but `Overdue`, the key is no longer the caller's.
+    #[inline]
+    pub fn poll(&self, key: Key, waker: &Waker, uses_couriers: bool) -> (Poll<Outcome>, Help) {
+        let mut calls = lock(&self.calls);
+        if let Some(outcome) = calls.take_outcome(key) {
+            hand_over(calls, key);
+            return (Poll::Ready(outcome), Help::None);
+        }
+        if let Slot::Waiting(known) = &mut calls.slots[key.0]
+            && !known.as_ref().is_some_and(|known| known.will_wake(waker))
+        {
+            *known = Some(waker.clone());
+        }
+        if *calls.leader.get_or_insert(key) != key {
+            return (Poll::Pending, Help::None);
+        }
+        drop(calls);
+        self.lead(key, waker, uses_couriers)
+    }
+
+    #[inline(never)]
+    fn lead(&self, key: Key, waker: &Waker, uses_couriers: bool) -> (Poll<Outcome>, Help) {
+        let is_worth_spinning = match self.io.try_lock() {
+            Ok(mut io) => {
+                let now = io.reactor.now();
+                self.led_at_ns.store(now.time.0, Relaxed);
+                self.turn(&mut io, now, Some(key), uses_couriers);
+                io.commands_running > 0 && now.time - io.active_at < self.spin
+            }
+            Err(error) => matches!(error, TryLockError::WouldBlock),
+        };
+        let mut calls = lock(&self.calls);
+        if let Some(outcome) = calls.take_outcome(key) {
+            hand_over(calls, key);
+            return (Poll::Ready(outcome), Help::None);
+        }
+        if is_worth_spinning || !calls.inbox.jobs.is_empty() {
+            drop(calls);
+            waker.wake_by_ref();
+            return (Poll::Pending, Help::None);
+        }
+        calls.leader.take_if(|leader| *leader == key);
+        self.led_at_ns.store(0, Relaxed);
+        (Poll::Pending, Help::WakeThread)
+    }
+
+    /// The call's future has been dropped. Unless it is `abandoned`, it can be polled again.
+    pub fn leave(&self, key: Key, is_abandoned: bool) {
+        let mut calls = lock(&self.calls);
+        let left = match &calls.slots[key.0] {
+            Slot::Ready(Outcome::Done(..) | Outcome::Stopped) if is_abandoned => {
+                Some(calls.slots.remove(key.0))
+            }
+            _ if is_abandoned => Some(std::mem::replace(&mut calls.slots[key.0], Slot::Abandoned)),
+            Slot::Waiting(_) => {
+                Some(std::mem::replace(&mut calls.slots[key.0], Slot::Waiting(None)))
+            }
+            Slot::Ready(_) | Slot::Abandoned => None,
+        };
+        hand_over(calls, key);
+        // Dropping a waker may drop a task, whose own calls then need the lock.
+        drop(left);
+    }
+
+    /// For the pool's thread. Returns how long it may wait for [`readiness`](Self::readiness), or
+    /// `None` if tasks are looking after the driver.
+    pub fn turn_unless_led(&self, now: Now, uses_couriers: bool) -> Option<Duration> {
+        if now.time - Time(self.led_at_ns.load(Relaxed)) < UNLED_AFTER {
+            return None;
+        }
+        let mut io = lock(&self.io);
+        lock(&self.calls).leader = None;
+        self.turn(&mut io, now, None, uses_couriers);
+        Some(io.reactor.prepare_to_wait().unwrap_or(Duration::MAX))
+    }
+
+    pub fn jobs_started(&self) -> u64 {
+        self.jobs_started.load(Relaxed)
+    }
+
+    /// For what needs only the view.
+    pub fn with_core<R>(&self, work: impl FnOnce(&mut Core<Tag>, Now) -> R) -> R {
+        let reactor = &mut lock(&self.io).reactor;
+        let now = reactor.now();
+        work(reactor.core(), now)
+    }
+
+    /// Ends every call, and refuses new ones.
+    pub fn stop(&self) {
+        let mut woken = Vec::new();
+        let mut calls = lock(&self.calls);
+        calls.is_stopped = true;
+        for (_, slot) in &mut calls.slots {
+            if !matches!(slot, Slot::Ready(Outcome::Done(..))) {
+                woken.extend(slot.fill(Outcome::Stopped));
+            }
+        }
+        drop(calls);
+        woken.into_iter().for_each(Waker::wake);
+    }
+
+    /// Starts the jobs that have come, and hands out results. The `leader` looks for its own.
+    fn turn(&self, io: &mut Io, now: Now, leader: Option<Key>, uses_couriers: bool) {
+        let Io { reactor, inbox, woken, commands_running, active_at } = io;
+        {
+            let mut calls = lock(&self.calls);
+            if calls.is_stopped {
+                return;
+            }
+            std::mem::swap(&mut calls.inbox, inbox);
+        }
+        if !inbox.jobs.is_empty() {
+            *active_at = now.time;
+            self.jobs_started.store(self.jobs_started() + inbox.jobs.len() as u64, Relaxed);
+            reactor.use_couriers(uses_couriers);
+            *commands_running += inbox.start(reactor.core(), now);
+        }
+        if let Err(error) = reactor.turn(Some(Duration::ZERO)) {
+            tracing::error!("the Tidemark client has stopped: {error}");
+            return self.stop();
+        }
+        let core = reactor.core();
+        if !core.has_completions() && !core.has_overdue() {
+            return;
+        }
+        *active_at = now.time;
+        let mut calls = lock(&self.calls);
+        if calls.is_stopped {
+            return;
+        }
+        while let Some(&Tag { key, .. }) = core.poll_overdue() {
+            if let slot @ Slot::Waiting(_) = &mut calls.slots[key.0] {
+                woken.extend(slot.fill(Outcome::Overdue));
+            }
+        }
+        let mut own_waker = None;
+        while let Some(Completion { session, tag, result }) = core.poll_completion() {
+            *commands_running -= usize::from(tag.is_command);
+            match &mut calls.slots[tag.key.0] {
+                Slot::Abandoned => drop(calls.slots.remove(tag.key.0)),
+                slot => {
+                    let waker = slot.fill(Outcome::Done(session, result.map(|it| it.replies)));
+                    if Some(tag.key) == leader { own_waker = waker } else { woken.extend(waker) }
+                }
+            }
+        }
+        drop(calls);
+        drop(own_waker);
+        woken.drain(..).for_each(Waker::wake);
+    }
+}
+
+/// If `key` leads, it no longer does, and another waiting call is woken to take its place.
+#[inline]
+fn hand_over(mut calls: MutexGuard<Calls>, key: Key) {
+    if calls.leader.take_if(|leader| *leader == key).is_none() || calls.slots.is_empty() {
+        return;
+    }
+    let by_age = (1..=CANDIDATES).map(|age| calls.submitted.wrapping_sub(age) % CANDIDATES);
+    let next = by_age.map(|at| calls.newest[at]).find_map(|key| match calls.slots.get(key) {
+        Some(Slot::Waiting(Some(waker))) => Some((Key(key), waker.clone())),
+        _ => None,
+    });
+    calls.leader = next.as_ref().map(|(key, _)| *key);
+    drop(calls);
+    next.into_iter().for_each(|(_, waker)| waker.wake());
+}
+
+impl Calls {
+    #[inline]
+    fn take_outcome(&mut self, key: Key) -> Option<Outcome> {
+        let taken = match &mut self.slots[key.0] {
+            slot @ Slot::Ready(Outcome::Overdue) => std::mem::replace(slot, Slot::Waiting(None)),
+            Slot::Ready(_) => self.slots.remove(key.0),
+            _ => return None,
+        };
+        let Slot::Ready(outcome) = taken else { unreachable!("it was just seen") };
+        Some(outcome)
+    }
+}
+
+impl Slot {
+    /// Returns the waker of whoever waits.
+    #[inline]
+    fn fill(&mut self, outcome: Outcome) -> Option<Waker> {
+        match std::mem::replace(self, Slot::Ready(outcome)) {
+            Slot::Waiting(waker) => waker,
+            Slot::Ready(_) | Slot::Abandoned => None,
+        }
+    }
+}
+
+impl Inbox {
+    /// Empties itself into the core, and returns how many of its jobs were commands.
+    #[inline]
+    fn start(&mut self, core: &mut Core<Tag>, now: Now) -> usize {
+        let (mut unread, mut count) = (&self.commands[..], 0);
+        for (key, Job { state, shard, timeout }, length) in self.jobs.drain(..) {
+            let commands = unread.split_off(..length).expect("a job comes with its command");
+            let deadline = timeout.and_then(|timeout| {
+                Some(Time(now.time.0.checked_add(timeout.as_nanos().try_into().ok()?)?))
+            });
+            let tag = Tag { key, is_command: shard.is_some() };
+            count += usize::from(tag.is_command);
+            match shard {
+                Some(shard) => {
+                    let call =
+                        Call { shard, commands, operations: 1, mode: Mode::Native, deadline };
+                    core.submit(now, state, call, tag);
+                }
+                None => core.wait_committed(now, state, deadline, tag),
+            }
+        }
+        self.commands.clear();
+        self.commands.shrink_to(MAX_IDLE_BYTES);
+        count
+    }
+}

@@ -1,0 +1,273 @@
+//! A client's [drivers](super::driver), and the one thread that stands behind them all.
+//!
+//! A call goes to the driver of the thread that makes it. A quiet client has one driver, so that it
+//! has few connections and one spinning task at most. More are brought in as the rate climbs.
+
+use std::future::poll_fn;
+use std::num::NonZero;
+use std::os::fd::OwnedFd;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::{Arc, OnceLock};
+use std::task::Poll;
+use std::time::{Duration, Instant};
+
+use rustix::event::{EventfdFlags, PollFd, PollFlags, eventfd};
+use tidemark_wire::Trust;
+use tidemark_wire::net::Clock;
+
+use super::Error;
+use super::driver::{Driver, Help, Job, Key, Outcome, UNLED_AFTER};
+use super::fork::Process;
+use crate::{ConnectError, Options, Reactor, Switchboard};
+
+/// About a round trip to a worker on the same machine or rack.
+const SPIN: Duration = Duration::from_micros(150);
+/// With fewer cores, spinning would take the one that the reply needs.
+const MIN_CORES_TO_SPIN: usize = 4;
+const CORES_PER_DRIVER: usize = 3;
+const MAX_DEFAULT_DRIVERS: usize = 16;
+/// A fraction of what one can carry, so that a client that is held back by its drivers gets more.
+const CALLS_PER_S_PER_DRIVER: f64 = 150_000.0;
+const RESIZE_EVERY: Duration = Duration::from_millis(20);
+/// From this many drivers up, they share their connections through a switchboard.
+const MIN_SHARING_DRIVERS: usize = 6;
+const DRIVERS_PER_COURIER: usize = 6;
+
+/// Dropping it ends the thread.
+pub struct Pool {
+    pub shards: usize,
+    shared: Arc<Shared>,
+    process: Process,
+}
+
+struct Shared {
+    /// Made in order, and kept once made.
+    drivers: Box<[OnceLock<Driver>]>,
+    /// How many of them take new calls.
+    in_use: AtomicUsize,
+    fewest: usize,
+    options: Options,
+    trust: Trust,
+    switchboard: Option<Switchboard>,
+    spin: Duration,
+    /// An eventfd that wakes the thread.
+    alarm: OwnedFd,
+    /// Whether the thread has stopped watching, because no calls were being made.
+    is_asleep: AtomicBool,
+    is_closed: AtomicBool,
+}
+
+/// A call that has been submitted, and is not done.
+#[derive(Clone, Copy)]
+pub struct Ticket {
+    pub driver: usize,
+    key: Key,
+}
+
+/// Threads are numbered as they make their first call, so that those of one pool get a driver each.
+fn thread_number() -> usize {
+    static THREADS: AtomicUsize = AtomicUsize::new(0);
+    thread_local!(static NUMBER: usize = THREADS.fetch_add(1, Relaxed));
+    NUMBER.with(|number| *number)
+}
+
+impl Pool {
+    /// Blocks until `fewest` drivers have a view.
+    pub fn start(options: Options, fewest: usize, timeout: Duration) -> Result<Pool, ConnectError> {
+        let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
+        let most = fewest.max((cores / CORES_PER_DRIVER).min(MAX_DEFAULT_DRIVERS));
+        let trust = options.security.peer_secret.as_ref().map_or(Trust::Client, |_| Trust::Peer);
+        let couriers = NonZero::new(most.div_ceil(DRIVERS_PER_COURIER));
+        let couriers = couriers.filter(|_| most >= MIN_SHARING_DRIVERS);
+        let shared = Arc::new(Shared {
+            drivers: (0..most).map(|_| OnceLock::new()).collect(),
+            in_use: fewest.into(),
+            fewest,
+            switchboard: couriers.map(|it| Switchboard::start(trust, &options, it)).transpose()?,
+            options,
+            trust,
+            spin: if cores >= MIN_CORES_TO_SPIN { SPIN } else { Duration::ZERO },
+            alarm: eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)
+                .map_err(std::io::Error::from)?,
+            is_asleep: AtomicBool::new(false),
+            is_closed: AtomicBool::new(false),
+        });
+        (0..fewest).try_for_each(|index| shared.make_driver(index, Some(timeout)))?;
+        let shards = shared.driver(0).with_core(|core, _| core.view().map(|it| it.settings.shards));
+        let guard = StopOnExit(shared.clone());
+        std::thread::Builder::new().name("tidemark-client".into()).spawn(move || {
+            let guard = guard;
+            guard.0.watch();
+        })?;
+        Ok(Pool { shards: shards.expect("it was waited for"), shared, process: Process::current() })
+    }
+
+    /// In a forked child the thread is gone, and a lock may be held for ever.
+    #[inline]
+    pub fn check_process(&self) -> Result<(), Error> {
+        if self.process.is_current() { Ok(()) } else { Err(Error::Forked) }
+    }
+
+    pub fn driver(&self, index: usize) -> &Driver {
+        self.shared.driver(index)
+    }
+
+    /// Submits a job when first polled, and keeps its ticket in `ticket` until it is done. If the
+    /// future is dropped, the job goes on, and a call with no job takes up the wait again.
+    #[inline]
+    pub async fn call(
+        &self,
+        mut job: Option<(Job, &[u8])>,
+        ticket: &mut Option<Ticket>,
+        driver_used: &mut usize,
+    ) -> Outcome {
+        let (shared, mut guard) = (&*self.shared, LeaveOnDrop(self, None));
+        poll_fn(|context| {
+            if !self.process.is_current() {
+                return Poll::Ready(Outcome::Stopped);
+            }
+            let in_use = shared.in_use.load(Acquire);
+            if let Some((job, command)) = job.take() {
+                let driver = thread_number() % in_use;
+                let key = shared.driver(driver).submit(job, command, context.waker());
+                *ticket = key.map(|key| Ticket { driver, key });
+                (guard.1, *driver_used) = (*ticket, driver);
+                if shared.is_asleep.load(SeqCst) && shared.is_asleep.swap(false, SeqCst) {
+                    shared.wake();
+                }
+                return key.map_or(Poll::Ready(Outcome::Stopped), |_| Poll::Pending);
+            }
+            let Ticket { driver, key } = ticket.expect("a call is under way");
+            let (outcome, help) =
+                shared.driver(driver).poll(key, context.waker(), in_use >= MIN_SHARING_DRIVERS);
+            if help == Help::WakeThread {
+                shared.wake();
+            }
+            ticket
+                .take_if(|_| matches!(outcome, Poll::Ready(Outcome::Done(..) | Outcome::Stopped)));
+            guard.1 = ticket.filter(|_| outcome.is_pending());
+            outcome
+        })
+        .await
+    }
+
+    /// Nobody will ever want the call's outcome.
+    pub fn abandon(&self, Ticket { driver, key }: Ticket) {
+        if self.process.is_current() {
+            self.driver(driver).leave(key, true);
+        }
+    }
+}
+
+impl Drop for Pool {
+    fn drop(&mut self) {
+        if self.process.is_current() {
+            self.shared.is_closed.store(true, SeqCst);
+            self.shared.wake();
+        }
+    }
+}
+
+struct LeaveOnDrop<'a>(&'a Pool, Option<Ticket>);
+
+impl Drop for LeaveOnDrop<'_> {
+    #[inline]
+    fn drop(&mut self) {
+        if let Some(Ticket { driver, key }) = self.1.filter(|_| self.0.process.is_current()) {
+            self.0.driver(driver).leave(key, false);
+        }
+    }
+}
+
+/// However the thread ends, nobody is left waiting for it.
+struct StopOnExit(Arc<Shared>);
+
+impl Drop for StopOnExit {
+    fn drop(&mut self) {
+        self.0.made().for_each(Driver::stop);
+    }
+}
+
+impl Shared {
+    #[inline]
+    fn driver(&self, index: usize) -> &Driver {
+        self.drivers[index].get().expect("a driver is made before it is used")
+    }
+
+    fn made(&self) -> impl Iterator<Item = &Driver> {
+        self.drivers.iter().map_while(OnceLock::get)
+    }
+
+    fn make_driver(&self, index: usize, timeout: Option<Duration>) -> Result<(), ConnectError> {
+        let mut reactor = match &self.switchboard {
+            Some(switchboard) => Reactor::sharing(&self.options, switchboard)?,
+            None => Reactor::connecting_as(self.trust, &self.options)?,
+        };
+        timeout.map_or(Ok(()), |timeout| reactor.wait_for_view(timeout))?;
+        let driver = Driver::new(reactor, self.spin)?;
+        self.drivers[index].get_or_init(|| driver);
+        Ok(())
+    }
+
+    fn wake(&self) {
+        // It fails only if the counter is full, and then the thread is awake already.
+        let _ = rustix::io::write(&self.alarm, &1u64.to_ne_bytes());
+    }
+
+    /// The thread's whole life.
+    fn watch(&self) {
+        let jobs_started = || self.made().map(Driver::jobs_started).sum::<u64>();
+        let (mut resized_at, mut jobs_then, mut is_quiet) = (Instant::now(), 0, true);
+        let (mut ready, clock) = (Vec::new(), Clock::new());
+        while !self.is_closed.load(SeqCst) {
+            // Said before the drivers are looked at, so a new call is either seen or wakes it.
+            self.is_asleep.store(is_quiet, SeqCst);
+            let uses_couriers = self.in_use.load(Relaxed) >= MIN_SHARING_DRIVERS;
+            let mut timeout = Duration::from_secs(1);
+            ready.clear();
+            ready.push(PollFd::new(&self.alarm, PollFlags::IN));
+            for driver in self.made() {
+                let wait = driver.turn_unless_led(clock.now(), uses_couriers);
+                ready.extend(wait.map(|_| PollFd::new(&driver.readiness, PollFlags::IN)));
+                timeout = timeout.min(wait.unwrap_or(UNLED_AFTER));
+            }
+            let (jobs, elapsed) = (jobs_started(), resized_at.elapsed());
+            is_quiet = jobs == jobs_then && (is_quiet || elapsed >= RESIZE_EVERY);
+            if elapsed >= RESIZE_EVERY {
+                self.resize((jobs - jobs_then) as f64 / elapsed.as_secs_f64());
+                (resized_at, jobs_then) = (Instant::now(), jobs);
+            }
+            // While calls are being made, a leader may stop being polled at any moment.
+            if !self.is_asleep.load(SeqCst) || !is_quiet {
+                timeout = timeout.min(UNLED_AFTER);
+            }
+            // An interrupted wait is only a short one.
+            let _ = rustix::event::poll(&mut ready, timeout.try_into().ok().as_ref());
+            if !ready[0].revents().is_empty() {
+                let _ = rustix::io::read(&self.alarm, &mut [0; 8]);
+            }
+        }
+    }
+
+    /// Grows at once, and shrinks by one at a time, when half as many would do.
+    fn resize(&self, calls_per_s: f64) {
+        let (in_use, needed) = (self.in_use.load(Relaxed), calls_per_s / CALLS_PER_S_PER_DRIVER);
+        if needed * 2.0 < in_use as f64 && in_use > self.fewest {
+            return self.in_use.store(in_use - 1, Release);
+        }
+        for index in in_use..(needed.ceil() as usize).min(self.drivers.len()) {
+            match self.drivers[index].get() {
+                // Out of descriptors, say, the client goes on with the drivers that it has.
+                None if self.make_driver(index, None).is_err() => return,
+                Some(driver)
+                    if self.in_use.load(Relaxed) == index
+                        && driver.with_core(|core, _| core.view().is_some()) =>
+                {
+                    self.in_use.store(index + 1, Release);
+                }
+                _ => {}
+            }
+        }
+    }
+}
