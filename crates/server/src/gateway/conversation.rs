@@ -15,6 +15,7 @@ use tidemark_wire::View;
 use super::buffer::Buffer;
 use super::catalog::Verb;
 use super::data::{Run, SentRun, Transaction};
+use super::limits::Room;
 use super::outbox::{Outbox, PlaceId, Running, SpareBuffers};
 use super::plain::{BatchId, Pipeline};
 use super::refusal::{Halt, Refusal};
@@ -54,8 +55,7 @@ pub struct Turn<'a> {
     /// Where the next request's commands are encoded.
     pub scratch: &'a mut Vec<u8>,
     pub spare: &'a mut SpareBuffers,
-    /// How many commands the connection may have unanswered.
-    pub max_depth: usize,
+    pub room: Room,
 }
 
 impl Turn<'_> {
@@ -99,13 +99,13 @@ pub enum Pending {
 }
 
 impl Pending {
-    /// Only a command of the connection's own session holds any, and it runs alone.
     #[inline]
     pub fn held_bytes(&self) -> usize {
         match self {
             Pending::Run(run) => run.held_bytes(),
             Pending::Sweep(sweep) => sweep.held_bytes(),
-            Pending::Errand(_) | Pending::Inquiry(_) => 0,
+            Pending::Errand(errand) => errand.command_bytes,
+            Pending::Inquiry(_) => 0,
         }
     }
 }
@@ -182,7 +182,7 @@ impl Conversation {
     /// Nothing starts while the connection's own session has a request in flight.
     #[inline]
     pub fn takes_commands(&self, turn: &Turn) -> bool {
-        let has_room = self.outbox.has_room(turn.max_depth) && self.plain.has_room(turn.max_depth);
+        let has_room = self.outbox.has_room(turn.room) && self.plain.has_room(turn.room);
         has_room && self.session.is_some() && !self.is_over
     }
 

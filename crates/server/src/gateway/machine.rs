@@ -14,12 +14,12 @@ use tidemark_dpr::{Now, Time, WorldLine};
 
 use super::connection::Connection;
 use super::conversation::{Conversation, Tag, Turn};
-use super::limits::{MAX_DEPTH, MIN_DEPTH};
+use super::limits::Room;
 use super::outbox::SpareBuffers;
 use super::port::{Port, Ports};
 
-/// The most that one gateway's connections hold between them. Past half of it, pipelines are
-/// kept shallow. Past all of it, the greediest connection is dropped.
+/// The most that one gateway's connections hold between them. Past a quarter of it, pipelines
+/// are kept shallow. Past all of it, the greediest connection is dropped.
 const MAX_HELD_BYTES: usize = 256 << 20;
 /// What every connection may hold uncounted. The number of connections bounds the sum of these.
 const ALLOWANCE_BYTES: usize = 80 << 10;
@@ -231,8 +231,8 @@ impl Gateway {
         let Gateway { config, slots, scratch, spare, .. } = self;
         let slot = slots[id.0].as_mut().expect("a connection outlives its requests and its turns");
         let deadline = now.time + config.op_timeout;
-        let max_depth = if self.held_bytes < MAX_HELD_BYTES / 2 { MAX_DEPTH } else { MIN_DEPTH };
-        (slot, Turn { now, deadline, id, core, config, scratch, spare, max_depth })
+        let room = if self.held_bytes < MAX_HELD_BYTES / 4 { Room::USUAL } else { Room::SCARCE };
+        (slot, Turn { now, deadline, id, core, config, scratch, spare, room })
     }
 
     fn give_turn(&mut self, now: Now, core: &mut Core<Tag>, id: ConnectionId) {

@@ -9,7 +9,7 @@ use hashbrown::HashSet;
 use tidemark_dpr::SessionId;
 
 use super::conversation::Pending;
-use super::limits::{KEPT_DEPTH, MAX_BACKLOG_BYTES};
+use super::limits::{KEPT_DEPTH, MAX_BACKLOG_BYTES, Room};
 use super::resp::Protocol;
 
 /// Nothing bounds a reply beforehand. So a connection may run this many commands at first, and
@@ -62,13 +62,14 @@ pub struct Outbox {
     /// Of the running commands. A session has one at most.
     sessions: HashSet<SessionId>,
     window: usize,
-    reply_bytes: usize,
+    /// Of the running commands and the waiting replies.
+    bytes: usize,
 }
 
 impl Default for Outbox {
     fn default() -> Outbox {
         let (places, front, sessions) = Default::default();
-        Outbox { places, front, sessions, window: FIRST_WINDOW, reply_bytes: 0 }
+        Outbox { places, front, sessions, window: FIRST_WINDOW, bytes: 0 }
     }
 }
 
@@ -89,10 +90,8 @@ impl Outbox {
     }
 
     #[inline]
-    pub fn has_room(&self, max_depth: usize) -> bool {
-        self.running() < self.window
-            && self.places.len() < max_depth
-            && self.reply_bytes < MAX_BACKLOG_BYTES
+    pub fn has_room(&self, room: Room) -> bool {
+        self.running() < self.window && self.places.len() < room.commands && self.bytes < room.bytes
     }
 
     /// The place that a new command would take.
@@ -110,6 +109,7 @@ impl Outbox {
     #[inline]
     pub fn suspend(&mut self, place: PlaceId, running: Running) {
         assert!(self.sessions.insert(running.session), "a session runs one command at a time");
+        self.bytes += running.pending.held_bytes();
         self.put(place, Place::Running(running));
     }
 
@@ -121,6 +121,7 @@ impl Outbox {
         let taken = std::mem::replace(&mut self.places[index], Place::Answered(Vec::new()));
         let Place::Running(running) = taken else { unreachable!("a request completes once") };
         self.sessions.remove(&running.session);
+        self.bytes -= running.pending.held_bytes();
         let affordable = MAX_BACKLOG_BYTES / reply_bytes.max(1);
         self.window = (self.window + 1).min(affordable).clamp(1, MAX_WINDOW);
         running
@@ -128,7 +129,7 @@ impl Outbox {
 
     #[inline]
     pub fn answer(&mut self, place: PlaceId, reply: Vec<u8>) {
-        self.reply_bytes += reply.capacity();
+        self.bytes += reply.capacity();
         self.put(place, Place::Answered(reply));
     }
 
@@ -137,7 +138,7 @@ impl Outbox {
     pub fn drain(&mut self, output: &mut Vec<u8>, spare: &mut SpareBuffers) {
         while let Some(Place::Answered(reply)) = self.places.front_mut() {
             output.extend_from_slice(reply);
-            self.reply_bytes -= reply.capacity();
+            self.bytes -= reply.capacity();
             spare.give(std::mem::take(reply));
             self.places.pop_front();
             self.front.0 = self.front.0.wrapping_add(1);
@@ -150,12 +151,7 @@ impl Outbox {
 
     #[inline]
     pub fn held_bytes(&self) -> usize {
-        let gathered = match self.places.front() {
-            Some(Place::Running(running)) => running.pending.held_bytes(),
-            _ => 0,
-        };
-        let tables = self.places.capacity() * size_of::<Place>() + self.sessions.allocation_size();
-        tables + self.reply_bytes + gathered
+        self.places.capacity() * size_of::<Place>() + self.sessions.allocation_size() + self.bytes
     }
 
     #[inline]

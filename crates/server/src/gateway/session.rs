@@ -28,6 +28,8 @@ pub struct Errand {
     is_retry: bool,
     /// Where it leaves a receipt, if it is a write.
     writes: Option<ShardId>,
+    /// The client keeps the command until it is answered.
+    pub command_bytes: usize,
 }
 
 #[derive(Clone, Copy)]
@@ -223,7 +225,8 @@ impl Conversation {
         let mode = if is_retry { Mode::Retry { stamp } } else { Mode::Token { stamp } };
         let (commands, deadline) = (&turn.scratch[..], Some(turn.deadline));
         let call = Call { shard, commands, operations: 1, mode, deadline };
-        let tag = self.suspend(turn, &session, Pending::Errand(Errand { is_retry, writes }));
+        let errand = Errand { is_retry, writes, command_bytes: commands.len() };
+        let tag = self.suspend(turn, &session, Pending::Errand(errand));
         turn.core.submit(turn.now, session, call, tag);
         Ok(Step::Taken)
     }

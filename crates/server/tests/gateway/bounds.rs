@@ -66,6 +66,27 @@ fn when_all_clients_together_hold_too_much_the_greediest_go() {
 }
 
 #[test]
+fn a_slow_shard_gets_no_connection_dropped_however_deep_the_pipelines() {
+    let value = "x".repeat(60_000);
+    for has_tokens in [false, true] {
+        let mut rig = Rig::new();
+        let ids = [(); 60].map(|()| rig.connect_to(Port::Durable));
+        let tokens = [(); 128].map(|()| format!("SESSION DO {} ", rig.new_token(ids[0])));
+        for prefix in &tokens {
+            let command = format!("{}SET {{a}} {value}", if has_tokens { prefix } else { "" });
+            for id in ids {
+                if rig.gateway.wants_input(id) {
+                    rig.send(id, &command);
+                }
+            }
+        }
+        assert!(ids.iter().all(|&id| !rig.gateway.wants_input(id) && !rig.gateway.is_finished(id)));
+        rig.pass_ms(OP_TIMEOUT_MS);
+        ids.into_iter().for_each(|id| assert_starts(rig.hear_codes(id), "-INDOUBT"));
+    }
+}
+
+#[test]
 fn a_command_that_is_too_large_is_refused_and_passed_over_in_little_memory() {
     let mut rig = Rig::new();
     let id = rig.connect();

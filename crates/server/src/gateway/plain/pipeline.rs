@@ -16,7 +16,7 @@ use super::queue::{EntryId, Kind, Part, Queue, State};
 use super::split::{Join, Split};
 use super::wait::{Wait, Writes};
 use crate::gateway::conversation::{Purpose, Turn};
-use crate::gateway::limits::MAX_BACKLOG_BYTES;
+use crate::gateway::limits::Room;
 use crate::gateway::refusal::Refusal;
 use crate::gateway::resp::{Protocol, Writer};
 
@@ -62,10 +62,10 @@ impl Pipeline {
     }
 
     #[inline]
-    pub fn has_room(&self, max_depth: usize) -> bool {
+    pub fn has_room(&self, room: Room) -> bool {
         !self.is_exclusive
-            && self.queue.ids().len() < max_depth
-            && self.queue.byte_count() < MAX_BACKLOG_BYTES
+            && self.queue.ids().len() < room.commands
+            && self.queue.byte_count() < room.bytes
     }
 
     /// How many completions the client still owes it.
@@ -130,7 +130,7 @@ impl Pipeline {
     #[inline]
     pub fn send(&mut self, turn: &mut Turn, is_backlogged: bool) {
         // Replies that wait for the front's can be freed only by letting the front run.
-        let allowed = match (is_backlogged, self.lanes.reply_bytes() < MAX_BACKLOG_BYTES) {
+        let allowed = match (is_backlogged, self.lanes.reply_bytes() < turn.room.bytes) {
             (true, _) => 0..0,
             (false, false) => self.front_parts(),
             (false, true) => self.queue.ids(),
