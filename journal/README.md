@@ -77,6 +77,8 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 72 | [Backups and restores with no limit on a key's size](72-backups-of-any-size.md) |
 | 86 | [Stopping in any order, hung workers, and callers that never log in](86-stops-hangs-and-strangers.md) |
 | 79 | [A halted connection, and what stock clients hide](79-a-halted-connection.md) |
+| 80 | [The fast and durable ports, and many tokens on one connection](80-the-fast-and-durable-ports.md) |
+| 81 | [A durable read that need not wait](81-a-read-that-need-not-wait.md) |
 | 87 | [Five wrong servers that the generator would have passed](87-wrong-servers.md) |
 | 83 | [One set of session rules, and three implementations](83-one-set-of-session-rules.md) |
 | 73 | [Receipts are counted at their size](73-what-receipts-take.md) |

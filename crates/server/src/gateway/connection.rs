@@ -140,6 +140,7 @@ impl Connection {
 
     #[inline]
     fn start_commands(&mut self, turn: &mut Turn) -> bool {
+        while !self.is_backlogged() && self.conversation.repeat_deferred(turn) {}
         let mut started = 0;
         while started < COMMANDS_PER_TURN {
             let takes = self.conversation.takes_commands(turn) && !self.is_backlogged();

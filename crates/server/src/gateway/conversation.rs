@@ -15,7 +15,7 @@ use tidemark_wire::View;
 use super::buffer::Buffer;
 use super::catalog::Verb;
 use super::data::{Run, SentRun, Transaction};
-use super::limits::Room;
+use super::limits::{MAX_BACKLOG_BYTES, MAX_HELD_REPLY_BYTES, Room};
 use super::outbox::{Outbox, PlaceId, Running, SpareBuffers};
 use super::plain::{BatchId, Pipeline};
 use super::refusal::{Halt, Refusal};
@@ -104,7 +104,7 @@ impl Pending {
         match self {
             Pending::Run(run) => run.held_bytes(),
             Pending::Sweep(sweep) => sweep.held_bytes(),
-            Pending::Errand(errand) => errand.command_bytes,
+            Pending::Errand(errand) => errand.held_bytes(),
             Pending::Inquiry(_) => 0,
         }
     }
@@ -252,15 +252,47 @@ impl Conversation {
         result: Result<Answer, Failure>,
     ) {
         let reply_bytes = result.as_ref().map_or(0, |answer| answer.replies.len());
-        let Running { pending, protocol, .. } = self.outbox.resume(place, reply_bytes);
+        let running = self.outbox.resume(place, reply_bytes);
+        let unsent_bytes = self.output.bytes().len();
+        let is_wanted = self.outbox.is_first(place) && unsent_bytes < MAX_BACKLOG_BYTES;
+        let has_room = unsent_bytes + self.outbox.bytes() + reply_bytes <= MAX_HELD_REPLY_BYTES;
+        if !(has_room || is_wanted || result.is_err())
+            && matches!(&running.pending, Pending::Errand(errand) if errand.can_be_repeated())
+        {
+            return self.outbox.defer(place, running);
+        }
+        self.proceed(turn, place, running, |this, turn, pending| match pending {
+            Pending::Run(run) => this.finish_run(turn, session, run, result),
+            Pending::Sweep(sweep) => this.continue_sweep(turn, session, sweep, result),
+            Pending::Errand(errand) => this.finish_errand(turn, session, errand, result),
+            Pending::Inquiry(inquiry) => this.resume_inquiry(turn, session, inquiry, result),
+        });
+    }
+
+    /// Runs a token's read again, if its reply was dropped and its turn has come. Returns whether
+    /// there was one.
+    #[inline]
+    pub fn repeat_deferred(&mut self, turn: &mut Turn) -> bool {
+        let Some((place, running)) = self.outbox.take_deferred() else { return false };
+        self.proceed(turn, place, running, |this, turn, pending| match pending {
+            Pending::Errand(errand) => this.repeat_errand(turn, errand),
+            _ => unreachable!("nothing else is deferred"),
+        });
+        true
+    }
+
+    /// Takes a command that has a place one step further.
+    #[inline]
+    fn proceed(
+        &mut self,
+        turn: &mut Turn,
+        place: PlaceId,
+        Running { pending, protocol, .. }: Running,
+        step: impl FnOnce(&mut Self, &mut Turn, Pending),
+    ) {
         let latest_protocol = std::mem::replace(&mut self.protocol, protocol);
         self.resumed = Some(place);
-        match pending {
-            Pending::Run(run) => self.finish_run(turn, session, run, result),
-            Pending::Sweep(sweep) => self.continue_sweep(turn, session, sweep, result),
-            Pending::Errand(errand) => self.finish_errand(turn, session, errand, result),
-            Pending::Inquiry(inquiry) => self.resume_inquiry(turn, session, inquiry, result),
-        }
+        step(self, turn, pending);
         self.file_reply(turn);
         (self.protocol, self.resumed) = (latest_protocol, None);
         self.outbox.drain(self.output.tail(), turn.spare);
@@ -304,7 +336,7 @@ impl Conversation {
     /// Answers what plain commands it can, and returns whether there were any.
     #[inline]
     pub fn answer_plain(&mut self, turn: &mut Turn) -> bool {
-        self.plain.answer(turn, self.output.tail()).unwrap_or_else(|error| {
+        self.plain.answer(turn, &mut self.output).unwrap_or_else(|error| {
             self.break_off(error);
             false
         })

@@ -2,6 +2,9 @@
 
 /// Commands stop running while this much of their replies waits to be sent.
 pub const MAX_BACKLOG_BYTES: usize = 16 << 20;
+/// A reply's size is not known until it comes, and many may be on their way. So a read's reply that
+/// would make a connection hold more than this is dropped, and the read runs again in its turn.
+pub const MAX_HELD_REPLY_BYTES: usize = 2 * MAX_BACKLOG_BYTES;
 /// How many commands an idle connection keeps room for.
 pub const KEPT_DEPTH: usize = 128;
 

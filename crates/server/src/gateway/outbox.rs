@@ -32,6 +32,8 @@ pub struct Running {
 
 enum Place {
     Running(Running),
+    /// A read whose reply there was no room for. It runs again when it is first.
+    Deferred(Running),
     Answered(Vec<u8>),
 }
 
@@ -59,8 +61,9 @@ impl SpareBuffers {
 pub struct Outbox {
     places: VecDeque<Place>,
     front: PlaceId,
-    /// Of the running commands. A session has one at most.
+    /// Of the running and deferred commands. A session has one at most.
     sessions: HashSet<SessionId>,
+    deferred: usize,
     window: usize,
     /// Of the running commands and the waiting replies.
     bytes: usize,
@@ -69,7 +72,7 @@ pub struct Outbox {
 impl Default for Outbox {
     fn default() -> Outbox {
         let (places, front, sessions) = Default::default();
-        Outbox { places, front, sessions, window: FIRST_WINDOW, bytes: 0 }
+        Outbox { places, front, sessions, deferred: 0, window: FIRST_WINDOW, bytes: 0 }
     }
 }
 
@@ -81,7 +84,12 @@ impl Outbox {
 
     #[inline]
     pub fn running(&self) -> usize {
-        self.sessions.len()
+        self.sessions.len() - self.deferred
+    }
+
+    #[inline]
+    pub fn bytes(&self) -> usize {
+        self.bytes
     }
 
     #[inline]
@@ -91,7 +99,9 @@ impl Outbox {
 
     #[inline]
     pub fn has_room(&self, room: Room) -> bool {
-        self.running() < self.window && self.places.len() < room.commands && self.bytes < room.bytes
+        self.sessions.len() < self.window
+            && self.places.len() < room.commands
+            && self.bytes < room.bytes
     }
 
     /// The place that a new command would take.
@@ -108,23 +118,33 @@ impl Outbox {
 
     #[inline]
     pub fn suspend(&mut self, place: PlaceId, running: Running) {
-        assert!(self.sessions.insert(running.session), "a session runs one command at a time");
-        self.bytes += running.pending.held_bytes();
+        self.count_in(&running);
         self.put(place, Place::Running(running));
+    }
+
+    #[cold]
+    pub fn defer(&mut self, place: PlaceId, running: Running) {
+        self.count_in(&running);
+        self.deferred += 1;
+        self.put(place, Place::Deferred(running));
+    }
+
+    /// Takes out the first command, if it is deferred, as [`resume`](Self::resume) does.
+    #[inline]
+    pub fn take_deferred(&mut self) -> Option<(PlaceId, Running)> {
+        matches!(self.places.front()?, Place::Deferred(_)).then(|| {
+            self.deferred -= 1;
+            (self.front, self.take(self.front))
+        })
     }
 
     /// Takes out a command whose request has come back, with replies of this size. Its place counts
     /// as answered with nothing, unless it is then suspended or answered.
     #[inline]
     pub fn resume(&mut self, place: PlaceId, reply_bytes: usize) -> Running {
-        let index = self.index(place);
-        let taken = std::mem::replace(&mut self.places[index], Place::Answered(Vec::new()));
-        let Place::Running(running) = taken else { unreachable!("a request completes once") };
-        self.sessions.remove(&running.session);
-        self.bytes -= running.pending.held_bytes();
         let affordable = MAX_BACKLOG_BYTES / reply_bytes.max(1);
         self.window = (self.window + 1).min(affordable).clamp(1, MAX_WINDOW);
-        running
+        self.take(place)
     }
 
     #[inline]
@@ -152,6 +172,24 @@ impl Outbox {
     #[inline]
     pub fn held_bytes(&self) -> usize {
         self.places.capacity() * size_of::<Place>() + self.sessions.allocation_size() + self.bytes
+    }
+
+    #[inline]
+    fn count_in(&mut self, running: &Running) {
+        assert!(self.sessions.insert(running.session), "a session runs one command at a time");
+        self.bytes += running.pending.held_bytes();
+    }
+
+    #[inline]
+    fn take(&mut self, place: PlaceId) -> Running {
+        let index = self.index(place);
+        let taken = std::mem::replace(&mut self.places[index], Place::Answered(Vec::new()));
+        let (Place::Running(running) | Place::Deferred(running)) = taken else {
+            unreachable!("a request completes once")
+        };
+        self.sessions.remove(&running.session);
+        self.bytes -= running.pending.held_bytes();
+        running
     }
 
     #[inline]

@@ -12,6 +12,7 @@ use std::time::Duration;
 use tidemark_client::{Answer, Call, Failure, Mode};
 use tidemark_dpr::probe::planted;
 use tidemark_dpr::{AckError, Session, ShardId, Standing, Time, WorldLine};
+use tidemark_store::Command;
 use tidemark_wire::{Release, Token};
 
 use super::catalog::Verb;
@@ -29,7 +30,20 @@ pub struct Errand {
     /// Where it leaves a receipt, if it is a write.
     writes: Option<ShardId>,
     /// The client keeps the command until it is answered.
-    pub command_bytes: usize,
+    command_bytes: usize,
+    /// For a read that may have to run again: its token's text, a space, and its command.
+    copy: Vec<u8>,
+}
+
+impl Errand {
+    #[inline]
+    pub fn held_bytes(&self) -> usize {
+        self.command_bytes + self.copy.capacity()
+    }
+
+    pub fn can_be_repeated(&self) -> bool {
+        !self.copy.is_empty()
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -188,7 +202,7 @@ impl Conversation {
         &mut self,
         turn: &mut Turn,
         is_retry: bool,
-        token: &[u8],
+        text: &[u8],
         args: &[&[u8]],
     ) -> Result<Step, Refusal> {
         if let Some(outcome) = turn.without_view(Refusal::InDoubt) {
@@ -196,13 +210,13 @@ impl Conversation {
             self.transaction.take_if(|_| outcome.is_err());
             return outcome;
         }
-        let token = decode(turn, token);
+        let token = decode(turn, text);
         let is_busy = |token: &Token| self.outbox.is_running(token.session.id());
         if !self.plain.is_empty() || token.as_ref().is_ok_and(is_busy) {
             return Ok(Step::Later);
         }
         let transaction = self.transaction.take();
-        let Token { mut session, stamp, receipt } = token?;
+        let token = token?;
         turn.scratch.clear();
         let command = match (transaction, Verb::named(args[0])) {
             (Some(transaction), _) => transaction.encode(turn.scratch)?,
@@ -213,31 +227,57 @@ impl Conversation {
         let (route, is_write) = (command.route()?, command.is_write());
         let cluster_wide = || Refusal::other("a cluster-wide command cannot be run with a token");
         let shard = shard_for(route, turn.view()).ok_or_else(cluster_wide)?;
-        let writes = is_write.then_some(shard);
+        let mut copy = Vec::new();
+        if !is_write && !self.outbox.is_empty() {
+            copy = turn.spare.take();
+            [text, b" ", turn.scratch].iter().for_each(|part| copy.extend_from_slice(part));
+        }
+        let (writes, command_bytes) = (is_write.then_some(shard), turn.scratch.len());
+        self.submit_errand(turn, token, shard, Errand { is_retry, writes, command_bytes, copy });
+        Ok(Step::Taken)
+    }
 
+    /// The token is the same, so the read whose reply was dropped takes no number.
+    #[cold]
+    pub fn repeat_errand(&mut self, turn: &mut Turn, mut errand: Errand) {
+        let copy = std::mem::take(&mut errand.copy);
+        let mut halves = copy.splitn(2, |&byte| byte == b' ');
+        let (text, command) = halves.next().zip(halves.next()).expect("it can be repeated");
+        let route = Command::parse(command).ok().and_then(|(command, _)| command.route().ok());
+        let shard = route.and_then(|route| shard_for(route, turn.view())).expect("it has run");
+        command.clone_into(turn.scratch);
+        match decode(turn, text) {
+            Ok(token) => self.submit_errand(turn, token, shard, errand),
+            Err(refusal) => _ = self.reply().error(refusal),
+        }
+    }
+
+    /// The command is in the turn's scratch.
+    #[inline]
+    fn submit_errand(&mut self, turn: &mut Turn, token: Token, shard: ShardId, errand: Errand) {
+        let Token { mut session, stamp, receipt } = token;
         // A write to the same shard replaces the old receipt anyway.
-        if let Some((shard, number)) = receipt.filter(|&(shard, _)| Some(shard) != writes)
+        if let Some((shard, number)) = receipt.filter(|&(shard, _)| Some(shard) != errand.writes)
             && session.catch_up(&turn.view().frontier) == Standing::Current
         {
             let (worldline, session) = (session.worldline(), session.id());
             turn.core.release(Release { worldline, shard, session, number });
         }
-        let mode = if is_retry { Mode::Retry { stamp } } else { Mode::Token { stamp } };
+        let mode = if errand.is_retry { Mode::Retry { stamp } } else { Mode::Token { stamp } };
         let (commands, deadline) = (&turn.scratch[..], Some(turn.deadline));
         let call = Call { shard, commands, operations: 1, mode, deadline };
-        let errand = Errand { is_retry, writes, command_bytes: commands.len() };
         let tag = self.suspend(turn, &session, Pending::Errand(errand));
         turn.core.submit(turn.now, session, call, tag);
-        Ok(Step::Taken)
     }
 
     pub fn finish_errand(
         &mut self,
-        turn: &Turn,
+        turn: &mut Turn,
         session: Session,
         errand: Errand,
         result: Result<Answer, Failure>,
     ) {
+        turn.spare.give(errand.copy);
         match result {
             Ok(answer) => {
                 let receipt = errand.writes.map(|shard| (shard, session.issued()));

@@ -3,7 +3,10 @@
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::select;
+use tidemark_dpr::Version;
 use tidemark_server::gateway::{ConnectionId, Port};
+use tidemark_store::Reply;
+use tidemark_wire::Outcome;
 
 use crate::assert_starts;
 use crate::rig::{OP_TIMEOUT_MS, Rig};
@@ -83,6 +86,35 @@ fn a_slow_shard_gets_no_connection_dropped_however_deep_the_pipelines() {
         assert!(ids.iter().all(|&id| !rig.gateway.wants_input(id) && !rig.gateway.is_finished(id)));
         rig.pass_ms(OP_TIMEOUT_MS);
         ids.into_iter().for_each(|id| assert_starts(rig.hear_codes(id), "-INDOUBT"));
+    }
+}
+
+#[test]
+fn replies_that_turn_out_large_get_no_connection_dropped() {
+    let large = Reply::Bulk(vec![b'x'; 1 << 20]);
+    for has_tokens in [false, true] {
+        let mut rig = Rig::new();
+        let id = rig.connect_to(Port::Fast);
+        let command = |n: usize| {
+            let prefix = format!("SESSION DO {} ", rig.new_token(id));
+            format!("{}GET {}", if has_tokens { &prefix } else { "" }, ["{a}", "{b}"][n % 2])
+        };
+        let pipeline = (0..300).map(command).collect::<Vec<_>>().join(";");
+        // Small replies first, so that the gateway asks for many at once.
+        for reply in [&Reply::Nil, &Reply::Nil, &large] {
+            rig.send(id, &pipeline);
+            let mut answered = 0;
+            while answered < 300 {
+                while !rig.requests().is_empty() {
+                    rig.respond(Outcome::Ran(Version(1)), reply);
+                }
+                assert!(!rig.gateway.is_finished(id));
+                let heard = rig.hear(id);
+                answered += heard.matches("$-1").count() + heard.matches("$1048576 ").count();
+                rig.settle();
+            }
+            assert_eq!((answered, rig.hear(id)), (300, String::new()));
+        }
     }
 }
 

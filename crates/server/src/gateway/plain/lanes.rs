@@ -12,9 +12,9 @@ use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{Edge, Frontier, Session, SessionId, ShardId, Time, Version, WorldLine};
 use tidemark_store::reply::Reader;
 
-use super::queue::{EntryId, Queue, State};
+use super::queue::{EntryId, Part, Queue, State};
 use crate::gateway::conversation::{Purpose, Turn};
-use crate::gateway::limits::KEPT_DEPTH;
+use crate::gateway::limits::{KEPT_DEPTH, MAX_HELD_REPLY_BYTES};
 use crate::gateway::refusal::Refusal;
 
 /// Bounds a batch's commands. Nothing can bound its replies beforehand, so batches start short,
@@ -22,6 +22,8 @@ use crate::gateway::refusal::Refusal;
 const MAX_BATCH_BYTES: usize = 64 << 10;
 const FIRST_BATCH_PARTS: u32 = 4;
 const MAX_BATCH_PARTS: u32 = 256;
+/// The parts of one read must all be held at once, so past this it fails.
+const MAX_JOINED_BYTES: usize = MAX_HELD_REPLY_BYTES + (64 << 20);
 /// A batch's parts time out together, when the last is due. So that the first is not answered much
 /// too late, they are due within this fraction of the timeout.
 const BATCH_SPREAD_DIVISOR: u32 = 16;
@@ -43,6 +45,7 @@ struct Batch {
     first: EntryId,
     /// While it is in flight, all of its parts. Then, those that still refer to its replies.
     parts: u32,
+    has_write: bool,
     /// What must be committed for its replies to be final, unless that is known to be so.
     needs: Option<(WorldLine, Version)>,
     replies: Replies,
@@ -59,6 +62,8 @@ pub struct Lanes {
     batches: Slab<Batch>,
     in_flight: usize,
     max_parts: u32,
+    /// The size of a part's reply: the largest lately seen, fading with each batch.
+    expected_bytes: usize,
     reply_bytes: usize,
 }
 
@@ -73,6 +78,7 @@ impl Lanes {
             batches: Slab::new(),
             in_flight: 0,
             max_parts: FIRST_BATCH_PARTS,
+            expected_bytes: 0,
             reply_bytes: 0,
         }
     }
@@ -81,9 +87,10 @@ impl Lanes {
         self.in_flight
     }
 
+    /// How many parts from the front may be sent, if their replies are to stay within `bytes`.
     #[inline]
-    pub fn reply_bytes(&self) -> usize {
-        self.reply_bytes
+    pub fn window(&self, bytes: usize) -> usize {
+        if self.reply_bytes < bytes { bytes / self.expected_bytes.max(1) } else { 0 }
     }
 
     #[inline]
@@ -109,30 +116,37 @@ impl Lanes {
         }
     }
 
-    /// Sends a batch from every lane that can, if its first part is `allowed`. Returns whether any
-    /// was not. No part is due before `earliest_due`.
+    /// Sends a batch from every lane that can, of parts before `end`. Returns whether that held any
+    /// lane back. No part is due before `earliest_due`.
     #[inline]
     pub fn send(
         &mut self,
         turn: &mut Turn,
         queue: &mut Queue,
-        allowed: Range<EntryId>,
+        end: EntryId,
         earliest_due: Time,
     ) -> bool {
         let mut ready = std::mem::take(&mut self.ready);
         ready.retain(|&shard| {
             let (first, _) = self.lanes[&shard].queued.expect("it is ready");
-            if allowed.contains(&first) {
-                self.send_batch(turn, queue, shard, earliest_due);
+            if first < end {
+                self.send_batch(turn, queue, shard, end, earliest_due);
             }
-            !allowed.contains(&first)
+            first >= end
         });
         self.ready = ready;
         !self.ready.is_empty()
     }
 
     #[inline]
-    fn send_batch(&mut self, turn: &mut Turn, queue: &mut Queue, shard: ShardId, earliest: Time) {
+    fn send_batch(
+        &mut self,
+        turn: &mut Turn,
+        queue: &mut Queue,
+        shard: ShardId,
+        end: EntryId,
+        earliest: Time,
+    ) {
         let lane = self.lanes.get_mut(&shard).expect("it is ready");
         let first = loop {
             let Some(id) = lane.pop(queue) else { return };
@@ -147,14 +161,15 @@ impl Lanes {
         let is_read_only = self.is_durable && !leader.is_write;
         let max_parts = if leader.travels_alone { 1 } else { self.max_parts };
         let latest = leader.due.max(earliest) + turn.config.op_timeout / BATCH_SPREAD_DIVISOR;
-        let (mut id, mut parts) = (first, 0);
+        let (mut id, mut parts, mut has_write) = (first, 0, false);
         turn.scratch.clear();
         let deadline = loop {
             turn.scratch.extend_from_slice(queue.bytes_of(id));
             let part = queue.part(id);
             (part.state, part.due, parts) = (State::Sent, part.due.max(earliest), parts + 1);
+            has_write |= part.is_write;
             let due = part.due;
-            let joins = lane.queued.is_some_and(|(next, _)| {
+            let joins = lane.queued.filter(|&(next, _)| next < end).is_some_and(|(next, _)| {
                 let bytes = turn.scratch.len() + queue.bytes_of(next).len();
                 let next = queue.part(next);
                 let fits = parts < max_parts && bytes <= MAX_BATCH_BYTES && next.due <= latest;
@@ -173,7 +188,7 @@ impl Lanes {
         let after = newest.map(|version| Edge { shard, version });
         let session = session_after(self.worldline, after, turn.now.time);
         (lane.is_in_flight, self.in_flight) = (true, self.in_flight + 1);
-        let batch = Batch { shard, first, parts, needs: None, replies: Replies::new() };
+        let batch = Batch { shard, first, parts, has_write, needs: None, replies: Replies::new() };
         let tag = turn.tag(Purpose::Batch(BatchId(self.batches.insert(batch) as u32)));
         let mode = if is_read_only { Mode::Read } else { Mode::Native };
         // The client counts operations to report how many answered ones a rollback lost.
@@ -191,6 +206,7 @@ impl Lanes {
         id: BatchId,
         worldline: WorldLine,
         result: Result<Answer, Failure>,
+        front: Range<EntryId>,
     ) {
         let batch = &mut self.batches[id.0 as usize];
         let lane = self.lanes.get_mut(&batch.shard).expect("a lane outlives its batch");
@@ -200,6 +216,20 @@ impl Lanes {
             Ok(answer) => answer,
             Err(failure) => return self.fail(queue, id, failure),
         };
+        let fading = self.expected_bytes - self.expected_bytes.div_ceil(16);
+        self.expected_bytes = fading.max(replies.len() / batch.parts as usize);
+        let longer = MAX_BATCH_PARTS.min(self.max_parts.max(4 * batch.parts));
+        self.max_parts = if replies.len() <= MAX_BATCH_BYTES { longer } else { 1 };
+        let held_bytes = self.reply_bytes + replies.len();
+        if held_bytes > MAX_HELD_REPLY_BYTES && !batch.has_write {
+            if batch.parts > 1 || !front.contains(&batch.first) {
+                return self.put_back(queue, id, Part::requeue_alone);
+            }
+            if front.len() > 1 && held_bytes > MAX_JOINED_BYTES {
+                let why = "the reply is too large; ask for fewer keys at once";
+                return self.put_back(queue, id, |_| State::Failed(Box::new(Refusal::other(why))));
+            }
+        }
         let (mut reader, mut next) = (Reader::new(&replies), batch.first);
         for _ in 0..batch.parts {
             let start = replies.len() - reader.rest().len();
@@ -208,9 +238,7 @@ impl Lanes {
             let part = queue.part(next);
             (part.state, next) = (State::Replied(id, start as u32..end as u32), part.next);
         }
-        let longer = MAX_BATCH_PARTS.min(self.max_parts.max(4 * batch.parts));
-        self.max_parts = if replies.len() <= MAX_BATCH_BYTES { longer } else { 1 };
-        self.reply_bytes += replies.len();
+        self.reply_bytes = held_bytes;
         let version = at.map(|at| at.version);
         (batch.needs, batch.replies) = (version.map(|version| (worldline, version)), replies);
         lane.newest = lane.newest.max(version);
@@ -219,23 +247,26 @@ impl Lanes {
 
     #[cold]
     fn fail(&mut self, queue: &mut Queue, id: BatchId, failure: Failure) {
+        let is_shared = self.batches[id.0 as usize].parts > 1;
+        self.put_back(queue, id, |part| match &failure {
+            Failure::Lost(_) => State::Queued,
+            // One part's error must not stop the others.
+            Failure::OutOfMemory | Failure::Invalid(_) if is_shared => part.requeue_alone(),
+            Failure::InDoubt | Failure::Stale | Failure::Expired => part.in_doubt(),
+            Failure::NotRun | Failure::OutOfMemory | Failure::Invalid(_) => {
+                State::Failed(Box::new(Refusal::of_token(failure.clone())))
+            }
+        });
+    }
+
+    /// Ends a batch that has no replies to keep, and gives each of its parts a new state.
+    #[cold]
+    fn put_back(&mut self, queue: &mut Queue, id: BatchId, state: impl Fn(&mut Part) -> State) {
         let Batch { first: mut next, parts, .. } = self.batches.remove(id.0 as usize);
         for _ in 0..parts {
             let part = queue.part(next);
-            part.state = match &failure {
-                Failure::Lost(_) => State::Queued,
-                // One part's error must not stop the others.
-                Failure::OutOfMemory | Failure::Invalid(_) if parts > 1 => {
-                    part.travels_alone = true;
-                    State::Queued
-                }
-                Failure::InDoubt | Failure::Stale | Failure::Expired => part.in_doubt(),
-                Failure::NotRun | Failure::OutOfMemory | Failure::Invalid(_) => {
-                    State::Failed(Box::new(Refusal::of_token(failure.clone())))
-                }
-            };
+            (part.state, next) = (state(part), part.next);
             self.needs_review |= matches!(part.state, State::Queued);
-            next = part.next;
         }
     }
 
@@ -260,10 +291,8 @@ impl Lanes {
             let Some(part) = queue.part_at(id) else { continue };
             let shard = part.shard;
             if let State::Replied(batch, _) = part.state {
-                let is_behind =
-                    interrupted.contains(&shard) && !planted("rerun only what was lost");
                 match self.judge(batch, frontier) {
-                    Some(true) if !is_behind => continue,
+                    Some(true) if !interrupted.contains(&shard) => continue,
                     Some(_) => {
                         reached("gateway: runs a plain command again after a rollback");
                         part.state = State::Queued;

@@ -15,8 +15,9 @@ use super::lanes::{BatchId, Lanes, session_after};
 use super::queue::{EntryId, Kind, Part, Queue, State};
 use super::split::{Join, Split};
 use super::wait::{Wait, Writes};
+use crate::gateway::buffer::Buffer;
 use crate::gateway::conversation::{Purpose, Turn};
-use crate::gateway::limits::Room;
+use crate::gateway::limits::{MAX_BACKLOG_BYTES, Room};
 use crate::gateway::refusal::Refusal;
 use crate::gateway::resp::{Protocol, Writer};
 
@@ -118,7 +119,8 @@ impl Pipeline {
 
     #[inline]
     pub fn complete(&mut self, id: BatchId, worldline: WorldLine, result: Result<Answer, Failure>) {
-        self.lanes.complete(&mut self.queue, id, worldline, result);
+        let front = self.front_parts();
+        self.lanes.complete(&mut self.queue, id, worldline, result, front);
     }
 
     /// However the watch ended, the view now shows why.
@@ -130,17 +132,14 @@ impl Pipeline {
     #[inline]
     pub fn send(&mut self, turn: &mut Turn, is_backlogged: bool) {
         // Replies that wait for the front's can be freed only by letting the front run.
-        let allowed = match (is_backlogged, self.lanes.reply_bytes() < turn.room.bytes) {
-            (true, _) => 0..0,
-            (false, false) => self.front_parts(),
-            (false, true) => self.queue.ids(),
-        };
-        self.is_held_back = self.lanes.send(turn, &mut self.queue, allowed, self.earliest_due);
+        let window_end = self.queue.ids().start + self.lanes.window(turn.room.bytes);
+        let end = if is_backlogged { 0 } else { window_end.max(self.front_parts().end) };
+        self.is_held_back = self.lanes.send(turn, &mut self.queue, end, self.earliest_due);
     }
 
-    /// Writes every reply whose turn has come, and returns whether there was one.
+    /// Writes the replies whose turn has come, up to the backlog, and returns whether there was one.
     #[inline]
-    pub fn answer(&mut self, turn: &mut Turn, output: &mut Vec<u8>) -> Result<bool, Malformed> {
+    pub fn answer(&mut self, turn: &mut Turn, output: &mut Buffer) -> Result<bool, Malformed> {
         let Some(view) = turn.core.view() else { return Ok(false) };
         self.writes.follow(&view.frontier);
         if self.lanes.review(&mut self.queue, &view.frontier) {
@@ -151,7 +150,7 @@ impl Pipeline {
         }
         self.alarm = None;
         let front = self.queue.ids().start;
-        while self.answer_front(turn, output)? {}
+        while output.bytes().len() < MAX_BACKLOG_BYTES && self.answer_front(turn, output.tail())? {}
         let has_answered = self.queue.ids().start != front;
         if has_answered && self.is_empty() {
             self.is_exclusive = false;

@@ -37,7 +37,7 @@ pub enum Kind {
 pub struct Part {
     pub shard: ShardId,
     pub is_write: bool,
-    /// A request that held it was refused whole, so it needs one to itself.
+    /// A request that held it was refused whole, or gave too much, so it needs one to itself.
     pub travels_alone: bool,
     pub due: Time,
     /// The part behind it in its lane or its batch, if there is one.
@@ -55,6 +55,11 @@ pub enum State {
 }
 
 impl Part {
+    pub fn requeue_alone(&mut self) -> State {
+        self.travels_alone = true;
+        State::Queued
+    }
+
     /// The state of a part that may have run. A read has no effect either way.
     pub fn in_doubt(&self) -> State {
         State::Failed(Box::new(if self.is_write { Refusal::InDoubt } else { Refusal::NotRun }))
