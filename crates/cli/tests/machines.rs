@@ -412,3 +412,20 @@ fn only_a_native_client_with_the_peer_secret_can_make_a_token_that_gateways_acce
     assert_eq!(export_with(None).unwrap_err().code(), Some("BADTOKEN"));
     export_with(Some(secret.trim())).unwrap();
 }
+
+#[test]
+fn a_node_listens_on_the_ports_that_its_config_gives_and_says_which() {
+    let fleet = Fleet(Cluster::stopped());
+    let [session, relay, fast, durable] = [0, 3, 4, 7].map(|offset| fleet.0.ports.first + offset);
+    fleet.configure(&format!("durable_port = {relay}"), 1);
+    assert!(fleet.spawn(0).refusal().contains("fast and durable ports"));
+
+    fleet.configure(&format!("durable_port = {durable}"), 1);
+    let ready = fleet.start(1);
+    for (port, name) in [(session, "session"), (fast, "fast"), (durable, "durable")] {
+        let address = format!("127.0.0.10:{port}");
+        assert!(ready[0].output().contains(&format!("{address} ({name})")), "{name}");
+        let info = Client::connect(&address).call::<redis::Value>("SESSION INFO");
+        assert_eq!(info.is_ok(), port == session, "{info:?}");
+    }
+}
