@@ -45,7 +45,7 @@ fn a_command_goes_to_the_one_slot_of_all_its_keys() {
 }
 
 #[test]
-fn a_transaction_may_be_first_whole_and_writes_only_if_a_part_does() {
+fn a_transaction_is_checked_whole_and_writes_only_if_a_part_does() {
     let parse = |lines| Command::parse(&exec(lines)).map(|(c, _)| (c.is_write(), c.may_grow()));
     assert_eq!(parse(&["get a"]), Ok((false, false)));
     assert_eq!(parse(&["get a", "del a"]), Ok((true, false)));

@@ -63,7 +63,6 @@ mod planted {
         a_skipped_directory_fsync_is_caught: "skip a directory's fsync",
         a_skipped_fsync_of_the_spool_is_caught: "skip the spool's fsync",
         a_spool_dropped_before_it_is_filed_is_caught: "drop the spool before it is filed",
-        a_spool_collected_too_soon_is_caught: "collect a spool that is still named",
         a_cut_announced_before_it_is_durable_is_caught: "announce before the store has it",
         a_session_judged_by_the_current_cut_is_caught: "judge a session by the current cut",
         an_old_world_line_accepted_is_caught: "accept another world-line",

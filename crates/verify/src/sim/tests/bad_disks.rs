@@ -6,9 +6,9 @@ use tidemark_dpr::{NodeId, WorldLine};
 use tidemark_server::worker::Tuning;
 use tidemark_wire::Trust;
 
-use super::long_jobs::play_until;
+use super::long_jobs::{guards_against, play_until};
 use super::repairs::{black_out, copies_on};
-use super::{allow_rollbacks, cluster_with, play, status};
+use super::{allow_rollbacks, cluster_with, play, status, worker_on};
 use crate::sim::env::OPERATOR_HOST;
 use crate::sim::players::auditor::Auditor;
 use crate::sim::run::{await_health, finish};
@@ -89,6 +89,28 @@ fn shards_that_are_only_in_memory_over_a_full_disk_are_saved_by_a_drain() {
         play(world, 10_000);
         drain_and_finish(world);
     }
+}
+
+/// A worker dies over a full disk. The next one serves its shards, but cannot take their newest
+/// blocks out of the dead one's spool. Then it dies too.
+fn inherit_a_spool_on_a_full_disk(seed: u64) -> Result<(), String> {
+    let world = &mut cluster_with(seed, 1, 1, 1, |shape| shape.retune = |_| Tuning::default());
+    allow_rollbacks(world);
+    play(world, 1000);
+    world.env.machines[0].disk.set_full(true);
+    world.kill(worker_on(world, 0), true, Duration::from_millis(100));
+    play(world, 5000);
+    read_every_shard(world);
+    // A loss of power might bring back a file whose deletion was never synced.
+    world.kill(worker_on(world, 0), true, Duration::from_millis(100));
+    world.env.machines[0].disk.heal();
+    world.env.history.faults[0].ended = world.env.now;
+    finish(world).map(drop)
+}
+
+#[test]
+fn a_dead_workers_spool_is_kept_while_a_shard_that_is_served_still_needs_it() {
+    guards_against("collect a spool that is still named", inherit_a_spool_on_a_full_disk);
 }
 
 #[test]

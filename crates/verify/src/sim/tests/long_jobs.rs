@@ -81,13 +81,12 @@ fn finish_quickly(world: &mut World) -> Result<(), String> {
     finish(world).map(drop)
 }
 
-/// A story must pass as it is, and fail with `bug` planted.
-fn guards_against(bug: &'static str, story: impl Fn(u64) -> Result<(), String>) {
-    (0..3).for_each(|seed| probe::observe(None, || story(seed)).0.unwrap());
-    if cfg!(debug_assertions) {
-        // On one seed, a load may be over before the fault that was meant to stop it.
-        let is_caught = (0..3).any(|seed| probe::observe(Some(bug), || story(seed)).0.is_err());
-        assert!(is_caught, "the story misses: {bug}");
+/// On each of its seeds, a story must pass as it is, and fail with `bug` planted.
+pub(super) fn guards_against(bug: &'static str, story: impl Fn(u64) -> Result<(), String>) {
+    for seed in 0..3 {
+        probe::observe(None, || story(seed)).0.unwrap();
+        let is_caught = || probe::observe(Some(bug), || story(seed)).0.is_err();
+        assert!(!cfg!(debug_assertions) || is_caught(), "seed {seed} misses: {bug}");
     }
 }
 

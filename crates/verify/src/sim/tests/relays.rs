@@ -129,13 +129,25 @@ fn workers_do_without_relays_that_cannot_reach_the_coordinator_and_then_go_back_
         await_only_relays(world);
         allow_rollbacks(world);
         // All the other players may be waiting for the relays' shards, leaving nothing to commit.
-        let client = (PLAYER_HOSTS[0], Role::Client, Trust::Client);
-        world.spawn(client, |env, _, _| GameServer::new(env, 8).keeping_to(ShardId(0)));
+        let is_reachable = |shard: &ShardId| {
+            !relays.contains(&status(world).shards[shard.index()].placement.owner.0.into())
+        };
+        let reachable: Vec<_> = ShardId::all(6).filter(is_reachable).collect();
+        assert_eq!(reachable.len(), 3);
+        for &shard in &reachable {
+            let client = (PLAYER_HOSTS[0], Role::Client, Trust::Client);
+            world.spawn(client, |env, _, _| GameServer::new(env, 8).keeping_to(shard));
+        }
         world.env.network.cuts.extend(relays.iter().flat_map(|&host| [(host, 0), (0, host)]));
         play(world, 9000);
         // Long enough for the relays to be tried again.
         for _ in 0..12 {
-            commits_within(world, 1500);
+            let before = status(world).shards.clone();
+            play(world, 1500);
+            for index in reachable.iter().map(|shard| shard.index()) {
+                let has_committed = status(world).shards[index].committed > before[index].committed;
+                assert!(has_committed, "seed {seed}, shard {index}");
+            }
         }
         world.env.network.cuts.clear();
         play(world, 20_000);

@@ -90,20 +90,13 @@ fn a_disk_that_stays_full_or_frozen_loses_its_copies_and_shards_with_no_rollback
             0 => machine.disk.set_full(true),
             _ => machine.disk_stalled_until = world.env.now + Duration::from_secs(25),
         }
-        let mut has_healed = false;
-        for _ in 0..200 {
-            play(world, 100);
-            has_healed |= status(world).healthy && copies_on(world, host) == 0;
-        }
+        play(world, 20_000);
         // An embedded store freezes with node 0's disk. Then nothing can be decided until it thaws.
         if (seed, coordinators) == (1, 1) {
             play(world, 5000);
             world.env.history.faults[0].ended = world.env.now;
         } else {
-            // With the limits drawn, a sound copy on a slow disk is left behind now and then.
-            let mut problems = status(world).shards.iter().filter_map(|it| it.problem.as_ref());
-            let is_well = problems.all(|problem| problem.ends_with("is being refilled"));
-            assert!(has_healed && is_well && copies_on(world, host) == 0, "{:?}", status(world));
+            assert!(status(world).healthy && copies_on(world, host) == 0, "{:?}", status(world));
         }
         world.env.machines[host].disk.heal();
         finish(world).unwrap();
