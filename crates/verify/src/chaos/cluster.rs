@@ -20,6 +20,8 @@ pub const ETCD_MEMBERS: usize = 3;
 pub const CLIENTS: Ipv4Addr = Ipv4Addr::LOCALHOST;
 /// How long the cluster has to heal itself once a fault has ended.
 pub const HEAL_TIMEOUT: Duration = Duration::from_secs(60);
+/// The contract's default for `--op-timeout-ms`.
+const OP_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub fn node_ip(node: usize) -> Ipv4Addr {
     Ipv4Addr::new(127, 0, 0, 10 + node as u8)
@@ -115,6 +117,8 @@ impl Cluster {
             gateways: (0..self.shape.nodes).map(gateway).collect(),
             seeds,
             security: Security::default(),
+            has_plain_ports: false,
+            op_timeout: OP_TIMEOUT,
         })
     }
 

@@ -29,7 +29,7 @@ use tidemark_wire::net::Security;
 
 use self::cluster::Cluster;
 use self::faults::{FaultKind, Injector};
-use self::load::{Load, Mix, Target};
+use self::load::{LibraryName, Load, Mix, Target, start_libraries};
 use crate::checker::{Report, check};
 use crate::history::{Fault, History};
 
@@ -69,6 +69,9 @@ pub struct Args {
     /// Sessions through the gateways, each on a thread
     #[arg(long, value_name = "N", default_value_t = 48)]
     gateway_sessions: usize,
+    /// The stock clients to run, at their default options [default: those that are installed]
+    #[arg(long, value_name = "LIBRARIES", value_delimiter = ',', conflicts_with = "flood")]
+    stock: Vec<LibraryName>,
     /// Have the native clients share their connections, through this many couriers
     #[arg(long, value_name = "N")]
     couriers: Option<std::num::NonZero<usize>>,
@@ -177,17 +180,23 @@ fn break_own_cluster(
     let mut kinds =
         if args.faults.is_empty() { FaultKind::value_variants() } else { &args.faults }.to_vec();
     kinds.retain(|kind| kind.is_possible(&cluster));
-    let load = Load::start(cluster.target()?, mix(args), seed)?;
+    let target = cluster.target()?;
+    let libraries = match args.flood {
+        Some(_) => Vec::new(),
+        None => start_libraries(&args.stock, &target)?,
+    };
+    let load = Load::start(target, mix(args), libraries, seed)?;
     let rng = SmallRng::seed_from_u64(!seed);
+    let (faults, outages) = Default::default();
     let mut injector =
-        Injector { cluster: &mut cluster, load: &load, rng, is_interrupted, faults: Vec::new() };
+        Injector { cluster: &mut cluster, load: &load, rng, is_interrupted, faults, outages };
     let result = match args.flood {
         Some(requests) => crash_in_flood(&mut injector, requests),
         None => injector.run(&kinds, Duration::from_secs(args.seconds)),
     };
-    let faults = injector.faults;
+    let Injector { faults, outages, .. } = injector;
     cluster.objections.extend(result.err().map(|error| format!("{error:#}")));
-    let history = History { faults, ..load.finish()? };
+    let history = History { faults, outages, ..load.finish()? };
     Ok((history, cluster.stop()))
 }
 
@@ -228,7 +237,11 @@ fn watch_cluster(args: &Args, seed: u64, is_interrupted: &AtomicBool) -> Result<
     let gateways = args.cluster.iter().map(resolve).collect::<Result<_>>()?;
     let discover = |name: &String| tidemark_client::discover(name, &security).ok();
     let seeds = args.cluster.iter().find_map(discover).context("none of the gateways answers")?;
-    let load = Load::start(Target { gateways, seeds, security }, mix(args), seed)?;
+    let target =
+        Target { gateways, seeds, security, has_plain_ports: false, op_timeout: Duration::ZERO };
+    let libraries = start_libraries(&args.stock, &target)?;
+    println!("skipping the fast and durable ports, since only the session ports are given");
+    let load = Load::start(target, mix(args), libraries, seed)?;
     println!("recording for {} s", args.seconds);
     let deadline = Instant::now() + Duration::from_secs(args.seconds);
     while Instant::now() < deadline && !is_interrupted.load(Ordering::Relaxed) {
@@ -237,5 +250,6 @@ fn watch_cluster(args: &Args, seed: u64, is_interrupted: &AtomicBool) -> Result<
     let what = "whatever was done to the cluster".into();
     let faults = vec![Fault { what, began: Time(0), ended: load.now(), may_roll_back: true }];
     // The faults may end at the last moment, so any delay while sessions settle is excused.
-    Ok(History { faults, recovery: Duration::from_secs(3600), ..load.finish()? })
+    let (recovery, outages) = (Duration::from_secs(3600), vec![(Time(0), load.now())]);
+    Ok(History { faults, recovery, outages, ..load.finish()? })
 }

@@ -6,6 +6,8 @@
 //!
 //! An expiry is a write that nobody sent. It is put just before the first reply that shows it, so a
 //! key that has been seen gone can never be seen again, whatever the clocks do.
+//!
+//! No reply names the deletion that it saw. So one whose fate is open may be put in or left out.
 
 use std::time::Duration;
 
@@ -14,7 +16,7 @@ use tidemark_dpr::Time;
 
 use super::survival::times_applied;
 use super::{Checker, Fate, KeyOps, Op, OpIndex, Proof, Rule};
-use crate::history::{Action, Kind, Value, marks_in};
+use crate::history::{Action, History, Kind, Value, marks_in};
 
 impl Checker<'_> {
     pub(super) fn check_key(&mut self, key: &KeyOps) {
@@ -22,10 +24,14 @@ impl Checker<'_> {
             return;
         }
         let matters = |op: &Op| op.action.is_write() || op.answer.is_some();
-        let ops = key.ops.iter().map(|&index| self.op(index));
-        let ops = ops.filter(|op| matches!(op.fate, Fate::Survived(_)) && matters(op)).collect();
+        let candidate = |&index: &OpIndex| match self.op(index) {
+            op @ Op { fate: Fate::Survived(_), .. } => Some(op).filter(matters),
+            op @ Op { fate: Fate::Open, action: Action::Take, .. } => Some(op),
+            _ => None,
+        };
+        let ops = key.ops.iter().filter_map(candidate).collect();
         let history = self.history;
-        let mut search = Search::new(ops, history.workload.kind(key.key), key.last);
+        let mut search = Search::new(ops, history, key);
         search.lifetime = history.workload.ttl(key.key).map(|ttl| Lifetime {
             shortest: ttl.saturating_sub(history.clock_error),
             longest: ttl.saturating_add(history.clock_error),
@@ -69,13 +75,19 @@ impl Checker<'_> {
                 let is_observed = self.writer_named_by(op) == Some(lost)
                     || marks_seen_by(op).is_some_and(|marks| marks & writer.action.mark() != 0);
                 let has_survived = matches!(op.fate, Fate::Survived(_));
-                if is_observed && (has_survived || writer.fate == Fate::NotRun) {
+                if is_observed && (has_survived || self.has_never_run(writer)) {
                     self.object_to_loss(writer, Proof::ObservedBy(index));
                     is_sound = false;
                 }
             }
         }
         is_sound
+    }
+
+    /// A plain command may get `TRYAGAIN` after a rollback took an attempt that others had seen.
+    fn has_never_run(&self, op: Op) -> bool {
+        let was_undone = || self.may_roll_back(op.sent, self.event(op.at).replied);
+        op.fate == Fate::NotRun && !(self.kind_of(op.at).is_plain() && was_undone())
     }
 }
 
@@ -105,6 +117,8 @@ struct Search<'a> {
     ops: Vec<Op>,
     /// For each operation, the set that must come before it.
     before: Vec<u32>,
+    /// The set that may be left out.
+    optional: u32,
     kind: Kind,
     last: &'a [Value],
     lifetime: Option<Lifetime>,
@@ -115,12 +129,17 @@ struct Search<'a> {
 }
 
 impl<'a> Search<'a> {
-    fn new(ops: Vec<Op>, kind: Kind, last: &'a [Value]) -> Self {
+    fn new(ops: Vec<Op>, history: &History, key: &KeyOps<'a>) -> Self {
+        let (kind, last) = (history.workload.kind(key.key), key.last);
+        // A plain command that got `INDOUBT` keeps no order.
+        let keeps_order = |op: &Op| {
+            op.answer.is_some() || !history.sessions[op.at.session as usize].kind.is_plain()
+        };
         let must_precede = |a: usize, b: usize| {
             let (earlier, later) = (&ops[a], &ops[b]);
             let mark = later.action.mark();
             earlier.answer.is_some_and(|(replied, _)| replied < later.sent)
-                || (earlier.at.session == later.at.session && a < b)
+                || (earlier.at.session == later.at.session && a < b && keeps_order(earlier))
                 // Only a short cut, for an unanswered write that would otherwise fit anywhere.
                 || (later.answer.is_none()
                     && times_applied(*later, last) > 0
@@ -128,30 +147,51 @@ impl<'a> Search<'a> {
         };
         let all = 0..ops.len();
         let before = |b| all.clone().fold(0, |set, a| set | u32::from(must_precede(a, b)) << a);
-        let before = all.clone().map(before).collect();
+        let optional =
+            all.clone().fold(0, |set, n| set | u32::from(ops[n].fate == Fate::Open) << n);
+        let before = all.clone().map(|n| before(n) & !optional).collect();
         let dead_ends = HashSet::new();
         let (lifetime, furthest) = (None, (0, None));
-        Search { ops, before, kind, last, lifetime, dead_ends, furthest, furthest_state: 0 }
+        Search {
+            ops,
+            before,
+            optional,
+            kind,
+            last,
+            lifetime,
+            dead_ends,
+            furthest,
+            furthest_state: 0,
+        }
     }
 
     fn ready(&self, done: u32) -> impl Iterator<Item = usize> + '_ {
         (0..self.ops.len()).filter(move |&n| done >> n & 1 == 0 && self.before[n] & !done == 0)
     }
 
+    /// The reply that an operation must give. One that may have been lost need give none.
+    fn seen_by(&self, n: usize) -> Option<Value> {
+        self.ops[n].answer.filter(|_| self.optional >> n & 1 == 0).map(|(_, seen)| seen)
+    }
+
     /// Whether the operations not `done` can be ordered from `state`.
     fn extend(&mut self, mut done: u32, state: State, newest: Option<usize>) -> bool {
-        // What fits and changes nothing can never be better placed later.
+        // What fits and changes nothing can never be better placed later, unless it is a deletion
+        // that may have found something.
         loop {
-            let Some(n) = self.ready(done).find(|&n| self.apply(n, state) == Some(state)) else {
-                break;
+            let is_idle = |&n: &usize| {
+                let may_delete =
+                    self.ops[n].action == Action::Take && self.seen_by(n) != Some(Value::Nil);
+                !may_delete && self.apply(n, state) == Some(state)
             };
+            let Some(n) = self.ready(done).find(is_idle) else { break };
             done |= 1 << n;
         }
         if done.count_ones() >= self.furthest.0.count_ones() {
             (self.furthest, self.furthest_state) = ((done, newest), state);
         }
-        if done.count_ones() as usize == self.ops.len() {
-            return self.is_final(state);
+        if (done | self.optional).count_ones() as usize == self.ops.len() && self.is_final(state) {
+            return true;
         }
         if self.dead_ends.contains(&(done, state)) {
             return false;
@@ -210,7 +250,8 @@ impl<'a> Search<'a> {
             Action::Balance | Action::Get => (state, current),
             Action::Set => (op.id.value(), Value::Ok),
             Action::Swap => (op.id.value(), current),
+            Action::Take => (0, current),
         };
-        op.answer.is_none_or(|(_, seen)| seen == reply).then_some(next)
+        self.seen_by(n).is_none_or(|seen| seen == reply).then_some(next)
     }
 }

@@ -1,7 +1,8 @@
 //! Checks a [`History`] against the promises of `docs/contract.md`, in three passes.
 //!
 //! 1. `sessions` replays each session's dialogue. That checks the numbers that it was given,
-//!    and says which operations were reported committed, and which lost.
+//!    and says which operations were reported committed, and which lost. `plain` does the same
+//!    for each connection to the fast or the durable port.
 //! 2. `survival` finds the least set that must have survived: what was committed or is in the
 //!    final read, and all that those follow in their sessions or observed. None of it may be lost.
 //! 3. `keys` searches for a linearization of that set on each key, ending in the final read.
@@ -9,19 +10,25 @@
 //! An operation whose fate nothing shows is left out, so the checker raises no false alarm.
 
 mod keys;
+mod plain;
 mod sessions;
 mod survival;
 #[cfg(test)]
 mod tests;
 
 use std::fmt;
+use std::time::Duration;
 
 use tidemark_dpr::{ShardId, Time};
 
-use crate::history::{Action, Ask, Event, Fault, History, Key, OpId, Value};
+use crate::history::{
+    Action, Ask, Disconnection, Event, Fault, History, Key, OpId, SessionKind, Value,
+};
 
 /// One broken promise tends to break thousands of operations. The rest are only counted.
 const MAX_SHOWN_PER_RULE: usize = 3;
+/// A process that was killed as an outage ended may take this long to close its connections.
+const TIME_TO_DIE: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Rule {
@@ -31,6 +38,7 @@ pub enum Rule {
     ToldExactly,
     OneSecondAtMost,
     LinearizableKeys,
+    AnswerIsFinal,
     /// An operation takes effect once in all, and a write's retry gives its original reply.
     ExactlyOnce,
     /// What got `TRYAGAIN` never runs.
@@ -74,6 +82,9 @@ pub struct Tally {
     /// Never answered, yet shown to have survived.
     pub survived_unanswered: u64,
     pub keys: u64,
+    /// Results on the durable port.
+    pub final_answers: u64,
+    pub losses_told_by_waits: u64,
     /// The most time between the first reply and the last send that one rollback cost a session.
     pub longest_loss_ms: u64,
 }
@@ -104,6 +115,12 @@ impl fmt::Display for Report {
              {retries_answered} retries answered, {replies_compared} replayed replies compared",
             self.tally.longest_loss_ms
         )?;
+        let Tally { final_answers, losses_told_by_waits, .. } = self.tally;
+        writeln!(
+            f,
+            "{final_answers} results on the durable port, {losses_told_by_waits} losses told by \
+             waits on the fast port"
+        )?;
         self.violations.iter().try_for_each(|violation| writeln!(f, "{violation}"))?;
         match self.violations.len() as u64 + self.violations_not_shown {
             0 => f.write_str("no violation"),
@@ -120,11 +137,18 @@ pub fn check(history: &History) -> Report {
         by_id: vec![Vec::new(); history.workload.shards()],
         report: Report::default(),
     };
-    let endings: Vec<_> = (0..history.sessions.len()).map(|n| checker.replay(n as u32)).collect();
+    let (mut endings, mut connections) = (Vec::new(), Vec::new());
+    for (n, log) in (0..).zip(&history.sessions) {
+        match log.kind.is_plain() {
+            true => connections.push(checker.replay_plain(n)),
+            false => endings.push(checker.replay(n)),
+        }
+    }
     let keys = checker.group_by_key();
-    checker.find_survivors(&endings, &keys);
+    checker.find_survivors(&endings, &connections, &keys);
     keys.iter().for_each(|key| checker.check_key(key));
     checker.check_every_shard_commits();
+    history.disconnections.iter().for_each(|it| checker.check_disconnection(it));
     let tally = &mut checker.report.tally;
     (tally.operations, tally.keys) = (checker.ops.len() as u64, keys.len() as u64);
     checker.report
@@ -169,6 +193,8 @@ enum Fate {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Proof {
     Committed(At),
+    /// No fault came between it and this report that a later write to its shard was committed.
+    Undisturbed(At),
     InFinalRead,
     Precedes(OpIndex),
     ObservedBy(OpIndex),
@@ -202,6 +228,21 @@ impl<'a> Checker<'a> {
         &self.history.sessions[at.session as usize].events[at.event as usize]
     }
 
+    fn kind_of(&self, at: At) -> SessionKind {
+        self.history.sessions[at.session as usize].kind
+    }
+
+    /// Adds an operation that follows no other, and of which nothing is known yet.
+    fn add_op(&mut self, id: OpId, at: At) -> OpIndex {
+        let index = self.ops.len() as OpIndex;
+        let serials = &mut self.by_id[id.shard.index()];
+        serials.resize(serials.len().max(id.serial as usize + 1), None);
+        assert!(serials[id.serial as usize].replace(index).is_none(), "{id:?} was begun twice");
+        let (action, sent) = (self.history.workload.action(id), self.event(at).sent);
+        self.ops.push(Op { id, action, at, sent, answer: None, previous: None, fate: Fate::Open });
+        index
+    }
+
     /// The faults that could have had an effect between two times.
     fn faults_between(&self, from: Time, to: Time) -> impl Iterator<Item = &'a Fault> + use<'a> {
         let History { faults, recovery, .. } = self.history;
@@ -210,6 +251,22 @@ impl<'a> Checker<'a> {
 
     fn may_roll_back(&self, from: Time, to: Time) -> bool {
         self.faults_between(from, to).any(|fault| fault.may_roll_back)
+    }
+
+    /// A stock client may send a command again only after its connection really broke.
+    fn check_disconnection(&mut self, disconnection: &Disconnection) {
+        let &Disconnection { ref what, last_heard, ended, resent } = disconnection;
+        let explains = |&(from, to): &(Time, Time)| from <= ended && last_heard <= to + TIME_TO_DIE;
+        if self.history.outages.iter().any(explains) {
+            return;
+        }
+        let (rule, summary) = match resent {
+            0 => (Rule::Progress, "a connection was lost, with no outage to excuse it"),
+            _ => (Rule::ExactlyOnce, "a client sent commands again, with no outage to excuse it"),
+        };
+        let [last_heard, ended] = [last_heard, ended].map(|time| time.0 as f64 / 1e9);
+        let line = format!("{last_heard:.6}..{ended:.6} s  {what}; {resent} sent again");
+        self.flag(rule, summary, |_| vec![line]);
     }
 
     fn check_every_shard_commits(&mut self) {
@@ -249,7 +306,7 @@ impl<'a> Checker<'a> {
             Ask::Info => "INFO".into(),
             Ask::Ack(worldline) => format!("ACK {worldline}"),
         };
-        let kind = self.history.sessions[at.session as usize].kind;
+        let kind = self.kind_of(at);
         let [sent, replied] = [sent, replied].map(|time| time.0 as f64 / 1e9);
         let At { session, event } = at;
         format!("{sent:.6}..{replied:.6} s  {kind:?} {session} #{event}: {ask} -> {outcome}")

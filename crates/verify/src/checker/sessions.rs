@@ -2,7 +2,7 @@
 
 use tidemark_dpr::{Rollback, Time, WorldLine};
 
-use super::{At, Checker, Fate, Op, OpIndex, Rule};
+use super::{At, Checker, Fate, OpIndex, Rule};
 use crate::history::{Ask, OpId, Outcome, SessionKind, Value};
 
 /// What a session knows so far, and in the end.
@@ -116,14 +116,10 @@ impl Checker<'_> {
 
     /// Every operation is in doubt until its outcome says otherwise.
     fn begin(&mut self, dialogue: &mut Dialogue, id: OpId, at: At) -> OpIndex {
-        let index = self.ops.len() as OpIndex;
-        let serials = &mut self.by_id[id.shard.index()];
-        serials.resize(serials.len().max(id.serial as usize + 1), None);
-        assert!(serials[id.serial as usize].replace(index).is_none(), "{id:?} was begun twice");
-        let (action, sent) = (self.history.workload.action(id), self.event(at).sent);
-        let previous = dialogue.newest.replace(index);
-        let fate = dialogue.told.map_or(Fate::Open, |(_, told)| Fate::ToldLost(told));
-        self.ops.push(Op { id, action, at, sent, answer: None, previous, fate });
+        let index = self.add_op(id, at);
+        let op = &mut self.ops[index as usize];
+        op.previous = dialogue.newest.replace(index);
+        op.fate = dialogue.told.map_or(Fate::Open, |(_, told)| Fate::ToldLost(told));
         dialogue.in_doubt.push(index);
         index
     }
@@ -221,7 +217,7 @@ impl Checker<'_> {
         }
     }
 
-    fn expect_fault(&mut self, at: At) {
+    pub(super) fn expect_fault(&mut self, at: At) {
         let event = self.event(at);
         if self.faults_between(event.sent, event.replied).next().is_none() {
             let summary = "a request was not served, with no fault to excuse it";

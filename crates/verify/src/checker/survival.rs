@@ -3,9 +3,10 @@
 use hashbrown::HashMap;
 use tidemark_dpr::Time;
 
+use super::plain::Connection;
 use super::sessions::Dialogue;
 use super::{Checker, Fate, KeyOps, Op, OpIndex, Proof, Rule};
-use crate::history::{Action, Key, Kind, OpId, Value, marks_in};
+use crate::history::{Action, Key, Kind, OpId, SessionKind, Value, marks_in};
 
 impl<'a> Checker<'a> {
     /// Leaves out, and objects to, any key that has no final read.
@@ -28,7 +29,12 @@ impl<'a> Checker<'a> {
         groups
     }
 
-    pub(super) fn find_survivors(&mut self, endings: &[Dialogue], keys: &[KeyOps]) {
+    pub(super) fn find_survivors(
+        &mut self,
+        endings: &[Dialogue],
+        connections: &[Connection],
+        keys: &[KeyOps],
+    ) {
         let present: Vec<_> = keys.iter().flat_map(|key| self.sort_out_writes(key)).collect();
         // Commits go first, so that a loss is blamed on the strongest promise that it breaks.
         let mut work = Vec::new();
@@ -41,6 +47,12 @@ impl<'a> Checker<'a> {
                 from = committed as usize;
             }
         }
+        for &(op, at) in connections.iter().flat_map(|connection| &connection.committed) {
+            self.survive(op, Proof::Committed(at), &mut work);
+        }
+        for (op, proof) in self.undisturbed_commands() {
+            self.survive(op, proof, &mut work);
+        }
         present.into_iter().for_each(|op| self.survive(op, Proof::InFinalRead, &mut work));
         while let Some(index) = work.pop() {
             let op = self.op(index);
@@ -52,6 +64,7 @@ impl<'a> Checker<'a> {
             }
         }
         endings.iter().for_each(|ending| self.check_untold_loss(ending));
+        connections.iter().for_each(|connection| self.check_reported_losses(connection));
     }
 
     /// Returns the writes that the final read shows, and marks those that it shows to be gone.
@@ -82,7 +95,7 @@ impl<'a> Checker<'a> {
     /// The write whose id is in this operation's reply.
     pub(super) fn writer_named_by(&self, op: Op) -> Option<OpIndex> {
         match (op.action, op.answer?) {
-            (Action::Last | Action::Swap | Action::Get, (_, Value::Int(value))) => {
+            (Action::Last | Action::Swap | Action::Take | Action::Get, (_, Value::Int(value))) => {
                 self.find(OpId::from_value(value)?)
             }
             _ => None,
@@ -106,6 +119,12 @@ impl<'a> Checker<'a> {
     /// `op` is lost, though by `proof` it survived.
     pub(super) fn object_to_loss(&mut self, op: Op, proof: Proof) {
         let (rule, summary) = match (op.fate, proof) {
+            (_, Proof::Committed(at)) if self.kind_of(at) == SessionKind::Durable => {
+                (Rule::AnswerIsFinal, "a write that the durable port answered is gone")
+            }
+            (_, Proof::Undisturbed(_)) => {
+                (Rule::NoRollbackWithoutFault, "a write is gone, with no fault to excuse it")
+            }
             (_, Proof::Committed(_)) => (Rule::CommittedIsForEver, "a committed write is gone"),
             (_, Proof::Precedes(_)) => (Rule::ExactPrefix, "a session's survivors have a gap"),
             (Fate::NotRun, _) => (Rule::NotExecuted, "an operation that got TRYAGAIN ran"),
@@ -133,6 +152,9 @@ impl<'a> Checker<'a> {
         loop {
             let (relation, next) = match proof {
                 Proof::Committed(at) => return lines.push(format!("committed: {}", self.show(at))),
+                Proof::Undisturbed(at) => {
+                    return lines.push(format!("a later write committed: {}", self.show(at)));
+                }
                 Proof::InFinalRead => return lines.push(self.show_final_read(self.key_of(op))),
                 Proof::Precedes(next) => ("followed by", next),
                 Proof::ObservedBy(next) => ("observed by", next),

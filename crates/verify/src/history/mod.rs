@@ -48,6 +48,9 @@ pub struct History {
     pub max_loss: Duration,
     /// Every fault of the run. If they are not known, record one that lasts as long as they might.
     pub faults: Vec<Fault>,
+    /// The faults that may break or stall a connection between a client and a gateway.
+    pub outages: Vec<(Time, Time)>,
+    pub disconnections: Vec<Disconnection>,
     /// How long after a fault's end it may still cause a rollback, or a request to time out.
     pub recovery: Duration,
     /// Whether sessions may have been idle, or clocks wrong, by more than the session TTL.
@@ -66,6 +69,8 @@ impl History {
             workload,
             max_loss,
             faults: Vec::new(),
+            outages: Vec::new(),
+            disconnections: Vec::new(),
             recovery: Duration::from_secs(5),
             may_expire: false,
             clock_error: Duration::ZERO,
@@ -83,6 +88,17 @@ pub struct Fault {
     pub ended: Time,
     /// False for what must cost time at most, such as a drain or the death of a gateway.
     pub may_roll_back: bool,
+}
+
+/// A connection that the gateway closed, or that a stock client gave up on. It takes an outage.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Disconnection {
+    pub what: String,
+    /// When the connection was last known to work.
+    pub last_heard: Time,
+    pub ended: Time,
+    /// How many of its commands the client then sent again by itself.
+    pub resent: u32,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -111,9 +127,17 @@ pub enum SessionKind {
     Token,
     /// Record each operation of a request by itself, with the request's times and fate.
     Native,
-    /// Stands for commands on the fast or durable port. One that gets `TRYAGAIN` has no effect, but
-    /// may have run and been seen before a rollback took it.
-    Plain,
+    /// No session, but one connection's plain commands on the fast port, with [`Ask::Info`] for a
+    /// wait. Record [`Outcome::Dropped`] for whatever it leaves unanswered.
+    Fast,
+    /// The same, on the durable port.
+    Durable,
+}
+
+impl SessionKind {
+    pub fn is_plain(self) -> bool {
+        matches!(self, SessionKind::Fast | SessionKind::Durable)
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -169,6 +193,8 @@ pub enum Outcome {
     },
     Acked,
     Rollback(#[serde(with = "RollbackFields")] Rollback),
+    /// The `ROLLBACK` that a wait gets on the fast port, which gives no numbers.
+    LostWrite,
     /// `TRYAGAIN` or `OOM`.
     NotRun,
     /// `HALTED`: not run, because an earlier operation of a connection's session failed.
@@ -201,6 +227,7 @@ impl fmt::Display for Outcome {
             }
             Outcome::Acked => f.write_str("OK"),
             Outcome::Rollback(rollback) => rollback.fmt(f),
+            Outcome::LostWrite => f.write_str("ROLLBACK"),
             Outcome::NotRun => f.write_str("TRYAGAIN"),
             Outcome::Halted => f.write_str("HALTED"),
             Outcome::Unknown => f.write_str("fate unknown"),

@@ -9,8 +9,8 @@
 //!   to two bits of its own, so a balance names the writes in it, and shows one applied twice.
 //! - A **register** is overwritten with the writer's id.
 //!
-//! With [`Extras`], some registers expire, and some keys have a *twin*. Every operation on such
-//! a key is a transaction that does the same to both, so the two replies must always agree.
+//! With [`Extras`], registers expire and are deleted, and some keys have a *twin*. Every operation
+//! on such a key is a transaction that does the same to both, so the two replies must always agree.
 
 use std::fmt;
 use std::sync::atomic::{AtomicU32, Ordering};
@@ -75,6 +75,8 @@ pub enum Action {
     Balance,
     Set,
     Swap,
+    /// Reads a register and deletes it.
+    Take,
     Get,
 }
 
@@ -171,6 +173,7 @@ impl fmt::Display for Words {
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Extras {
     pub has_expiry: bool,
+    pub has_deletions: bool,
     pub has_transactions: bool,
 }
 
@@ -269,6 +272,7 @@ impl Workload {
             // Each blind write can double the search, so a key has few.
             (Kind::Register, _) if slot < 6 => Action::Set,
             (Kind::Register, _) if slot < 18 => Action::Swap,
+            (Kind::Register, _) if slot < 22 && self.extras.has_deletions => Action::Take,
             (Kind::Register, _) => Action::Get,
         }
     }
@@ -284,6 +288,7 @@ impl Workload {
             Action::Credit(amount) => self.words("INCRBY", key, &[&amount.to_string()]),
             Action::Debit(amount) => self.words("DEBIT", key, &[&amount.to_string()]),
             Action::Balance | Action::Get => self.words("GET", key, &[]),
+            Action::Take => self.words("GETDEL", key, &[]),
             Action::Set => self.words("SET", key, &[&[&value[..]], &set[..]].concat()),
             Action::Swap => self.words("SET", key, &[&[&value, "GET"], &set[..]].concat()),
         }

@@ -98,7 +98,11 @@ impl Shape {
             roaming: dice.pick(&[1, shards, shards, shards]),
             max_think_us: dice.pick(&[50_000, 200_000, 400_000]),
             impatience: dice.pick(&[0.0, 0.05, 0.3]),
-            extras: Extras { has_expiry: dice.chance(0.5), has_transactions: dice.chance(0.5) },
+            extras: Extras {
+                has_expiry: dice.chance(0.5),
+                has_deletions: true,
+                has_transactions: dice.chance(0.5),
+            },
             has_memory_limits: is_storm && dice.chance(0.25),
         }
     }

@@ -57,6 +57,7 @@ impl Injector<'_> {
         node: usize,
         meanwhile: impl FnOnce(&mut Self) -> Result<()>,
     ) -> Result<()> {
+        let began = self.load.now();
         let (cluster, ip, others) = (&*self.cluster, [node_ip(node)], self.everyone_but(node));
         host::halt(&cluster.supervisor(), Signal::STOP)?;
         let pids = cluster.pids_on(node);
@@ -71,6 +72,7 @@ impl Injector<'_> {
         let result = meanwhile(self);
         self.cluster.firewall.iter().try_for_each(|firewall| firewall.heal("dark"))?;
         host::signal(&self.cluster.supervisor(), Signal::CONT);
+        self.outages.push((began, self.load.now()));
         result
     }
 

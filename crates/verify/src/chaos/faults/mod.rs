@@ -123,6 +123,7 @@ pub struct Injector<'a> {
     pub rng: SmallRng,
     pub is_interrupted: &'a AtomicBool,
     pub faults: Vec<Fault>,
+    pub outages: Vec<(Time, Time)>,
 }
 
 impl Injector<'_> {
@@ -148,10 +149,10 @@ impl Injector<'_> {
         match kind {
             FaultKind::KillWorker => self.kill("worker", true)?,
             FaultKind::KillNode => self.fault(format!("kill node {node}"), true, |this| {
-                host::halt(&this.cluster.pids_on(node), Signal::KILL)
+                this.outage(true, |this| host::halt(&this.cluster.pids_on(node), Signal::KILL))
             })?,
             FaultKind::KillAll => self.restart_everything("kill everything", false)?,
-            FaultKind::StopAll => self.stop_everything()?,
+            FaultKind::StopAll => self.outage(true, Self::stop_everything)?,
             FaultKind::Quorum => self.pause_quorum()?,
             FaultKind::Blackout => self.restart_everything("power loss everywhere", true)?,
             FaultKind::PauseWorker => self.pause_any("worker", true)?,
@@ -167,8 +168,11 @@ impl Injector<'_> {
             FaultKind::Stall => self.stall(node, STALL_MS, true)?,
             FaultKind::LongStall => self.stall(node, LONG_STALL_MS, true)?,
             FaultKind::DiskFull => self.fill_disk(node)?,
-            FaultKind::Flaky => self.lose_packets(node)?,
-            FaultKind::Reset => return self.without_rollback(|this| this.reset_links(node)),
+            FaultKind::Flaky => self.outage(true, |this| this.lose_packets(node))?,
+            FaultKind::Reset => {
+                return self
+                    .without_rollback(|this| this.outage(true, |this| this.reset_links(node)));
+            }
             FaultKind::StallLink => return self.without_rollback(|this| this.stall_links(node)),
             FaultKind::Hold => return self.without_rollback(Self::hold_event_loop),
             FaultKind::WipeInTurn => return self.wipe_in_turn(),
@@ -206,6 +210,19 @@ impl Injector<'_> {
         self.faults.push(Fault { what, began, ended: began, may_roll_back });
         let result = body(self);
         self.faults[index].ended = self.load.now();
+        result
+    }
+
+    /// Runs part of a fault, and records it if it `is_outage`: if it stops a gateway, or comes
+    /// between one and the clients. Nothing else may cost a stock client its connection.
+    fn outage(
+        &mut self,
+        is_outage: bool,
+        body: impl FnOnce(&mut Self) -> Result<()>,
+    ) -> Result<()> {
+        let began = self.load.now();
+        let result = body(self);
+        self.outages.extend(is_outage.then(|| (began, self.load.now())));
         result
     }
 

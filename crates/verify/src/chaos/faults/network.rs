@@ -29,20 +29,22 @@ impl Injector<'_> {
         };
         let ways = [("to", true, false), ("from", false, true), ("to and from", true, true)];
         let (way, is_outward, is_inward) = ways[self.rng.random_range(0..4).min(2)];
-        self.fault(format!("cut node {node} {way} {whom}"), true, |this| {
-            let firewall = this.cluster.firewall()?;
-            if is_outward {
-                firewall.cut("partition", &[node_ip(node)], &others)?;
-            }
-            if is_inward {
-                firewall.cut("partition", &others, &[node_ip(node)])?;
-            }
-            this.sleep(300..1500);
-            this.maybe_crash(0.3, 0..500)?;
-            // Some outlast the wait before a silent node's copies are rebuilt elsewhere.
-            let is_long = this.rng.random_bool(0.2);
-            this.sleep(if is_long { 5000..11_000 } else { 0..2000 });
-            this.cluster.firewall()?.heal("partition")
+        self.outage(others.contains(&CLIENTS), |this| {
+            this.fault(format!("cut node {node} {way} {whom}"), true, |this| {
+                let firewall = this.cluster.firewall()?;
+                if is_outward {
+                    firewall.cut("partition", &[node_ip(node)], &others)?;
+                }
+                if is_inward {
+                    firewall.cut("partition", &others, &[node_ip(node)])?;
+                }
+                this.sleep(300..1500);
+                this.maybe_crash(0.3, 0..500)?;
+                // Some outlast the wait before a silent node's copies are rebuilt elsewhere.
+                let is_long = this.rng.random_bool(0.2);
+                this.sleep(if is_long { 5000..11_000 } else { 0..2000 });
+                this.cluster.firewall()?.heal("partition")
+            })
         })
     }
 

@@ -14,9 +14,11 @@ use crate::chaos::host::{self, Daemon, Disk};
 impl Injector<'_> {
     pub(super) fn kill(&mut self, role: &str, may_roll_back: bool) -> Result<()> {
         let process = self.any_process(role)?;
-        self.fault(format!("kill {}", name(&process)), may_roll_back, |_| {
-            host::signal(&[process.pid()], Signal::KILL);
-            Ok(())
+        self.outage(role == "gateway", |this| {
+            this.fault(format!("kill {}", name(&process)), may_roll_back, |_| {
+                host::signal(&[process.pid()], Signal::KILL);
+                Ok(())
+            })
         })
     }
 
@@ -27,18 +29,21 @@ impl Injector<'_> {
         may_roll_back: bool,
     ) -> Result<()> {
         let pids: Vec<_> = processes.iter().map(Process::pid).collect();
-        self.fault(format!("pause {whom}"), may_roll_back, |this| {
-            host::signal(&pids, Signal::STOP);
-            this.sleep(200..1500);
-            if may_roll_back && this.rng.random_bool(0.3) {
-                this.kill("worker", true)?;
-            }
-            this.sleep(0..2000);
-            // One that was killed meanwhile has given up its pid.
-            let mut paused = this.cluster.processes();
-            paused.retain(|process| processes.contains(process));
-            host::signal(&paused.iter().map(Process::pid).collect::<Vec<_>>(), Signal::CONT);
-            Ok(())
+        let has_gateway = processes.iter().any(|process| process.role == "gateway");
+        self.outage(has_gateway, |this| {
+            this.fault(format!("pause {whom}"), may_roll_back, |this| {
+                host::signal(&pids, Signal::STOP);
+                this.sleep(200..1500);
+                if may_roll_back && this.rng.random_bool(0.3) {
+                    this.kill("worker", true)?;
+                }
+                this.sleep(0..2000);
+                // One that was killed meanwhile has given up its pid.
+                let mut paused = this.cluster.processes();
+                paused.retain(|process| processes.contains(process));
+                host::signal(&paused.iter().map(Process::pid).collect::<Vec<_>>(), Signal::CONT);
+                Ok(())
+            })
         })
     }
 
@@ -106,16 +111,18 @@ impl Injector<'_> {
     }
 
     pub(super) fn restart_everything(&mut self, what: &str, loses_power: bool) -> Result<()> {
-        self.fault(what.into(), true, |this| {
-            let each_disk = |cluster: &Cluster, action: fn(&Disk) -> Result<()>| {
-                cluster.disks.iter().filter(|_| loses_power).try_for_each(action)
-            };
-            this.cluster.kill_everything(|cluster| each_disk(cluster, Disk::fail))?;
-            each_disk(this.cluster, Disk::remount)?;
-            this.sleep(0..1000);
-            this.cluster.start_everything()?;
-            // Until it has a supervisor with children, there is nothing for a fault to hit.
-            this.any_process("gateway").map(drop)
+        self.outage(true, |this| {
+            this.fault(what.into(), true, |this| {
+                let each_disk = |cluster: &Cluster, action: fn(&Disk) -> Result<()>| {
+                    cluster.disks.iter().filter(|_| loses_power).try_for_each(action)
+                };
+                this.cluster.kill_everything(|cluster| each_disk(cluster, Disk::fail))?;
+                each_disk(this.cluster, Disk::remount)?;
+                this.sleep(0..1000);
+                this.cluster.start_everything()?;
+                // Until it has a supervisor with children, there is nothing for a fault to hit.
+                this.any_process("gateway").map(drop)
+            })
         })
     }
 

@@ -5,6 +5,7 @@ mod connection;
 mod final_read;
 mod native;
 pub(super) mod resp;
+mod stock;
 mod token;
 
 use std::net::SocketAddr;
@@ -16,6 +17,7 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use clap::ValueEnum;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tidemark_client::{Options, Reactor, Switchboard};
@@ -23,7 +25,9 @@ use tidemark_dpr::{ShardId, Time};
 use tidemark_wire::Trust;
 use tidemark_wire::net::Security;
 
-use crate::history::{History, SessionLog, Workload};
+use self::stock::Library;
+pub use self::stock::LibraryName;
+use crate::history::{Disconnection, Extras, History, SessionLog, Workload};
 
 /// How long the cluster has, once the load stops, to settle every session. Then again to be read.
 const SETTLE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -34,6 +38,10 @@ pub struct Target {
     pub gateways: Vec<SocketAddr>,
     pub seeds: Vec<SocketAddr>,
     pub security: Security,
+    /// Whether the fast and durable ports are known to be where `up` puts them.
+    pub has_plain_ports: bool,
+    /// It is at least this.
+    pub op_timeout: Duration,
 }
 
 impl Target {
@@ -68,6 +76,28 @@ pub struct Mix {
     pub rate: u32,
     /// Native sessions only write, never pause, and go on sending after they are told of a loss.
     pub is_flood: bool,
+}
+
+/// Starts the libraries that were asked for. If none was, it starts those that it can.
+pub fn start_libraries(asked: &[LibraryName], target: &Target) -> Result<Vec<Library>> {
+    let start = |&name| Library::start(name, target.security.password.as_deref());
+    if !asked.is_empty() {
+        return asked.iter().map(start).collect();
+    }
+    let skip = |why: &anyhow::Error| println!("skipping {why:#}");
+    let all = LibraryName::value_variants().iter();
+    let libraries: Vec<_> = all.filter_map(|name| start(name).inspect_err(skip).ok()).collect();
+    if libraries.is_empty() {
+        println!("skipping the fast and durable ports, which only stock clients use");
+    }
+    Ok(libraries)
+}
+
+/// What one of the load's threads saw.
+#[derive(Default)]
+struct Records {
+    sessions: Vec<SessionLog>,
+    disconnections: Vec<Disconnection>,
 }
 
 /// What the load's threads share.
@@ -130,11 +160,11 @@ impl Habit {
 pub struct Load {
     shared: Arc<Shared>,
     max_loss: Duration,
-    threads: Vec<JoinHandle<Result<Vec<SessionLog>>>>,
+    threads: Vec<JoinHandle<Result<Records>>>,
 }
 
 impl Load {
-    pub fn start(target: Target, mix: Mix, seed: u64) -> Result<Load> {
+    pub fn start(target: Target, mix: Mix, libraries: Vec<Library>, seed: u64) -> Result<Load> {
         let mut reactor = target.connect::<()>()?;
         let settings = reactor.core().view().context("the view was lost")?.settings.clone();
         let start = |couriers| Switchboard::start(Trust::Client, &target.options(), couriers);
@@ -142,7 +172,8 @@ impl Load {
             switchboard: mix.couriers.map(start).transpose()?,
             target,
             mix,
-            workload: Workload::new(seed, settings.shards),
+            workload: Workload::new(seed, settings.shards)
+                .with(Extras { has_deletions: true, ..Extras::default() }),
             began: Instant::now(),
             is_stopping: AtomicBool::new(false),
             give_up_at: OnceLock::new(),
@@ -151,13 +182,21 @@ impl Load {
         let mut seeds = SmallRng::seed_from_u64(seed);
         let spawn = |n: usize| {
             let (shared, rng) = (shared.clone(), SmallRng::from_rng(&mut seeds));
-            thread::spawn(move || match n.checked_sub(mix.native_clients) {
-                None => native::run(&shared, rng),
-                Some(n) if n.is_multiple_of(2) => Ok(token::run(&shared, rng)),
-                Some(_) => Ok(connection::run(&shared, rng)),
+            thread::spawn(move || {
+                let sessions = match n.checked_sub(mix.native_clients) {
+                    None => native::run(&shared, rng)?,
+                    Some(n) if n.is_multiple_of(2) => token::run(&shared, rng, None),
+                    Some(_) => connection::run(&shared, rng),
+                };
+                Ok(Records { sessions, ..Records::default() })
             })
         };
-        let threads = (0..mix.native_clients + mix.gateway_sessions).map(spawn).collect();
+        let mut threads: Vec<_> =
+            (0..mix.native_clients + mix.gateway_sessions).map(spawn).collect();
+        for library in libraries {
+            let (shared, rng) = (shared.clone(), SmallRng::from_rng(&mut seeds));
+            threads.push(thread::spawn(move || stock::run(&shared, &library, rng)));
+        }
         Ok(Load { shared, max_loss: settings.max_loss, threads })
     }
 
@@ -176,9 +215,11 @@ impl Load {
     pub fn finish(self) -> Result<History> {
         self.shared.give_up_at.get_or_init(|| Instant::now() + SETTLE_TIMEOUT);
         self.shared.is_stopping.store(true, Relaxed);
-        let mut sessions = Vec::new();
+        let Records { mut sessions, mut disconnections } = Records::default();
         for thread in self.threads {
-            sessions.extend(thread.join().expect("a client panicked")?);
+            let records = thread.join().expect("a client panicked")?;
+            sessions.extend(records.sessions);
+            disconnections.extend(records.disconnections);
         }
         let shared = Arc::into_inner(self.shared).expect("every thread has ended");
         let (probes, final_reads) = final_read::run(&shared).unwrap_or_else(|error| {
@@ -186,6 +227,11 @@ impl Load {
             Default::default()
         });
         sessions.extend(probes);
-        Ok(History { sessions, final_reads, ..History::new(shared.workload, self.max_loss) })
+        Ok(History {
+            sessions,
+            disconnections,
+            final_reads,
+            ..History::new(shared.workload, self.max_loss)
+        })
     }
 }

@@ -1,6 +1,6 @@
 //! A blocking Redis connection, written apart from the gateway so that they share no mistake.
 
-use std::io::{self, BufRead, BufReader, Read, Write};
+use std::io::{self, BufRead, BufReader, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::time::Duration;
 
@@ -9,7 +9,7 @@ use tidemark_store::Reply;
 
 use crate::history::{Ask, Outcome};
 
-const CONNECT_TIMEOUT: Duration = Duration::from_millis(300);
+pub const CONNECT_TIMEOUT: Duration = Duration::from_millis(300);
 /// Longer than any pause that the runner injects and the gateway's own timeout together.
 pub const PATIENCE: Duration = Duration::from_secs(15);
 
@@ -37,10 +37,7 @@ impl Redis {
 
     pub fn send(&mut self, commands: &[Vec<String>]) -> io::Result<()> {
         let mut bytes = Vec::new();
-        for words in commands {
-            write!(bytes, "*{}\r\n", words.len())?;
-            words.iter().try_for_each(|word| write!(bytes, "${}\r\n{word}\r\n", word.len()))?;
-        }
+        commands.iter().for_each(|words| write_command(&mut bytes, words));
         self.0.get_mut().write_all(&bytes)
     }
 
@@ -48,27 +45,40 @@ impl Redis {
         if self.0.buffer().is_empty() {
             self.0.get_ref().set_read_timeout(Some(timeout))?;
         }
-        let mut line = String::new();
-        self.0.read_line(&mut line)?;
-        let line = line.strip_suffix("\r\n").ok_or(io::ErrorKind::UnexpectedEof)?;
-        let (kind, rest) = line.split_at_checked(1).unwrap_or_default();
-        Ok(match (kind, rest.parse::<i64>()) {
-            ("+", _) => Reply::Status(rest.into()),
-            ("-", _) => Reply::Error(rest.into()),
-            (":", Ok(n)) => Reply::Int(n),
-            ("$", Ok(-1)) => Reply::Nil,
-            ("$", Ok(length @ 0..)) => {
-                let mut bytes = vec![0; length as usize + 2];
-                self.0.read_exact(&mut bytes)?;
-                bytes.truncate(length as usize);
-                Reply::Bulk(bytes)
-            }
-            ("*", Ok(count @ 0..)) => {
-                Reply::Array((0..count).map(|_| self.receive(timeout)).collect::<Result<_, _>>()?)
-            }
-            _ => Reply::Error(format!("not RESP2: {line:?}")),
-        })
+        read_value(&mut self.0, &mut Vec::new())
     }
+}
+
+pub fn write_command(bytes: &mut Vec<u8>, words: &[String]) {
+    bytes.extend(format!("*{}\r\n", words.len()).bytes());
+    words.iter().for_each(|word| bytes.extend(format!("${}\r\n{word}\r\n", word.len()).bytes()));
+}
+
+/// Reads RESP2, and as much of RESP3 as the load meets. What it reads is also added to `raw`.
+pub fn read_value(input: &mut impl BufRead, raw: &mut Vec<u8>) -> io::Result<Reply> {
+    let mut line = String::new();
+    input.read_line(&mut line)?;
+    raw.extend(line.bytes());
+    let line = line.strip_suffix("\r\n").ok_or(io::ErrorKind::UnexpectedEof)?;
+    let (kind, rest) = line.split_at_checked(1).unwrap_or_default();
+    Ok(match (kind, rest.parse::<i64>()) {
+        ("+", _) => Reply::Status(rest.into()),
+        ("-", _) => Reply::Error(rest.into()),
+        (":", Ok(n)) => Reply::Int(n),
+        ("$", Ok(-1)) | ("_", _) => Reply::Nil,
+        ("$" | "=", Ok(length @ 0..)) => {
+            let mut bytes = vec![0; length as usize + 2];
+            input.read_exact(&mut bytes)?;
+            raw.extend(&bytes);
+            bytes.truncate(length as usize);
+            Reply::Bulk(bytes)
+        }
+        ("*" | "%", Ok(count @ 0..)) => {
+            let items = 0..if kind == "%" { 2 * count } else { count };
+            Reply::Array(items.map(|_| read_value(input, raw)).collect::<Result<_, _>>()?)
+        }
+        _ => Reply::Error(format!("not RESP: {line:?}")),
+    })
 }
 
 /// `SESSION`, then the rest.
@@ -80,6 +90,7 @@ pub fn session_command<'a>(rest: impl IntoIterator<Item = &'a str>) -> Vec<Strin
 pub fn outcome(ask: Ask, reply: &Reply) -> Outcome {
     let understood = match (ask, reply) {
         (_, Reply::Error(error)) => match error.split(' ').next() {
+            Some("ROLLBACK") if !error.contains(" kept=") => Some(Outcome::LostWrite),
             Some("ROLLBACK") => rollback(error).map(Outcome::Rollback),
             Some("TRYAGAIN" | "OOM") => Some(Outcome::NotRun),
             Some("HALTED") => Some(Outcome::Halted),
@@ -91,9 +102,15 @@ pub fn outcome(ask: Ask, reply: &Reply) -> Outcome {
         (Ask::Info, &Reply::Int(committed)) => {
             Some(Outcome::Progress { committed: committed as u64, issued: None })
         }
-        (Ask::Info, Reply::Array(map)) => field(map, "committed")
-            .zip(field(map, "issued"))
-            .map(|(committed, issued)| Outcome::Progress { committed, issued: Some(issued) }),
+        (Ask::Info, Reply::Array(items)) => match items[..] {
+            // The reply to `WAITAOF`.
+            [Reply::Int(local), Reply::Int(_)] => {
+                Some(Outcome::Progress { committed: local as u64, issued: None })
+            }
+            _ => field(items, "committed")
+                .zip(field(items, "issued"))
+                .map(|(committed, issued)| Outcome::Progress { committed, issued: Some(issued) }),
+        },
         (Ask::Ack(_), Reply::Status(_) | Reply::Bulk(_)) => Some(Outcome::Acked),
         (Ask::Info | Ask::Ack(_), _) => None,
         (Ask::Do(_) | Ask::Retry(_) | Ask::Stray(_), _) => Some(Outcome::Value(reply.into())),

@@ -1,5 +1,7 @@
 //! Sessions that are tokens, sending each request to a different gateway. Besides the doubt that
 //! faults bring they make their own: they ignore replies, and let attempts arrive long overdue.
+//!
+//! Through a stock client, it is the library that picks the connection and decides when to give up.
 
 use std::collections::VecDeque;
 use std::thread::sleep;
@@ -11,6 +13,7 @@ use tidemark_dpr::{Time, WorldLine};
 use tidemark_store::Reply;
 
 use super::resp::{PATIENCE, Redis, outcome, session_command};
+use super::stock::Client;
 use super::{Habit, Shared};
 use crate::history::{Ask, Event, OpId, Outcome, SessionKind, SessionLog};
 
@@ -21,9 +24,9 @@ const IMPATIENCE: Duration = Duration::from_millis(300);
 /// How long to avoid a gateway that could not be reached or did not answer.
 const SHUN: Duration = Duration::from_secs(1);
 
-pub fn run(shared: &Shared, rng: SmallRng) -> Vec<SessionLog> {
+pub fn run(shared: &Shared, rng: SmallRng, stock: Option<Client>) -> Vec<SessionLog> {
     let gateways = shared.target.gateways.iter().map(|_| (None, Instant::now())).collect();
-    let mut pool = Pool { shared, rng, gateways, abandoned: VecDeque::new() };
+    let mut pool = Pool { shared, rng, stock, gateways, abandoned: VecDeque::new() };
     let mut logs = Vec::new();
     while !shared.is_stopping() {
         let (_, Ok(Reply::Bulk(token))) = pool.call(session_command(["NEW"]), IMPATIENCE) else {
@@ -49,6 +52,7 @@ pub fn run(shared: &Shared, rng: SmallRng) -> Vec<SessionLog> {
 struct Pool<'a> {
     shared: &'a Shared,
     rng: SmallRng,
+    stock: Option<Client<'a>>,
     /// An idle connection to each, and when it may next be used.
     gateways: Vec<(Option<Redis>, Instant)>,
     abandoned: VecDeque<Redis>,
@@ -57,6 +61,9 @@ struct Pool<'a> {
 impl Pool<'_> {
     /// Returns when the command was sent, and its reply or the reason that there is none.
     fn call(&mut self, command: Vec<String>, timeout: Duration) -> (Time, Result<Reply, Outcome>) {
+        if let Some(client) = self.stock {
+            return (self.shared.now(), client.call_one(command).ok_or(Outcome::Unknown));
+        }
         let Some((index, mut redis)) = self.take() else {
             return (self.shared.now(), Err(Outcome::Unknown));
         };
@@ -204,7 +211,7 @@ impl Player<'_, '_> {
             }
             Outcome::Acked => self.told = None,
             Outcome::Expired | Outcome::Error(_) => self.log.is_over = true,
-            Outcome::NotRun | Outcome::Halted | Outcome::Unknown | Outcome::Dropped => {}
+            _ => {}
         }
         outcome
     }

@@ -1,0 +1,63 @@
+"""Makes the fault runner's calls with redis-py, at its default options. See library.rs."""
+
+import json
+import os
+import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import redis
+
+clients, output = {}, threading.Lock()
+
+
+def say(value):
+    with output:
+        print(json.dumps(value), flush=True)
+
+
+def describe(reply):
+    if isinstance(reply, redis.ResponseError):
+        # redis-py takes the first word off the errors that it has a class for.
+        text, code = str(reply), getattr(reply, "status_code", None) or ""
+        return {"error": text if text.startswith(code) else f"{code} {text}"}
+    if isinstance(reply, dict):
+        return [describe(item) for pair in reply.items() for item in pair]
+    if isinstance(reply, list):
+        return [describe(item) for item in reply]
+    return "OK" if reply is True else reply.decode() if isinstance(reply, bytes) else reply
+
+
+def run(client, commands):
+    def issue(to, words):
+        return to.execute_command(*words, get="GET" in words[1:])
+
+    if len(commands) == 1:
+        try:
+            return [issue(client, commands[0])]
+        except redis.ResponseError as error:
+            return [error]
+    pipeline = client.pipeline(transaction=False)
+    for words in commands:
+        issue(pipeline, words)
+    return pipeline.execute(raise_on_error=False)
+
+
+def call(number, client, commands):
+    try:
+        replies = describe(run(client, commands))
+    except (redis.ConnectionError, redis.TimeoutError):
+        replies = [{"broken": True}] * len(commands)
+    except Exception as error:
+        replies = [{"error": f"redis-py raised {error!r}"}] * len(commands)
+    say([number, replies])
+
+
+say(redis.__version__)
+threads = ThreadPoolExecutor(max_workers=64)
+for line in sys.stdin:
+    number, port, commands = json.loads(line)
+    if port not in clients:
+        clients[port] = redis.Redis("127.0.0.1", port, password=os.environ.get("PASSWORD"))
+    threads.submit(call, number, clients[port], commands)
+os._exit(0)
