@@ -11,6 +11,8 @@ use crate::history::SessionKind::{Connection, Native, Token};
 use crate::history::Value::{Insufficient, Int, Nil};
 use crate::history::*;
 
+mod stock;
+
 const ANY_CREDIT: Action = Credit(0);
 const ANY_DEBIT: Action = Debit(0);
 
