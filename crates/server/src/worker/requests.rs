@@ -6,7 +6,8 @@
 
 use smallvec::SmallVec;
 use tidemark_dpr::probe::planted;
-use tidemark_dpr::{Caller, ClientId, Now, ShardId, Sweep, Time};
+use tidemark_dpr::{Caller, ClientId, Now, ShardId, Sweep, Time, Version};
+use tidemark_store::reply::{Item, Reader};
 use tidemark_store::{Command, CommandError, Hint};
 use tidemark_wire::{Event, Frame, Frames, Link, Outcome, Release, Request, Trust};
 
@@ -287,7 +288,9 @@ impl Worker {
             }
             // Only now, since the open version's changes may have been set aside.
             if request.asks_last_change && !run.is_write && matches!(outcome, Outcome::Ran(_)) {
-                outcome = Outcome::Ran(shard.last_change(run));
+                let is_spared = planted("overlook a deletion")
+                    && matches!(Reader::new(&out[start..]).next(), Ok(Item::Nil));
+                outcome = Outcome::Ran(if is_spared { Version(0) } else { shard.last_change(run) });
             }
             shard.effort.add(*prefetches, request.commands.len() + out.len() - start);
             if shard.versions.open() > self.highest {

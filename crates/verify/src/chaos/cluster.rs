@@ -117,7 +117,7 @@ impl Cluster {
             gateways: (0..self.shape.nodes).map(gateway).collect(),
             seeds,
             security: Security::default(),
-            has_plain_ports: false,
+            has_plain_ports: true,
             op_timeout: OP_TIMEOUT,
         })
     }

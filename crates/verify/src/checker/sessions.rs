@@ -142,13 +142,9 @@ impl Checker<'_> {
     fn refuse(&mut self, dialogue: &mut Dialogue, index: OpIndex, at: At) {
         self.expect_fault(at);
         self.report.tally.not_run += 1;
-        let kind = self.history.sessions[at.session as usize].kind;
-        let may_have_run = kind == SessionKind::Plain
-            && self.may_roll_back(self.op(index).sent, self.event(at).replied);
-        self.ops[index as usize].fate =
-            if may_have_run { Fate::ToldLost(at) } else { Fate::NotRun };
+        self.ops[index as usize].fate = Fate::NotRun;
         dialogue.in_doubt.pop();
-        if kind != SessionKind::Connection {
+        if self.kind_of(at) != SessionKind::Connection {
             dialogue.newest = self.op(index).previous;
         }
     }

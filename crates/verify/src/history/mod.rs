@@ -128,7 +128,7 @@ pub enum SessionKind {
     /// Record each operation of a request by itself, with the request's times and fate.
     Native,
     /// No session, but one connection's plain commands on the fast port, with [`Ask::Info`] for a
-    /// wait. Record [`Outcome::Dropped`] for whatever it leaves unanswered.
+    /// wait.
     Fast,
     /// The same, on the durable port.
     Durable,

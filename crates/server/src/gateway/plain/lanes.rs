@@ -101,7 +101,8 @@ impl Lanes {
             queue.part(std::mem::replace(last, id)).next = id;
         } else {
             lane.queued = Some((id, id));
-            self.ready.extend((!lane.is_in_flight).then_some(shard));
+            let is_free = !lane.is_in_flight || planted("send a lane's batches together");
+            self.ready.extend(is_free.then_some(shard));
         }
     }
 
@@ -317,7 +318,9 @@ impl Lanes {
             lane.newest = lane.newest.max(Some(version));
             return Some(true);
         }
-        let has_survived = frontier.cut_of(worldline)?.covers(batch.shard, version);
+        let is_covered = frontier.cut_of(worldline)?.covers(batch.shard, version);
+        let has_survived = (is_covered || planted("never rerun a plain command"))
+            && !planted("rerun a plain command that survived");
         batch.needs.take_if(|_| has_survived);
         Some(has_survived)
     }

@@ -229,7 +229,9 @@ impl Pipeline {
                         self.watch(turn, edge, due);
                         false
                     }
+                    Some(_) if planted("hold a reply past its time") => false,
                     Some(_) => {
+                        part.is_write &= !planted("call a held reply not run");
                         part.state = part.in_doubt();
                         self.lanes.release(batch);
                         true

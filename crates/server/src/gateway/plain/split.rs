@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use tidemark_dpr::ShardId;
+use tidemark_dpr::probe::planted;
 use tidemark_store::reply::{Item, Malformed, Reader};
 use tidemark_store::{Command, CrossSlot, encode_command, shard_of, slot_of};
 
@@ -93,7 +94,9 @@ impl Join {
         };
         let may_have_run = !results.is_empty() || outcomes.contains(&Err(&Refusal::InDoubt));
         Ok(match failure {
-            _ if is_write && may_have_run => Err(Refusal::InDoubt),
+            _ if is_write && may_have_run && !planted("refuse a write that ran in part") => {
+                Err(Refusal::InDoubt)
+            }
             Ok(own_error) => Ok(own_error.to_vec()),
             Err(refusal) => Err(refusal.clone()),
         })

@@ -28,7 +28,7 @@ impl Writes {
         if ended == frontier.worldline || self.newest.is_empty() {
             return;
         }
-        let cut = frontier.cut_of(ended);
+        let cut = frontier.cut_of(ended).filter(|_| !planted("report a write that survived"));
         let has_survived = |(shard, version)| cut.is_some_and(|cut| cut.covers(shard, version));
         if !self.newest.drain().all(has_survived) && !planted("forget a lost plain write") {
             self.unreported.get_or_insert(ended.next());
@@ -43,7 +43,9 @@ impl Writes {
         if self.newest.len() == self.newest.capacity() && !self.newest.contains_key(&shard) {
             self.drop_committed(cut);
         }
-        self.newest.insert(shard, version);
+        if !(planted("wait for a shard's first write only") && self.newest.contains_key(&shard)) {
+            self.newest.insert(shard, version);
+        }
     }
 
     #[inline]

@@ -1,13 +1,9 @@
 //! A Redis client that pipelines plain commands on the fast or the durable port.
 //!
-//! Plain commands have no session, so they are recorded as the sessions that they amount to.
-//!
-//! - Each is a session of one operation, which is told nothing of any rollback.
-//! - On the fast port, a wait that gives 1 tells those of the earlier writes that they are committed.
-//! - On the durable port, a connection's results from one shard are one session, since they keep
-//!   their order. Each is told at once that it is committed.
+//! Now and then it joins two `GET`s or `SET`s for different shards into an `MGET` or `MSET`. They are
+//! recorded as two operations, since such a command is atomic for each slot only.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
 use tidemark_dpr::probe::reached;
 use tidemark_dpr::{ShardId, Time};
@@ -22,27 +18,28 @@ use crate::sim::process::{Inbox, Program};
 
 /// It sends no more while this many commands are unanswered.
 const MAX_UNANSWERED: usize = 12;
+pub const LONGEST_WAIT_MS: u64 = 200;
 
 pub struct PlainClient {
     port: Port,
     socket: Option<Socket>,
-    /// Oldest first. `None` is a wait.
-    asked: VecDeque<(Time, Option<OpId>)>,
+    /// The connection's place in the history.
+    log: usize,
+    /// Oldest first. A command with no operations is a wait.
+    asked: VecDeque<(Time, Vec<OpId>)>,
+    /// A `GET` and a `SET`, each put by until there is another to join it with.
+    unjoined: [Option<OpId>; 2],
     /// When it next sends, until the run settles.
     due: Option<Time>,
     /// When it gives up on the oldest command.
     patience: Time,
-    /// The logs of this connection's writes on the fast port that no wait has settled.
-    unwaited: Vec<usize>,
-    /// By shard, the log of this connection's results on the durable port, and how many it has.
-    results: BTreeMap<ShardId, (usize, u64)>,
 }
 
 impl PlainClient {
     pub fn new(env: &mut Env, port: Port) -> PlainClient {
-        let (socket, asked, unwaited, results) = Default::default();
+        let (socket, log, asked, unjoined) = Default::default();
         let due = Some(env.now + env.dice.millis(1..50));
-        PlainClient { port, socket, asked, due, patience: Time(0), unwaited, results }
+        PlainClient { port, socket, log, asked, unjoined, due, patience: Time(0) }
     }
 
     fn play(&mut self, env: &mut Env, me: Me) {
@@ -60,92 +57,104 @@ impl PlainClient {
         let (mut bytes, mut shard) = (String::new(), env.dice.pick(&shards));
         for _ in 0..env.dice.pick(&[1, 1, 2, 6]) {
             let op = env.history.workload.draw(shard);
-            bytes += &render_as("", &env.history.workload.command(op));
-            self.asked.push_back((env.now, Some(op)));
+            bytes += &self.ask(env, op);
             if env.dice.chance(0.4) {
                 shard = env.dice.pick(&shards);
             }
         }
         if env.dice.chance(0.2) {
-            bytes += &render(&format!("SESSION WAIT {}", env.dice.pick(&[0, 20, 200])));
-            self.asked.push_back((env.now, None));
+            bytes += &render(&match env.dice.pick(&[0, 20, LONGEST_WAIT_MS]) {
+                ms if ms > 0 && env.dice.chance(0.5) => format!("WAITAOF 1 0 {ms}"),
+                ms => format!("SESSION WAIT {ms}"),
+            });
+            self.asked.push_back((env.now, Vec::new()));
         }
-        let socket = *self.socket.get_or_insert_with(|| env.connect_to_gateway(me, self.port));
-        env.send(socket, bytes.into());
+        if !bytes.is_empty() {
+            let socket = self.socket.unwrap_or_else(|| self.connect(env, me));
+            env.send(socket, bytes.into());
+        }
+    }
+
+    /// Returns what to send for an operation, which is nothing if it is put by.
+    fn ask(&mut self, env: &mut Env, op: OpId) -> String {
+        let words = env.history.workload.command(op);
+        let unjoined = match (&*words.0[0], words.0.len()) {
+            ("GET", 2) if env.dice.chance(0.5) => Some(&mut self.unjoined[0]),
+            ("SET", 3) => Some(&mut self.unjoined[1]),
+            _ => None,
+        };
+        let (ops, bytes) = match unjoined {
+            Some(unjoined @ None) => {
+                *unjoined = Some(op);
+                return String::new();
+            }
+            Some(unjoined) if unjoined.is_some_and(|other| other.shard != op.shard) => {
+                reached("player: sends a plain command for two shards");
+                let other = unjoined.take().expect("it is some");
+                let rest = env.history.workload.command(other).0[1..].join(" ");
+                (vec![op, other], render(&format!("M{words} {rest}")))
+            }
+            _ => (vec![op], render_as("", &words)),
+        };
+        self.asked.push_back((env.now, ops));
+        bytes
+    }
+
+    fn connect(&mut self, env: &mut Env, me: Me) -> Socket {
+        let kind =
+            if self.port == Port::Durable { SessionKind::Durable } else { SessionKind::Fast };
+        self.log = env.history.sessions.len();
+        env.history.sessions.push(SessionLog::new(kind));
+        *self.socket.insert(env.connect_to_gateway(me, self.port))
     }
 
     fn receive(&mut self, env: &mut Env, reply: Reply) {
-        let &(sent, op) = self.asked.front().expect("a gateway answers only what it is asked");
-        if op.is_some_and(|op| is_queueing(&env.history.workload, op, &reply)) {
+        let (_, ops) = self.asked.front().expect("a gateway answers only what it is asked");
+        if ops.first().is_some_and(|&op| is_queueing(&env.history.workload, op, &reply)) {
             return;
         }
-        self.asked.pop_front();
+        let (sent, ops) = self.asked.pop_front().expect("it has a front");
         self.patience = env.now + env.shape.op_timeout + GRACE;
         let is_timeout =
             |error: &str| ["TRYAGAIN", "INDOUBT"].iter().any(|it| error.starts_with(it));
-        if matches!(&reply, Reply::Error(error) if is_timeout(error)) {
-            assert!(env.now - sent >= env.shape.op_timeout, "{reply:?} came before the timeout");
+        let is_early = env.now - sent < env.shape.op_timeout;
+        // A write that ran in part gets `INDOUBT` as soon as the other part is refused for memory.
+        if matches!(&reply, Reply::Error(error) if is_timeout(error)) && is_early {
+            assert!(ops.len() > 1 && env.shape.has_memory_limits, "{reply:?} before the timeout");
         }
-        let Some(op) = op else { return self.hear_wait(env, sent, reply) };
-        let (outcome, _) = interpret(&env.history.workload, Ask::Do(op), reply, false);
-        let is_allowed = matches!(outcome, Outcome::Value(_) | Outcome::NotRun | Outcome::Unknown);
-        assert!(is_allowed, "a plain command got {outcome}");
-        self.record(env, sent, op, outcome);
-    }
-
-    fn record(&mut self, env: &mut Env, sent: Time, op: OpId, outcome: Outcome) {
-        tracing::debug!("{:?}: {op:?} -> {outcome}", self.port);
-        let sessions = &mut env.history.sessions;
-        let mut new_log = || {
-            sessions.push(SessionLog { is_over: true, ..SessionLog::new(SessionKind::Plain) });
-            sessions.len() - 1
+        if ops.is_empty() {
+            let outcome = match reply {
+                Reply::Error(it) if it.starts_with("ROLLBACK worldline=") => Outcome::LostWrite,
+                Reply::Array(mut both) if both.len() == 2 => read(env, Ask::Info, both.remove(0)),
+                reply => read(env, Ask::Info, reply),
+            };
+            return self.record(env, sent, Ask::Info, outcome);
+        }
+        let replies = match reply {
+            Reply::Array(values) if ops.len() > 1 && values.len() == ops.len() => values,
+            reply => vec![reply; ops.len()],
         };
-        let has_result = matches!(outcome, Outcome::Value(_));
-        if has_result && self.port == Port::Durable {
-            let (log, committed) = self.results.entry(op.shard).or_insert_with(|| (new_log(), 0));
-            *committed += 1;
-            sessions[*log].record(sent, env.now, Ask::Do(op), outcome);
-            sessions[*log].record(sent, env.now, Ask::Info, progress(*committed));
-        } else {
-            let log = new_log();
-            sessions[log].record(sent, env.now, Ask::Do(op), outcome);
-            let is_write = env.history.workload.action(op).is_write();
-            self.unwaited.extend((has_result && is_write).then_some(log));
+        for (op, reply) in ops.into_iter().zip(replies) {
+            let outcome = read(env, Ask::Do(op), reply);
+            self.record(env, sent, Ask::Do(op), outcome);
         }
     }
 
-    fn hear_wait(&mut self, env: &mut Env, sent: Time, reply: Reply) {
-        match reply {
-            Reply::Int(1) => {
-                for log in self.unwaited.drain(..) {
-                    env.history.sessions[log].record(sent, env.now, Ask::Info, progress(1));
-                }
-            }
-            Reply::Error(error) if error.starts_with("TRYAGAIN") => {}
-            _ if self.unwaited.is_empty() && self.port == Port::Durable => {
-                panic!("a wait with nothing to wait for gave {reply:?}")
-            }
-            Reply::Int(0) => {}
-            // It does not say which were lost.
-            Reply::Error(error) if error.starts_with("ROLLBACK worldline=") => {
-                reached("player: a wait is told of a lost write");
-                self.unwaited.clear();
-            }
-            _ => panic!("a wait gave {reply:?}"),
-        }
+    fn record(&self, env: &mut Env, sent: Time, ask: Ask, outcome: Outcome) {
+        tracing::debug!("{:?} {}: {ask:?} -> {outcome}", self.port, self.log);
+        env.history.sessions[self.log].record(sent, env.now, ask, outcome);
     }
 
     fn hang_up(&mut self, env: &mut Env) {
         self.socket.take().inspect(|&socket| env.close(socket));
-        for (sent, op) in std::mem::take(&mut self.asked) {
-            op.inspect(|&op| self.record(env, sent, op, Outcome::Unknown));
+        for (sent, ops) in std::mem::take(&mut self.asked) {
+            ops.into_iter().for_each(|op| self.record(env, sent, Ask::Do(op), Outcome::Unknown));
         }
-        (self.unwaited, self.results) = Default::default();
     }
 }
 
-fn progress(committed: u64) -> Outcome {
-    Outcome::Progress { committed, issued: None }
+fn read(env: &Env, ask: Ask, reply: Reply) -> Outcome {
+    interpret(&env.history.workload, ask, reply, false).0
 }
 
 impl Program for PlainClient {

@@ -1,6 +1,7 @@
 //! A [`Gateway`] and its native client.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 use bytes::Bytes;
 use tidemark_client::Core;
@@ -9,6 +10,8 @@ use tidemark_server::gateway::{ConnectionId, Gateway, GatewayConfig, Port, Ports
 
 use crate::sim::env::{Env, GATEWAY_PORT};
 use crate::sim::network::{Arrival, Me, Socket, address};
+use crate::sim::players::plain::LONGEST_WAIT_MS;
+use crate::sim::players::redis::parse;
 use crate::sim::process::{Inbox, Program, Wires};
 
 pub struct GatewayProcess {
@@ -20,6 +23,28 @@ pub struct GatewayProcess {
     sockets: Vec<Option<Socket>>,
     /// Those whose clients have closed them.
     left: BTreeSet<Socket>,
+    /// For the connections to the fast and durable ports.
+    owed: BTreeMap<Socket, Owed>,
+}
+
+/// The replies that a connection waits for. A client could not tell a gateway that is stuck from
+/// one that is paused or cut off, so this is checked at the gateway.
+#[derive(Default)]
+struct Owed {
+    arrivals: VecDeque<Time>,
+    last_reply: Time,
+}
+
+impl Owed {
+    fn is_overdue(&self, now: Time, op_timeout: Duration) -> bool {
+        let limit = op_timeout + op_timeout / 8 + Duration::from_millis(LONGEST_WAIT_MS);
+        self.arrivals.front().is_some_and(|&came| now > came.max(self.last_reply) + limit)
+    }
+}
+
+/// Simulated processes write only whole commands and whole replies.
+fn values_in(mut bytes: &[u8]) -> usize {
+    std::iter::from_fn(|| (!bytes.is_empty()).then(|| parse(&mut bytes))).count()
 }
 
 impl GatewayProcess {
@@ -42,6 +67,7 @@ impl GatewayProcess {
             ids: BTreeMap::new(),
             sockets: Vec::new(),
             left: BTreeSet::new(),
+            owed: BTreeMap::new(),
         }
     }
 
@@ -60,6 +86,10 @@ impl GatewayProcess {
             let socket = self.sockets[id.0].expect("it has not been removed");
             let unsent = Bytes::copy_from_slice(self.gateway.unsent(id));
             if !unsent.is_empty() {
+                if let Some(owed) = self.owed.get_mut(&socket) {
+                    owed.arrivals.drain(..values_in(&unsent));
+                    owed.last_reply = env.now;
+                }
                 self.gateway.handle_sent(id, unsent.len());
                 env.send(socket, unsent);
             }
@@ -89,10 +119,17 @@ impl Program for GatewayProcess {
                         |port: &Port| Ports::above(GATEWAY_PORT).number(*port) == number;
                     let port = Port::ALL.into_iter().find(is_dialled).expect("it listens there");
                     self.gateway.handle_accept(now, &mut self.core, id, address(0, 0), port);
+                    self.owed.extend((port != Port::Session).then(|| (socket, Owed::default())));
                 }
-                (Arrival::Data(bytes), Some(id)) => self.gateway.handle_input(id, &bytes),
+                (Arrival::Data(bytes), Some(id)) => {
+                    if let Some(owed) = self.owed.get_mut(&socket) {
+                        owed.arrivals.extend(std::iter::repeat_n(env.now, values_in(&bytes)));
+                    }
+                    self.gateway.handle_input(id, &bytes);
+                }
                 (Arrival::Closed, Some(id)) => {
                     self.left.insert(socket);
+                    self.owed.remove(&socket);
                     match env.dice.chance(0.5) {
                         true => self.gateway.handle_end(id),
                         false => self.gateway.handle_reset(id),
@@ -107,6 +144,8 @@ impl Program for GatewayProcess {
         self.core.tick(now);
         self.gateway.advance(now, &mut self.core);
         self.answer(env);
+        let is_stuck = |owed: &Owed| owed.is_overdue(env.now, env.shape.op_timeout);
+        assert!(!self.owed.values().any(is_stuck), "a gateway left a connection stuck");
         self.wires.flush(self.core.links(), env, me);
         let deadlines = [self.core.next_deadline(), self.gateway.next_deadline()];
         env.true_time(me, deadlines.into_iter().flatten().min())
