@@ -189,6 +189,12 @@ impl Checker<'_> {
             self.check_loss(&lost, self.event(at).replied);
             dialogue.told = Some((rollback, at));
         }
+        // If the first of them was sent twice, the attempt that was held up has a token that lost
+        // nothing, and may yet run. The contract makes an exception of that.
+        let repeated = &self.history.sessions[at.session as usize].repeated;
+        if lost.first().is_some_and(|&first| repeated.contains(&self.op(first).id)) {
+            self.ops[lost.remove(0) as usize].answer = None;
+        }
         for index in lost.into_iter().chain(dialogue.in_doubt.drain(..)) {
             self.ops[index as usize].fate = Fate::ToldLost(at);
         }

@@ -147,11 +147,13 @@ pub struct SessionLog {
     /// Set it if the session can be told nothing more, as when its connection or its client died.
     /// Any other session must end with all that it issued committed.
     pub is_over: bool,
+    /// The `DO`s that a stock client sent again while the first attempt was unanswered.
+    pub repeated: Vec<OpId>,
 }
 
 impl SessionLog {
     pub fn new(kind: SessionKind) -> SessionLog {
-        SessionLog { kind, events: Vec::new(), is_over: false }
+        SessionLog { kind, events: Vec::new(), is_over: false, repeated: Vec::new() }
     }
 
     /// `replied` is when the outcome became known, even if that was by giving up.

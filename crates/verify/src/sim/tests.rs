@@ -98,7 +98,7 @@ mod planted {
         a_lost_plain_command_that_is_answered_is_caught: "never rerun a plain command",
         a_plain_command_that_runs_twice_is_caught: "rerun a plain command that survived",
         a_reply_kept_behind_a_lost_command_is_caught: "rerun only what was lost",
-        plain_commands_out_of_order_are_caught: "send a lane's batches together",
+        plain_commands_out_of_order_are_caught: "put a plain command ahead of others",
         a_held_reply_called_not_run_is_caught: "call a held reply not run",
         a_write_that_ran_in_part_called_not_run_is_caught: "refuse a write that ran in part",
         a_stuck_connection_is_caught: "hold a reply past its time",

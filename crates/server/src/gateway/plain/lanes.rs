@@ -97,12 +97,14 @@ impl Lanes {
     pub fn push(&mut self, queue: &mut Queue, id: EntryId) {
         let shard = queue.part(id).shard;
         let lane = self.lanes.entry(shard).or_default();
-        if let Some((_, last)) = &mut lane.queued {
+        if let Some((first, last)) = &mut lane.queued {
+            if planted("put a plain command ahead of others") {
+                return queue.part(id).next = std::mem::replace(first, id);
+            }
             queue.part(std::mem::replace(last, id)).next = id;
         } else {
             lane.queued = Some((id, id));
-            let is_free = !lane.is_in_flight || planted("send a lane's batches together");
-            self.ready.extend(is_free.then_some(shard));
+            self.ready.extend((!lane.is_in_flight).then_some(shard));
         }
     }
 

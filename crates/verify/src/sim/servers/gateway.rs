@@ -33,12 +33,17 @@ pub struct GatewayProcess {
 struct Owed {
     arrivals: VecDeque<Time>,
     last_reply: Time,
+    overdue_since: Option<Time>,
 }
 
 impl Owed {
-    fn is_overdue(&self, now: Time, op_timeout: Duration) -> bool {
-        let limit = op_timeout + op_timeout / 8 + Duration::from_millis(LONGEST_WAIT_MS);
-        self.arrivals.front().is_some_and(|&came| now > came.max(self.last_reply) + limit)
+    /// A gateway that wakes from a pause gives an overdue command a quarter of the timeout more.
+    fn is_stuck(&mut self, now: Time, op_timeout: Duration) -> bool {
+        let limit = op_timeout + Duration::from_millis(LONGEST_WAIT_MS);
+        let is_overdue = |&came: &Time| now > came.max(self.last_reply) + limit;
+        let since = self.overdue_since.unwrap_or(now);
+        self.overdue_since = self.arrivals.front().is_some_and(is_overdue).then_some(since);
+        self.overdue_since.is_some_and(|since| now > since + op_timeout / 3)
     }
 }
 
@@ -144,8 +149,8 @@ impl Program for GatewayProcess {
         self.core.tick(now);
         self.gateway.advance(now, &mut self.core);
         self.answer(env);
-        let is_stuck = |owed: &Owed| owed.is_overdue(env.now, env.shape.op_timeout);
-        assert!(!self.owed.values().any(is_stuck), "a gateway left a connection stuck");
+        let is_stuck = |owed: &mut Owed| owed.is_stuck(env.now, env.shape.op_timeout);
+        assert!(!self.owed.values_mut().any(is_stuck), "a gateway left a connection stuck");
         self.wires.flush(self.core.links(), env, me);
         let deadlines = [self.core.next_deadline(), self.gateway.next_deadline()];
         env.true_time(me, deadlines.into_iter().flatten().min())
