@@ -87,3 +87,5 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 76 | [Memory is a copy: repairs, evictions and stops](76-memory-is-a-copy.md) |
 | 77 | [Full disks and bad sectors](77-full-disks-and-bad-sectors.md) |
 | 78 | [Every timeout, and what it measures](78-timeouts.md) |
+| 90 | [Stock clients in the fault runner](90-stock-clients-in-the-fault-runner.md) |
+| 91 | [Checking the fast and durable ports](91-checking-the-fast-and-durable-ports.md) |

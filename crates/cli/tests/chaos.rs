@@ -25,6 +25,8 @@ fn chaos(flags: &str) -> String {
 fn sessions_that_lose_operations_to_crashes_are_told_exactly() {
     let said = chaos("--seconds 6 --faults kill-worker,kill-all --shards 4 --nodes 2 --workers 2");
     assert!(!said.contains("\n0 rollbacks told"), "{said}");
+    // Each stock client either runs or is said to be skipped.
+    assert!(said.contains("redis-py") && said.contains("ioredis"), "{said}");
 }
 
 #[test]
