@@ -40,4 +40,16 @@ which is wrong for a deletion in doubt: it may land later, when there is somethi
 | `TRYAGAIN` for a reply that was held for its commit, or for an `MSET` that ran in part | 8, or 19 |
 | A reply is held past its time | 8 |
 | A wait ends too soon, forgets a loss, or invents one | 27, 9, or 50 |
-RERUN
+
+One bug went unnoticed in 10,000 seeds: keeping the replies behind a lost command. It takes a command that changed nothing, a read of the same key in a later batch, and another's write
+between the rollback and the second run. [A story](../crates/verify/src/sim/tests/ports.rs) arranges that, and the checker then objects.
+
+## What was found
+
+Nothing in the gateway. Two seeds of 2,000 failed the first rule for a stuck connection, and the rule was wrong: a gateway that wakes from a pause gives an overdue command
+a quarter of the timeout more, by design.
+
+## Where it stops
+
+Order within a slot is checked for each key, and not between two keys. `MGET` and `MSET` across shards are sent only in the simulator, and `DEL`, `UNLINK`, `EXISTS`, `TOUCH` and cluster-wide commands
+by neither. Pipelines are short and replies small, so the limits on a connection's memory are not reached.

@@ -18,6 +18,7 @@ mod bad_disks;
 mod compaction;
 mod long_jobs;
 mod old_store;
+mod ports;
 mod relays;
 mod repairs;
 mod wrong_disks;
@@ -97,7 +98,6 @@ mod planted {
         a_durable_read_of_an_uncommitted_deletion_is_caught: "overlook a deletion",
         a_lost_plain_command_that_is_answered_is_caught: "never rerun a plain command",
         a_plain_command_that_runs_twice_is_caught: "rerun a plain command that survived",
-        a_reply_kept_behind_a_lost_command_is_caught: "rerun only what was lost",
         plain_commands_out_of_order_are_caught: "put a plain command ahead of others",
         a_held_reply_called_not_run_is_caught: "call a held reply not run",
         a_write_that_ran_in_part_called_not_run_is_caught: "refuse a write that ran in part",

@@ -294,8 +294,10 @@ impl Lanes {
             let Some(part) = queue.part_at(id) else { continue };
             let shard = part.shard;
             if let State::Replied(batch, _) = part.state {
+                let is_behind =
+                    interrupted.contains(&shard) && !planted("rerun only what was lost");
                 match self.judge(batch, frontier) {
-                    Some(true) if !interrupted.contains(&shard) => continue,
+                    Some(true) if !is_behind => continue,
                     Some(_) => {
                         reached("gateway: runs a plain command again after a rollback");
                         part.state = State::Queued;

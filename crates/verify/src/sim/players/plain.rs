@@ -42,6 +42,25 @@ impl PlainClient {
         PlainClient { port, socket, log, asked, unjoined, due, patience: Time(0) }
     }
 
+    /// Sends only these operations, at once, to the gateway at this address.
+    #[cfg(test)]
+    pub fn sending(
+        env: &mut Env,
+        me: Me,
+        port: Port,
+        to: std::net::SocketAddr,
+        ops: &[OpId],
+    ) -> PlainClient {
+        let mut client = PlainClient { due: None, ..PlainClient::new(env, port) };
+        let socket = env.connect(me, to);
+        client.begin_log(env, socket);
+        client.patience = env.now + env.shape.op_timeout + GRACE;
+        let commands = ops.iter().map(|&op| render_as("", &env.history.workload.command(op)));
+        env.send(socket, commands.collect::<String>().into());
+        client.asked.extend(ops.iter().map(|&op| (env.now, vec![op])));
+        client
+    }
+
     fn play(&mut self, env: &mut Env, me: Me) {
         if self.due.take_if(|due| *due <= env.now).is_none() || env.is_settling {
             return;
@@ -70,7 +89,10 @@ impl PlainClient {
             self.asked.push_back((env.now, Vec::new()));
         }
         if !bytes.is_empty() {
-            let socket = self.socket.unwrap_or_else(|| self.connect(env, me));
+            let socket = self.socket.unwrap_or_else(|| {
+                let socket = env.connect_to_gateway(me, self.port);
+                self.begin_log(env, socket)
+            });
             env.send(socket, bytes.into());
         }
     }
@@ -100,12 +122,12 @@ impl PlainClient {
         bytes
     }
 
-    fn connect(&mut self, env: &mut Env, me: Me) -> Socket {
+    fn begin_log(&mut self, env: &mut Env, socket: Socket) -> Socket {
         let kind =
             if self.port == Port::Durable { SessionKind::Durable } else { SessionKind::Fast };
         self.log = env.history.sessions.len();
         env.history.sessions.push(SessionLog::new(kind));
-        *self.socket.insert(env.connect_to_gateway(me, self.port))
+        *self.socket.insert(socket)
     }
 
     fn receive(&mut self, env: &mut Env, reply: Reply) {
