@@ -3,13 +3,11 @@
 mod common;
 
 use std::fs;
-use std::path::PathBuf;
 
 use common::*;
 
-/// Tests share their cores, and a starved worker must not be taken for a dead one.
-const LEASE_MS: u64 = 3000;
-const SHARDS: usize = 6;
+const LEASE_MS: u64 = Fleet::LEASE_MS;
+const SHARDS: usize = Fleet::SHARDS;
 
 fn three_nodes(flags: &str) -> Cluster {
     let patience = format!("--lease-ms {LEASE_MS} --op-timeout-ms 30000");
@@ -85,58 +83,6 @@ fn with_two_copies_each_node_in_turn_can_lose_its_disk() {
     fs::remove_dir_all(cluster.dir().join("node-0")).unwrap();
     cluster.start("");
     assert_eq!(cluster.connect().counters(SHARDS), counters);
-}
-
-/// A config for `tidemark node`, with each node at a loopback address of its own.
-struct Fleet(Cluster);
-
-impl Fleet {
-    fn config(&self) -> PathBuf {
-        self.0.scratch().join("tidemark.toml")
-    }
-
-    fn configure(&self, top: &str, nodes: u16) {
-        let port = self.0.ports.first;
-        let mut text =
-            format!("shards = {SHARDS}\ndir = 'data'\nport = {port}\nworkers = 1\n{top}\n");
-        text += &format!("[tuning]\nlease_ms = {LEASE_MS}\nop_timeout_ms = 30000\n");
-        text.extend(
-            (0..nodes).map(|id| format!("[[node]]\nid = {id}\naddress = '127.0.0.1{id}'\n")),
-        );
-        fs::write(self.config(), text).unwrap();
-    }
-
-    fn command(&self, words: &str) -> std::process::Command {
-        let mut command = tidemark(words.split(' '));
-        command.arg("--config").arg(self.config());
-        command
-    }
-
-    fn spawn(&self, id: u16) -> Running {
-        Running::spawn(self.command(&format!("node --id {id}")))
-    }
-
-    fn start(&self, nodes: u16) -> Vec<Running> {
-        let mut nodes: Vec<_> = (0..nodes).map(|id| self.spawn(id)).collect();
-        nodes.iter_mut().for_each(Running::wait_until_ready);
-        nodes
-    }
-
-    fn run(&self, words: &str) -> String {
-        let mut running = Running::spawn(self.command(words));
-        assert!(running.wait_for_exit().success(), "{words}");
-        running.output()
-    }
-
-    fn status(&self) -> Status {
-        Status::from(self.command("status --json").output().unwrap())
-    }
-
-    fn wait_until_it_owns_shards(&self, node: u64) -> Status {
-        let is_done =
-            |status: &Status| status.is_healthy() && status.column("node").contains(&node);
-        wait_for("a node to be given shards", || Some(self.status()).filter(is_done))
-    }
 }
 
 #[test]

@@ -106,6 +106,35 @@ fn swapped_disks_with_no_labels_are_known_by_their_shards() {
     });
 }
 
+/// That is where it ends up if it moved, or was refilled, while the disks were mixed up.
+#[test]
+fn a_shard_is_found_on_another_nodes_disk_that_has_no_label() {
+    let mut cluster = counted("");
+    cluster.stop();
+    let [first, second] = [0, 1].map(|node| node_dir(&cluster, node));
+    fs::rename(second.join("shard-2"), first.join("shard-2")).unwrap();
+    fs::remove_file(first.join("label")).unwrap();
+    cluster.start(THREE_NODES);
+    assert_eq!(cluster.connect().counters(SHARDS), [1; SHARDS]);
+}
+
+#[test]
+fn a_disk_is_not_labelled_while_another_node_is_away_whose_disk_it_may_be() {
+    let mut cluster = counted("--copies 2");
+    cluster.stop();
+    let label = node_dir(&cluster, 1).join("label");
+    fs::remove_file(&label).unwrap();
+    let mut nodes: Vec<_> =
+        (0..2).map(|id| spawn_node(&cluster, &format!("n{id}"), id, "")).collect();
+    wait_until_it_says(&nodes[0], "gateway started");
+    count_once(&cluster);
+    // A worker asks once a second whether it may label its disk.
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    assert!(!label.exists());
+    nodes.push(spawn_node(&cluster, "n2", 2, ""));
+    eventually("a label", || label.exists());
+}
+
 #[test]
 fn disks_that_are_swapped_under_running_nodes_are_left_alone_until_they_are_swapped_back() {
     let mut cluster = counted("");
@@ -151,9 +180,54 @@ fn nothing_is_saved_in_the_mount_point_of_a_disk_that_is_unmounted() {
     inside(&["umount", "--lazy"], &[&dir]);
     eventually("the reason", || cluster.status().0["problems"].to_string().contains("unmounted"));
     assert!(contents(&dir).is_empty());
+    cluster.kill("worker");
+    eventually("the next worker's reason", || {
+        cluster.status().0["processes"].to_string().contains("has been unmounted")
+    });
+    assert!(contents(&dir).is_empty());
     inside(&["mount", "--bind"], &[&disk, &dir]);
     cluster.wait_until_healthy();
     assert_eq!(cluster.connect().counters(SHARDS), [1; SHARDS]);
+}
+
+/// A new cluster that has been stopped, and the disk that node 1 had, which is now mounted elsewhere.
+fn stopped_and_unmounted(flags: &str) -> Option<(Cluster, SmallDisk)> {
+    let mut cluster = Cluster::stopped();
+    let aside = SmallDisk::mount(cluster.scratch().join("aside"))?;
+    let _disk = bind(&aside, &node_dir(&cluster, 1));
+    cluster.start(&format!("{THREE_NODES} {flags}"));
+    cluster.stop();
+    Some((cluster, aside))
+}
+
+fn bind(disk: &SmallDisk, at: &Path) -> SmallDisk {
+    fs::create_dir_all(at).unwrap();
+    assert!(Command::new("mount").arg("--bind").args([&disk.0, at]).status().unwrap().success());
+    SmallDisk(at.into())
+}
+
+#[test]
+fn with_one_copy_a_node_that_starts_before_its_disk_is_mounted_waits_for_it() {
+    // Its shards are empty, so the bare mount point would do for them.
+    let Some((cluster, aside)) = stopped_and_unmounted("") else { return };
+    let (dir, mut up) = (node_dir(&cluster, 1), cluster.spawn(THREE_NODES));
+    wait_until_it_says(&up, "has been unmounted");
+    assert!(contents(&dir).is_empty());
+    let disk = bind(&aside, &dir);
+    up.wait_until_ready();
+    up.stop();
+
+    drop(disk);
+    fs::remove_file(cluster.dir().join("run/node-1.mount")).unwrap();
+    cluster.spawn(THREE_NODES).wait_until_ready();
+}
+
+#[test]
+fn with_two_copies_a_node_whose_disk_is_not_mounted_says_so_and_is_refilled() {
+    let Some((mut cluster, _aside)) = stopped_and_unmounted("--copies 2") else { return };
+    cluster.start(THREE_NODES);
+    wait_until_it_says(cluster.running(), "node 1's disk is not mounted");
+    cluster.wait_until_healthy();
 }
 
 #[test]
@@ -273,6 +347,78 @@ fn a_clone_dials_none_of_the_originals_addresses_and_is_a_cluster_of_its_own() {
         listener.set_nonblocking(true).unwrap();
         assert!(listener.accept().is_err(), "it dialled {:?}", listener.local_addr());
     }
+}
+
+fn token_after_a_write(cluster: &Cluster) -> String {
+    let mut client = cluster.connect();
+    let token: String = client.call("SESSION NEW").unwrap();
+    client.call::<(String, u64)>(&format!("SESSION DO {token} INCR gold")).unwrap().0
+}
+
+fn wait_with(cluster: &Cluster, token: &str) -> Result<u64, String> {
+    let told = cluster.connect().call(&format!("SESSION WAIT 30000 {token}"));
+    told.map_err(|error| error.code().unwrap_or_default().to_owned())
+}
+
+#[test]
+fn a_clone_and_its_original_refuse_each_others_tokens_and_keep_their_own_at_a_new_port() {
+    let (mut original, mut clone) = (counted(""), Cluster::stopped());
+    original.stop();
+    copy(&original.dir(), &clone.dir());
+    original.start(THREE_NODES);
+    clone.start(THREE_NODES);
+    let tokens = [&original, &clone].map(token_after_a_write);
+    assert_eq!(wait_with(&clone, &tokens[0]), Err("BADTOKEN".into()));
+    assert_eq!(wait_with(&original, &tokens[1]), Err("BADTOKEN".into()));
+
+    let label = node_dir(&clone, 0).join("label");
+    let is_own = |text: String| text.contains(&clone.gateway(0));
+    eventually("the clone's own label", || fs::read_to_string(&label).is_ok_and(is_own));
+    for (mut cluster, token) in [original, clone].into_iter().zip(tokens) {
+        cluster.stop();
+        cluster.ports = Ports::reserve();
+        cluster.start(THREE_NODES);
+        assert_eq!(wait_with(&cluster, &token), Ok(1));
+    }
+}
+
+#[test]
+fn a_node_of_a_clone_that_has_gone_further_does_not_keep_the_originals_coordinator_from_leading() {
+    let (mut cluster, mut clone) = (counted(""), Cluster::stopped());
+    cluster.stop();
+    copy(&cluster.dir(), &clone.dir());
+    clone.start(THREE_NODES);
+    (0..5).for_each(|_| count_once(&clone));
+    clone.stop();
+    copy(&node_dir(&clone, 1), &cluster.dir().join("copy"));
+    let ports = Ports::reserve();
+    let edit = format!("port = {}\ndir = 'stray'\ndata_dir = 'copy'", ports.first);
+    let stray = spawn_node(&cluster, "stray", 1, &edit);
+
+    let mut nodes = vec![spawn_node(&cluster, "n0", 0, "")];
+    wait_until_it_says(&stray, "its disk is a copy of node 1's");
+    nodes.extend((1..3).map(|id| spawn_node(&cluster, &format!("n{id}"), id, "")));
+    nodes.iter_mut().for_each(Running::wait_until_ready);
+    assert!(!nodes[0].output().contains("it is an old copy"));
+}
+
+#[test]
+fn a_copy_whose_store_was_taken_before_its_disks_is_refused_until_it_is_rewound() {
+    let (original, mut clone) = (counted(""), Cluster::stopped());
+    let coordinator = original.wait_until_healthy().pids("coordinator")[0];
+    signal(coordinator, Signal::STOP);
+    copy(&original.dir(), &clone.dir());
+    signal(coordinator, Signal::CONT);
+    count_once(&original);
+    for node in 0..3 {
+        fs::remove_dir_all(node_dir(&clone, node)).unwrap();
+        copy(&node_dir(&original, node), &node_dir(&clone, node));
+    }
+    assert!(clone.refusal(THREE_NODES).contains("it is an old copy"));
+    assert!(clone.command("rewind --yes").status().unwrap().success());
+    clone.start(THREE_NODES);
+    assert_eq!(clone.connect().counters(SHARDS), [1; SHARDS]);
+    assert_eq!(original.connect().counters(SHARDS), [2; SHARDS]);
 }
 
 #[test]

@@ -25,7 +25,7 @@ mod writer;
 pub use format::Footprint;
 pub use fs::{
     DiskFs, DiskImage, DiskVolume, Fs, MemDisk, ReadFile, ReadMeter, SECTOR_BYTES, Stamp, Stat,
-    Volume, WriteFile,
+    Volume, WriteFile, is_media_error,
 };
 pub use job::{Ack, Hashed, Job, Recent, RunningHash};
 pub use replica::{LoadError, Replica};

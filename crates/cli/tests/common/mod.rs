@@ -9,7 +9,9 @@
 
 #![allow(dead_code, unused_imports, reason = "each test program uses its own part of this")]
 
+mod disk;
 mod etcd;
+mod fleet;
 mod load;
 mod running;
 
@@ -20,7 +22,9 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
 use std::time::{Duration, Instant};
 
+pub use disk::SmallDisk;
 pub use etcd::Etcd;
+pub use fleet::Fleet;
 pub use load::{Client, Load, key_on};
 pub use running::Running;
 pub use rustix::process::Signal;

@@ -277,7 +277,10 @@ impl Volume for MemDisk {
 
     fn read_file(&self, name: &str) -> io::Result<Vec<u8>> {
         let mut state = self.operate()?;
-        Ok(state.file(&at_top(name)).map(|file| file.bytes.clone()).unwrap_or_default())
+        match state.file(&at_top(name)) {
+            Ok(File { bad_sector: Some(_), .. }) => Err(Errno::IO.into()),
+            file => Ok(file.map(|file| file.bytes.clone()).unwrap_or_default()),
+        }
     }
 
     fn overwrite(&self, name: &str, offset: usize, bytes: &[u8]) -> io::Result<()> {

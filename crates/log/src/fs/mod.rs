@@ -91,7 +91,7 @@ pub trait Fs: Send {
 
 /// Whether an error is the fault of one file's sectors. Others, such as a lack of descriptors or of
 /// permission, say nothing about the file, and writing it again would not help.
-pub(crate) fn is_media_error(error: &io::Error) -> bool {
+pub fn is_media_error(error: &io::Error) -> bool {
     // File systems report a bad checksum as `EBADMSG`.
     matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::BADMSG))
 }

@@ -13,6 +13,7 @@ use tidemark_wire::net::Clock;
 
 use crate::coordinator::embedded::EmbeddedStore;
 use crate::coordinator::{CoordinatorStore, Rewind, StoreReply, StoreRequest};
+use crate::data_dir::{DataDir, DataDirError};
 use crate::node::{self, Cluster, Machine, Role};
 use crate::worker::MarkFile;
 
@@ -65,8 +66,13 @@ impl Plan {
         }?;
         let mark = rewind.mark();
         let here = cluster.machines.iter().filter(|(_, it)| is_here(it) && it.data_dir.is_dir());
-        let disks: BTreeMap<NodeId, Arc<dyn Volume>> =
-            here.map(|(&node, _)| (node, Arc::new(cluster.data_dir(node)) as _)).collect();
+        // Every machine may listen on all its addresses, and have its disk at the same path.
+        let is_its_own = |dir: &DataDir| !matches!(dir.root(), Err(DataDirError::OtherNode { .. }));
+        let dirs = here.map(|(&node, _)| (node, cluster.data_dir(node)));
+        let disks: BTreeMap<NodeId, Arc<dyn Volume>> = dirs
+            .filter(|(_, dir)| is_its_own(dir))
+            .map(|(node, dir)| (node, Arc::new(dir) as _))
+            .collect();
         let marks = disks.values().filter_map(|disk| MarkFile::new(disk.clone(), 0).newest());
         let seen = marks.filter(|it| it.cluster == mark.cluster).max_by_key(Mark::age_order);
         let nodes: Vec<NodeId> = cluster.config.nodes.iter().map(|node| node.id).collect();

@@ -301,7 +301,7 @@ impl Coordinator {
             }
             (Message::AskToDelete(asked), Role::Leader(leader)) => {
                 if let Some(Some(join)) = self.visitors.get(&link) {
-                    let allowed = leader.allow_deletions(now, join.worker.node, asked);
+                    let allowed = leader.allow_deletions(now, join, asked);
                     self.links.send(link, &Message::MayDelete(allowed));
                 }
             }

@@ -13,7 +13,9 @@ use tidemark_wire::{
 use super::witnesses::Marking;
 use super::{Contents, CoordinatorConfig, Swap};
 
-const FORMAT: u32 = 2;
+/// It is also raised when the nodes' files change, so that an older release stops before it reads them.
+const FORMAT: u32 = 3;
+const OLDEST_FORMAT: u32 = 2;
 const HEAD: &str = "head";
 const CUT: &str = "cut";
 const LAYOUT: &str = "layout";
@@ -55,6 +57,10 @@ impl CoordinatorConfig {
         u128::from_le_bytes(*self.derive(purpose).first_chunk().expect("a key is longer"))
     }
 
+    pub(super) fn token_key(&self) -> TokenKey {
+        TokenKey(self.derive("tidemark token key"))
+    }
+
     pub(super) fn mark_seed(&self) -> u64 {
         self.derive_id("tidemark mark ids") as u64
     }
@@ -82,7 +88,7 @@ impl Record {
         let view = View {
             revision: Revision::default(),
             cluster: ClusterId(config.derive_id("tidemark cluster id")),
-            token_key: TokenKey(config.derive("tidemark token key")),
+            token_key: config.token_key(),
             settings: config.settings.clone(),
             layout: Layout { founders, nodes, shards: ShardId::all(shards).map(place).collect() },
             frontier: Frontier::new(shards),
@@ -94,8 +100,10 @@ impl Record {
 
     pub fn decode(contents: &Contents) -> Result<Record, String> {
         let format: u32 = read(contents, HEAD)?;
-        if format != FORMAT {
-            return Err(format!("its format is {format}, and this version reads {FORMAT}"));
+        if !(OLDEST_FORMAT..=FORMAT).contains(&format) {
+            return Err(format!(
+                "its format is {format}, and this version reads {OLDEST_FORMAT} to {FORMAT}"
+            ));
         }
         let Head { cluster, token_key, settings, worldline, fenced, leader, .. } =
             read(contents, HEAD)?;

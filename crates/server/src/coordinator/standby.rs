@@ -280,7 +280,14 @@ impl Standby {
         } else if now < self.ask_at {
             return None;
         }
-        joins.for_each(|join| self.note(join));
+        for join in joins {
+            // A copied disk may have gone on in another cluster. If it does speak for its node, it
+            // will object as a witness, or to the leader that admits it.
+            match join.disk.is_copy {
+                true => self.evidence.has_data = Some(join.worker.node),
+                false => self.note(join),
+            }
+        }
         for (node, mark) in std::mem::take(&mut self.objections) {
             self.evidence.note_mark(node, mark);
         }
@@ -306,6 +313,11 @@ impl Standby {
         match (std::mem::replace(&mut self.step, Step::Read), reply) {
             (Step::Claim, StoreReply::Swapped) => {
                 let Claim { record, mut found, swap, .. } = claim.expect("it was sent");
+                if self.is_elsewhere && config.site.is_copy {
+                    tracing::warn!("this is a copy of a cluster, whose tokens it will not accept");
+                } else if self.is_elsewhere {
+                    tracing::info!("the cluster has new addresses, and has forgotten the old ones");
+                }
                 // A leader that has the store to itself grants leases without moving its revision.
                 let shown_at = self.note_revision(now, found.revision);
                 let leases_asked_by = if config.is_store_shared { shown_at } else { now };
@@ -411,8 +423,11 @@ impl Standby {
         record.view.settings.lease = lease;
         record.leader = config.process_id();
         if self.is_elsewhere {
-            tracing::info!("the cluster has new addresses, so its workers' old ones are forgotten");
             record.view.layout.nodes.values_mut().for_each(|node| node.workers.fill(None));
+            if config.site.is_copy {
+                // A token says what is committed, and from here on the two clusters disagree.
+                record.view.token_key = config.token_key();
+            }
         }
         Ok(Some(record))
     }

@@ -8,9 +8,11 @@
 //! A directory with no label is labelled at once if it is empty. If it holds shards, it was written
 //! by 13c9553 or is damaged, and may be another node's. The leader refuses it if its shards show
 //! that, and it is labelled only once the cluster has served every shard with the disks as they are.
+//! So is a copy, which is from then on an original.
 
 mod label;
 mod lock;
+mod mount;
 #[cfg(test)]
 mod tests;
 
@@ -29,6 +31,7 @@ use tidemark_wire::DiskOrigin;
 
 use self::label::Label;
 pub use self::lock::LockId;
+pub use self::mount::Mount;
 
 #[derive(Debug, thiserror::Error)]
 pub enum DataDirError {
@@ -48,10 +51,10 @@ pub enum DataDirError {
     )]
     InUse(PathBuf),
     #[error(
-        "the disk that held {0} has been unmounted; mount it again, or restart this node to use \
-         the directory that was underneath"
+        "the disk that held {dir} has been unmounted; mount it again. To use the directory that was \
+         underneath instead, delete `run/node-{node}.mount` and restart this node"
     )]
-    Unmounted(PathBuf),
+    Unmounted { dir: PathBuf, node: NodeId },
     #[error("cannot use {dir}: {error}; check the disk and its permissions")]
     Io { dir: PathBuf, error: io::Error },
 }
@@ -75,8 +78,7 @@ struct Shared {
     is_confirmed: AtomicBool,
     /// The label may be due to be written, though nothing on the disk has changed.
     is_label_due: AtomicBool,
-    /// The devices that would show through if the first directory's disk were unmounted.
-    devices_beneath: OnceLock<Vec<u64>>,
+    mount: Mount,
     accepted: Mutex<Option<Arc<Root>>>,
 }
 
@@ -115,14 +117,14 @@ fn path_of(dir: &File) -> PathBuf {
 
 impl DataDir {
     /// Does no I/O.
-    pub fn new(path: PathBuf, claimant: Claimant) -> DataDir {
+    pub fn new(path: PathBuf, claimant: Claimant, mount: Mount) -> DataDir {
         DataDir(Arc::new(Shared {
             path,
             claimant,
             cluster: OnceLock::new(),
             is_confirmed: false.into(),
             is_label_due: false.into(),
-            devices_beneath: OnceLock::new(),
+            mount,
             accepted: Mutex::default(),
         }))
     }
@@ -177,7 +179,6 @@ impl Shared {
         if !self.claimant.lock.try_lock(&dir).map_err(unusable)? {
             return Err(DataDirError::InUse(self.path.clone()));
         }
-        self.devices_beneath.get_or_init(|| devices_above(&path, state.directory.0));
 
         let Claimant { node, address, .. } = self.claimant;
         let directory = label::identity(&dir.metadata().map_err(unusable)?);
@@ -189,8 +190,8 @@ impl Shared {
             Some(_) => Vec::new(),
         };
         let label = self.cluster.get().map(|&cluster| Label { cluster, node, address, directory });
-        if let Some(label) = label.filter(|label| Some(label) != found.as_ref() && !is_copy)
-            && (unlabelled.is_empty() || self.is_confirmed.load(Ordering::Acquire))
+        if let Some(label) = label.filter(|label| Some(label) != found.as_ref())
+            && ((unlabelled.is_empty() && !is_copy) || self.is_confirmed.load(Ordering::Acquire))
             && let Err(error) = label.write(&path).and_then(|()| make_private(&dir))
         {
             // A node with a full disk must still run. The next confirmation tries again.
@@ -221,8 +222,10 @@ impl Shared {
     /// An empty mount point looks like an empty disk, but what is saved there vanishes when the real
     /// disk is mounted over it.
     fn check_mounted(&self, device: u64) -> Result<(), DataDirError> {
-        match self.devices_beneath.get().is_some_and(|beneath| beneath.contains(&device)) {
-            true => Err(DataDirError::Unmounted(self.path.clone())),
+        match self.mount.covers(device) {
+            true => {
+                Err(DataDirError::Unmounted { dir: self.path.clone(), node: self.claimant.node })
+            }
             false => Ok(()),
         }
     }
@@ -230,12 +233,6 @@ impl Shared {
     fn unusable(&self, error: io::Error) -> DataDirError {
         DataDirError::Io { dir: self.path.clone(), error }
     }
-}
-
-fn devices_above(dir: &Path, own: u64) -> Vec<u64> {
-    let dir = dir.canonicalize().unwrap_or_default();
-    let devices = dir.ancestors().filter_map(|above| Some(fs::metadata(above).ok()?.dev()));
-    devices.filter(|&device| device != own).collect()
 }
 
 /// A mount point is usually open to all, and so are the files that 13c9553 wrote.

@@ -4,7 +4,7 @@ const CLUSTER: ClusterId = ClusterId(7);
 
 fn data_dir(path: &Path, node: u16, port: u16) -> DataDir {
     let (node, address) = (NodeId(node), ([127, 0, 0, 1], port).into());
-    DataDir::new(path.into(), Claimant { node, address, lock: LockId::random() })
+    DataDir::new(path.into(), Claimant { node, address, lock: LockId::random() }, Mount::default())
 }
 
 /// A node that has joined the cluster and written one file.
@@ -19,7 +19,7 @@ fn used(path: &Path, node: u16) -> DataDir {
 fn the_workers_of_one_run_share_a_directory_and_keep_out_every_other_run_until_the_last_is_gone() {
     let scratch = tempfile::tempdir().unwrap();
     let first = used(scratch.path(), 0);
-    let second = DataDir::new(scratch.path().into(), first.0.claimant);
+    let second = DataDir::new(scratch.path().into(), first.0.claimant, Mount::default());
     second.root().unwrap();
     drop(first);
     let next_run = data_dir(scratch.path(), 0, 1);
@@ -74,7 +74,7 @@ fn used_again(path: &Path, node: u16) -> DataDir {
 }
 
 #[test]
-fn only_a_copy_at_another_address_is_a_clone_and_it_stays_one() {
+fn only_a_copy_at_another_address_is_a_clone_and_it_stays_one_until_it_has_served() {
     let scratch = tempfile::tempdir().unwrap();
     let [original, copy] = ["a", "b"].map(|name| scratch.path().join(name));
     drop(used(&original, 0));
@@ -88,4 +88,12 @@ fn only_a_copy_at_another_address_is_a_clone_and_it_stays_one() {
     assert!(!is_copy(&original, 2));
     assert!(is_copy(&copy, 3) && is_copy(&copy, 3));
     assert!(!is_copy(&copy, 1));
+
+    fs::copy(original.join(label::FILE), copy.join(label::FILE)).unwrap();
+    let served = data_dir(&copy, 0, 3);
+    served.join(CLUSTER);
+    served.confirm();
+    served.root().unwrap();
+    drop(served);
+    assert!(!is_copy(&copy, 4));
 }

@@ -10,7 +10,7 @@ use tidemark_wire::net::Security;
 
 use super::config::{Config, FIRST_WORKER_PORT_OFFSET, NodeConfig, RELAY_PORT_OFFSET, require};
 use super::{NodeError, Role};
-use crate::data_dir::{Claimant, DataDir, LockId};
+use crate::data_dir::{Claimant, DataDir, LockId, Mount};
 use crate::gateway::{Port, Ports};
 use crate::relay;
 
@@ -40,6 +40,8 @@ pub struct Machine {
     lock: LockId,
     /// Whether `data_dir` is a copy of one that ran at another address. Known only to its own node.
     pub(super) is_copy: bool,
+    /// Of `data_dir`. Likewise.
+    pub(super) mount: Mount,
 }
 
 impl Machine {
@@ -61,6 +63,7 @@ impl Machine {
             runs_coordinator: config.runs_coordinator(node),
             lock: LockId::random(),
             is_copy: false,
+            mount: Mount::default(),
         })
     }
 
@@ -150,7 +153,11 @@ impl Cluster {
     pub(crate) fn data_dir(&self, node: NodeId) -> DataDir {
         let machine = &self.machines[&node];
         let (address, lock) = (machine.address(Role::Gateway), machine.lock);
-        DataDir::new(machine.data_dir.clone(), Claimant { node, address, lock })
+        DataDir::new(
+            machine.data_dir.clone(),
+            Claimant { node, address, lock },
+            machine.mount.clone(),
+        )
     }
 
     pub fn security(&self) -> Security {

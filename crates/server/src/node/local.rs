@@ -5,7 +5,7 @@
 //! seeds           the workers' addresses, for native clients
 //! coordinator/    the embedded store, and the secret that the processes share
 //! node-N/         one node's shards, and nothing else
-//! run/            the lock, and the list of processes
+//! run/            the lock, the list of processes, and where each disk was mounted
 //! logs/
 //! ```
 
@@ -208,7 +208,7 @@ fn check_store(dir: &Path, config: &Config) -> Result<(), NodeError> {
 }
 
 /// Durably replaces a file. One that is already right is left alone, since the disk may be full.
-fn save(path: &Path, text: &str, mode: u32) -> Result<(), NodeError> {
+pub(super) fn save(path: &Path, text: &str, mode: u32) -> Result<(), NodeError> {
     if fs::read_to_string(path).is_ok_and(|old| old == text) {
         return Ok(());
     }

@@ -10,6 +10,7 @@ mod announce;
 mod child;
 mod cluster;
 mod config;
+mod disks;
 pub mod local;
 mod monitor;
 mod processes;
@@ -37,8 +38,6 @@ use crate::data_dir::DataDirError;
 
 /// A process that was just killed lets go of its lock a moment before its sockets.
 const PORT_PATIENCE: Duration = Duration::from_millis(300);
-/// How long to wait for the workers of a supervisor that was just killed to let go of their disk.
-const DISK_PATIENCE: Duration = Duration::from_secs(3);
 
 #[derive(Debug, thiserror::Error)]
 pub enum NodeError {
@@ -131,29 +130,7 @@ fn preflight(cluster: &mut Cluster, nodes: &[NodeId]) -> Result<(), NodeError> {
         let roles = cluster.machine(node)?.roles().chain([Role::Supervisor]);
         roles.flat_map(|role| cluster.listeners(node, role)).try_for_each(check_port)?;
     }
-    check_disks(cluster, nodes)
-}
-
-/// Each disk stays locked until all are checked, so two nodes that were given one are found too.
-fn check_disks(cluster: &mut Cluster, nodes: &[NodeId]) -> Result<(), NodeError> {
-    let (mut locked, start) = (Vec::new(), Instant::now());
-    for &node in nodes {
-        let dir = cluster.data_dir(node);
-        let root = loop {
-            match dir.create_root() {
-                Err(DataDirError::InUse(_)) if start.elapsed() < DISK_PATIENCE => {
-                    std::thread::sleep(Duration::from_millis(10));
-                }
-                // It may be full or failing. Its workers will say so, and the other roles can run.
-                Err(DataDirError::Io { .. }) => break None,
-                result => break Some(result?),
-            }
-        };
-        let machine = cluster.machines.get_mut(&node).expect("its ports have been checked");
-        machine.is_copy = root.as_ref().is_some_and(|root| root.origin.is_copy);
-        locked.push(root);
-    }
-    Ok(())
+    disks::check(cluster, nodes)
 }
 
 fn check_port(address: SocketAddr) -> Result<(), NodeError> {

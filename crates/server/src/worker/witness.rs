@@ -4,7 +4,8 @@
 //! Any worker can answer for its node, so one that is paused or dead holds nothing up. They share a
 //! file, in which each has two slots of its own and writes them in turn, so that a torn write leaves
 //! the mark before. The node's mark is the newest in any slot. The file is overwritten in place, and
-//! so goes on working on a full disk.
+//! so goes on working on a full disk. One with a bad sector counts as lost, and a spare file takes its
+//! place for good. It is not deleted, since that could undo what another worker has just written.
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
@@ -12,13 +13,14 @@ use std::sync::Arc;
 
 use serde::de::DeserializeOwned;
 use tidemark_dpr::probe::planted;
-use tidemark_log::{SECTOR_BYTES, Volume};
+use tidemark_log::{SECTOR_BYTES, Volume, is_media_error};
 use tidemark_wire::{Link, Mark, Message, Show, Verdict};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Worker;
 
 const FILE: &str = "marks";
+const SPARE_FILE: &str = "marks.spare";
 /// Before there were marks, a node noted only the highest committed version, in this file.
 const OLD_FILE: &str = "high-water";
 const SLOT_BYTES: usize = 128;
@@ -44,7 +46,7 @@ impl MarkFile {
 
     /// The node's mark, if it has one that can be read.
     pub fn newest(&self) -> Option<Mark> {
-        self.read().ok()?.into_values().max_by_key(Mark::age_order)
+        self.read().ok()?.1.into_values().max_by_key(Mark::age_order)
     }
 
     pub fn judge(&mut self, show: Show) -> Verdict {
@@ -52,7 +54,7 @@ impl MarkFile {
     }
 
     fn try_judge(&mut self, Show { mark, may_be_first, .. }: Show) -> io::Result<Verdict> {
-        let held = self.read()?;
+        let (file, held) = self.read()?;
         if let Some(objection) = objection(&held, &mark) {
             return Ok(objection);
         }
@@ -70,38 +72,49 @@ impl MarkFile {
             return Ok(Verdict::Accepted);
         }
         let age_of = |slot: &usize| held.get(slot).map(Mark::age_order);
-        self.write(self.slots.into_iter().min_by_key(age_of).expect("there are two"), &mark)?;
+        let slot = self.slots.into_iter().min_by_key(age_of).expect("there are two");
+        self.write(file, slot, &mark)?;
         self.synced = Some(mark);
         // Another worker may have been shown a rival at the same time. One of the two sees both.
-        Ok(objection(&self.read()?, &mark).unwrap_or(Verdict::Accepted))
+        Ok(objection(&self.read()?.1, &mark).unwrap_or(Verdict::Accepted))
     }
 
-    /// The intact marks, by their offsets.
-    fn read(&self) -> io::Result<BTreeMap<usize, Mark>> {
-        let bytes = self.volume.read_file(FILE)?;
+    /// The file that is in use, and its intact marks by their offsets.
+    fn read(&self) -> io::Result<(&'static str, BTreeMap<usize, Mark>)> {
+        let spare = self.volume.read_file(SPARE_FILE)?;
+        let (file, bytes) = match spare.is_empty().then(|| self.volume.read_file(FILE)) {
+            Some(Err(error)) if !is_media_error(&error) => return Err(error),
+            Some(Ok(bytes)) => (FILE, bytes),
+            Some(Err(_)) | None => (SPARE_FILE, spare),
+        };
         let slots = (0..).step_by(SLOT_BYTES).zip(bytes.chunks(SLOT_BYTES));
         let mut held: BTreeMap<_, _> =
             slots.filter_map(|(offset, slot)| Some((offset, decode(slot)?))).collect();
         if held.is_empty()
-            && let Some((cluster, highest)) = decode(&self.volume.read_file(OLD_FILE)?)
+            && let Some((cluster, highest)) = decode(&self.read_old_file()?)
         {
             held.insert(0, Mark { cluster, highest, ..Mark::default() });
         }
-        Ok(held)
+        Ok((file, held))
     }
 
-    fn write(&self, offset: usize, mark: &Mark) -> io::Result<()> {
+    fn read_old_file(&self) -> io::Result<Vec<u8>> {
+        let bytes = self.volume.read_file(OLD_FILE);
+        bytes.or_else(|error| if is_media_error(&error) { Ok(Vec::new()) } else { Err(error) })
+    }
+
+    fn write(&self, file: &str, offset: usize, mark: &Mark) -> io::Result<()> {
         let mut slot = postcard::to_stdvec(mark).expect("it is only numbers");
         slot.extend(xxh3_64(&slot).to_le_bytes());
         slot.resize(SLOT_BYTES, 0);
-        let write = || self.volume.overwrite(FILE, offset, &slot);
+        let write = || self.volume.overwrite(file, offset, &slot);
         match write() {
             // The disk was full before it was ever given a mark. The old file's block will do.
             Err(full)
                 if full.kind() == ErrorKind::StorageFull
-                    && self.volume.read_file(FILE)?.is_empty() =>
+                    && self.volume.read_file(file)?.is_empty() =>
             {
-                self.volume.rename(OLD_FILE, FILE).map_err(|_| full).and_then(|()| write())
+                self.volume.rename(OLD_FILE, file).map_err(|_| full).and_then(|()| write())
             }
             result => result,
         }
@@ -215,6 +228,17 @@ mod tests {
         (1..=3).for_each(|count| drop(show(disk, 0, mark(count, 1), true)));
         disk.overwrite(FILE, 21, &[0x5a]).unwrap();
         assert_eq!(show(disk, 0, mark(1, 1), false), Verdict::Holds(mark(2, 1)));
+    }
+
+    #[test]
+    fn a_file_with_a_bad_sector_counts_as_lost_and_is_not_read_again_if_it_mends() {
+        let disk = &MemDisk::new();
+        assert_eq!(show(disk, 0, mark(4, 1), true), Verdict::Accepted);
+        assert!(disk.break_sector(0, |_, name| name == FILE));
+        assert_eq!(show(disk, 0, mark(5, 1), false), Verdict::Empty);
+        assert_eq!(show(disk, 0, mark(5, 1), true), Verdict::Accepted);
+        disk.mend_sectors();
+        assert_eq!(show(disk, 1, mark(4, 1), false), Verdict::Holds(mark(5, 1)));
     }
 
     #[test]

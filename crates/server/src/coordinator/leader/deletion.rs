@@ -6,13 +6,21 @@
 //! the worker began to ask.
 
 use tidemark_dpr::{NodeId, ShardId, Time};
-use tidemark_wire::{Deletions, Phase, Revision, ShardState, Stage};
+use tidemark_wire::{Deletions, Join, Phase, Revision, ShardState, Stage, WorkerId};
 
 use super::Leader;
 
 impl Leader {
-    /// The part of `asked` that a worker of `node` may go ahead with.
-    pub fn allow_deletions(&self, now: Time, node: NodeId, mut asked: Deletions) -> Deletions {
+    /// The part of `asked` that a worker may go ahead with.
+    pub fn allow_deletions(&self, now: Time, asker: &Join, mut asked: Deletions) -> Deletions {
+        let (layout, node) = (&self.view.layout, asker.worker.node);
+        let is_away = |(worker, _): (WorkerId, _)| {
+            !layout.nodes[&worker.node].is_draining && !self.roster.is_up(now, layout, worker)
+        };
+        // Its disk may be that of a node which is away, or was turned away for having this one's.
+        if !asker.disk.unlabelled.is_empty() && layout.members().any(is_away) {
+            return Deletions::default();
+        }
         let shards = self.view.settings.shards;
         asked.copies.retain(|&(shard, since)| {
             shard.index() < shards && self.is_held_without(now, shard, node, since)

@@ -27,6 +27,10 @@ impl Leader {
             reached("coordinator: calls off a copy's retirement");
             return self.update(shard, |placement| placement.retiring = None);
         }
+        if let Some(node) = self.stray_copy(now, shard) {
+            census.of(node).copies += 1;
+            return self.update(shard, |placement| placement.copies.push(node));
+        }
         // With one copy a shard leaves a node by a move, for which it must serve. One that is only
         // in memory, over a disk that takes no writes, serves once another disk has it.
         let is_stranded = self.heard[shard.index()].state.as_ref().is_some_and(|state| {
@@ -49,6 +53,22 @@ impl Leader {
             }
         }
         self.retire_spare_copy(shard, &going, staying, census);
+    }
+
+    /// Another node that has files of a shard that cannot be loaded. Disks with no label may have been
+    /// mixed up for a while, and what was placed meanwhile has moved with them.
+    fn stray_copy(&self, now: Time, shard: ShardId) -> Option<NodeId> {
+        let (layout, copies) = (&self.view.layout, &self.placement(shard).copies);
+        let stage = &self.heard[shard.index()].state.as_ref()?.stage;
+        if !matches!(stage, Stage::Unloadable(_)) || copies.len() >= MAX_COPIES {
+            return None;
+        }
+        layout.nodes.keys().copied().filter(|node| !copies.contains(node)).find(|&node| {
+            let worker = layout.worker_on(node, shard);
+            let join = self.roster.admitted(layout, worker).and_then(|it| it.join.as_ref());
+            join.is_some_and(|join| join.disk.unlabelled.contains(&shard))
+                && self.roster.is_up(now, layout, worker)
+        })
     }
 
     /// Begins or ends one retirement. `staying` counts the copies that are neither going nor retiring.

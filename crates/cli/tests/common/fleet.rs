@@ -1,0 +1,83 @@
+//! A cluster whose nodes each have a supervisor of their own.
+
+use std::fs;
+use std::path::PathBuf;
+
+use super::{Cluster, Running, Status, eventually, tidemark, wait_for};
+
+/// A config for `tidemark node`, with each node at a loopback address of its own.
+pub struct Fleet(pub Cluster);
+
+impl Fleet {
+    pub const SHARDS: usize = 6;
+    /// Tests share their cores, and a starved worker must not be taken for a dead one.
+    pub const LEASE_MS: u64 = 3000;
+
+    pub fn config(&self) -> PathBuf {
+        self.0.scratch().join("tidemark.toml")
+    }
+
+    pub fn configure(&self, top: &str, nodes: u16) {
+        let (port, shards, lease_ms) = (self.0.ports.first, Self::SHARDS, Self::LEASE_MS);
+        let mut text =
+            format!("shards = {shards}\ndir = 'data'\nport = {port}\nworkers = 1\n{top}\n");
+        text += &format!("[tuning]\nlease_ms = {lease_ms}\nop_timeout_ms = 30000\n");
+        text.extend(
+            (0..nodes).map(|id| format!("[[node]]\nid = {id}\naddress = '127.0.0.1{id}'\n")),
+        );
+        fs::write(self.config(), text).unwrap();
+    }
+
+    /// Changes the config, for the nodes that start from now on.
+    pub fn edit(&self, old: &str, new: &str) {
+        let text = fs::read_to_string(self.config()).unwrap();
+        assert!(text.contains(old), "{old}");
+        fs::write(self.config(), text.replace(old, new)).unwrap();
+    }
+
+    /// Adds a line to one node's part of the config.
+    pub fn set(&self, id: u16, line: &str) {
+        self.edit(&format!("id = {id}\n"), &format!("id = {id}\n{line}\n"));
+    }
+
+    pub fn wait_until_healthy(&self) -> Status {
+        Status::wait_until_healthy(|| self.status())
+    }
+
+    #[track_caller]
+    pub fn wait_for_problem(&self, words: &str) {
+        eventually(words, || self.status().0["problems"].to_string().contains(words));
+    }
+
+    pub fn command(&self, words: &str) -> std::process::Command {
+        let mut command = tidemark(words.split(' '));
+        command.arg("--config").arg(self.config());
+        command
+    }
+
+    pub fn spawn(&self, id: u16) -> Running {
+        Running::spawn(self.command(&format!("node --id {id}")))
+    }
+
+    pub fn start(&self, nodes: u16) -> Vec<Running> {
+        let mut nodes: Vec<_> = (0..nodes).map(|id| self.spawn(id)).collect();
+        nodes.iter_mut().for_each(Running::wait_until_ready);
+        nodes
+    }
+
+    pub fn run(&self, words: &str) -> String {
+        let mut running = Running::spawn(self.command(words));
+        assert!(running.wait_for_exit().success(), "{words}");
+        running.output()
+    }
+
+    pub fn status(&self) -> Status {
+        Status::from(self.command("status --json").output().unwrap())
+    }
+
+    pub fn wait_until_it_owns_shards(&self, node: u64) -> Status {
+        let is_done =
+            |status: &Status| status.is_healthy() && status.column("node").contains(&node);
+        wait_for("a node to be given shards", || Some(self.status()).filter(is_done))
+    }
+}

@@ -1,0 +1,307 @@
+//! Procedures and remedies of `docs/operations.md`, each followed to the letter. Journal 93 lists them
+//! all, with the tests in other files.
+
+mod common;
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use common::*;
+
+const SHARDS: usize = Fleet::SHARDS;
+
+fn configured(top: &str, nodes: u16) -> Fleet {
+    let fleet = Fleet(Cluster::stopped());
+    fleet.configure(top, nodes);
+    fleet
+}
+
+/// Commits one more on every counter, through node 0, and returns what they all hold.
+fn count(fleet: &Fleet) -> u64 {
+    let mut client = fleet.0.connect();
+    let counters = client.count(SHARDS);
+    client.commit();
+    assert_eq!(counters, [counters[0]; SHARDS]);
+    counters[0]
+}
+
+fn stop_all(nodes: &mut [Running]) {
+    nodes.iter().for_each(|node| signal(node.pid(), Signal::TERM));
+    nodes.iter_mut().for_each(|node| assert!(node.wait_for_exit().success()));
+}
+
+fn crash(node: &mut Running) {
+    signal(node.pid(), Signal::KILL);
+    node.wait_for_exit();
+}
+
+fn restart(fleet: &Fleet, nodes: &mut [Running], id: u16) {
+    let node = &mut nodes[usize::from(id)];
+    node.stop();
+    *node = fleet.spawn(id);
+    node.wait_until_ready();
+    fleet.wait_until_healthy();
+}
+
+fn disk_of(fleet: &Fleet, id: u16) -> PathBuf {
+    fleet.0.dir().join(format!("node-{id}"))
+}
+
+fn copy(from: &Path, to: &Path) {
+    assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
+}
+
+#[track_caller]
+fn wait_until_it_says(node: &Running, words: &str) {
+    eventually(words, || node.output().contains(words));
+}
+
+#[test]
+fn the_only_coordinator_is_moved_and_the_copy_that_is_left_behind_is_refused() {
+    let fleet = configured("", 3);
+    let mut nodes = fleet.start(3);
+    count(&fleet);
+    stop_all(&mut nodes);
+    let before = fs::read(fleet.config()).unwrap();
+    fleet.set(0, "coordinator = false");
+    fleet.set(2, "coordinator = true\ndir = 'other'\ndata_dir = 'data/node-2'");
+    let other = fleet.0.scratch().join("other");
+    fs::create_dir(&other).unwrap();
+    copy(&fleet.0.dir().join("coordinator"), &other);
+    nodes = fleet.start(3);
+    assert_eq!((count(&fleet), fleet.status().0["leader"].as_u64()), (2, Some(2)));
+
+    stop_all(&mut nodes);
+    fs::write(fleet.config(), before).unwrap();
+    nodes = (0..3).map(|id| fleet.spawn(id)).collect();
+    wait_until_it_says(&nodes[0], "it is an old copy");
+}
+
+#[test]
+fn a_dead_machine_that_ran_a_coordinator_is_replaced_at_a_new_address() {
+    let Some(etcd) = Etcd::start() else { return };
+    let fleet = configured(&format!("etcd = {:?}", etcd.urls), 3);
+    let mut nodes = fleet.start(3);
+    count(&fleet);
+    crash(&mut nodes[2]);
+    fs::rename(disk_of(&fleet, 2), fleet.0.scratch().join("dead")).unwrap();
+
+    fleet.edit("127.0.0.12", "127.0.0.22");
+    fleet.set(2, "coordinator = false");
+    nodes[2] = fleet.spawn(2);
+    let worldline = fleet.wait_until_healthy().worldline();
+    fleet.edit("coordinator = false", "coordinator = true");
+    (0..3).for_each(|id| restart(&fleet, &mut nodes, id));
+    assert_eq!((count(&fleet), fleet.status().worldline()), (2, worldline));
+
+    let others = fleet.status().pids_where(|it| it["role"] == "coordinator" && it["node"] != 2);
+    others.into_iter().for_each(|pid| signal(pid, Signal::STOP));
+    assert_eq!(count(&fleet), 3);
+}
+
+#[test]
+fn a_node_whose_files_were_copied_to_a_new_address_joins_once_its_label_is_deleted() {
+    let fleet = configured("", 2);
+    let mut nodes = fleet.start(2);
+    count(&fleet);
+    nodes[1].stop();
+    let moved = fleet.0.scratch().join("moved");
+    copy(&disk_of(&fleet, 1), &moved);
+    fleet.edit("'127.0.0.11'", "'127.0.0.21'\ndata_dir = 'moved'");
+    nodes[1] = fleet.spawn(1);
+    wait_until_it_says(&nodes[1], "delete the file `label`");
+    fs::remove_file(moved.join("label")).unwrap();
+    fleet.wait_until_healthy();
+    assert_eq!((count(&fleet), fleet.status().worldline()), (2, 1));
+}
+
+#[test]
+fn a_node_that_takes_the_cluster_past_relay_above_is_added_and_the_others_restart() {
+    let fleet = configured("founders = 3", 3);
+    fleet.edit("[tuning]", "[tuning]\nrelay_above = 3");
+    let mut nodes = fleet.start(3);
+    count(&fleet);
+    fleet.configure("founders = 3", 4);
+    fleet.edit("[tuning]", "[tuning]\nrelay_above = 3");
+    nodes.push(fleet.spawn(3));
+    fleet.wait_until_it_owns_shards(3);
+    (0..3).for_each(|id| restart(&fleet, &mut nodes, id));
+    assert_eq!((count(&fleet), fleet.status().worldline()), (2, 1));
+}
+
+#[test]
+fn a_drain_goes_on_when_its_command_is_interrupted_and_the_emptied_disk_suits_another_node() {
+    let fleet = configured("founders = 2", 2);
+    let mut nodes = fleet.start(2);
+    count(&fleet);
+    let drain = Running::spawn(fleet.command("drain 1"));
+    eventually("the drain to begin", || fleet.status().0["draining"][0] == 1);
+    drop(drain);
+    let is_only_on_node_0 = |shard: &serde_json::Value| shard["copies"] == serde_json::json!([0]);
+    eventually("it to end", || fleet.wait_until_healthy().shards().iter().all(is_only_on_node_0));
+    nodes[1].stop();
+
+    fleet.edit("id = 1\n", "id = 2\ndata_dir = 'data/node-1'\n");
+    assert!(fleet.spawn(2).refusal().contains("is the disk of node 1"));
+    fs::remove_dir_all(disk_of(&fleet, 1)).unwrap();
+    nodes[1] = fleet.spawn(2);
+    fleet.wait_until_it_owns_shards(2);
+    assert_eq!((count(&fleet), fleet.status().worldline()), (2, 1));
+}
+
+#[test]
+fn a_coordinator_that_waits_for_witnesses_takes_an_empty_machine_for_one_that_is_gone() {
+    let fleet = configured("", 2);
+    let mut nodes = fleet.start(2);
+    count(&fleet);
+    fleet.wait_until_healthy();
+    nodes.iter_mut().for_each(crash);
+    let aside = fleet.0.scratch().join("aside");
+    fs::rename(disk_of(&fleet, 1), &aside).unwrap();
+    nodes[0] = fleet.spawn(0);
+    fleet.wait_for_problem("waits for witnesses");
+    nodes[1] = fleet.spawn(1);
+    fleet.wait_for_problem("restore this disk");
+    assert_eq!(fleet.0.connect().call(&format!("GET {}", key_on(0, SHARDS))), Ok(1));
+
+    nodes[1].stop();
+    fs::remove_dir_all(disk_of(&fleet, 1)).unwrap();
+    fs::rename(aside, disk_of(&fleet, 1)).unwrap();
+    nodes[1] = fleet.spawn(1);
+    assert_eq!(count(&fleet), 2);
+}
+
+#[test]
+fn a_shard_whose_reachable_copies_fall_short_serves_when_the_node_with_another_is_started() {
+    let fleet = configured("", 3);
+    let mut nodes = fleet.start(3);
+    nodes[1].stop();
+    count(&fleet);
+    stop_all(&mut nodes);
+    fs::remove_dir_all(disk_of(&fleet, 0).join("shard-0")).unwrap();
+
+    nodes = (0..2).map(|id| fleet.spawn(id)).collect();
+    fleet.wait_for_problem("restore this disk");
+    nodes.push(fleet.spawn(2));
+    fleet.wait_until_healthy();
+    assert_eq!(count(&fleet), 2);
+}
+
+#[test]
+fn a_missing_store_is_put_back_and_deleting_all_the_data_starts_a_new_cluster() {
+    let fleet = configured("", 2);
+    let mut nodes = fleet.start(2);
+    count(&fleet);
+    stop_all(&mut nodes);
+    let (store, aside) = (fleet.0.dir().join("coordinator"), fleet.0.scratch().join("aside"));
+    let see_it_refused = || {
+        let mut nodes: Vec<_> = (0..2).map(|id| fleet.spawn(id)).collect();
+        wait_until_it_says(&nodes[0], "store is empty");
+        wait_until_it_says(&nodes[1], "gateway started");
+        stop_all(&mut nodes);
+    };
+    fs::rename(&store, &aside).unwrap();
+    see_it_refused();
+    copy(&aside.join("."), &store);
+    nodes = fleet.start(2);
+    assert_eq!(count(&fleet), 2);
+
+    stop_all(&mut nodes);
+    fs::remove_dir_all(&store).unwrap();
+    see_it_refused();
+    (0..2).for_each(|id| fs::remove_dir_all(disk_of(&fleet, id)).unwrap());
+    let _nodes = fleet.start(2);
+    assert_eq!(count(&fleet), 1);
+}
+
+#[test]
+fn nothing_is_lost_while_a_majority_of_etcd_is_away() {
+    let Some(etcd) = Etcd::start() else { return };
+    let fleet = configured(&format!("etcd = {:?}", etcd.urls), 2);
+    let _nodes = fleet.start(2);
+    count(&fleet);
+    (0..2).for_each(|member| signal(etcd.pid(member), Signal::STOP));
+    fleet.wait_for_problem("store is not working");
+    (0..2).for_each(|member| signal(etcd.pid(member), Signal::CONT));
+    assert_eq!((fleet.wait_until_healthy().worldline(), count(&fleet)), (1, 2));
+}
+
+#[test]
+fn a_backup_restores_on_the_same_etcd_under_a_new_name() {
+    let Some(etcd) = Etcd::start() else { return };
+    let top = format!("etcd = {:?}", etcd.urls);
+    let (old, new) = (configured(&top, 1), configured(&top, 1));
+    let _old_node = old.start(1);
+    count(&old);
+    let backup = old.0.scratch().join("backup");
+    old.run(&format!("backup {}", backup.display()));
+    let mut node = new.spawn(0);
+    wait_until_it_says(&node, "give this one its own `name`");
+    node.stop();
+    new.configure(&format!("{top}\nname = 'second'"), 1);
+    let _new_node = new.start(1);
+    new.run(&format!("restore {}", backup.display()));
+    assert_eq!((count(&new), count(&old)), (2, 2));
+}
+
+/// Deletes node 1 from the config, and has node 0 recover alone from a crash.
+fn go_on_alone(fleet: &Fleet, node: &mut Running) {
+    crash(node);
+    fleet.configure("founders = 2", 1);
+    *node = fleet.spawn(0);
+    fleet.wait_until_healthy();
+}
+
+#[test]
+fn a_node_whose_disk_is_full_is_drained() {
+    let fleet = configured("", 2);
+    let Some(disk) = SmallDisk::mount(disk_of(&fleet, 1)) else { return };
+    let mut nodes = fleet.start(2);
+    count(&fleet);
+    disk.fill();
+    fleet.wait_for_problem("serving only reads");
+    fleet.run("drain 1");
+    nodes[1].stop();
+    go_on_alone(&fleet, &mut nodes[0]);
+    assert_eq!(count(&fleet), 2);
+}
+
+#[test]
+fn a_node_that_is_not_stopping_yet_stops_once_it_is_drained() {
+    let fleet = configured("", 2);
+    let Some(disk) = SmallDisk::mount(disk_of(&fleet, 1)) else { return };
+    let mut nodes = fleet.start(2);
+    count(&fleet);
+    // A file that is still open would give its space back only after the disk had been filled.
+    restart(&fleet, &mut nodes, 1);
+    let status = fleet.status();
+    let worker = status.pids_where(|it| it["role"] == "worker" && it["node"] == 1)[0];
+    let shard = status.column("node").iter().position(|&node| node == 1).unwrap();
+    signal(worker, Signal::STOP);
+    fs::remove_dir_all(disk.0.join(format!("shard-{shard}"))).unwrap();
+    disk.fill();
+    signal(worker, Signal::CONT);
+    fleet.wait_for_problem(".snap: No space");
+    signal(nodes[1].pid(), Signal::TERM);
+    wait_until_it_says(&nodes[1], "not stopping yet");
+
+    fleet.run("drain 1");
+    assert!(nodes[1].wait_for_exit().success());
+    go_on_alone(&fleet, &mut nodes[0]);
+    assert_eq!(count(&fleet), 2);
+}
+
+#[test]
+fn a_rewind_reads_only_its_own_disk_where_every_machine_has_the_same_path_for_it() {
+    let fleet = configured("", 2);
+    let mut nodes = fleet.start(2);
+    count(&fleet);
+    stop_all(&mut nodes);
+    let real = fs::read(fleet.config()).unwrap();
+    fleet.set(1, "data_dir = 'data/node-0'");
+    assert!(fleet.run("rewind --yes").contains("are on other machines"));
+    fs::write(fleet.config(), real).unwrap();
+    let _nodes = fleet.start(2);
+    assert_eq!(count(&fleet), 2);
+}
