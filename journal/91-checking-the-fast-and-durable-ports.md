@@ -25,6 +25,11 @@ writer, and the contract lets a lost read be stale. Instead a command counts as 
 **Deletions.** Registers now take `GETDEL`. A nil names no writer, so the search may put in or leave out a deletion whose fate is open. The search used to take at once any step that changed nothing,
 which is wrong for a deletion in doubt: it may land later, when there is something to delete.
 
+Deletions also made the search too slow for `chaos --flood`, where all of a key's writes are in flight at once. One history of 8.1 million operations was still being checked after 200 s. The search now never
+replaces a register's value while some reply that saw it is still unplaced, and that history takes 28 s of processor time. Most of that is still the search, so the flood keeps its workload without deletions.
+
+With its durable clients pointed at the fast port, the fault runner found 194 violations in 10 s of killed workers, among them `AnswerIsFinal` and `NoOrphan`.
+
 ## Planted bugs
 
 `tidemark sim --plant NAME`, counted until six seeds failed or 1,500 had run, so the rates are rough.

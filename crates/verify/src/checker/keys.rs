@@ -197,7 +197,8 @@ impl<'a> Search<'a> {
         if self.dead_ends.contains(&(done, state)) {
             return false;
         }
-        let mut choices = self.ready(done).fold(0u32, |set, n| set | 1 << n);
+        let choices = self.ready(done).filter(|&n| !self.overwrites_too_soon(n, done, state));
+        let mut choices = choices.fold(0u32, |set, n| set | 1 << n);
         while choices != 0 {
             let n = choices.trailing_zeros() as usize;
             choices &= choices - 1;
@@ -207,6 +208,14 @@ impl<'a> Search<'a> {
         }
         self.dead_ends.insert((done, state));
         false
+    }
+
+    /// A register's value never comes back, so all that saw it must come before whatever replaces
+    /// it. Without this short cut, a key whose writes were all in flight at once takes too long.
+    fn overwrites_too_soon(&self, n: usize, done: u32, state: State) -> bool {
+        let mut others = (0..self.ops.len()).filter(|&other| other != n && done >> other & 1 == 0);
+        self.kind == Kind::Register
+            && others.any(|other| self.seen_by(other) == Some(Value::Int(state)))
     }
 
     /// The state as a reader found it, who asked and was answered at these times. It has expired

@@ -173,7 +173,7 @@ impl Load {
             target,
             mix,
             workload: Workload::new(seed, settings.shards)
-                .with(Extras { has_deletions: true, ..Extras::default() }),
+                .with(Extras { has_deletions: !mix.is_flood, ..Extras::default() }),
             began: Instant::now(),
             is_stopping: AtomicBool::new(false),
             give_up_at: OnceLock::new(),
