@@ -2,6 +2,7 @@
 
 import itertools
 import json
+import errno
 import os
 import re
 import shutil
@@ -341,7 +342,13 @@ def an_idle_cluster_replaces_files_deleted_from_one_node_at_a_time(cluster):
     for node in range(3):
         kill(cluster.pids(node=node))
         time.sleep(1.5)
-        shutil.rmtree(f"{cluster.dir}/node-{node}")
+        # The node may write new files while its old ones go.
+        while os.path.exists(directory := f"{cluster.dir}/node-{node}"):
+            try:
+                shutil.rmtree(directory)
+                break
+            except OSError as error:
+                assert error.errno in (errno.ENOTEMPTY, errno.ENOENT), error
         time.sleep(2)
         cluster.wait_healthy()
     kill(cluster.pids(role="worker"))

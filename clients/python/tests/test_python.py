@@ -93,6 +93,16 @@ class Python(unittest.TestCase):
         self.assertRaises(Interrupt, runpy.run_path(str(EXAMPLE))["trade"], session, "b", "a", 30)
         self.assertEqual([self.cluster.get(f"gold:{{{p}}}") for p in "ba"], [b"70", b"30"])
 
+    def test_a_resumed_session_knows_what_is_committed(self):
+        client = self.connect()
+        session = client.session()
+        session.execute("SET", "resumed", 5)
+        with self.assertRaises(redis.ResponseError):
+            session.execute("MGET", "{a}", "{b}")
+        self.assertTrue(session.wait_committed())
+        resumed = client.resume(session.token)
+        self.assertEqual((resumed.issued, resumed.committed), (1, 1))
+
     def test_decoding_leaves_as_bytes_what_is_not_text(self):
         session = self.connect(decode_responses=True).session()
         session.execute("RPUSH", "bag", b"\xff", "épée")

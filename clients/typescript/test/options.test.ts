@@ -3,7 +3,9 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
+import type { Gateways } from "../src/gateways.js";
 import { Client, type Command } from "../src/index.js";
+import { Session } from "../src/session.js";
 import { copyOf, decode } from "../src/values.js";
 
 test("an option that would be ignored or do harm is refused", () => {
@@ -25,4 +27,16 @@ test("a reply has the usual type wherever that is exact", () => {
   const usual = decode(reply, { asBuffers: false, stringNumbers: false });
   assert.deepEqual(usual, ["épée", [binary, null], 7, 9007199254740993n]);
   assert.deepEqual(decode(reply, { asBuffers: true, stringNumbers: true }), reply);
+});
+
+test("a session refuses a second call while one is in flight", async () => {
+  const sent: unknown[] = [];
+  const send = async (_gateway: number, [verb, _token, name]: unknown[]) => {
+    sent.push(name ?? verb);
+    return { kind: "reply", reply: verb === "NEW" ? "first" : [Buffer.from("next"), 4] };
+  };
+  const session = await Session.open({ preferred: 0, send } as unknown as Gateways, 0);
+  const debit = session.execute("DEBIT", "{a}", 1);
+  await assert.rejects(session.execute("INCR", "{b}"), /one call at a time/);
+  assert.deepEqual([await debit, sent], [4, ["NEW", "DEBIT"]]);
 });

@@ -245,8 +245,11 @@ fn nothing_is_overwritten_and_nothing_damaged_is_restored() {
 #[test]
 fn a_backup_that_never_reached_its_cluster_leaves_the_directory_for_the_next() {
     let mut cluster = Cluster::up("--shards 2 --workers 1");
-    cluster.status().pids("").into_iter().for_each(|pid| signal(pid, Signal::STOP));
     let dir = cluster.scratch().join("backup");
+    cluster.stop();
+    assert!(spawn(&cluster, "backup", &dir).refusal().contains("is not running"));
+    cluster.start("");
+    cluster.status().pids("").into_iter().for_each(|pid| signal(pid, Signal::STOP));
     let backup = spawn(&cluster, "backup", &dir);
     eventually("the directory", || dir.exists());
     thread::sleep(std::time::Duration::from_millis(200));

@@ -79,8 +79,10 @@ fn a_rollback_during_the_load_is_made_good() {
     let mut settings = settings("");
     settings.threads = 1;
     // Looking for other data takes ten requests, and clearing and loading some twenty.
-    let fake = Fake::new(|cluster| cluster.rollback_at = Some(22));
-    assert_clean(&play(&fake, &settings));
+    for request in [2, 12, 17, 22, 27] {
+        let fake = Fake::new(|cluster| cluster.rollback_at = Some(request));
+        assert_clean(&play(&fake, &settings));
+    }
 }
 
 #[test]

@@ -230,6 +230,11 @@ fn a_backup_is_not_cut_off_for_the_chunks_that_it_asked_for() {
     }
     rig.tell(rig.visitor, Message::BackupAsk(BackupAsk::Begin(SHARD, WorldLine(1), Tenure(1))));
     (0..5).for_each(|_| rig.tell(rig.visitor, Message::BackupAsk(BackupAsk::Next(SHARD, 1))));
+    // It reads none of them for longer than a backup may leave its blocks unread.
+    let (mut ask, later) = (Vec::new(), Time(0) + Duration::from_secs(10));
+    Message::BackupAsk(BackupAsk::Received(0)).encode(&mut ask);
+    let event = Event::Received(rig.visitor, ask.into());
+    rig.worker.handle_event(Now { time: later, ..Now::default() }, event);
     (0..6).for_each(|_| rig.tell(rig.visitor, Message::BackupAsk(BackupAsk::Received(16 << 20))));
     let heard = rig.heard();
     let Some(Ok(Frame::Message(last))) = Frames(&heard).last() else { panic!("it was cut off") };

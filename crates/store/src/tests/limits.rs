@@ -110,6 +110,24 @@ fn a_short_transaction_cannot_take_gigabytes_even_if_it_deletes_them_again() {
 }
 
 #[test]
+fn a_request_copies_only_so_much_however_few_elements_hold_it() {
+    let mut shard = Shard::new(0);
+    for member in [b'a', b'b', b'c'] {
+        shard.execute(&encode(&[b"sadd".to_vec(), b"big".to_vec(), vec![member; 43 << 20]]));
+    }
+    shard.say("set old 1");
+    for line in
+        ["copy big old replace", "rename big old", "sunionstore old big", "zunionstore old 1 big"]
+    {
+        assert_eq!(refusal(&mut shard, &words(line), WORKER), Some(Refusal::Work), "{line}");
+    }
+    shard.say("spop big 2");
+    let twice = transaction(["copy big x".into(), "copy big y".into()]);
+    assert_eq!(refusal(&mut shard, &twice, WORKER), Some(Refusal::Work));
+    assert_eq!(refusal(&mut shard, &words("copy big x"), WORKER), None);
+}
+
+#[test]
 fn growth_is_refused_as_it_passes_the_limit_on_memory() {
     let mut shard = filled(1000, "");
     let limits = Limits { memory_bytes: shard.store.memory_bytes() + 10_000, ..WORKER };
@@ -153,6 +171,10 @@ fn a_command_whose_reply_is_too_long_changes_nothing() {
         let limits = Limits { reply_bytes: 1000, ..WORKER };
         assert_eq!(refusal(&mut shard, &command, limits), Some(Refusal::Reply));
     }
+    let quotes_an_option = words(&format!("expire l 1 {}", "x".repeat(1000)));
+    let (_, reply) =
+        shard.execute_within(&quotes_an_option, Limits { reply_bytes: 1000, ..WORKER });
+    assert!(reply.len() <= 1000, "{}", reply.len());
 }
 
 #[test]

@@ -151,11 +151,11 @@ impl RedisClient {
         if is_repeats_oom {
             outcome = Outcome::Dropped;
         }
-        if let Outcome::Rollback(loss) = &outcome
+        if matches!(outcome, Outcome::Rollback(_) | Outcome::Expired)
             && let Some(op) = self.repeated.take()
             && self.player.in_doubt.is_none()
             && ask == Some(Ask::Info)
-            && loss.kept + 1 == loss.issued
+            && !matches!(outcome, Outcome::Rollback(loss) if loss.kept + 1 < loss.issued)
         {
             return self.give_up_on_repeat(env, op);
         }
@@ -172,8 +172,9 @@ impl RedisClient {
         }
     }
 
-    /// The repeat's answer was lost, and its token has lost nothing. So the other attempt may yet run
-    /// in its place, and all that can be checked is that it does so once at most.
+    /// The repeat's answer was lost and nothing before it was, or the token has expired before that
+    /// could be told. So the other attempt may run in its place, and all that can be checked is that
+    /// it does so once at most.
     fn give_up_on_repeat(&mut self, env: &mut Env, op: OpId) {
         let events = &mut env.history.sessions[self.player.log].events;
         let answered = events.iter().rposition(|event| event.ask == Ask::Do(op));

@@ -72,7 +72,10 @@ fn files_that_are_meddled_with_under_a_busy_cluster_are_replaced_before_they_are
     }
     let is_lost = |seed| probe::observe(Some("probe only idle copies"), || meddle(seed).is_err()).0;
     // About one seed in 110 shows it, and the search stops at the first.
-    assert!(!cfg!(debug_assertions) || (0..2000).any(is_lost), "the story needs no probe");
+    if cfg!(debug_assertions) {
+        let seed = (0..2000).find(|&seed| is_lost(seed)).expect("the story needs no probe");
+        meddle(seed).expect("the seed fails without the bug too");
+    }
 }
 
 pub(super) fn copies_on(world: &World, host: usize) -> usize {
