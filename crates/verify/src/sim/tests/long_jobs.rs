@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tidemark_dpr::{NodeId, WorldLine, probe};
-use tidemark_log::Limits;
+use tidemark_log::{Limits, SpoolLimits};
 use tidemark_server::worker::Tuning;
 use tidemark_wire::Phase;
 
@@ -169,11 +169,21 @@ fn a_shard_whose_new_disk_fails_as_it_moves_goes_back_to_the_memory_that_it_left
     guards_against("drop a shard that is out of service", |seed| {
         let world = &mut cluster_with(seed, 2, 1, 1, |shape| {
             (shape.settings.shards, shape.roaming) = (1, 1);
+            // Spooled blocks are also in memory, so the new owner might need no disk.
+            shape.retune = |_| Tuning {
+                spool: SpoolLimits { direct_bytes: 0, ..SpoolLimits::default() },
+                ..Tuning::default()
+            };
         });
         world.env.draining = Some(NodeId(0));
         play_to_path(world, "worker: releases a shard that is moving");
+        // They are slow for a moment, or the old owner might fill them again before it lets go.
+        for machine in &mut world.env.machines[..2] {
+            machine.disk.wipe();
+            machine.disk_delay = Duration::from_millis(100);
+        }
+        play(world, 500);
         world.env.draining = None;
-        (0..2).for_each(|host| world.env.machines[host].disk.wipe());
         finish_quickly(world)
     });
 }
