@@ -88,6 +88,9 @@ pub enum Outcome {
     /// Not now: the shard is at a bound, or elsewhere, or in another world-line, or has no lease.
     /// A worker queues nothing. The client waits a little, or for a newer view, and asks again.
     Busy,
+    /// Not now, though the shard serves others: this request is long, and long ones have had their
+    /// share of the worker's time.
+    Deferred,
     OutOfMemory,
     /// The caller has moved past this request, or it is too old to be told from one that ran.
     Stale,
@@ -188,6 +191,7 @@ impl<'a> Request<'a> {
             Outcome::OutOfMemory => (2, 0),
             Outcome::Stale => (3, 0),
             Outcome::Invalid => (4, 0),
+            Outcome::Deferred => (5, 0),
         };
         let head = Head {
             length: length_since(start, out).into(),
@@ -213,6 +217,7 @@ impl<'a> Reply<'a> {
             2 => Outcome::OutOfMemory,
             3 => Outcome::Stale,
             4 => Outcome::Invalid,
+            5 => Outcome::Deferred,
             _ => return None,
         };
         Some(Reply {

@@ -42,7 +42,9 @@ prop_compose! {
 }
 
 fn outcome() -> impl Strategy<Value = Outcome> {
-    let refusals = &[Outcome::Busy, Outcome::OutOfMemory, Outcome::Stale, Outcome::Invalid][..];
+    let refusals =
+        &[Outcome::Busy, Outcome::Deferred, Outcome::OutOfMemory, Outcome::Stale, Outcome::Invalid]
+            [..];
     prop_oneof![select(refusals), any::<u64>().prop_map(|version| Outcome::Ran(Version(version)))]
 }
 

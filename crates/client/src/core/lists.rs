@@ -90,10 +90,21 @@ impl<G: Copy + Ord> Groups<G> {
         self.lists.first_key_value().and_then(|(&group, list)| Some((group, list.first?)))
     }
 
+    /// Takes out the oldest member of a group.
+    pub fn pop(&mut self, group: G) -> Option<Key> {
+        let key = self.lists.get(&group)?.first?;
+        self.remove(group, key);
+        Some(key)
+    }
+
+    /// The groups from `lowest` up.
+    pub fn groups_from(&self, lowest: G) -> impl Iterator<Item = G> {
+        self.lists.range(lowest..).map(|(&group, _)| group)
+    }
+
     /// Empties those of the groups from `lowest` up that are over, and returns their members.
     pub fn take_from(&mut self, lowest: G, is_over: impl Fn(G) -> bool) -> Vec<Key> {
-        let groups = self.lists.range(lowest..).map(|(&group, _)| group);
-        let over: Vec<G> = groups.filter(|&group| is_over(group)).collect();
+        let over: Vec<G> = self.groups_from(lowest).filter(|&group| is_over(group)).collect();
         let mut keys = Vec::new();
         for mut list in over.iter().filter_map(|group| self.lists.remove(group)) {
             keys.extend(std::iter::from_fn(|| self.chains.pop(&mut list)));

@@ -4,7 +4,7 @@
 //!
 //! - *in flight* on a link, in one of its shard's slots;
 //! - *in a lane*, waiting for its shard to have room, a route, or an end to being busy;
-//! - *parked* until the view changes, grouped with all others that wait for the same thing.
+//! - *parked* until the view changes or its turn comes, with all that wait for the same thing.
 //!
 //! `advance` is the one function that chooses among them. Every event that could change its choice
 //! takes the sessions concerned out of their places and calls it again.
@@ -56,6 +56,8 @@ pub struct Core<T> {
     lane_chains: Chains,
     pauses: BTreeSet<(Time, ShardId)>,
     parked: Groups<Until>,
+    /// When the oldest deferred request of each shard is next sent again.
+    turn_at: Option<Time>,
     deadlines: Groups<Time>,
     /// A session stays in the table until it is polled, which spares it one move.
     completions: VecDeque<(Key, Result<Answer, Failure>)>,
@@ -83,6 +85,7 @@ impl<T> Core<T> {
             lane_chains: Chains::default(),
             pauses: BTreeSet::new(),
             parked: Groups::new(),
+            turn_at: None,
             deadlines: Groups::new(),
             completions: VecDeque::new(),
             overdue: None,
@@ -139,6 +142,12 @@ impl<T> Core<T> {
         self.table.len() - self.completions.len()
     }
 
+    /// The size of all the commands that have been handed in and not yet polled out.
+    #[inline]
+    pub fn request_bytes(&self) -> usize {
+        self.table.command_bytes()
+    }
+
     /// Sets memory aside for this many sessions to be handed in at once. Otherwise it is found as a
     /// backlog grows, which is when the thread can least afford to wait for it.
     pub fn reserve(&mut self, sessions: usize) {
@@ -178,6 +187,7 @@ impl<T> Core<T> {
             kind,
             asks_last_change,
             is_timed,
+            is_long: false,
             stamp,
             ticket,
             unanswered_in,
@@ -239,7 +249,7 @@ impl<T> Core<T> {
         let deadline = self.deadlines.first().map(|(deadline, _)| deadline);
         let pause = self.pauses.first().map(|&(until, _)| until);
         let links = [self.subscription.next_deadline(), self.peers.next_deadline()];
-        [deadline, pause].into_iter().chain(links).flatten().min()
+        [deadline, pause, self.turn_at].into_iter().chain(links).flatten().min()
     }
 
     pub fn tick(&mut self, now: Now) {
@@ -255,6 +265,9 @@ impl<T> Core<T> {
             freed.push(shard);
         }
         freed.into_iter().for_each(|shard| self.pump(now, shard));
+        if self.turn_at.take_if(|at| *at <= now).is_some() {
+            self.give_turns(now);
+        }
         if self.subscription.is_due(now) {
             self.subscription.switch(now, &self.peers.hello(), &mut self.links);
         }
@@ -381,6 +394,7 @@ impl<T> Core<T> {
             Until::Decided => news.has_worldline || news.has_fence,
             Until::Committed(shard, version) => news.has_worldline || cut.covers(shard, version),
             Until::Confirmed(_) => false,
+            Until::Turn(_) => news.has_worldline,
         });
         woken.into_iter().for_each(|key| self.advance(now, key));
     }

@@ -15,6 +15,8 @@ use super::{Answer, Core, Failure, Replies};
 /// A refused request is not sent again this close to its deadline. It is known not to have run, and
 /// one more attempt, still in flight at the deadline, would only put it in doubt.
 const LAST_CALL: Duration = Duration::from_millis(20);
+/// How often a shard is offered one of the long requests that it has deferred.
+const TURN_EVERY: Duration = Duration::from_millis(10);
 
 impl<T> Core<T> {
     /// Takes an entry that is in no queue as far as it can go: out, into flight, or to wait.
@@ -65,7 +67,8 @@ impl<T> Core<T> {
             return self.park(key, committed(oldest));
         }
         let has_ticket = run.ticket.is_some();
-        if has_ticket && !run.is_doubtful() && deadline.is_some_and(|due| due - now < LAST_CALL) {
+        let was_refused = has_ticket || run.is_long;
+        if was_refused && !run.is_doubtful() && deadline.is_some_and(|due| due - now < LAST_CALL) {
             return self.park(key, Until::Decided);
         }
         if lane.admits(has_ticket) {
@@ -154,7 +157,14 @@ impl<T> Core<T> {
             outcome == Outcome::OutOfMemory && !planted("believe OOM of a doubtful request");
         // A client that has slept for long stamps a request by an old view, until it has a new one.
         let is_behind = outcome == Outcome::Stale && run.kind == Kind::Native && !run.is_doubtful();
-        if outcome == Outcome::Busy || (is_full && run.is_doubtful()) || is_behind {
+        // A receipt in a slot's name can be found only through that slot.
+        if outcome == Outcome::Deferred && !(run.kind == Kind::Native && run.is_doubtful()) {
+            return self.defer(now, shard, key);
+        }
+        if matches!(outcome, Outcome::Busy | Outcome::Deferred)
+            || (is_full && run.is_doubtful())
+            || is_behind
+        {
             *place = Place::InLane;
             self.lane_chains.push(lane.queue(true), key);
             if let Some(pause) = lane.refused() {
@@ -163,6 +173,7 @@ impl<T> Core<T> {
             return;
         }
         lane.served();
+        let was_long = run.is_long;
         match outcome {
             Outcome::Ran(version) if run.kind == Kind::Retry => {
                 let (at, replies) = (Edge { shard, version }, Replies::from_slice(body));
@@ -189,9 +200,37 @@ impl<T> Core<T> {
             Outcome::Invalid => {
                 self.complete(key, Err(Failure::Invalid(String::from_utf8_lossy(body).into())));
             }
-            Outcome::Busy => unreachable!("it went back to its lane"),
+            Outcome::Busy | Outcome::Deferred => unreachable!("it waits to be sent again"),
         }
         self.pump(now, shard);
+        if was_long {
+            // Two for one, so that a queue drains quickly once the worker has time.
+            (0..2).for_each(|_| self.give_turn(now, Until::Turn(shard)));
+        }
+    }
+
+    /// A long request waits outside its lane, so that no crowd of them holds up a short one.
+    #[cold]
+    fn defer(&mut self, now: Time, shard: ShardId, key: Key) {
+        self.table[key].run().is_long = true;
+        self.park(key, Until::Turn(shard));
+        self.turn_at.get_or_insert(now + TURN_EVERY);
+        self.lanes[shard.index()].served();
+        self.pump(now, shard);
+    }
+
+    #[cold]
+    pub(super) fn give_turns(&mut self, now: Time) {
+        let queues: Vec<_> = self.parked.groups_from(Until::Turn(ShardId(0))).collect();
+        self.turn_at = (!queues.is_empty()).then(|| now + TURN_EVERY);
+        queues.into_iter().for_each(|queue| self.give_turn(now, queue));
+    }
+
+    #[cold]
+    fn give_turn(&mut self, now: Time, queue: Until) {
+        if let Some(key) = self.parked.pop(queue) {
+            self.advance(now, key);
+        }
     }
 
     /// Sends what the lane now has room for.

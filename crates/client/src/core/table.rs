@@ -47,6 +47,8 @@ pub struct Run {
     pub asks_last_change: bool,
     /// Whether it is one of the meter's samples.
     pub is_timed: bool,
+    /// Whether a worker has deferred it for being long.
+    pub is_long: bool,
     pub stamp: Stamp,
     pub ticket: Option<Ticket>,
     /// The latest world-line in which an attempt of ours went unanswered.
@@ -100,6 +102,8 @@ pub enum Until {
     Decided,
     Committed(ShardId, Version),
     Confirmed(u64),
+    /// Its turn among the long requests that this shard has deferred.
+    Turn(ShardId),
 }
 
 impl<T> Pending<T> {
@@ -120,15 +124,21 @@ struct Entry<T> {
 pub struct Table<T> {
     entries: Vec<Entry<T>>,
     free: Vec<Key>,
+    command_bytes: usize,
 }
 
 impl<T> Table<T> {
     pub fn new() -> Self {
-        Table { entries: Vec::new(), free: Vec::new() }
+        Table { entries: Vec::new(), free: Vec::new(), command_bytes: 0 }
     }
 
     pub fn len(&self) -> usize {
         self.entries.len() - self.free.len()
+    }
+
+    #[inline]
+    pub fn command_bytes(&self) -> usize {
+        self.command_bytes
     }
 
     #[inline(always)]
@@ -137,6 +147,7 @@ impl<T> Table<T> {
         let entry = &mut self.entries[key.index()];
         entry.pending = Some(pending);
         entry.commands.extend_from_slice(commands);
+        self.command_bytes += commands.len();
         key
     }
 
@@ -163,6 +174,7 @@ impl<T> Table<T> {
     #[inline]
     pub fn remove(&mut self, key: Key) -> Pending<T> {
         let entry = &mut self.entries[key.index()];
+        self.command_bytes -= entry.commands.len();
         if entry.commands.capacity() > MAX_KEPT_COMMAND_BYTES {
             entry.commands = Vec::new();
         }

@@ -84,6 +84,41 @@ fn a_busy_shard_is_probed_by_one_request_at_growing_intervals_and_holds_up_no_ot
 }
 
 #[test]
+fn long_requests_that_are_deferred_take_turns_and_hold_up_no_short_one() {
+    let mut script = Script::new();
+    (0..1100).for_each(|_| script.start(0, Mode::Native, None));
+    let mut deferred = 0;
+    while deferred < 1100 {
+        let sent = script.sent();
+        assert!(!sent.is_empty(), "the lane has paused");
+        deferred += sent.len();
+        sent.into_iter().for_each(|sent| script.answer(sent, Outcome::Deferred));
+    }
+    script.session_after(&[(0, 1)]);
+    script.pass(10);
+    let offered = script.one_sent();
+    script.answer(offered, Outcome::Deferred);
+    script.pass(10);
+    let offered = script.one_sent();
+    script.answer(offered, ran(1));
+    assert_eq!(script.sent().len(), 2);
+}
+
+#[test]
+fn a_deferred_request_that_may_have_run_keeps_its_slot() {
+    let mut script = Script::new();
+    script.start(0, Mode::Native, None);
+    let first = script.one_sent();
+    script.cut_link(first.link);
+    for _ in 0..2 {
+        script.pass(5);
+        let again = script.one_sent();
+        assert_eq!(again.request.serial, first.request.serial);
+        script.answer(again, Outcome::Deferred);
+    }
+}
+
+#[test]
 fn a_new_layout_ends_a_pause() {
     let mut script = Script::new();
     script.start(0, Mode::Native, None);

@@ -2,7 +2,7 @@
 //!
 //! The store bounds one request. But a turn of the event loop may bring any number of them, and
 //! until it ends the worker renews no lease, seals nothing and sends no reply. So once a turn has
-//! spent a while on *long* requests, any other long one is undone and answered `Busy`, while short
+//! spent a while on *long* requests, any other long one is undone and `Deferred`, while short
 //! ones still run. That goes on for a quarter as long as the long ones took, which leaves time for
 //! the round trips of a commit.
 

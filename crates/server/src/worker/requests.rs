@@ -162,7 +162,7 @@ impl Worker {
     ) {
         self.execute(now, batch);
         if !self.budget.allows_long() {
-            return request.reply(self.links.out(link), |_| Outcome::Busy);
+            return request.reply(self.links.out(link), |_| Outcome::Deferred);
         }
         self.gather(link, request, batch);
         self.execute(now, batch);

@@ -435,7 +435,7 @@ fn refuse(
 ) -> Option<Outcome> {
     let is_only_attempt = request.attempt == Attempt::First || !run.is_write;
     match refusal {
-        Refusal::Work | Refusal::Reply if !is_final => return Some(Outcome::Busy),
+        Refusal::Work | Refusal::Reply if !is_final => return Some(Outcome::Deferred),
         // A retry is owed a result, and might otherwise wait for ever for room.
         Refusal::Memory if request.attempt != Attempt::Retry => return Some(Outcome::OutOfMemory),
         // Each of them may be fine alone.

@@ -364,7 +364,7 @@ fn long_requests_take_turns_and_short_ones_run_between_them() {
     let frames = frames.map(|(number, line)| rig.request(number, line));
     let mut ran_at = |ms| {
         let replies = rig.turn(Time(0) + Duration::from_millis(ms), &frames);
-        replies.iter().map(|(outcome, _)| *outcome != Outcome::Busy).collect::<Vec<_>>()
+        replies.iter().map(|(outcome, _)| *outcome != Outcome::Deferred).collect::<Vec<_>>()
     };
     assert_eq!(ran_at(0), [true, false, true, false]);
     assert_eq!(ran_at(150), [false, false, true, false]);
