@@ -1,7 +1,10 @@
 //! Requests that would take too long or too much memory are refused, and cost nobody else anything.
 
-use crate::common::Cluster;
-use crate::raw::{Raw, assert_starts};
+use std::io::Write;
+use std::process::Command;
+
+use crate::common::{Cluster, Running};
+use crate::raw::{Raw, assert_starts, socket};
 
 /// Slow enough to pass on a crowded machine: these tests are about what is refused.
 const FLAGS: &str = "--shards 1 --op-timeout-ms 30000";
@@ -52,4 +55,29 @@ fn a_transaction_cannot_overshoot_the_memory_limit_and_a_full_cluster_restarts_a
     assert_starts(client.call("SET more 1"), "-OOM");
     assert_eq!(client.call("SESSION RESET; DEL large"), "+OK; :1");
     assert_eq!(client.call("SET more 1"), "+OK");
+}
+
+#[test]
+fn strangers_cannot_take_every_place_at_a_gateway() {
+    let cluster = Cluster::stopped();
+    let password = cluster.scratch().join("password");
+    std::fs::write(&password, "sesame").unwrap();
+    let port = cluster.gateway(0).rsplit_once(':').unwrap().1.to_owned();
+    let mut up = cluster.command(&format!("up --port {port} --gateway-threads 1 {FLAGS}"));
+    up.arg("--password-file").arg(password);
+    let mut limited = Command::new("prlimit");
+    limited.arg("--nofile=256").arg(up.get_program()).args(up.get_args());
+    let mut running = Running::spawn(limited);
+    running.wait_until_ready();
+
+    let mut early = Raw::to(&cluster, 0);
+    assert_eq!(early.call("AUTH sesame"), "+OK");
+    let stranger = |n| {
+        let mut socket = socket(&cluster, 0);
+        socket.write_all(if n % 2 == 0 { b"" } else { b"QUIT\r\n" }).unwrap();
+        socket
+    };
+    let _strangers: Vec<_> = (0..600).map(stranger).collect();
+    assert_eq!(Raw::to(&cluster, 0).call("AUTH sesame; INCR gold"), "+OK; :1");
+    assert_eq!(early.call("INCR gold"), ":2");
 }

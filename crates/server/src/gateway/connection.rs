@@ -25,6 +25,12 @@ const LOCAL_COMMAND_WEIGHT: usize = 16;
 /// How far reading may get ahead of running. Stock clients write a whole pipeline before they read
 /// any of it, so while their replies are backlogged it may get ahead by as much as those.
 const MAX_READ_AHEAD_BYTES: usize = 64 << 10;
+/// The client keeps a request until it is answered, even if its connection has gone. While it keeps
+/// this much, a connection that holds more than [`LARGE_INPUT_BYTES`] is neither read nor run.
+const MAX_REQUEST_BYTES_IN_FLIGHT: usize = 128 << 20;
+const LARGE_INPUT_BYTES: usize = 2 * MAX_READ_AHEAD_BYTES;
+/// How soon such a connection looks for room again.
+const ROOM_POLL: Duration = Duration::from_millis(5);
 /// How long replies may wait for the rest of their pipeline, so as to share one write with it.
 const MAX_CORK: Duration = Duration::from_millis(2);
 const MAX_CORKED_BYTES: usize = 16 << 10;
@@ -38,7 +44,7 @@ pub struct Connection {
     has_input_ended: bool,
     /// Set once the peer is gone, or has been dropped: how many requests have yet to come back.
     abandoned_requests: Option<usize>,
-    /// When the next command gives up waiting for the gateway's first view.
+    /// When the next command gives up waiting for the gateway's first view, or looks for room.
     parked_until: Option<Time>,
     /// Until when the output is kept from the driver.
     corked_until: Option<Time>,
@@ -164,12 +170,23 @@ impl Connection {
     #[inline]
     fn run_next(&mut self, turn: &mut Turn) -> bool {
         self.parked_until = None;
+        if turn.core.request_bytes() >= MAX_REQUEST_BYTES_IN_FLIGHT && self.has_large_input() {
+            self.parked_until = Some(turn.now.time + ROOM_POLL);
+            return false;
+        }
         let is_taken = self.try_next(turn).unwrap_or_else(|error| {
             self.conversation.end_with(error);
             false
         });
         self.conversation.file_reply(turn);
         is_taken
+    }
+
+    #[cold]
+    fn has_large_input(&self) -> bool {
+        let transaction = self.conversation.transaction.as_ref();
+        let unread = self.input.bytes().len();
+        unread > 0 && unread + transaction.map_or(0, |it| it.held_bytes()) > LARGE_INPUT_BYTES
     }
 
     #[inline]
@@ -277,6 +294,10 @@ impl Connection {
     pub fn held_bytes(&self) -> usize {
         let reading = self.input.held_bytes() + self.parser.held_bytes();
         reading + self.deadlines.held_bytes() + self.conversation.held_bytes()
+    }
+
+    pub fn is_stranger(&self) -> bool {
+        self.conversation.is_stranger()
     }
 
     pub fn peer(&self) -> SocketAddr {

@@ -238,7 +238,7 @@ impl Conversation {
     ) {
         match purpose {
             Purpose::Place(place) => self.resume(turn, place, session, result),
-            Purpose::Batch(batch) => self.plain.complete(batch, session.worldline(), result),
+            Purpose::Batch(batch) => self.plain.complete(turn, batch, session.worldline(), result),
             Purpose::Watch => self.plain.end_watch(),
         }
     }

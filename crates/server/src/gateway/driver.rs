@@ -34,6 +34,8 @@ pub struct Arrival {
 }
 
 struct Client {
+    /// How many came before it. Unlike its key, this is never reused.
+    number: u64,
     stream: Stream,
     is_readable: bool,
     is_writable: bool,
@@ -59,6 +61,10 @@ pub struct Driver {
     /// Clients with input that there is room for, each at most once.
     to_read: VecDeque<usize>,
     lingering: VecDeque<(Time, usize)>,
+    admitted: u64,
+    /// The keys and numbers of the latest clients that were asked for a password, oldest first.
+    challenged: VecDeque<(usize, u64)>,
+    max_strangers: usize,
     buffer: Box<[u8]>,
     tempo: Tempo,
 }
@@ -70,8 +76,9 @@ impl Driver {
         arrivals: mpsc::Receiver<Arrival>,
         count: Arc<AtomicUsize>,
         tls: Option<Tls>,
+        max_strangers: usize,
     ) -> Driver {
-        let (clients, to_read, lingering) = Default::default();
+        let (clients, to_read, lingering, challenged) = Default::default();
         let buffer = vec![0; READ_BYTES].into();
         // Only a gateway on a large machine has couriers.
         let tempo = Tempo::new(reactor.has_couriers());
@@ -84,6 +91,9 @@ impl Driver {
             clients,
             to_read,
             lingering,
+            admitted: 0,
+            challenged,
+            max_strangers,
             buffer,
             tempo,
         }
@@ -179,7 +189,9 @@ impl Driver {
         let (token, interest) =
             (Token(Hub::FOREIGN + key), Interest::READABLE | Interest::WRITABLE);
         self.reactor.hub().registry().register(stream.socket(), token, interest)?;
+        self.admitted += 1;
         self.clients.insert(Client {
+            number: self.admitted,
             stream,
             is_readable: false,
             is_writable: true,
@@ -191,7 +203,25 @@ impl Driver {
         });
         let now = self.reactor.now();
         self.gateway.handle_accept(now, self.reactor.core(), ConnectionId(key), peer, port);
+        if self.gateway.is_stranger(ConnectionId(key)) {
+            self.challenged.push_back((key, self.admitted));
+            self.shed_stranger();
+        }
         Ok(())
+    }
+
+    /// A client must give the password before so many more have come. Otherwise strangers could take
+    /// every place, by saying nothing or by lingering.
+    fn shed_stranger(&mut self) {
+        if self.challenged.len() <= self.max_strangers {
+            return;
+        }
+        let (key, number) = self.challenged.pop_front().expect("there are too many");
+        match self.clients.get(key).filter(|client| client.number == number) {
+            Some(client) if client.linger_until.is_some() => self.close(key),
+            Some(_) if self.gateway.is_stranger(ConnectionId(key)) => self.fail(key),
+            _ => {}
+        }
     }
 
     #[inline]

@@ -86,9 +86,7 @@ pub fn run(options: GatewayOptions) -> Result<(), GatewayError> {
     let serve = |index| serve(index, &options, switchboard.as_ref(), &tls, &failed);
     let doors = (0..options.threads.max(1)).map(serve);
     let doors = doors.collect::<io::Result<Arc<[Door]>>>()?;
-    let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-    let (share, of) = CLIENT_SHARE_OF_FILES;
-    let max_clients = (files / of * share).min(MAX_CLIENTS as u64) as usize;
+    let max_clients = max_clients();
     for (listener, port) in listeners {
         let doors = doors.clone();
         let accepting = move || accept(&listener, port, &doors, max_clients);
@@ -98,6 +96,12 @@ pub fn run(options: GatewayOptions) -> Result<(), GatewayError> {
     tracing::info!(?listen, ?ports, threads = doors.len(), max_clients, "gateway started");
     drop(failed);
     Err(GatewayError::Poll(failures.recv().expect("a serving thread ends only with an error")))
+}
+
+fn max_clients() -> usize {
+    let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    let (share, of) = CLIENT_SHARE_OF_FILES;
+    (files / of * share).min(MAX_CLIENTS as u64) as usize
 }
 
 fn blocking_listener(address: SocketAddr) -> io::Result<TcpListener> {
@@ -121,9 +125,12 @@ fn serve(
         None => Reactor::connecting_as(Trust::Peer, &options.for_client()),
     };
     let mut reactor = reactor.map_err(io::Error::other)?;
-    let (arrivals, inbox) = mpsc::sync_channel(MAX_ARRIVALS);
+    // Strangers get half of the places at most, and arrivals an eighth.
+    let places = max_clients() / options.threads.max(1);
+    let (arrivals, inbox) = mpsc::sync_channel(MAX_ARRIVALS.min(places / 8).max(1));
     let door = Door { arrivals, waker: reactor.hub().waker(), clients: Arc::default() };
-    let driver = Driver::new(reactor, gateway, inbox, door.clients.clone(), tls.clone());
+    let (count, max_strangers) = (door.clients.clone(), (places / 2).max(1));
+    let driver = Driver::new(reactor, gateway, inbox, count, tls.clone(), max_strangers);
     let failed = failed.clone();
     thread::Builder::new()
         .name(format!("gateway-{index}"))

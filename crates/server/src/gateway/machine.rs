@@ -180,6 +180,11 @@ impl Gateway {
         self.connection(id).is_finished()
     }
 
+    /// Whether it has yet to give the password.
+    pub fn is_stranger(&self, id: ConnectionId) -> bool {
+        self.connection(id).is_stranger()
+    }
+
     /// Forgets a finished connection.
     pub fn remove(&mut self, id: ConnectionId) {
         let slot = self.slots[id.0].take().filter(|slot| slot.connection.is_finished());

@@ -139,6 +139,39 @@ fn a_command_that_is_too_large_is_refused_and_passed_over_in_little_memory() {
 }
 
 #[test]
+fn large_commands_wait_while_much_is_in_flight_even_for_clients_that_have_gone() {
+    let mut rig = Rig::new();
+    let set =
+        format!("*3\r\n$3\r\nSET\r\n$3\r\n{{a}}\r\n$50000000\r\n{}\r\n", "x".repeat(50_000_000));
+    for _ in 0..3 {
+        let id = rig.connect();
+        rig.gateway.handle_input(id, set.as_bytes());
+        rig.settle();
+        rig.gateway.handle_reset(id);
+    }
+    let (large, modest) = (rig.connect(), rig.connect());
+    let (start, rest) = set.as_bytes().split_at(1 << 20);
+    rig.gateway.handle_input(large, start);
+    assert_eq!(rig.say(modest, "PING"), "+PONG");
+    assert!(!rig.gateway.wants_input(large));
+    rig.serve();
+    rig.pass_ms(5);
+    assert!(rig.gateway.wants_input(large));
+    rig.gateway.handle_input(large, rest);
+    (0..3).for_each(|_| rig.serve());
+    assert_eq!(rig.hear(large), ":1");
+}
+
+#[test]
+fn a_cluster_wide_command_is_refused_if_its_copies_would_be_large() {
+    let mut rig = Rig::new();
+    let id = rig.connect_to(Port::Fast);
+    let keys = format!("*2\r;$4\r;KEYS\r;$9000000\r;{}\r", "x".repeat(9_000_000));
+    assert_starts(rig.say(id, &keys), "-ERR a cluster-wide command may have at most");
+    assert!(rig.requests().is_empty());
+}
+
+#[test]
 fn a_stranger_gets_little_room_and_little_time() {
     let mut rig = Rig::without_view(Some("sesame"));
     let [long, flooding, idle, known] = [(); 4].map(|()| rig.connect());

@@ -44,6 +44,20 @@ fn a_pipeline_leaves_for_every_shard_at_once_and_is_answered_in_order() {
 }
 
 #[test]
+fn a_pipeline_that_takes_longer_than_the_timeout_fails_only_if_it_stops_moving() {
+    let (mut rig, id) = connected(Port::Fast);
+    let append = format!("APPEND {{a}} {};", "x".repeat(40_000));
+    rig.send(id, &append.repeat(10));
+    for _ in 0..8 {
+        rig.pass_ms(OP_TIMEOUT_MS / 5);
+        rig.serve();
+        assert_eq!(rig.hear(id), ":1");
+    }
+    rig.pass_ms(OP_TIMEOUT_MS / 4);
+    assert_eq!(rig.hear_codes(id), "-INDOUBT -TRYAGAIN");
+}
+
+#[test]
 fn a_shard_has_one_request_of_a_connection_at_a_time() {
     for port in BOTH {
         let (mut rig, id) = connected(port);

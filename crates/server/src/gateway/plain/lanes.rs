@@ -38,6 +38,9 @@ struct Lane {
     is_in_flight: bool,
     /// The highest version that its replies have named in this world-line.
     newest: Option<Version>,
+    /// Its shard has just answered, so nothing in it is due before this. Otherwise a pipeline that
+    /// takes longer than the timeout would fail with no fault at all.
+    grace_until: Time,
 }
 
 struct Batch {
@@ -108,6 +111,10 @@ impl Lanes {
         }
     }
 
+    pub fn grace_until(&self, shard: ShardId) -> Time {
+        self.lanes[&shard].grace_until
+    }
+
     /// Gives up on the first part that waits in a lane.
     #[cold]
     pub fn expire(&mut self, queue: &mut Queue, shard: ShardId) {
@@ -151,6 +158,7 @@ impl Lanes {
         earliest: Time,
     ) {
         let lane = self.lanes.get_mut(&shard).expect("it is ready");
+        let earliest = earliest.max(lane.grace_until);
         let first = loop {
             let Some(id) = lane.pop(queue) else { return };
             let part = queue.part(id);
@@ -210,11 +218,15 @@ impl Lanes {
         worldline: WorldLine,
         result: Result<Answer, Failure>,
         front: Range<EntryId>,
+        grace_until: Time,
     ) {
         let batch = &mut self.batches[id.0 as usize];
         let lane = self.lanes.get_mut(&batch.shard).expect("a lane outlives its batch");
         (lane.is_in_flight, self.in_flight) = (false, self.in_flight - 1);
         self.ready.extend(lane.queued.map(|_| batch.shard));
+        if matches!(result, Ok(_) | Err(Failure::OutOfMemory | Failure::Invalid(_))) {
+            lane.grace_until = grace_until;
+        }
         let Answer { at, replies } = match result {
             Ok(answer) => answer,
             Err(failure) => return self.fail(queue, id, failure),

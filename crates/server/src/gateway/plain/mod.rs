@@ -46,7 +46,7 @@ impl Conversation {
                 return Ok(Step::Taken);
             }
             Ok(None) if !self.plain.is_empty() => return Ok(Step::Later),
-            Ok(None) => Split::cluster_wide(Sweep::plan(turn, args)?),
+            Ok(None) => Split::cluster_wide(Sweep::plan(turn, args)?)?,
             Err(CrossSlot) => Split::by_key(command, view.settings.shards)?,
         };
         self.plain.push_split(split, is_write, due, self.protocol);

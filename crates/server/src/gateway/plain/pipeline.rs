@@ -17,6 +17,7 @@ use super::split::{Join, Split};
 use super::wait::{Wait, Writes};
 use crate::gateway::buffer::Buffer;
 use crate::gateway::conversation::{Purpose, Turn};
+use crate::gateway::deadlines::with_grace;
 use crate::gateway::limits::{MAX_BACKLOG_BYTES, Room};
 use crate::gateway::refusal::Refusal;
 use crate::gateway::resp::{Protocol, Writer};
@@ -118,9 +119,16 @@ impl Pipeline {
     }
 
     #[inline]
-    pub fn complete(&mut self, id: BatchId, worldline: WorldLine, result: Result<Answer, Failure>) {
+    pub fn complete(
+        &mut self,
+        turn: &Turn,
+        id: BatchId,
+        worldline: WorldLine,
+        result: Result<Answer, Failure>,
+    ) {
         let front = self.front_parts();
-        self.lanes.complete(&mut self.queue, id, worldline, result, front);
+        let grace_until = with_grace(Time(0), turn.now.time, turn.config.op_timeout);
+        self.lanes.complete(&mut self.queue, id, worldline, result, front, grace_until);
     }
 
     /// However the watch ended, the view now shows why.
@@ -212,11 +220,12 @@ impl Pipeline {
         match part.state {
             State::Failed(_) => true,
             State::Sent => false,
-            State::Queued if now < due.max(self.earliest_due) => {
-                self.alarm = Some(due.max(self.earliest_due));
-                false
-            }
             State::Queued => {
+                let due = due.max(self.earliest_due).max(self.lanes.grace_until(shard));
+                if now < due {
+                    self.alarm = Some(due);
+                    return false;
+                }
                 self.lanes.expire(&mut self.queue, shard);
                 true
             }

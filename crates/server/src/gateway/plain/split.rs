@@ -7,6 +7,7 @@ use tidemark_dpr::probe::planted;
 use tidemark_store::reply::{Item, Malformed, Reader};
 use tidemark_store::{Command, CrossSlot, encode_command, shard_of, slot_of};
 
+use crate::gateway::limits::MAX_BACKLOG_BYTES;
 use crate::gateway::refusal::Refusal;
 use crate::gateway::sweep::Sweep;
 
@@ -32,10 +33,17 @@ enum Rule {
 }
 
 impl Split {
-    pub fn cluster_wide(sweep: Sweep) -> Split {
+    /// Every shard's part is a copy of the command, and they are all made at once.
+    pub fn cluster_wide(sweep: Sweep) -> Result<Split, Refusal> {
+        let max_bytes = MAX_BACKLOG_BYTES / sweep.shards().count();
+        if sweep.command().len() > max_bytes {
+            let why = format!("a cluster-wide command may have at most {max_bytes} bytes here");
+            return Err(Refusal::Other(why + "; use a shorter pattern"));
+        }
         let commands = sweep.command().to_vec();
         let parts: Vec<_> = sweep.shards().map(|shard| (shard, 0..commands.len())).collect();
-        Split { join: Join { parts: parts.len(), rule: Rule::ClusterWide(sweep) }, parts, commands }
+        let join = Join { parts: parts.len(), rule: Rule::ClusterWide(sweep) };
+        Ok(Split { join, parts, commands })
     }
 
     /// Each shard gets the same command with its own keys, in the order given.
