@@ -187,7 +187,7 @@ impl<T> Core<T> {
             kind,
             asks_last_change,
             is_timed,
-            is_long: false,
+            was_deferred: false,
             stamp,
             ticket,
             unanswered_in,

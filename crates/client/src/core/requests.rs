@@ -15,7 +15,7 @@ use super::{Answer, Core, Failure, Replies};
 /// A refused request is not sent again this close to its deadline. It is known not to have run, and
 /// one more attempt, still in flight at the deadline, would only put it in doubt.
 const LAST_CALL: Duration = Duration::from_millis(20);
-/// How often a shard is offered one of the long requests that it has deferred.
+/// How often a shard is offered one of the requests that it has deferred.
 const TURN_EVERY: Duration = Duration::from_millis(10);
 
 impl<T> Core<T> {
@@ -67,7 +67,7 @@ impl<T> Core<T> {
             return self.park(key, committed(oldest));
         }
         let has_ticket = run.ticket.is_some();
-        let was_refused = has_ticket || run.is_long;
+        let was_refused = has_ticket || run.was_deferred;
         if was_refused && !run.is_doubtful() && deadline.is_some_and(|due| due - now < LAST_CALL) {
             return self.park(key, Until::Decided);
         }
@@ -157,14 +157,12 @@ impl<T> Core<T> {
             outcome == Outcome::OutOfMemory && !planted("believe OOM of a doubtful request");
         // A client that has slept for long stamps a request by an old view, until it has a new one.
         let is_behind = outcome == Outcome::Stale && run.kind == Kind::Native && !run.is_doubtful();
+        let waits_alone = outcome == Outcome::Deferred || (is_full && run.is_doubtful());
         // A receipt in a slot's name can be found only through that slot.
-        if outcome == Outcome::Deferred && !(run.kind == Kind::Native && run.is_doubtful()) {
+        if waits_alone && !(run.kind == Kind::Native && run.is_doubtful()) {
             return self.defer(now, shard, key);
         }
-        if matches!(outcome, Outcome::Busy | Outcome::Deferred)
-            || (is_full && run.is_doubtful())
-            || is_behind
-        {
+        if outcome == Outcome::Busy || waits_alone || is_behind {
             *place = Place::InLane;
             self.lane_chains.push(lane.queue(true), key);
             if let Some(pause) = lane.refused() {
@@ -173,7 +171,7 @@ impl<T> Core<T> {
             return;
         }
         lane.served();
-        let was_long = run.is_long;
+        let was_deferred = run.was_deferred;
         match outcome {
             Outcome::Ran(version) if run.kind == Kind::Retry => {
                 let (at, replies) = (Edge { shard, version }, Replies::from_slice(body));
@@ -203,16 +201,17 @@ impl<T> Core<T> {
             Outcome::Busy | Outcome::Deferred => unreachable!("it waits to be sent again"),
         }
         self.pump(now, shard);
-        if was_long {
+        if was_deferred {
             // Two for one, so that a queue drains quickly once the worker has time.
             (0..2).for_each(|_| self.give_turn(now, Until::Turn(shard)));
         }
     }
 
-    /// A long request waits outside its lane, so that no crowd of them holds up a short one.
+    /// A request that the shard cannot take, though it serves others, waits outside its lane. So no
+    /// crowd of long requests, or of retries at the memory limit, holds up the rest.
     #[cold]
     fn defer(&mut self, now: Time, shard: ShardId, key: Key) {
-        self.table[key].run().is_long = true;
+        self.table[key].run().was_deferred = true;
         self.park(key, Until::Turn(shard));
         self.turn_at.get_or_insert(now + TURN_EVERY);
         self.lanes[shard.index()].served();

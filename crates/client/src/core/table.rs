@@ -47,8 +47,8 @@ pub struct Run {
     pub asks_last_change: bool,
     /// Whether it is one of the meter's samples.
     pub is_timed: bool,
-    /// Whether a worker has deferred it for being long.
-    pub is_long: bool,
+    /// Whether it has had to wait for [`Until::Turn`].
+    pub was_deferred: bool,
     pub stamp: Stamp,
     pub ticket: Option<Ticket>,
     /// The latest world-line in which an attempt of ours went unanswered.
@@ -102,7 +102,7 @@ pub enum Until {
     Decided,
     Committed(ShardId, Version),
     Confirmed(u64),
-    /// Its turn among the long requests that this shard has deferred.
+    /// Its turn among the requests that this shard had no time or no memory for.
     Turn(ShardId),
 }
 

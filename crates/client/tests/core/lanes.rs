@@ -105,6 +105,17 @@ fn long_requests_that_are_deferred_take_turns_and_hold_up_no_short_one() {
 }
 
 #[test]
+fn a_retry_that_waits_for_memory_holds_up_no_other_request() {
+    let mut script = Script::new();
+    script.start(0, Mode::Retry { stamp: Stamp(9) }, None);
+    let retry = script.one_sent();
+    script.answer(retry, Outcome::OutOfMemory);
+    script.session_after(&[(0, 1)]);
+    script.pass(10);
+    assert_eq!(script.one_sent().request.attempt, Attempt::Retry);
+}
+
+#[test]
 fn a_deferred_request_that_may_have_run_keeps_its_slot() {
     let mut script = Script::new();
     script.start(0, Mode::Native, None);

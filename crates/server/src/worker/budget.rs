@@ -4,7 +4,7 @@
 //! until it ends the worker renews no lease, seals nothing and sends no reply. So once a turn has
 //! spent a while on *long* requests, any other long one is undone and `Deferred`, while short
 //! ones still run. That goes on for a quarter as long as the long ones took, which leaves time for
-//! the round trips of a commit.
+//! the round trips of a commit. Long writes are also deferred while much is uncommitted.
 
 use std::time::Duration;
 
@@ -22,6 +22,8 @@ const SHORT_WORK_PER_TURN: usize = 50_000_000;
 const MAX_REPLY_BYTES: usize = MAX_FRAME_BYTES / 4;
 /// As in Redis, the write that crosses the memory limit is taken, but only if it ends this near.
 const MEMORY_SLACK_BYTES: usize = 2 << 20;
+/// Long writes may leave as much uncommitted as this many full shards, however many there are.
+const BACKLOG_SHARDS: usize = 4;
 
 #[derive(Default)]
 pub(super) struct Budget {
@@ -35,6 +37,10 @@ pub(super) struct Budget {
     free_bytes: Option<isize>,
     /// Work since then. It is also about the most that memory can have grown.
     unweighed_work: usize,
+    /// Whether the shards together have too much uncommitted to take a long write.
+    is_backlogged: bool,
+    /// Whether that is so, or any shard's bound is raised. It must then be looked at every turn.
+    is_watching: bool,
 }
 
 impl Budget {
@@ -54,6 +60,21 @@ impl Budget {
     #[inline]
     pub fn needs_weighing(&self) -> bool {
         self.unweighed_work > SHORT_WORK
+    }
+
+    #[inline]
+    pub fn needs_backlog(&self) -> bool {
+        self.is_watching || self.needs_weighing()
+    }
+
+    pub fn note_backlog(&mut self, bytes: usize, shard_bound: usize, is_any_raised: bool) {
+        self.is_backlogged = bytes / BACKLOG_SHARDS >= shard_bound;
+        self.is_watching = self.is_backlogged || is_any_raised;
+    }
+
+    #[inline]
+    pub fn is_backlogged(&self) -> bool {
+        self.is_backlogged
     }
 
     /// Whether a request with this many bytes of commands is long even to check.
@@ -80,13 +101,13 @@ impl Budget {
 
     /// For a request to a store that holds `store_bytes`.
     #[inline]
-    pub fn limits(&self, store_bytes: impl FnOnce() -> usize) -> Limits {
+    pub fn limits(&self, may_be_long: bool, store_bytes: impl FnOnce() -> usize) -> Limits {
         let ceiling = |free| (store_bytes() + MEMORY_SLACK_BYTES).saturating_add_signed(free);
         Limits {
-            work: if self.allows_long { MAX_WORK } else { SHORT_WORK },
+            work: if may_be_long { MAX_WORK } else { SHORT_WORK },
             memory_bytes: self.free_bytes.map_or(usize::MAX, ceiling),
             // A reply is paid for only once it is written.
-            reply_bytes: if self.allows_long { MAX_REPLY_BYTES } else { SHORT_WORK },
+            reply_bytes: if may_be_long { MAX_REPLY_BYTES } else { SHORT_WORK },
         }
     }
 

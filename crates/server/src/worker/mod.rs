@@ -8,6 +8,7 @@
 //! the view, which comes by the `uplink`. `copies` carries the logs, and all that blocks is in
 //! `disk`.
 
+mod backlog;
 mod budget;
 mod copies;
 mod disk;

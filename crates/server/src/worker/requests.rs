@@ -119,6 +119,15 @@ impl Worker {
     }
 
     fn weigh(&mut self) {
+        if self.budget.needs_backlog() {
+            let bound = self.config.tuning.max_uncommitted_bytes;
+            let (mut bytes, mut is_any_raised) = (0, false);
+            for shard in self.shards.iter_mut() {
+                bytes += shard.uncommitted_bytes();
+                is_any_raised |= shard.review_bound(bound);
+            }
+            self.budget.note_backlog(bytes, bound, is_any_raised);
+        }
         let used = || self.shards.iter().map(|shard| shard.memory_bytes()).sum();
         self.budget.weigh(self.config.tuning.max_memory_bytes, used);
     }

@@ -25,6 +25,8 @@ const RUN_TOO_LARGE: &str =
     "ERR too much for one request, so none of it ran; send fewer commands at once";
 /// However little data a shard has, its receipts may take this much while memory is short.
 const MIN_RECEIPT_ROOM_BYTES: usize = 1 << 20;
+/// Behind a large write, short ones may add this fraction of the bound on uncommitted bytes.
+const SHORT_SHARE_DIVISOR: usize = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Duty {
@@ -81,6 +83,9 @@ pub(super) struct Shard {
     /// What the open version has done to the store.
     changes: Changes,
     hash: RunningHash,
+    /// Set while one large write has taken it far past its bound on uncommitted bytes. Short
+    /// requests may go on up to this, or a client of large writes would keep them out for ever.
+    raised_bound: Option<usize>,
     /// The replies that the open version has put in receipts, which are logged too.
     receipt_bytes: usize,
     /// All that has been logged in this tenure.
@@ -117,6 +122,7 @@ impl Shard {
             effort: Effort::default(),
             changes,
             hash: RunningHash::default(),
+            raised_bound: None,
             receipt_bytes: 0,
             logged_effects: 0,
             logged_bytes: 0,
@@ -160,11 +166,25 @@ impl Shard {
     #[inline]
     pub fn has_room(&self, now: Time, max_age: Duration, max_bytes: usize) -> bool {
         self.versions.oldest_uncommitted().is_none_or(|oldest| now < oldest + max_age)
-            && self.uncommitted_bytes() < max_bytes
+            && self.uncommitted_bytes() < self.raised_bound.unwrap_or(max_bytes)
+    }
+
+    /// Raises the bound or puts it back, and returns whether it is raised.
+    pub fn review_bound(&mut self, max_bytes: usize) -> bool {
+        let bytes = self.uncommitted_bytes();
+        self.raised_bound.take_if(|_| bytes < max_bytes);
+        if Budget::is_long_to_read(bytes.saturating_sub(max_bytes)) {
+            self.raised_bound.get_or_insert(bytes + max_bytes / SHORT_SHARE_DIVISOR);
+        }
+        self.raised_bound.is_some()
+    }
+
+    pub fn unpersisted_bytes(&self) -> u64 {
+        self.writer.tip().offset.saturating_sub(self.reported.0.offset)
     }
 
     #[inline]
-    fn uncommitted_bytes(&self) -> usize {
+    pub fn uncommitted_bytes(&self) -> usize {
         let receipts = self.receipt_bytes + self.receipts.undo_bytes();
         self.versions.sealed_bytes() + self.changes.bytes() + receipts
     }
@@ -224,10 +244,11 @@ impl Shard {
         if run.is_import {
             self.import(request, out);
         } else {
-            let limits = budget.limits(|| self.store.memory_bytes());
+            let is_backlogged = budget.is_backlogged() || self.raised_bound.is_some();
+            let is_final = budget.allows_long() && !(is_backlogged && run.is_write);
+            let limits = budget.limits(is_final, || self.store.memory_bytes());
             let Execution { work, refusal } =
                 self.store.execute_within(run.commands(), now.wall, &mut self.changes, out, limits);
-            let is_final = budget.allows_long();
             budget.spend(work);
             if let Some(outcome) = refusal.and_then(|it| refuse(it, is_final, request, run, out)) {
                 return self.not_run(now.time, claim, outcome);

@@ -373,6 +373,43 @@ fn long_requests_take_turns_and_short_ones_run_between_them() {
 }
 
 #[test]
+fn behind_a_write_that_passes_the_bound_short_ones_get_a_share_and_long_ones_wait() {
+    let mut rig = Rig::serving(1 << 20);
+    let set = |bytes| format!("set text {}", "x".repeat(bytes));
+    let mut outcome = |number, line: &str| rig.turn(Time(0), &[rig.request(number, line)])[0].0;
+    assert!(matches!(outcome(1, &set(2 << 20)), Outcome::Ran(_)));
+    assert_eq!(outcome(2, &set(2 << 20)), Outcome::Deferred);
+    let append = format!("append log {}", "x".repeat(10_000));
+    let ran = (2..100).take_while(|&number| outcome(number, &append) != Outcome::Busy).count();
+    assert!((10..15).contains(&ran), "{ran}");
+}
+
+#[test]
+fn a_disk_gets_time_for_a_burst_of_writes_before_it_counts_as_stalled() {
+    let stalled_after_6_s = |bytes: usize| {
+        let mut rig = Rig::serving(usize::MAX);
+        rig.ask(1, &format!("set text {}", "x".repeat(bytes)));
+        let mut sent = Vec::new();
+        for number in 1..=60 {
+            let now = Now { time: Time(0) + Duration::from_millis(100 * number), ..Now::default() };
+            let grant = Message::Grant(Beat { number, sent: now.time, is_urgent: false });
+            rig.worker.handle_event(now, Event::Received(rig.coordinator, grant.to_frame()));
+            rig.worker.tick(now);
+            sent.append(rig.worker.links().out(rig.coordinator));
+        }
+        let stall = |frame| match frame {
+            Frame::Message(message) => match *message {
+                Message::Pulse(pulse) => Some(pulse.states.first()?.stalled_for.as_secs()),
+                _ => None,
+            },
+            _ => None,
+        };
+        Frames(&sent).flatten().filter_map(stall).max()
+    };
+    assert_eq!([1 << 20, 22 << 20].map(stalled_after_6_s), [Some(5), Some(2)]);
+}
+
+#[test]
 fn a_turn_ends_however_many_short_requests_it_brings() {
     let mut rig = Rig::serving(usize::MAX);
     rig.ask(1, &format!("sadd set {}", "a".repeat(10_000)));

@@ -20,6 +20,7 @@ use tidemark_wire::{Beat, Feed, Join, Link, Message, Outline, Pulse, Revision, S
 use self::detour::Detoured;
 pub use self::lifeline::Lifeline;
 use self::route::{Route, Way};
+use super::backlog::Backlog;
 use super::{Exit, Worker};
 
 /// Several beats in a row can be late before a lease lapses.
@@ -56,6 +57,7 @@ pub(super) struct Uplink {
     chores_done_at: Time,
     /// When the event loop last came back from being held up.
     resumed_at: Time,
+    backlog: Backlog,
     /// The term of a leader that has asked for a flush of this world-line.
     flush_for: Option<Revision>,
     has_said_flushed: bool,
@@ -372,8 +374,13 @@ impl Worker {
             pulse.states.extend(self.loads.states());
             pulse.work_done = work_done;
             pulse.readings = self.subscribers.readings.take();
+            let unpersisted_bytes = self.shards.iter().map(|shard| shard.unpersisted_bytes()).sum();
+            let longest = pulse.states.iter().map(|state| state.stalled_for).max();
+            let allowance =
+                uplink.backlog.allowance(unpersisted_bytes, longest.unwrap_or_default());
             for state in &mut pulse.states {
-                state.stalled_for = state.stalled_for.min(now - uplink.resumed_at);
+                let waited = state.stalled_for.min(now - uplink.resumed_at);
+                state.stalled_for = waited.saturating_sub(allowance);
             }
             uplink.states_at = now + STATES_EVERY;
         }
