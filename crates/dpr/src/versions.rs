@@ -73,6 +73,16 @@ impl<U> Versions<U> {
         self.open
     }
 
+    pub fn committed(&self) -> (Version, Position) {
+        (self.committed.version, self.committed.position)
+    }
+
+    /// No later version holds an operation.
+    pub fn newest_used(&self) -> Version {
+        let sealed = self.sealed.back().map_or(self.committed.version, |newest| newest.version);
+        if self.is_used() { self.open } else { sealed }
+    }
+
     pub fn committed_position(&self) -> Position {
         self.committed.position
     }

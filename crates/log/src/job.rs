@@ -198,8 +198,14 @@ impl RunningHash {
 
 /// A block or a chunk, ready for a [`Writer`](crate::Writer).
 pub struct Hashed {
-    hash: u64,
+    pub(crate) hash: u64,
     pub(crate) bytes: Vec<u8>,
+}
+
+impl Hashed {
+    pub fn bytes(&self) -> &[u8] {
+        &self.bytes
+    }
 }
 
 impl<T: Into<Vec<u8>>> From<T> for Hashed {

@@ -93,6 +93,7 @@ pub enum Message {
     Restoring(RestoreId),
 
     /// A worker's lifeline to every coordinator: its process runs, though its event loop may not.
+    /// Or a [supervisor's](WorkerId::supervisor): its machine runs, and it will replace what dies.
     Alive(WorkerId),
     /// The leader to a worker: a beat has arrived, but its grant will be late or will not come.
     /// A relay to a lifeline: a coordinator has had its sign.
@@ -207,6 +208,8 @@ pub struct Join {
     pub seen: Option<(ClusterId, Revision)>,
     /// The newest mark that it knows its node to have. Unlike `seen`, this outlives the process.
     pub mark: Option<Mark>,
+    /// The tenures of its dead predecessor whose uncommitted versions it has, every one.
+    pub tails: Vec<(ClusterId, ShardId, Tenure)>,
 }
 
 /// Where a node's disk comes from.
@@ -316,6 +319,10 @@ pub enum Stage {
     Released,
     /// Released, and its files are closed, so another worker of the node may have them.
     Vacated,
+    /// Its owner has died. The successor is persisting what it had run, and will then release it.
+    Adopted,
+    /// That cannot be done in time, so there must be a rollback.
+    Abandoned,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

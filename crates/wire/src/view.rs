@@ -29,6 +29,13 @@ pub struct WorkerId {
     pub index: u16,
 }
 
+impl WorkerId {
+    /// The name under which a node's supervisor gives signs of life. No worker has it.
+    pub fn supervisor(node: NodeId) -> WorkerId {
+        WorkerId { node, index: u16::MAX }
+    }
+}
+
 impl fmt::Display for WorkerId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "worker {} of node {}", self.index, self.node)

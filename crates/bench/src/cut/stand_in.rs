@@ -80,6 +80,7 @@ impl StandIn {
             disk: Default::default(),
             seen: None,
             mark: None,
+            tails: Vec::new(),
         }
     }
 

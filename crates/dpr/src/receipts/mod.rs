@@ -9,6 +9,7 @@
 //! A receipt that nothing has replaced or released expires by its [`Stamp`], a while after its
 //! token would have. No wall clock is involved.
 
+mod notes;
 mod replies;
 mod sessions;
 mod slots;

@@ -22,6 +22,13 @@ pub(super) struct Slot {
     replies: Replies,
 }
 
+impl Slot {
+    #[inline]
+    pub fn new(serial: u64, version: Version, replies: &[u8]) -> Slot {
+        Slot { serial, version, replies: Replies::new(replies) }
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Client {
     /// The newest of all its requests' stamps. Its slots expire together.
@@ -157,8 +164,7 @@ impl Slots {
         self.guesses.0[usize::from(id.0 as u8)] = index as u16;
         let client = &mut self.clients[index];
         client.stamp = client.stamp.max(claim.stamp);
-        let new = Slot { serial: claim.number, version: open, replies: Replies::new(replies) };
-        self.fill(id, index, slot, new);
+        self.fill(id, index, slot, Slot::new(claim.number, open, replies));
     }
 
     /// Drops the replies to a request that is over. The slot still refuses a late attempt at it.

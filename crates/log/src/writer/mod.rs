@@ -18,7 +18,7 @@ use self::copy::Follower;
 pub use self::copy::{CopyState, CopyStatus};
 use self::stream::Stream;
 use self::tail::Tail;
-use crate::format::{Footprint, padded};
+use crate::format::{Footprint, chain, padded};
 use crate::job::{Ack, Hashed, Job, Payload, Recent, StreamId};
 
 /// A copy that holds up a snapshot, and acknowledges nothing for this long, is left out of it.
@@ -133,6 +133,13 @@ impl Writer {
         self
     }
 
+    /// For the process that carries on a tenure after `generation` others. Its streams replace theirs.
+    #[must_use]
+    pub fn with_generation(mut self, generation: u32) -> Self {
+        self.last_stream.number = u64::from(generation) << 32;
+        self
+    }
+
     /// For a shard that is carried over from a writer that was [only in memory](Self::is_only_in_memory).
     #[must_use]
     pub fn with_nothing_on_disk(self) -> Self {
@@ -168,6 +175,14 @@ impl Writer {
             self.tail.push(payload);
         }
         self.tip()
+    }
+
+    /// What [`append`](Self::append) would return.
+    pub fn end_with(&self, payload: &Hashed) -> Position {
+        match payload.bytes.len() {
+            0 => self.tip(),
+            len => chain(self.tip(), len as u64, payload.hash),
+        }
     }
 
     pub fn tip(&self) -> Position {

@@ -6,6 +6,7 @@
 use std::error::Error;
 use std::fs::File;
 use std::io::{self, Seek, Write};
+use std::os::fd::{AsRawFd, FromRawFd, RawFd};
 use std::os::unix::process::{CommandExt, parent_id};
 use std::panic::{set_hook, take_hook};
 use std::path::Path;
@@ -13,6 +14,7 @@ use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 use rustix::fs::{MemfdFlags, Mode, memfd_create};
+use rustix::io::{FdFlags, fcntl_setfd};
 use rustix::process::{Signal, set_parent_process_death_signal, umask};
 use serde::{Deserialize, Serialize};
 use tidemark_dpr::{Incarnation, NodeId};
@@ -46,14 +48,17 @@ pub(super) struct Orders {
 pub(super) fn spawn(
     cluster: &Cluster,
     orders: &Orders,
+    tail: Option<&File>,
     stdout: Stdio,
     stderr: impl Into<Stdio>,
 ) -> io::Result<Child> {
     let mut stdin = File::from(memfd_create("tidemark-orders", MemfdFlags::CLOEXEC)?);
-    stdin.write_all(&serde_json::to_vec(&(cluster, orders))?)?;
+    stdin.write_all(&serde_json::to_vec(&(cluster, orders, tail.map(File::as_raw_fd)))?)?;
     stdin.rewind()?;
+    // Only this thread starts processes, so no other child inherits the tail meanwhile.
+    tail.map(|tail| fcntl_setfd(tail, FdFlags::empty())).transpose()?;
     // This names the running binary even after an upgrade has replaced its file.
-    Command::new("/proc/self/exe")
+    let child = Command::new("/proc/self/exe")
         .arg0(std::env::args_os().next().unwrap_or("tidemark".into()))
         .args(["serve", &format!("node-{}/{}", orders.node, orders.role)])
         .stdin(stdin)
@@ -61,7 +66,9 @@ pub(super) fn spawn(
         .stderr(stderr)
         // Ctrl-C must reach only the supervisor, which stops the others in order.
         .process_group(0)
-        .spawn()
+        .spawn();
+    tail.inspect(|tail| fcntl_setfd(tail, FdFlags::CLOEXEC).expect("the file is open"));
+    child
 }
 
 /// Starts node 0's coordinator with no supervisor, to be measured. It dies with the calling thread.
@@ -73,7 +80,7 @@ pub fn spawn_coordinator(cluster: &Cluster) -> io::Result<Child> {
         incarnation: Incarnation(rand::random()),
         dead: Vec::new(),
     };
-    spawn(cluster, &orders, Stdio::null(), Stdio::inherit())
+    spawn(cluster, &orders, None, Stdio::null(), Stdio::inherit())
 }
 
 /// The whole life of a process that a supervisor started. Call it on the main thread.
@@ -82,20 +89,28 @@ pub fn serve() -> Result<(), Failure> {
     rustix::thread::set_name(c"tidemark")?;
     // Whatever it writes is the cluster's data, or says something about it.
     umask(Mode::RWXG | Mode::RWXO);
-    let (cluster, orders): (Cluster, Orders) = serde_json::from_reader(io::stdin().lock())
-        .map_err(|_| "only `tidemark up` and `tidemark node` may run this command")?;
+    let (cluster, orders, tail): (Cluster, Orders, Option<RawFd>) =
+        serde_json::from_reader(io::stdin().lock())
+            .map_err(|_| "only `tidemark up` and `tidemark node` may run this command")?;
     if parent_id() != orders.supervisor {
         return Err("its supervisor has died".into());
     }
+    // SAFETY: the supervisor left this descriptor open for this process, and nothing else here owns it.
+    let tail = tail.map(|fd| unsafe { File::from_raw_fd(fd) });
     match orders.role {
-        Role::Worker(index) => serve_shards(&cluster, orders, index),
+        Role::Worker(index) => serve_shards(&cluster, orders, index, tail),
         Role::Coordinator => coordinate(&cluster, orders.node),
         Role::Gateway => serve_redis(&cluster, orders.node),
         Role::Supervisor => unreachable!("a supervisor starts no other"),
     }
 }
 
-fn serve_shards(cluster: &Cluster, orders: Orders, index: u16) -> Result<(), Failure> {
+fn serve_shards(
+    cluster: &Cluster,
+    orders: Orders,
+    index: u16,
+    tail: Option<File>,
+) -> Result<(), Failure> {
     let (machine, knobs) = (cluster.machine(orders.node)?, &cluster.config.tuning);
     let mut tuning = Tuning {
         checkpoint: Duration::from_millis(knobs.checkpoint_ms),
@@ -124,6 +139,7 @@ fn serve_shards(cluster: &Cluster, orders: Orders, index: u16) -> Result<(), Fai
         dir: cluster.data_dir(orders.node),
         security: cluster.security(),
         tuning,
+        tail,
     })?)
 }
 

@@ -105,6 +105,17 @@ impl From<&EtcdTlsPaths> for TlsFiles {
     }
 }
 
+/// What the death of a worker costs, while its machine and its supervisor live on.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "lowercase")]
+pub enum OnCrash {
+    /// Nothing is lost. Its successor saves what it had answered, from shared memory
+    Recover,
+    /// The cluster rolls back, as it does for a lost machine
+    #[default]
+    Rollback,
+}
+
 /// Flags of `tidemark up`, and the `[tuning]` table of the file.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, clap::Args)]
 #[serde(default, deny_unknown_fields)]
@@ -130,6 +141,9 @@ pub struct Knobs {
     /// How long a shard's disks may stall before it is rolled back; 0 holds for ever
     #[arg(long, value_name = "MS", default_value_t = Knobs::default().evict_stalled_ms)]
     pub evict_stalled_ms: u64,
+    /// What the death of a worker costs, while its machine lives on
+    #[arg(long, value_name = "MODE", value_enum, default_value_t)]
+    pub on_crash: OnCrash,
     /// The effort a second (about 4 for a plain request) above which a worker's shards may be
     /// shifted to quieter workers of its node; 0 for never. Ignored with --max-memory
     #[arg(long, value_name = "EFFORT", default_value_t = Knobs::default().balance_above)]
@@ -159,6 +173,7 @@ impl Default for Knobs {
             session_ttl: Duration::from_secs(24 * 3600),
             lease_ms: 600,
             evict_stalled_ms: 4000,
+            on_crash: OnCrash::default(),
             balance_above: 1_000_000,
             relay_above: CROWD,
             max_memory: None,

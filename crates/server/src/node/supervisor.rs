@@ -2,9 +2,12 @@
 //!
 //! A signal wakes it, so it hears of a death as soon as the kernel does. It tells each
 //! new worker which earlier ones it saw exit, and the coordinator need not wait out their leases.
+//! With `--on-crash recover` it holds each worker's tail from one process to the next, tells the
+//! coordinators that its machine lives, and is quick to kill a worker that is stuck.
 //! Its thread touches no disk and writes to no pipe.
 
 use std::collections::VecDeque;
+use std::fs::File;
 use std::os::unix::process::ExitStatusExt;
 use std::process::{Child, ExitStatus, Stdio};
 use std::sync::Arc;
@@ -17,11 +20,15 @@ use rustix::process::{Pid, Signal, kill_process};
 use signal_hook::consts::{SIGCHLD, SIGINT, SIGKILL, SIGTERM};
 use signal_hook::iterator::Signals;
 use tidemark_dpr::{Incarnation, NodeId};
+use tidemark_wire::WorkerId;
 
 use super::{
-    Cluster, NodeError, Process, ProcessList, Role, Scribe, State, announce, child, monitor,
+    Cluster, NodeError, OnCrash, Process, ProcessList, Role, Scribe, State, announce, child,
+    monitor,
 };
-use crate::watchdog::Watchdog;
+use crate::relay;
+use crate::watchdog::{Watchdog, has_ended};
+use crate::worker::{Lifeline, SharedMemory};
 
 const MAX_QUEUED_SIGNALS: usize = 16;
 /// A worker may die again before the coordinator has heard of its predecessor.
@@ -36,6 +43,8 @@ const STEADY_AFTER: Duration = Duration::from_secs(10);
 /// A worker whose event loop stands still for this many leases is killed. The coordinator has given
 /// up on it by then, so this costs no rollback of its own. One that has the only copy of a shard is spared.
 const LEASES_FOR_A_HUNG_WORKER: u32 = 17;
+/// A worker that fails by itself this many times in a row gets an empty tail, in case its own is the cause.
+const FAILURES_FOR_A_BAD_TAIL: u32 = 3;
 
 /// Gateways go first, so that no new work comes; coordinators last, since the workers' last
 /// versions need one to commit. Each kind has this long before it is killed. A worker may be saving
@@ -67,6 +76,10 @@ struct Post {
     /// How many times in a row it has ended by itself.
     failures: u32,
     dead: VecDeque<Incarnation>,
+    /// The memory that a worker's processes hand on. Each starts only once the last has ended.
+    tail: Option<File>,
+    /// Workers that have ended while a debugger held them.
+    unreaped: Vec<Child>,
 }
 
 struct Supervisor {
@@ -94,6 +107,9 @@ pub fn supervise(
     for (&node, machine) in nodes.iter().map(|node| (node, &cluster.machines[node])) {
         posts.extend(machine.roles().map(|role| Post::new(node, role, machine.address(role))));
     }
+    if cluster.config.tuning.on_crash == OnCrash::Recover {
+        nodes.iter().try_for_each(|&node| vouch_for(&cluster, node))?;
+    }
     monitor::start(&cluster, nodes, &list)?;
     let is_ready = announce::when_ready(cluster.clone(), nodes.into(), list.clone())?;
     let mut supervisor =
@@ -101,6 +117,13 @@ pub fn supervise(
     let outcome = supervisor.run(&is_ready);
     supervisor.stop(outcome.is_ok());
     outcome
+}
+
+/// Tells the coordinators that the machine lives, so that they wait for a worker to be replaced.
+fn vouch_for(cluster: &Cluster, node: NodeId) -> std::io::Result<()> {
+    let (me, lease) = (WorkerId::supervisor(node), cluster.config.settings().lease);
+    Lifeline::new(me, &cluster.coordinators(), &relay::order_for(me, cluster.relays()), lease)
+        .spawn(cluster.machines[&node].source_ip(), &cluster.security())
 }
 
 fn listen_for_signals() -> std::io::Result<Receiver<i32>> {
@@ -200,7 +223,8 @@ impl Post {
     fn new(node: NodeId, role: Role, address: std::net::SocketAddr) -> Post {
         let process = Process::new(role, Some(node), address);
         let start_at = Some(Instant::now());
-        Post { node, process, running: None, start_at, failures: 0, dead: VecDeque::new() }
+        let (dead, tail, unreaped) = Default::default();
+        Post { node, process, running: None, start_at, failures: 0, dead, tail, unreaped }
     }
 
     fn due(&self) -> Option<Instant> {
@@ -212,12 +236,17 @@ impl Post {
     }
 
     fn kill_if_hung(&mut self, hung_after: Duration) {
-        let Some(Running { watchdog: Some(watchdog), was_killed_as_hung, .. }) = &mut self.running
+        let Some(Running { child, watchdog: Some(watchdog), was_killed_as_hung, .. }) =
+            &mut self.running
         else {
             return;
         };
-        watchdog.tick(Instant::now());
-        if watchdog.silent_for() >= hung_after && !watchdog.has_only_copy() {
+        watchdog.tick(Instant::now(), child.id());
+        // Killing it loses nothing, as long as a successor will be started.
+        let is_replaceable = self.tail.is_some() && self.start_at.is_some();
+        let is_hung =
+            watchdog.silent_for() >= hung_after || (is_replaceable && watchdog.is_stuck());
+        if is_hung && !watchdog.has_only_copy() {
             *was_killed_as_hung = true;
             self.signal(Signal::KILL);
         }
@@ -243,11 +272,25 @@ impl Post {
             incarnation: self.process.incarnation,
             dead: self.dead.iter().copied().collect(),
         };
+        let is_worker = matches!(orders.role, Role::Worker(_));
+        if is_worker
+            && cluster.config.tuning.on_crash == OnCrash::Recover
+            && (self.tail.is_none() || self.failures >= FAILURES_FOR_A_BAD_TAIL)
+        {
+            let name = self.process.name();
+            let warn = |error: &_| tracing::warn!("{name}'s death would cost a rollback: {error}");
+            self.tail = SharedMemory::create_file().inspect_err(warn).ok();
+        }
         let started = std::io::pipe().and_then(|(output, stderr)| {
             let last_words = scribe.follow(self.process.name(), output)?;
-            let is_worker = matches!(orders.role, Role::Worker(_));
             let (watchdog, stdout) = is_worker.then(Watchdog::new).transpose()?.unzip();
-            let child = child::spawn(cluster, &orders, stdout.unwrap_or(Stdio::null()), stderr)?;
+            let child = child::spawn(
+                cluster,
+                &orders,
+                self.tail.as_ref(),
+                stdout.unwrap_or(Stdio::null()),
+                stderr,
+            )?;
             let since = Instant::now();
             Ok(Running { child, since, last_words, watchdog, was_killed_as_hung: false })
         });
@@ -261,11 +304,19 @@ impl Post {
     }
 
     fn reap(&mut self) {
-        let Some(status) = self.running.as_mut().and_then(|r| r.child.try_wait().ok()?) else {
+        self.unreaped.retain_mut(|child| matches!(child.try_wait(), Ok(None)));
+        let Some(Running { child, watchdog, .. }) = &mut self.running else { return };
+        let reaped = child.try_wait().ok().flatten();
+        let is_held = || {
+            watchdog.as_ref().is_some_and(|it| !it.silent_for().is_zero() && has_ended(child.id()))
+        };
+        let Some(status) = reaped.or_else(|| is_held().then(|| ExitStatus::from_raw(SIGKILL)))
+        else {
             return;
         };
-        let Running { since, last_words, was_killed_as_hung, .. } =
+        let Running { child, since, last_words, was_killed_as_hung, .. } =
             self.running.take().expect("it was running");
+        self.unreaped.extend(reaped.is_none().then_some(child));
         self.process.state = State::Gone;
         self.dead.push_front(self.process.incarnation);
         self.dead.truncate(MAX_REMEMBERED_DEAD);

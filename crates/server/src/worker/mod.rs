@@ -6,8 +6,9 @@
 //!
 //! `requests` is the hot path, which keeps to a `budget` and ends in a `shard`. `ownership` follows
 //! the view, which comes by the `uplink`. `copies` carries the logs, and all that blocks is in
-//! `disk`.
+//! `disk`. What is not yet committed is also in the `tail`, for `adoption` if this process dies.
 
+mod adoption;
 mod backlog;
 mod budget;
 mod copies;
@@ -22,6 +23,7 @@ mod requests;
 mod run;
 mod shard;
 mod subscribers;
+mod tail;
 mod taps;
 #[cfg(test)]
 mod tests;
@@ -47,6 +49,8 @@ use self::rehearsals::Rehearsals;
 pub use self::run::{WorkerError, WorkerOptions, run};
 use self::shard::{Shard, Shards};
 use self::subscribers::Subscribers;
+use self::tail::Tail;
+pub use self::tail::{SharedMemory, TailMemory};
 use self::taps::Backups;
 pub use self::uplink::Lifeline;
 use self::uplink::Uplink;
@@ -160,6 +164,7 @@ pub struct Worker {
     shows: Shows,
     subscribers: Subscribers,
     shards: Shards,
+    tail: Option<Tail>,
     loads: Loads,
     /// What its disk threads have read for loads and to open copies.
     bytes_read: u64,
@@ -196,6 +201,7 @@ impl Worker {
             shows: Shows::default(),
             subscribers: Subscribers::default(),
             shards: Shards::default(),
+            tail: None,
             loads: Loads::default(),
             bytes_read: 0,
             rehearsals: Rehearsals::default(),
@@ -218,7 +224,25 @@ impl Worker {
         }
     }
 
+    /// Keeps a tail in `memory`, and offers to adopt the one that is there. Call it before any event.
+    #[must_use]
+    pub fn with_tail(self, memory: Box<dyn TailMemory>, now: Now) -> Worker {
+        Worker { tail: Some(Tail::open(memory, now.time)), ..self }
+    }
+
+    /// Everything leaves by [`links`](Self::links) or [`poll_disk`](Self::poll_disk), and both do
+    /// this first. So nobody hears of anything that a successor would not find.
+    #[inline]
+    fn publish_tail(&mut self) {
+        if let Some((tail, view)) = self.tail.as_mut().zip(self.view.as_ref()) {
+            tail.publish(&mut self.shards, view);
+        }
+    }
+
     pub fn links(&mut self) -> &mut Links {
+        if !planted("reply before publishing") {
+            self.publish_tail();
+        }
         &mut self.links
     }
 
@@ -265,6 +289,7 @@ impl Worker {
 
     /// The next task for a shard's disk. Each shard's tasks must be run in order.
     pub fn poll_disk(&mut self) -> Option<DiskTask> {
+        self.publish_tail();
         self.disk.pop_front()
     }
 
@@ -330,8 +355,9 @@ impl Worker {
         if self.is_stop_put_off {
             self.stop(now);
         }
+        let is_yet_to_adopt = self.is_yet_to_adopt();
         let Some(stop_at) = &mut self.stop_at else { return };
-        if self.shards.iter().all(|shard| shard.is_loaded_only()) {
+        if self.shards.iter().all(|shard| shard.is_loaded_only()) && !is_yet_to_adopt {
             *stop_at = (now.time + STOP_LINGER).min(*stop_at);
         } else if is_wanted {
             let deadlines = self.shards.iter().map(|shard| shard.reported.1 + STOP_PATIENCE);
@@ -447,7 +473,7 @@ impl Worker {
             }
         }
         self.send_jobs(now);
-        self.update_stages();
+        self.update_stages(now);
         self.send_pulse(now);
         self.send_detour(now);
         self.drain_taps(now);
@@ -465,6 +491,7 @@ impl Worker {
         }
         self.plan_compaction(now.time);
         self.scrub(now.time);
+        self.tail.iter_mut().for_each(|tail| tail.trim(now.time));
         self.review_stop(now);
         let is_quiet = self.stop_at.is_none()
             && self.uplink.has_leader()

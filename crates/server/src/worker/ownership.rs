@@ -2,7 +2,7 @@
 
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{Position, ShardId, Tenure, Time, Versions};
-use tidemark_log::Writer;
+use tidemark_log::{CopyState, Writer};
 use tidemark_wire::{Feed, Phase, Placement, Revision, View};
 
 use super::Worker;
@@ -50,6 +50,8 @@ impl Worker {
             self.uplink.handle_new_worldline();
             self.compactor.abandon();
         }
+        self.adopt(now);
+        self.shards.note_moved_on();
         self.catch_up_with_highest(now);
         self.tend_at = now;
     }
@@ -98,6 +100,7 @@ impl Worker {
         let view = self.view.as_ref().expect("a shard is loaded only under a view");
         let shard = self.shards.remove(id).expect("it is loaded");
         let committed = match view.layout.shards[id.index()].phase {
+            _ if shard.adoption.is_some() && !planted("keep an adopted shard") => None,
             Phase::Loading(position) if !planted("drop a shard that is out of service") => {
                 shard.versions.version_at(position).map(|version| (version, position))
             }
@@ -161,7 +164,9 @@ impl Worker {
         if loaded.is_only_in_memory {
             writer = writer.with_nothing_on_disk();
         }
-        let mut shard = Shard::new(id, placement.tenure, loaded, versions, writer);
+        let data = (loaded.store, loaded.receipts);
+        let mut shard = Shard::new(id, placement.tenure, data, versions, writer);
+        shard.tail = self.tail.is_some().then(Default::default);
         place(&mut shard, placement, now);
         self.shards.insert(shard);
         self.copies.note_files(id, view.revision);
@@ -169,7 +174,8 @@ impl Worker {
 
     /// A shard whose committed state would be lost if this process ended.
     pub(super) fn only_in_memory(&self) -> Option<ShardId> {
-        let owned = self.shards.iter().filter(|shard| shard.writer.is_only_in_memory());
+        let owned =
+            self.shards.iter().filter(|it| it.adoption.is_none() && it.writer.is_only_in_memory());
         let kept = self.loads.in_memory().filter(|(_, _, it)| it.is_only_in_memory);
         let first = owned.map(|shard| shard.id).chain(kept.map(|(id, ..)| id)).next();
         first.filter(|_| !planted("stop with a shard only in memory"))
@@ -186,7 +192,7 @@ impl Worker {
     }
 
     /// Moves on the shards that were waiting for their copies or for the cut.
-    pub(super) fn update_stages(&mut self) {
+    pub(super) fn update_stages(&mut self, now: Time) {
         let (Some(view), is_stopping) = (&self.view, self.stop_at.is_some()) else { return };
         for shard in self.shards.iter_mut() {
             shard.is_writable = shard.writer.is_writable();
@@ -198,6 +204,22 @@ impl Worker {
                 Duty::Serving | Duty::Leaving { .. }
                     if is_stopping && is_committed && !shard.writer.is_only_in_memory() =>
                 {
+                    Duty::Released
+                }
+                Duty::Adopted => {
+                    // Copies that are reading their files make progress, however long it takes.
+                    if shard.writer.copies().any(|copy| copy.state == CopyState::Reading) {
+                        shard.reported.1 = now;
+                    }
+                    let node = self.config.worker.node;
+                    let waits =
+                        shard.adoption.is_some_and(|it| it.awaits_own_disk(shard, node, now));
+                    let is_done = is_committed
+                        || (planted("release a tail once it is persisted")
+                            && shard.versions.oldest_unpersisted().is_none());
+                    if !is_done || waits {
+                        continue;
+                    }
                     Duty::Released
                 }
                 Duty::Leaving { to } if !(is_committed && shard.writer.holds(to, committed)) => {
@@ -230,9 +252,10 @@ impl Worker {
 }
 
 /// Brings a loaded shard in line with its placement, which is of the same tenure.
-fn place(shard: &mut Shard, placement: &Placement, now: Time) {
+pub(super) fn place(shard: &mut Shard, placement: &Placement, now: Time) {
     shard.duty = match (shard.duty, placement.phase) {
-        (duty @ (Duty::Released | Duty::Vacated), _) | (duty, Phase::Loading(_)) => duty,
+        (duty @ (Duty::Adopted | Duty::Released | Duty::Vacated), _)
+        | (duty, Phase::Loading(_)) => duty,
         (duty @ Duty::Vacating(_), Phase::Leaving { to }) if to == placement.owner => duty,
         (_, Phase::Serving) => Duty::Serving,
         (_, Phase::Leaving { to }) => Duty::Leaving { to },
@@ -243,5 +266,7 @@ fn place(shard: &mut Shard, placement: &Placement, now: Time) {
     }
     let mut counted = placement.copies.clone();
     counted.retain(|node| Some(*node) != placement.retiring);
-    shard.writer.set_copies(&counted, now);
+    if shard.adoption.is_none_or(|adoption| adoption.has_blocks) {
+        shard.writer.set_copies(&counted, now);
+    }
 }

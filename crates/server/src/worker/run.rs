@@ -1,6 +1,7 @@
 //! The worker as a process: one thread for the event loop, a few for its disk, one that frees large
 //! things, the lifeline, and one that syncs marks while its node is a witness.
 
+use std::fs::File;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, channel};
@@ -14,13 +15,12 @@ use tidemark_wire::trunk::Trunks;
 use tidemark_wire::{Member, Show, Trust, Verdict, WorkerId};
 
 use super::disk::DiskThreads;
-use super::{Disks, Exit, Lifeline, MarkFile, Tuning, Worker, WorkerConfig};
+use super::{Disks, Exit, Lifeline, MarkFile, SharedMemory, Tuning, Worker, WorkerConfig};
 use crate::cores::{Seating, Slice};
 use crate::data_dir::{DataDir, DataDirError};
 use crate::signals::StopSignal;
 use crate::watchdog::WatchdogFeeder;
 
-#[derive(Clone)]
 pub struct WorkerOptions {
     pub worker: WorkerId,
     pub node_workers: u16,
@@ -35,6 +35,8 @@ pub struct WorkerOptions {
     pub dir: DataDir,
     pub security: Security,
     pub tuning: Tuning,
+    /// Where it keeps its tail, and where its predecessor kept one.
+    pub tail: Option<File>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -81,6 +83,14 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
     let (shows, verdicts) = judge_marks(marks, hub.waker())?;
     let mut is_judging = false;
     let mut worker = Worker::new(config, clock.now());
+    match options.tail.map(SharedMemory::map) {
+        Some(Ok(memory)) => worker = worker.with_tail(Box::new(memory), clock.now()),
+        Some(Err(error)) => tracing::warn!(
+            "cannot map shared memory, so this worker's death would cost a rollback. Check the \
+             limits on file size and address space: {error}"
+        ),
+        None => {}
+    }
     let (dustbin, garbage) = channel::<Box<dyn Send>>();
     thread::Builder::new().name("free".to_owned()).spawn(|| garbage.into_iter().for_each(drop))?;
     let (mut events, mut pace) = (Vec::new(), Pace::default());

@@ -4,21 +4,23 @@ use std::time::Duration;
 
 use tidemark_dpr::probe::planted;
 use tidemark_dpr::{
-    Attempt, Caller, Checkpoint, Claim, ClientId, NodeId, Now, Position, Receipts, ReceiptsUndo,
-    ShardId, Sweep, Tenure, Time, Verdict, Version, Versions, WallTime,
+    Attempt, Caller, Checkpoint, Claim, ClientId, Edge, NodeId, Now, Position, Receipts,
+    ReceiptsUndo, ShardId, Sweep, Tenure, Time, Verdict, Version, Versions, WallTime,
 };
-use tidemark_log::{CopyState, RunningHash, Writer};
+use tidemark_log::{CopyState, Footprint, RunningHash, Writer};
 use tidemark_store::command::Keys;
 use tidemark_store::{Changes, Execution, Refusal, Reply, Store, Undo};
 use tidemark_wire::{Outcome, Request, Revision, ShardState, Stage};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::adoption::Adoption;
 use super::budget::Budget;
 use super::disk::Recovered;
 use super::effort::Effort;
 use super::import::{Import, Piece};
 use super::payload::pack;
 use super::requests::Run;
+use super::tail::{Base, SavedVersion, ShardTail};
 use super::taps::Tap;
 
 const RUN_TOO_LARGE: &str =
@@ -42,6 +44,8 @@ pub(super) enum Duty {
     /// Leaving for another worker of this node, and waiting for the disk to close the files. It
     /// asked under the view of this revision.
     Vacating(Revision),
+    /// Its owner has died, and it has only the versions that were not committed, until they are.
+    Adopted,
     /// It will never run another operation in this tenure.
     Released,
     /// Released, and this process will not touch its files again in this tenure.
@@ -56,11 +60,14 @@ pub(super) struct Retiring {
 }
 
 /// How to take one sealed version back, and how many operations would go with it.
+#[derive(Default)]
 pub(super) struct VersionUndo {
     store: Undo,
     receipts: ReceiptsUndo,
     operations: u64,
 }
+
+pub(super) type OpenVersion<'a> = (Version, &'a [u8]);
 
 pub(super) struct Shard {
     pub id: ShardId,
@@ -80,6 +87,10 @@ pub(super) struct Shard {
     pub tap: Option<Tap>,
     pub import: Option<Import>,
     pub effort: Effort,
+    /// Set if the worker keeps a tail.
+    pub tail: Option<ShardTail>,
+    /// Set if it comes from a dead worker's tail. Its store and receipts are then empty.
+    pub adoption: Option<Adoption>,
     /// What the open version has done to the store.
     changes: Changes,
     hash: RunningHash,
@@ -100,7 +111,7 @@ impl Shard {
     pub fn new(
         id: ShardId,
         tenure: Tenure,
-        Recovered { store, receipts, .. }: Recovered,
+        (store, receipts): (Store, Receipts),
         versions: Versions<VersionUndo>,
         writer: Writer,
     ) -> Shard {
@@ -120,6 +131,8 @@ impl Shard {
             tap: None,
             import: None,
             effort: Effort::default(),
+            tail: None,
+            adoption: None,
             changes,
             hash: RunningHash::default(),
             raised_bound: None,
@@ -130,6 +143,45 @@ impl Shard {
             sealed_operations: 0,
             undone_operations: 0,
         }
+    }
+
+    /// A shard with a dead process's versions and no data, unless its blocks are not the ones that
+    /// were sealed. `cluster` is the number of shards and of copies.
+    ///
+    /// A tail holds no dependencies, so each version is taken to depend on every shard.
+    pub fn adopt(
+        base: Base,
+        saved: Vec<SavedVersion>,
+        tail: ShardTail,
+        (shards, copies): (usize, usize),
+        generation: u32,
+        now: Time,
+    ) -> Option<Shard> {
+        let mut versions = Versions::new(base.shard, shards, base.version, base.position);
+        let mut writer = Writer::new(base.tenure, base.position, Footprint::default(), copies)
+            .with_generation(generation);
+        for SavedVersion { version, block, end } in saved {
+            let (bytes, position) = (block.len(), writer.append(block.into()));
+            end.is_none_or(|end| end == position).then_some(())?;
+            versions.advance_to(version, now, || unreachable!("the version before it is sealed"));
+            versions.record(None, now);
+            for shard in ShardId::all(shards).filter(|_| !planted("adopt no dependencies")) {
+                versions.record(Some(Edge { shard, version }), now);
+            }
+            let undo = VersionUndo::default();
+            versions.advance_to(version.next(), now, || Checkpoint { position, bytes, undo });
+        }
+        let adoption = Some(Adoption { has_blocks: writer.tip() != base.position, copies });
+        let empty = (Store::new(0), Receipts::default());
+        let shard = Shard::new(base.shard, base.tenure, empty, versions, writer);
+        Some(Shard { duty: Duty::Adopted, tail: Some(tail), adoption, ..shard })
+    }
+
+    /// With its part of the tail, the open version and its effects so far, if it holds an operation.
+    #[inline]
+    pub fn tail_and_open_version(&mut self) -> Option<(&mut ShardTail, Option<OpenVersion<'_>>)> {
+        let open = self.versions.is_used().then(|| (self.versions.open(), self.changes.redo()));
+        Some((self.tail.as_mut()?, open))
     }
 
     pub fn is_serving(&self) -> bool {
@@ -143,7 +195,10 @@ impl Shard {
 
     /// Whether the cut waits for this shard's reports.
     pub fn is_in_service(&self) -> bool {
-        matches!(self.duty, Duty::Serving | Duty::Leaving { .. } | Duty::Vacating(_))
+        matches!(
+            self.duty,
+            Duty::Serving | Duty::Leaving { .. } | Duty::Vacating(_) | Duty::Adopted
+        )
     }
 
     pub fn may_use_files(&self) -> bool {
@@ -237,6 +292,9 @@ impl Shard {
                 budget.spend(replies.len());
                 // The receipt has been pinned, and that must be logged.
                 self.versions.record(request.after, now.time);
+                if let Some((tail, claim)) = self.tail.as_mut().zip(claim) {
+                    self.receipts.note_pin(&claim, &mut tail.receipts);
+                }
                 return Outcome::Ran(version);
             }
         }
@@ -262,6 +320,9 @@ impl Shard {
             claim.filter(|_| !(planted("keep no receipt of a failure") && is_failure()))
         {
             self.receipts.record(&claim, open, &out[start..]);
+            if let Some(tail) = self.tail.as_mut().filter(|_| !planted("save no receipts")) {
+                self.receipts.note_record(&claim, &out[start..], &mut tail.receipts);
+            }
             self.receipt_bytes += out.len() - start;
             self.hash.follow(self.changes.redo());
         }
@@ -346,8 +407,12 @@ impl Shard {
             self.logged_bytes += block.len() as u64;
             let bytes = block.len() + undo.bytes() + receipts_undo.bytes();
             let count = *operations - std::mem::replace(sealed_operations, *operations);
+            let block = self.hash.finish(block);
+            if let Some(tail) = &mut self.tail {
+                tail.note_seal(self.id, open, writer.end_with(&block), block.bytes());
+            }
             Checkpoint {
-                position: writer.append(self.hash.finish(block)),
+                position: writer.append(block),
                 bytes,
                 undo: VersionUndo { store: undo, receipts: receipts_undo, operations: count },
             }
@@ -384,6 +449,7 @@ impl Shard {
         });
         let committed = self.versions.committed_position();
         self.writer.roll_back(committed);
+        self.tail.iter_mut().for_each(|tail| *tail = ShardTail::default());
         if let Some(retiring) = &mut self.retiring {
             retiring.vouched = committed;
         }
@@ -407,7 +473,8 @@ impl Shard {
     pub fn state(&self, now: Time, full_copies: usize) -> ShardState {
         let committed = self.versions.committed_position();
         let copies: Vec<_> = self.writer.copies().collect();
-        let nodes = copies.iter().map(|copy| copy.node);
+        // Nothing is to be moved or retired on the word of a shard that is about to be loaded again.
+        let nodes = copies.iter().map(|copy| copy.node).filter(|_| self.adoption.is_none());
         let holders: Vec<_> = nodes.filter(|&node| self.writer.holds(node, committed)).collect();
         let is_covered = |copy: &Retiring| {
             copy.vouched.offset <= committed.offset && holders.len() >= full_copies
@@ -420,6 +487,7 @@ impl Shard {
                 Duty::AwaitingCopies => Stage::Loading,
                 Duty::Loaded => Stage::Loaded,
                 Duty::Serving | Duty::Leaving { .. } | Duty::Vacating(_) => Stage::Serving,
+                Duty::Adopted => self.adoption.map_or(Stage::Adopted, |it| it.stage(self, now)),
                 Duty::Vacated => Stage::Vacated,
                 Duty::Released => Stage::Released,
             },
@@ -490,6 +558,10 @@ pub(super) struct Shards {
     loaded: Vec<Shard>,
     /// By shard id, its place in `loaded`.
     places: Vec<Option<u16>>,
+    /// A bit for each place, modulo 64, that may have changed since the tail was last published.
+    touched: u64,
+    /// Whether, since then, shards have come, gone, or learned a cut.
+    has_moved_on: bool,
 }
 
 impl Shards {
@@ -500,7 +572,9 @@ impl Shards {
 
     #[inline]
     pub fn get_mut(&mut self, id: ShardId) -> Option<&mut Shard> {
-        self.place(id).map(|place| &mut self.loaded[place])
+        let place = self.place(id)?;
+        self.touched |= 1 << (place % 64);
+        Some(&mut self.loaded[place])
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Shard> + Clone {
@@ -508,7 +582,41 @@ impl Shards {
     }
 
     pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Shard> {
+        self.touched = u64::MAX;
         self.loaded.iter_mut()
+    }
+
+    pub fn note_moved_on(&mut self) {
+        (self.has_moved_on, self.touched) = (true, u64::MAX);
+    }
+
+    pub fn take_has_moved_on(&mut self) -> bool {
+        std::mem::take(&mut self.has_moved_on)
+    }
+
+    #[inline]
+    pub fn is_touched(&self) -> bool {
+        self.touched != 0
+    }
+
+    /// Visits every shard that may have changed since the last call.
+    #[inline]
+    pub fn take_touched<E>(
+        &mut self,
+        mut visit: impl FnMut(&mut Shard) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let mut bits = std::mem::take(&mut self.touched);
+        while bits != 0 && (bits.trailing_zeros() as usize) < self.loaded.len() {
+            let first = bits.trailing_zeros() as usize;
+            self.loaded[first..].iter_mut().step_by(64).try_for_each(&mut visit)?;
+            bits &= bits - 1;
+        }
+        Ok(())
+    }
+
+    /// For the tail's own bookkeeping, which is no change to be saved.
+    pub fn for_each_untouched(&mut self, visit: impl FnMut(&mut Shard)) {
+        self.loaded.iter_mut().for_each(visit);
     }
 
     pub fn insert(&mut self, shard: Shard) {
@@ -516,11 +624,13 @@ impl Shards {
         self.places.resize(self.places.len().max(shard.id.index() + 1), None);
         self.places[shard.id.index()] = Some(self.loaded.len() as u16);
         self.loaded.push(shard);
+        self.note_moved_on();
     }
 
     pub fn remove(&mut self, id: ShardId) -> Option<Shard> {
         let place = self.places.get_mut(id.index())?.take()?;
         let shard = self.loaded.swap_remove(place.into());
+        self.note_moved_on();
         if let Some(moved) = self.loaded.get(usize::from(place)) {
             self.places[moved.id.index()] = Some(place);
         }

@@ -117,7 +117,10 @@ impl Worker {
         tenure: Tenure,
     ) -> Result<(), &'static str> {
         let is_current = self.view.as_ref().is_some_and(|v| v.frontier.worldline == worldline);
-        let shard = self.shards.get_mut(shard).filter(|s| is_current && s.tenure == tenure);
+        let shard = self
+            .shards
+            .get_mut(shard)
+            .filter(|s| is_current && s.tenure == tenure && s.adoption.is_none());
         let shard = shard.ok_or(INTERRUPTED)?;
         if shard.tap.is_some() {
             return Err("another backup is running");

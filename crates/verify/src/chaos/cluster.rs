@@ -7,6 +7,7 @@ use std::process::Command;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use clap::ValueEnum;
 use rustix::process::{Pid, Signal};
 use serde::Deserialize;
 use tidemark_wire::net::Security;
@@ -172,6 +173,8 @@ impl Cluster {
             up.args(flags.split(' ')).args(checkpoint_ms.map(|ms| format!("--checkpoint-ms={ms}")));
             up.args(self.shape.balance_above.map(|effort| format!("--balance-above={effort}")));
             up.args(self.shape.relay_above.map(|workers| format!("--relay-above={workers}")));
+            let on_crash = self.shape.on_crash.to_possible_value().expect("no mode is hidden");
+            up.args(["--on-crash", on_crash.get_name()]);
             if self.shape.etcd {
                 let urls: Vec<_> =
                     (0..ETCD_MEMBERS).map(|member| self.etcd_url(member, 0)).collect();

@@ -115,7 +115,12 @@ pub fn hold_first_thread(pid: Pid, span: Duration) -> Result<()> {
     trace(libc::PTRACE_INTERRUPT)?;
     sleep(span);
     // It can be let go only once it has stopped, which a starved thread may not have yet.
-    persist(SHORT_PATIENCE, || trace(libc::PTRACE_DETACH))
+    // If its supervisor has killed it meanwhile, it is let go by waiting for it.
+    let has_died = || {
+        let status = rustix::process::waitpid(Some(pid), rustix::process::WaitOptions::NOHANG);
+        status.is_ok_and(|it| it.is_some_and(|(_, status)| status.signaled()))
+    };
+    persist(SHORT_PATIENCE, || if has_died() { Ok(()) } else { trace(libc::PTRACE_DETACH) })
 }
 
 /// The local ports of the established connections from one address to another's port.

@@ -25,6 +25,7 @@ use rand::rngs::SmallRng;
 use rustix::process::Signal;
 use signal_hook::consts::{SIGINT, SIGTERM};
 use tidemark_dpr::{MAX_SLOTS, Time};
+use tidemark_server::node::OnCrash;
 use tidemark_wire::net::Security;
 
 use self::cluster::Cluster;
@@ -47,7 +48,8 @@ pub struct Args {
     /// Only these faults [default: all that the cluster's shape allows]
     #[arg(long, value_name = "KINDS", value_delimiter = ',')]
     faults: Vec<FaultKind>,
-    /// Instead, crash one worker with this many requests in flight, while stale sessions send on
+    /// Instead, crash one worker with this many requests in flight, while stale sessions send on.
+    /// It implies `--on-crash rollback`
     #[arg(long, value_name = "REQUESTS", conflicts_with_all = ["faults", "cluster"])]
     flood: Option<usize>,
     /// Instead, only record and check, through these gateways. Someone else injects the faults,
@@ -98,6 +100,9 @@ struct Shape {
     /// As for `up`. A low one makes workers reach the coordinators through relays
     #[arg(long, value_name = "WORKERS")]
     relay_above: Option<usize>,
+    /// As for `up`. With `recover`, killing or pausing workers must cost no rollback
+    #[arg(long, value_name = "MODE", value_enum, default_value_t)]
+    on_crash: OnCrash,
     /// Start three etcd members for the coordinators' store
     #[arg(long)]
     etcd: bool,
@@ -176,7 +181,9 @@ fn break_own_cluster(
     seed: u64,
     is_interrupted: &AtomicBool,
 ) -> Result<(History, Vec<String>)> {
-    let mut cluster = Cluster::start(&std::path::absolute(&args.dir)?, args.shape.clone())?;
+    let on_crash = args.flood.map_or(args.shape.on_crash, |_| OnCrash::Rollback);
+    let shape = Shape { on_crash, ..args.shape.clone() };
+    let mut cluster = Cluster::start(&std::path::absolute(&args.dir)?, shape)?;
     let mut kinds =
         if args.faults.is_empty() { FaultKind::value_variants() } else { &args.faults }.to_vec();
     kinds.retain(|kind| kind.is_possible(&cluster));

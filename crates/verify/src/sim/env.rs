@@ -15,6 +15,7 @@ use tidemark_wire::{ClusterStatus, WorkerId};
 use super::dice::Dice;
 use super::network::{Host, Me, Network, Socket, address};
 use super::shape::Shape;
+use super::tail::TailBytes;
 use crate::history::{History, Workload};
 
 pub const MAX_NODES: usize = 6;
@@ -52,6 +53,10 @@ pub struct Machine {
     pub wall_offset_ms: i64,
     /// The workers that its supervisor has seen exit.
     pub dead: Vec<(WorkerId, Incarnation)>,
+    /// The memory that its supervisor holds for each worker, by index.
+    pub tails: BTreeMap<u16, TailBytes>,
+    /// The next worker to start here is killed after so many steps.
+    pub next_worker_steps: Option<u64>,
 }
 
 #[derive(Default)]
@@ -221,6 +226,13 @@ impl Env {
         // As many as a crowd would have if each worker stood for two.
         let workers = 2 * usize::from(founders.iter().sum::<u16>());
         relay::choose_nodes(&nodes, |host| host < *coordinators, workers)
+    }
+
+    pub fn relays_for(&self, worker: WorkerId) -> Vec<SocketAddr> {
+        relay::order_for(
+            worker,
+            self.relays().into_iter().map(|it| address(it, RELAY_PORT)).collect(),
+        )
     }
 
     pub fn gateways(&self) -> Vec<SocketAddr> {

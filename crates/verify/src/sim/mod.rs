@@ -14,6 +14,7 @@ mod process;
 mod run;
 mod servers;
 mod shape;
+mod tail;
 #[cfg(test)]
 mod tests;
 mod trace;
@@ -30,6 +31,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use tidemark_dpr::probe::{self, Paths};
+use tidemark_server::node::OnCrash;
 
 pub use self::run::Summary;
 
@@ -47,6 +49,9 @@ pub struct Args {
     /// The first seed
     #[arg(long)]
     seed: Option<u64>,
+    /// As for `up`. A seed tells a different story in each mode
+    #[arg(long, value_name = "MODE", value_enum, default_value_t)]
+    on_crash: OnCrash,
     /// [default: one for each core]
     #[arg(long)]
     threads: Option<NonZeroUsize>,
@@ -75,11 +80,15 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         max_failures: args.max_failures,
         bug: args.plant.map(|bug| &*bug.leak()),
         detail: args.trace,
+        on_crash: args.on_crash,
     };
     let started = Instant::now();
     let results = campaign.run(first..first.saturating_add(count));
     println!("{results}\ntook {:.1?} on {} threads", started.elapsed(), campaign.threads);
-    ensure!(results.failures.is_empty(), "replay a failure with `tidemark sim --seed N --trace`");
+    ensure!(
+        results.failures.is_empty(),
+        "replay a failure with `tidemark sim --seed N --trace`, in the same mode"
+    );
     Ok(())
 }
 
@@ -94,11 +103,18 @@ pub struct Campaign {
     pub max_failures: usize,
     pub bug: Option<&'static str>,
     pub detail: u8,
+    pub on_crash: OnCrash,
 }
 
 impl Default for Campaign {
     fn default() -> Campaign {
-        Campaign { threads: cores(), max_failures: 1, bug: None, detail: 0 }
+        Campaign {
+            threads: cores(),
+            max_failures: 1,
+            bug: None,
+            detail: 0,
+            on_crash: OnCrash::Rollback,
+        }
     }
 }
 
@@ -127,10 +143,11 @@ impl Campaign {
     pub fn run_one(self, seed: u64) -> (Result<Summary, String>, Paths) {
         SEED.set(Some(seed));
         probe::observe(self.bug, || {
-            catch_unwind(|| trace::traced(self.detail, || run::run(seed))).unwrap_or_else(|panic| {
-                let text = panic.downcast_ref::<String>().map(String::as_str);
-                Err(format!("Panic: {}", text.or(panic.downcast_ref().copied()).unwrap_or("?")))
-            })
+            catch_unwind(|| trace::traced(self.detail, || run::run(seed, self.on_crash)))
+                .unwrap_or_else(|panic| {
+                    let text = panic.downcast_ref::<String>().map(String::as_str);
+                    Err(format!("Panic: {}", text.or(panic.downcast_ref().copied()).unwrap_or("?")))
+                })
         })
     }
 }

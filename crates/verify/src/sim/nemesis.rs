@@ -6,6 +6,7 @@ use std::time::Duration;
 use tidemark_dpr::probe::{reached, times_reached};
 use tidemark_dpr::{NodeId, Time};
 use tidemark_log::DiskImage;
+use tidemark_server::node::OnCrash;
 
 use super::env::{
     COORDINATOR_PORT, Env, MAX_NODES, OPERATOR_HOST, PLAYER_HOSTS, RELAY_PORT, STORE_HOST,
@@ -54,6 +55,13 @@ enum Fault {
     PauseRelay,
     /// One connection to a relay stalls.
     StallRelayLink,
+    /// A worker dies in the middle of a turn, and its supervisor replaces it.
+    KillWorker,
+    /// So does its successor, or that of another worker of the node.
+    KillWorkerTwice,
+    KillManyWorkers,
+    PauseWorker,
+    DamageTail,
 }
 
 const GENTLE: [Fault; 10] = {
@@ -73,6 +81,9 @@ const GENTLE: [Fault; 10] = {
 };
 /// Gentle too, in a cluster that has relays.
 const OF_RELAYS: [Fault; 3] = [Fault::CrashRelay, Fault::PauseRelay, Fault::StallRelayLink];
+/// And with `--on-crash recover`.
+const OF_SUPERVISORS: [Fault; 4] =
+    [Fault::KillWorker, Fault::KillWorkerTwice, Fault::KillManyWorkers, Fault::PauseWorker];
 const HARSH: [Fault; 20] = {
     use Fault::*;
     [
@@ -110,6 +121,12 @@ const DELICATE: [&str; 9] = [
     "worker: discards a copy",
     "log: a copy is refilled",
     "log: old files are pruned",
+];
+
+const DELICATE_WITH_TAILS: [&str; 3] = [
+    "coordinator: admits a worker with its predecessor's tail",
+    "tail: a shard is adopted",
+    "tail: overflows",
 ];
 
 /// With no other fault in the way, the status shows meddling after this long.
@@ -155,6 +172,10 @@ impl Nemesis {
         if !faults.is_empty() && !env.relays().is_empty() {
             faults.extend([OF_RELAYS; 2].as_flattened());
         }
+        if !faults.is_empty() && env.shape.on_crash == OnCrash::Recover {
+            faults.extend([OF_SUPERVISORS; 3].as_flattened());
+            faults.extend((env.shape.weather == Weather::Storm).then_some(Fault::DamageTail));
+        }
         let (always, share) = (env.dice.any(faults.clone()), env.dice.pick(&[0.15, 0.4, 1.0]));
         faults.retain(|&fault| Some(fault) == always || env.dice.chance(share));
         faults.extend(env.shape.has_wild_clocks.then_some(Fault::ClockJump));
@@ -182,7 +203,10 @@ impl Nemesis {
         if env.shape.weather != Weather::Storm || env.dice.chance(0.5) {
             return self.run_for(world, span);
         }
-        let (end, moments) = (env.now + span, [(); 2].map(|()| env.dice.pick(&DELICATE)));
+        let (end, mut moments) = (env.now + span, [(); 2].map(|()| env.dice.pick(&DELICATE)));
+        if env.shape.on_crash == OnCrash::Recover {
+            moments[0] = env.dice.pick(&DELICATE_WITH_TAILS);
+        }
         let before = moments.map(times_reached);
         while world.env.now < end && moments.map(times_reached) == before {
             let step = world.env.dice.micros(500..8000);
@@ -230,6 +254,23 @@ impl Nemesis {
         let (span, machine) = (until - env.now, &mut env.machines[host]);
         match fault {
             Fault::CrashWorker => crash(world, is_worker, span)?,
+            Fault::KillWorker | Fault::KillWorkerTwice => {
+                let pid = victim(world, is_worker)?;
+                let (host, dice) = (world.process(pid).me.host, &mut world.env.dice);
+                let [steps, later_steps] = [40, 120].map(|most| dice.within(1..most) as u64);
+                world.env.machines[host].next_worker_steps =
+                    (fault == Fault::KillWorkerTwice).then_some(later_steps);
+                world.kill_after_steps(pid, steps);
+            }
+            Fault::KillManyWorkers => kill_many_workers(world),
+            Fault::PauseWorker => victim(world, is_worker).map(|pid| world.pause(pid, until))?,
+            Fault::DamageTail => {
+                let pid = victim(world, is_worker)?;
+                let (host, bits) = (world.process(pid).me.host, world.env.dice.bits());
+                let Role::Worker(index) = world.process(pid).role else { return None };
+                world.kill(pid, true, span / 50);
+                world.env.machines[host].tails[&index].damage(bits);
+            }
             Fault::CrashCoordinator => crash(world, |role| role == Role::Coordinator, span)?,
             Fault::CrashGateway => crash(world, |role| role == Role::Gateway, span)?,
             Fault::StopWorker => victim(world, is_worker).map(|pid| world.stop(pid))?,
@@ -366,6 +407,16 @@ fn stop_all_workers(world: &mut World) {
     let workers = world.processes().filter(|it| is_worker(it.role));
     let pids: Vec<_> = workers.map(|process| process.me.pid).collect();
     pids.into_iter().for_each(|pid| world.stop(pid));
+}
+
+fn kill_many_workers(world: &mut World) {
+    let workers = world.processes().filter(|it| is_worker(it.role));
+    let pids: Vec<_> = workers.map(|process| process.me.pid).collect();
+    let share = world.env.dice.pick(&[0.5, 1.0]);
+    for pid in pids {
+        let down_for = world.env.dice.millis(1..200);
+        world.env.dice.chance(share).then(|| world.kill(pid, true, down_for));
+    }
 }
 
 fn pause_node(world: &mut World, host: Host, until: Time) {

@@ -26,6 +26,9 @@ pub trait Program {
     /// Its event loop gets no turn before `until`, but its other threads do.
     fn hold(&mut self, _until: Time) {}
 
+    /// It is killed after so many steps of its event loop, or soon in any case.
+    fn kill_after_steps(&mut self, _: &mut Env, _steps: u64) {}
+
     /// Its other threads are killed in the middle of whatever they were doing.
     fn die(&mut self, _: &mut Env, _: Me) {}
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use tidemark_dpr::probe::reached;
 use tidemark_dpr::{Time, WorldLine};
 use tidemark_server::gateway::Port;
+use tidemark_server::node::OnCrash;
 use tidemark_wire::Trust;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -45,9 +46,13 @@ pub struct Summary {
     pub fingerprint: u64,
 }
 
-pub fn run(seed: u64) -> Result<Summary, String> {
+pub fn run(seed: u64, on_crash: OnCrash) -> Result<Summary, String> {
     let mut dice = Dice::new(seed);
-    let shape = Shape { is_crowd: seed % CROWD_EVERY == CROWD_EVERY - 1, ..Shape::draw(&mut dice) };
+    let shape = Shape {
+        is_crowd: seed % CROWD_EVERY == CROWD_EVERY - 1,
+        on_crash,
+        ..Shape::draw(&mut dice)
+    };
     let world = &mut World::new(Env::new(shape, dice));
     found(world);
     if world.env.shape.weather != Weather::Storm || world.env.dice.chance(0.9) {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tidemark_log::{Limits, SpoolLimits};
+use tidemark_server::node::OnCrash;
 use tidemark_server::worker::Tuning;
 use tidemark_wire::Settings;
 
@@ -25,6 +26,7 @@ pub struct Shape {
     /// How many workers each founding node runs.
     pub founders: Vec<u16>,
     pub settings: Settings,
+    pub on_crash: OnCrash,
     /// With more than one, their store is shared.
     pub coordinators: usize,
     pub evict_stalled_after: Option<Duration>,
@@ -82,6 +84,7 @@ impl Shape {
             weather,
             founders: (0..nodes).map(|_| dice.pick(&[1, 1, 2])).collect(),
             settings,
+            on_crash: OnCrash::Rollback,
             coordinators: dice.pick(&[1, nodes.min(3)]),
             evict_stalled_after: Some(evict).filter(|after| !after.is_zero()),
             balance_above: dice.pick(&[None, Some(1), Some(1)]),

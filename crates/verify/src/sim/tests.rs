@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tidemark_dpr::{NodeId, Time, WorldLine, probe};
+use tidemark_server::node::OnCrash;
 use tidemark_wire::{ClusterStatus, Settings};
 
 use super::dice::Dice;
@@ -14,8 +15,25 @@ use super::world::{Process, Role, World};
 use super::{Campaign, cores};
 use crate::history::{Event, Fault, Outcome};
 
+/// A test for each planted bug, which random runs must catch. The rarest shows in about one seed of
+/// 1,100. A run stops at the first that shows it.
+#[cfg(debug_assertions)]
+macro_rules! are_caught {
+    ($on_crash:expr; $($test:ident: $bug:literal,)*) => {$(
+        #[test]
+        fn $test() {
+            const MAX_SEEDS: u64 = 10_000;
+            let sound = Campaign { on_crash: $on_crash, ..Campaign::default() };
+            let results = Campaign { bug: Some($bug), ..sound }.run(0..MAX_SEEDS);
+            let (&seed, _) = results.failures.first_key_value().expect("it goes unnoticed");
+            sound.run_one(seed).0.expect("the seed fails without the bug too");
+        }
+    )*};
+}
+
 mod bad_disks;
 mod compaction;
+mod dying_workers;
 mod long_jobs;
 mod old_store;
 mod ports;
@@ -42,23 +60,10 @@ fn every_promise_holds_through_random_faults() {
 /// Each name is that of a call to `probe::planted` in the production code.
 #[cfg(debug_assertions)]
 mod planted {
-    use super::Campaign;
-
-    /// The rarest shows in about one seed of 1,100. A run stops at the first that shows it.
-    const MAX_SEEDS: u64 = 10_000;
-
-    macro_rules! are_caught {
-        ($($test:ident: $bug:literal,)*) => {$(
-            #[test]
-            fn $test() {
-                let results = Campaign { bug: Some($bug), ..Campaign::default() }.run(0..MAX_SEEDS);
-                let (&seed, _) = results.failures.first_key_value().expect("it goes unnoticed");
-                Campaign::default().run_one(seed).0.expect("the seed fails without the bug too");
-            }
-        )*};
-    }
+    use super::*;
 
     are_caught! {
+        OnCrash::Rollback;
         a_dropped_dependency_is_caught: "drop a dependency",
         a_skipped_fsync_is_caught: "skip an fsync",
         a_skipped_directory_fsync_is_caught: "skip a directory's fsync",

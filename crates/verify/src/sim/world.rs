@@ -5,17 +5,24 @@ use std::collections::{BTreeMap, BinaryHeap};
 use std::fmt;
 use std::time::Duration;
 
+use tidemark_dpr::probe::reached;
 use tidemark_dpr::{Incarnation, NodeId, Time};
+use tidemark_server::node::OnCrash;
 use tidemark_wire::{Trust, WorkerId};
 
 use super::env::{Env, MAX_GATEWAYS};
 use super::network::{Arrival, Host, KEEPALIVE_INTERVAL, Me, Pid, Socket};
 use super::process::Program;
-use super::servers::{CoordinatorProcess, GatewayProcess, RelayProcess, WorkerProcess};
+use super::servers::{
+    CoordinatorProcess, GatewayProcess, RelayProcess, SupervisorProcess, WorkerProcess,
+};
 use super::trace;
 
 /// No turn of an event loop is free, so one that always wants another cannot stop time.
 const TURN: Duration = Duration::from_micros(20);
+/// By when a supervisor kills a worker that is paused.
+const STUCK_AFTER: Duration = Duration::from_millis(700);
+const REAP_EVERY: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Role {
@@ -24,6 +31,8 @@ pub enum Role {
     Gateway,
     Relay,
     Client,
+    /// Only with `--on-crash recover`.
+    Supervisor,
 }
 
 pub struct Process {
@@ -34,6 +43,8 @@ pub struct Process {
     inbox: Vec<(Socket, Arrival)>,
     alarm: Option<Time>,
     paused_until: Time,
+    /// When its supervisor finds it still paused.
+    stuck_at: Option<Time>,
 }
 
 impl fmt::Display for Process {
@@ -99,7 +110,8 @@ impl World {
         let incarnation = Incarnation(env.dice.bits());
         let program = Box::new(make(env, me, incarnation));
         let (inbox, alarm, paused_until) = (Vec::new(), None, Time(0));
-        let process = Process { me, role, incarnation, program, inbox, alarm, paused_until };
+        let process =
+            Process { me, role, incarnation, program, inbox, alarm, paused_until, stuck_at: None };
         self.processes.push(Some(Box::new(process)));
         self.wake(pid, self.env.now);
     }
@@ -115,7 +127,8 @@ impl World {
         let coordinator = (host < env.shape.coordinators).then_some(Role::Coordinator);
         let relay = env.relays().contains(&host).then_some(Role::Relay);
         let gateway = (host < MAX_GATEWAYS).then_some(Role::Gateway);
-        for role in workers.chain(coordinator).chain(gateway).chain(relay) {
+        let supervisor = (env.shape.on_crash == OnCrash::Recover).then_some(Role::Supervisor);
+        for role in workers.chain(coordinator).chain(gateway).chain(relay).chain(supervisor) {
             self.restarts.insert((host, role), env.now + env.dice.millis(1..40));
         }
     }
@@ -129,10 +142,11 @@ impl World {
         self.restarts.retain(|&(on, _), _| on != host);
         let machine = &mut self.env.machines[host];
         machine.dead.clear();
+        machine.tails.clear();
         machine.disk.power_loss(self.env.dice.bits());
     }
 
-    /// `is_seen` is whether its supervisor can vouch that it is dead.
+    /// `is_seen` is whether its supervisor can vouch that it is dead, and so still holds its tail.
     pub fn kill(&mut self, pid: Pid, is_seen: bool, restart_after: Duration) {
         for pid in self.with_threads(pid) {
             self.kill_alone(pid, is_seen, restart_after);
@@ -156,6 +170,8 @@ impl World {
         if let (Role::Worker(index), true) = (process.role, is_seen) {
             let worker = WorkerId { node: NodeId(host as u16), index };
             env.machines[host].dead.push((worker, process.incarnation));
+        } else if let Role::Worker(index) = process.role {
+            env.machines[host].tails.remove(&index);
         }
         self.restarts.insert((host, process.role), env.now + restart_after);
     }
@@ -171,6 +187,24 @@ impl World {
             let process = self.processes[pid.0].as_mut().expect("it is alive");
             process.paused_until = until.max(process.paused_until);
         }
+        let (process, at) = (self.processes[pid.0].as_mut().unwrap(), self.env.now + STUCK_AFTER);
+        let is_watched = matches!(process.role, Role::Worker(_));
+        if is_watched && self.env.shape.on_crash == OnCrash::Recover && at < until {
+            process.stuck_at.get_or_insert(at);
+            self.wake(pid, self.env.now);
+        }
+    }
+
+    /// Kills a worker in the middle of a turn of its event loop, and soon starts another.
+    pub fn kill_after_steps(&mut self, pid: Pid, steps: u64) {
+        let process = self.processes[pid.0].as_mut().expect("it is alive");
+        process.program.kill_after_steps(&mut self.env, steps);
+        self.wake(pid, self.env.now);
+    }
+
+    fn is_supervised(&self, host: Host) -> bool {
+        let mut awake = self.processes().filter(|it| it.paused_until <= self.env.now);
+        awake.any(|it| (it.me.host, it.role) == (host, Role::Supervisor))
     }
 
     /// Holds up only its event loop, as a long command or a crowded processor would.
@@ -180,6 +214,14 @@ impl World {
 
     pub fn run_for(&mut self, span: Duration) {
         let end = self.env.now + span;
+        // A worker may die at any moment, and its supervisor must notice soon.
+        while self.env.shape.on_crash == OnCrash::Recover && self.env.now + REAP_EVERY < end {
+            self.run_and_restart(self.env.now + REAP_EVERY);
+        }
+        self.run_and_restart(end);
+    }
+
+    fn run_and_restart(&mut self, end: Time) {
         while let Some((&(host, role), &at)) = self.restarts.iter().min_by_key(|(_, at)| **at)
             && at <= end
         {
@@ -207,6 +249,9 @@ impl World {
             }
             Role::Relay => {
                 self.spawn((host, role, Trust::Peer), |env, me, _| RelayProcess::new(env, me));
+            }
+            Role::Supervisor => {
+                self.spawn((host, role, Trust::Peer), |env, me, _| SupervisorProcess::new(env, me));
             }
             Role::Client => unreachable!("clients are never killed"),
         }
@@ -253,10 +298,15 @@ impl World {
 
     fn give_turn(&mut self, pid: Pid) {
         let process = self.processes[pid.0].as_mut().expect("it is alive");
-        let now = self.env.now;
+        let (now, host) = (self.env.now, process.me.host);
+        if process.stuck_at.take_if(|at| *at <= now).is_some() && self.is_supervised(host) {
+            reached("supervisor: kills a paused worker");
+            return self.kill(pid, true, Duration::from_millis(25));
+        }
+        let process = self.processes[pid.0].as_mut().expect("it is alive");
         process.alarm.take_if(|at| *at <= now);
         let next = if now < process.paused_until {
-            Some(process.paused_until)
+            process.stuck_at.or(Some(process.paused_until))
         } else {
             let _span = tracing::info_span!("", on = %process).entered();
             self.turns += 1;

@@ -68,7 +68,8 @@ impl Leader {
         let layout = &self.view.layout;
         let mut causes: BTreeMap<_, _> =
             self.silent_workers(now).map(|worker| (worker, "went silent")).collect();
-        for join in self.unadmitted().filter(|_| !planted("rejoin with no rollback")) {
+        let lacking = self.unadmitted().filter(|join| !self.has_every_tail(join));
+        for join in lacking.filter(|_| !planted("rejoin with no rollback")) {
             causes.insert(join.worker, "restarted");
             let workers = layout.nodes.get(&join.worker.node).map_or(0, |node| node.workers.len());
             if workers != usize::from(join.node_workers) {
@@ -85,7 +86,14 @@ impl Leader {
             if is_stalled {
                 reached("coordinator: evicts a stalled shard");
             }
-            of_worker.copied().or(is_stalled.then_some("could not persist its log"))
+            let state = self.heard[shard.index()].state.as_ref();
+            let is_abandoned = state.is_some_and(|state| state.stage == Stage::Abandoned);
+            if is_abandoned {
+                reached("coordinator: rolls back for a tail that cannot be persisted");
+            }
+            (of_worker.copied())
+                .or(is_abandoned.then_some("could not persist what its predecessor had run"))
+                .or(is_stalled.then_some("could not persist its log"))
         };
         self.in_service().filter_map(|shard| Some((shard, cause_of(shard)?))).collect()
     }
@@ -105,10 +113,15 @@ impl Leader {
 
     /// Once one shard has stalled for too long, those that are halfway there go with it. They share
     /// its disk and only report at other moments, and a rollback would restart their clocks.
+    ///
+    /// An adopted shard is the judge of its own progress, which includes reading files.
     fn stalled_shards(&self) -> BTreeSet<ShardId> {
         let stalled_past = |limit: Duration| {
             self.in_service().filter(move |shard| {
-                self.heard[shard.index()].state.as_ref().is_some_and(|s| s.stalled_for > limit)
+                self.heard[shard.index()]
+                    .state
+                    .as_ref()
+                    .is_some_and(|s| s.stalled_for > limit && s.stage != Stage::Adopted)
             })
         };
         let reached = self.config.evict_stalled_after.filter(|&it| stalled_past(it).count() > 0);

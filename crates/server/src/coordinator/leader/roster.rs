@@ -18,6 +18,9 @@ const ISOLATION_PATIENCE: Duration = Duration::from_secs(10);
 const RECONNECT_GRACE: Duration = Duration::from_secs(1);
 /// How many leases a worker may be silent while its machine is known to be up.
 const LEASES_FOR_A_LIVE_NODE: u32 = 3;
+/// The least that it gets while its supervisor is heard, which takes half a second to kill a paused
+/// worker, and may take as long to reap a large one.
+const SUPERVISOR_PATIENCE: Duration = Duration::from_secs(2);
 /// And while its process is known to run. A long command ends by then; a wedged loop does not.
 const LEASES_FOR_A_LIVE_PROCESS: u32 = 15;
 /// However long a worker has been silent, it gets this part of a lease to answer a new leader.
@@ -73,6 +76,8 @@ struct Lease {
 
 pub(super) struct Roster {
     pub workers: BTreeMap<WorkerId, Presence>,
+    /// When each supervisor that replaces workers without loss was last heard, as of the last look.
+    supervisors: BTreeMap<NodeId, Time>,
     /// `None` stands for processes that were taken off the record before their leases ran out.
     leases: BTreeMap<Option<Incarnation>, Lease>,
     /// A lease as the coordinator counts it, with room for clocks that run at different rates.
@@ -96,6 +101,7 @@ impl Roster {
         let leases = members.chain(unknown).map(|holder| (holder, inherited)).collect();
         Roster {
             workers: BTreeMap::new(),
+            supervisors: BTreeMap::new(),
             leases,
             lease,
             amnesty: vigil.began,
@@ -156,7 +162,11 @@ impl Roster {
     /// Works out whether silence is the workers' fault or the leader's. Call it often.
     pub fn look(&mut self, now: Time, layout: &Layout, signs: &SignsOfLife) {
         for (&worker, &at) in signs {
-            self.workers.entry(worker).or_default().alive = at;
+            if worker == WorkerId::supervisor(worker.node) {
+                self.supervisors.insert(worker.node, at);
+            } else {
+                self.workers.entry(worker).or_default().alive = at;
+            }
         }
         if now - std::mem::replace(&mut self.looked_at, now) > OWN_PAUSE.min(self.lease / 2) {
             self.amnesty = self.amnesty.max(now);
@@ -188,8 +198,8 @@ impl Roster {
     /// Whether it has been silent for so long that it is not worth waiting for.
     ///
     /// While its lifeline is heard, only a connection or its event loop is held up. Failing that,
-    /// if its node's other workers are heard, it is paused: its supervisor would have replaced a
-    /// dead one. With no sign from the whole machine, there is nothing to wait for but the lease.
+    /// if its node's supervisor or other workers are heard, it is paused or being
+    /// replaced. With no sign from the whole machine, there is nothing to wait for but the lease.
     pub fn is_lost(&self, now: Time, worker: WorkerId) -> bool {
         let alive = self.workers.get(&worker).map_or(Time::default(), |presence| presence.alive);
         let lifeless = now - alive.max(self.amnesty);
@@ -198,7 +208,9 @@ impl Roster {
         } else if lifeless <= self.lease {
             self.silent_for(now, worker) > self.lease * LEASES_FOR_A_LIVE_PROCESS
         } else {
-            lifeless > self.lease * LEASES_FOR_A_LIVE_NODE || self.is_fading(now, worker)
+            let least = self.is_supervised(now, worker.node).then_some(SUPERVISOR_PATIENCE);
+            lifeless > (self.lease * LEASES_FOR_A_LIVE_NODE).max(least.unwrap_or_default())
+                || self.is_fading(now, worker)
         }
     }
 
@@ -209,6 +221,11 @@ impl Roster {
 
     fn is_node_talking(&self, now: Time, node: NodeId) -> bool {
         self.workers_of(node).any(|presence| now - presence.alive < self.lease / 2)
+            || self.is_supervised(now, node)
+    }
+
+    fn is_supervised(&self, now: Time, node: NodeId) -> bool {
+        self.supervisors.get(&node).is_some_and(|&at| now - at < self.lease / 2)
     }
 
     /// Only the path from its machine to the leader's is down, and such a stall seldom lasts.

@@ -130,6 +130,9 @@ impl Leader {
                 let reasons = state.copies.iter().filter_map(copy_problem).collect::<Vec<_>>();
                 return Some(format!("loaded, and waiting for its copies: {}", reasons.join("; ")));
             }
+            (Some((_, Stage::Adopted | Stage::Abandoned)), _) => {
+                return Some(format!("{worker} has restarted, and is saving what it had answered"));
+            }
             (_, Phase::Leaving { to }) if to == placement.owner => {
                 return Some("shifting to a quieter worker".to_owned());
             }

@@ -70,6 +70,7 @@ impl Rig {
                 disk: Default::default(),
                 seen: None,
                 mark: None,
+                tails: vec![],
             };
             leader.handle_join(now.time, link, join, &mut links);
             (link, worker)

@@ -132,7 +132,7 @@ impl Snapshot {
 impl Worker {
     /// Begins a snapshot if a copy needs one, or if the logs have grown long.
     pub(in crate::worker) fn plan_compaction(&mut self, now: Time) {
-        let is_refill_wanted = self.shards.iter().any(|shard| shard.writer.needs_refill());
+        let is_refill_wanted = self.shards_with_data().any(|shard| shard.writer.needs_refill());
         let bytes_per_s = match &self.view {
             _ if is_refill_wanted => REFILL_BYTES_PER_S,
             Some(view) if view.settings.copies > 1 => COPIED_BYTES_PER_S,
@@ -163,12 +163,19 @@ impl Worker {
         });
     }
 
+    fn shards_with_data(&self) -> impl Iterator<Item = &Shard> + Clone {
+        self.shards
+            .iter()
+            .filter(|it| it.adoption.is_none() || planted("snapshot an adopted shard"))
+    }
+
     /// The shard to take a snapshot of, and whether that is only to refill its copies.
     ///
     /// A disk that is too slow or too full wants refills for ever, and they shorten no log. So they
     /// take turns with compaction, unless a shard cannot serve or commit for want of one.
     fn next_snapshot(&self) -> Option<(ShardId, bool)> {
-        let idle = self.shards.iter().filter(|s| s.writer.snapshot_phase() == SnapshotPhase::Idle);
+        let idle =
+            self.shards_with_data().filter(|s| s.writer.snapshot_phase() == SnapshotPhase::Idle);
         let can_wait = |shard: &Shard| {
             shard.is_in_service() && shard.writer.is_persisted(shard.writer.committed())
         };

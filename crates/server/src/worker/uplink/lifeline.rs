@@ -145,7 +145,7 @@ impl Lifeline {
 
     /// Runs it on a thread of its own, for as long as the process lives. That thread mostly
     /// sleeps, so a crowded machine's scheduler serves it long before a busy event loop.
-    pub(in crate::worker) fn spawn(
+    pub(crate) fn spawn(
         mut self,
         source_ip: Option<IpAddr>,
         security: &Security,

@@ -246,6 +246,7 @@ impl Worker {
             disk: self.config.disk.clone(),
             seen: self.view.as_ref().map(|view| (view.cluster, view.revision)),
             mark: self.config.mark,
+            tails: self.tail.iter().flat_map(|tail| tail.offers()).collect(),
         };
         self.links.send(link, &Message::Join(join));
     }
@@ -347,7 +348,9 @@ impl Worker {
     /// Tells the leader whatever is new or due, in one message.
     pub(super) fn send_pulse(&mut self, now: Time) {
         let Some(leader) = self.uplink.leader.filter(|_| self.uplink.is_in_step) else { return };
-        let is_all_reported = self.collect_reports(now);
+        // The leader may have admitted this process already, and would take its word for the tail.
+        let is_all_reported = self.collect_reports(now)
+            && (!self.is_yet_to_adopt() || planted("flush without the tail"));
         let work_done = (now >= self.uplink.states_at).then(|| self.work_done());
         let (Some(view), uplink) = (&self.view, &mut self.uplink) else { return };
         let is_flushed = uplink.is_flushing() && is_all_reported;

@@ -20,6 +20,7 @@ use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rustix::process::Signal;
 use tidemark_dpr::Time;
+use tidemark_server::node::OnCrash;
 
 use super::cluster::Cluster;
 use super::host;
@@ -33,7 +34,7 @@ const LONG_STALL_MS: Range<u64> = 4000..7000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum FaultKind {
-    /// kill -9 a worker
+    /// kill -9 a worker, or with `--on-crash recover` several
     KillWorker,
     /// kill -9 every process of a node
     KillNode,
@@ -146,7 +147,12 @@ impl Injector<'_> {
 
     fn inject(&mut self, kind: FaultKind) -> Result<()> {
         let node = self.any_node();
+        let recovers = self.cluster.shape.on_crash == OnCrash::Recover;
         match kind {
+            FaultKind::KillWorker if recovers => self.without_rollback(Self::kill_workers)?,
+            FaultKind::PauseWorker if recovers => {
+                self.without_rollback(|this| this.pause_any("worker", false))?;
+            }
             FaultKind::KillWorker => self.kill("worker", true)?,
             FaultKind::KillNode => self.fault(format!("kill node {node}"), true, |this| {
                 this.outage(true, |this| host::halt(&this.cluster.pids_on(node), Signal::KILL))

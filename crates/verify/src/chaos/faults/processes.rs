@@ -22,6 +22,20 @@ impl Injector<'_> {
         })
     }
 
+    /// One worker, some, or all at once.
+    pub(super) fn kill_workers(&mut self) -> Result<()> {
+        let (first, share) = (self.any_process("worker")?, self.rng.random_range(-1.0..1.5));
+        let mut victims = self.cluster.processes();
+        victims.retain(|it| {
+            *it == first || (it.role.starts_with("worker") && self.rng.random::<f64>() < share)
+        });
+        let names: Vec<_> = victims.iter().map(name).collect();
+        self.fault(format!("kill {}", names.join(", ")), false, |_| {
+            host::signal(&victims.iter().map(Process::pid).collect::<Vec<_>>(), Signal::KILL);
+            Ok(())
+        })
+    }
+
     pub(super) fn pause(
         &mut self,
         whom: &str,

@@ -1,20 +1,27 @@
 //! A [`Worker`], its [`Lifeline`], and the threads that run its disk errands.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidemark_dpr::probe::reached;
 use tidemark_dpr::{Incarnation, ShardId, Time};
 use tidemark_log::Volume;
-use tidemark_server::relay;
+use tidemark_server::node::OnCrash;
 use tidemark_server::worker::{
     Disks, Errand, Exit, Finished, Lifeline, MarkFile, Worker, WorkerConfig,
 };
 use tidemark_wire::{Member, Show, Verdict, WorkerId};
 
-use crate::sim::env::{Env, RELAY_PORT, worker_address};
-use crate::sim::network::{self, Arrival, Me, Socket};
+use crate::sim::env::{Env, worker_address};
+use crate::sim::network::{Arrival, Me, Socket};
 use crate::sim::process::{Inbox, Program, Wires};
-use crate::sim::shape::{draw_tuning, may_outrun};
+use crate::sim::shape::{Weather, draw_tuning, may_outrun};
+use crate::sim::tail::{Countdown, MappedTail, TailBytes};
+
+/// A tail that never overflows, and one that often does.
+const TAIL_BYTES: [usize; 2] = [256 << 10, 2 << 10];
+/// A countdown that has not run out by then ends all the same.
+const LONGEST_COUNTDOWN: Duration = Duration::from_millis(150);
 
 pub struct WorkerProcess {
     worker: Worker,
@@ -22,6 +29,8 @@ pub struct WorkerProcess {
     /// What has arrived for the event loop, which is held up until then.
     unread: Vec<(Socket, Arrival)>,
     held_until: Time,
+    countdown: Countdown,
+    dies_by: Option<Time>,
     lifeline: Lifeline,
     lifeline_wires: Wires,
     disks: Disks,
@@ -56,10 +65,7 @@ impl WorkerProcess {
             node_workers: machine.workers,
             dead: dead.map(|&(_, incarnation)| incarnation).collect(),
             coordinators: env.coordinators(),
-            relays: relay::order_for(
-                worker,
-                env.relays().into_iter().map(|host| network::address(host, RELAY_PORT)).collect(),
-            ),
+            relays: env.relays_for(worker),
             on_disk: ShardId::all(env.shape.settings.shards).filter(has_files).collect(),
             disk: Default::default(),
             mark: marks.newest(),
@@ -67,7 +73,7 @@ impl WorkerProcess {
         };
         env.may_outrun.insert(config.worker, may_outrun(&config.tuning, env.shape.max_disk_us));
         env.network.listen(address, me.pid);
-        WorkerProcess {
+        let mut process = WorkerProcess {
             lifeline: Lifeline::new(
                 worker,
                 &config.coordinators,
@@ -82,8 +88,27 @@ impl WorkerProcess {
             wires: Wires::default(),
             unread: Vec::new(),
             held_until: env.now,
+            countdown: Countdown::default(),
+            dies_by: None,
             threads: Vec::new(),
+        };
+        if env.shape.on_crash == OnCrash::Recover {
+            let is_small = env.shape.weather == Weather::Storm && env.dice.chance(0.15);
+            let tail = env.machines[me.host].tails.entry(worker.index);
+            let bytes = tail.or_insert_with(|| TailBytes::new(TAIL_BYTES[usize::from(is_small)]));
+            let memory = Box::new(MappedTail(bytes.clone(), process.countdown.clone()));
+            process.worker = process.worker.with_tail(memory, env.clock(me));
         }
+        if let Some(steps) = env.machines[me.host].next_worker_steps.take() {
+            process.kill_after_steps(env, steps);
+        }
+        process
+    }
+
+    /// Returns whether it lived to do so.
+    fn send(&mut self, env: &mut Env, me: Me) -> bool {
+        let links = self.worker.links();
+        self.countdown.step().then(|| self.wires.flush(links, env, me)).is_some()
     }
 
     fn run_lifeline(&mut self, env: &mut Env, me: Me) -> Option<Time> {
@@ -138,6 +163,9 @@ impl WorkerProcess {
         while let Some(task) = self.worker.poll_disk() {
             self.disks.handle_task(task);
         }
+        if self.countdown.is_over() {
+            return;
+        }
         if let Some(show) = self.worker.poll_show() {
             // It is one write and one sync, where an errand may be many.
             let due = env.now + env.disk_time() / 2 + env.machines[me.host].disk_delay;
@@ -153,6 +181,10 @@ impl WorkerProcess {
 impl Program for WorkerProcess {
     fn run(&mut self, env: &mut Env, me: Me, inbox: Inbox) -> Option<Time> {
         self.unread.extend(inbox);
+        if self.dies_by.is_some_and(|by| env.now >= by) {
+            self.countdown.start(0);
+            return None;
+        }
         let sign_at = self.run_lifeline(env, me);
         if env.now < self.held_until {
             return sign_at.min(Some(self.held_until));
@@ -163,22 +195,28 @@ impl Program for WorkerProcess {
         self.worker.limit_memory(is_full.then_some(0));
         let events = self.wires.events(self.worker.links(), self.unread.drain(..));
         self.worker.handle_events(now, &events);
-        self.wires.flush(self.worker.links(), env, me);
+        if !self.send(env, me) {
+            return None;
+        }
         self.run_disks(env, me);
         self.worker.tick(now);
         self.feed_disks(env, me);
         while self.worker.take_garbage().is_some() {}
         match self.worker.exit() {
-            None => self.wires.flush(self.worker.links(), env, me),
+            None => drop(self.send(env, me)),
             Some(Exit::Refused(reason)) => panic!("a worker was refused: {reason}"),
             Some(Exit::Stopped) => {}
         }
         let disks = self.threads.iter().map(|&(due, _)| due);
-        disks.chain(sign_at).chain(env.true_time(me, self.worker.next_deadline())).min()
+        disks
+            .chain(sign_at)
+            .chain(self.dies_by)
+            .chain(env.true_time(me, self.worker.next_deadline()))
+            .min()
     }
 
     fn is_done(&self) -> bool {
-        self.worker.exit().is_some()
+        self.worker.exit().is_some() || self.countdown.is_over()
     }
 
     fn stop(&mut self, env: &mut Env, me: Me) {
@@ -187,6 +225,11 @@ impl Program for WorkerProcess {
 
     fn hold(&mut self, until: Time) {
         self.held_until = self.held_until.max(until);
+    }
+
+    fn kill_after_steps(&mut self, env: &mut Env, steps: u64) {
+        self.countdown.start(steps);
+        self.dies_by.get_or_insert(env.now + LONGEST_COUNTDOWN);
     }
 
     fn die(&mut self, env: &mut Env, me: Me) {

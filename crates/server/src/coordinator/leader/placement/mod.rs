@@ -134,8 +134,21 @@ impl Leader {
         joins.filter(|join| self.view.layout.member(join.worker) != Some(join.member))
     }
 
-    /// Records new processes. One that replaces the owner of a shard in service waits for the
-    /// rollback, however fast it came back, for that shard's memory is gone.
+    /// Whether a new process can carry on every shard that is in service in its worker's name.
+    pub(super) fn has_every_tail(&self, join: &Join) -> bool {
+        let layout = &self.view.layout;
+        let workers = layout.nodes.get(&join.worker.node).map_or(0, |node| node.workers.len());
+        let has_tail = |shard: ShardId| {
+            join.tails.contains(&(self.view.cluster, shard, self.placement(shard).tenure))
+        };
+        let has_tail = |shard| has_tail(shard) || planted("take no tail for an empty one");
+        !join.tails.is_empty()
+            && workers == usize::from(join.node_workers)
+            && self.in_service().filter(|&shard| layout.owner(shard) == join.worker).all(has_tail)
+    }
+
+    /// Records new processes. One that replaces the owner of a shard in service needs that shard's
+    /// tail. Otherwise it waits for the rollback, however fast it came back.
     fn admit(&mut self, now: Time) {
         for join in self.unadmitted().cloned().collect::<Vec<_>>() {
             if self.allowance.is_spent() {
@@ -149,9 +162,10 @@ impl Leader {
                     && (is_resized || layout.owner(*shard) == join.worker)
             };
             let affected: Vec<_> = ShardId::all(layout.shards.len()).filter(is_affected).collect();
-            if affected
-                .iter()
-                .any(|&shard| !matches!(self.placement(shard).phase, Phase::Loading(_)))
+            let has_tails = self.has_every_tail(&join);
+            let is_in_service = |at: &Placement| !matches!(at.phase, Phase::Loading(_));
+            if affected.iter().any(|&shard| is_in_service(self.placement(shard)))
+                && !has_tails
                 && !planted("rejoin with no rollback")
             {
                 continue;
@@ -163,7 +177,24 @@ impl Leader {
             self.decide(Change::Node(join.worker.node, node));
             let admitted = self.next_revision();
             self.roster.workers.entry(join.worker).or_default().admitted = admitted;
-            affected.into_iter().for_each(|shard| self.assign(now, shard, join.worker.node));
+            for shard in affected {
+                match has_tails && is_in_service(self.placement(shard)) {
+                    true => self.await_adoption(shard),
+                    false => self.assign(now, shard, join.worker.node),
+                }
+            }
+        }
+    }
+
+    /// The shard stays in service until its adopter releases it, and is then loaded where it is.
+    fn await_adoption(&mut self, shard: ShardId) {
+        reached("coordinator: admits a worker with its predecessor's tail");
+        self.heard[shard.index()].state = None;
+        self.plans.moves.remove(&shard);
+        self.plans.leaving_since.remove(&shard);
+        let &Placement { phase, heir, .. } = self.placement(shard);
+        if phase != Phase::Serving || heir.is_some() {
+            self.update(shard, |it| (it.phase, it.heir) = (Phase::Serving, None));
         }
     }
 

@@ -1,0 +1,34 @@
+//! The part of a supervisor that tells the coordinators that its machine lives. The
+//! [`World`](crate::sim::world::World) does the rest.
+
+use tidemark_dpr::{NodeId, Time};
+use tidemark_server::worker::Lifeline;
+use tidemark_wire::WorkerId;
+
+use crate::sim::env::Env;
+use crate::sim::network::Me;
+use crate::sim::process::{Inbox, Program, Wires};
+
+pub struct SupervisorProcess {
+    lifeline: Lifeline,
+    wires: Wires,
+}
+
+impl SupervisorProcess {
+    pub fn new(env: &Env, me: Me) -> SupervisorProcess {
+        let name = WorkerId::supervisor(NodeId(me.host as u16));
+        let (relays, lease) = (env.relays_for(name), env.shape.settings.lease);
+        let lifeline = Lifeline::new(name, &env.coordinators(), &relays, lease);
+        SupervisorProcess { lifeline, wires: Wires::default() }
+    }
+}
+
+impl Program for SupervisorProcess {
+    fn run(&mut self, env: &mut Env, me: Me, inbox: Inbox) -> Option<Time> {
+        let events = self.wires.events(self.lifeline.links(), inbox);
+        events.iter().for_each(|event| self.lifeline.handle_event(event));
+        self.lifeline.tick(env.clock(me).time);
+        self.wires.flush(self.lifeline.links(), env, me);
+        env.true_time(me, Some(self.lifeline.next_deadline()))
+    }
+}
