@@ -89,3 +89,4 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 78 | [Every timeout, and what it measures](78-timeouts.md) |
 | 90 | [Stock clients in the fault runner](90-stock-clients-in-the-fault-runner.md) |
 | 91 | [Checking the fast and durable ports](91-checking-the-fast-and-durable-ports.md) |
+| 96 | [Tests that changed together with their code](96-tests-that-changed-with-their-code.md) |

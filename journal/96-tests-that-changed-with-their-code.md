@@ -1,0 +1,66 @@
+# Tests that changed together with their code
+
+## The problem
+
+Between 13c9553 and dd4aabc, many fault tests were changed by the authors of the code under them. Our rule is that a test may be replaced only if it was
+itself wrong or the contract changed, and only by one as strict. Someone who had written none of it read every such change.
+
+## A planted bug that random faults no longer caught
+
+"Collect a spool that is still named" went unnoticed in 10,000 seeds. A worker used to collect a dead worker's spool as soon as its view called every shard served, which
+an old view can do. It now waits for [fresh proof](64-proof-before-deleting.md), and a shard that is served has nearly always filed its blocks. (That is from reading the code; we did not bisect.)
+The check of the markers is still needed when a shard is served and *cannot* file them, as on [a full disk](77-full-disks-and-bad-sectors.md).
+
+| Option | Result |
+| --- | --- |
+| More seeds | 16,000 showed nothing |
+| Switch the proof off too when the bug is planted | Only argued. It would show that one of two guards is needed, and not that this one is |
+| A story: a worker dies over a full disk, the next serves reads, and the power fails | Caught on four seeds of six. A loss of power may bring back a file whose deletion was never synced |
+| **The same, but the second worker is killed** | Caught on 20 seeds of 20 |
+
+## Eased, and strict again
+
+| Test | What was eased | Now |
+| --- | --- | --- |
+| `repairs::a_disk_that_stays_full_or_frozen…` | Healthy once in 20 s, where it had to be healthy at the end | The original. It also held on 120 runs of other seeds |
+| `relays::workers_do_without_relays_that_cannot_reach…` | Players were added on one shard, and any shard's commit counted | The original was wrong: it failed on 6 seeds of 24, each time with no byte uncommitted. But the added players used only the coordinator's own node. Now each of the three reachable shards must commit |
+| `long_jobs::guards_against` | A bug had to show on any of three seeds | On each. Two stories needed luck on one seed in 20, and no longer do (0 of 300, and 0 of 100) |
+| `bounds::no_order_of_words_and_faults…` | The rig committed before it looked for a stuck connection | Only after `WAITAOF`, which may wait for ever |
+| `a_backup_is_not_cut_off_for_the_chunks…` | A backup is now cut off only after 2 s, and the rig's time stood still | Time passes before the backup reads |
+| `backup::a_backup_that_never_reached_its_cluster…` | A paused cluster replaced a stopped one, which is now refused at once | Both |
+| `a_rollback_during_the_load_is_made_good` | The rollback moved from request 12 to 22 | At 2, 12, 17, 22 and 27 |
+| The store's limits on copies and replies | Copies of a few huge elements, and an error that quotes a long option, were dropped | Both are back. A copy of 86 MiB used to succeed, and is now too much work |
+| The Python and TypeScript tests | `committed` of a resumed session, and TypeScript's refusal of a second call, were dropped | The first is back for Python, and the second for TypeScript |
+| `repairs::files_that_are_meddled_with…` | 2,000 seeds to show its planted bug, not 200 | Kept: at one seed in 110, 200 miss it after one change of the seeds in six. The seed that shows it must now pass without it |
+
+The story of a disk that fails during a move took three wrong guesses: a slower disk, no spool, and a later end to the drain each left one to three seeds in 100 on which the bug did no harm.
+It needed all three at once.
+
+## Changed, and as strict
+
+| Change | Why it stands |
+| --- | --- |
+| The gateway's tests, the players, both checkers and `outside/` expect `HALTED` and not a closed connection | The contract changed. They also check more: nothing runs behind the failure, even after the fault |
+| `ROLLBACK` is matched with advice after its fields; 127.0.0.1 has two more ports | The contract changed |
+| A command's time runs from its arrival | The contract changed: a client's timeout need only be longer than the gateway's |
+| `tokens.rs`: a `DO` of a write gets `INDOUBT`, not `TRYAGAIN` | [A weaker answer](75-a-repeated-do.md), and the only true one. Reads keep the old test |
+| `halt.rs`: `Stale` is sent again, and ends in `TRYAGAIN` | The test is newer than 13c9553. The attempt was the first, so it did not run |
+| `worker/tests.rs`: a repeat after a release is refused, where it ran twice | Stricter |
+| The model of retries, and the rules and properties of receipts | The old configurations have no repeats, and so no excuses. They gain a property. Expiry moved to `receipts.rs` |
+| The simulator's night is shorter | It is still the retention and 10 s, and the retention changed |
+| Token players that repeat a `DO`, and the checker's rule for them | They excuse only [the documented exceptions](../docs/gateway.md#a-repeated-do), and only for an operation that was repeated |
+| A plain write that gets `TRYAGAIN` may have been seen | Only if a rollback could have come between, and it must not survive |
+| The plain players stay out of runs with a timeout of 500 ms | Those runs keep their old load. [The unfairness](80-the-fast-and-durable-ports.md) that they showed is real, and not fixed |
+| `outside/limits.py` and the parser: an `LPOP` with too long a reply changes nothing, and a command that is too large keeps its connection | The documented rules changed, and each outcome is still checked exactly |
+| `bad_input::a_full_disk_commits_nothing_more…` leaves 2 MiB | A full disk now refuses the write that the test needs answered. The write still meets `ENOSPC`, and a new test has no room at all |
+| `log/tests/stories.rs`: a load from a full disk succeeds | That is the fix. It still writes no file |
+| `wrong_disks::swapped_disks_are_refused_untouched` waits for the killed processes | The same assertion. It passed 60 times of 60 on a loaded machine; the cause of its one failure is still unproven |
+| The fault decks gained faults, and the workload deletions | Nothing was taken out |
+
+## What the whole check found
+
+Nothing wrong in the system, and two things wrong in the checks.
+
+- One simulator seed of 20,000 (7018922 at 1cb256f) broke `NoOrphan`. A repeated `DO` was answered and lost, and its first attempt then ran, which is a documented exception. The player
+  excused that only on hearing `ROLLBACK`, and here its token expired first. It now excuses both, and the seed passes on that commit.
+- `outside/` deleted a running node's directory, and failed when the node wrote a file meanwhile. It now deletes again.
