@@ -81,6 +81,8 @@ compact a log of any length. After 300 such writes a restart took 0.06 s.
 
 ## What is left
 
+[Entry 94](94-a-second-hunt.md) tried each of these, and bounded the third.
+
 - A rollback undoes in one go, and takes about as long as the writes did: up to `--max-loss-ms`, and one request more.
 - A table's segment rehashes up to 790 names when it splits, unpaid. That matters only with gigabytes of names.
 - Each connection may hold one request of 64 MiB in a worker's buffers, whatever `--max-memory` says.

@@ -298,3 +298,17 @@ fn a_reset_at_the_last_step_of_a_handshake_leaves_no_timer_behind() {
     server.until(|_| Instant::now() > past_the_timer);
     assert!(server.accepted.is_empty());
 }
+
+#[test]
+fn clients_that_leave_large_frames_unfinished_share_one_bound() {
+    let mut pair = Pair::open();
+    let mut unfinished = (MAX_REQUEST_BYTES as u32).to_le_bytes().to_vec();
+    unfinished.resize(60 << 20, 0);
+    for _ in 0..10 {
+        let link = pair.client.links.connect(pair.address);
+        pair.client.links.out(link).extend_from_slice(&unfinished);
+    }
+    pair.until(|server, _| server.closed.len() >= 2);
+    pair.client.links.out(pair.link).extend(frame(3));
+    pair.until(|server, _| server.received == frame(3));
+}

@@ -3,6 +3,7 @@
 use std::io::ErrorKind::{InvalidData, UnexpectedEof, WouldBlock};
 use std::io::{self, Read, Write};
 use std::net::SocketAddr;
+use std::time::Instant;
 
 use bytes::{Buf, Bytes, BytesMut};
 
@@ -24,6 +25,8 @@ const PAUSE_BACKLOG_BYTES: usize = 8 << 20;
 const MAX_BACKLOG_BYTES: usize = 2 * MAX_FRAME_BYTES;
 /// An empty buffer larger than this is given back.
 const MAX_IDLE_BUFFER_BYTES: usize = 8 << 20;
+/// A client whose buffers hold this much is *heavy*, and counts toward the hub's bound on them all.
+const HEAVY_BYTES: usize = 256 << 10;
 const MAX_CLIENT_FRAME_BYTES: usize = MAX_REQUEST_BYTES + 1024;
 
 pub(super) struct Connection {
@@ -39,7 +42,9 @@ pub(super) struct Connection {
     is_readable: bool,
     is_writable: bool,
     is_closing: bool,
-    max_frame_bytes: usize,
+    /// Whether the caller is a native client, and not one of the cluster's processes.
+    is_client: bool,
+    heavy_since: Option<Instant>,
     partial: BytesMut,
     /// The handshake's unsent bytes, which go ahead of the backlog.
     preamble: Vec<u8>,
@@ -60,7 +65,8 @@ impl Connection {
             is_readable: false,
             is_writable: false,
             is_closing: false,
-            max_frame_bytes: MAX_FRAME_BYTES,
+            is_client: false,
+            heavy_since: None,
             partial: BytesMut::new(),
             preamble,
             backlog: BytesMut::new(),
@@ -77,6 +83,24 @@ impl Connection {
 
     pub fn has_been_read(&self) -> bool {
         self.has_been_read
+    }
+
+    #[inline]
+    fn held_bytes(&self) -> usize {
+        self.partial.len() + self.backlog.len()
+    }
+
+    /// Notes whether it is heavy, after its buffers may have grown, and returns that.
+    #[inline]
+    pub fn weigh(&mut self) -> bool {
+        let is_heavy = self.is_client && self.held_bytes() >= HEAVY_BYTES;
+        self.heavy_since = is_heavy.then(|| self.heavy_since.unwrap_or_else(Instant::now));
+        is_heavy
+    }
+
+    /// Since when it has been heavy, and how much it holds.
+    pub fn weight(&self) -> Option<(Instant, usize)> {
+        self.heavy_since.zip(Some(self.held_bytes()).filter(|&bytes| bytes >= HEAVY_BYTES))
     }
 
     /// A dialled link is always read, so two ends can never both be waiting for the other.
@@ -136,9 +160,7 @@ impl Connection {
         let outcome = handshake.receive(&step[..count], &mut self.preamble);
         if let Ok(Some(trust)) = outcome {
             self.handshake = None;
-            if trust == Trust::Client && !self.is_dialled {
-                self.max_frame_bytes = MAX_CLIENT_FRAME_BYTES;
-            }
+            self.is_client = trust == Trust::Client && !self.is_dialled;
         }
         // A refusal too is sent, if it can be.
         let written = self.write_backlog();
@@ -169,7 +191,8 @@ impl Connection {
         let count = received(self.stream.read_into(buffer, most))?;
         // A short read drained the socket, so asking again would only cost a call.
         self.is_readable = count.is_some_and(|count| count == most || self.is_closing);
-        match whole_frames(buffer, self.max_frame_bytes) {
+        let max_bytes = if self.is_client { MAX_CLIENT_FRAME_BYTES } else { MAX_FRAME_BYTES };
+        match whole_frames(buffer, max_bytes) {
             Ok(0) => Ok(Bytes::new()),
             Ok(whole) => Ok(buffer.split_to(whole).freeze()),
             Err(error) => Err(io::Error::new(InvalidData, error)),

@@ -31,6 +31,10 @@ const MAX_CALLERS: usize = 1024;
 /// So few that established links are served in between, and new callers are read before they could
 /// be closed for their silence.
 const MAX_ACCEPTS_PER_POLL: usize = 64;
+/// The most that native clients' large requests and unread replies may take between them.
+const MAX_HEAVY_BYTES: usize = 512 << 20;
+/// How long one of them may take, before it is the first to go when room is short.
+const HEAVY_TIMEOUT: Duration = Duration::from_secs(2);
 /// How soon to accept again after running out of descriptors.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(20);
 /// A process with the wrong secret tries many times a second. One line says as much.
@@ -64,6 +68,8 @@ pub struct Hub {
     broken: Vec<Link>,
     /// Links whose event went out in the last poll, and whose indexes are not yet free.
     retired: Vec<Link>,
+    /// Whether a heavy client's buffers may have grown since they were last added up.
+    has_heavy_grown: bool,
     inbox: BytesMut,
     foreign: Vec<Readiness>,
     last_failure: Option<String>,
@@ -100,6 +106,7 @@ impl Hub {
             reading: Vec::new(),
             broken: Vec::new(),
             retired: Vec::new(),
+            has_heavy_grown: false,
             inbox: BytesMut::new(),
             foreign: Vec::new(),
             last_failure: None,
@@ -154,6 +161,8 @@ impl Hub {
             if let Err(error) = self.connections[key].send(out) {
                 out.clear();
                 self.fail(key, &error);
+            } else {
+                self.has_heavy_grown |= self.connections[key].weigh();
             }
             if !goes_on() {
                 return false;
@@ -187,6 +196,9 @@ impl Hub {
             self.read(self.reading[at], links, events);
         }
         self.reading.clear();
+        if std::mem::take(&mut self.has_heavy_grown) {
+            self.shed_heavy();
+        }
         if self.accept_at.is_some() || !self.handshakes.is_empty() {
             self.run_timers(Instant::now());
         }
@@ -257,6 +269,7 @@ impl Hub {
             }),
             None => self.shake_hands(key, links, events),
         };
+        self.has_heavy_grown |= self.connections[key].weigh();
         match result {
             Ok(()) => self.queue(key),
             Err(error) => self.fail(key, &error),
@@ -333,6 +346,22 @@ impl Hub {
         self.warn(format_args!("closing connections that do not log in, most from {from}"));
         callers.truncate(callers.len().div_ceil(4));
         callers.into_iter().for_each(|key| drop(self.remove(key)));
+    }
+
+    /// Closes heavy clients until the rest fit. They will send their requests again. One that has had
+    /// its time goes first, and otherwise the newest, so that the oldest gets to finish.
+    #[cold]
+    fn shed_heavy(&mut self) {
+        let heavy = self.connections.iter().filter_map(|(key, it)| Some((it.weight()?, key)));
+        let mut heavy: Vec<_> = heavy.collect();
+        let mut total: usize = heavy.iter().map(|&((_, bytes), _)| bytes).sum();
+        let now = Instant::now();
+        heavy.sort_by_key(|&((since, _), _)| (now - since > HEAVY_TIMEOUT, since));
+        while let Some(((_, bytes), key)) = heavy.pop().filter(|_| total > MAX_HEAVY_BYTES) {
+            total -= bytes;
+            let why = "clients' large requests and unread replies take too much memory";
+            self.fail(key, &io::Error::new(InvalidData, why));
+        }
     }
 
     fn add(
