@@ -21,7 +21,8 @@ For all of them:
 - A command marked *every shard* has no key, and cannot share a transaction with one that has.
 - A key's deadline is judged by the clock of the shard's machine. An expiry is a logged delete, so
   a key that has been seen to expire does not come back when a clock does.
-- A string holds at most 64 MiB, and the reply to one command or transaction 128 MiB.
+- A string holds at most 64 MiB, and the reply to one command or transaction 128 MiB. One whose reply
+  would be longer gets an error, and changes nothing.
 - A command or transaction that would take [too much work](#too-much-work) is refused, and changes nothing.
 - Numbers are decimal and shorter than 5 KiB, and an argument is read whole.
   Redis also happens to accept hexadecimal
