@@ -15,7 +15,7 @@ peak resident memory and disk. Each figure is from one run on 32 cores with a lo
 | 2,000 pipelined token `SSCAN`s that are too much work | bystanders waited 2.95 s | 0.5 s |
 | 3,000 `RETRY`s at the memory limit | bystanders got `TRYAGAIN`, and a read waited 2.6 s | 0.03 s |
 | 5,000 connections that give no password, with 4,096 descriptors | `max number of clients reached` for everyone | the client is served |
-| 300 pipelined `COPY`s of 30 MB on the fast port | 281 got `TRYAGAIN`, with no fault | not run again; a test of the gateway covers it |
+| 3,000 pipelined `COPY`s of 3 MB on the fast port | 2,818 got `TRYAGAIN` or `INDOUBT`, with no fault | all ran |
 
 **A burst on a slow disk.** A shard may be a second ahead of its commits, and in a second a worker can write ten seconds' worth of log. The last shard in the
 disk's queue then persists nothing for over `--evict-stalled-ms`. We slowed the disk by delaying `pwrite`, in a preloaded library. Our first attempt fed it
@@ -34,7 +34,7 @@ requests also kept the lane's 1,024 slots. Now the second is `Deferred`, and suc
 so an honest one can time out behind a crowd.
 
 **One large write filled its shard's bound** on uncommitted bytes, and its client's next write took the room that each commit made. Bounding the gateway's memory
-did not help: bystanders still got `TRYAGAIN`. Short requests now have an eighth of the bound to themselves behind such a write.
+(3da94ef) did not help: bystanders still got `TRYAGAIN`. Short requests now have an eighth of the bound to themselves behind such a write.
 
 **Memory that nobody counted.** A cluster-wide command was copied for every shard before any bound was looked at. A request outlives its connection, so a bound
 for each connection is escaped by hanging up; the gateway now stops reading large commands instead, since dropping a connection makes a stock client send again.
@@ -57,7 +57,9 @@ Nothing shares a gateway's thread or its link to a worker fairly. These cost no 
 
 - 200 connections that each ask for 120 MB and read nothing gave each bystander one `INDOUBT`.
 - Clients that send 50 MB and hang up made them wait 2.3 s, and took the gateway to 915 MiB.
-- Twenty connections of 5,000 token commands of 0.1 ms each got many `TRYAGAIN`s. We did not get the bystanders' figures.
+- Twenty connections of 5,000 token commands of 0.1 ms each made them wait 3 s, and gave one an `INDOUBT`.
 - Printing 2M scores held them up for 0.9 s.
+
+A pipeline that has outlasted its timeout goes on only while each step takes under a quarter of it. Of 300 `COPY`s of 30 MB, 276 still failed.
 
 One-shot `GETDEL`s can still fill a cluster for a session's TTL, as [entry 73](73-what-receipts-take.md) says.

@@ -18,6 +18,9 @@ was filled to its memory limit, and the coordinator was paused for 4 s. A second
 The 13 are stock clients sending again after their connection really broke, which the contract allows. For the same reason, one of the first check's thirteen scripts
 still fails: a default client that reconnects unseen on the session port is told that its *new* session is committed. Only [settings](../clients/stock/README.md) prevent that.
 
+Both runs were repeated at 8ee7356, with twenty sessions more of each of our asyncio and TypeScript libraries. Those gave 69,737 results and told of 214 rollbacks, all
+rightly. The table's zeros held, and 68 commands of stock clients ran twice when gateways were killed.
+
 We also went through the contract's sentences on halted connections and plain commands by hand, and found no difference.
 
 **A token's write never gets `TRYAGAIN`** ([entry 75](75-a-repeated-do.md)). That keeps the contract, which says what each error promises and never demands the stronger one.
