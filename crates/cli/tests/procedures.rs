@@ -272,14 +272,17 @@ fn a_node_that_is_not_stopping_yet_stops_once_it_is_drained() {
     let fleet = configured("", 2);
     let Some(disk) = SmallDisk::mount(disk_of(&fleet, 1)) else { return };
     let mut nodes = fleet.start(2);
-    count(&fleet);
+    // A small shard would fit in the few blocks that its worker frees by itself.
+    let large = format!("{{{}}}large", key_on(SHARDS - 1, SHARDS));
+    let mut client = fleet.0.connect();
+    client.call::<()>(&format!("SET {large} {}", "x".repeat(1 << 20))).unwrap();
+    client.commit();
     // A file that is still open would give its space back only after the disk had been filled.
     restart(&fleet, &mut nodes, 1);
     let status = fleet.status();
     let worker = status.pids_where(|it| it["role"] == "worker" && it["node"] == 1)[0];
-    let shard = status.column("node").iter().position(|&node| node == 1).unwrap();
     signal(worker, Signal::STOP);
-    fs::remove_dir_all(disk.0.join(format!("shard-{shard}"))).unwrap();
+    fs::remove_dir_all(disk.0.join(format!("shard-{}", SHARDS - 1))).unwrap();
     disk.fill();
     signal(worker, Signal::CONT);
     fleet.wait_for_problem(".snap: No space");
@@ -289,7 +292,7 @@ fn a_node_that_is_not_stopping_yet_stops_once_it_is_drained() {
     fleet.run("drain 1");
     assert!(nodes[1].wait_for_exit().success());
     go_on_alone(&fleet, &mut nodes[0]);
-    assert_eq!(count(&fleet), 2);
+    assert_eq!(fleet.0.connect().call(&format!("STRLEN {large}")), Ok(1 << 20));
 }
 
 #[test]

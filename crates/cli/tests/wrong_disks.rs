@@ -231,6 +231,31 @@ fn with_two_copies_a_node_whose_disk_is_not_mounted_says_so_and_is_refilled() {
 }
 
 #[test]
+fn files_that_are_deleted_just_before_a_clean_stop_are_written_again_first() {
+    for flags in ["", "--copies 2"] {
+        let mut cluster = counted(flags);
+        cluster.wait_until_healthy();
+        for node in 0..3 {
+            let aside = cluster.scratch().join(format!("gone-{node}"));
+            fs::rename(node_dir(&cluster, node), aside).unwrap();
+        }
+        cluster.stop();
+        cluster.start(THREE_NODES);
+        assert_eq!(cluster.connect().counters(SHARDS), [1; SHARDS]);
+    }
+}
+
+#[test]
+fn a_directory_that_has_lost_its_config_does_not_come_to_remember_too_few_nodes() {
+    let mut cluster = counted("");
+    cluster.stop();
+    fs::remove_file(cluster.dir().join("cluster.toml")).unwrap();
+    assert!(cluster.refusal("--shards 6").contains("give --nodes as it was"));
+    cluster.start(THREE_NODES);
+    assert_eq!(cluster.connect().counters(SHARDS), [1; SHARDS]);
+}
+
+#[test]
 fn another_clusters_disk_is_refused_untouched_with_or_without_its_label() {
     let (mut ours, mut theirs) = (counted(""), counted(""));
     ours.stop();

@@ -66,6 +66,8 @@ pub(super) struct Follower {
     was_unbroken: bool,
     /// Whether it had its part of what is committed when it last spoke. `None` if it has not.
     pub is_whole: Option<bool>,
+    /// Whether it has answered since [`probe`](Self::probe) was last called.
+    pub has_answered: bool,
     /// Why it last said that its disk takes no new blocks.
     unwritable: Option<String>,
     /// Its last interim answer, and when one last showed that it had read more.
@@ -82,7 +84,7 @@ pub(super) struct Follower {
 enum Link {
     Closed { until: Time },
     Opening { id: StreamId, since: Time, repeat_at: Time },
-    Open { id: StreamId, stream: Box<Stream>, probed_at: Time },
+    Open { id: StreamId, stream: Box<Stream>, probe_after: Time },
 }
 
 impl Follower {
@@ -93,6 +95,7 @@ impl Follower {
             last_seen: Some(Progress::at(tail.base())),
             was_unbroken: false,
             is_whole: None,
+            has_answered: false,
             unwritable: None,
             bytes_read: None,
             read_at: None,
@@ -122,6 +125,14 @@ impl Follower {
         let is_whole = stream.floor.is_some_and(|floor| floor <= committed);
         self.is_whole = Some(is_whole);
         self.was_unbroken = is_whole || stream.resumed_at.is_some();
+    }
+
+    /// Has it look at its files now, and not when that is next due.
+    pub fn probe(&mut self) {
+        self.has_answered = false;
+        if let Link::Open { probe_after, .. } = &mut self.link {
+            *probe_after = Time::default();
+        }
     }
 
     pub fn is_unwritable(&self) -> bool {
@@ -177,7 +188,7 @@ impl Follower {
         }
         match ack.reply {
             Reply::Done { sequence, found, unwritable } => {
-                self.unwritable = unwritable;
+                (self.unwritable, self.has_answered) = (unwritable, true);
                 self.handle_done(id, sequence, found, tail, now);
                 if may_resume {
                     self.resume(tail, now);
@@ -236,7 +247,7 @@ impl Follower {
         let wrote = match &mut self.link {
             Link::Opening { .. } if found.is_none_or(|reach| tail.contains(reach.tip)) => {
                 let stream = Box::new(Stream::new(found, tail.committed(), now));
-                self.link = Link::Open { id, stream, probed_at: now };
+                self.link = Link::Open { id, stream, probe_after: now + PROBE_EVERY };
                 false
             }
             Link::Open { stream, .. } if stream.found == found => {
@@ -271,11 +282,11 @@ impl Follower {
                 let offers = tail.offers([last.synced, last.sent]);
                 Some(Job::new(*id, 0, Work::Open { offers }))
             }
-            Link::Open { id, stream, probed_at } => {
-                let is_due = now - *probed_at > PROBE_EVERY
+            Link::Open { id, stream, probe_after } => {
+                let is_due = now > *probe_after
                     && !(now - stream.heard_at <= PROBE_EVERY && planted("probe only idle copies"));
                 let work = if is_due {
-                    *probed_at = now;
+                    *probe_after = now + PROBE_EVERY;
                     Work::Probe
                 } else {
                     stream.poll(tail, limits, now)?

@@ -27,6 +27,8 @@ const SNAPSHOT_PATIENCE: Duration = Duration::from_secs(1);
 const LONE_SNAPSHOT_PATIENCE: Duration = Duration::from_secs(10);
 /// How long commits wait for the only copy to be repaired. A small shard is whole again by then.
 const REPAIR_WAIT: Duration = Duration::from_millis(250);
+/// How long [`Writer::probe`] waits for an answer. After that, the copies' last word stands.
+const PROBE_WAIT: Duration = Duration::from_millis(500);
 
 /// The bounds on a writer's queues. A window may be overshot by one block or chunk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -78,6 +80,8 @@ pub struct Writer {
     finishing: Option<Finishing>,
     /// Whether a disk held the committed position when this writer began.
     began_on_disk: bool,
+    /// Until when an answer to [`probe`](Self::probe) is awaited.
+    probing_until: Time,
     /// The latest time given.
     now: Time,
 }
@@ -111,6 +115,7 @@ impl Writer {
             producing: None,
             finishing: None,
             began_on_disk: true,
+            probing_until: Time::default(),
             now: Time::default(),
         }
     }
@@ -225,6 +230,18 @@ impl Writer {
     pub fn is_only_in_memory(&self) -> bool {
         let has_said = |word| self.copies.iter().any(|copy| copy.is_whole == Some(word));
         !has_said(true) && (has_said(false) || !self.began_on_disk)
+    }
+
+    /// Asks every copy whether its files are still there, since its last word may be a second old.
+    pub fn probe(&mut self, now: Time) {
+        (self.now, self.probing_until) = (now, now + PROBE_WAIT);
+        self.copies.iter_mut().for_each(Follower::probe);
+    }
+
+    /// Whether it is too soon after a [`probe`](Self::probe) to say that any copy has what is committed.
+    pub fn is_probing(&self) -> bool {
+        self.now < self.probing_until
+            && !self.copies.iter().any(|copy| copy.has_answered && copy.is_whole == Some(true))
     }
 
     /// False while a disk is known to take no writes, and too few others could persist a new block.

@@ -59,6 +59,14 @@ pub fn up(options: &UpOptions) -> Result<(), NodeError> {
     }
     let is_first_run = !dir.join(CONFIG_FILE).exists();
     check_store(dir, &config)?;
+    let left_out = dir.join(format!("node-{}", config.nodes.len()));
+    require(
+        !is_first_run || children(&left_out, "shard-").next().is_none(),
+        format!(
+            "{} holds data, and {CONFIG_FILE} is missing; give --nodes as it was when the cluster was made",
+            left_out.display()
+        ),
+    )?;
     let nodes: Vec<NodeId> = config.nodes.iter().map(|node| node.id).collect();
     let made = nodes.iter().map(|node| format!("node-{node}")).chain(["coordinator".into()]);
     for path in made.map(|name| dir.join(name)).filter(|path| !path.is_dir()) {
@@ -197,14 +205,15 @@ fn check_store(dir: &Path, config: &Config) -> Result<(), NodeError> {
     if !config.etcd.is_empty() || EmbeddedStore::exists_in(&store) {
         return Ok(());
     }
-    let children = |dir: &Path, prefix: &'static str| {
-        let entries = fs::read_dir(dir).into_iter().flatten().flatten();
-        entries.filter(move |entry| entry.file_name().to_string_lossy().starts_with(prefix))
-    };
     match children(dir, "node-").find(|node| children(&node.path(), "shard-").next().is_some()) {
         Some(node) => Err(NodeError::MissingStore { store, data: node.path() }),
         None => Ok(()),
     }
+}
+
+fn children(dir: &Path, prefix: &'static str) -> impl Iterator<Item = fs::DirEntry> + use<> {
+    let entries = fs::read_dir(dir).into_iter().flatten().flatten();
+    entries.filter(move |entry| entry.file_name().to_string_lossy().starts_with(prefix))
 }
 
 /// Durably replaces a file. One that is already right is left alone, since the disk may be full.

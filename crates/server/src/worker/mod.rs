@@ -336,6 +336,7 @@ impl Worker {
         }
         self.is_stop_put_off = false;
         self.stop_at.get_or_insert(now.time + STOP_PATIENCE);
+        self.shards.iter_mut().for_each(|shard| shard.writer.probe(now.time));
         self.tell_owners_of_stop();
         self.uplink.send_states_soon();
         (self.tend_at, self.chores_at) = (now.time, now.time);

@@ -202,7 +202,10 @@ impl Worker {
                 // Serving with too few copies would stall everyone who came to depend on it.
                 Duty::AwaitingCopies if shard.writer.is_persisted(committed) => Duty::Loaded,
                 Duty::Serving | Duty::Leaving { .. }
-                    if is_stopping && is_committed && !shard.writer.is_only_in_memory() =>
+                    if is_stopping
+                        && is_committed
+                        && !shard.writer.is_probing()
+                        && !shard.writer.is_only_in_memory() =>
                 {
                     Duty::Released
                 }

@@ -6,22 +6,18 @@
 //! the worker began to ask.
 
 use tidemark_dpr::{NodeId, ShardId, Time};
-use tidemark_wire::{Deletions, Join, Phase, Revision, ShardState, Stage, WorkerId};
+use tidemark_wire::{Deletions, Join, Phase, Revision, ShardState, Stage};
 
 use super::Leader;
 
 impl Leader {
     /// The part of `asked` that a worker may go ahead with.
     pub fn allow_deletions(&self, now: Time, asker: &Join, mut asked: Deletions) -> Deletions {
-        let (layout, node) = (&self.view.layout, asker.worker.node);
-        let is_away = |(worker, _): (WorkerId, _)| {
-            !layout.nodes[&worker.node].is_draining && !self.roster.is_up(now, layout, worker)
-        };
         // Its disk may be that of a node which is away, or was turned away for having this one's.
-        if !asker.disk.unlabelled.is_empty() && layout.members().any(is_away) {
+        if !asker.disk.unlabelled.is_empty() && self.roster.is_any_away(now, &self.view.layout) {
             return Deletions::default();
         }
-        let shards = self.view.settings.shards;
+        let (shards, node) = (self.view.settings.shards, asker.worker.node);
         asked.copies.retain(|&(shard, since)| {
             shard.index() < shards && self.is_held_without(now, shard, node, since)
         });

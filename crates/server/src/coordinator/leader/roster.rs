@@ -249,6 +249,13 @@ impl Roster {
         })
     }
 
+    /// Whether any worker is not up, apart from those of nodes that are being drained.
+    pub fn is_any_away(&self, now: Time, layout: &Layout) -> bool {
+        layout.members().any(|(worker, _)| {
+            !layout.nodes[&worker.node].is_draining && !self.is_up(now, layout, worker)
+        })
+    }
+
     /// Notes that a worker has cost the cluster a rollback.
     pub fn strike(&mut self, now: Time, worker: WorkerId) {
         let presence = self.workers.entry(worker).or_default();

@@ -63,12 +63,15 @@ impl Leader {
         if !matches!(stage, Stage::Unloadable(_)) || copies.len() >= MAX_COPIES {
             return None;
         }
-        layout.nodes.keys().copied().filter(|node| !copies.contains(node)).find(|&node| {
-            let worker = layout.worker_on(node, shard);
-            let join = self.roster.admitted(layout, worker).and_then(|it| it.join.as_ref());
-            join.is_some_and(|join| join.disk.unlabelled.contains(&shard))
-                && self.roster.is_up(now, layout, worker)
-        })
+        let found =
+            layout.nodes.keys().copied().filter(|node| !copies.contains(node)).find(|&node| {
+                let worker = layout.worker_on(node, shard);
+                let join = self.roster.admitted(layout, worker).and_then(|it| it.join.as_ref());
+                join.is_some_and(|join| join.disk.unlabelled.contains(&shard))
+                    && self.roster.is_up(now, layout, worker)
+            });
+        // One that is away may have been refused, and then its operator will move the disks again.
+        found.filter(|_| !self.roster.is_any_away(now, layout))
     }
 
     /// Begins or ends one retirement. `staying` counts the copies that are neither going nor retiring.

@@ -551,3 +551,6 @@ impl Standby {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests;
