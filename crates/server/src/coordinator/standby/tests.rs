@@ -30,6 +30,7 @@ fn is_refused(is_copy: bool) -> bool {
         member: Member { address: ([10, 0, 0, 1], 1).into(), incarnation: Incarnation(1) },
         node_workers: 1,
         dead: Vec::new(),
+        tails: Default::default(),
         is_blank: false,
         disk: DiskOrigin { is_copy, ..DiskOrigin::default() },
         seen: None,
