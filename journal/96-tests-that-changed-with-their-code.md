@@ -59,8 +59,10 @@ It needed all three at once.
 
 ## What the whole check found
 
-Nothing wrong in the system, and two things wrong in the checks.
+One thing wrong in the system, and two in the checks.
 
-- One simulator seed of 20,000 (7018922 at 1cb256f) broke `NoOrphan`. A repeated `DO` was answered and lost, and its first attempt then ran, which is a documented exception. The player
+- Two simulator seeds of a second 20,000 never became healthy. A witness whose file of marks had a bad sector went on to a spare, but had nothing for a bad sector in the spare. It now goes on to
+  the next numbered file each time, and both seeds pass.
+- One seed of the first 20,000 (7018922 at 1cb256f) broke `NoOrphan`. A repeated `DO` was answered and lost, and its first attempt then ran, which is a documented exception. The player
   excused that only on hearing `ROLLBACK`, and here its token expired first. It now excuses both, and the seed passes on that commit.
 - `outside/` deleted a running node's directory, and failed when the node wrote a file meanwhile. It now deletes again.

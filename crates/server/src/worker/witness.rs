@@ -4,7 +4,7 @@
 //! Any worker can answer for its node, so one that is paused or dead holds nothing up. They share a
 //! file, in which each has two slots of its own and writes them in turn, so that a torn write leaves
 //! the mark before. The node's mark is the newest in any slot. The file is overwritten in place, and
-//! so goes on working on a full disk. One with a bad sector counts as lost, and a spare file takes its
+//! so goes on working on a full disk. One with a bad sector counts as lost, and the next file takes its
 //! place for good. It is not deleted, since that could undo what another worker has just written.
 
 use std::collections::BTreeMap;
@@ -20,7 +20,8 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::Worker;
 
 const FILE: &str = "marks";
-const SPARE_FILE: &str = "marks.spare";
+/// A disk on which this many files in a row cannot be read is given up on.
+const MAX_FILES: usize = 64;
 /// Before there were marks, a node noted only the highest committed version, in this file.
 const OLD_FILE: &str = "high-water";
 const SLOT_BYTES: usize = 128;
@@ -73,34 +74,45 @@ impl MarkFile {
         }
         let age_of = |slot: &usize| held.get(slot).map(Mark::age_order);
         let slot = self.slots.into_iter().min_by_key(age_of).expect("there are two");
-        self.write(file, slot, &mark)?;
+        self.write(&file, slot, &mark)?;
         self.synced = Some(mark);
         // Another worker may have been shown a rival at the same time. One of the two sees both.
         Ok(objection(&self.read()?.1, &mark).unwrap_or(Verdict::Accepted))
     }
 
     /// The file that is in use, and its intact marks by their offsets.
-    fn read(&self) -> io::Result<(&'static str, BTreeMap<usize, Mark>)> {
-        let spare = self.volume.read_file(SPARE_FILE)?;
-        let (file, bytes) = match spare.is_empty().then(|| self.volume.read_file(FILE)) {
-            Some(Err(error)) if !is_media_error(&error) => return Err(error),
-            Some(Ok(bytes)) => (FILE, bytes),
-            Some(Err(_)) | None => (SPARE_FILE, spare),
-        };
+    fn read(&self) -> io::Result<(String, BTreeMap<usize, Mark>)> {
+        let (file, bytes) = self.find_file()?;
         let slots = (0..).step_by(SLOT_BYTES).zip(bytes.chunks(SLOT_BYTES));
         let mut held: BTreeMap<_, _> =
             slots.filter_map(|(offset, slot)| Some((offset, decode(slot)?))).collect();
         if held.is_empty()
-            && let Some((cluster, highest)) = decode(&self.read_old_file()?)
+            && let Some((cluster, highest)) = decode(&self.read_file(OLD_FILE)?.unwrap_or_default())
         {
             held.insert(0, Mark { cluster, highest, ..Mark::default() });
         }
         Ok((file, held))
     }
 
-    fn read_old_file(&self) -> io::Result<Vec<u8>> {
-        let bytes = self.volume.read_file(OLD_FILE);
-        bytes.or_else(|error| if is_media_error(&error) { Ok(Vec::new()) } else { Err(error) })
+    /// The first file that can be read and has no successor, with its bytes. It may not exist yet.
+    fn find_file(&self) -> io::Result<(String, Vec<u8>)> {
+        let name = |number| if number == 0 { FILE.to_owned() } else { format!("{FILE}.{number}") };
+        for number in 0..MAX_FILES {
+            if self.read_file(&name(number + 1))?.is_some_and(|next| next.is_empty())
+                && let Some(bytes) = self.read_file(&name(number))?
+            {
+                return Ok((name(number), bytes));
+            }
+        }
+        Err(io::Error::other("no file of marks can be read; replace the disk"))
+    }
+
+    /// `None` if it has a bad sector.
+    fn read_file(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
+        match self.volume.read_file(name) {
+            Err(error) if is_media_error(&error) => Ok(None),
+            result => result.map(Some),
+        }
     }
 
     fn write(&self, file: &str, offset: usize, mark: &Mark) -> io::Result<()> {
@@ -234,11 +246,13 @@ mod tests {
     fn a_file_with_a_bad_sector_counts_as_lost_and_is_not_read_again_if_it_mends() {
         let disk = &MemDisk::new();
         assert_eq!(show(disk, 0, mark(4, 1), true), Verdict::Accepted);
-        assert!(disk.break_sector(0, |_, name| name == FILE));
-        assert_eq!(show(disk, 0, mark(5, 1), false), Verdict::Empty);
-        assert_eq!(show(disk, 0, mark(5, 1), true), Verdict::Accepted);
+        for (count, file) in [(5, FILE), (6, "marks.1"), (7, "marks.2")] {
+            assert!(disk.break_sector(0, |_, name| name == file));
+            assert_eq!(show(disk, 0, mark(count, 1), false), Verdict::Empty);
+            assert_eq!(show(disk, 0, mark(count, 1), true), Verdict::Accepted);
+        }
         disk.mend_sectors();
-        assert_eq!(show(disk, 1, mark(4, 1), false), Verdict::Holds(mark(5, 1)));
+        assert_eq!(show(disk, 1, mark(4, 1), false), Verdict::Holds(mark(7, 1)));
     }
 
     #[test]
