@@ -24,7 +24,7 @@ LIBRARIES = {
     "python": (
         [sys.executable, HERE / "drivers/driver.py", "blocking"],
         [sys.executable, ROOT / "examples/trade.py"],
-        {"gateways", "fork"},
+        {"gateways", "fork", "pipelining"},
     ),
     "asyncio": (
         [sys.executable, HERE / "drivers/driver.py", "asyncio"],

@@ -109,6 +109,8 @@ class Scenarios(unittest.TestCase):
         ann.execute("HSET", "inv", b"\xfe", b"\xfd")
         self.assertEqual(ann.execute("HGETALL", "inv"), [b"\xfe", b"\xfd"])
         self.assertEqual(ann.execute("INCRBY", "gold", 2**63 - 1), 2**63 - 1)
+        ann.execute("ZADD", "board", 0.1, "ann")
+        self.assertEqual(float(ann.execute("ZSCORE", "board", "ann")), 0.1)
 
     def test_sessions_that_share_a_client_get_their_own_replies_while_a_gateway_dies(self):
         self.start()
@@ -123,6 +125,13 @@ class Scenarios(unittest.TestCase):
         self.start()
         self.assertEqual(self.driver("crowd", 300, 100), [list(range(1, 101))] * 300)
         self.assertLessEqual(self.proxy.connections, 64)
+
+    @needs("pipelining")
+    def test_pipelined_sessions_get_their_own_replies_when_their_connection_is_cut(self):
+        self.start(*QUICK_COMMITS)
+        with self.proxy.rule("n:77", cut_reply=40) as rule:
+            self.assertEqual(self.driver("crowd", 400, 3), [[1, 2, 3]] * 400)
+        self.assertTrue(rule.has_cut)
 
     # Cut, cancelled and interrupted
 

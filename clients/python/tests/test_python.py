@@ -50,6 +50,37 @@ class Python(unittest.TestCase):
         return client
 
     def test_a_command_interrupted_anywhere_is_in_doubt_or_has_no_effect(self):
+        self.interrupt_everywhere(lambda _, session: session.execute("INCR", "n"))
+
+    def test_so_is_a_typed_one(self):
+        self.interrupt_everywhere(lambda _, session: session.incr("n"))
+
+    def test_so_is_a_deferred_one(self):
+        def increment(client, session):
+            call = session.defer().incr("n")
+            client.run([call])
+            return call.result()
+
+        self.interrupt_everywhere(increment)
+
+    def test_nothing_follows_a_deferred_command_until_its_result_is_taken(self):
+        client = self.connect()
+        ann, bob = client.session(), client.session()
+        with self.assertRaisesRegex(tidemark.TidemarkError, "one call at a time"):
+            client.run([ann.defer().debit("purse", 1), ann.defer().incr("swords")])
+        debit, loot = ann.defer().debit("purse", 1), bob.defer().sadd("loot", "gem")
+        client.run([debit, loot])
+        self.assertRaises(tidemark.UnresolvedError, ann.incr, "swords")
+        self.assertRaises(tidemark.CommandError, debit.result)
+        self.assertIsNone(ann.get("swords"))
+        # A result that comes after `resolve` would take the session back to an older token.
+        self.assertEqual((bob.resolve(), bob.smembers("loot")), (1, {b"gem"}))
+        self.assertRaisesRegex(tidemark.TidemarkError, "already", loot.result)
+        self.assertRaisesRegex(tidemark.TidemarkError, "once", client.run, [loot])
+        self.assertEqual(bob.issued, 2)
+
+    def interrupt_everywhere(self, increment):
+        self.cluster.call(("DEL", "n"))
         # Python reports and drops what is raised in a destructor.
         self.addCleanup(setattr, sys, "unraisablehook", sys.unraisablehook)
         sys.unraisablehook = lambda _: None
@@ -59,7 +90,7 @@ class Python(unittest.TestCase):
         count = doubts = finished_in_a_row = 0
         for point in itertools.count():
             try:
-                reply = interrupted(lambda: ann.execute("INCR", "n"), point)
+                reply = interrupted(lambda: increment(client, ann), point)
                 finished_in_a_row += 1
             except Interrupt:
                 reply, finished_in_a_row = None, 0

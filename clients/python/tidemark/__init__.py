@@ -1,6 +1,6 @@
 """Sessions for Tidemark, on redis-py. `tidemark.asyncio` has the same for asyncio."""
 
-from ._blocking import Client, Session
+from ._blocking import Call, Client, Session
 from ._errors import (
     BadTokenError,
     CommandError,
@@ -15,6 +15,7 @@ from ._errors import (
 
 __all__ = [
     "BadTokenError",
+    "Call",
     "Client",
     "CommandError",
     "InDoubtError",

@@ -2,12 +2,19 @@
 
 import os
 import time
-from typing import Any
+from collections.abc import Iterable
+from typing import Any, Literal
 
 import redis
 
-from ._gateways import Gateways, NoAnswer, NotSent, Request, failure
-from ._protocol import BaseSession, Steps, T
+from ._commands import Commands, Options
+from ._errors import Command, TidemarkError
+from ._gateways import Gateways, NoAnswer, NotSent, Request, copy_of, failure
+from ._protocol import ONE_AT_A_TIME, BaseSession, Batch, Outcome, Progress, Steps, T
+
+# Requests are written this much at a time, and then their replies are read. The kernel takes that
+# much without waiting, so a gateway that waits for us to read cannot be one that we wait for.
+MAX_BURST_BYTES = 32 << 10
 
 
 class Client:
@@ -35,6 +42,28 @@ class Client:
         session._drive(session._state.resume(token))
         return session
 
+    def run(self, calls: Iterable["Call"]) -> None:
+        """Makes many sessions' deferred calls at once, pipelined from this thread.
+
+        It returns when all have ended. Each has its own `result()`, which may raise.
+        """
+        calls = list(calls)
+        if any(call._steps is None or call._session._client is not self for call in calls):
+            raise TidemarkError("a call is run once, by its session's client")
+        batch = Batch(is_running=True)
+        try:
+            for call in calls:
+                call._session._join(batch)
+            running = {call: call._steps for call in calls}
+            for call in calls:
+                call._steps = None
+            results: dict[Call, Any] = dict.fromkeys(calls)
+            while results:
+                due = {call: call._advance(running[call], it) for call, it in results.items()}
+                results = self._perform_all({c: it for c, it in due.items() if it is not None})
+        finally:
+            batch.is_running = False
+
     def close(self) -> None:
         self._gateways.is_closed = True
         idle, self._idle = self._idle, {}
@@ -51,21 +80,44 @@ class Client:
     def _perform(self, step: Request | float) -> Any:
         if not isinstance(step, Request):
             return time.sleep(step) if step else None
-        idle = self._idle.setdefault((os.getpid(), step.gateway), [])
+        return self._exchange(step.gateway, [step.packed])[0]
+
+    def _perform_all(self, steps: dict["Call", Request | float]) -> dict["Call", Any]:
+        results: dict[Call, Any] = dict.fromkeys(steps)
+        requests = {call: step for call, step in steps.items() if isinstance(step, Request)}
+        for gateway in range(self._gateways.count):
+            due = {c: it.packed for c, it in requests.items() if it.gateway == gateway}
+            if due:
+                results.update(zip(due, self._exchange(gateway, list(due.values()))))
+        self._perform(max((it for it in steps.values() if not isinstance(it, Request)), default=0))
+        return results
+
+    def _exchange(self, gateway: int, requests: list[bytes]) -> list[Any]:
+        """Sends each request once, on one connection, and returns what came of each."""
+        idle = self._idle.setdefault((os.getpid(), gateway), [])
+        results: list[Any] = []
+        sent, connection = 0, None
         try:
-            connection = self._take(idle, step.gateway)
+            connection = self._take(idle, gateway)
+            while sent < len(requests):
+                burst = bytearray(requests[sent])
+                sent += 1
+                while sent < len(requests) and len(burst) + len(requests[sent]) <= MAX_BURST_BYTES:
+                    burst += requests[sent]
+                    sent += 1
+                connection.send_packed_command([burst])
+                while len(results) < sent:
+                    try:
+                        results.append(connection.read_response(disable_decoding=True))
+                    except redis.ResponseError as error:
+                        results.append(error)
         except redis.RedisError as error:
-            return failure(NotSent, error)
-        try:
-            connection.send_packed_command([step.packed])
-            result = connection.read_response(disable_decoding=True)
-        except redis.ResponseError as error:
-            result = error
-        except redis.RedisError as error:
-            connection.disconnect()
-            return failure(NoAnswer, error)
+            if connection is not None:
+                connection.disconnect()
+            results += [failure(NoAnswer, error)] * (sent - len(results))
+            return results + [failure(NotSent, error)] * (len(requests) - sent)
         idle.append(connection)
-        return result
+        return results
 
     def _take(self, idle: list[redis.Connection], gateway: int) -> redis.Connection:
         while True:
@@ -87,13 +139,15 @@ class Client:
 class Session(BaseSession):
     """One player's operations, in order. Make one call at a time."""
 
+    _is_async_client: Literal[False] = False  # redis-py's signatures choose their types by this.
+
     def __init__(self, client: Client):
         super().__init__(client._gateways, client._patience_s)
         self._client = client
 
     def execute(self, *command: Any) -> Any:
         """Runs a command exactly once, and returns its reply, which is not yet committed."""
-        return self._state.deliver(self._drive(self._state.execute(command)))
+        return self._execute(command, None)
 
     def wait_committed(self, timeout_s: float | None = None) -> bool:
         """Returns whether everything so far was committed in time."""
@@ -107,6 +161,20 @@ class Session(BaseSession):
         """Finishes the command that is `in_doubt`, as its `execute` would have."""
         return self._state.deliver(self._drive(self._state.resolve()))
 
+    def defer(self) -> Any:
+        """Has this session's commands, `execute`, `resolve` and `wait_committed`. Each only returns
+        a Call, for `Client.run`."""
+        return Deferred(self)
+
+    def _execute(self, command: Command, options: Options | None) -> Any:
+        return self._state.deliver(self._drive(self._state.execute(command, options)))
+
+    def _join(self, batch: Batch) -> None:
+        if self._batch.is_running:
+            raise TidemarkError(ONE_AT_A_TIME)
+        self._batch = batch
+        self._check_alone()
+
     def _drive(self, steps: Steps[T]) -> T:
         self._calls[steps] = None
         try:
@@ -118,3 +186,54 @@ class Session(BaseSession):
             return done.value
         finally:
             del self._calls[steps]
+
+
+class Deferred(Commands):
+    def __init__(self, session: Session):
+        self._session = session
+
+    def execute(self, *command: Any) -> "Call":
+        return self._execute(command, None)
+
+    def resolve(self) -> "Call":
+        return Call(self._session, self._session._state.resolve())
+
+    def wait_committed(self, timeout_s: float | None = None) -> "Call":
+        return Call(self._session, self._session._state.wait_committed(timeout_s))
+
+    def _execute(self, command: Command, options: Options | None) -> "Call":
+        return Call(self._session, self._session._state.execute(copy_of(command), options))
+
+
+class Call:
+    """One session's part in `Client.run`. Its command is in doubt until `result()` is taken, so
+    nothing can follow a command whose outcome nobody saw."""
+
+    def __init__(self, session: Session, steps: Steps[Any]):
+        self._session = session
+        self._steps: Steps[Any] | None = steps  # Until it is run.
+        # The session as the call left it, and what the call returned or raised.
+        self._end: tuple[Progress, Any] | None = None
+
+    def result(self) -> Any:
+        """Returns or raises what the call would have, had it not been deferred."""
+        if self._end is None:
+            raise TidemarkError("the call has not ended; run it, or see the session's `in_doubt`")
+        state, (left, outcome) = self._session._state, self._end
+        if isinstance(outcome, Exception):
+            raise outcome
+        if not isinstance(outcome, Outcome):
+            return outcome
+        if state.progress is not left or self._session._count_calls():
+            raise TidemarkError("the command's outcome has been given already")
+        return state.deliver(outcome)
+
+    def _advance(self, steps: Steps[Any], result: Any) -> Request | float | None:
+        """Returns the next step, or None if the call has ended."""
+        try:
+            return steps.send(result)
+        except StopIteration as done:
+            self._end = self._session._state.progress, done.value
+        except (TidemarkError, redis.RedisError, TypeError, ValueError, ArithmeticError) as error:
+            self._end = self._session._state.progress, error
+        return None

@@ -2,13 +2,16 @@
 
 from typing import Any, NamedTuple
 
-from redis import exceptions
+from redis import ConnectionPool, Redis, exceptions
 
 from ._errors import Command
 
 # A gateway's limits on one request.
 MAX_REQUEST_BYTES = 64 << 20
 MAX_REQUEST_ARGUMENTS = 1 << 20
+
+# redis-py's settings that decide the shape of a typed command's reply.
+_REPLY_SETTINGS = ("protocol", "legacy_responses")
 
 # The codes that redis-py leaves in an error's text. Before version 8, it records no code.
 _KEPT_CODES = ("ROLLBACK", "INDOUBT", "BADTOKEN", "INSUFFICIENT", "WRONGTYPE")
@@ -61,6 +64,10 @@ class Gateways:
         # an interrupted call left with a reply unread, and its clients send commands again.
         self._pools = [pool_class.from_url(u, **{"socket_timeout": 10.0, **options}) for u in urls]
         self._encoder = self._pools[0].get_encoder()
+        settings = self._pools[0].connection_kwargs
+        shape = {name: settings[name] for name in _REPLY_SETTINGS if name in settings}
+        # This client never connects. It knows how replies are converted under these settings.
+        self._converters = Redis(connection_pool=ConnectionPool(**shape)).response_callbacks
         self.count = len(urls)
         self.preferred = 0
         self.is_closed = False
@@ -79,6 +86,11 @@ class Gateways:
         for arg in map(self._encoder.encode, args):
             parts += (b"$%d\r\n" % len(arg), arg, b"\r\n")
         return b"".join(parts)
+
+    def convert(self, name: str, reply: Any, options: dict[str, Any]) -> Any:
+        """Makes of a decoded reply what redis-py's method for the command would return."""
+        converter = self._converters.get(name)
+        return converter(reply, **options) if converter else reply
 
     def decode(self, reply: Any) -> Any:
         """Applies `decode_responses`. A value that is not text stays bytes, so none is lost."""

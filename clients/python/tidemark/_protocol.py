@@ -10,10 +10,12 @@ import re
 import time
 from collections.abc import Generator, Iterator
 from contextlib import suppress
+from dataclasses import dataclass
 from typing import Any, NamedTuple, TypeVar
 
 from redis import exceptions
 
+from ._commands import Commands, Options
 from ._errors import (
     BadTokenError,
     Command,
@@ -45,6 +47,8 @@ TRIM_EVERY = 256
 # A long wait is made of short ones, so that a dead gateway is noticed.
 WAIT_SLICE_S = 1.0
 FIRST_PAUSE_S, LONGEST_PAUSE_S = 0.01, 0.5
+
+ONE_AT_A_TIME = "a session runs one call at a time"
 
 _ROLLBACK = re.compile(r"ROLLBACK worldline=(\d+) kept=(\d+) issued=(\d+)")
 # Refusals that depend on nothing but the command, so that no attempt at it can have run.
@@ -83,6 +87,8 @@ class SessionState:
         # What was sent, by number. Only the entries for committed+1..issued mean anything.
         self._commands: dict[int, Command] = {}
         self._trim_at = TRIM_EVERY
+        # How to convert the reply to the latest command, also if `resolve` gives it.
+        self._options: Options | None = None
 
     def start(self) -> Steps[None]:
         token = yield from self._ask("NEW")
@@ -93,7 +99,7 @@ class SessionState:
         with suppress(RollbackError):  # The first call will raise it again.
             yield from self._refresh(self._patience_s)
 
-    def execute(self, command: Command) -> Steps[Outcome]:
+    def execute(self, command: Command, options: Options | None) -> Steps[Outcome]:
         self._check_usable()
         command = copy_of(command)
         packed = self._gateways.pack("SESSION", "DO", self.progress.token, *command)
@@ -106,14 +112,14 @@ class SessionState:
                 yield from self._refresh(patience_s=0)
             self._trim_at = len(self._commands) + TRIM_EVERY
 
-        before, result = self.progress, None
+        before, result, self._options = self.progress, None, options
         self._commands[before.issued + 1] = command
         for pause_s, gateway in self._attempts(self._patience_s):
             yield pause_s
             self.progress = before._replace(in_doubt=command)
             result = yield Request(gateway, packed, may_wait=pause_s > 0)
             if not isinstance(result, Exception):
-                return self._answered(result, is_committed=False)
+                return self._answered(command, result, is_committed=False)
             if isinstance(result, NoAnswer) or _code(result) == "INDOUBT":
                 self._pass_over(gateway)
                 return (yield from self.resolve())
@@ -133,7 +139,7 @@ class SessionState:
             yield pause_s
             result = yield Request(gateway, packed, may_wait=True)
             if not isinstance(result, Exception):
-                return self._answered(result, is_committed=True)
+                return self._answered(command, result, is_committed=True)
             code = _code(result)
             if code == "ROLLBACK":
                 raise self._translate(result)
@@ -248,14 +254,24 @@ class SessionState:
         if self._gateways.is_closed:
             raise SessionEndedError("the client is closed")
 
-    def _answered(self, reply: list[Any], is_committed: bool) -> Outcome:
+    def _answered(self, command: Command, reply: list[Any], is_committed: bool) -> Outcome:
         token, result = reply
         issued = self.progress.issued + 1
         committed = issued if is_committed else self.progress.committed
         progress = Progress(token.decode(), issued, committed)
         if isinstance(result, Exception):
             return Outcome(progress, CommandError(text_of(result)))
-        return Outcome(progress, self._gateways.decode(result))
+        result = self._gateways.decode(result)
+        # A conversion that fails, as a caller's `score_cast_func` may, leaves the command in doubt.
+        # `resolve` then gives the reply unconverted.
+        options = self._options
+        if options is not None:
+            try:
+                result = self._gateways.convert(command[0], result, options)
+            except (TypeError, ValueError, ArithmeticError):
+                self._options = None
+                raise
+        return Outcome(progress, result)
 
     def _learn(self, committed: int) -> None:
         self.progress = self.progress._replace(committed=committed)
@@ -285,7 +301,14 @@ def _may_do_better(error: Exception) -> bool:
     return isinstance(error, (NotSent, NoAnswer)) or _code(error) in ("TRYAGAIN", "INDOUBT")
 
 
-class BaseSession:
+@dataclass
+class Batch:
+    """Calls of many sessions that run together. One assignment frees them all."""
+
+    is_running: bool
+
+
+class BaseSession(Commands):
     """What a session knows without asking."""
 
     def __init__(self, gateways: Gateways, patience_s: float):
@@ -294,10 +317,14 @@ class BaseSession:
         # credit run behind a debit that then failed. Unlike taking and releasing a lock, adding
         # and deleting an entry calls nothing, so a signal's handler cannot run half-way.
         self._calls: dict[Steps[Any], None] = {}
+        self._batch = Batch(is_running=False)
+
+    def _count_calls(self) -> int:
+        return len(self._calls) + self._batch.is_running
 
     def _check_alone(self) -> None:
-        if len(self._calls) > 1:
-            raise TidemarkError("a session runs one call at a time")
+        if self._count_calls() > 1:
+            raise TidemarkError(ONE_AT_A_TIME)
 
     @property
     def token(self) -> str:

@@ -2,10 +2,12 @@
 
 import asyncio
 import os
-from typing import Any
+from typing import Any, Literal
 
 import redis.asyncio
 
+from ._commands import Options
+from ._errors import Command
 from ._gateways import Gateways, NotSent, Request
 from ._pipeline import Pipelines
 from ._protocol import BaseSession, Steps, T
@@ -66,13 +68,15 @@ class Client:
 class Session(BaseSession):
     """One player's operations, in order. Make one call at a time."""
 
+    _is_async_client: Literal[True] = True  # redis-py's signatures choose their types by this.
+
     def __init__(self, client: Client):
         super().__init__(client._gateways, client._patience_s)
         self._client = client
 
     async def execute(self, *command: Any) -> Any:
         """Runs a command exactly once, and returns its reply, which is not yet committed."""
-        return self._state.deliver(await self._drive(self._state.execute(command)))
+        return await self._execute(command, None)
 
     async def wait_committed(self, timeout_s: float | None = None) -> bool:
         """Returns whether everything so far was committed in time."""
@@ -85,6 +89,9 @@ class Session(BaseSession):
     async def resolve(self) -> Any:
         """Finishes the command that is `in_doubt`, as its `execute` would have."""
         return self._state.deliver(await self._drive(self._state.resolve()))
+
+    async def _execute(self, command: Command, options: Options | None) -> Any:
+        return self._state.deliver(await self._drive(self._state.execute(command, options)))
 
     async def _drive(self, steps: Steps[T]) -> T:
         self._calls[steps] = None

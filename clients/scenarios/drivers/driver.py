@@ -16,6 +16,8 @@ import tidemark
 import tidemark.asyncio
 
 IS_ASYNC = sys.argv[1] == "asyncio"
+# A larger crowd of blocking sessions is run from one thread.
+MAX_THREADS = 8
 trade = runpy.run_path(str(Path(__file__).parents[3] / "examples/trade.py"))["trade"]
 loop = asyncio.new_event_loop()
 client, sessions = None, {}
@@ -111,16 +113,27 @@ def crowd(size, count):
     async def play(player):
         session, replies = await done(client.inner.session()), []
         while len(replies) < count:
-            replies.append(await done(session.execute("INCR", f"n:{player}")))
+            replies.append(await done(session.incr(f"n:{player}")))
             if len(replies) % 100 == 0:
                 await done(session.wait_committed())
         return replies
 
+    def run(calls):
+        client.run(calls)
+        return [call.result() for call in calls]
+
     if IS_ASYNC:
         tasks = [loop.create_task(play(player)) for player in range(size)]
         return loop.run_until_complete(asyncio.gather(*tasks))
-    with ThreadPoolExecutor(size) as threads:
-        return list(threads.map(lambda player: asyncio.run(play(player)), range(size)))
+    if size <= MAX_THREADS:
+        with ThreadPoolExecutor(size) as threads:
+            return list(threads.map(lambda player: asyncio.run(play(player)), range(size)))
+    players, turns = [client.session() for _ in range(size)], []
+    while len(turns) < count:
+        turns.append(run([it.defer().incr(f"n:{n}") for n, it in enumerate(players)]))
+        if len(turns) % 100 == 0:
+            run([it.defer().wait_committed() for it in players])
+    return list(zip(*turns))
 
 
 def fork(session):

@@ -33,6 +33,7 @@ fn hex(bytes: &[u8]) -> Value {
 fn to_json(reply: Reply) -> Value {
     match reply {
         Reply::Int(number) => number.into(),
+        Reply::Double(score) => score.into(),
         Reply::Bulk(bytes) => hex(&bytes),
         Reply::Status(text) => hex(text.as_bytes()),
         Reply::Array(items) | Reply::Set(items) => items.into_iter().map(to_json).collect(),

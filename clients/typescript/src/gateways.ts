@@ -22,6 +22,8 @@ const REQUIRED = {
   disconnectTimeout: 0,
   // It would round large integers.
   stringNumbers: true,
+  // In RESP3 a score would come as digits too, and be taken for an integer.
+  protocol: 2,
 } satisfies RedisOptions;
 
 /** What came of sending a request once. */

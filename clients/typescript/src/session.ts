@@ -4,6 +4,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import { ReplyError } from "ioredis";
 
+import { type Call, type Commands, methods } from "./commands.js";
 import {
   type Argument,
   BadTokenError,
@@ -38,12 +39,18 @@ const NEVER_RUNS = new RegExp(
 
 type Failure = Exclude<Result, { kind: "reply" }>;
 
-interface Call {
-  command: Command;
-  asBuffers: boolean;
-}
+export interface Session extends Commands {}
 
 export class Session {
+  static {
+    for (const [name, make] of methods()) {
+      function value(this: Session, ...args: unknown[]) {
+        return this.#exclusively(() => this.#execute(make(args)));
+      }
+      Object.defineProperty(this.prototype, name, { value, writable: true, configurable: true });
+    }
+  }
+
   #token = "";
   #issued = 0;
   #committed = 0;
@@ -100,12 +107,12 @@ export class Session {
    * A value that is not UTF-8 comes as a Buffer, and an integer beyond 2⁵³ as a bigint.
    */
   execute(...command: Command): Promise<unknown> {
-    return this.#exclusively(() => this.#execute({ command: copyOf(command), asBuffers: false }));
+    return this.#exclusively(() => this.#execute({ command, asBuffers: false }));
   }
 
   /** As `execute`, but every string in the reply is a Buffer. */
   executeBuffer(...command: Command): Promise<unknown> {
-    return this.#exclusively(() => this.#execute({ command: copyOf(command), asBuffers: true }));
+    return this.#exclusively(() => this.#execute({ command, asBuffers: true }));
   }
 
   /** Returns whether everything so far was committed in time. */
@@ -148,7 +155,8 @@ export class Session {
     });
   }
 
-  async #execute(call: Call): Promise<unknown> {
+  async #execute(given: Call): Promise<unknown> {
+    const call = { ...given, command: copyOf(given.command) };
     this.#checkUsable();
     // What could not be retried must not be tried.
     const retry = ["SESSION", "RETRY", this.#token, ...call.command];
@@ -275,13 +283,14 @@ export class Session {
     if (this.gateways.isClosed) throw new SessionEndedError("the client is closed");
   }
 
-  #answered({ command, asBuffers }: Call, reply: unknown): unknown {
+  #answered({ command, asBuffers, convert }: Call, reply: unknown): unknown {
     const [token, result] = reply as [Buffer, unknown];
     this.#token = token.toString();
     this.#inDoubt = undefined;
     if (++this.#issued > this.#committed) this.#uncommitted.set(this.#issued, command);
     if (result instanceof Error) throw new CommandError(result.message);
-    return decode(result, { asBuffers, stringNumbers: this.gateways.stringNumbers });
+    const decoded = decode(result, { asBuffers, stringNumbers: this.gateways.stringNumbers });
+    return convert ? convert(decoded) : decoded;
   }
 
   #learn(committed: number): void {

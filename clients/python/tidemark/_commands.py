@@ -1,0 +1,173 @@
+"""A method for each command that a session can run, with redis-py's arguments and replies.
+
+They are redis-py's own. Each is first called on a stand-in that only notes the command, which the
+session then runs. So none of redis-py's code comes between the end of a doubt and the caller.
+"""
+
+from collections.abc import Callable
+from functools import wraps
+from typing import Any, TypeVar, cast
+
+from redis import Redis
+from redis.commands import CoreCommands
+
+from ._errors import Command
+
+F = TypeVar("F", bound=Callable[..., Any])
+# What redis-py's method tells the function that converts its reply, such as `withscores`.
+Options = dict[str, Any]
+
+
+class _Recorder(CoreCommands):
+    def execute_command(self, *command: Any, **options: Any) -> tuple[Command, Options]:
+        options.pop("keys", None)  # They are for redis-py's cache.
+        return command, options
+
+
+_RECORDER = _Recorder()
+
+
+def _borrow(method: F) -> F:
+    @wraps(method)
+    def typed(self: "Commands", *args: Any, **kwargs: Any) -> Any:
+        command, options = method(_RECORDER, *args, **kwargs)
+        return self._execute(command, options)
+
+    return cast(F, typed)
+
+
+class Commands:
+    def _execute(self, command: Command, options: Options | None) -> Any:
+        """With options, the reply is converted as redis-py would convert it."""
+        raise NotImplementedError
+
+    def debit(self, name: str | bytes, amount: int) -> Any:
+        """Subtracts and returns the new balance, or raises the CommandError INSUFFICIENT."""
+        return self._execute(("DEBIT", name, amount), None)
+
+    def hdebit(self, name: str | bytes, key: str | bytes, amount: int) -> Any:
+        """As `debit`, for a field of a hash."""
+        return self._execute(("HDEBIT", name, key, amount), None)
+
+    get = _borrow(Redis.get)
+    set = _borrow(Redis.set)
+    setnx = _borrow(Redis.setnx)
+    setex = _borrow(Redis.setex)
+    psetex = _borrow(Redis.psetex)
+    getset = _borrow(Redis.getset)
+    getdel = _borrow(Redis.getdel)
+    getex = _borrow(Redis.getex)
+    mget = _borrow(Redis.mget)
+    mset = _borrow(Redis.mset)
+    msetnx = _borrow(Redis.msetnx)
+    strlen = _borrow(Redis.strlen)
+    append = _borrow(Redis.append)
+    getrange = _borrow(Redis.getrange)
+    substr = _borrow(Redis.substr)
+    setrange = _borrow(Redis.setrange)
+    incr = _borrow(Redis.incr)
+    decr = _borrow(Redis.decr)
+    incrby = _borrow(Redis.incrby)
+    decrby = _borrow(Redis.decrby)
+    incrbyfloat = _borrow(Redis.incrbyfloat)
+    hset = _borrow(Redis.hset)
+    hmset = _borrow(Redis.hmset)
+    hsetnx = _borrow(Redis.hsetnx)
+    hget = _borrow(Redis.hget)
+    hmget = _borrow(Redis.hmget)
+    hgetall = _borrow(Redis.hgetall)
+    hkeys = _borrow(Redis.hkeys)
+    hvals = _borrow(Redis.hvals)
+    hlen = _borrow(Redis.hlen)
+    hexists = _borrow(Redis.hexists)
+    hstrlen = _borrow(Redis.hstrlen)
+    hdel = _borrow(Redis.hdel)
+    hincrby = _borrow(Redis.hincrby)
+    hincrbyfloat = _borrow(Redis.hincrbyfloat)
+    hrandfield = _borrow(Redis.hrandfield)
+    hscan = _borrow(Redis.hscan)
+    lpush = _borrow(Redis.lpush)
+    rpush = _borrow(Redis.rpush)
+    lpushx = _borrow(Redis.lpushx)
+    rpushx = _borrow(Redis.rpushx)
+    lpop = _borrow(Redis.lpop)
+    rpop = _borrow(Redis.rpop)
+    lmpop = _borrow(Redis.lmpop)
+    lmove = _borrow(Redis.lmove)
+    rpoplpush = _borrow(Redis.rpoplpush)
+    llen = _borrow(Redis.llen)
+    lrange = _borrow(Redis.lrange)
+    lindex = _borrow(Redis.lindex)
+    lpos = _borrow(Redis.lpos)
+    lset = _borrow(Redis.lset)
+    ltrim = _borrow(Redis.ltrim)
+    linsert = _borrow(Redis.linsert)
+    lrem = _borrow(Redis.lrem)
+    sadd = _borrow(Redis.sadd)
+    srem = _borrow(Redis.srem)
+    scard = _borrow(Redis.scard)
+    sismember = _borrow(Redis.sismember)
+    smismember = _borrow(Redis.smismember)
+    smembers = _borrow(Redis.smembers)
+    spop = _borrow(Redis.spop)
+    srandmember = _borrow(Redis.srandmember)
+    smove = _borrow(Redis.smove)
+    sinter = _borrow(Redis.sinter)
+    sunion = _borrow(Redis.sunion)
+    sdiff = _borrow(Redis.sdiff)
+    sinterstore = _borrow(Redis.sinterstore)
+    sunionstore = _borrow(Redis.sunionstore)
+    sdiffstore = _borrow(Redis.sdiffstore)
+    sintercard = _borrow(Redis.sintercard)
+    sscan = _borrow(Redis.sscan)
+    zadd = _borrow(Redis.zadd)
+    zincrby = _borrow(Redis.zincrby)
+    zrem = _borrow(Redis.zrem)
+    zcard = _borrow(Redis.zcard)
+    zscore = _borrow(Redis.zscore)
+    zmscore = _borrow(Redis.zmscore)
+    zrank = _borrow(Redis.zrank)
+    zrevrank = _borrow(Redis.zrevrank)
+    zpopmin = _borrow(Redis.zpopmin)
+    zpopmax = _borrow(Redis.zpopmax)
+    zmpop = _borrow(Redis.zmpop)
+    zrandmember = _borrow(Redis.zrandmember)
+    zscan = _borrow(Redis.zscan)
+    zrange = _borrow(Redis.zrange)
+    zrevrange = _borrow(Redis.zrevrange)
+    zrangebyscore = _borrow(Redis.zrangebyscore)
+    zrevrangebyscore = _borrow(Redis.zrevrangebyscore)
+    zrangebylex = _borrow(Redis.zrangebylex)
+    zrevrangebylex = _borrow(Redis.zrevrangebylex)
+    zrangestore = _borrow(Redis.zrangestore)
+    zcount = _borrow(Redis.zcount)
+    zlexcount = _borrow(Redis.zlexcount)
+    zremrangebyrank = _borrow(Redis.zremrangebyrank)
+    zremrangebyscore = _borrow(Redis.zremrangebyscore)
+    zremrangebylex = _borrow(Redis.zremrangebylex)
+    zunion = _borrow(Redis.zunion)
+    zinter = _borrow(Redis.zinter)
+    zdiff = _borrow(Redis.zdiff)
+    zunionstore = _borrow(Redis.zunionstore)
+    zinterstore = _borrow(Redis.zinterstore)
+    zdiffstore = _borrow(Redis.zdiffstore)
+    zintercard = _borrow(Redis.zintercard)
+    expire = _borrow(Redis.expire)
+    pexpire = _borrow(Redis.pexpire)
+    expireat = _borrow(Redis.expireat)
+    pexpireat = _borrow(Redis.pexpireat)
+    persist = _borrow(Redis.persist)
+    ttl = _borrow(Redis.ttl)
+    pttl = _borrow(Redis.pttl)
+    expiretime = _borrow(Redis.expiretime)
+    pexpiretime = _borrow(Redis.pexpiretime)
+    delete = _borrow(Redis.delete)
+    unlink = _borrow(Redis.unlink)
+    exists = _borrow(Redis.exists)
+    touch = _borrow(Redis.touch)
+    type = _borrow(Redis.type)
+    rename = _borrow(Redis.rename)
+    renamenx = _borrow(Redis.renamenx)
+    copy = _borrow(Redis.copy)
+    ping = _borrow(Redis.ping)
+    echo = _borrow(Redis.echo)
