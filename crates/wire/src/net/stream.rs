@@ -181,13 +181,56 @@ fn receive_records(tls: &mut rustls::Connection, socket: &mut TcpStream) -> io::
     sent.map(drop)
 }
 
+/// The standard library's vectored write raises `SIGPIPE` on a closed connection. Rust programs
+/// ignore that signal, but it would kill a game server that has loaded the C library.
+struct NoSignal<'a>(SockRef<'a>);
+
+impl Write for NoSignal<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.write_vectored(&[io::IoSlice::new(bytes)])
+    }
+
+    fn write_vectored(&mut self, slices: &[io::IoSlice]) -> io::Result<usize> {
+        self.0.send_vectored_with_flags(slices, libc::MSG_NOSIGNAL)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
 /// Returns whether the socket took them all.
 fn send_records(tls: &mut rustls::Connection, socket: &mut TcpStream) -> io::Result<bool> {
     while tls.wants_write() {
-        match tls.write_tls(socket) {
+        match tls.write_tls(&mut NoSignal(SockRef::from(&*socket))) {
             Err(error) if error.kind() == WouldBlock => return Ok(false),
             result => result?,
         };
     }
     Ok(true)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn writing_records_to_a_closed_connection_raises_no_signal() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let socket = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        socket.shutdown(std::net::Shutdown::Write).unwrap();
+        let config = ClientConfig::builder().with_root_certificates(RootCertStore::empty());
+        let name = SERVICE_NAME.try_into().unwrap();
+        let tls = ClientConnection::new(config.with_no_client_auth().into(), name).unwrap();
+        // SAFETY: the set is ours, and only this test's thread has its mask changed.
+        unsafe {
+            // A signal that is blocked stays pending, even though Rust programs ignore it.
+            let mut signals = std::mem::zeroed();
+            libc::sigaddset(&mut signals, libc::SIGPIPE);
+            libc::pthread_sigmask(libc::SIG_BLOCK, &signals, std::ptr::null_mut());
+            assert!(send_records(&mut tls.into(), &mut TcpStream::from_std(socket)).is_err());
+            libc::sigpending(&mut signals);
+            assert_eq!(libc::sigismember(&signals, libc::SIGPIPE), 0);
+        }
+    }
 }
