@@ -15,7 +15,7 @@
 use std::error::Error as StdError;
 use std::time::Duration;
 
-use tidemark_client::{Client, Error, Session};
+use tidemark_client::{Client, Error, ErrorKind, Session};
 
 const PLAYERS: u64 = 32;
 const TRADES_EACH: u64 = 100;
@@ -46,15 +46,15 @@ pub async fn trade(
     loop {
         let attempt = async {
             if debit.is_none() {
-                match session.debit(gold(payer), amount.into()).await {
-                    Ok(_) => debit = Some(session.issued()),
+                match run(session, "DEBIT", payer, amount).await {
+                    Ok(()) => debit = Some(session.issued()),
                     // The balance that it saw could still be undone.
-                    Err(Error::Insufficient) => return session.committed().await.map(|()| false),
+                    Err(Error::Insufficient) => return wait(session).await.map(|()| false),
                     Err(error) => return Err(error),
                 }
             }
             let refusal = credit(session, payer, payee, amount).await?;
-            session.committed().await?;
+            wait(session).await?;
             refusal.map_or(Ok(true), Err)
         };
         match attempt.await {
@@ -78,18 +78,34 @@ async fn credit(
     amount: u32,
 ) -> Result<Option<Error>, Error> {
     let has_no_effect = |error: &Error| {
-        use Error::{Command, Invalid, OutOfMemory, WrongType};
-        matches!(error, OutOfMemory | WrongType | Command(_) | Invalid(_))
+        matches!(error.kind(), ErrorKind::Command | ErrorKind::Refused | ErrorKind::Unavailable)
     };
     loop {
-        let refusal = match session.incr_by(gold(payee), amount.into()).await {
+        let refusal = match run(session, "INCRBY", payee, amount).await {
             Err(error) if has_no_effect(&error) => error,
-            paid => return paid.map(|_| None),
+            paid => return paid.map(|()| None),
         };
-        match session.incr_by(gold(payer), amount.into()).await {
+        match run(session, "INCRBY", payer, amount).await {
             // Under a runtime, use its timer.
             Err(error) if has_no_effect(&error) => std::thread::sleep(PAUSE),
-            paid_back => return paid_back.map(|_| Some(refusal)),
+            paid_back => return paid_back.map(|()| Some(refusal)),
+        }
+    }
+}
+
+/// Even if the client has a timeout, this waits as long as it takes to learn whether the command ran.
+async fn run(session: &mut Session, name: &str, player: &str, amount: u32) -> Result<(), Error> {
+    match session.execute((name, gold(player), amount)).to().await {
+        Err(Error::TimedOut) => session.resolve().await.expect("it is in doubt").map(drop),
+        outcome => outcome,
+    }
+}
+
+pub async fn wait(session: &mut Session) -> Result<(), Error> {
+    loop {
+        match session.wait_committed().await {
+            Err(Error::Unavailable) => {}
+            outcome => return outcome,
         }
     }
 }
@@ -103,13 +119,13 @@ async fn play(mut session: Session, me: u64) -> Result<u64, Error> {
     Ok(made)
 }
 
-async fn run(gateway: &str) -> Result<(), Box<dyn StdError>> {
+async fn play_all(gateway: &str) -> Result<(), Box<dyn StdError>> {
     let client = Client::connect(gateway).await?;
     let mut bank = client.session();
     for player in 0..PLAYERS {
-        bank.set(gold(&name(player)), STARTING_GOLD.to_string()).await?;
+        bank.set(gold(&name(player)), STARTING_GOLD).await?;
     }
-    bank.committed().await?;
+    bank.wait_committed().await?;
 
     // A game server would spawn tasks. Threads keep the example free of any runtime.
     let spawn = |me| {
@@ -123,8 +139,7 @@ async fn run(gateway: &str) -> Result<(), Box<dyn StdError>> {
 
     let mut total = 0;
     for player in 0..PLAYERS {
-        let balance = bank.get(gold(&name(player))).await?.unwrap_or_default();
-        total += String::from_utf8(balance)?.parse::<i64>()?;
+        total += bank.get(gold(&name(player))).to::<i64>().await?;
     }
     let minted = STARTING_GOLD * PLAYERS as i64;
     println!(
@@ -135,6 +150,6 @@ async fn run(gateway: &str) -> Result<(), Box<dyn StdError>> {
 
 fn main() -> std::process::ExitCode {
     let gateway = std::env::args().nth(1).unwrap_or_else(|| "127.0.0.1:6379".into());
-    let outcome = pollster::block_on(run(&gateway)).inspect_err(|error| eprintln!("{error}"));
+    let outcome = pollster::block_on(play_all(&gateway)).inspect_err(|error| eprintln!("{error}"));
     u8::from(outcome.is_err()).into()
 }

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use pollster::block_on;
 use serde_json::{Value, json};
-use tidemark_client::{Client, Error, Reply, Rollback, Session};
+use tidemark_client::{Client, Config, Error, ErrorKind, Reply, Rollback, Session};
 
 #[derive(Default)]
 struct Driver {
@@ -43,15 +43,10 @@ fn to_json(reply: Reply) -> Value {
 }
 
 fn describe(error: &Error) -> Value {
-    let (kind, code) = match error {
-        Error::Insufficient => ("command", "INSUFFICIENT"),
-        Error::WrongType => ("command", "WRONGTYPE"),
-        Error::Command(text) => ("command", text.split(' ').next().unwrap()),
-        Error::Unsettled => ("unresolved", ""),
-        Error::OutOfMemory | Error::Invalid(_) => ("refused", ""),
-        Error::BadToken(_) | Error::Expired => ("bad token", ""),
-        Error::Exported | Error::Forked => ("ended", ""),
-        Error::InDoubt | Error::Stopped => return json!({"error": "in doubt", "is_final": true}),
+    let code = match error {
+        Error::Insufficient => "INSUFFICIENT",
+        Error::WrongType => "WRONGTYPE",
+        Error::Command(text) => text.split(' ').next().unwrap(),
         Error::Rollback(rollback) => {
             let named = |number| {
                 let found = rollback.lost.iter().find(|operation| operation.number == number);
@@ -65,7 +60,19 @@ fn describe(error: &Error) -> Value {
             let lost: Value = rollback.lost_numbers().map(named).collect();
             return json!({"error": "rollback", "kept": rollback.kept, "lost": lost});
         }
-        _ => ("other", ""),
+        _ => "",
+    };
+    let kind = match error.kind() {
+        ErrorKind::Command => "command",
+        ErrorKind::Refused => "refused",
+        ErrorKind::Unavailable => "unavailable",
+        ErrorKind::Unresolved => "unresolved",
+        ErrorKind::BadToken => "bad token",
+        ErrorKind::Ended => "ended",
+        ErrorKind::InDoubt { is_final } => {
+            return json!({"error": "in doubt", "is_final": is_final});
+        }
+        ErrorKind::Rollback | ErrorKind::Unexpected => "other",
     };
     json!({"error": kind, "code": code, "text": error.to_string()})
 }
@@ -85,9 +92,9 @@ fn within<T>(limit: Duration, future: impl Future<Output = T>) -> Option<T> {
 async fn play(mut session: Session, key: String, count: usize) -> Result<Value, Error> {
     let mut replies = Vec::new();
     while replies.len() < count {
-        replies.push(session.incr_by(&key, 1).await?);
+        replies.push(session.incrby(&key, 1).await?);
         if replies.len() % 100 == 0 {
-            session.committed().await?;
+            session.wait_committed().await?;
         }
     }
     Ok(replies.into())
@@ -95,13 +102,12 @@ async fn play(mut session: Session, key: String, count: usize) -> Result<Value, 
 
 fn fork(session: &mut Session, gateway: &str) -> Value {
     let counts = |session: &mut Session, key, step: i64| {
-        (1..=200).all(|n| block_on(session.incr_by(key, step)) == Ok(n * step))
+        (1..=200).all(|n| block_on(session.incrby(key, step)) == Ok(n * step))
     };
     let (reader, mut writer) = std::io::pipe().unwrap();
     // SAFETY: the C library's allocator is usable after `fork`, and the child ends with `_exit`.
     if unsafe { libc::fork() } == 0 {
-        let inherited =
-            block_on(session.incr_by("n", 1)).map_or_else(|e| describe(&e), Value::from);
+        let inherited = block_on(session.incrby("n", 1)).map_or_else(|e| describe(&e), Value::from);
         let own = counts(&mut block_on(Client::connect(gateway)).unwrap().session(), "child", -1);
         write!(writer, "{}", json!([inherited, own])).unwrap();
         // SAFETY: it only ends the child.
@@ -116,14 +122,16 @@ fn fork(session: &mut Session, gateway: &str) -> Value {
 impl Driver {
     async fn obey(&mut self, words: &[&str]) -> Result<Value, Error> {
         let value = match (words, &self.client, self.sessions.get_mut(words[1])) {
-            (["connect", _, _, url, ..], ..) => {
+            (["connect", patience_ms, _, url, ..], ..) => {
                 self.gateway = url.trim_start_matches("redis://").into();
-                self.client = Some(Client::connect(&self.gateway).await.unwrap());
+                let timeout = Some(Duration::from_millis(patience_ms.parse().unwrap()));
+                let config = Config { timeout, ..Config::default() };
+                self.client = Some(Client::connect_with(&self.gateway, config).await.unwrap());
                 Value::Null
             }
             (["open", name, token @ ..], Some(client), _) => {
                 let session = match token {
-                    [token] => client.import(token).await?,
+                    [token] => client.resume(token).await?,
                     _ => client.session(),
                 };
                 self.sessions.insert(name.to_string(), session);
@@ -131,26 +139,25 @@ impl Driver {
             }
             (["execute", _, args @ ..], _, Some(session)) => {
                 let args: Vec<_> = args.iter().map(from_hex).collect();
-                to_json(session.command(&args.iter().map(|a| &a[..]).collect::<Vec<_>>()).await?)
+                to_json(session.execute(args).await?)
             }
             (["abandon", _, after_us, args @ ..], _, Some(session)) => {
                 let args: Vec<_> = args.iter().map(from_hex).collect();
-                let args: Vec<_> = args.iter().map(|arg| &arg[..]).collect();
                 let limit = Duration::from_micros(after_us.parse().unwrap());
-                match within(limit, session.command(&args)) {
+                match within(limit, session.execute(args)) {
                     Some(reply) => to_json(reply?),
                     None => return Ok(json!({"error": "abandoned"})),
                 }
             }
-            (["resolve", _], _, Some(session)) => match session.settle().await {
+            (["resolve", _], _, Some(session)) => match session.resolve().await {
                 Some(reply) => to_json(reply?),
                 None => return Ok(json!({"error": "nothing"})),
             },
-            (["wait", _], _, Some(session)) => session.committed().await.map(|()| true)?.into(),
+            (["wait", _], _, Some(session)) => example::wait(session).await.map(|()| true)?.into(),
             (["acknowledge", _], _, Some(session)) => {
                 session.acknowledge(self.rollback.as_ref().unwrap()).await?.into()
             }
-            (["token", _], _, Some(session)) => session.export().await?.into(),
+            (["token", _], _, Some(session)) => session.token().await?.into(),
             (["issued", _], _, Some(session)) => session.issued().into(),
             (["trade", _, payer, payee, amount], _, Some(session)) => {
                 example::trade(session, payer, payee, amount.parse().unwrap()).await?.into()

@@ -47,7 +47,7 @@ pub fn run() -> Result<()> {
     for name in PLAYERS {
         block_on(bank.set(purse(name), STARTING_GOLD.to_string()))?;
     }
-    block_on(bank.committed())?;
+    block_on(bank.wait_committed())?;
 
     println!("Each player pays the next {PRICE} gold, over and over: a DEBIT, then a credit.");
     println!("Every reply comes from memory, and nobody waits for a commit.\n");
@@ -131,7 +131,7 @@ impl Player {
             thread::sleep(pace);
         }
         if outcome.is_ok() {
-            outcome = self.session.committed().await;
+            outcome = self.session.wait_committed().await;
         }
         match outcome {
             Err(Error::Rollback(rollback)) => self.told = Some(rollback),
@@ -144,7 +144,7 @@ impl Player {
     async fn step(&mut self) -> Result<(), Error> {
         match self.session.issued() % 2 {
             0 => self.session.debit(purse(self.name), PRICE as u64).await.map(drop),
-            _ => self.session.incr_by(inbox(self.payee), PRICE).await.map(drop),
+            _ => self.session.incrby(inbox(self.payee), PRICE).await.map(drop),
         }
     }
 
@@ -155,7 +155,7 @@ impl Player {
         if self.session.issued() % 2 == 1 {
             self.step().await?;
         }
-        self.session.committed().await
+        self.session.wait_committed().await
     }
 }
 

@@ -351,8 +351,8 @@ fn only_a_native_client_with_the_peer_secret_can_make_a_token_that_gateways_acce
         let security = Security { peer_secret: peer_secret.map(Into::into), ..Security::default() };
         let config = Config { security, connect_timeout: common::PATIENCE, ..Config::default() };
         let client = pollster::block_on(Client::connect_with(&cluster.gateway(0), config)).unwrap();
-        let token = pollster::block_on(client.session().export()).unwrap();
-        pollster::block_on(client.import(&token)).expect("its own kind accept it");
+        let token = pollster::block_on(client.session().token()).unwrap();
+        pollster::block_on(client.resume(&token)).expect("its own kind accept it");
         cluster.connect().call::<()>(&format!("SESSION DO {token} INCR gold"))
     };
     assert_eq!(export_with(None).unwrap_err().code(), Some("BADTOKEN"));

@@ -42,7 +42,7 @@ async fn count(client: Client, prefix: String, end: Instant) -> Result<Vec<Durat
         if began.is_some_and(|began| began >= end) {
             break;
         }
-        let total = session.incr_by(&keys[call % KEYS_PER_TASK], 1).await?;
+        let total = session.incrby(&keys[call % KEYS_PER_TASK], 1).await?;
         assert_eq!(total as usize, call / KEYS_PER_TASK + 1, "a wrong answer");
         times.extend(began.map(|began| began.elapsed()));
     }

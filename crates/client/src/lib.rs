@@ -10,11 +10,31 @@
 //! let mut session = client.session();
 //!
 //! session.debit("gold:{ann}", 10).await?;
-//! session.incr_by("gold:{bob}", 10).await?;
-//! session.zincr_by("board:{7}", 10.0, "ann").await?;
+//! session.incrby("gold:{bob}", 10).await?;
+//! session.zincrby("board:{7}", 10.0, "ann").await?;
 //!
 //! // Each reply came from memory. Wait before doing anything that cannot be taken back.
-//! session.committed().await?;
+//! session.wait_committed().await?;
+//! # Ok(()) }
+//! ```
+//!
+//! A session has a method for each command. An argument is text, bytes or a number ([`Arg`]), and
+//! [`to`](Typed::to) gives a reply as a type of your choice ([`FromReply`]).
+//!
+//! ```no_run
+//! # use std::{collections::HashMap, time::Duration};
+//! # use tidemark_client::{Error, Session};
+//! # async fn load(session: &mut Session) -> Result<(), Error> {
+//! session.hset_many("inv:{ann}", [("sword", 1), ("arrow", 40)]).await?;
+//! let items: HashMap<String, u32> = session.hgetall("inv:{ann}").to().await?;
+//!
+//! match session.within(Duration::from_millis(50)).hdebit("inv:{ann}", "arrow", 1).await {
+//!     Ok(left) => println!("{left} arrows left"),
+//!     Err(Error::Insufficient) => println!("the quiver is empty"),
+//!     // It may yet run, so nothing else may be sent until its outcome is known.
+//!     Err(Error::TimedOut) => println!("in the end: {:?}", session.resolve().await),
+//!     Err(error) => return Err(error),
+//! }
 //! # Ok(()) }
 //! ```
 //!
@@ -34,10 +54,14 @@ mod reactor;
 mod switchboard;
 
 pub use tidemark_store::Reply;
+pub use tidemark_store::reply::{Item as ReplyItem, Reader as ReplyReader};
 pub use tidemark_wire::net::{Security, TlsFiles};
 
 pub use crate::core::{Answer, Call, Completion, Core, Failure, Mode, Replies};
-pub use api::{Client, Config, Error, Operation, Rollback, Session};
+pub use api::{
+    Arg, Args, Client, Config, End, Error, ErrorKind, FromReply, Operation, Pending, Place,
+    Rollback, Scores, Session, Typed,
+};
 pub use discover::{ConnectError, discover, seeds_in};
 pub use reactor::{Options, Reactor};
 pub use switchboard::Switchboard;

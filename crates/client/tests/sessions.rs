@@ -1,6 +1,7 @@
 //! The async API over real sockets, against a stand-in worker that has a real store.
 
 mod common;
+mod typed;
 
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener};
@@ -11,7 +12,7 @@ use std::time::Duration;
 
 use pollster::block_on;
 use tidemark_client::{
-    Client, Config, Error, Options, Reactor, Reply, Security, Session, discover, seeds_in,
+    Client, Config, Error, Options, Reactor, Reply, Security, discover, seeds_in,
 };
 use tidemark_dpr::{Recovery, Version, WallTime};
 use tidemark_store::{Changes, Command, Store};
@@ -116,50 +117,6 @@ fn abandon(future: impl Future + Send) {
     assert!(pin!(future).poll(&mut Context::from_waker(Waker::noop())).is_pending());
 }
 
-async fn use_every_typed_command(session: &mut Session) -> Result<(), Error> {
-    let (ann, bob, hour) = (b"ann".to_vec(), b"bob".to_vec(), Duration::from_secs(3600));
-    assert_eq!(session.get("s").await?, None);
-    session.set("s", "1").await?;
-    session.set_for("t", "ann", hour).await?;
-    assert_eq!(session.get("t").await?, Some(ann.clone()));
-    assert_eq!((session.incr_by("s", 9).await?, session.debit("s", 4).await?), (10, 6));
-    assert!(
-        session.expire("s", hour).await? && session.del("s").await? && !session.del("s").await?
-    );
-    assert!(session.hgetall("h").await?.is_empty() && session.hset("h", "ann", "1").await?);
-    assert_eq!(
-        (session.hincr_by("h", "ann", 4).await?, session.hdebit("h", "ann", 2).await?),
-        (5, 3)
-    );
-    assert_eq!(session.hget("h", "ann").await?, Some(b"3".to_vec()));
-    assert_eq!(session.hgetall("h").await?, [(ann.clone(), b"3".to_vec())]);
-    assert!(session.zpopmin("z", 1).await?.is_empty() && session.zadd("z", 1.5, "ann").await?);
-    assert_eq!(session.zincr_by("z", 2.0, "bob").await?, 2.0);
-    assert_eq!(
-        (session.zscore("z", "ann").await?, session.zscore("z", "x").await?),
-        (Some(1.5), None)
-    );
-    assert_eq!(
-        (session.zrevrank("z", "ann").await?, session.zrevrank("z", "x").await?),
-        (Some(1), None)
-    );
-    assert_eq!(session.zrevrange("z", 0, 0).await?, [(bob, 2.0)]);
-    assert_eq!(session.zpopmin("z", 1).await?, [(ann.clone(), 1.5)]);
-    assert_eq!((session.rpush("l", "ann").await?, session.llen("l").await?), (1, 1));
-    assert_eq!(session.lrange("l", 0, -1).await?, [ann]);
-    let both = session.transaction(&[&[b"INCRBY", b"a{k}", b"1"], &[b"GET", b"b{k}"]]).await?;
-    assert_eq!(both, [Reply::Int(1), Reply::Nil]);
-    Ok(())
-}
-
-#[test]
-fn every_typed_command_reads_its_reply() {
-    let (_cluster, client) = Cluster::with_client();
-    let mut session = client.session();
-    drop(client);
-    block_on(use_every_typed_command(&mut session)).unwrap();
-}
-
 #[test]
 fn a_commands_own_error_takes_a_number_and_a_bad_command_does_not() {
     let (_cluster, client) = Cluster::with_client();
@@ -168,9 +125,9 @@ fn a_commands_own_error_takes_a_number_and_a_bad_command_does_not() {
         assert_eq!(session.debit("gold", 1).await, Err(Error::Insufficient));
         session.set("gold", "many").await.unwrap();
         assert_eq!(session.llen("gold").await, Err(Error::WrongType));
-        assert!(matches!(session.incr_by("gold", 1).await, Err(Error::Command(_))));
+        assert!(matches!(session.incrby("gold", 1).await, Err(Error::Command(_))));
         for bad in [&[&b"NOPE"[..]][..], &[b"GET"], &[b"DEL", b"a", b"b"], &[]] {
-            assert!(matches!(session.command(bad).await, Err(Error::Invalid(_))));
+            assert!(matches!(session.execute(bad).await, Err(Error::Invalid(_))));
         }
     });
     assert_eq!(session.issued(), 4);
@@ -181,39 +138,39 @@ fn a_rollback_names_the_lost_commands_until_it_is_acknowledged() {
     let (cluster, client) = Cluster::with_client();
     let mut session = client.session();
     block_on(async {
-        session.incr_by("gold:{ann}", 5).await.unwrap();
+        session.incrby("gold:{ann}", 5).await.unwrap();
         cluster.commit();
-        session.incr_by("gold:{bob}", 5).await.unwrap();
-        session.zincr_by("board", 5.0, "ann").await.unwrap();
+        session.incrby("gold:{bob}", 5).await.unwrap();
+        session.zincrby("board", 5.0, "ann").await.unwrap();
         cluster.roll_back();
-        let Err(Error::Rollback(rollback)) = session.committed().await else { panic!() };
+        let Err(Error::Rollback(rollback)) = session.wait_committed().await else { panic!() };
         assert_eq!(rollback.lost_numbers(), 2..=3);
         assert_eq!(rollback.lost[0].args(), [&b"incrby"[..], b"gold:{bob}", b"5"]);
         assert!(rollback.to_string().contains("#2 INCRBY gold:{bob}, #3 ZINCRBY board"));
         assert_eq!(session.get("x").await, Err(Error::Rollback(rollback.clone())));
 
         session.acknowledge(&rollback).await.unwrap();
-        session.command(&rollback.lost[0].args()).await.unwrap();
+        session.execute(&rollback.lost[0].args()).await.unwrap();
         cluster.commit();
-        session.committed().await.unwrap();
+        session.wait_committed().await.unwrap();
         assert_eq!((session.issued(), session.known_committed()), (2, 2));
     });
 }
 
 #[test]
-fn a_dropped_command_goes_on_and_nothing_follows_it_until_it_is_settled() {
+fn a_dropped_command_goes_on_and_nothing_follows_it_until_it_is_resolved() {
     let (cluster, client) = Cluster::with_client();
     let mut session = client.session();
     cluster.set_busy(true);
     abandon(session.debit("gold:{ann}", 5));
-    abandon(session.settle());
+    abandon(session.resolve());
     cluster.set_busy(false);
     block_on(async {
-        assert_eq!(session.incr_by("gold:{bob}", 5).await, Err(Error::Unsettled));
-        assert_eq!(session.committed().await, Err(Error::Unsettled));
-        assert_eq!(session.export().await, Err(Error::Unsettled));
-        assert_eq!(session.settle().await, Some(Err(Error::Insufficient)));
-        assert_eq!((session.settle().await, session.issued()), (None, 1));
+        assert_eq!(session.incrby("gold:{bob}", 5).await, Err(Error::Unresolved));
+        assert_eq!(session.wait_committed().await, Err(Error::Unresolved));
+        assert_eq!(session.token().await, Err(Error::Unresolved));
+        assert_eq!(session.resolve().await, Some(Err(Error::Insufficient)));
+        assert_eq!((session.resolve().await, session.issued()), (None, 1));
         assert_eq!(session.get("gold:{bob}").await, Ok(None));
     });
 }
@@ -222,15 +179,15 @@ fn a_dropped_command_goes_on_and_nothing_follows_it_until_it_is_settled() {
 fn a_call_that_times_out_says_whether_its_command_may_have_run() {
     let (cluster, client) = Cluster::with_client();
     let (mut session, soon) = (client.session(), Duration::from_millis(300));
-    block_on(session.incr_by("gold", 1)).unwrap();
-    assert_eq!(block_on(session.within(soon).committed()), Err(Error::Unavailable));
+    block_on(session.incrby("gold", 1)).unwrap();
+    assert_eq!(block_on(session.within(soon).wait_committed()), Err(Error::Unavailable));
 
     // The worker reads nothing while its lock is held, so the command is sent and not answered.
     let stalled = cluster.worker.lock().unwrap();
-    assert_eq!(block_on(session.within(soon).incr_by("gold", 1)), Err(Error::TimedOut));
-    assert_eq!(block_on(session.incr_by("gold", 1)), Err(Error::Unsettled));
+    assert_eq!(block_on(session.within(soon).incrby("gold", 1)), Err(Error::TimedOut));
+    assert_eq!(block_on(session.incrby("gold", 1)), Err(Error::Unresolved));
     drop(stalled);
-    assert_eq!(block_on(session.settle()), Some(Ok(Reply::Int(2))));
+    assert_eq!(block_on(session.resolve()), Some(Ok(Reply::Int(2))));
 
     // A shard that is out of service is sent nothing.
     let set_phase = |phase| {
@@ -239,10 +196,10 @@ fn a_call_that_times_out_says_whether_its_command_may_have_run() {
     };
     set_phase(Phase::Loading(Default::default()));
     cluster.commit();
-    block_on(session.committed()).unwrap();
-    assert_eq!(block_on(session.within(soon).incr_by("gold", 1)), Err(Error::Unavailable));
+    block_on(session.wait_committed()).unwrap();
+    assert_eq!(block_on(session.within(soon).incrby("gold", 1)), Err(Error::Unavailable));
     set_phase(Phase::Serving);
-    assert_eq!((block_on(session.incr_by("gold", 1)), session.issued()), (Ok(3), 3));
+    assert_eq!((block_on(session.incrby("gold", 1)), session.issued()), (Ok(3), 3));
 }
 
 #[test]
@@ -251,7 +208,7 @@ fn a_future_that_is_never_polled_again_holds_up_neither_its_command_nor_other_se
     let (mut idle, mut other) = (client.session(), client.session());
     // The client is first left to fall asleep.
     std::thread::sleep(Duration::from_millis(100));
-    let mut forgotten = pin!(idle.incr_by("gold", 5));
+    let mut forgotten = pin!(idle.incrby("gold", 5));
     assert!(forgotten.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending());
     while block_on(other.get("gold")).unwrap().is_none() {}
     assert_eq!(block_on(forgotten), Ok(5));
@@ -266,7 +223,7 @@ fn sessions_that_move_between_threads_and_are_cancelled_at_random_get_their_own_
         let mut session = client.session();
         tokio::spawn(async move {
             for count in 1..=200 {
-                let mut call = Box::pin(session.incr_by(format!("gold:{player}"), 1));
+                let mut call = Box::pin(session.incrby(format!("gold:{player}"), 1));
                 let mut polls_left = rand::random_range(1..8);
                 let outcome = std::future::poll_fn(|context| match call.as_mut().poll(context) {
                     Poll::Pending if polls_left == 1 => Poll::Ready(None),
@@ -279,7 +236,7 @@ fn sessions_that_move_between_threads_and_are_cancelled_at_random_get_their_own_
                 drop(call);
                 match outcome {
                     Some(total) => assert_eq!(total, Ok(count)),
-                    None => assert_eq!(session.settle().await, Some(Ok(Reply::Int(count)))),
+                    None => assert_eq!(session.resolve().await, Some(Ok(Reply::Int(count)))),
                 }
             }
         })
@@ -296,10 +253,10 @@ fn sessions_that_move_between_threads_and_are_cancelled_at_random_get_their_own_
 fn a_dropped_wait_leaves_the_session_free() {
     let (cluster, client) = Cluster::with_client();
     let mut session = client.session();
-    block_on(session.incr_by("gold", 1)).unwrap();
-    abandon(session.committed());
+    block_on(session.incrby("gold", 1)).unwrap();
+    abandon(session.wait_committed());
     cluster.commit();
-    assert_eq!((block_on(session.incr_by("gold", 1)), session.issued()), (Ok(2), 2));
+    assert_eq!((block_on(session.incrby("gold", 1)), session.issued()), (Ok(2), 2));
 }
 
 #[test]
@@ -307,14 +264,14 @@ fn an_exported_session_lives_on_only_in_its_token() {
     let (cluster, client) = Cluster::with_client();
     let mut session = client.session();
     block_on(async {
-        session.incr_by("gold", 1).await.unwrap();
-        let token = session.export().await.unwrap();
+        session.incrby("gold", 1).await.unwrap();
+        let token = session.token().await.unwrap();
         assert_eq!(session.get("gold").await, Err(Error::Exported));
-        assert_eq!(client.import(&token[1..]).await.unwrap_err(), BadToken::Invalid.into());
+        assert_eq!(client.resume(&token[1..]).await.unwrap_err(), BadToken::Invalid.into());
 
         cluster.roll_back();
-        let mut heir = client.import(&token).await.unwrap();
-        let Err(Error::Rollback(rollback)) = heir.committed().await else { panic!() };
+        let mut heir = client.resume(&token).await.unwrap();
+        let Err(Error::Rollback(rollback)) = heir.wait_committed().await else { panic!() };
         assert_eq!(rollback.lost_numbers(), 1..=1);
     });
 }
@@ -398,7 +355,7 @@ fn the_children_of_a_fork_share_no_id_and_no_nonce() {
     };
     let session_id = || {
         let client = Client::connect_to_workers(vec![cluster.address], Config::default());
-        let token = block_on(block_on(client).unwrap().session().export()).unwrap();
+        let token = block_on(block_on(client).unwrap().session().token()).unwrap();
         // A token begins with its format and the session's id.
         token[..22].to_owned()
     };

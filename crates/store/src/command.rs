@@ -19,6 +19,39 @@ pub fn encode_command(out: &mut Vec<u8>, args: &[&[u8]]) {
     }
 }
 
+/// Encodes as [`encode_command`] does, for a caller that has its arguments one at a time.
+pub struct CommandWriter<'a> {
+    out: &'a mut Vec<u8>,
+    count_at: usize,
+    count: u64,
+}
+
+impl<'a> CommandWriter<'a> {
+    #[inline]
+    pub fn new(out: &'a mut Vec<u8>) -> Self {
+        let count_at = out.len();
+        out.push(0);
+        CommandWriter { out, count_at, count: 0 }
+    }
+
+    #[inline]
+    pub fn push(&mut self, arg: &[u8]) {
+        varint::put_bytes(self.out, arg);
+        self.count += 1;
+    }
+
+    #[inline]
+    pub fn finish(self) {
+        if self.count < 0x80 {
+            self.out[self.count_at] = self.count as u8;
+        } else {
+            let mut count = Vec::new();
+            varint::put(&mut count, self.count);
+            self.out.splice(self.count_at..=self.count_at, count);
+        }
+    }
+}
+
 /// Every command that a shard executes, family by family.
 pub fn commands() -> impl Iterator<Item = &'static Spec> {
     FAMILIES.iter().flat_map(|family| family.commands)

@@ -110,7 +110,7 @@ impl<T: Send + 'static> Link<T> for AsyncLink<T> {
     fn wait_committed(&mut self, mut tracked: Self::Session, tag: T) {
         self.calls.push(Box::pin(async move {
             let (history, session) = tracked.parts();
-            let result = match session.committed().await {
+            let result = match session.wait_committed().await {
                 Ok(()) => {
                     history.committed = session.known_committed();
                     Ok(Answer::default())

@@ -1,231 +1,282 @@
-//! The common commands, with Rust types. [`Session::command`] runs any other.
+//! A method for each command that a session can run. `docs/commands.md` describes the commands.
+//!
+//! A method has its command's name. Where a command has several forms, the others have a suffix:
+//! `_many` takes several elements, `_count` returns several, and `_with` takes the command's
+//! options as the manual spells them. Members of a sorted set come with their scores.
 
 use std::time::Duration;
 
-use tidemark_store::Reply;
+use super::Session;
+use super::args::{Arg, Args, Counted, End, Place, Scores};
+use super::replies::{Pending, Typed};
 
-use super::{Error, Session};
+type Value = Vec<u8>;
+type Values = Vec<Value>;
+type Scored = Vec<(Value, f64)>;
 
-impl Session {
-    /// `GET`.
-    pub async fn get(&mut self, key: impl AsRef<[u8]>) -> Result<Option<Vec<u8>>, Error> {
-        self.typed(&[b"GET", key.as_ref()]).await
-    }
-
-    /// `SET`.
-    pub async fn set(
-        &mut self,
-        key: impl AsRef<[u8]>,
-        value: impl AsRef<[u8]>,
-    ) -> Result<(), Error> {
-        self.typed(&[b"SET", key.as_ref(), value.as_ref()]).await
-    }
-
-    /// `SET` with a time to live, in whole milliseconds.
-    pub async fn set_for(
-        &mut self,
-        key: impl AsRef<[u8]>,
-        value: impl AsRef<[u8]>,
-        ttl: Duration,
-    ) -> Result<(), Error> {
-        self.typed(&[b"SET", key.as_ref(), value.as_ref(), b"PX", &text(ttl.as_millis())]).await
-    }
-
-    /// `INCRBY`. Returns the new value.
-    pub async fn incr_by(&mut self, key: impl AsRef<[u8]>, by: i64) -> Result<i64, Error> {
-        self.typed(&[b"INCRBY", key.as_ref(), &text(by)]).await
-    }
-
-    /// Subtracts and returns the new balance, or fails with [`Error::Insufficient`].
-    pub async fn debit(&mut self, key: impl AsRef<[u8]>, amount: u64) -> Result<i64, Error> {
-        self.typed(&[b"DEBIT", key.as_ref(), &text(amount)]).await
-    }
-
-    /// `DEL`. Returns whether the key existed.
-    pub async fn del(&mut self, key: impl AsRef<[u8]>) -> Result<bool, Error> {
-        self.typed(&[b"DEL", key.as_ref()]).await
-    }
-
-    /// `PEXPIRE`. Returns whether the key existed.
-    pub async fn expire(&mut self, key: impl AsRef<[u8]>, ttl: Duration) -> Result<bool, Error> {
-        self.typed(&[b"PEXPIRE", key.as_ref(), &text(ttl.as_millis())]).await
-    }
-
-    /// `HGET`.
-    pub async fn hget(
-        &mut self,
-        key: impl AsRef<[u8]>,
-        field: impl AsRef<[u8]>,
-    ) -> Result<Option<Vec<u8>>, Error> {
-        self.typed(&[b"HGET", key.as_ref(), field.as_ref()]).await
-    }
-
-    /// `HSET`. Returns whether the field is new.
-    pub async fn hset(
-        &mut self,
-        key: impl AsRef<[u8]>,
-        field: impl AsRef<[u8]>,
-        value: impl AsRef<[u8]>,
-    ) -> Result<bool, Error> {
-        self.typed(&[b"HSET", key.as_ref(), field.as_ref(), value.as_ref()]).await
-    }
-
-    /// `HINCRBY`. Returns the new value.
-    pub async fn hincr_by(
-        &mut self,
-        key: impl AsRef<[u8]>,
-        field: impl AsRef<[u8]>,
-        by: i64,
-    ) -> Result<i64, Error> {
-        self.typed(&[b"HINCRBY", key.as_ref(), field.as_ref(), &text(by)]).await
-    }
-
-    /// As [`debit`](Self::debit), for a field of a hash.
-    pub async fn hdebit(
-        &mut self,
-        key: impl AsRef<[u8]>,
-        field: impl AsRef<[u8]>,
-        amount: u64,
-    ) -> Result<i64, Error> {
-        self.typed(&[b"HDEBIT", key.as_ref(), field.as_ref(), &text(amount)]).await
-    }
-
-    /// `HGETALL`: each field with its value.
-    pub async fn hgetall(
-        &mut self,
-        key: impl AsRef<[u8]>,
-    ) -> Result<Vec<(Vec<u8>, Vec<u8>)>, Error> {
-        self.typed(&[b"HGETALL", key.as_ref()]).await
-    }
-
-    /// `ZADD`. Returns whether the member is new.
-    pub async fn zadd(
-        &mut self,
-        key: impl AsRef<[u8]>,
-        score: f64,
-        member: impl AsRef<[u8]>,
-    ) -> Result<bool, Error> {
-        self.typed(&[b"ZADD", key.as_ref(), &text(score), member.as_ref()]).await
-    }
-
-    /// `ZINCRBY`. Returns the new score.
-    pub async fn zincr_by(
-        &mut self,
-        key: impl AsRef<[u8]>,
-        by: f64,
-        member: impl AsRef<[u8]>,
-    ) -> Result<f64, Error> {
-        self.typed(&[b"ZINCRBY", key.as_ref(), &text(by), member.as_ref()]).await
-    }
-
-    /// `ZSCORE`.
-    pub async fn zscore(
-        &mut self,
-        key: impl AsRef<[u8]>,
-        member: impl AsRef<[u8]>,
-    ) -> Result<Option<f64>, Error> {
-        self.typed(&[b"ZSCORE", key.as_ref(), member.as_ref()]).await
-    }
-
-    /// `ZREVRANK`. The highest score has rank 0.
-    pub async fn zrevrank(
-        &mut self,
-        key: impl AsRef<[u8]>,
-        member: impl AsRef<[u8]>,
-    ) -> Result<Option<i64>, Error> {
-        self.typed(&[b"ZREVRANK", key.as_ref(), member.as_ref()]).await
-    }
-
-    /// `ZREVRANGE … WITHSCORES`: ranks `start..=stop`, highest score first.
-    pub async fn zrevrange(
-        &mut self,
-        key: impl AsRef<[u8]>,
-        start: i64,
-        stop: i64,
-    ) -> Result<Vec<(Vec<u8>, f64)>, Error> {
-        self.typed(&[b"ZREVRANGE", key.as_ref(), &text(start), &text(stop), b"WITHSCORES"]).await
-    }
-
-    /// `ZPOPMIN`: removes and returns up to `count` members, lowest score first.
-    pub async fn zpopmin(
-        &mut self,
-        key: impl AsRef<[u8]>,
-        count: u64,
-    ) -> Result<Vec<(Vec<u8>, f64)>, Error> {
-        self.typed(&[b"ZPOPMIN", key.as_ref(), &text(count)]).await
-    }
-
-    /// `RPUSH`. Returns the list's new length.
-    pub async fn rpush(
-        &mut self,
-        key: impl AsRef<[u8]>,
-        value: impl AsRef<[u8]>,
-    ) -> Result<i64, Error> {
-        self.typed(&[b"RPUSH", key.as_ref(), value.as_ref()]).await
-    }
-
-    /// `LRANGE`. A negative index counts from the end.
-    pub async fn lrange(
-        &mut self,
-        key: impl AsRef<[u8]>,
-        start: i64,
-        stop: i64,
-    ) -> Result<Vec<Vec<u8>>, Error> {
-        self.typed(&[b"LRANGE", key.as_ref(), &text(start), &text(stop)]).await
-    }
-
-    /// `LLEN`.
-    pub async fn llen(&mut self, key: impl AsRef<[u8]>) -> Result<i64, Error> {
-        self.typed(&[b"LLEN", key.as_ref()]).await
-    }
-
-    async fn typed<R: FromReply>(&mut self, args: &[&[u8]]) -> Result<R, Error> {
-        R::from_reply(self.command(args).await?).map_err(Error::Unexpected)
-    }
-}
-
-fn text(number: impl ToString) -> Vec<u8> {
-    number.to_string().into_bytes()
-}
-
-trait FromReply: Sized {
-    /// Gives back the part of the reply that has the wrong shape.
-    fn from_reply(reply: Reply) -> Result<Self, Reply>;
-}
-
-macro_rules! from_reply {
-    ($(impl$(<$($generic:ident),+>)? for $type:ty { $($shape:pat $(if $guard:expr)? => $value:expr),+ })+) => {$(
-        impl$(<$($generic: FromReply),+>)? FromReply for $type {
-            fn from_reply(reply: Reply) -> Result<Self, Reply> {
-                match reply {
-                    $($shape $(if $guard)? => Ok($value),)+
-                    other => Err(other),
-                }
+/// A parameter with no type is one [`Arg`].
+macro_rules! commands {
+    (@type) => { impl Arg };
+    (@type $type:ty) => { $type };
+    ($(
+        $(#[$attribute:meta])*
+        fn $method:ident($($parameter:ident $(: $type:ty)?),*) -> $reply:ty
+            = $name:literal $(, $argument:expr)*;
+    )+) => {
+        impl Session {$(
+            #[doc = concat!("`", $name, "`.")]
+            $(#[$attribute])*
+            #[inline]
+            pub fn $method(
+                &mut self,
+                $($parameter: commands!(@type $($type)?)),*
+            ) -> Typed<impl Pending, $reply> {
+                Typed::new(self.send(($name, $($argument),*)))
             }
-        }
-    )+};
+        )+}
+    };
 }
 
-from_reply! {
-    impl for () { Reply::Status(_) => () }
-    impl for bool { Reply::Int(count) => count > 0 }
-    impl for i64 { Reply::Int(number) => number }
-    impl for f64 { Reply::Double(score) => score }
-    impl for Vec<u8> { Reply::Bulk(bytes) => bytes }
-    impl for Vec<Vec<u8>> {
-        Reply::Array(values) => values.into_iter().map(Vec::from_reply).collect::<Result<_, _>>()?
-    }
-    impl<A, B> for Vec<(A, B)> {
-        Reply::Map(pairs) | Reply::Pairs(pairs) => {
-            let pair = |(a, b)| Ok::<_, Reply>((A::from_reply(a)?, B::from_reply(b)?));
-            pairs.into_iter().map(pair).collect::<Result<_, _>>()?
-        },
-        Reply::Array(values) if values.is_empty() => Vec::new()
-    }
+// Strings and counters
+commands! {
+    fn get(key) -> Option<Value> = "GET", key;
+    fn set(key, value) -> () = "SET", key, value;
+    /// With a time to live, in whole milliseconds.
+    fn set_for(key, value, ttl: Duration) -> () = "SET", key, value, "PX", ttl.as_millis();
+    /// Sets it only if its value is `old`, and returns whether it was.
+    fn set_if_eq(key, value, old) -> bool = "SET", key, value, "IFEQ", old;
+    /// Returns whether it was set. With `GET`, use [`to`](Typed::to).
+    ///
+    /// ```no_run
+    /// # async fn lock(session: &mut tidemark_client::Session) -> Result<(), tidemark_client::Error> {
+    /// let is_ours = session.set_with("lock:{ann}", "server-7", ("NX", "PX", 5000)).await?;
+    /// # Ok(()) }
+    /// ```
+    fn set_with(key, value, options: impl Args) -> bool = "SET", key, value, options;
+    /// Returns whether it was set.
+    fn setnx(key, value) -> bool = "SETNX", key, value;
+    fn setex(key, seconds: u64, value) -> () = "SETEX", key, seconds, value;
+    fn psetex(key, milliseconds: u64, value) -> () = "PSETEX", key, milliseconds, value;
+    fn getset(key, value) -> Option<Value> = "GETSET", key, value;
+    fn getdel(key) -> Option<Value> = "GETDEL", key;
+    /// The expiry is such as `("EX", 60)` or `"PERSIST"`.
+    fn getex(key, expiry: impl Args) -> Option<Value> = "GETEX", key, expiry;
+    fn mget(keys: impl Args) -> Vec<Option<Value>> = "MGET", keys;
+    /// Takes a map, or pairs of key and value.
+    fn mset(pairs: impl Args) -> () = "MSET", pairs;
+    /// Returns whether they were set.
+    fn msetnx(pairs: impl Args) -> bool = "MSETNX", pairs;
+    fn strlen(key) -> i64 = "STRLEN", key;
+    /// Returns the new length.
+    fn append(key, value) -> i64 = "APPEND", key, value;
+    fn getrange(key, start: i64, end: i64) -> Value = "GETRANGE", key, start, end;
+    fn substr(key, start: i64, end: i64) -> Value = "SUBSTR", key, start, end;
+    /// Returns the new length.
+    fn setrange(key, offset: u64, value) -> i64 = "SETRANGE", key, offset, value;
+    /// Returns the new value, as do the other commands on counters.
+    fn incr(key) -> i64 = "INCR", key;
+    fn decr(key) -> i64 = "DECR", key;
+    fn incrby(key, by: i64) -> i64 = "INCRBY", key, by;
+    fn decrby(key, by: i64) -> i64 = "DECRBY", key, by;
+    fn incrbyfloat(key, by: f64) -> f64 = "INCRBYFLOAT", key, by;
+    /// Returns the new balance, or fails with [`Insufficient`](super::Error::Insufficient).
+    fn debit(key, amount: u64) -> i64 = "DEBIT", key, amount;
 }
 
-impl<R: FromReply> FromReply for Option<R> {
-    fn from_reply(reply: Reply) -> Result<Self, Reply> {
-        if reply == Reply::Nil { Ok(None) } else { R::from_reply(reply).map(Some) }
-    }
+// Hashes
+commands! {
+    /// Returns whether the field is new.
+    fn hset(key, field, value) -> bool = "HSET", key, field, value;
+    /// Takes a map, or pairs of field and value. Returns how many are new.
+    fn hset_many(key, pairs: impl Args) -> i64 = "HSET", key, pairs;
+    fn hmset(key, pairs: impl Args) -> () = "HMSET", key, pairs;
+    /// Returns whether it was set.
+    fn hsetnx(key, field, value) -> bool = "HSETNX", key, field, value;
+    fn hget(key, field) -> Option<Value> = "HGET", key, field;
+    fn hmget(key, fields: impl Args) -> Vec<Option<Value>> = "HMGET", key, fields;
+    fn hgetall(key) -> Vec<(Value, Value)> = "HGETALL", key;
+    fn hkeys(key) -> Values = "HKEYS", key;
+    fn hvals(key) -> Values = "HVALS", key;
+    fn hlen(key) -> i64 = "HLEN", key;
+    fn hexists(key, field) -> bool = "HEXISTS", key, field;
+    fn hstrlen(key, field) -> i64 = "HSTRLEN", key, field;
+    /// Returns how many existed.
+    fn hdel(key, fields: impl Args) -> i64 = "HDEL", key, fields;
+    fn hincrby(key, field, by: i64) -> i64 = "HINCRBY", key, field, by;
+    fn hincrbyfloat(key, field, by: f64) -> f64 = "HINCRBYFLOAT", key, field, by;
+    /// As [`debit`](Self::debit), for a field of a hash.
+    fn hdebit(key, field, amount: u64) -> i64 = "HDEBIT", key, field, amount;
+    fn hrandfield(key) -> Option<Value> = "HRANDFIELD", key;
+    /// With their values. A negative count allows repeats.
+    fn hrandfield_count(key, count: i64) -> Vec<(Value, Value)>
+        = "HRANDFIELD", key, count, "WITHVALUES";
+    /// Returns the next cursor, which is 0 at the end. The options are `()` or such as `("COUNT", 100)`.
+    fn hscan(key, cursor: u64, options: impl Args) -> (u64, Vec<(Value, Value)>)
+        = "HSCAN", key, cursor, options;
+}
+
+// Lists
+commands! {
+    /// Returns the new length, as do the other commands that push.
+    fn lpush(key, elements: impl Args) -> i64 = "LPUSH", key, elements;
+    fn rpush(key, elements: impl Args) -> i64 = "RPUSH", key, elements;
+    fn lpushx(key, elements: impl Args) -> i64 = "LPUSHX", key, elements;
+    fn rpushx(key, elements: impl Args) -> i64 = "RPUSHX", key, elements;
+    fn lpop(key) -> Option<Value> = "LPOP", key;
+    fn lpop_count(key, count: u64) -> Values = "LPOP", key, count;
+    fn rpop(key) -> Option<Value> = "RPOP", key;
+    fn rpop_count(key, count: u64) -> Values = "RPOP", key, count;
+    /// Returns the first key that has any elements, and those taken from it.
+    fn lmpop(keys: impl Args, end: End, count: u64) -> Option<(Value, Values)>
+        = "LMPOP", Counted(keys), end, "COUNT", count;
+    fn lmove(source, destination, from: End, to: End) -> Option<Value>
+        = "LMOVE", source, destination, from, to;
+    fn rpoplpush(source, destination) -> Option<Value> = "RPOPLPUSH", source, destination;
+    fn llen(key) -> i64 = "LLEN", key;
+    /// Elements `start..=stop`. A negative index counts from the end.
+    fn lrange(key, start: i64, stop: i64) -> Values = "LRANGE", key, start, stop;
+    fn lindex(key, index: i64) -> Option<Value> = "LINDEX", key, index;
+    fn lpos(key, element) -> Option<i64> = "LPOS", key, element;
+    /// A count of 0 finds all. The options are `()` or such as `("RANK", -1)`.
+    fn lpos_count(key, element, count: u64, options: impl Args) -> Vec<i64>
+        = "LPOS", key, element, "COUNT", count, options;
+    fn lset(key, index: i64, element) -> () = "LSET", key, index, element;
+    fn ltrim(key, start: i64, stop: i64) -> () = "LTRIM", key, start, stop;
+    /// Returns the new length, 0 if there is no list, or -1 if it lacks the pivot.
+    fn linsert(key, place: Place, pivot, element) -> i64 = "LINSERT", key, place, pivot, element;
+    /// Returns how many were removed.
+    fn lrem(key, count: i64, element) -> i64 = "LREM", key, count, element;
+}
+
+// Sets
+commands! {
+    /// Returns how many are new.
+    fn sadd(key, members: impl Args) -> i64 = "SADD", key, members;
+    /// Returns how many were there.
+    fn srem(key, members: impl Args) -> i64 = "SREM", key, members;
+    fn scard(key) -> i64 = "SCARD", key;
+    fn sismember(key, member) -> bool = "SISMEMBER", key, member;
+    fn smismember(key, members: impl Args) -> Vec<bool> = "SMISMEMBER", key, members;
+    fn smembers(key) -> Values = "SMEMBERS", key;
+    fn spop(key) -> Option<Value> = "SPOP", key;
+    fn spop_count(key, count: u64) -> Values = "SPOP", key, count;
+    fn srandmember(key) -> Option<Value> = "SRANDMEMBER", key;
+    /// A negative count allows repeats.
+    fn srandmember_count(key, count: i64) -> Values = "SRANDMEMBER", key, count;
+    /// Returns whether the source had it.
+    fn smove(source, destination, member) -> bool = "SMOVE", source, destination, member;
+    fn sinter(keys: impl Args) -> Values = "SINTER", keys;
+    fn sunion(keys: impl Args) -> Values = "SUNION", keys;
+    fn sdiff(keys: impl Args) -> Values = "SDIFF", keys;
+    /// Returns the size of the result, as do the other commands that store one.
+    fn sinterstore(destination, keys: impl Args) -> i64 = "SINTERSTORE", destination, keys;
+    fn sunionstore(destination, keys: impl Args) -> i64 = "SUNIONSTORE", destination, keys;
+    fn sdiffstore(destination, keys: impl Args) -> i64 = "SDIFFSTORE", destination, keys;
+    /// A limit of 0 is none.
+    fn sintercard(keys: impl Args, limit: u64) -> i64 = "SINTERCARD", Counted(keys), "LIMIT", limit;
+    /// As [`hscan`](Self::hscan).
+    fn sscan(key, cursor: u64, options: impl Args) -> (u64, Values) = "SSCAN", key, cursor, options;
+}
+
+// Sorted sets
+commands! {
+    /// Returns whether the member is new.
+    fn zadd(key, score: f64, member) -> bool = "ZADD", key, score, member;
+    /// Takes pairs of score and member. Returns how many are new.
+    fn zadd_many(key, pairs: impl Args) -> i64 = "ZADD", key, pairs;
+    /// The options are such as `("GT", "CH")`. With `INCR`, use [`to`](Typed::to).
+    fn zadd_with(key, options: impl Args, pairs: impl Args) -> i64 = "ZADD", key, options, pairs;
+    /// Returns the new score.
+    fn zincrby(key, by: f64, member) -> f64 = "ZINCRBY", key, by, member;
+    /// Returns how many were there.
+    fn zrem(key, members: impl Args) -> i64 = "ZREM", key, members;
+    fn zcard(key) -> i64 = "ZCARD", key;
+    fn zscore(key, member) -> Option<f64> = "ZSCORE", key, member;
+    fn zmscore(key, members: impl Args) -> Vec<Option<f64>> = "ZMSCORE", key, members;
+    /// The lowest score has rank 0.
+    fn zrank(key, member) -> Option<i64> = "ZRANK", key, member;
+    /// The highest score has rank 0.
+    fn zrevrank(key, member) -> Option<i64> = "ZREVRANK", key, member;
+    fn zpopmin(key, count: u64) -> Scored = "ZPOPMIN", key, count;
+    fn zpopmax(key, count: u64) -> Scored = "ZPOPMAX", key, count;
+    /// Returns the first key that has any members, and those taken from it.
+    fn zmpop(keys: impl Args, scores: Scores, count: u64) -> Option<(Value, Scored)>
+        = "ZMPOP", Counted(keys), scores, "COUNT", count;
+    fn zrandmember(key) -> Option<Value> = "ZRANDMEMBER", key;
+    /// A negative count allows repeats.
+    fn zrandmember_count(key, count: i64) -> Scored = "ZRANDMEMBER", key, count, "WITHSCORES";
+    /// As [`hscan`](Self::hscan).
+    fn zscan(key, cursor: u64, options: impl Args) -> (u64, Scored) = "ZSCAN", key, cursor, options;
+
+    /// Ranks `start..=stop`, lowest score first.
+    fn zrange(key, start: i64, stop: i64) -> Scored = "ZRANGE", key, start, stop, "WITHSCORES";
+    /// The options are such as `("BYSCORE", "REV", "LIMIT", 0, 10)`, and not `BYLEX`.
+    fn zrange_with(key, start, stop, options: impl Args) -> Scored
+        = "ZRANGE", key, start, stop, options, "WITHSCORES";
+    /// Ranks `start..=stop`, highest score first.
+    fn zrevrange(key, start: i64, stop: i64) -> Scored = "ZREVRANGE", key, start, stop, "WITHSCORES";
+    /// A bound is a number, or text such as `"(5"` or `"-inf"`.
+    fn zrangebyscore(key, min, max) -> Scored = "ZRANGEBYSCORE", key, min, max, "WITHSCORES";
+    fn zrevrangebyscore(key, max, min) -> Scored = "ZREVRANGEBYSCORE", key, max, min, "WITHSCORES";
+    /// A bound is such as `"[a"`, `"(a"`, `"-"` or `"+"`.
+    fn zrangebylex(key, min, max) -> Values = "ZRANGEBYLEX", key, min, max;
+    fn zrevrangebylex(key, max, min) -> Values = "ZREVRANGEBYLEX", key, max, min;
+    fn zrangestore(destination, key, start, stop, options: impl Args) -> i64
+        = "ZRANGESTORE", destination, key, start, stop, options;
+    fn zcount(key, min, max) -> i64 = "ZCOUNT", key, min, max;
+    fn zlexcount(key, min, max) -> i64 = "ZLEXCOUNT", key, min, max;
+    /// Returns how many were removed, as do the next two.
+    fn zremrangebyrank(key, start: i64, stop: i64) -> i64 = "ZREMRANGEBYRANK", key, start, stop;
+    fn zremrangebyscore(key, min, max) -> i64 = "ZREMRANGEBYSCORE", key, min, max;
+    fn zremrangebylex(key, min, max) -> i64 = "ZREMRANGEBYLEX", key, min, max;
+
+    /// The options are `()` or such as `("WEIGHTS", [1, 2], "AGGREGATE", "MAX")`.
+    fn zunion(keys: impl Args, options: impl Args) -> Scored
+        = "ZUNION", Counted(keys), options, "WITHSCORES";
+    fn zinter(keys: impl Args, options: impl Args) -> Scored
+        = "ZINTER", Counted(keys), options, "WITHSCORES";
+    fn zdiff(keys: impl Args) -> Scored = "ZDIFF", Counted(keys), "WITHSCORES";
+    fn zunionstore(destination, keys: impl Args, options: impl Args) -> i64
+        = "ZUNIONSTORE", destination, Counted(keys), options;
+    fn zinterstore(destination, keys: impl Args, options: impl Args) -> i64
+        = "ZINTERSTORE", destination, Counted(keys), options;
+    fn zdiffstore(destination, keys: impl Args) -> i64 = "ZDIFFSTORE", destination, Counted(keys);
+    /// A limit of 0 is none.
+    fn zintercard(keys: impl Args, limit: u64) -> i64 = "ZINTERCARD", Counted(keys), "LIMIT", limit;
+}
+
+// Expiry and keys
+commands! {
+    /// Returns whether the key exists.
+    fn expire(key, ttl: Duration) -> bool = "PEXPIRE", key, ttl.as_millis();
+    /// The condition is `()`, `"NX"`, `"XX"`, `"GT"` or `"LT"`. Returns whether the deadline was set,
+    /// as do the next three.
+    fn expire_with(key, seconds: i64, condition: impl Args) -> bool = "EXPIRE", key, seconds, condition;
+    fn pexpire(key, milliseconds: i64) -> bool = "PEXPIRE", key, milliseconds;
+    fn expireat(key, unix_seconds: i64) -> bool = "EXPIREAT", key, unix_seconds;
+    fn pexpireat(key, unix_milliseconds: i64) -> bool = "PEXPIREAT", key, unix_milliseconds;
+    /// Returns whether it had a deadline.
+    fn persist(key) -> bool = "PERSIST", key;
+    /// Returns -1 if it has no deadline and -2 if it does not exist, as do the next three.
+    fn ttl(key) -> i64 = "TTL", key;
+    fn pttl(key) -> i64 = "PTTL", key;
+    fn expiretime(key) -> i64 = "EXPIRETIME", key;
+    fn pexpiretime(key) -> i64 = "PEXPIRETIME", key;
+
+    /// Returns whether it existed.
+    fn del(key) -> bool = "DEL", key;
+    /// Returns how many existed, as do `unlink`, `exists_many` and `touch`.
+    fn del_many(keys: impl Args) -> i64 = "DEL", keys;
+    fn unlink(keys: impl Args) -> i64 = "UNLINK", keys;
+    fn exists(key) -> bool = "EXISTS", key;
+    fn exists_many(keys: impl Args) -> i64 = "EXISTS", keys;
+    fn touch(keys: impl Args) -> i64 = "TOUCH", keys;
+    fn r#type(key) -> String = "TYPE", key;
+    fn rename(key, new_key) -> () = "RENAME", key, new_key;
+    /// Returns whether it was renamed.
+    fn renamenx(key, new_key) -> bool = "RENAMENX", key, new_key;
+    /// Returns whether it was copied.
+    fn copy(key, new_key, replace: bool) -> bool = "COPY", key, new_key, replace.then_some("REPLACE");
+    fn ping() -> () = "PING";
+    fn echo(message) -> Value = "ECHO", message;
 }

@@ -21,14 +21,14 @@ pub enum Error {
     /// Any other error of the command's own, as Redis words it.
     #[error("{0}")]
     Command(String),
-    /// The command ran, but its reply is not of the shape that the method returns.
-    #[error("unexpected reply {0:?}; is the cluster a different version of Tidemark?")]
+    /// The command ran, but its reply is not of the type that was asked for.
+    #[error("the command ran, but its reply is not of the type that was asked for: {0:?}")]
     Unexpected(Reply),
 
     // The command may have run, or may yet.
-    /// It goes on. [`settle`](super::Session::settle) gives its outcome, and must come next.
+    /// It goes on. [`resolve`](super::Session::resolve) gives its outcome, and must come next.
     #[error(
-        "the command was not answered in time and may still run; call settle() for its outcome"
+        "the command was not answered in time and may still run; call resolve() for its outcome"
     )]
     TimedOut,
 
@@ -36,9 +36,9 @@ pub enum Error {
     /// Every call fails with this until it is [acknowledged](super::Session::acknowledge).
     #[error(transparent)]
     Rollback(Rollback),
-    /// The future of an earlier command was dropped. [`settle`](super::Session::settle) it first.
-    #[error("an earlier command was abandoned and may have run; call settle() for its outcome")]
-    Unsettled,
+    /// The future of an earlier command was dropped. [`resolve`](super::Session::resolve) it first.
+    #[error("an earlier command was abandoned and may have run; call resolve() for its outcome")]
+    Unresolved,
     /// The call's time ran out before its command could run, or before a wait for commit was over.
     #[error("the cluster could not serve the call in time; it had no effect")]
     Unavailable,
@@ -53,7 +53,7 @@ pub enum Error {
     // The session is over. What survives of it is still a prefix.
     #[error("the session has been idle for too long to know what it kept; start a new one")]
     Expired,
-    #[error("the session has been exported; import its newest token to go on")]
+    #[error("the session has been handed over; resume it from its token to go on")]
     Exported,
     /// Nothing was sent. The parent's copy of the session is unharmed.
     #[error("this client was made before the process forked; connect again in the child")]
@@ -66,12 +66,50 @@ pub enum Error {
     Stopped,
 }
 
+/// The kinds of error that the libraries of all languages share. Each says what became of the command.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ErrorKind {
+    /// It ran and failed, and took a number.
+    Command,
+    /// It did not run. Fix it, or make room.
+    Refused,
+    /// It did not run. Try later.
+    Unavailable,
+    /// It has no effect. Acknowledge the rollback.
+    Rollback,
+    /// It may have run. Resolve it, or if the doubt is final, start a new session.
+    InDoubt { is_final: bool },
+    /// It was not sent. Resolve the earlier command first.
+    Unresolved,
+    /// It did not run. Start a new session.
+    BadToken,
+    /// It was not sent. Start a new session.
+    Ended,
+    /// It ran and took effect, but its reply could not be converted.
+    Unexpected,
+}
+
 impl Error {
-    pub(super) fn from_reply(text: String) -> Error {
+    pub fn kind(&self) -> ErrorKind {
+        match self {
+            Error::Insufficient | Error::WrongType | Error::Command(_) => ErrorKind::Command,
+            Error::OutOfMemory | Error::Invalid(_) => ErrorKind::Refused,
+            Error::Unavailable => ErrorKind::Unavailable,
+            Error::Rollback(_) => ErrorKind::Rollback,
+            Error::TimedOut => ErrorKind::InDoubt { is_final: false },
+            Error::InDoubt | Error::Stopped => ErrorKind::InDoubt { is_final: true },
+            Error::Unresolved => ErrorKind::Unresolved,
+            Error::BadToken(_) | Error::Expired => ErrorKind::BadToken,
+            Error::Exported | Error::Forked => ErrorKind::Ended,
+            Error::Unexpected(_) => ErrorKind::Unexpected,
+        }
+    }
+
+    pub(super) fn from_reply(text: &str) -> Error {
         match text.split(' ').next() {
             Some("INSUFFICIENT") => Error::Insufficient,
             Some("WRONGTYPE") => Error::WrongType,
-            _ => Error::Command(text),
+            _ => Error::Command(text.into()),
         }
     }
 }
@@ -85,7 +123,7 @@ pub struct Rollback {
     pub kept: u64,
     /// Operations `kept + 1..=issued` were answered, and are lost.
     pub issued: u64,
-    /// The lost operations, oldest first, but for any from before the session was imported.
+    /// The lost operations, oldest first, but for any from before the session was resumed.
     pub lost: Vec<Operation>,
 }
 
@@ -118,9 +156,9 @@ pub struct Operation {
 }
 
 impl Operation {
-    /// The command's name in lower case, then its arguments, as [`command`] takes them.
+    /// The command's name in lower case, then its arguments, as [`execute`] takes them.
     ///
-    /// [`command`]: super::Session::command
+    /// [`execute`]: super::Session::execute
     pub fn args(&self) -> Vec<&[u8]> {
         let (command, _) = Command::parse(&self.encoded).expect("it was parsed before it was sent");
         [command.spec().name.as_bytes()].into_iter().chain(command.args()).collect()

@@ -3,11 +3,14 @@
 //! A call is submitted whole when its future is first polled, and runs to its end whatever becomes of
 //! that future. So cancelling can never leave an operation half sent, or its result unrecorded.
 
+mod args;
 mod commands;
 mod driver;
 mod error;
 mod fork;
+mod old_names;
 mod pool;
+mod replies;
 mod session;
 mod uncommitted;
 
@@ -23,8 +26,10 @@ use tidemark_wire::net::{Security, os_rng};
 use tidemark_wire::{Release, Token};
 
 use crate::{ConnectError, Options, discover};
-pub use error::{Error, Operation, Rollback};
+pub use args::{Arg, Args, End, Place, Scores};
+pub use error::{Error, ErrorKind, Operation, Rollback};
 use pool::Pool;
+pub use replies::{FromReply, Pending, Typed};
 pub use session::Session;
 
 #[derive(Clone, Debug)]
@@ -106,10 +111,10 @@ impl Client {
         Session::new(self.pool.clone(), state, self.timeout)
     }
 
-    /// Takes over a session from its newest token, which [`Session::export`] made. A gateway's token
+    /// Takes over a session from its newest token, which [`Session::token`] made. A gateway's token
     /// is good only if this client has the peer secret, and then no other kind is.
     /// The token must not be used again, nor have a command in doubt.
-    pub async fn import(&self, token: &str) -> Result<Session, Error> {
+    pub async fn resume(&self, token: &str) -> Result<Session, Error> {
         self.pool.check_process()?;
         let state = self.pool.driver(0).with_core(|core, now| {
             let view = core.view().expect("the first driver began with one");

@@ -6,14 +6,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_dpr::{AckError, ShardId, WorldLine};
-use tidemark_store::reply::Malformed;
+use tidemark_store::command::CommandWriter;
 use tidemark_store::{Command, Reply, Route, encode_command, shard_of};
 use tidemark_wire::Token;
 
 use super::driver::{Job, Outcome};
 use super::pool::{Pool, Ticket};
+use super::replies::{Pending, Typed, convert};
 use super::uncommitted::Uncommitted;
-use super::{Error, Rollback};
+use super::{Args, Error, Rollback};
 use crate::{Failure, Replies};
 
 /// A thread keeps a buffer of up to this size to encode its next command in.
@@ -30,15 +31,15 @@ thread_local!(static SCRATCH: Cell<Vec<u8>> = const { Cell::new(Vec::new()) });
 /// # Cancelling
 ///
 /// Any future may be dropped, by a timeout for instance. A command that has been polled goes on
-/// regardless. The session then refuses everything with [`Error::Unsettled`] until
-/// [`settle`](Self::settle) has given the outcome, so a credit cannot follow a debit whose result
+/// regardless. The session then refuses everything with [`Error::Unresolved`] until
+/// [`resolve`](Self::resolve) has given the outcome, so a credit cannot follow a debit whose result
 /// nobody saw. Dropping any other future leaves the session as it was.
 pub struct Session {
     pool: Arc<Pool>,
     state: tidemark_dpr::Session,
     uncommitted: Uncommitted,
     /// The command under way, or one whose outcome nobody has seen.
-    unsettled: Option<Ticket>,
+    unresolved: Option<Ticket>,
     /// The driver of its last call. That one knows of any rollback that the session was told of.
     driver: usize,
     timeout: Option<Duration>,
@@ -57,7 +58,7 @@ impl Drop for Wait<'_> {
 
 impl Drop for Session {
     fn drop(&mut self) {
-        drop(Wait(&self.pool, self.unsettled));
+        drop(Wait(&self.pool, self.unresolved));
     }
 }
 
@@ -67,13 +68,13 @@ impl Session {
         state: tidemark_dpr::Session,
         timeout: Option<Duration>,
     ) -> Session {
-        let (uncommitted, unsettled, driver, next_timeout, ended) = Default::default();
-        Session { pool, state, uncommitted, unsettled, driver, timeout, next_timeout, ended }
+        let (uncommitted, unresolved, driver, next_timeout, ended) = Default::default();
+        Session { pool, state, uncommitted, unresolved, driver, timeout, next_timeout, ended }
     }
 
     /// Gives the next call a timeout of its own. A command that cannot be sent in that time fails
     /// with [`Error::Unavailable`]. One that was sent and not answered fails with
-    /// [`Error::TimedOut`], and goes on until it is [settled](Self::settle).
+    /// [`Error::TimedOut`], and goes on until it is [resolved](Self::resolve).
     ///
     /// ```no_run
     /// # async fn read(session: &mut tidemark_client::Session) -> Result<(), tidemark_client::Error> {
@@ -101,20 +102,33 @@ impl Session {
     }
 
     /// Runs any command whose keys share a slot: its name, then its arguments.
-    pub async fn command(&mut self, args: &[&[u8]]) -> Result<Reply, Error> {
-        decode(self.command_encoded(args).await?)
+    ///
+    /// ```no_run
+    /// # async fn read(session: &mut tidemark_client::Session) -> Result<(), tidemark_client::Error> {
+    /// let reply = session.execute(("GETEX", "motd", "EX", 60)).await?;
+    /// let best: Vec<String> = session.execute(("ZRANGE", "board", 0, 9, "REV")).to().await?;
+    /// # Ok(()) }
+    /// ```
+    #[inline]
+    pub fn execute(&mut self, command: impl Args) -> Typed<impl Pending, Reply> {
+        Typed::new(self.send(command))
     }
 
-    /// Like [`command`](Self::command), but gives the reply as the store encoded it, which needs no
+    /// Like [`execute`](Self::execute), but gives the reply as the store encoded it, which needs no
     /// allocation if it is short. A command's own error is such a reply too.
     #[inline]
-    pub async fn command_encoded(&mut self, args: &[&[u8]]) -> Result<Replies, Error> {
+    pub fn command_encoded(&mut self, args: &[&[u8]]) -> impl Pending {
+        self.send(args)
+    }
+
+    #[inline]
+    pub(super) async fn send(&mut self, command: impl Args) -> Result<Replies, Error> {
         let timeout = self.next_timeout.take().or(self.timeout);
         self.check_usable()?;
-        let shard = self.prepare(args)?;
+        let shard = self.prepare(&command)?;
         let job = Job { state: self.state.clone(), shard: Some(shard), timeout };
         let job = Some((job, self.uncommitted.unanswered()));
-        let outcome = self.pool.call(job, &mut self.unsettled, &mut self.driver).await;
+        let outcome = self.pool.call(job, &mut self.unresolved, &mut self.driver).await;
         self.conclude(outcome)
     }
 
@@ -123,31 +137,32 @@ impl Session {
     pub async fn transaction(&mut self, commands: &[&[&[u8]]]) -> Result<Vec<Reply>, Error> {
         let mut encoded = vec![Vec::new(); commands.len()];
         encoded.iter_mut().zip(commands).for_each(|(out, args)| encode_command(out, args));
-        let args: Vec<&[u8]> =
-            [&b"EXEC"[..]].into_iter().chain(encoded.iter().map(|c| &c[..])).collect();
-        match self.command(&args).await? {
-            Reply::Array(replies) => Ok(replies),
-            other => Err(Error::Unexpected(other)),
-        }
+        self.execute(("EXEC", encoded)).to().await
     }
 
     /// The outcome of the command that timed out or whose future was dropped, or `None` if there is
     /// none. It has no timeout, but its own future may be dropped.
-    pub async fn settle(&mut self) -> Option<Result<Reply, Error>> {
-        self.unsettled?;
+    pub async fn resolve(&mut self) -> Option<Result<Reply, Error>> {
+        Some(self.resolve_encoded().await?.and_then(|encoded| convert(&encoded)))
+    }
+
+    /// Like [`resolve`](Self::resolve), with the reply as [`command_encoded`](Self::command_encoded)
+    /// gives it.
+    pub async fn resolve_encoded(&mut self) -> Option<Result<Replies, Error>> {
+        self.unresolved?;
         if let Err(forked) = self.pool.check_process() {
             return Some(Err(forked));
         }
         loop {
-            match self.pool.call(None, &mut self.unsettled, &mut self.driver).await {
+            match self.pool.call(None, &mut self.unresolved, &mut self.driver).await {
                 Outcome::Overdue => {}
-                outcome => return Some(self.conclude(outcome).and_then(decode)),
+                outcome => return Some(self.conclude(outcome)),
             }
         }
     }
 
     /// Waits until every operation so far is committed, and so will survive any failure.
-    pub async fn committed(&mut self) -> Result<(), Error> {
+    pub async fn wait_committed(&mut self) -> Result<(), Error> {
         let timeout = self.next_timeout.take().or(self.timeout);
         self.check_usable()?;
         let (job, mut wait) =
@@ -176,10 +191,10 @@ impl Session {
         })
     }
 
-    /// Hands the session over as a token, for [`import`](super::Client::import). Gateways accept it
+    /// Hands the session over as a token, for [`resume`](super::Client::resume). Gateways accept it
     /// only if this client has the peer secret.
     /// This value is of no more use: two holders would each number their own operations.
-    pub async fn export(&mut self) -> Result<String, Error> {
+    pub async fn token(&mut self) -> Result<String, Error> {
         self.check_usable()?;
         let mut state = self.state.clone();
         let token = self.pool.driver(self.driver).with_core(|core, now| {
@@ -193,14 +208,17 @@ impl Session {
 
     /// Encodes a command, finds its shard, and keeps it as the one that is unanswered.
     #[inline]
-    fn prepare(&mut self, args: &[&[u8]]) -> Result<ShardId, Error> {
-        let mut command = SCRATCH.take();
-        encode_command(&mut command, args);
+    fn prepare(&mut self, args: &impl Args) -> Result<ShardId, Error> {
+        // A thread that is ending, as `main` is when C's exit handlers run, has no buffer left.
+        let mut command = SCRATCH.try_with(Cell::take).unwrap_or_default();
+        let mut writer = CommandWriter::new(&mut command);
+        args.for_each(&mut |arg| writer.push(arg));
+        writer.finish();
         let shard = self.shard_for(&command)?;
         self.uncommitted.push(self.state.issued() + 1, &command);
         command.clear();
         command.shrink_to(MAX_SCRATCH_BYTES);
-        SCRATCH.set(command);
+        let _ = SCRATCH.try_with(|scratch| scratch.set(command));
         Ok(shard)
     }
 
@@ -222,7 +240,7 @@ impl Session {
         self.pool.check_process()?;
         match &self.ended {
             Some(why) => Err(Error::clone(why)),
-            None if self.unsettled.is_some() => Err(Error::Unsettled),
+            None if self.unresolved.is_some() => Err(Error::Unresolved),
             None => Ok(()),
         }
     }
@@ -261,20 +279,12 @@ impl Session {
     }
 }
 
-fn decode(encoded: Replies) -> Result<Reply, Error> {
-    match Reply::decode(&encoded) {
-        Ok((Reply::Error(text), _)) => Err(Error::from_reply(text)),
-        Ok((reply, _)) => Ok(reply),
-        Err(Malformed) => Err(Error::Unexpected(Reply::Error(Malformed.to_string()))),
-    }
-}
-
 impl fmt::Debug for Session {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.debug_struct("Session")
             .field("issued", &self.issued())
             .field("uncommitted", &self.uncommitted.operations())
-            .field("is_unsettled", &self.unsettled.is_some())
+            .field("is_unresolved", &self.unresolved.is_some())
             .finish_non_exhaustive()
     }
 }
