@@ -1,13 +1,15 @@
 #!/bin/bash
 # Builds the client libraries, and runs their own tests and the shared scenarios on real clusters.
-# Needs cargo, cc, python3 and npm. Set TIDEMARK to try another binary than the one built here.
+# Needs cargo, make, cc, c++, mcs, mono, python3 and npm. Set TIDEMARK to try another binary than the one built here.
 set -euo pipefail
 clients=$(cd "$(dirname "$0")" && pwd)
 
 cargo build --manifest-path "$clients/../Cargo.toml" --bin tidemark --example trade --example scenario-driver
+cargo build --manifest-path "$clients/../Cargo.toml" --package tidemark-c
 debug=$(realpath "${CARGO_TARGET_DIR:-$clients/../target}/debug")
 TIDEMARK=$(realpath "${TIDEMARK:-$debug/tidemark}")
-export TIDEMARK RUST_EXAMPLES=$debug/examples
+export TIDEMARK RUST_EXAMPLES=$debug/examples NATIVE_BUILD=$debug/clients
+make --silent --jobs "$(nproc)" --directory "$clients/.." --file clients/native.mk LIBRARY="$debug"
 
 scratch=$(mktemp -d)
 trap 'rm -rf "$scratch"' EXIT
@@ -18,7 +20,7 @@ python3 -m venv "$scratch"
 
 # The scenarios mostly wait, so the libraries take them side by side.
 declare -A runs
-for library in python asyncio typescript rust; do
+for library in python asyncio typescript rust c cpp csharp; do
     "$scratch/bin/python" "$clients/scenarios/run.py" --verbose $library >"$scratch/$library.log" 2>&1 &
     runs[$library]=$!
 done

@@ -17,9 +17,10 @@ HERE = Path(__file__).resolve().parent
 ROOT = HERE.parents[1]
 NODE_BUILD = ROOT / "clients/typescript/build"
 RUST_EXAMPLES = Path(os.environ.get("RUST_EXAMPLES", ROOT / "target/debug/examples"))
+NATIVE_BUILD = Path(os.environ.get("NATIVE_BUILD", ROOT / "target/debug/clients"))
 
 # Each library's driver, its trade example, and its traits. One with `gateways` goes through them
-# with tokens, and gives up after its patience. The others talk to the workers, and never give up.
+# with tokens. The others talk to the workers, and take the patience as each call's timeout.
 LIBRARIES = {
     "python": (
         [sys.executable, HERE / "drivers/driver.py", "blocking"],
@@ -40,6 +41,13 @@ LIBRARIES = {
         [RUST_EXAMPLES / "scenario-driver"],
         [RUST_EXAMPLES / "trade"],
         {"fork", "pipelining"},
+    ),
+    "c": ([NATIVE_BUILD / "driver-c"], [NATIVE_BUILD / "trade-c"], {"fork", "pipelining"}),
+    "cpp": ([NATIVE_BUILD / "driver-cpp"], [NATIVE_BUILD / "trade-cpp"], {"fork", "pipelining"}),
+    "csharp": (
+        ["mono", NATIVE_BUILD / "driver.exe"],
+        ["mono", NATIVE_BUILD / "trade.exe"],
+        {"pipelining"},
     ),
 }
 

@@ -198,6 +198,16 @@ class Scenarios(unittest.TestCase):
     def test_nothing_follows_a_command_abandoned_after_it_ran_until_it_is_resolved(self):
         self.abandon_and_resolve("hold_reply")
 
+    def test_a_command_that_is_not_answered_in_time_is_in_doubt_until_it_is_resolved(self):
+        ann = self.start(timeout_ms=2000, patience_ms=2000)
+        self.assertEqual(ann.execute("INCR", "counter"), 1)
+        with self.proxy.rule("counter", hold_reply=True):
+            with self.fails("in doubt", is_final=False):
+                ann.execute("INCR", "counter")
+            with self.fails("unresolved"):
+                ann.execute("GET", "other")
+        self.assertEqual((ann.resolve(), self.cluster.get("counter")), (2, b"2"))
+
     @needs("fork")
     def test_a_forked_child_shares_no_session_and_no_connection(self):
         ann = self.start()
@@ -427,6 +437,15 @@ class Scenarios(unittest.TestCase):
             purses = (100, 0)
         self.assertTrue(ann("wait"))
         self.assert_purses(*purses)
+
+    def test_a_trade_outlasts_a_credit_that_is_not_answered_in_time(self):
+        ann = self.start_trading(timeout_ms=2000, patience_ms=2000)
+        with self.proxy.rule("gold:{a}", hold_reply=True) as credit:
+            self.driver.start("trade", ann.name, "b", "a", 30)
+            until(lambda: credit.matches)
+            time.sleep(3)
+        self.assertTrue(self.driver.finish())
+        self.assert_purses(70, 30)
 
     @needs("gateways")
     def test_a_trade_outlasts_a_doubt_longer_than_the_clients_patience(self):

@@ -49,6 +49,13 @@ impl<F, R> Typed<F, R> {
     pub fn to<T: FromReply>(self) -> Typed<F, T> {
         Typed::new(self.encoded)
     }
+
+    /// Gives the reply as the store encoded it, for a [`ReplyReader`](crate::ReplyReader). A command's
+    /// own error is such a reply too.
+    #[inline]
+    pub fn encoded(self) -> F {
+        self.encoded
+    }
 }
 
 impl<F: Pending, R: FromReply> Future for Typed<F, R> {

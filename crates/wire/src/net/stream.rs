@@ -219,7 +219,11 @@ mod tests {
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         let socket = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
         socket.shutdown(std::net::Shutdown::Write).unwrap();
-        let config = ClientConfig::builder().with_root_certificates(RootCertStore::empty());
+        let config = ClientConfig::builder_with_provider(provider());
+        let config = config
+            .with_safe_default_protocol_versions()
+            .unwrap()
+            .with_root_certificates(RootCertStore::empty());
         let name = SERVICE_NAME.try_into().unwrap();
         let tls = ClientConnection::new(config.with_no_client_auth().into(), name).unwrap();
         // SAFETY: the set is ours, and only this test's thread has its mask changed.

@@ -1,0 +1,299 @@
+// Tidemark for C++17: owners for the C library's handles, and exceptions for its statuses.
+// README.md, beside this file, explains it.
+
+#pragma once
+
+#include <atomic>
+#include <charconv>
+#include <chrono>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <stdexcept>
+#include <string>
+#include <string_view>
+#include <type_traits>
+#include <unordered_map>
+#include <utility>
+#include <vector>
+
+#include "tidemark.h"
+
+namespace tidemark {
+
+/// A command's name, then its arguments.
+using Command = std::vector<std::string>;
+
+/// A copy of a `tidemark_reply`.
+struct Reply {
+    tidemark_type type = TIDEMARK_NIL;
+    int64_t integer = 0;
+    double real = 0;
+    std::string bytes;
+    std::vector<Reply> elements;
+
+    Reply() = default;
+    explicit Reply(const tidemark_reply &from) : type(from.type), integer(from.integer), real(from.real) {
+        if (type == TIDEMARK_BYTES) bytes.assign(from.bytes, from.length);
+        if (type != TIDEMARK_ARRAY) return;
+        for (size_t at = 0; at < from.length; at++) elements.emplace_back(from.elements[at]);
+    }
+};
+
+/// The base of this library's errors. It is thrown as it is for misuse, and for a failure to connect.
+struct Error : std::runtime_error {
+    tidemark_status status;
+    Error(tidemark_status status, const std::string &message) : runtime_error(message), status(status) {}
+};
+
+// `tidemark_status` says what each means.
+struct RefusedError : Error { using Error::Error; };
+struct UnavailableError : Error { using Error::Error; };
+struct UnresolvedError : Error { using Error::Error; };
+struct BadTokenError : Error { using Error::Error; };
+struct SessionEndedError : Error { using Error::Error; };
+
+struct CommandError : Error {
+    using Error::Error;
+    /// `INSUFFICIENT`, `WRONGTYPE`, `ERR` and so on.
+    std::string code() const { return std::string(what(), std::string_view(what()).find(' ')); }
+};
+
+struct InDoubtError : Error {
+    using Error::Error;
+    bool is_final() const { return status == TIDEMARK_IN_DOUBT_FINAL; }
+};
+
+/// Its command is empty if it ran before the session was resumed.
+struct Operation {
+    uint64_t number;
+    Command command;
+};
+
+struct RollbackError : Error {
+    using Error::Error;
+    uint64_t worldline = 0, kept = 0;
+    std::vector<Operation> lost;
+};
+
+namespace detail {
+
+inline void check(tidemark_status status, tidemark_session session = {}) {
+    if (status == TIDEMARK_OK) return;
+    std::string message = tidemark_message();
+    switch (status) {
+    case TIDEMARK_COMMAND_ERROR: throw CommandError(status, message);
+    case TIDEMARK_REFUSED: throw RefusedError(status, message);
+    case TIDEMARK_UNAVAILABLE: throw UnavailableError(status, message);
+    case TIDEMARK_IN_DOUBT:
+    case TIDEMARK_IN_DOUBT_FINAL: throw InDoubtError(status, message);
+    case TIDEMARK_UNRESOLVED: throw UnresolvedError(status, message);
+    case TIDEMARK_BAD_TOKEN: throw BadTokenError(status, message);
+    case TIDEMARK_ENDED: throw SessionEndedError(status, message);
+    case TIDEMARK_ROLLBACK: break;
+    default: throw Error(status, message);
+    }
+    tidemark_rollback rollback;
+    check(tidemark_get_rollback(session, &rollback));
+    RollbackError error(status, message);
+    error.worldline = rollback.worldline;
+    error.kept = rollback.kept;
+    for (const Reply &args : Reply(*rollback.lost).elements) {
+        error.lost.push_back({rollback.kept + 1 + error.lost.size(), {}});
+        for (const Reply &arg : args.elements) error.lost.back().command.push_back(arg.bytes);
+    }
+    throw error;
+}
+
+template <class T> std::string text(const T &arg) {
+    if constexpr (std::is_arithmetic_v<T>) {
+        static_assert(!std::is_same_v<T, char>, "give a string, not a character");
+        char digits[48];
+        return std::string(digits, std::to_chars(digits, digits + sizeof digits, arg).ptr);
+    } else {
+        if constexpr (std::is_pointer_v<T>) {
+            if (!arg) throw Error(TIDEMARK_BAD_ARGUMENT, "an argument is null");
+        }
+        return std::string(arg);
+    }
+}
+
+inline std::vector<tidemark_bytes> view(const Command &command) {
+    std::vector<tidemark_bytes> args;
+    args.reserve(command.size());
+    for (const std::string &arg : command) args.push_back({arg.data(), arg.size()});
+    return args;
+}
+
+inline uint32_t count(std::chrono::milliseconds time) {
+    return time.count() < 0 ? 1 : time.count() > UINT32_MAX ? UINT32_MAX : uint32_t(time.count());
+}
+
+template <class Handle, tidemark_status (*release)(Handle)> struct Owned {
+    Handle handle{};
+    Owned() = default;
+    Owned(Owned &&other) noexcept : handle(std::exchange(other.handle, {})) {}
+    Owned &operator=(Owned other) noexcept { return std::swap(handle, other.handle), *this; }
+    ~Owned() { if (handle.id) release(handle); }
+};
+
+struct SessionState : Owned<tidemark_session, tidemark_session_free> {
+    std::atomic<bool> is_busy{false};
+};
+
+/// Lasts from the start of a call until its reply has been copied, which another call would overwrite.
+class Use {
+  public:
+    explicit Use(std::shared_ptr<SessionState> state) : state_(std::move(state)) {
+        if (!state_) throw Error(TIDEMARK_BAD_HANDLE, "the session has been moved from");
+        if (state_->is_busy.exchange(true)) throw Error(TIDEMARK_BUSY, "a session runs one call at a time");
+    }
+    Use(Use &&) = default;
+    ~Use() { if (state_) state_->is_busy = false; }
+    operator tidemark_session() const { return state_->handle; }
+
+  private:
+    std::shared_ptr<SessionState> state_;
+};
+
+} // namespace detail
+
+/// Each argument is a string of any bytes, or a number.
+template <class... Args> Command command(const Args &...args) { return {detail::text(args)...}; }
+
+/// One player's commands, in order. Each method is the C function of the same name.
+class Session {
+  public:
+    Session(Session &&) = default;
+    Session &operator=(Session &&) = default;
+
+    template <class... Args> Reply execute(const Args &...args) { return execute(command(args...)); }
+
+    Reply execute(const Command &command) {
+        detail::Use use(state_);
+        const tidemark_reply *reply;
+        detail::check(tidemark_execute(use, detail::view(command).data(), command.size(), &reply), use);
+        return Reply(*reply);
+    }
+
+    /// Is empty if no command is in doubt.
+    std::optional<Reply> resolve() {
+        detail::Use use(state_);
+        const tidemark_reply *reply;
+        tidemark_status status = tidemark_resolve(use, &reply);
+        if (status == TIDEMARK_NOTHING) return {};
+        detail::check(status, use);
+        return Reply(*reply);
+    }
+
+    void wait_committed() { call(tidemark_wait_committed); }
+    void acknowledge() { call(tidemark_acknowledge); }
+    void set_timeout(std::chrono::milliseconds timeout) { call(tidemark_set_timeout, detail::count(timeout)); }
+    std::string token() { return get(tidemark_token); }
+    uint64_t issued() { return get(tidemark_issued); }
+    uint64_t committed() { return get(tidemark_committed); }
+
+  private:
+    friend class Client;
+    friend class Queue;
+    Session() = default;
+
+    template <class Function, class... Args> void call(Function function, Args... args) {
+        detail::Use use(state_);
+        detail::check(function(use, args...), use);
+    }
+
+    template <class T> T get(tidemark_status (*function)(tidemark_session, T *)) {
+        T value;
+        call(function, &value);
+        return value;
+    }
+
+    std::shared_ptr<detail::SessionState> state_ = std::make_shared<detail::SessionState>();
+};
+
+/// A connection to a whole cluster. Threads may share it, and its sessions may outlive it.
+class Client {
+  public:
+    explicit Client(const std::string &gateway, const tidemark_options &options = {}) {
+        detail::check(tidemark_connect(gateway.c_str(), &options, &owned_.handle));
+    }
+
+    Session session() const {
+        Session session;
+        detail::check(tidemark_session_new(owned_.handle, &session.state_->handle));
+        return session;
+    }
+
+    Session resume(const std::string &token) const {
+        Session session;
+        detail::check(tidemark_resume(owned_.handle, token.c_str(), &session.state_->handle));
+        return session;
+    }
+
+  private:
+    detail::Owned<tidemark_client, tidemark_client_free> owned_;
+};
+
+/// What a started call would have returned or thrown.
+struct Completion {
+    tidemark_status status;
+    Reply reply;
+    std::exception_ptr error;
+
+    const Reply &get() const {
+        if (error) std::rethrow_exception(error);
+        return reply;
+    }
+};
+
+/// Keeps many sessions' calls in flight for one thread. Callbacks run inside `poll`.
+class Queue {
+  public:
+    using Callback = std::function<void(const Completion &)>;
+
+    Queue() { detail::check(tidemark_queue_new(&owned_.handle)); }
+
+    void execute(Session &session, const Command &command, Callback done) {
+        start(session, std::move(done), tidemark_start_execute, detail::view(command).data(), command.size());
+    }
+    void wait_committed(Session &session, Callback done) {
+        start(session, std::move(done), tidemark_start_wait_committed);
+    }
+    void resolve(Session &session, Callback done) { start(session, std::move(done), tidemark_start_resolve); }
+
+    size_t pending() const { return started_.size(); }
+
+    /// Does the I/O, and runs the callbacks of the calls that have finished. Returns how many had.
+    size_t poll(std::chrono::milliseconds timeout = {}) {
+        size_t ready, taken = 0;
+        detail::check(tidemark_poll(owned_.handle, detail::count(timeout), &ready));
+        for (tidemark_completion next; taken < ready && tidemark_next(owned_.handle, &next) == TIDEMARK_OK; taken++) {
+            Completion completion{next.status, next.reply ? Reply(*next.reply) : Reply(), nullptr};
+            try {
+                detail::check(next.status, next.session);
+            } catch (const Error &) {
+                completion.error = std::current_exception();
+            }
+            // The session is free again by the time that its callback runs.
+            Callback done = std::move(started_.extract(next.tag).mapped().second);
+            done(completion);
+        }
+        return taken;
+    }
+
+  private:
+    template <class Function, class... Args>
+    void start(Session &session, Callback done, Function function, Args... args) {
+        if (!done) throw Error(TIDEMARK_BAD_ARGUMENT, "the callback is empty");
+        detail::Use use(session.state_);
+        detail::check(function(owned_.handle, use, args..., ++last_tag_));
+        started_.try_emplace(last_tag_, std::move(use), std::move(done));
+    }
+
+    std::unordered_map<uint64_t, std::pair<detail::Use, Callback>> started_;
+    uint64_t last_tag_ = 0;
+    detail::Owned<tidemark_queue, tidemark_queue_free> owned_;
+};
+
+} // namespace tidemark

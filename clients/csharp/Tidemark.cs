@@ -1,0 +1,365 @@
+// Tidemark for C#: objects for the C library's handles, and exceptions for its statuses.
+// README.md, beside this file, explains it.
+
+using System;
+using System.Collections.Generic;
+using System.Globalization;
+using System.Linq;
+using System.Runtime.InteropServices;
+using System.Text;
+using System.Threading.Tasks;
+
+namespace Tidemark
+{
+    /// <summary>`tidemark_status`, whose header says what each means.</summary>
+    public enum Status
+    {
+        Ok, CommandError, Refused, Unavailable, Rollback, InDoubt, InDoubtFinal, Unresolved, BadToken,
+        Ended, Nothing, Busy, BadHandle, BadArgument, CannotConnect,
+    }
+
+    /// <summary>The base of this library's errors. Misuse and a failure to connect throw it as it is.</summary>
+    public class TidemarkException : Exception
+    {
+        public Status Status { get; }
+        internal TidemarkException(Status status, string message = null) : base(message ?? Native.Message()) { Status = status; }
+    }
+
+    public sealed class RefusedException : TidemarkException { internal RefusedException(Status s) : base(s) { } }
+    public sealed class UnavailableException : TidemarkException { internal UnavailableException(Status s) : base(s) { } }
+    public sealed class UnresolvedException : TidemarkException { internal UnresolvedException(Status s) : base(s) { } }
+    public sealed class BadTokenException : TidemarkException { internal BadTokenException(Status s) : base(s) { } }
+    public sealed class SessionEndedException : TidemarkException { internal SessionEndedException(Status s) : base(s) { } }
+
+    public sealed class CommandException : TidemarkException
+    {
+        internal CommandException(Status status) : base(status) { }
+        /// <summary>INSUFFICIENT, WRONGTYPE, ERR and so on.</summary>
+        public string Code => Message.Split(' ')[0];
+    }
+
+    public sealed class InDoubtException : TidemarkException
+    {
+        internal InDoubtException(Status status) : base(status) { }
+        public bool IsFinal => Status == Status.InDoubtFinal;
+    }
+
+    public sealed class Operation
+    {
+        public long Number { get; internal set; }
+        /// <summary>Its name and arguments, or null if it ran before the session was resumed.</summary>
+        public byte[][] Command { get; internal set; }
+    }
+
+    public sealed class RollbackException : TidemarkException
+    {
+        public long Worldline { get; }
+        public long Kept { get; }
+        public IReadOnlyList<Operation> Lost { get; }
+
+        internal RollbackException(ulong session) : base(Status.Rollback)
+        {
+            Native.Check(Native.tidemark_get_rollback(session, out var rollback));
+            Worldline = rollback.Worldline;
+            Kept = rollback.Kept;
+            Lost = ((object[])Native.Copy(rollback.Lost)).Select((args, at) => new Operation
+            {
+                Number = Kept + 1 + at,
+                Command = ((object[])args)?.Cast<byte[]>().ToArray(),
+            }).ToList();
+        }
+    }
+
+    /// <summary>`tidemark_options`. Null or zero is the default for each.</summary>
+    [StructLayout(LayoutKind.Sequential)]
+    public sealed class Options
+    {
+        [MarshalAs(UnmanagedType.LPUTF8Str)] public string Password;
+        [MarshalAs(UnmanagedType.LPUTF8Str)] public string PeerSecret;
+        [MarshalAs(UnmanagedType.LPUTF8Str)] public string TlsCaFile;
+        public uint TimeoutMs;
+        public uint ConnectTimeoutMs;
+    }
+
+    /// <summary>A connection to a whole cluster. Threads may share it, and its sessions may outlive it.</summary>
+    public sealed class Client : IDisposable
+    {
+        readonly ulong handle;
+
+        public Client(string gateway, Options options = null) => Native.Check(Native.tidemark_connect(gateway, options, out handle));
+        ~Client() => Dispose();
+        public void Dispose() => Native.tidemark_client_free(handle);
+
+        public Session Session() => Opened(Native.tidemark_session_new(handle, out var session), session);
+        public Session Resume(string token) => Opened(Native.tidemark_resume(handle, token, out var session), session);
+
+        Session Opened(Status status, ulong session)
+        {
+            Native.Check(status);
+            GC.KeepAlive(this);
+            return new Session(session);
+        }
+    }
+
+    /// <summary>
+    /// One player's commands, in order. Each member is the C function of the same name. An argument is a
+    /// string, a byte[] or a number. A reply is null, a long, a double, a byte[], or an object[] of those.
+    /// </summary>
+    public sealed class Session : IDisposable
+    {
+        readonly ulong handle;
+        readonly object gate = new object();
+        bool isBusy, isDisposed;
+
+        internal Session(ulong handle) => this.handle = handle;
+        ~Session() => Dispose();
+
+        /// <summary>A call that is under way goes on.</summary>
+        public void Dispose()
+        {
+            lock (gate)
+            {
+                isDisposed = true;
+                if (!isBusy) Native.tidemark_session_free(handle);
+            }
+        }
+
+        public object Execute(params object[] command) => Use(it =>
+        {
+            var reply = IntPtr.Zero;
+            Native.Check(Native.WithArgs(command, (args, count) => Native.tidemark_execute(it, args, count, out reply)), it);
+            return Native.Copy(reply);
+        });
+
+        /// <summary>If no command is in doubt, it throws with the status Nothing.</summary>
+        public object Resolve() => Use(it => Native.Copy(Checked(Native.tidemark_resolve(it, out var reply), reply)));
+        public void WaitCommitted() => Use(it => Checked(Native.tidemark_wait_committed(it), 0));
+        public void Acknowledge() => Use(it => Checked(Native.tidemark_acknowledge(it), 0));
+        public void SetTimeout(uint timeoutMs) => Use(it => Checked(Native.tidemark_set_timeout(it, timeoutMs), 0));
+        public string Token() => Use(it => Marshal.PtrToStringAnsi(Checked(Native.tidemark_token(it, out var token), token)));
+        public long Issued => Use(it => Checked(Native.tidemark_issued(it, out var number), number));
+        public long Committed => Use(it => Checked(Native.tidemark_committed(it, out var number), number));
+
+        T Checked<T>(Status status, T value)
+        {
+            Native.Check(status, handle);
+            return value;
+        }
+
+        T Use<T>(Func<ulong, T> call)
+        {
+            Enter();
+            try { return call(handle); } finally { Leave(); }
+        }
+
+        // A call lasts until its reply has been copied, which another call or Dispose would overwrite.
+        internal ulong Enter()
+        {
+            lock (gate)
+            {
+                if (isDisposed) throw new TidemarkException(Status.BadHandle, "the session has been disposed of");
+                if (isBusy) throw new TidemarkException(Status.Busy, "a session runs one call at a time");
+                isBusy = true;
+                return handle;
+            }
+        }
+
+        internal void Leave()
+        {
+            lock (gate)
+            {
+                isBusy = false;
+                if (isDisposed) Dispose();
+            }
+        }
+    }
+
+    /// <summary>Keeps many sessions' calls in flight for one thread. Their tasks complete inside Poll.</summary>
+    public sealed class CompletionQueue : IDisposable
+    {
+        sealed class Call : TaskCompletionSource<object> { public Session Session; }
+
+        readonly ulong handle;
+        readonly Dictionary<ulong, Call> started = new Dictionary<ulong, Call>();
+        ulong lastTag;
+
+        public CompletionQueue() => Native.Check(Native.tidemark_queue_new(out handle));
+        ~CompletionQueue() => Native.tidemark_queue_free(handle);
+
+        /// <summary>Cancels the tasks. Their commands are left in doubt, unless they had no effect.</summary>
+        public void Dispose()
+        {
+            Call[] calls;
+            lock (started)
+            {
+                Native.tidemark_queue_free(handle);
+                calls = started.Values.ToArray();
+                started.Clear();
+            }
+            foreach (var call in calls) call.Session.Leave();
+            foreach (var call in calls) call.SetCanceled();
+        }
+
+        public int Pending { get { lock (started) return started.Count; } }
+
+        public Task<object> Execute(Session session, params object[] command) => Start(session, (it, tag) =>
+            Native.WithArgs(command, (args, count) => Native.tidemark_start_execute(handle, it, args, count, tag)));
+        public Task WaitCommitted(Session session) => Start(session, (it, tag) => Native.tidemark_start_wait_committed(handle, it, tag));
+        public Task<object> Resolve(Session session) => Start(session, (it, tag) => Native.tidemark_start_resolve(handle, it, tag));
+
+        /// <summary>Does the I/O, and completes the tasks of the calls that have finished. Returns how many had.</summary>
+        public int Poll(uint timeoutMs = 0)
+        {
+            Native.Check(Native.tidemark_poll(handle, timeoutMs, out var ready));
+            int taken = 0;
+            while (taken < (int)ready && CompleteNext()) taken++;
+            return taken;
+        }
+
+        bool CompleteNext()
+        {
+            Call call;
+            Native.Completion next;
+            lock (started)
+            {
+                if (Native.tidemark_next(handle, out next) != Status.Ok) return false;
+                call = started[next.Tag];
+                started.Remove(next.Tag);
+            }
+            var error = Native.ErrorOf(next.Status, next.Session);
+            var reply = Native.Copy(next.Reply);
+            call.Session.Leave();
+            if (error == null) call.SetResult(reply); else call.SetException(error);
+            return true;
+        }
+
+        Task<object> Start(Session session, Func<ulong, ulong, Status> start)
+        {
+            if (session == null) throw new TidemarkException(Status.BadHandle, "the session is null");
+            var it = session.Enter();
+            try
+            {
+                lock (started)
+                {
+                    Native.Check(start(it, ++lastTag));
+                    return (started[lastTag] = new Call { Session = session }).Task;
+                }
+            }
+            catch
+            {
+                session.Leave();
+                throw;
+            }
+        }
+    }
+
+    /// <summary>`tidemark.h`. On 64-bit Linux, a struct of one integer is passed as that integer is.</summary>
+    static class Native
+    {
+#pragma warning disable 649 // The library fills these in.
+        internal struct Bytes { public IntPtr Data; public UIntPtr Length; }
+        internal struct Reply { public Kind Type; public long Integer; public double Real; public IntPtr Bytes, Elements; public UIntPtr Length; }
+        internal struct Rollback { public long Worldline, Kept; public IntPtr Lost; }
+        internal struct Completion { public ulong Tag, Session; public Status Status; public IntPtr Reply; }
+#pragma warning restore 649
+        internal enum Kind { Nil, Integer, Double, Bytes, Array }
+
+        const string Library = "tidemark";
+        const UnmanagedType Text = UnmanagedType.LPUTF8Str;
+        [DllImport(Library)] static extern IntPtr tidemark_message();
+        [DllImport(Library)] internal static extern Status tidemark_connect([MarshalAs(Text)] string gateway, Options options, out ulong client);
+        [DllImport(Library)] internal static extern Status tidemark_client_free(ulong client);
+        [DllImport(Library)] internal static extern Status tidemark_session_new(ulong client, out ulong session);
+        [DllImport(Library)] internal static extern Status tidemark_resume(ulong client, [MarshalAs(Text)] string token, out ulong session);
+        [DllImport(Library)] internal static extern Status tidemark_session_free(ulong session);
+        [DllImport(Library)] internal static extern Status tidemark_set_timeout(ulong session, uint timeoutMs);
+        [DllImport(Library)] internal static extern Status tidemark_execute(ulong session, Bytes[] args, UIntPtr count, out IntPtr reply);
+        [DllImport(Library)] internal static extern Status tidemark_wait_committed(ulong session);
+        [DllImport(Library)] internal static extern Status tidemark_resolve(ulong session, out IntPtr reply);
+        [DllImport(Library)] internal static extern Status tidemark_get_rollback(ulong session, out Rollback rollback);
+        [DllImport(Library)] internal static extern Status tidemark_acknowledge(ulong session);
+        [DllImport(Library)] internal static extern Status tidemark_token(ulong session, out IntPtr token);
+        [DllImport(Library)] internal static extern Status tidemark_issued(ulong session, out long number);
+        [DllImport(Library)] internal static extern Status tidemark_committed(ulong session, out long number);
+        [DllImport(Library)] internal static extern Status tidemark_queue_new(out ulong queue);
+        [DllImport(Library)] internal static extern Status tidemark_queue_free(ulong queue);
+        [DllImport(Library)] internal static extern Status tidemark_start_execute(ulong queue, ulong session, Bytes[] args, UIntPtr count, ulong tag);
+        [DllImport(Library)] internal static extern Status tidemark_start_wait_committed(ulong queue, ulong session, ulong tag);
+        [DllImport(Library)] internal static extern Status tidemark_start_resolve(ulong queue, ulong session, ulong tag);
+        [DllImport(Library)] internal static extern Status tidemark_poll(ulong queue, uint timeoutMs, out UIntPtr ready);
+        [DllImport(Library)] internal static extern Status tidemark_next(ulong queue, out Completion completion);
+
+        static readonly Encoding StrictUtf8 = new UTF8Encoding(false, true);
+
+        internal static string Message() => Marshal.PtrToStringUTF8(tidemark_message());
+
+        internal static void Check(Status status, ulong session = 0)
+        {
+            if (status != Status.Ok) throw ErrorOf(status, session);
+        }
+
+        internal static Exception ErrorOf(Status status, ulong session)
+        {
+            switch (status)
+            {
+                case Status.Ok: return null;
+                case Status.CommandError: return new CommandException(status);
+                case Status.Refused: return new RefusedException(status);
+                case Status.Unavailable: return new UnavailableException(status);
+                case Status.Rollback: return new RollbackException(session);
+                case Status.InDoubt: case Status.InDoubtFinal: return new InDoubtException(status);
+                case Status.Unresolved: return new UnresolvedException(status);
+                case Status.BadToken: return new BadTokenException(status);
+                case Status.Ended: return new SessionEndedException(status);
+                default: return new TidemarkException(status);
+            }
+        }
+
+        internal static Status WithArgs(object[] command, Func<Bytes[], UIntPtr, Status> call)
+        {
+            var values = Array.ConvertAll(command ?? new object[0], Encode);
+            var pins = Array.ConvertAll(values, value => GCHandle.Alloc(value, GCHandleType.Pinned));
+            try
+            {
+                var args = new Bytes[values.Length];
+                for (int at = 0; at < args.Length; at++)
+                    args[at] = new Bytes { Data = pins[at].AddrOfPinnedObject(), Length = (UIntPtr)values[at].Length };
+                return call(args, (UIntPtr)args.Length);
+            }
+            finally
+            {
+                foreach (var pin in pins) pin.Free();
+            }
+        }
+
+        static byte[] Encode(object arg)
+        {
+            if (arg is byte[] bytes) return bytes;
+            if (arg is string text) return StrictUtf8.GetBytes(text);
+            bool isReal = arg is double || arg is float;
+            if (!isReal && !(arg is int || arg is long || arg is uint || arg is ulong || arg is short || arg is ushort || arg is decimal))
+                throw new TidemarkException(Status.BadArgument, "an argument must be a string, a byte[] or a number");
+            return StrictUtf8.GetBytes(((IFormattable)arg).ToString(isReal ? "R" : null, CultureInfo.InvariantCulture));
+        }
+
+        internal static object Copy(IntPtr pointer)
+        {
+            if (pointer == IntPtr.Zero) return null;
+            var reply = Marshal.PtrToStructure<Reply>(pointer);
+            switch (reply.Type)
+            {
+                case Kind.Integer: return reply.Integer;
+                case Kind.Double: return reply.Real;
+                case Kind.Bytes:
+                    var bytes = new byte[(int)reply.Length];
+                    Marshal.Copy(reply.Bytes, bytes, 0, bytes.Length);
+                    return bytes;
+                case Kind.Array:
+                    var elements = new object[(int)reply.Length];
+                    for (int at = 0; at < elements.Length; at++) elements[at] = Copy(reply.Elements + at * Marshal.SizeOf<Reply>());
+                    return elements;
+                default: return null;
+            }
+        }
+    }
+}

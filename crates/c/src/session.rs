@@ -1,0 +1,150 @@
+//! A session behind a handle. A call takes it out of its slot, so a second call finds it busy.
+
+use std::ffi::CString;
+use std::ops::{Deref, DerefMut};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use tidemark_client::{Error, Replies, ReplyItem, ReplyReader, Rollback, Session};
+
+use crate::handles::{self, lock};
+use crate::status::tidemark_status::*;
+use crate::status::{Checked, explain, fail};
+use crate::values::{Command, Reply, tidemark_reply};
+
+pub struct Slot(Mutex<Option<Box<State>>>);
+
+pub struct State {
+    pub session: Session,
+    pub timeout: Option<Duration>,
+    pub command: Command,
+    /// The reply to a command whose completion was never collected. It awaits a resolve.
+    pub unseen: Option<Replies>,
+    /// The one that the caller has been told of, and has not acknowledged.
+    pub rollback: Option<Box<Rollback>>,
+    pub token: Option<CString>,
+    reply: Reply,
+    lost: Option<Box<Reply>>,
+}
+
+#[derive(Clone, Copy)]
+pub enum Call {
+    Execute,
+    WaitCommitted,
+    Resolve,
+}
+
+pub enum Outcome {
+    Answered(Replies),
+    Committed,
+    NothingInDoubt,
+    Failed(Box<Error>),
+}
+
+/// The use of a session, which goes back to its slot however the call ends.
+pub struct Lease {
+    pub id: u64,
+    pub slot: Arc<Slot>,
+    state: Option<Box<State>>,
+}
+
+pub fn open(session: Session, timeout: Option<Duration>) -> u64 {
+    let (command, unseen, rollback, token, reply, lost) = Default::default();
+    let state = State { session, timeout, command, unseen, rollback, token, reply, lost };
+    handles::insert(Arc::new(Slot(Mutex::new(Some(Box::new(state))))))
+}
+
+pub fn lease(id: u64) -> Checked<Lease> {
+    let slot = handles::get::<Slot>(id)?;
+    let state = lock(&slot.0).take();
+    let state = state.ok_or_else(|| fail(TIDEMARK_BUSY, "a session runs one call at a time"))?;
+    Ok(Lease { id, slot, state: Some(state) })
+}
+
+impl Drop for Lease {
+    fn drop(&mut self) {
+        *lock(&self.slot.0) = self.state.take();
+    }
+}
+
+impl Deref for Lease {
+    type Target = State;
+
+    fn deref(&self) -> &State {
+        self.state.as_ref().expect("it is held until the lease ends")
+    }
+}
+
+impl DerefMut for Lease {
+    fn deref_mut(&mut self) -> &mut State {
+        self.state.as_mut().expect("it is held until the lease ends")
+    }
+}
+
+impl State {
+    pub fn check_seen(&self) -> Result<(), Error> {
+        self.unseen.as_ref().map_or(Ok(()), |_| Err(Error::Unresolved))
+    }
+
+    pub async fn perform(&mut self, call: Call) -> Outcome {
+        let attempt = async {
+            if let Call::Resolve = call {
+                let reply = match self.unseen.take() {
+                    Some(reply) => Some(reply),
+                    None => self.session.resolve_encoded().await.transpose()?,
+                };
+                return Ok(reply.map_or(Outcome::NothingInDoubt, Outcome::Answered));
+            }
+            self.check_seen()?;
+            if let Some(timeout) = self.timeout {
+                self.session.within(timeout);
+            }
+            match call {
+                Call::Execute => {
+                    self.session.execute(&self.command).encoded().await.map(Outcome::Answered)
+                }
+                _ => self.session.wait_committed().await.map(|()| Outcome::Committed),
+            }
+        };
+        attempt.await.unwrap_or_else(|error| Outcome::Failed(Box::new(error)))
+    }
+
+    /// Gives an outcome to the caller. A wait has no reply.
+    pub fn deliver(&mut self, outcome: Outcome) -> Checked<*const tidemark_reply> {
+        match outcome {
+            Outcome::Answered(encoded) => {
+                if let Ok(ReplyItem::Error(text)) = ReplyReader::new(&encoded).next() {
+                    return Err(fail(TIDEMARK_COMMAND_ERROR, text));
+                }
+                let unreadable = "the command ran, but its reply is unreadable; check the versions";
+                self.reply.set(encoded).ok_or_else(|| fail(TIDEMARK_IN_DOUBT_FINAL, unreadable))
+            }
+            Outcome::Committed => Ok(std::ptr::null()),
+            Outcome::NothingInDoubt => Err(fail(TIDEMARK_NOTHING, "no command is in doubt")),
+            Outcome::Failed(error) => {
+                if let Error::Rollback(rollback) = &*error {
+                    self.rollback = Some(Box::new(rollback.clone()));
+                }
+                Err(explain(*error))
+            }
+        }
+    }
+
+    /// An array with an element for each lost number: its command, or nil if that is not known.
+    pub fn list_lost(&mut self, rollback: &Rollback) -> *const tidemark_reply {
+        let (mut encoded, count) = (Vec::new(), rollback.lost_numbers().count());
+        ReplyItem::Array(count).encode(&mut encoded);
+        let mut known = rollback.lost.iter().filter(|it| it.number > rollback.kept).peekable();
+        for number in rollback.lost_numbers() {
+            let Some(operation) = known.next_if(|operation| operation.number == number) else {
+                ReplyItem::Nil.encode(&mut encoded);
+                continue;
+            };
+            let args = operation.args();
+            ReplyItem::Array(args.len()).encode(&mut encoded);
+            ReplyItem::Bulk(&args[0].to_ascii_uppercase()).encode(&mut encoded);
+            args[1..].iter().for_each(|arg| ReplyItem::Bulk(arg).encode(&mut encoded));
+        }
+        self.lost.get_or_insert_default().set(encoded.into()).expect("it was encoded above")
+    }
+}
