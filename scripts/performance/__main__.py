@@ -49,6 +49,7 @@ def everything():
 
 OTHERS = [
     *(rates.workloads, rates.overload, rates.layout, rates.tls, resp.gateway, resp.gateway_tls),
+    *(resp.tokens, resp.fast_port, resp.durable_port),
     *(recovery.footprint, recovery.redis_footprint, recovery.kill),
     *(recovery.realm_kill, recovery.realm_freeze),
 ]

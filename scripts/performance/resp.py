@@ -1,6 +1,7 @@
 """The gateway beside Redis Cluster, under redis-benchmark and under a loop of token sessions."""
 
 import multiprocessing
+import os
 import re
 import select
 import socket
@@ -9,7 +10,7 @@ import subprocess
 import time
 
 import rig
-from rates import MILLION, WORKERS
+from rates import MILLION, WORKERS, offered, show
 
 # One redis-benchmark cannot fill a cluster, so several run side by side.
 PROCESSES = WORKERS
@@ -20,10 +21,12 @@ ANY_KEY = "key:__rand_int__"
 # In cluster mode each connection goes to one master, and fills in a tag that belongs there.
 CLUSTER_KEY = "key:{tag}:__rand_int__"
 CLUSTER_MODE = ["--cluster", "--threads", 1]
-SECONDS = 5
+SECONDS = int(os.environ.get("RUN_S", 5))
 # redis-benchmark reports its progress four times a second. The first second's reports are not used.
 WARMUP_S = 1
 PROGRESS = re.compile(r"rps=([\d.]+) \(overall: [^)]*\) avg_msec=([\d.]+)")
+FAST = ["-p", rig.PORT + 4]
+DURABLE = ["-p", rig.PORT + 5]
 
 
 def line_for(command, key, depth, connections, flags):
@@ -32,14 +35,14 @@ def line_for(command, key, depth, connections, flags):
     return list(map(str, [*common, *flags, command, key, *[VALUE] * (command == "SET")]))
 
 
-def benchmark(label, cluster, command, depth, key_of, flags=(), processes=PROCESSES):
+def benchmark(label, cluster, command, depth, key_of, flags=(), processes=PROCESSES, connections=CONNECTIONS_EACH):
     """Prints and returns the steady rate. `key_of` gives each process its key.
 
     A run is timed and not counted, so that neither a slow start nor the last process to finish is
     held against a server. An error reply ends redis-benchmark, and so the measurement.
     """
     endless = ["-q", "-n", 2_000_000_000, *flags]
-    lines = (line_for(command, key_of(i), depth, CONNECTIONS_EACH, endless) for i in range(processes))
+    lines = (line_for(command, key_of(i), depth, connections, endless) for i in range(processes))
     runs = [subprocess.Popen(line, stdout=subprocess.PIPE, text=True) for line in lines]
     try:
         pids = cluster.pids()
@@ -59,9 +62,9 @@ def benchmark(label, cluster, command, depth, key_of, flags=(), processes=PROCES
     return rate
 
 
-def lone_client(label, key, flags=()):
+def lone_client(label, key, flags=(), command="SET"):
     """One connection's median reply time."""
-    said = rig.output(*line_for("SET", key, 1, 1, ["--csv", "-n", 10_000, *flags]))
+    said = rig.output(*line_for(command, key, 1, 1, ["--csv", "-n", 10_000, *flags]))
     p50_ms = float(said.splitlines()[-1].split(",")[-4].strip('"'))
     print(f"{label} lone client: p50_us {p50_ms * 1000:.0f}")
 
@@ -127,6 +130,51 @@ def gateway():
         sessions("connection sessions", cluster, has_token=False)
         sessions("token sessions", cluster, has_token=True)
     print("unpipelined, of Redis: SET {:.0%} GET {:.0%}".format(*(a / b for a, b in zip(ours, theirs))))
+
+
+def tokens(*rates):
+    """[MILLIONS…]  the main job as token sessions through the gateway; 0 is as fast as it goes"""
+    with rig.tidemark() as cluster:
+        for rate in rates or (2, 4, 6, 8, 0):
+            report = rig.bench(cluster, rate=rate * MILLION, seconds=2 * SECONDS, flags=["--client", "resp"])
+            show(f"tokens {offered(rate)}", report)
+
+
+def one_process(label, cluster, flags=()):
+    """What someone who tries redis-benchmark would see."""
+    for connections, depth in ((1, 100), (50, 16)):
+        benchmark(f"{label} c{connections}", cluster, "SET", depth, lambda _: ANY_KEY, flags, 1, connections)
+
+
+def fast_port():
+    """redis-benchmark on the fast port, beside one Redis server and Redis Cluster"""
+    with rig.one_redis() as server:
+        one_process("one redis", server)
+    with rig.redis(PROCESSES) as cluster:
+        unpipelined("redis", cluster, CLUSTER_KEY, CLUSTER_MODE)
+    with rig.tidemark() as cluster:
+        one_process("fast", cluster, FAST)
+        unpipelined("fast", cluster, ANY_KEY, FAST)
+
+
+def reads_beside_writes():
+    """A lone client reads keys that nobody writes, while every shard has uncommitted writes."""
+    endless = ["-q", "-n", 2_000_000_000, *DURABLE]
+    with subprocess.Popen(line_for("SET", ANY_KEY, 1000, 8, endless), stdout=subprocess.DEVNULL) as writer:
+        try:
+            for label, port in (("fast", FAST), ("durable", DURABLE)):
+                lone_client(f"{label} GET beside writes", "quiet:__rand_int__", port, "GET")
+        finally:
+            writer.terminate()
+
+
+def durable_port():
+    """redis-benchmark on the durable port, beside Redis Cluster with appendfsync always"""
+    with rig.redis(PROCESSES, "always") as cluster:
+        benchmark("redis always", cluster, "SET", 1000, lambda _: CLUSTER_KEY, CLUSTER_MODE)
+    with rig.tidemark() as cluster:
+        benchmark("durable", cluster, "SET", 1000, lambda _: ANY_KEY, DURABLE)
+        reads_beside_writes()
 
 
 def gateway_tls():

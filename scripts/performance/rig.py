@@ -155,6 +155,20 @@ def redis(masters, fsync="everysec"):
             output(script, "stop", work)
 
 
+@contextlib.contextmanager
+def one_redis():
+    """One server that writes nothing to its disk, which is Redis at its fastest."""
+    with scratch() as work, open(f"{work}/log", "w") as log:
+        command = ["redis-server", "--port", str(PORT), "--bind", "127.0.0.1", "--save", ""]
+        with subprocess.Popen(command, cwd=work, stdout=log) as server:
+            try:
+                Path(work, "pids").write_text(str(server.pid))
+                wait_until(lambda: "Ready to accept" in Path(work, "log").read_text(), "Redis")
+                yield Redis(work)
+            finally:
+                server.terminate()
+
+
 def setting(name, workload):
     """A top-level number of a workload, which is the main job's if it is left out."""
     for file in (workload, "tidewater"):

@@ -5,6 +5,7 @@ use std::net::{SocketAddr, ToSocketAddrs};
 use std::num::NonZero;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::Mutex;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -46,7 +47,7 @@ pub struct Args {
     /// Scale the workload's sessions, and its players with them
     #[arg(long, value_name = "N")]
     sessions: Option<NonZero<u32>>,
-    /// Threads that generate load [default: a third of the cores]
+    /// Threads that generate load [default: a third of the cores, or a fifth with --client resp]
     #[arg(long, value_name = "T")]
     threads: Option<NonZero<u16>>,
     /// Threads that carry the others' requests on shared connections; with 0 each has its own
@@ -137,7 +138,10 @@ impl Args {
         workload.validate().context("--rate or --sessions does not suit the workload")?;
         ensure!(!self.seconds.is_zero(), "--seconds must be more than 0");
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get) as u32;
-        let threads = self.threads.map_or(((cores + 1) / 3).max(1), |threads| threads.get().into());
+        // Each thread that speaks to a gateway keeps one of the gateway's busy too.
+        let share = if self.client == ClientKind::Resp { 5 } else { 3 };
+        let threads =
+            self.threads.map_or(((cores + 1) / share).max(1), |threads| threads.get().into());
         Ok(Settings {
             workload,
             seed: self.seed.unwrap_or_else(|| rand::random::<u32>().into()),
@@ -209,9 +213,16 @@ pub fn run(args: &Args, security: Security) -> Result<()> {
         ClientKind::Resp => {
             ensure!(options.security.tls.is_none(), "--client resp does not speak TLS");
             let (gateways, password) = (args.gateways()?, options.security.password);
+            let gateway = |lane: usize| Gateway {
+                address: gateways[lane % gateways.len()],
+                password: password.clone(),
+            };
+            let dial = |lane| gateway(lane).dial().map(Some);
+            let busy = (0..settings.threads as usize).map(dial).collect::<Result<Vec<_>>>()?;
+            let busy = Mutex::new(busy);
             let connect = |lane: usize| {
-                let address = gateways[lane % gateways.len()];
-                TokenLink::new(Gateway { address, password: password.clone() })
+                let commands = busy.lock().expect("no holder panics")[lane].take();
+                TokenLink::new(gateway(lane), commands.expect("a lane connects once"))
             };
             run::run(&tidemark, connect, &settings, controls)
         }

@@ -127,7 +127,7 @@ impl<T> Reactor<T> {
             let own = self.core.next_deadline().map(|deadline| deadline - self.now().time);
             timeout = [timeout, own].into_iter().flatten().min();
             if let Some(line) = &self.line {
-                timeout = line.settle(timeout, self.core.pending() > 0);
+                timeout = line.settle(timeout, self.core.awaiting_replies() > 0);
             }
         }
         self.hub.poll(self.core.links(), timeout, &mut self.events)?;

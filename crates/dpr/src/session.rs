@@ -196,11 +196,13 @@ impl Session {
     }
 
     /// The uncommitted spans as `(first operation, where, age of its reply)`, for a token.
-    pub fn spans(&self, now: Time) -> impl Iterator<Item = (u64, Edge, Duration)> + '_ {
+    #[inline]
+    pub fn spans(&self, now: Time) -> impl ExactSizeIterator<Item = (u64, Edge, Duration)> + '_ {
         self.spans.iter().map(move |&span| (self.first_of(span), span.edge(), span.age(now)))
     }
 
     /// The inverse of [`spans`](Self::spans), possibly in another process.
+    #[inline]
     pub fn restore(
         id: SessionId,
         worldline: WorldLine,
@@ -212,7 +214,9 @@ impl Session {
             let age_ms = age.as_millis().min(i32::MAX as u128 / 2) as u32;
             Span::new(edge, first, wrapping_ms(now).wrapping_sub(age_ms))
         };
-        Session { id, worldline, issued, spans: spans.into_iter().map(span).collect() }
+        let mut session = Session { id, worldline, issued, spans: SmallVec::new() };
+        spans.into_iter().for_each(|it| session.spans.push(span(it)));
+        session
     }
 
     #[inline]
@@ -228,6 +232,7 @@ impl Session {
         }
     }
 
+    #[inline]
     fn first_of(&self, span: Span) -> u64 {
         self.issued - u64::from((self.issued as u32).wrapping_sub(span.first_wrapping))
     }

@@ -116,6 +116,28 @@ fn a_late_first_attempt_is_refused_after_its_session_has_moved_on_and_through_re
 }
 
 #[test]
+fn any_order_of_short_and_long_replies_in_one_version_is_logged_and_undone_exactly() {
+    let replies: [Option<&[u8]>; 3] = [None, Some(b"short"), Some(&[7; 100])];
+    for order in 0..replies.len().pow(4) {
+        let mut shard = Shard::new();
+        let mut last = shard.write(session(1), 1, &[9; 100]);
+        shard.commit();
+        let before = shard.receipts.clone();
+        for step in 0..4 {
+            match replies[order / replies.len().pow(step) % replies.len()] {
+                Some(reply) => last = shard.write(session(1), last.number + 1, reply),
+                None => shard.release(last),
+            }
+        }
+        let (undo, mut replayed) = (shard.commit(), Receipts::default());
+        replayed.apply(&shard.log).unwrap();
+        let mut undone = shard.receipts.clone();
+        undone.undo(undo);
+        assert_eq!((replayed, undone), (shard.receipts, before), "order {order}");
+    }
+}
+
+#[test]
 fn a_rollback_takes_back_a_tombstone_and_restores_the_one_before() {
     let mut shard = Shard::new();
     let kept = shard.write(session(1), 1, b"ok");

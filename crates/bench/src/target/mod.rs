@@ -5,7 +5,7 @@
 
 pub mod native;
 pub mod redis;
-mod resp;
+pub mod resp;
 mod session;
 pub mod tasks;
 pub mod tokens;

@@ -31,9 +31,19 @@ impl Blocking {
 
     /// Pipelines one command `count` times. An error reply is an error.
     pub fn ask_many(&mut self, words: &[&[u8]], count: usize) -> Result<Vec<Reply>> {
-        let (mut request, mut input, mut encoded) = (Vec::new(), Vec::new(), Vec::new());
+        self.send(words, count)?;
+        self.receive(words, count)
+    }
+
+    pub fn send(&mut self, words: &[&[u8]], count: usize) -> io::Result<()> {
+        let mut request = Vec::new();
         (0..count).for_each(|_| write_words(words, &mut request));
-        self.0.write_all(&request)?;
+        self.0.write_all(&request)
+    }
+
+    /// The replies to all that has been sent.
+    pub fn receive(&mut self, words: &[&[u8]], count: usize) -> Result<Vec<Reply>> {
+        let (mut input, mut encoded) = (Vec::new(), Vec::new());
         while read_replies(&input, count, &mut encoded)?.is_none() {
             let mut chunk = [0; 64 << 10];
             let length = self.0.read(&mut chunk)?;
@@ -105,6 +115,10 @@ fn write_line(kind: u8, count: usize, out: &mut Vec<u8>) {
     if count < 10 {
         return out.extend_from_slice(&[kind, b'0' + count as u8, b'\r', b'\n']);
     }
+    if count < 100 {
+        let (ten, one) = (b'0' + count as u8 / 10, b'0' + count as u8 % 10);
+        return out.extend_from_slice(&[kind, ten, one, b'\r', b'\n']);
+    }
     out.push(kind);
     out.extend_from_slice(text(&mut itoa::Buffer::new(), count));
     out.extend_from_slice(b"\r\n");
@@ -127,23 +141,40 @@ pub fn read_replies(input: &[u8], count: usize, out: &mut Vec<u8>) -> Result<Opt
 
 #[inline]
 pub fn read_item<'a>(input: &mut &'a [u8]) -> Result<Option<Item<'a>>> {
-    let Some(end) = input.windows(2).position(|pair| pair == b"\r\n") else { return Ok(None) };
-    let (&kind, line) = input[..end].split_first().context("the server sent an empty line")?;
-    let line = str::from_utf8(line)?;
-    *input = &input[end + 2..];
-    Ok(Some(match (kind, line) {
-        (b'+', _) => Item::Status(line),
-        (b'-', _) => Item::Error(line),
-        (b':', _) => Item::Int(line.parse()?),
-        (b'$', "-1") => Item::Nil,
-        (b'*', "-1") => Item::NilArray,
-        (b'*', _) => Item::Array(line.parse::<u32>()? as usize),
-        (b'$', _) => {
-            let length = line.parse::<u32>()? as usize;
+    let (kind, number);
+    (kind, number, *input) = match **input {
+        [kind @ (b'$' | b'*' | b':'), one @ b'0'..=b'9', b'\r', b'\n', ref rest @ ..] => {
+            (kind, i64::from(one - b'0'), rest)
+        }
+        [kind @ b'$', ten @ b'0'..=b'9', one @ b'0'..=b'9', b'\r', b'\n', ref rest @ ..] => {
+            (kind, i64::from((ten - b'0') * 10 + (one - b'0')), rest)
+        }
+        _ => {
+            let Some(end) = input.windows(2).position(|pair| pair == b"\r\n") else {
+                return Ok(None);
+            };
+            let (&kind, line) =
+                input[..end].split_first().context("the server sent an empty line")?;
+            let line = str::from_utf8(line)?;
+            *input = &input[end + 2..];
+            match kind {
+                b'+' => return Ok(Some(Item::Status(line))),
+                b'-' => return Ok(Some(Item::Error(line))),
+                b'$' | b'*' | b':' => (kind, line.parse()?, *input),
+                _ => bail!("the server does not speak RESP2"),
+            }
+        }
+    };
+    Ok(Some(match (kind, number) {
+        (b':', _) => Item::Int(number),
+        (b'$', -1) => Item::Nil,
+        (_, -1) => Item::NilArray,
+        (b'*', _) => Item::Array(u32::try_from(number)? as usize),
+        _ => {
+            let length = u32::try_from(number)? as usize;
             let Some(bytes) = input.split_off(..length + 2) else { return Ok(None) };
             Item::Bulk(&bytes[..length])
         }
-        _ => bail!("the server does not speak RESP2"),
     }))
 }
 

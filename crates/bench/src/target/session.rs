@@ -1,6 +1,7 @@
 //! What the generator needs to know of a session, whichever client holds it.
 
 use smallvec::SmallVec;
+use tidemark_dpr::cache::prefetch_bytes;
 use tidemark_dpr::{Rollback, Session, SessionId, Time, WorldLine};
 
 use crate::memory::prefetch;
@@ -66,8 +67,20 @@ impl History {
             number <= self.committed || replied < safe_before
         };
         let safe = self.effects.iter().take_while(is_safe).count();
-        self.effects.drain(..safe);
-        self.effects.extend(effect.map(|effect| (self.issued, now, effect)));
+        if safe > 0 {
+            self.effects.drain(..safe);
+        }
+        if let Some(effect) = effect {
+            self.effects.push((self.issued, now, effect));
+        }
+    }
+
+    /// Starts to fetch what [`record`](Self::record) will touch.
+    #[inline]
+    pub fn prefetch(&self) {
+        if self.effects.spilled() {
+            prefetch_bytes(self.effects.as_ptr(), size_of_val(&self.effects[..]) + 1);
+        }
     }
 
     /// Accepts a loss, and gives the lost effects, oldest first.

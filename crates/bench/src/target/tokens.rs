@@ -19,16 +19,20 @@ use tidemark_store::reply::Item;
 use tidemark_store::{Command, Reply};
 
 use super::resp::{self, Blocking};
-use super::{Completion, Link, PATIENCE, Tracked};
+use super::{Completion, Link, PATIENCE, PlayerSession, Tracked};
 
 const READ_BYTES: usize = 256 << 10;
 /// New tokens are fetched this many at a time.
 const TOKEN_BATCH: usize = 256;
+const NEW_TOKEN: &[&[u8]] = &[b"SESSION", b"NEW"];
 const RECONNECT_PAUSE: Duration = Duration::from_millis(20);
 /// Under the gateway's own timeout.
 const WAIT_MS: &[u8] = b"2000";
 /// By this long after a rollback is announced, no worker answers in the world-line that it ended.
 const FENCED_AFTER: Duration = Duration::from_secs(2);
+
+/// A session is fetched this many replies ahead.
+const LOOKAHEAD: usize = 4;
 
 const COMMANDS: usize = 0;
 const WAITS: usize = 1;
@@ -44,7 +48,7 @@ pub struct Gateway {
 
 impl Gateway {
     /// A gateway that has died is soon started again.
-    fn dial(&self) -> Result<Blocking> {
+    pub fn dial(&self) -> Result<Blocking> {
         let began = Instant::now();
         loop {
             match Blocking::dial(self.address, self.password.as_deref()) {
@@ -75,6 +79,8 @@ struct Call<T> {
 struct Connection<T> {
     stream: TcpStream,
     output: Vec<u8>,
+    /// How much of the output has been written.
+    written: usize,
     input: Vec<u8>,
     /// Unanswered, oldest first.
     calls: VecDeque<Call<T>>,
@@ -90,6 +96,8 @@ pub struct TokenLink<T> {
     /// For the few questions that the thread stops to ask.
     control: Blocking,
     fresh_tokens: Vec<Token>,
+    /// The next batch has been asked for on `control`, so that nobody need wait for it.
+    is_batch_owed: bool,
     /// A token does not show its world-line. This is the newest that is known to be fenced.
     worldline: WorldLine,
     /// A newer one, and when it was heard of.
@@ -101,11 +109,11 @@ pub struct TokenLink<T> {
 }
 
 impl<T> Connection<T> {
-    fn open(gateway: &Gateway, poll: &Poll, index: usize) -> Result<Connection<T>> {
-        let mut stream = TcpStream::from_std(gateway.dial()?.into_nonblocking()?);
+    fn new(socket: Blocking, poll: &Poll, index: usize) -> Result<Connection<T>> {
+        let mut stream = TcpStream::from_std(socket.into_nonblocking()?);
         poll.registry().register(&mut stream, mio::Token(index), Interest::READABLE)?;
-        let (output, input, calls, commands) = Default::default();
-        Ok(Connection { stream, output, input, calls, commands })
+        let (output, written, input, calls, commands) = Default::default();
+        Ok(Connection { stream, output, written, input, calls, commands })
     }
 
     #[inline]
@@ -114,10 +122,14 @@ impl<T> Connection<T> {
         match verb {
             Verb::Do | Verb::Retry => {
                 let (command, _) = Command::parse(command).expect("the generator's own command");
-                let verb: &[u8] = if matches!(verb, Verb::Do) { b"DO" } else { b"RETRY" };
                 resp::write_header(4 + command.args().len(), out);
-                let first = [b"SESSION", verb, token, command.spec().name.as_bytes()];
-                first.into_iter().chain(command.args()).for_each(|arg| resp::write_bulk(arg, out));
+                match verb {
+                    Verb::Do => out.extend_from_slice(b"$7\r\nSESSION\r\n$2\r\nDO\r\n"),
+                    _ => out.extend_from_slice(b"$7\r\nSESSION\r\n$5\r\nRETRY\r\n"),
+                }
+                resp::write_bulk(token, out);
+                resp::write_bulk(command.spec().name.as_bytes(), out);
+                command.args().for_each(|arg| resp::write_bulk(arg, out));
             }
             Verb::Wait => resp::write_words(&[b"SESSION", b"WAIT", WAIT_MS, token], out),
             Verb::Ack(Rollback { worldline, .. }) => {
@@ -134,11 +146,14 @@ impl<T> Connection<T> {
     /// What the socket will not take waits for a later turn.
     fn write(&mut self) -> io::Result<()> {
         if !self.output.is_empty() {
-            match self.stream.write(&self.output) {
-                Ok(length) => drop(self.output.drain(..length)),
+            match self.stream.write(&self.output[self.written..]) {
+                Ok(length) => self.written += length,
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
                 Err(error) => return Err(error),
             }
+        }
+        if self.written > self.output.len() / 2 {
+            self.output.drain(..std::mem::take(&mut self.written));
         }
         Ok(())
     }
@@ -159,14 +174,17 @@ impl<T> Connection<T> {
 }
 
 impl<T> TokenLink<T> {
-    pub fn new(gateway: Gateway) -> Result<TokenLink<T>> {
+    /// A gateway deals connections to its threads in turn. So that no two busy ones share a thread,
+    /// make every link's connection for `commands` before any link.
+    pub fn new(gateway: Gateway, commands: Blocking) -> Result<TokenLink<T>> {
         let poll = Poll::new()?;
-        let open = |index| Connection::open(&gateway, &poll, index);
+        let open = |socket, index| Connection::new(socket, &poll, index);
         let mut link = TokenLink {
-            connections: [open(COMMANDS)?, open(WAITS)?],
+            connections: [open(commands, COMMANDS)?, open(gateway.dial()?, WAITS)?],
             control: gateway.dial()?,
             events: Events::with_capacity(2),
             fresh_tokens: Vec::new(),
+            is_batch_owed: false,
             worldline: WorldLine::default(),
             announced: None,
             done: VecDeque::new(),
@@ -195,6 +213,7 @@ impl<T> TokenLink<T> {
     }
 
     fn ask_worldline(&mut self) -> Result<WorldLine> {
+        self.collect_tokens()?;
         let info = self.ask(&[b"SESSION", b"INFO"], 1)?;
         let [Reply::Array(fields)] = &info[..] else { bail!("SESSION INFO gave {info:?}") };
         let worldline = fields.chunks(2).find_map(|field| match field {
@@ -205,13 +224,28 @@ impl<T> TokenLink<T> {
     }
 
     fn fresh_token(&mut self) -> Result<Token> {
-        if self.fresh_tokens.is_empty() {
-            for reply in self.ask(&[b"SESSION", b"NEW"], TOKEN_BATCH)? {
-                let Reply::Bulk(token) = reply else { bail!("SESSION NEW gave {reply:?}") };
-                self.fresh_tokens.push(Token::from_slice(&token));
-            }
+        while self.fresh_tokens.is_empty() {
+            self.collect_tokens()?;
+            // If it fails, so does the next read.
+            let _ = self.control.send(NEW_TOKEN, TOKEN_BATCH);
+            self.is_batch_owed = true;
         }
         Ok(self.fresh_tokens.pop().expect("some were just fetched"))
+    }
+
+    fn collect_tokens(&mut self) -> Result<()> {
+        if !std::mem::take(&mut self.is_batch_owed) {
+            return Ok(());
+        }
+        let replies = self.control.receive(NEW_TOKEN, TOKEN_BATCH).or_else(|_| {
+            self.control = self.gateway.dial()?;
+            self.ask(NEW_TOKEN, TOKEN_BATCH)
+        });
+        for reply in replies? {
+            let Reply::Bulk(token) = reply else { bail!("SESSION NEW gave {reply:?}") };
+            self.fresh_tokens.push(Token::from_slice(&token));
+        }
+        Ok(())
     }
 
     fn note_worldline(&mut self, worldline: WorldLine) {
@@ -223,7 +257,7 @@ impl<T> TokenLink<T> {
     /// Whatever was unanswered is in doubt, and is asked again in a way that is safe to repeat.
     #[cold]
     fn reconnect(&mut self, index: usize) -> Result<()> {
-        let fresh = Connection::open(&self.gateway, &self.poll, index)?;
+        let fresh = Connection::new(self.gateway.dial()?, &self.poll, index)?;
         let Connection { calls, mut commands, .. } =
             std::mem::replace(&mut self.connections[index], fresh);
         for call in calls {
@@ -263,6 +297,9 @@ impl<T> TokenLink<T> {
         }
         let connection = &mut self.connections[index];
         let mut call = connection.calls.pop_front().context("the gateway answered twice")?;
+        if let Some(later) = connection.calls.get(LOOKAHEAD) {
+            later.session.prefetch();
+        }
         let (history, newest) = call.session.parts();
         let result = match (call.verb, first, token) {
             (Verb::Do | Verb::Retry, _, Some(Item::Bulk(token))) => {
@@ -336,7 +373,9 @@ impl<T> Link<T> for TokenLink<T> {
 
     #[inline]
     fn submit(&mut self, mut session: Session, _: ShardId, command: &[u8], _: u32, tag: T) {
-        session.parts().0.worldline = self.worldline;
+        let history = &mut session.parts().0;
+        history.worldline = self.worldline;
+        history.prefetch();
         self.connections[COMMANDS].send(session, tag, Verb::Do, command);
     }
 

@@ -64,15 +64,21 @@ impl Chains {
 pub struct Groups<G> {
     lists: BTreeMap<G, List>,
     chains: Chains,
+    members: usize,
 }
 
 impl<G: Copy + Ord> Groups<G> {
     pub fn new() -> Self {
-        Groups { lists: BTreeMap::new(), chains: Chains::default() }
+        Groups { lists: BTreeMap::new(), chains: Chains::default(), members: 0 }
+    }
+
+    pub fn members(&self) -> usize {
+        self.members
     }
 
     pub fn insert(&mut self, group: G, key: Key) {
         self.chains.push(self.lists.entry(group).or_default(), key);
+        self.members += 1;
     }
 
     pub fn remove(&mut self, group: G, key: Key) {
@@ -80,6 +86,7 @@ impl<G: Copy + Ord> Groups<G> {
             unreachable!("a group exists while it has members")
         };
         self.chains.remove(list.get_mut(), key);
+        self.members -= 1;
         if list.get().is_empty() {
             list.remove();
         }
@@ -109,6 +116,7 @@ impl<G: Copy + Ord> Groups<G> {
         for mut list in over.iter().filter_map(|group| self.lists.remove(group)) {
             keys.extend(std::iter::from_fn(|| self.chains.pop(&mut list)));
         }
+        self.members -= keys.len();
         keys
     }
 }

@@ -142,6 +142,11 @@ impl<T> Core<T> {
         self.table.len() - self.completions.len()
     }
 
+    /// How many of those wait for a worker's reply, rather than for a commit or other news.
+    pub fn awaiting_replies(&self) -> usize {
+        self.pending() - self.parked.members()
+    }
+
     /// The size of all the commands that have been handed in and not yet polled out.
     #[inline]
     pub fn request_bytes(&self) -> usize {

@@ -162,7 +162,35 @@ struct Journal<'a>(&'a mut Vec<u8>);
 
 impl Journal<'_> {
     fn write(&mut self, entry: Entry<&Slot, &Receipt, &Ages>) {
-        postcard::to_io(&entry, &mut *self.0).expect("a vector takes any write");
+        self.put(&entry);
+    }
+
+    fn put(&mut self, value: &impl Serialize) {
+        postcard::serialize_with_flavor(value, Journal(self.0)).expect("a vector takes any write");
+    }
+}
+
+impl postcard::ser_flavors::Flavor for Journal<'_> {
+    type Output = ();
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    /// Most pieces are numbers of a byte or two, which are not worth a call to copy.
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        match bytes.len() {
+            ..=4 => bytes.iter().for_each(|&byte| self.0.push(byte)),
+            _ => self.0.extend_from_slice(bytes),
+        }
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
     }
 }
 
@@ -213,6 +241,19 @@ impl Receipts {
     #[inline]
     pub fn prefetch(&self, client: ClientId, slot: u16) {
         self.slots.prefetch(client, slot);
+    }
+
+    /// Brings a session's receipt, or its absence, into the cache. These tables cannot be
+    /// prefetched, but a short loop of such calls waits for all of its cache misses together.
+    #[inline]
+    pub fn touch(&self, session: SessionId) {
+        std::hint::black_box(self.sessions.receipts.get_index_of(&session));
+    }
+
+    /// The same for the newest tombstones, which are what a busy session's requests look in.
+    #[inline]
+    pub fn touch_tombstones(&self, session: SessionId) {
+        self.sessions.tombstones.touch(Tombstone::new(session, 0));
     }
 
     /// Says whether a write request may run. It may change a receipt, by pinning it.

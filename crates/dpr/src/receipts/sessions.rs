@@ -4,12 +4,16 @@
 //! only a tombstone. But if a request is known to have been sent twice, its receipt is *pinned*
 //! until the session expires, because the other attempt may arrive at any time, even after a
 //! rollback. So unlike a slot, it is undone exactly.
+//!
+//! A version changes thousands of receipts, and no request is answered while it is sealed. So each
+//! change is written out as it is made, while the receipt is in the cache.
 
 use indexmap::map::Entry as Place;
 use serde::{Deserialize, Serialize};
 
 use super::replies::Replies;
-use super::stamps::Uptime;
+use super::slots::Slot;
+use super::stamps::{Ages, Uptime};
 use super::tombstones::{Added, Tombstone, Tombstones};
 use super::{Attempt, Claim, Entry, Journal, Stamp, Table, Verdict, shrink, table_bytes};
 use crate::probe::{planted, reached};
@@ -17,6 +21,8 @@ use crate::{SessionId, Version};
 
 /// A version's lists start as long as the last one's, up to this.
 const MAX_RESERVED_CHANGES: usize = 4096;
+/// About what a change takes in the log.
+const ENTRY_BYTES: usize = 32;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) struct Receipt {
@@ -26,21 +32,21 @@ pub(super) struct Receipt {
     version: Version,
     is_pinned: bool,
     replies: Replies,
-    /// Whether the open version has saved the receipt as it was before.
+    /// Whether it is among the open version's `unlogged`, which has saved it as it was before.
     #[serde(skip)]
     is_dirty: bool,
 }
-
-/// A released receipt's number and stamp, and how to take its tombstone back.
-type Left = (u64, Stamp, Added);
 
 /// What one version changed, in order.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Changes {
     /// Receipts as they were before.
     saved: Vec<(SessionId, Option<Receipt>)>,
-    /// The receipts that it dropped, each with its tombstone if it left one.
-    dropped: Vec<(SessionId, Option<Left>)>,
+    tombstones: Vec<Added>,
+    /// Its entries so far, until it is sealed.
+    log: Vec<u8>,
+    /// Receipts with long replies. Most are soon released, so only those that last are logged.
+    unlogged: Vec<SessionId>,
     /// The replies that `saved` keeps alive.
     heap_bytes: usize,
 }
@@ -52,7 +58,23 @@ impl Changes {
 
     #[inline]
     pub fn memory_bytes(&self) -> usize {
-        size_of_val(&self.saved[..]) + size_of_val(&self.dropped[..]) + self.heap_bytes
+        let lists = size_of_val(&self.saved[..]) + size_of_val(&self.tombstones[..]);
+        lists + self.log.len() + self.heap_bytes
+    }
+
+    fn write(&mut self, entry: Entry<&Slot, &Receipt, &Ages>) {
+        Journal(&mut self.log).write(entry);
+    }
+
+    /// Logs a receipt as it now is, or sees that the seal does.
+    #[inline]
+    fn note(&mut self, id: SessionId, receipt: &mut Receipt) {
+        receipt.is_dirty = receipt.replies.heap_bytes() > 0;
+        if receipt.is_dirty {
+            self.unlogged.push(id);
+        } else {
+            self.write(Entry::Session(id, Some(receipt)));
+        }
     }
 
     fn save(&mut self, id: SessionId, receipt: Receipt) {
@@ -101,7 +123,8 @@ impl Sessions {
         if !receipt.is_pinned {
             reached("receipts: a repeat pins one");
             self.changes.save(id, receipt.clone());
-            (receipt.is_pinned, receipt.is_dirty) = (true, true);
+            receipt.is_pinned = true;
+            self.changes.note(id, receipt);
         }
         let version = if claim.attempt == Attempt::Retry { open } else { receipt.version };
         Some(Verdict::Repeat { version, replies: receipt.replies.get()? })
@@ -115,20 +138,21 @@ impl Sessions {
             version: open,
             is_pinned: claim.attempt != Attempt::First,
             replies: Replies::new(replies),
-            is_dirty: true,
+            is_dirty: false,
         };
         self.heap_bytes += new.replies.heap_bytes();
         match self.receipts.entry(id) {
             Place::Occupied(mut place) => {
                 new.is_pinned |= place.get().is_pinned;
                 new.stamp = new.stamp.max(place.get().stamp);
+                self.changes.note(id, &mut new);
                 let old = place.insert(new);
                 self.heap_bytes -= old.replies.heap_bytes();
                 self.changes.save(id, old);
             }
             Place::Vacant(place) => {
                 self.changes.saved.push((id, None));
-                place.insert(new);
+                self.changes.note(id, place.insert(new));
             }
         }
     }
@@ -142,15 +166,21 @@ impl Sessions {
             return;
         }
         let old = if !is_pinned {
-            let tombstone = (!planted("leave no tombstone"))
-                .then(|| self.tombstones.add(Tombstone::new(id, number), stamp, now));
-            self.changes.dropped.push((id, tombstone.map(|added| (number, stamp, added))));
+            if planted("leave no tombstone") {
+                self.changes.write(Entry::Session(id, None));
+            } else {
+                let added = self.tombstones.add(Tombstone::new(id, number), stamp, now);
+                self.changes.tombstones.push(added);
+                self.changes.write(Entry::Released(id, number, stamp));
+            }
             place.swap_remove()
         } else if planted("release a pinned receipt") {
-            self.changes.dropped.push((id, None));
+            self.changes.write(Entry::Session(id, None));
             place.swap_remove()
         } else if replies.heap_bytes() > 0 {
-            place.insert(Receipt { replies: Replies::default(), is_dirty: true, ..*place.get() })
+            let mut bare = Receipt { replies: Replies::default(), ..*place.get() };
+            self.changes.note(id, &mut bare);
+            place.insert(bare)
         } else {
             return;
         };
@@ -161,39 +191,35 @@ impl Sessions {
     pub fn expire(&mut self, index: usize) {
         let (id, old) = self.receipts.swap_remove_index(index).expect("in the table");
         self.heap_bytes -= old.replies.heap_bytes();
-        self.changes.dropped.push((id, None));
+        self.changes.write(Entry::Session(id, None));
         self.changes.save(id, old);
     }
 
-    /// Logs what was dropped, and then what is there now, which may have come after it.
     pub fn seal(&mut self, journal: &mut Journal) -> Changes {
-        let Changes { saved, dropped, .. } = &self.changes;
-        for &(id, tombstone) in dropped {
-            journal.write(match tombstone {
-                Some((number, stamp, _)) => Entry::Released(id, number, stamp),
-                None => Entry::Session(id, None),
-            });
-        }
-        for (id, _) in saved {
-            if let Some(receipt) = self.receipts.get_mut(id).filter(|receipt| receipt.is_dirty) {
+        let Changes { saved, tombstones, log, unlogged, .. } = &mut self.changes;
+        journal.0.extend_from_slice(log);
+        for id in std::mem::take(unlogged) {
+            if let Some(receipt) = self.receipts.get_mut(&id).filter(|receipt| receipt.is_dirty) {
                 receipt.is_dirty = false;
-                journal.write(Entry::Session(*id, Some(receipt)));
+                journal.write(Entry::Session(id, Some(receipt)));
             }
         }
         shrink(&mut self.receipts);
+        // A little to spare, since growing a list copies it.
+        let room = |used: usize| (used + used / 4).min(MAX_RESERVED_CHANGES);
         let next = Changes {
-            saved: Vec::with_capacity(saved.len().min(MAX_RESERVED_CHANGES)),
-            dropped: Vec::with_capacity(dropped.len().min(MAX_RESERVED_CHANGES)),
-            heap_bytes: 0,
+            saved: Vec::with_capacity(room(saved.len())),
+            tombstones: Vec::with_capacity(room(tombstones.len())),
+            log: Vec::with_capacity(room(std::mem::take(log).len() / ENTRY_BYTES) * ENTRY_BYTES),
+            ..Changes::default()
         };
         std::mem::replace(&mut self.changes, next)
     }
 
-    pub fn undo(&mut self, Changes { saved, dropped, .. }: Changes) {
+    pub fn undo(&mut self, Changes { saved, tombstones, .. }: Changes) {
         saved.into_iter().rev().for_each(|(id, before)| self.put(id, before));
         if !planted("keep a tombstone through a rollback") {
-            let tombstones = dropped.into_iter().rev().filter_map(|(_, tombstone)| tombstone);
-            tombstones.for_each(|(.., added)| self.tombstones.undo(added));
+            tombstones.into_iter().rev().for_each(|added| self.tombstones.undo(added));
         }
     }
 

@@ -90,6 +90,13 @@ impl Tombstones {
         candidates.any(|generation| generation.table.find(request.hash(), is_past).is_some())
     }
 
+    #[inline]
+    pub fn touch(&self, tombstone: Tombstone) {
+        if let Some(newest) = self.generations.back() {
+            std::hint::black_box(newest.table.find(tombstone.hash(), |_| true).is_some());
+        }
+    }
+
     pub fn add(&mut self, new: Tombstone, stamp: Stamp, now: Uptime) -> Added {
         let last = self.generations.back();
         let is_full = last.is_some_and(|last| last.table.len() >= GENERATION_SIZE);
@@ -149,8 +156,13 @@ impl Tombstones {
     pub fn write(&self, generation: usize, journal: &mut Journal) {
         if let Some(it) = generation.checked_sub(self.dropped).and_then(|n| self.generations.get(n))
         {
-            let tombstones = it.table.iter().copied().collect();
-            journal.write(Entry::Generation(it.newest, it.added_at, tombstones));
+            // Requests wait meanwhile, and postcard would write the list a byte at a time. So an
+            // empty list's length is replaced with the true one, and the list follows it.
+            journal.write(Entry::Generation(it.newest, it.added_at, Vec::new()));
+            journal.0.pop();
+            journal.put(&it.table.len());
+            journal.0.reserve(it.table.len() * size_of::<Tombstone>());
+            it.table.iter().for_each(|it| journal.0.extend_from_slice(&it.0.to_le_bytes()));
         }
     }
 

@@ -7,6 +7,7 @@
 //! *background*, by a rule that every process follows without asking the others, and a busy loop
 //! takes a [`Seat`] on one of the rest.
 
+mod pinning;
 mod seat;
 mod slice;
 mod usher;
@@ -17,6 +18,7 @@ use std::{fs, io, thread};
 
 use rustix::thread::{CpuSet, Pid, gettid, sched_getaffinity};
 
+pub(crate) use self::pinning::Pinning;
 pub use self::seat::Seat;
 pub(crate) use self::slice::Slice;
 pub(crate) use self::usher::{Backlog, Seating};

@@ -48,6 +48,10 @@ pub struct Connection {
     parked_until: Option<Time>,
     /// Until when the output is kept from the driver.
     corked_until: Option<Time>,
+    /// All that is unanswered came in one piece, so the client is probably waiting for all of it.
+    is_one_pipeline: bool,
+    /// When the latest input came, which is known from its first turn.
+    input_at: Option<Time>,
     conversation: Conversation,
 }
 
@@ -62,6 +66,8 @@ impl Connection {
             abandoned_requests: None,
             parked_until: None,
             corked_until: None,
+            is_one_pipeline: false,
+            input_at: None,
             conversation,
         }
     }
@@ -71,6 +77,7 @@ impl Connection {
         if !self.conversation.is_over {
             self.input.tail().extend_from_slice(bytes);
             self.is_starved = false;
+            (self.is_one_pipeline, self.input_at) = (self.conversation.is_idle(), None);
         }
     }
 
@@ -160,9 +167,17 @@ impl Connection {
 
     #[inline]
     fn cork(&mut self, now: Time) {
-        let is_mid_pipeline = self.conversation.session.is_none() && !self.input.bytes().is_empty();
+        let Conversation { port, session, plain, .. } = &self.conversation;
+        let (is_mid_pipeline, since) = match port {
+            Port::Session => (session.is_none() && !self.input.bytes().is_empty(), now),
+            Port::Fast => {
+                let arrived = *self.input_at.get_or_insert(now);
+                (self.is_one_pipeline && plain.awaits_workers(), arrived)
+            }
+            Port::Durable => return,
+        };
         let is_worthwhile = (1..MAX_CORKED_BYTES).contains(&self.conversation.output.bytes().len());
-        let until = self.corked_until.unwrap_or(now + MAX_CORK);
+        let until = self.corked_until.unwrap_or(since + MAX_CORK);
         self.corked_until = (is_mid_pipeline && is_worthwhile && now < until).then_some(until);
     }
 

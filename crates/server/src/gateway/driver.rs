@@ -20,6 +20,7 @@ use tidemark_wire::net::{Hub, Stream, Tls};
 
 use super::tempo::Tempo;
 use super::{ConnectionId, Gateway, Port, Tag};
+use crate::cores::Pinning;
 
 /// The most that is read from one client in one turn.
 const READ_BYTES: usize = 32 << 10;
@@ -67,6 +68,7 @@ pub struct Driver {
     max_strangers: usize,
     buffer: Box<[u8]>,
     tempo: Tempo,
+    pinning: Option<Pinning>,
 }
 
 impl Driver {
@@ -77,11 +79,10 @@ impl Driver {
         count: Arc<AtomicUsize>,
         tls: Option<Tls>,
         max_strangers: usize,
+        (tempo, pinning): (Tempo, Option<Pinning>),
     ) -> Driver {
         let (clients, to_read, lingering, challenged) = Default::default();
         let buffer = vec![0; READ_BYTES].into();
-        // Only a gateway on a large machine has couriers.
-        let tempo = Tempo::new(reactor.has_couriers());
         Driver {
             reactor,
             gateway,
@@ -96,6 +97,7 @@ impl Driver {
             max_strangers,
             buffer,
             tempo,
+            pinning,
         }
     }
 
@@ -123,6 +125,9 @@ impl Driver {
             }
         }
         let now = self.run_commands();
+        if let Some(pinning) = &mut self.pinning {
+            pinning.review(now.time, self.gateway.completions());
+        }
         // The workers get to work while the replies are written.
         self.reactor.flush();
         while let Some(ConnectionId(key)) = self.gateway.poll_changed() {
@@ -147,12 +152,12 @@ impl Driver {
         let now = self.reactor.now();
         let has_work = senders > 0 || self.reactor.core().has_completions();
         if has_work {
-            self.tempo.note_crowd(now.time, senders + self.reactor.core().pending());
-            self.reactor.use_couriers(self.tempo.is_crowded(now.time));
+            self.tempo.note_crowd(now.time, senders + self.reactor.core().awaiting_replies());
+            self.reactor.use_couriers(self.tempo.shares_links(now.time));
         }
         self.gateway.advance(now, self.reactor.core());
         if has_work {
-            self.tempo.note_work(now.time, self.reactor.core().pending());
+            self.tempo.note_work(now.time, self.reactor.core().awaiting_replies());
         }
         now
     }
@@ -162,7 +167,8 @@ impl Driver {
             return Some(Duration::ZERO);
         }
         let linger = self.lingering.front().map(|&(until, _)| until);
-        let soonest = [self.gateway.next_deadline(), linger].into_iter().flatten().min()?;
+        let review = self.pinning.as_ref().and_then(Pinning::next_deadline);
+        let soonest = [self.gateway.next_deadline(), linger, review].into_iter().flatten().min()?;
         Some(soonest - self.reactor.now().time)
     }
 

@@ -18,13 +18,15 @@ use tidemark_wire::Trust;
 use tidemark_wire::net::{self, Security, Tls};
 
 use super::driver::{Arrival, Driver};
+use super::tempo::Tempo;
 use super::{Gateway, GatewayConfig, Port, Ports};
+use crate::cores::Pinning;
 
 /// With many threads, each has about one request for a worker at a time, so they share links. Fewer
 /// than this have only their own.
 const MIN_SHARING_THREADS: usize = 6;
 /// Few couriers make slow rounds with full batches, and so wake the workers less often.
-const THREADS_PER_COURIER: usize = 14;
+const THREADS_PER_COURIER: usize = 8;
 const MAX_CLIENTS: usize = 65_536;
 /// Clients may not use the last quarter of the process's descriptors, which links to workers need.
 const CLIENT_SHARE_OF_FILES: (u64, u64) = (3, 4);
@@ -83,8 +85,12 @@ pub fn run(options: GatewayOptions) -> Result<(), GatewayError> {
     let couriers = couriers.filter(|_| options.threads >= MIN_SHARING_THREADS);
     let share = |couriers| Switchboard::start(Trust::Peer, &options.for_client(), couriers);
     let switchboard = couriers.map(share).transpose()?;
-    let serve = |index| serve(index, &options, switchboard.as_ref(), &tls, &failed);
-    let doors = (0..options.threads.max(1)).map(serve);
+    let pinning = Pinning::start("courier")?;
+    // Only a gateway on a large machine has couriers.
+    let tempos = Tempo::for_threads(options.threads.max(1), couriers.is_some());
+    let doors = tempos.enumerate().map(|(index, tempo)| {
+        serve(index, &options, switchboard.as_ref(), &tls, (tempo, pinning.clone()), &failed)
+    });
     let doors = doors.collect::<io::Result<Arc<[Door]>>>()?;
     let max_clients = max_clients();
     for (listener, port) in listeners {
@@ -115,6 +121,7 @@ fn serve(
     options: &GatewayOptions,
     switchboard: Option<&Switchboard>,
     tls: &Option<Tls>,
+    scheduling: (Tempo, Option<Pinning>),
     failed: &mpsc::Sender<io::Error>,
 ) -> io::Result<Door> {
     let (op_timeout, password) = (options.op_timeout, options.security.password.clone());
@@ -130,7 +137,8 @@ fn serve(
     let (arrivals, inbox) = mpsc::sync_channel(MAX_ARRIVALS.min(places / 8).max(1));
     let door = Door { arrivals, waker: reactor.hub().waker(), clients: Arc::default() };
     let (count, max_strangers) = (door.clients.clone(), (places / 2).max(1));
-    let driver = Driver::new(reactor, gateway, inbox, count, tls.clone(), max_strangers);
+    let driver =
+        Driver::new(reactor, gateway, inbox, count, tls.clone(), max_strangers, scheduling);
     let failed = failed.clone();
     thread::Builder::new()
         .name(format!("gateway-{index}"))

@@ -23,6 +23,8 @@ use super::port::{Port, Ports};
 const MAX_HELD_BYTES: usize = 256 << 20;
 /// What every connection may hold uncounted. The number of connections bounds the sum of these.
 const ALLOWANCE_BYTES: usize = 80 << 10;
+/// A reply of up to this size is counted in its connection's next turn, and not at once.
+const SMALL_REPLY_BYTES: usize = 512;
 /// What the shared encoding buffer keeps allocated after a large command.
 const KEPT_SCRATCH_BYTES: usize = 256 << 10;
 
@@ -59,6 +61,7 @@ pub struct Gateway {
     alarms: BTreeSet<(Time, ConnectionId)>,
     held_bytes: usize,
     accepted: u64,
+    completions: u64,
     /// The world-line of the last view seen.
     worldline: Option<WorldLine>,
     scratch: Vec<u8>,
@@ -75,6 +78,7 @@ impl Gateway {
             alarms: BTreeSet::new(),
             held_bytes: 0,
             accepted: 0,
+            completions: 0,
             worldline: None,
             scratch: Vec::new(),
             spare: SpareBuffers::default(),
@@ -155,6 +159,12 @@ impl Gateway {
         if self.ready.is_empty() { self.alarms.first().map(|&(at, _)| at) } else { Some(Time(0)) }
     }
 
+    /// How many requests have come back so far.
+    #[inline]
+    pub fn completions(&self) -> u64 {
+        self.completions
+    }
+
     /// The next connection that may have new output, room for more input, or be finished.
     #[inline]
     pub fn poll_changed(&mut self) -> Option<ConnectionId> {
@@ -219,10 +229,15 @@ impl Gateway {
     fn take_completions(&mut self, now: Now, core: &mut Core<Tag>) {
         while let Some(completion) = core.poll_completion() {
             let Tag { connection: id, purpose } = completion.tag;
+            let is_large =
+                completion.result.as_ref().is_ok_and(|it| it.replies.len() > SMALL_REPLY_BYTES);
             let (slot, mut turn) = self.lend(now, core, id);
             slot.connection.complete(&mut turn, purpose, completion.session, completion.result);
+            self.completions += 1;
             self.wake(id);
-            self.recount(id);
+            if is_large {
+                self.recount(id);
+            }
         }
     }
 

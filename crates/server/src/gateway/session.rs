@@ -21,6 +21,7 @@ use super::data::{encode, shard_for};
 use super::plain::Wait;
 use super::port::Port;
 use super::refusal::Refusal;
+use super::resp::Writer;
 
 /// How long past its limit a `WAIT` may spend on confirming its figure.
 const WAIT_GRACE: Duration = Duration::from_secs(1);
@@ -193,8 +194,8 @@ impl Conversation {
         if let Some(outcome) = turn.without_view(Refusal::CannotKnow) {
             return outcome;
         }
-        let session = turn.core.new_session();
-        self.reply().bulk(next_token(turn, session, None));
+        let mut session = turn.core.new_session();
+        write_token(turn, &mut session, None, &mut self.reply());
         Ok(Step::Taken)
     }
 
@@ -273,7 +274,7 @@ impl Conversation {
     pub fn finish_errand(
         &mut self,
         turn: &mut Turn,
-        session: Session,
+        mut session: Session,
         errand: Errand,
         result: Result<Answer, Failure>,
     ) {
@@ -281,7 +282,7 @@ impl Conversation {
         match result {
             Ok(answer) => {
                 let receipt = errand.writes.map(|shard| (shard, session.issued()));
-                self.reply().array(2).bulk(next_token(turn, session, receipt));
+                write_token(turn, &mut session, receipt, self.reply().array(2));
                 self.relay(&answer.replies, 1);
             }
             Err(failure) => {
@@ -356,20 +357,28 @@ impl Conversation {
             (Question::Ack(_), Holder::Token { receipt }) => {
                 // A lost write's receipt was undone with it, and its number will be used again.
                 let receipt = receipt.filter(|&(_, number)| number <= session.issued());
-                reply.bulk(next_token(turn, session.clone(), receipt))
+                write_token(turn, &mut session.clone(), receipt, &mut reply);
+                &mut reply
             }
         };
     }
 }
 
+#[inline]
 fn decode(turn: &Turn, text: &[u8]) -> Result<Token, Refusal> {
     let view = turn.view();
     Ok(Token::decode(text, &view.token_key, view.settings.session_ttl, turn.now)?)
 }
 
 /// Catching up first keeps the token short, and carries what this gateway knows to the next.
-fn next_token(turn: &Turn, mut session: Session, receipt: Option<(ShardId, u64)>) -> String {
+fn write_token(
+    turn: &Turn,
+    session: &mut Session,
+    receipt: Option<(ShardId, u64)>,
+    out: &mut Writer,
+) {
     let view = turn.view();
     session.catch_up(&view.frontier);
-    Token::encode(&session, receipt, view.frontier.stamp(), &view.token_key, turn.now)
+    let (stamp, key) = (view.frontier.stamp(), &view.token_key);
+    Token::encode_for(session, receipt, stamp, key, turn.now, |text| _ = out.bulk(text));
 }

@@ -1,9 +1,13 @@
 //! How a serving thread suits itself to its traffic: when it sleeps, and how it reaches the workers.
 //!
 //! Waking a thread costs its waker about as much as a command does, and delays the command more.
-//! So a thread stays awake while it has reason to expect work. A courier saves packets when many
-//! commands are running, and only delays one that runs alone, which takes the thread's own link.
+//! So a thread stays awake while it has reason to expect work. A courier saves packets when several
+//! threads each have several commands running. Otherwise it only delays them, so they take the
+//! thread's own links.
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tidemark_dpr::Time;
@@ -12,13 +16,20 @@ use tidemark_dpr::Time;
 const STAY_AWAKE: Duration = Duration::from_micros(300);
 /// How long a thread counts as crowded after it last had several commands at once.
 const STAY_CROWDED: Duration = Duration::from_millis(2);
+/// How many threads must be crowded for a courier to save more than it costs.
+const MIN_CROWDED_THREADS: usize = 3;
 
 #[derive(Default)]
 pub struct Tempo {
+    /// Until when each of the gateway's threads is crowded, and which of them this is.
+    threads: Arc<[AtomicU64]>,
+    index: usize,
+    /// When it next tells the others that it is crowded, and looks whether they are.
+    compare_at: Time,
     /// Whether the machine can afford to stay awake for a lone command.
     has_spare_cores: bool,
     awake_until: Time,
-    crowded_until: Time,
+    shares_until: Time,
     /// When the last command ended, if none is running.
     idle_since: Option<Time>,
     /// The last spell without a command was short enough to stay awake through.
@@ -26,15 +37,28 @@ pub struct Tempo {
 }
 
 impl Tempo {
-    pub fn new(has_spare_cores: bool) -> Tempo {
-        Tempo { has_spare_cores, ..Tempo::default() }
+    /// One for each of a gateway's threads.
+    pub fn for_threads(count: usize, has_spare_cores: bool) -> impl Iterator<Item = Tempo> {
+        let threads: Arc<[_]> = (0..count).map(|_| AtomicU64::new(0)).collect();
+        let of = move |index| Tempo {
+            threads: threads.clone(),
+            index,
+            has_spare_cores,
+            ..Tempo::default()
+        };
+        (0..count).map(of)
     }
 
     /// `commands` are running, or about to.
     #[inline]
     pub fn note_crowd(&mut self, now: Time, commands: usize) {
-        if commands > 1 {
-            self.crowded_until = now + STAY_CROWDED;
+        if commands > 1 && now >= self.compare_at {
+            self.compare_at = now + STAY_CROWDED / 2;
+            self.threads[self.index].store((now + STAY_CROWDED).0, Relaxed);
+            let crowded = self.threads.iter().filter(|until| now.0 < until.load(Relaxed));
+            if crowded.count() >= MIN_CROWDED_THREADS {
+                self.shares_until = now + STAY_CROWDED;
+            }
         }
     }
 
@@ -55,8 +79,8 @@ impl Tempo {
     }
 
     #[inline]
-    pub fn is_crowded(&self, now: Time) -> bool {
-        now < self.crowded_until
+    pub fn shares_links(&self, now: Time) -> bool {
+        now < self.shares_until
     }
 
     #[inline]
@@ -73,6 +97,10 @@ mod tests {
         Time(0) + Duration::from_micros(us)
     }
 
+    fn alone(has_spare_cores: bool) -> Tempo {
+        Tempo::for_threads(1, has_spare_cores).next().unwrap()
+    }
+
     /// Runs one command, which takes 50 µs. Returns whether the thread is awake during and after it.
     fn lone_command(tempo: &mut Tempo, us: u64) -> [bool; 2] {
         [(us, 1), (us + 50, 0)].map(|(us, running)| {
@@ -83,7 +111,7 @@ mod tests {
 
     #[test]
     fn a_thread_stays_awake_between_commands_only_for_a_client_that_has_been_quick() {
-        let tempo = &mut Tempo::new(true);
+        let tempo = &mut alone(true);
         assert_eq!(lone_command(tempo, 1_000), [true, false]);
         assert_eq!(lone_command(tempo, 1_100), [true, true]);
         assert_eq!(lone_command(tempo, 5_000), [true, false]);
@@ -91,7 +119,7 @@ mod tests {
 
     #[test]
     fn a_small_machine_stays_awake_only_for_several_commands() {
-        let tempo = &mut Tempo::new(false);
+        let tempo = &mut alone(false);
         assert_eq!(lone_command(tempo, 1_000), [false, false]);
         assert_eq!(lone_command(tempo, 1_100), [false, false]);
         tempo.note_work(at(1_200), 2);
@@ -100,18 +128,20 @@ mod tests {
 
     #[test]
     fn a_thread_sleeps_soon_even_if_its_commands_are_never_answered() {
-        let mut tempo = Tempo::new(true);
+        let mut tempo = alone(true);
         tempo.note_work(at(0), 100);
         assert!(!tempo.stays_awake(at(0) + STAY_AWAKE));
     }
 
     #[test]
-    fn a_thread_is_crowded_only_for_a_while_after_several_commands() {
-        let mut tempo = Tempo::new(true);
-        tempo.note_crowd(at(0), 1);
-        assert!(!tempo.is_crowded(at(0)));
-        tempo.note_crowd(at(0), 2);
-        tempo.note_crowd(at(100), 1);
-        assert!(tempo.is_crowded(at(100)) && !tempo.is_crowded(at(0) + STAY_CROWDED));
+    fn links_are_shared_only_for_a_while_after_several_threads_had_several_commands() {
+        let mut threads: Vec<_> = Tempo::for_threads(4, true).collect();
+        let shares = [(0, 2), (1, 1), (2, 2), (3, 2)].map(|(index, commands)| {
+            threads[index].note_crowd(at(0), commands);
+            threads[index].shares_links(at(100))
+        });
+        assert_eq!(shares, [false, false, false, true]);
+        threads[3].note_crowd(at(0) + STAY_CROWDED, 2);
+        assert!(!threads[3].shares_links(at(0) + STAY_CROWDED));
     }
 }

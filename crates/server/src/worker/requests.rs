@@ -6,7 +6,7 @@
 
 use smallvec::SmallVec;
 use tidemark_dpr::probe::planted;
-use tidemark_dpr::{Caller, ClientId, Now, ShardId, Sweep, Time, Version};
+use tidemark_dpr::{Caller, ClientId, Now, SessionId, ShardId, Sweep, Time, Version};
 use tidemark_store::reply::{Item, Reader};
 use tidemark_store::{Command, CommandError, Hint};
 use tidemark_wire::{Event, Frame, Frames, Link, Outcome, Release, Request, Trust};
@@ -198,7 +198,7 @@ impl Worker {
         };
         match run {
             Ok(run) => {
-                if run.is_write {
+                if run.is_write && request.token.is_none() {
                     shard.receipts.prefetch(client, request.slot);
                 }
                 let hint = shard.store.hint(run.first);
@@ -226,6 +226,10 @@ impl Worker {
     /// last. So the plain requests run in between, and the waits cost nothing. Every request is a
     /// different session's, so their order is free.
     fn execute(&mut self, now: Now, batch: &mut Batch) {
+        let writes = batch.iter().filter(|it| it.request.token.is_some() && it.run.is_write);
+        self.touch_receipts(
+            writes.filter_map(|it| Some((it.request.shard, it.request.token?.session))),
+        );
         let (mut ready, mut fetching) = (Places::new(), Places::new());
         for (place, pending) in batch.iter_mut().enumerate() {
             let places = if self.prefetch(pending) { &mut fetching } else { &mut ready };
@@ -245,6 +249,16 @@ impl Worker {
         }
         self.requests += batch.len() as u64;
         batch.clear();
+    }
+
+    /// Token sessions' receipts number in the millions, so nearly every one misses the cache.
+    #[inline]
+    fn touch_receipts(&self, sessions: impl Iterator<Item = (ShardId, SessionId)>) {
+        let found =
+            sessions.filter_map(|(shard, id)| Some((&self.shards.get(shard)?.receipts, id)));
+        let found: SmallVec<[_; BATCH]> = found.collect();
+        found.iter().for_each(|&(receipts, session)| receipts.touch(session));
+        found.iter().for_each(|&(receipts, session)| receipts.touch_tombstones(session));
     }
 
     /// Starts the next stage, and says whether there is another.
@@ -324,8 +338,11 @@ impl Worker {
     /// A hint from before a rollback could name a request number that has since been reused.
     pub(super) fn release_receipts(&mut self, now: Time, releases: &[Release]) {
         let worldline = self.view.as_ref().map(|view| view.frontier.worldline);
-        for hint in releases.iter().filter(|hint| Some(hint.worldline) == worldline) {
-            self.release_receipt(now, hint.shard, Caller::Session(hint.session), hint.number);
+        for batch in releases.chunks(BATCH) {
+            self.touch_receipts(batch.iter().map(|hint| (hint.shard, hint.session)));
+            for hint in batch.iter().filter(|hint| Some(hint.worldline) == worldline) {
+                self.release_receipt(now, hint.shard, Caller::Session(hint.session), hint.number);
+            }
         }
     }
 

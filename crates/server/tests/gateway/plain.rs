@@ -44,6 +44,20 @@ fn a_pipeline_leaves_for_every_shard_at_once_and_is_answered_in_order() {
 }
 
 #[test]
+fn replies_wait_briefly_for_the_rest_of_their_pipeline_unless_the_client_sends_more() {
+    let releases: [fn(&mut Rig, ConnectionId); 3] =
+        [|rig, _| rig.serve(), |rig, _| rig.pass_ms(2), |rig, id| rig.send(id, "GET {a}")];
+    for release in releases {
+        let (mut rig, id) = connected(Port::Fast);
+        rig.send(id, "INCR {a}; INCR {b}");
+        rig.respond(Outcome::Ran(Version(1)), &Reply::Int(7));
+        assert_eq!(rig.hear(id), "");
+        release(&mut rig, id);
+        assert_starts(rig.hear(id), ":7");
+    }
+}
+
+#[test]
 fn a_pipeline_that_takes_longer_than_the_timeout_fails_only_if_it_stops_moving() {
     let (mut rig, id) = connected(Port::Fast);
     let append = format!("APPEND {{a}} {};", "x".repeat(40_000));

@@ -76,6 +76,11 @@ impl Pipeline {
         self.lanes.in_flight() + self.watches
     }
 
+    #[inline]
+    pub fn awaits_workers(&self) -> bool {
+        self.lanes.in_flight() > 0
+    }
+
     /// When it next needs a turn, even if nothing completes.
     #[inline]
     pub fn alarm(&self) -> Option<Time> {

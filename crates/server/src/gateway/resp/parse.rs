@@ -74,7 +74,7 @@ struct Skip {
 impl Parser {
     /// The command at the front of `input`, if it is all there. Until [`finish`](Self::finish),
     /// each call's `input` must begin with the previous call's.
-    #[inline]
+    #[inline(always)]
     pub fn parse<'a>(
         &'a mut self,
         input: &'a [u8],
@@ -208,6 +208,21 @@ fn bulk_at(input: &[u8], at: usize) -> Result<Option<Range<usize>>, ProtocolErro
 /// The number on the line that starts at `at`, and where the next line starts.
 #[inline]
 fn number(
+    input: &[u8],
+    at: usize,
+    invalid: ProtocolError,
+) -> Result<Option<(i64, usize)>, ProtocolError> {
+    match input[at..] {
+        [one @ b'0'..=b'9', b'\r', b'\n', ..] => Ok(Some(((one - b'0').into(), at + 3))),
+        [ten @ b'0'..=b'9', one @ b'0'..=b'9', b'\r', b'\n', ..] => {
+            Ok(Some((((ten - b'0') * 10 + (one - b'0')).into(), at + 4)))
+        }
+        _ => any_number(input, at, invalid),
+    }
+}
+
+#[inline(never)]
+fn any_number(
     input: &[u8],
     at: usize,
     invalid: ProtocolError,

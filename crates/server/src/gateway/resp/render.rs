@@ -87,7 +87,7 @@ impl<'a> Writer<'a> {
     pub fn bulk(&mut self, bytes: impl AsRef<[u8]>) -> &mut Self {
         let bytes = bytes.as_ref();
         self.out.reserve(bytes.len() + 32);
-        self.number(b'$', bytes.len()).raw(bytes).raw(b"\r\n")
+        self.count(b'$', bytes.len()).raw(bytes).raw(b"\r\n")
     }
 
     /// Text for a person to read, which RESP3 marks as such.
@@ -102,7 +102,7 @@ impl<'a> Writer<'a> {
 
     #[inline]
     pub fn array(&mut self, count: usize) -> &mut Self {
-        self.number(b'*', count)
+        self.count(b'*', count)
     }
 
     pub fn map(&mut self, count: usize) -> &mut Self {
@@ -125,6 +125,17 @@ impl<'a> Writer<'a> {
         self.out.push(kind);
         self.out.extend(text.iter().map(|&b| if b == b'\r' || b == b'\n' { b' ' } else { b }));
         self.raw(b"\r\n")
+    }
+
+    /// Most counts are short, and a copy of a known length needs no call.
+    #[inline]
+    fn count(&mut self, kind: u8, n: usize) -> &mut Self {
+        let digit = |n: usize| b'0' + (n % 10) as u8;
+        match n {
+            0..10 => self.raw(&[kind, digit(n), b'\r', b'\n']),
+            10..100 => self.raw(&[kind, digit(n / 10), digit(n), b'\r', b'\n']),
+            _ => self.number(kind, n),
+        }
     }
 
     #[inline]
