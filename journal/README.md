@@ -92,3 +92,5 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 96 | [Tests that changed together with their code](96-tests-that-changed-with-their-code.md) |
 | 94 | [A second hunt for requests that hurt other clients](94-a-second-hunt.md) |
 | 95 | [A second hunt for wrong answers](95-wrong-answers-again.md) |
+| 97 | [Typed commands in Python, TypeScript and Rust](97-typed-commands.md) |
+| 98 | [A C library that survives its caller](98-the-c-library.md) |
