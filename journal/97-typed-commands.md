@@ -1,6 +1,6 @@
 # Typed commands in Python, TypeScript and Rust
 
-At 13c9553 a Python or TypeScript session had only `execute("HGETALL", key)`, and gave the reply as the protocol did. Rust had 20 typed methods,
+At 13c9553 a Python or TypeScript session had only `execute("HGETALL", key)`, and gave the reply as the protocol did. Rust had 21 typed methods,
 with bytes for arguments and replies, and other names than the rest for the session's own calls. Options below were argued unless they have a number.
 
 ## Python and TypeScript: borrow the methods
