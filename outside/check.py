@@ -18,6 +18,9 @@ ORPHAN = "3 no orphan"
 TOLD = "4 told exactly"
 BOUNDED = "5 one second at most"
 LINEARIZABLE = "6 linearizable keys"
+FINAL = "7 an answer is final"
+LOSSLESS = "nothing is lost to a dead worker or a clean stop"
+PLAIN = "the fast and durable ports"
 PROGRESS = "progress"
 NEEDLESS = "no rollback without a fault"
 PROTOCOL = "session protocol"
@@ -42,7 +45,9 @@ class Checker:
     """`history` has `sessions`, `lists`, `statuses`, `max_loss_s`, `calm` (the spans of time with no fault), and
     `backups`: when each began, and the lists that were restored from it. If locks were taken, `epoch` is the Unix time
     at which the record's clock read zero. If relays were harmed, `blames` has for each fault the workers that it
-    touched, and the reasons that were logged for its rollbacks. If goods were kept, `ledger.Ledger` checks `goods`."""
+    touched, and the reasons that were logged for its rollbacks. If goods were kept, `ledger.Ledger` checks `goods`.
+    Nothing that was sent after `lossless_from` and answered may be lost. Plain commands need `op_timeout_s`, and may
+    go unanswered only on a connection that was open during one of the `outages`, if those are given."""
 
     def __init__(self, history):
         self.history, self.violations, self.counts = history, [], Counter()
@@ -58,7 +63,7 @@ class Checker:
             for key, names in lists.items():
                 self.require(names == history["lists"][key][: len(names)], BACKUP, f"its {key} is not a prefix")
         for name, session in history["sessions"].items():
-            Replay(self, name, session)
+            (PlainReplay if session["kind"] in ("fast", "durable") else Replay)(self, name, session)
         self.require(not self.unexplained, PREFIX, f"nobody wrote {list(self.unexplained)[:3]}")
         for key, steps in self.by_key.items():
             self.check_real_time(key, steps)
@@ -106,6 +111,11 @@ class Checker:
             return place and 2 * place
         if operation.replies is None or is_goods(key):
             return None
+        if verb == "MGET":
+            for key, name in zip(command[1:], reply, strict=True):
+                if self.require(name is None or name in self.overwritten, ORPHAN, f"{operation.name} saw {name}, now lost"):
+                    self.note_swap(operation, key, name, 1)
+            return None
         if verb == "DEBIT":
             self.require(code(reply) == "INSUFFICIENT", LINEARIZABLE, f"{operation.name} debited nothing: {reply}")
             return None
@@ -117,10 +127,17 @@ class Checker:
             before = self.overwritten.get(operation.name)
             promise = LINEARIZABLE if reply is None or reply in self.overwritten else ORPHAN
             self.require(reply == before, promise, f"{operation.name} overwrote {reply}, but follows {before}")
+            self.note_swap(operation, key, operation.name, 0)
             return None
         seen = reply if verb == "LLEN" else 0 if reply is None else self.places.get((key, reply), math.inf)
         if self.require(seen <= len(self.history["lists"][key]), ORPHAN, f"{operation.name} saw {reply}, now lost"):
             return 2 * seen + 1
+
+    def note_swap(self, operation, key, name, is_read):
+        """The string that transactions swap takes its order from their tag's first list."""
+        place = self.places.get((key.removesuffix("last") + "a", name), 0)
+        self.require(place or name is None or not is_read, LINEARIZABLE, f"{operation.name} found {name} in {key}")
+        self.by_key[key].append((2 * place + is_read, operation.sent, operation.replied, operation.name))
 
     def check_survivors(self, operations):
         latest = {}
@@ -177,7 +194,7 @@ class Replay:
         self.checker, self.name, self.is_token = checker, name, session["kind"] == "token"
         self.operations, self.live, self.unknown = {}, [], []
         self.committed, self.told, self.refused, self.worldline = 0, None, False, 0
-        self.owed_to_backup, self.halted_by = Counter(), None
+        self.owed_to_backup, self.halted_by, self.strays = Counter(), None, set()
         for self.exchange in session["log"]:
             self.step(self.exchange)
             for began, _ in checker.history["backups"]:
@@ -193,7 +210,14 @@ class Replay:
 
     def step(self, exchange):
         verb, reply, error = exchange.verb, exchange.reply, code(exchange.reply)
+        if verb in ("REPEAT", "STRAY"):
+            self.checker.counts["DO repeated"] += 1
+            if verb == "STRAY":
+                self.strays.add(exchange.name)
+            return
         self.checker.counts[f"{verb} {error or ('silence' if reply == SILENCE else 'answered')}"] += 1
+        if self.is_token and verb == "DO" and error == "TRYAGAIN":
+            self.expect(all(command[0] != "RPUSH" for command in exchange.commands), PROTOCOL, "a write was told to try again")
         allowed = {"RETRY": ["INDOUBT"], "DO": ["INDOUBT", "TRYAGAIN"]}.get(verb, ["TRYAGAIN"])
         if self.halted_by and verb in ("DO", "WAIT"):
             self.expect(error or reply == SILENCE, PREFIX, "a halted session was served")
@@ -273,15 +297,22 @@ class Replay:
         issued = self.live + self.unknown
         present = {operation for operation in self.operations.values() if self.checker.is_present(operation)}
         for operation in present.difference(issued):
+            if operation.name in self.strays and operation.replies:
+                # The documented exception: the repeat was lost in a rollback, and then the first attempt arrived.
+                self.checker.counts["late first attempts that ran"] += 1
+                continue
             promise = TOLD if operation.replies else PROTOCOL
             self.require(False, promise, f"{operation.name} was called lost or not executed, but survived")
         last_write = max((n for n, operation in enumerate(issued, 1) if operation in present), default=0)
-        kept = max(last_write, self.committed)
+        lossless_from = self.checker.history.get("lossless_from", math.inf)
+        safe = max((n for n, operation in enumerate(self.live, 1) if operation.sent > lossless_from), default=0)
+        kept = max(last_write, self.committed, safe)
         missing = [n for n, operation in enumerate(issued) if operation.keys_written and operation not in present]
         if missing:
             first = missing[0]
             self.require(first >= self.committed, COMMITTED, f"{issued[first].name} was committed, and is gone")
             self.require(first >= last_write, PREFIX, f"{issued[first].name} is gone, but a later write survived")
+            self.require(first >= safe, LOSSLESS, f"{issued[first].name} was answered, and is gone")
             self.check_loss(self.live[first:])
         if self.is_token:
             self.require(self.committed == len(issued) and not self.told, PROGRESS, "its last operations never committed")
@@ -298,3 +329,71 @@ class Replay:
         for operation in survivors[: max([committed, *saved])]:
             if not self.require(all(inside(operation, key) for key in operation.ranks), BACKUP, f"it lacks {operation.name}"):
                 return
+
+
+class PlainReplay(Replay):
+    """One connection to the fast or the durable port. It has no prefix, so each command has a fate of its own."""
+
+    def __init__(self, checker, name, session):
+        self.checker, self.name, self.port, self.opened = checker, name, session["kind"], session["opened"]
+        # Answered writes that no wait has yet spoken for, and whether any is gone since a wait last said that all was well.
+        self.survivors, self.unconfirmed, self.has_lost = [], [], False
+        for self.exchange in session["log"]:
+            self.step(self.exchange)
+        checker.counts["operations survived"] += len(self.survivors)
+        checker.check_survivors(self.survivors)
+        for began, lists in checker.history["backups"]:
+            for operation in self.survivors:
+                self.check_backup([operation], self.port == "durable" and operation.replied < began, lists)
+
+    def step(self, exchange):
+        reply, error = exchange.reply, code(exchange.reply)
+        self.checker.counts[f"{self.port} {exchange.verb} {error or ('silence' if reply == SILENCE else 'answered')}"] += 1
+        if reply == SILENCE and "outages" in self.checker.history:
+            is_excused = any(start < exchange.replied and self.opened < end for start, end in self.checker.history["outages"])
+            self.expect(is_excused, PLAIN, "closed or stuck, though its gateway was not harmed")
+        if exchange.verb == "DO":
+            self.operate(exchange)
+        elif reply != SILENCE:
+            self.wait(exchange)
+
+    def operate(self, exchange):
+        operation, error = Operation(exchange), code(exchange.reply)
+        is_present = self.checker.is_present(operation)
+        if error:
+            is_read = all(command[0] in ("LINDEX", "LLEN", "MGET") for command in exchange.commands)
+            self.expect(error == "TRYAGAIN" or error == "INDOUBT" and not is_read, PLAIN, "a wrong error")
+            self.expect(exchange.replied - exchange.sent >= 0.99 * self.checker.history["op_timeout_s"], PLAIN, "it gave up early")
+            self.expect(error == "INDOUBT" or not is_present, PLAIN, "it was refused, but ran")
+        if error or exchange.reply == SILENCE:
+            if is_present:
+                # It keeps no order with the rest of its pipeline.
+                self.checker.check_survivors([operation])
+            return
+        (reply,) = exchange.reply
+        operation.replies, operation.replied = reply if len(operation.commands) > 1 else [reply], exchange.replied
+        is_lossless = exchange.sent > self.checker.history.get("lossless_from", math.inf)
+        if operation.keys_written:
+            self.unconfirmed.append(operation)
+        if operation.keys_written and not is_present:
+            self.expect(self.port == "fast", FINAL, "it is gone")
+            self.expect(not is_lossless, LOSSLESS, "it is gone")
+            self.checker.counts["fast writes lost"] += 1
+            self.has_lost = True
+        # Nothing says whether a read on the fast port survived, unless there was no rollback after it.
+        elif is_present or is_lossless or self.port == "durable":
+            self.survivors.append(operation)
+
+    def wait(self, exchange):
+        (command,), reply, error = exchange.commands, exchange.reply, code(exchange.reply)
+        if error == "ROLLBACK":
+            self.expect(self.has_lost and re.match(r"ROLLBACK worldline=\d+", reply.text), PLAIN, "none of its writes was lost")
+            self.unconfirmed = []
+        elif error:
+            self.expect(error == "TRYAGAIN", PLAIN, "a wrong error")
+        elif reply in (0, [0, 0]):
+            self.expect(1000 * (exchange.replied - exchange.sent) >= 0.99 * command[-1] - 1, PLAIN, "its time was not up")
+        elif self.expect(reply in (1, [1, 0], [1, 1]), PLAIN, "a wrong reply"):
+            for operation in self.unconfirmed:
+                self.expect(self.checker.is_present(operation), COMMITTED, f"{operation.name} was waited for, and is gone")
+            self.unconfirmed, self.has_lost = [], False

@@ -42,8 +42,9 @@ class Machines:
             with open(os.path.join(os.path.dirname(path), config["password_file"])) as file:
                 self.password = file.read().strip()
 
-    def connect(self, node=0, protocol=2, timeout=15):
-        return Connection(self.addresses[node], protocol, timeout, self.password, self.tls)
+    def connect(self, node=0, protocol=2, timeout=15, offset=0):
+        address, port = self.addresses[node]
+        return Connection((address, port + offset), protocol, timeout, self.password, self.tls)
 
     def status(self):
         done = subprocess.run([self.binary, "status", "--config", self.path, "--json"], capture_output=True, timeout=60)

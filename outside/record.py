@@ -16,7 +16,8 @@ SILENCE = "(no reply)"
 SETTLE_S = 30
 LOCKS = 8
 
-# `verb` is DO, RETRY, INFO, WAIT, ACK or RESET.
+# `verb` is DO, RETRY, INFO, WAIT, ACK or RESET. REPEAT notes that a DO is about to be repeated, and STRAY that its first
+# attempt may also arrive late.
 Exchange = namedtuple("Exchange", "verb name commands sent replied reply")
 
 
@@ -30,9 +31,9 @@ class Session(threading.Thread):
         self.tags = self.random.sample(load.tags, self.random.choice([2, len(load.tags)]))
         self.think_s = self.random.choice([0, 0.002, 0.01, 0.05])
 
-    def begin(self, kind, name):
+    def begin(self, kind, name, **more):
         self.log = []
-        self.load.sessions[name] = {"kind": kind, "log": self.log}
+        self.load.sessions[name] = {"kind": kind, "log": self.log, **more}
 
     def operation(self):
         self.count += 1

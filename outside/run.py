@@ -16,9 +16,12 @@ from concurrent.futures import ThreadPoolExecutor
 
 import goods
 import letter
-from check import NEEDLESS, Checker
+import pools
+from check import LOSSLESS, NEEDLESS, Checker
 from cluster import Cluster, Etcd, certify, sh
+from crashes import Crashes
 from faults import Faults
+from mistakes import Mistakes
 from record import Load, read_lists
 from relays import CrowdFaults, RelayFaults
 from shifts import Shifts
@@ -42,19 +45,27 @@ SHAPES = {
     "shifts": dict(shards=20, nodes=2, workers=6, copies=1, balance_above=100, gateway_threads=8),
     "one-copy": dict(shards=8, nodes=3, workers=3, copies=1, max_loss_ms=400, op_timeout_ms=1500),
     "one-node": dict(shards=8, nodes=1, workers=2, copies=1),
+    # In these, only workers are harmed, and nothing may be lost.
+    "crashes-one-copy": dict(shards=12, nodes=2, workers=4, copies=1, checkpoint_ms=200, goods=True, lockers=8),
+    "crashes-two-copies": dict(shards=12, nodes=3, workers=6, copies=2, goods=True, lockers=8),
+    "crashes-etcd": dict(shards=24, nodes=4, workers=12, copies=2, checkpoint_ms=200, relay_above=4, etcd=Etcd.URLS),
+    "mistakes-one-copy": dict(shards=8, nodes=3, workers=3, copies=1),
+    "mistakes-two-copies": dict(shards=8, nodes=3, workers=6, copies=2),
 }
+# Faults that leave every gateway running and within its clients' reach.
+SPARE_GATEWAYS = re.compile("kill_(worker|coordinator|during_.*|etcd_member)|freeze_.*|fill_disk|cut_(off_from_peers|one_.*)|lose_etcd_quorum")
 # What a shape with each setting must show to have happened.
 PROOFS = dict(balance_above=["shifts", "shifts in calm"], lockers=["locks that expired"], relay_above=["rollbacks for relays"],
               goods=["transactions replayed", "debits refused", "debits that outlived their credits"])
 # Rules that take one case at a time, by the modules that hold them.
-RULEBOOKS = {"letter": ["letter", "disks", "expiry", "guide", "tls"], "limits": ["limits", "upkeep"]}
+RULEBOOKS = {"letter": ["letter", "disks", "expiry", "guide", "ports", "tls"], "limits": ["limits", "upkeep"], "stops": ["stops"]}
 
 
 def record(cluster, faults, lockers, with_goods, options):
     """Calm, faults, calm. Then the lists are read, and read again after a last power cut."""
     first = cluster.start().wait_healthy()
-    load = Load(cluster, options.seed, lockers=lockers, more=goods.sessions if with_goods else lambda load: [])
-    started = time.monotonic()
+    load = Load(cluster, options.seed, lockers=lockers, more=lambda load: pools.clients(load) + (goods.sessions(load) if with_goods else []))
+    started, outages, is_lossless = time.monotonic(), [], isinstance(faults, Crashes)
     shifts = Shifts(load) if "balance_above" in cluster.flags else None
     time.sleep(CALM_S)
     # A drain is no fault.
@@ -68,7 +79,10 @@ def record(cluster, faults, lockers, with_goods, options):
         if not re.search(options.faults, fault.__name__):
             continue
         print(f"{time.strftime('%T')} {time.monotonic():.3f} {fault.__name__}", file=sys.stderr, flush=True)
+        began = time.monotonic()
         fault()
+        if not is_lossless and not SPARE_GATEWAYS.fullmatch(fault.__name__):
+            outages.append((began, time.monotonic()))
         faults.counts["faults"] += 1
         time.sleep(faults.random.choice([0.1, 1, 2]))
     ended = time.monotonic()
@@ -82,6 +96,9 @@ def record(cluster, faults, lockers, with_goods, options):
     lists, kept = read_lists(cluster), goods.read_goods(cluster, load.tags)
     calm.append((started, time.monotonic()))
     assert cluster.status()["worldline"] == last["worldline"], NEEDLESS
+    if is_lossless:
+        calm = [(0, time.monotonic())]
+    faults.counts["commands that shared a connection"] = sum(connection.overlaps for connection in load.pool)
     if shifts:
         faults.counts["shifts"] = len(shifts.seen)
         faults.counts["shifts in calm"] = sum(start < at < end for at in shifts.seen for start, end in calm)
@@ -93,6 +110,7 @@ def record(cluster, faults, lockers, with_goods, options):
     restored = [(began, *restore(cluster.binary, directory, load.tags)) for began, directory in faults.backups]
     backups = [(began, saved) for began, saved, _ in restored]
     return dict(sessions=load.sessions, lists=lists, statuses=load.statuses, calm=calm, max_loss_s=max_loss_s, backups=backups,
+                lossless_from=calm[-1][0], outages=outages, op_timeout_s=cluster.flags.get("op_timeout_ms", 3000) / 1000,
                 epoch=load.epoch, blames=faults.blames, goods=[kept, *(saved for _, _, saved in restored)])
 
 
@@ -110,8 +128,11 @@ def check_shape(shape, root, options):
     flags = dict(SHAPES[shape])
     lockers, keys = flags.pop("lockers", 0), certify(f"{root}/keys") if flags.pop("tls", False) else {}
     with_goods = flags.pop("goods", False)
+    families = dict(crowd=CrowdFaults, crashes=Crashes, mistakes=Mistakes)
+    kind = families.get(shape.split("-")[0], RelayFaults if "relay_above" in flags else Faults)
+    if kind is Crashes:
+        flags["on_crash"] = "recover"
     cluster = Cluster(options.binary, f"{root}/cluster", **flags, **keys)
-    kind = CrowdFaults if shape == "crowd" else RelayFaults if "relay_above" in flags else Faults
     faults = kind(cluster, root, f"{options.seed}/{shape}")
     try:
         history = record(cluster, faults, lockers, with_goods, options)
@@ -119,6 +140,8 @@ def check_shape(shape, root, options):
         faults.close()
     checker = Checker(history)
     checker.counts += faults.counts
+    if kind is Crashes:
+        checker.require(not checker.counts["rollbacks"], LOSSLESS, "the world-line changed")
     checker.report()
     if checker.violations:
         with open(f"{root}/history.pickle", "wb") as file:
@@ -126,6 +149,9 @@ def check_shape(shape, root, options):
     proofs = ["sessions rolled back", "RETRY answered", "disks that lost an unsynced write"]
     for setting, more in PROOFS.items():
         proofs += more if setting in SHAPES[shape] else []
+    if kind is Crashes:
+        proofs = ["workers killed", "paused workers replaced", "transactions that were too much work"]
+    proofs += ["fast DO answered", "durable DO answered", "DO repeated", "commands that shared a connection"]
     for proof in proofs:
         assert checker.counts[proof], f"the run proves little, with no {proof}"
     return not checker.violations

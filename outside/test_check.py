@@ -234,5 +234,169 @@ class DoctoredHistories(unittest.TestCase):
         self.breaks(check.SPARED)
 
 
+def plain(command, name, at, reply, took=0.01):
+    return Exchange("DO", name, (command,), at, at + took, reply)
+
+
+def wait(at, reply):
+    return Exchange("WAIT", None, (("SESSION", "WAIT", 300),), at, at + 0.05, reply)
+
+
+class DoctoredPools(unittest.TestCase):
+    """A rollback comes at about 3, a gateway dies at 9, and from 10 nothing may be lost."""
+
+    def setUp(self):
+        self.durable = [
+            push("a", "dur1", 1.0, [1]),
+            push("a", "dur2", 1.0, [2]),
+            plain(("MGET", "xlast", "ylast"), "dur3", 2.5, [["cat2", None]]),
+            plain(("RPUSH", "a", "dur4"), "dur4", 2.6, Error("TRYAGAIN"), took=3),
+            plain(("RPUSH", "b", "dur5"), "dur5", 2.6, Error("INDOUBT"), took=3),
+            read("a", "dur6", 6, "fast1"),
+            push("a", "dur7", 9, SILENCE),
+        ]
+        self.fast = [
+            push("a", "fast1", 1.5, [3]),
+            wait(1.5, 1),
+            push("a", "fast2", 2.8, [4]),
+            read("a", "fast3", 2.9, "fast2"),
+            wait(3.5, Error("ROLLBACK worldline=2")),
+            wait(4, 1),
+            push("a", "fast4", 11, [4]),
+            read("a", "fast5", 12, "fast4"),
+        ]
+        self.ann = [
+            push("c", "ann1", 2.8, SILENCE),
+            Exchange("REPEAT", "ann1", None, 2.8, 2.8, None),
+            push("c", "ann1", 2.9, [1]),
+            ask("INFO", 3.5, rollback(2, 0, 1)),
+            ask("ACK", 3.6, "token"),
+        ]
+        self.cat = [swap("cat1", 1.0, 1, None), swap("cat2", 2.0, 2, "cat1"), push("d", "cat3", 11, [1])]
+        self.lists = {"a": ["dur1", "dur2", "fast1", "fast4"], "b": ["dur5"], "c": [], "d": ["cat3"],
+                      "xa": ["cat1", "cat2"], "xb": ["cat1", "cat2"]}
+        self.backup = {key: [] for key in self.lists} | {"a": ["dur1", "dur2"]}
+
+    def broken(self):
+        logs = dict(durable=self.durable, fast=self.fast, token=self.ann, connection=self.cat)
+        sessions = {kind: {"kind": kind, "log": log, "opened": 0} for kind, log in logs.items()}
+        history = dict(sessions=sessions, lists=self.lists, statuses=[], calm=[(10, 20)], lossless_from=10, max_loss_s=1,
+                       op_timeout_s=3, outages=[(8.9, 9.5)], backups=[(1.2, self.backup)])
+        return {promise for promise, _ in check.Checker(history).violations}
+
+    def breaks(self, promise):
+        self.assertIn(promise, self.broken())
+
+    def test_the_honest_history_passes(self):
+        self.assertEqual(self.broken(), set())
+
+    def test_a_durable_write_that_is_gone(self):
+        self.durable.insert(3, push("b", "dur8", 2.55, [1]))
+        self.breaks(check.FINAL)
+
+    def test_a_durable_read_of_a_lost_write(self):
+        self.durable[5] = read("a", "dur6", 2.9, "fast2")
+        self.breaks(check.ORPHAN)
+
+    def test_a_stale_durable_read(self):
+        self.durable[5] = read("a", "dur6", 6, "dur2")
+        self.breaks(check.LINEARIZABLE)
+
+    def test_a_read_across_slots_of_a_lost_write(self):
+        self.durable[2] = plain(("MGET", "xlast", "ylast"), "dur3", 2.5, [["cat2", "lost"]])
+        self.breaks(check.ORPHAN)
+
+    def test_a_stale_read_across_slots(self):
+        self.durable[2] = plain(("MGET", "xlast", "ylast"), "dur3", 2.5, [["cat1", None]])
+        self.breaks(check.LINEARIZABLE)
+
+    def test_a_read_across_slots_with_its_values_mixed_up(self):
+        self.durable[2] = plain(("MGET", "ylast", "zlast"), "dur3", 2.5, [["cat2", None]])
+        self.breaks(check.LINEARIZABLE)
+
+    def test_a_pipeline_out_of_order_on_one_slot(self):
+        self.durable[:2] = push("a", "dur2", 1.0, [2]), push("a", "dur1", 1.0, [1])
+        self.breaks(check.LINEARIZABLE)
+
+    def test_a_command_that_the_gateway_ran_twice(self):
+        self.lists["b"].append("dur5")
+        self.breaks(check.PREFIX)
+
+    def test_a_refused_plain_command_that_ran(self):
+        self.lists["a"].append("dur4")
+        self.breaks(check.PLAIN)
+
+    def test_a_plain_command_given_up_on_early(self):
+        self.durable[3] = push("a", "dur4", 2.6, Error("TRYAGAIN"))
+        self.breaks(check.PLAIN)
+
+    def test_a_plain_command_that_is_halted_or_rolled_back(self):
+        for error in ("HALTED", "ROLLBACK worldline=2"):
+            self.durable[3] = self.durable[3]._replace(reply=Error(error))
+            self.breaks(check.PLAIN)
+
+    def test_a_plain_read_in_doubt(self):
+        self.durable[5] = plain(("LLEN", "a"), "dur6", 5, Error("INDOUBT"), took=3)
+        self.breaks(check.PLAIN)
+
+    def test_a_connection_closed_though_its_gateway_lives(self):
+        self.durable[6] = push("a", "dur7", 7, SILENCE)
+        self.breaks(check.PLAIN)
+
+    def test_a_backup_that_lacks_an_earlier_durable_write(self):
+        self.backup["a"].pop()
+        self.breaks(check.BACKUP)
+
+    def test_a_wait_that_overlooks_a_lost_write(self):
+        del self.fast[4]
+        self.breaks(check.COMMITTED)
+
+    def test_a_wait_that_reports_a_loss_when_there_was_none(self):
+        self.fast.insert(6, wait(5, Error("ROLLBACK worldline=2")))
+        self.breaks(check.PLAIN)
+
+    def test_a_plain_wait_that_gives_up_early(self):
+        self.fast[1] = wait(1.5, 0)
+        self.breaks(check.PLAIN)
+
+    def test_a_fast_write_lost_to_a_dead_worker(self):
+        self.fast.append(push("a", "fast6", 13, [5]))
+        self.breaks(check.LOSSLESS)
+
+    def test_a_stale_fast_read(self):
+        self.fast.append(plain(("LLEN", "xa"), "fast6", 13, [1]))
+        self.breaks(check.LINEARIZABLE)
+
+    def test_a_connections_tail_lost_to_a_dead_worker(self):
+        self.lists["d"] = []
+        self.breaks(check.LOSSLESS)
+
+    def test_a_token_told_of_a_loss_to_a_dead_worker(self):
+        self.ann += [push("c", "ann2", 11, [1]), ask("INFO", 12, rollback(3, 0, 1)), ask("ACK", 13, "token")]
+        self.breaks(check.NEEDLESS)
+
+    def test_a_repeated_do_with_another_reply(self):
+        self.ann[2:] = push("c", "ann1", 2.9, [2]), ask("WAIT", 3.5, 1)
+        self.lists["c"] = ["ann1"]
+        self.breaks(check.ORPHAN)
+
+    def test_a_repeated_do_that_was_called_lost_and_survived(self):
+        self.lists["c"] = ["ann1"]
+        self.breaks(check.TOLD)
+
+    def test_only_a_first_attempt_that_was_held_up_may_do_that(self):
+        self.lists["c"], self.ann[1] = ["ann1"], self.ann[1]._replace(verb="STRAY")
+        self.assertEqual(self.broken(), set())
+
+    def test_a_tokens_write_told_to_try_again(self):
+        self.ann.append(push("c", "ann2", 5, Error("TRYAGAIN")))
+        self.breaks(check.PROTOCOL)
+
+    def test_replies_that_changed_places_on_a_shared_connection(self):
+        self.ann += [push("c", "ann2", 5, [3]), ask("WAIT", 6, 1)]
+        self.lists["c"] = ["ann2"]
+        self.breaks(check.ORPHAN)
+
+
 if __name__ == "__main__":
     unittest.main()
