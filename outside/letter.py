@@ -21,8 +21,8 @@ A, B = key_on(0, 4, "a"), key_on(3, 4, "b")
 
 
 def rule(**flags):
-    """Registers a rule, with the flags of the cluster that it gets."""
-    return lambda body: RULES.append((body, dict(shards=4, workers=2) | flags))
+    """Registers a rule, with the flags of the cluster that it gets. A dead worker is a rollback, unless they say otherwise."""
+    return lambda body: RULES.append((body, dict(shards=4, workers=2, on_crash="rollback") | flags))
 
 
 def check(binary, root, pattern, modules):

@@ -125,7 +125,7 @@ def restore(binary, backup, tags):
 
 
 def check_shape(shape, root, options):
-    flags = dict(SHAPES[shape])
+    flags = dict(SHAPES[shape], on_crash=options.on_crash)
     lockers, keys = flags.pop("lockers", 0), certify(f"{root}/keys") if flags.pop("tls", False) else {}
     with_goods = flags.pop("goods", False)
     families = dict(crowd=CrowdFaults, crashes=Crashes, mistakes=Mistakes)
@@ -170,7 +170,7 @@ def launch(shape, options):
     root = tempfile.mkdtemp(prefix=f"outside-{shape}-", dir=options.dir)
     command = ["unshare", "--net", "--mount", sys.executable, __file__, shape, f"--inside={root}",
                f"--binary={options.binary}", f"--seed={options.seed}", f"--rounds={options.rounds}",
-               f"--faults={options.faults}"]
+               f"--faults={options.faults}", f"--on-crash={options.on_crash}"]
     started = time.monotonic()
     with open(f"{root}/faults.log", "w") as log:
         done = subprocess.run(command, stdout=subprocess.PIPE, stderr=log, text=True)
@@ -190,6 +190,7 @@ def main():
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--rounds", type=int, default=1, help="how often each shape meets each fault")
     parser.add_argument("--faults", default="", help="only the faults, or rules, whose names match this pattern")
+    parser.add_argument("--on-crash", choices=["rollback", "recover"], default="rollback", help="for the shapes; run both")
     parser.add_argument("--jobs", type=int, default=2, help="shapes at once; each wants about two cores")
     parser.add_argument("--inside", help=argparse.SUPPRESS)
     options = parser.parse_args()

@@ -16,7 +16,7 @@ from rig import DURABLE, FAST, HERE, HOST, Cluster, connect, eventually
 
 ROLLBACKS = 3
 # Every kill finds plenty that is answered and not committed.
-SLOW_COMMITS = ["--checkpoint-ms", "150"]
+SLOW_COMMITS = ["--checkpoint-ms", "150", "--on-crash", "rollback"]
 PLAYERS = 16
 
 
@@ -93,7 +93,7 @@ class ThroughRollbacks(unittest.TestCase):
 
 class Waits(unittest.TestCase):
     def test_a_wait_in_the_pipeline_of_its_writes_speaks_for_them(self):
-        cluster = Cluster(self, "--checkpoint-ms", "2000", "--max-loss-ms", "30000")
+        cluster = Cluster(self, "--checkpoint-ms", "2000", "--max-loss-ms", "30000", "--on-crash", "rollback")
         worker = cluster.pid("worker", 1)
         pool = self.enterContext(redis.Redis(HOST, cluster.port + FAST))
         shared = connect(self, "ioredis", cluster.port + FAST)

@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from rig import DURABLE, LIBRARIES, Cluster, Proxy, codes, connect, documented_settings, eventually
 
 # A paused worker is waited for, and costs no rollback.
-LONG_LEASE = ["--lease-ms", "60000", "--max-loss-ms", "60000", "--evict-stalled-ms", "0"]
+LONG_LEASE = ["--lease-ms", "60000", "--max-loss-ms", "60000", "--evict-stalled-ms", "0", "--on-crash", "rollback"]
 
 
 class DefaultSettings(unittest.TestCase):

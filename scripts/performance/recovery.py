@@ -136,8 +136,8 @@ def realms_on(shard_ids, cluster, report):
 
 
 def realm_kill():
-    """kill -9 of a worker under workloads/realms.toml: who loses what"""
-    with rig.tidemark() as cluster:
+    """kill -9 of a worker under workloads/realms.toml: who loses what in a rollback"""
+    with rig.tidemark("--on-crash", "rollback") as cluster:
         print("realm kill:", end="")
         report, victim = kill_under_load(cluster, "realms", lambda workers: workers[-1])
         print("  realms on the worker", realms_on(victim["shards"], cluster, report))

@@ -1,4 +1,5 @@
-//! `tidemark demo`: players trade, a shard is killed under them, and the books are checked.
+//! `tidemark demo`: players trade, and the books are checked. First a worker is killed under them,
+//! which loses nothing. Then the whole machine is, which leaves each of them an exact prefix.
 //!
 //! Each player pays the next, again and again, by a debit on one shard and a credit on another.
 //! Odd operations are debits and even ones credits, so what a session is told says exactly what the
@@ -41,7 +42,7 @@ struct Player {
 
 pub fn run() -> Result<()> {
     println!("Starting a cluster of 8 shards, each in its own process.");
-    let sandbox = Sandbox::start()?;
+    let mut sandbox = Sandbox::start()?;
     let client = block_on(Client::connect(&format!("127.0.0.1:{}", sandbox.port)))?;
     let mut bank = client.session();
     for name in PLAYERS {
@@ -51,7 +52,20 @@ pub fn run() -> Result<()> {
 
     println!("Each player pays the next {PRICE} gold, over and over: a DEBIT, then a credit.");
     println!("Every reply comes from memory, and nobody waits for a commit.\n");
-    let mut players = trade_through_a_kill(&sandbox, &client)?;
+    let player = |(index, &name): (usize, &&'static str)| {
+        let payee = PLAYERS[(index + 1) % PLAYERS.len()];
+        Player { name, payee, session: client.session(), told: None }
+    };
+    let mut players: Vec<_> = PLAYERS.iter().enumerate().map(player).collect();
+
+    println!("First, a process dies.");
+    trade_through(&mut players, || sandbox.kill_the_busiest_worker())?;
+    audit(&mut client.session(), &players)?;
+    ensure!(players.iter().all(|it| it.told.is_none()), "a killed worker lost operations");
+    println!("\nIts successor saved all that it had answered. Nothing was lost.\n");
+
+    println!("Now the machine dies, and its memory with it.");
+    trade_through(&mut players, || sandbox.crash_and_restart())?;
     let in_flight = audit(&mut client.session(), &players)?;
     println!("\nNo credit outlived its debit, and the data is exactly what each session was told.");
 
@@ -69,22 +83,20 @@ pub fn run() -> Result<()> {
     Ok(())
 }
 
-fn trade_through_a_kill(sandbox: &Sandbox, client: &Client) -> Result<Vec<Player>> {
+fn trade_through(players: &mut [Player], fault: impl FnOnce() -> Result<()>) -> Result<()> {
     let is_over = &AtomicBool::new(false);
     thread::scope(|scope| {
-        let start = |(index, &name): (usize, &&'static str)| {
-            let payee = PLAYERS[(index + 1) % PLAYERS.len()];
-            let mut player = Player { name, payee, session: client.session(), told: None };
-            let pace = Duration::from_millis(5 + 3 * index as u64);
-            scope.spawn(move || block_on(player.trade(pace, is_over)).map(|()| player))
-        };
-        let trading: Vec<_> = PLAYERS.iter().enumerate().map(start).collect();
+        let mut trading = Vec::new();
+        for (index, player) in (0..).zip(players) {
+            let pace = Duration::from_millis(5 + 3 * index);
+            trading.push(scope.spawn(move || block_on(player.trade(pace, is_over))));
+        }
         thread::sleep(TRADING_BEFORE_THE_KILL);
-        let killed = sandbox.kill_the_busiest_worker();
+        let killed = fault();
         thread::sleep(TRADING_AFTER_IT);
         is_over.store(true, Ordering::Relaxed);
         killed?;
-        trading.into_iter().map(|player| Ok(player.join().expect("a player panicked")?)).collect()
+        trading.into_iter().try_for_each(|player| Ok(player.join().expect("a player panicked")?))
     })
 }
 
@@ -166,6 +178,12 @@ impl Sandbox {
         let mut ports = (0..100).map(|_| rand::random_range(7000..11_000));
         let port = ports.find(is_free).context("there is no run of free ports")?;
         let dir = tempfile::Builder::new().prefix("tidemark-demo-").tempdir()?;
+        let mut sandbox = Sandbox { up: Sandbox::spawn(port, &dir)?, port, dir };
+        sandbox.wait_until_ready()?;
+        Ok(sandbox)
+    }
+
+    fn spawn(port: u16, dir: &TempDir) -> Result<Child> {
         let up = Command::new(std::env::current_exe()?)
             .args(["up", "--shards=8", "--workers=8", &format!("--port={port}"), "--dir"])
             .arg(dir.path())
@@ -174,11 +192,23 @@ impl Sandbox {
             .env("TIDEMARK_LOG", "error")
             .stdout(Stdio::piped())
             .spawn()?;
-        let mut sandbox = Sandbox { up, port, dir };
-        let mut lines = BufReader::new(sandbox.up.stdout.take().expect("it is piped")).lines();
+        Ok(up)
+    }
+
+    fn wait_until_ready(&mut self) -> Result<()> {
+        let mut lines = BufReader::new(self.up.stdout.take().expect("it is piped")).lines();
         let is_ready = lines.any(|line| line.is_ok_and(|line| line.starts_with("ready")));
         ensure!(is_ready, "the cluster did not start");
-        Ok(sandbox)
+        Ok(())
+    }
+
+    /// Every process dies with its supervisor, and so do the workers' tails.
+    fn crash_and_restart(&mut self) -> Result<()> {
+        println!("kill -9 {} and all its children, and start again from the disk", self.up.id());
+        self.up.kill()?;
+        self.up.wait()?;
+        self.up = Sandbox::spawn(self.port, &self.dir)?;
+        self.wait_until_ready()
     }
 
     fn kill_the_busiest_worker(&self) -> Result<()> {

@@ -29,7 +29,7 @@ struct Cli {
 enum Command {
     /// Run a whole cluster on this machine
     Up(Box<up::Args>),
-    /// Trade gold on a cluster of its own, kill a shard, and show what survived
+    /// Trade gold on a cluster of its own, kill a worker and then a machine, and show what survived
     Demo,
     /// Run this machine's part of a cluster
     Node(node::Args),

@@ -126,14 +126,23 @@ fn no_backup_taken_under_load_has_a_credit_without_its_debit() {
 
 #[test]
 fn a_backup_that_meets_a_rollback_starts_again_and_is_still_a_cut() {
-    let source = Cluster::up("--shards 8 --workers 2");
+    kill_a_worker_under_a_backup("rollback", 2);
+}
+
+#[test]
+fn so_does_a_backup_whose_worker_is_replaced_with_no_rollback() {
+    kill_a_worker_under_a_backup("recover", 1);
+}
+
+fn kill_a_worker_under_a_backup(on_crash: &str, worldline: u64) {
+    let source = Cluster::up(&format!("--shards 8 --workers 2 --on-crash {on_crash}"));
     add_ballast(&source);
     let (trades, dir) = (Trades::start(&source), source.scratch().join("backup"));
     let mut backup = spawn(&source, "backup --rate 256KiB", &dir);
     wait_until_under_way(&dir);
     signal(backup.pid(), Signal::STOP);
     source.kill("worker");
-    eventually("the rollback", || source.status().worldline() > 1);
+    eventually("the rollback, if any", || source.status().worldline() >= worldline);
     signal(backup.pid(), Signal::CONT);
     assert!(backup.wait_for_exit().success());
     assert!(backup.output().contains("starting the backup again"));

@@ -299,9 +299,13 @@ fn a_cluster_on_one_full_disk_is_read_and_backed_up_even_after_a_crash() {
 
 #[test]
 fn a_worker_that_has_the_only_copy_of_a_shard_is_not_killed_for_a_pause_and_puts_off_its_stop() {
+    ["rollback", "recover"].into_iter().for_each(pause_and_stop_a_worker_with_the_only_copy);
+}
+
+fn pause_and_stop_a_worker_with_the_only_copy(on_crash: &str) {
     let mut cluster = Cluster::stopped();
     let Some(disk) = SmallDisk::mount(cluster.dir().join("node-0")) else { return };
-    let flags = "--shards 1 --workers 1 --lease-ms 200";
+    let flags = &format!("--shards 1 --workers 1 --lease-ms 200 --on-crash {on_crash}");
     cluster.start(flags);
     let mut client = cluster.connect();
     client.call::<()>(&format!("SET large {}", "x".repeat(1 << 20))).unwrap();
@@ -309,16 +313,16 @@ fn a_worker_that_has_the_only_copy_of_a_shard_is_not_killed_for_a_pause_and_puts
     // A file that is still open would give its space back only after the disk had been filled.
     cluster.stop();
     cluster.start(flags);
-    let worker = cluster.status().pids("worker")[0];
-    // The shard's files go while the worker cannot look, and nothing can be written in their place.
-    signal(worker, Signal::STOP);
+    let [worker, supervisor] = ["worker", "supervisor"].map(|role| cluster.status().pids(role)[0]);
+    // The shard's files go while neither can look, and nothing can be written in their place.
+    [supervisor, worker].into_iter().for_each(|pid| signal(pid, Signal::STOP));
     fs::remove_dir_all(disk.0.join("shard-0")).unwrap();
     disk.fill();
-    signal(worker, Signal::CONT);
+    [worker, supervisor].into_iter().for_each(|pid| signal(pid, Signal::CONT));
     await_problem(&cluster, ".snap: No space");
     std::thread::sleep(Duration::from_millis(500));
 
-    // A supervisor kills a worker that has stood still for 17 leases.
+    // A supervisor kills a worker that has stood still for 17 leases, or for half a second.
     signal(worker, Signal::STOP);
     std::thread::sleep(Duration::from_secs(5));
     signal(worker, Signal::CONT);

@@ -23,17 +23,29 @@ fn chaos(flags: &str) -> String {
 
 #[test]
 fn sessions_that_lose_operations_to_crashes_are_told_exactly() {
-    let said = chaos("--seconds 6 --faults kill-worker,kill-all --shards 4 --nodes 2 --workers 2");
+    let said = chaos(
+        "--seconds 6 --faults kill-worker,kill-all --shards 4 --nodes 2 --workers 2 --on-crash rollback",
+    );
     assert!(!said.contains("\n0 rollbacks told"), "{said}");
     // Each stock client either runs or is said to be skipped.
     assert!(said.contains("redis-py") && said.contains("ioredis"), "{said}");
 }
 
 #[test]
+fn workers_that_are_killed_or_paused_under_load_cost_no_rollback() {
+    for copies in [1, 2] {
+        let shape = format!("--shards 6 --nodes 3 --workers 3 --copies {copies}");
+        chaos(&format!("--seconds 5 --faults kill-worker,pause-worker {shape}"));
+    }
+}
+
+#[test]
 fn a_worker_whose_event_loop_is_held_up_costs_no_rollback() {
-    let said = chaos("--seconds 1 --faults hold --shards 4 --nodes 2 --workers 2");
-    if said.contains("cannot trace") {
-        skip("this machine lets no process trace another");
+    for on_crash in ["rollback", "recover"] {
+        let shape = format!("--shards 4 --nodes 2 --workers 2 --on-crash {on_crash}");
+        if chaos(&format!("--seconds 1 --faults hold {shape}")).contains("cannot trace") {
+            skip("this machine lets no process trace another");
+        }
     }
 }
 
@@ -70,7 +82,11 @@ fn a_relays_stalled_connection_to_the_leader_costs_no_rollback() {
 #[test]
 fn workers_behind_a_relay_that_is_killed_or_paused_lose_nothing_that_was_committed() {
     let shape = "--shards 6 --nodes 3 --workers 3 --relay-above 0";
-    chaos(&format!("--seconds 6 --faults kill-worker,pause-worker {shape}"));
+    for on_crash in ["rollback", "recover"] {
+        chaos(&format!(
+            "--seconds 6 --faults kill-worker,pause-worker {shape} --on-crash {on_crash}"
+        ));
+    }
 }
 
 #[test]

@@ -65,7 +65,7 @@ fn losing_any_member_of_etcd_costs_no_rollback() {
 
 #[test]
 fn with_two_copies_each_node_in_turn_can_lose_its_disk() {
-    let mut cluster = three_nodes("--copies 2");
+    let mut cluster = three_nodes("--copies 2 --on-crash rollback");
     for node in 0..3 {
         let rounds = Load::start(&cluster.gateway(0), SHARDS).finish();
         let is_its_worker = |p: &serde_json::Value| p["role"] == "worker" && p["node"] == node;
@@ -193,7 +193,7 @@ fn stopping_every_node_loses_nothing_when_the_lead_passes_from_each_to_the_next(
 
 #[test]
 fn a_worker_that_hangs_is_replaced() {
-    let cluster = Cluster::up("--shards 2 --workers 2");
+    let cluster = Cluster::up("--shards 2 --workers 2 --on-crash rollback");
     let mut client = cluster.connect();
     let counts = client.count(2);
     client.commit();

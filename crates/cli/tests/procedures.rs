@@ -281,10 +281,10 @@ fn a_node_that_is_not_stopping_yet_stops_once_it_is_drained() {
     restart(&fleet, &mut nodes, 1);
     let status = fleet.status();
     let worker = status.pids_where(|it| it["role"] == "worker" && it["node"] == 1)[0];
-    signal(worker, Signal::STOP);
+    [nodes[1].pid(), worker].into_iter().for_each(|pid| signal(pid, Signal::STOP));
     fs::remove_dir_all(disk.0.join(format!("shard-{}", SHARDS - 1))).unwrap();
     disk.fill();
-    signal(worker, Signal::CONT);
+    [worker, nodes[1].pid()].into_iter().for_each(|pid| signal(pid, Signal::CONT));
     fleet.wait_for_problem(".snap: No space");
     signal(nodes[1].pid(), Signal::TERM);
     wait_until_it_says(&nodes[1], "not stopping yet");

@@ -37,8 +37,9 @@ fn status_lists_every_process_at_its_nodes_address() {
 #[test]
 fn sigterm_commits_everything_that_was_answered() {
     // No checkpoint falls due by itself during this test.
-    let mut cluster =
-        Cluster::up("--shards 4 --workers 2 --checkpoint-ms 20000 --max-loss-ms 90000");
+    let mut cluster = Cluster::up(
+        "--shards 4 --workers 2 --checkpoint-ms 20000 --max-loss-ms 90000 --on-crash rollback",
+    );
     let pids = cluster.status().pids("");
     cluster.connect().count(4);
     cluster.stop();
@@ -142,7 +143,7 @@ fn get(cluster: &Cluster, path: &str) -> String {
 
 #[test]
 fn health_and_metrics_follow_the_cluster() {
-    let cluster = Cluster::up(SMALL);
+    let cluster = Cluster::up(&format!("{SMALL} --on-crash rollback"));
     let is = |path, code| get(&cluster, path).starts_with(&format!("HTTP/1.1 {code}"));
     eventually("health", || is("/health", 200) && is("/live", 200));
     cluster.connect().count(4);
@@ -203,7 +204,7 @@ fn a_rollback_counts_what_it_undoes_and_what_died_with_the_worker() {
 
 #[test]
 fn top_names_the_shard_whose_worker_holds_commits_back() {
-    let cluster = Cluster::up("--shards 2 --workers 2");
+    let cluster = Cluster::up("--shards 2 --workers 2 --on-crash rollback");
     let top = || String::from_utf8(cluster.command("top").output().unwrap().stdout).unwrap();
     eventually("a clean bill", || top().contains("Nothing is holding the commit point back"));
     signal(cluster.status().pids("worker")[1], Signal::STOP);
@@ -214,6 +215,7 @@ fn top_names_the_shard_whose_worker_holds_commits_back() {
 fn the_demo_finds_its_books_in_order() {
     let mut demo = Running::spawn(tidemark(["demo"]));
     assert!(demo.wait_for_exit().success());
+    assert!(demo.output().contains("Nothing was lost") && demo.output().contains("ROLLBACK"));
     assert!(demo.output().contains("8000000 gold of the 8000000"));
 }
 
@@ -280,7 +282,14 @@ fn the_cluster_stays_healthy_while_shards_move_between_the_workers_of_a_node() {
 
 #[test]
 fn workers_go_through_relays_and_each_relay_can_be_restarted_with_no_rollback() {
-    let cluster = Cluster::up("--shards 6 --nodes 3 --workers 3 --relay-above 2");
+    // Each worker has a link for the coordinator, and two for its lifeline. A supervisor has two.
+    restart_each_relay("rollback", 9);
+    restart_each_relay("recover", 15);
+}
+
+fn restart_each_relay(on_crash: &str, links: usize) {
+    let shape = "--shards 6 --nodes 3 --workers 3 --relay-above 2";
+    let cluster = Cluster::up(&format!("{shape} --on-crash {on_crash}"));
     let load = Load::start(&cluster.gateway(0), 6);
     // The kernel lists an accepted connection by its port, in hexadecimal, and then state 01.
     let relays_port = format!(":{:04X}", cluster.ports.first + 3);
@@ -290,8 +299,7 @@ fn workers_go_through_relays_and_each_relay_can_be_restarted_with_no_rollback() 
         fields.filter(|it| it[1].ends_with(&relays_port) && it[3] == "01").count()
     };
     for pid in cluster.status().pids("worker") {
-        // Each worker has one for the coordinator, and two for its lifeline.
-        eventually("every worker to use the relays", || links_to_relays() == 9);
+        eventually("every worker to use the relays", || links_to_relays() == links);
         signal(pid, Signal::TERM);
         eventually("the worker to exit", || !common::is_alive(pid));
         cluster.wait_until_healthy();

@@ -2,9 +2,9 @@
 
 use std::io::Write;
 
-use crate::TWO_NODES;
 use crate::common::{Cluster, Signal, eventually, signal, wait_for};
 use crate::raw::{Raw, assert_starts};
+use crate::{NO_RECOVERY, TWO_NODES};
 
 /// A wait for commit ends at a checkpoint, so what follows it stays uncommitted for this long.
 const RARE_CHECKPOINTS: &str = "--checkpoint-ms 2000 --max-loss-ms 30000 --op-timeout-ms 30000";
@@ -28,7 +28,7 @@ fn pause(pid: u32) {
 
 #[test]
 fn a_killed_workers_losses_are_told_exactly_by_every_gateway_until_acknowledged() {
-    let cluster = Cluster::up(&format!("{TWO_NODES} {RARE_CHECKPOINTS}"));
+    let cluster = Cluster::up(&format!("{TWO_NODES} {RARE_CHECKPOINTS} {NO_RECOVERY}"));
     let worker = pid(&cluster, "worker", 1);
     let [mut own, mut bystander] = [0, 0].map(|node| Raw::to(&cluster, node));
     let mut gateways = [0, 1].map(|node| Raw::to(&cluster, node));
@@ -67,7 +67,7 @@ fn a_killed_workers_losses_are_told_exactly_by_every_gateway_until_acknowledged(
 
 #[test]
 fn a_do_held_in_a_paused_gateway_does_nothing_after_it_was_repeated_unseen() {
-    let cluster = Cluster::up(&format!("{TWO_NODES} --op-timeout-ms 30000"));
+    let cluster = Cluster::up(&format!("{TWO_NODES} --op-timeout-ms 30000 {NO_RECOVERY}"));
     let (mut paused, mut other) = (Raw::to(&cluster, 0), Raw::to(&cluster, 1));
     let (gateway, worker) = (pid(&cluster, "gateway", 0), pid(&cluster, "worker", 1));
     let mut token = paused.call("SESSION NEW");
@@ -87,7 +87,7 @@ fn a_do_held_in_a_paused_gateway_does_nothing_after_it_was_repeated_unseen() {
 
 #[test]
 fn an_attempt_held_in_a_paused_gateway_does_nothing_after_its_retry_and_a_rollback() {
-    let cluster = Cluster::up(&format!("{TWO_NODES} --op-timeout-ms 30000"));
+    let cluster = Cluster::up(&format!("{TWO_NODES} --op-timeout-ms 30000 {NO_RECOVERY}"));
     let (mut paused, mut other) = (Raw::to(&cluster, 0), Raw::to(&cluster, 1));
     let (gateway, worker) = (pid(&cluster, "gateway", 0), pid(&cluster, "worker", 1));
     let mut token = paused.call("SESSION NEW");
@@ -105,8 +105,12 @@ fn an_attempt_held_in_a_paused_gateway_does_nothing_after_its_retry_and_a_rollba
 
 #[test]
 fn commands_caught_on_a_link_that_threads_share_each_run_once_and_reach_their_own_client() {
+    ["rollback", "recover"].into_iter().for_each(kill_a_worker_under_a_shared_link);
+}
+
+fn kill_a_worker_under_a_shared_link(on_crash: &str) {
     let flags = "--shards 2 --nodes 2 --workers 2 --gateway-threads 8 --op-timeout-ms 30000";
-    let cluster = Cluster::up(flags);
+    let cluster = Cluster::up(&format!("{flags} --on-crash {on_crash}"));
     let mut clients: Vec<_> = (1..=24).map(|amount| (amount, Raw::to(&cluster, 0))).collect();
     let mut tokens: Vec<_> = clients.iter_mut().map(|(_, raw)| raw.call("SESSION NEW")).collect();
     for ((amount, raw), token) in clients.iter_mut().zip(&mut tokens) {
@@ -142,7 +146,7 @@ fn a_token_outlives_the_gateway_that_ran_its_command() {
 
 #[test]
 fn a_command_in_doubt_halts_its_connection_and_a_tokens_can_be_retried() {
-    let cluster = Cluster::up(&format!("{TWO_NODES} {LONG_LEASE}"));
+    let cluster = Cluster::up(&format!("{TWO_NODES} {LONG_LEASE} {NO_RECOVERY}"));
     let (mut own, mut pooled) = (Raw::to(&cluster, 0), Raw::to(&cluster, 0));
     let (mut token, worker) = (pooled.call("SESSION NEW"), pid(&cluster, "worker", 1));
     own.call("SET {a} 100");

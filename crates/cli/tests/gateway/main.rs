@@ -12,4 +12,6 @@ mod receipts;
 mod sessions;
 mod stock;
 
+/// For a test that kills a worker in order to get a rollback, or pauses one in order to stall its shard.
+const NO_RECOVERY: &str = "--on-crash rollback";
 const TWO_NODES: &str = "--shards 2 --nodes 2 --workers 2 --gateway-threads 2";

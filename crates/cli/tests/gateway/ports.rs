@@ -2,9 +2,9 @@
 
 use tidemark_server::gateway::Port::{Durable, Fast};
 
-use crate::TWO_NODES;
 use crate::common::{Cluster, Signal, eventually, signal};
 use crate::raw::{Raw, assert_starts};
+use crate::{NO_RECOVERY, TWO_NODES};
 
 /// A wait for commit ends at a checkpoint, so what follows it stays uncommitted for this long.
 const RARE_CHECKPOINTS: &str = "--checkpoint-ms 2000 --max-loss-ms 30000 --op-timeout-ms 30000";
@@ -63,7 +63,7 @@ fn a_durable_read_waits_for_its_own_key_and_for_no_other() {
 
 #[test]
 fn through_a_rollback_the_fast_port_loses_a_write_and_the_durable_port_runs_it_again() {
-    let cluster = Cluster::up(&format!("{TWO_NODES} {RARE_CHECKPOINTS}"));
+    let cluster = Cluster::up(&format!("{TWO_NODES} {RARE_CHECKPOINTS} {NO_RECOVERY}"));
     let worker = cluster.status().pids_where(|it| it["role"] == "worker" && it["node"] == 1)[0];
     let (mut fast, mut durable) = (Raw::on(&cluster, 0, Fast), Raw::on(&cluster, 0, Durable));
     assert_eq!(durable.call("SET {a}durable 10; SET {b}durable 10"), "+OK; +OK");

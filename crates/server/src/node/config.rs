@@ -110,9 +110,9 @@ impl From<&EtcdTlsPaths> for TlsFiles {
 #[serde(rename_all = "lowercase")]
 pub enum OnCrash {
     /// Nothing is lost. Its successor saves what it had answered, from shared memory
+    #[default]
     Recover,
     /// The cluster rolls back, as it does for a lost machine
-    #[default]
     Rollback,
 }
 
