@@ -94,3 +94,5 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 95 | [A second hunt for wrong answers](95-wrong-answers-again.md) |
 | 97 | [Typed commands in Python, TypeScript and Rust](97-typed-commands.md) |
 | 98 | [A C library that survives its caller](98-the-c-library.md) |
+| 100 | [A worker that dies loses nothing](100-a-worker-that-dies.md) |
+| 101 | [What counts as stuck](101-what-counts-as-stuck.md) |

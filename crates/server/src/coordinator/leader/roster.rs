@@ -19,8 +19,8 @@ const RECONNECT_GRACE: Duration = Duration::from_secs(1);
 /// How many leases a worker may be silent while its machine is known to be up.
 const LEASES_FOR_A_LIVE_NODE: u32 = 3;
 /// The least that it gets while its supervisor is heard, which takes half a second to kill a paused
-/// worker, and may take as long to reap a large one.
-const SUPERVISOR_PATIENCE: Duration = Duration::from_secs(2);
+/// worker, and may take longer to reap a large one.
+const SUPERVISOR_PATIENCE: Duration = Duration::from_secs(3);
 /// And while its process is known to run. A long command ends by then; a wedged loop does not.
 const LEASES_FOR_A_LIVE_PROCESS: u32 = 15;
 /// However long a worker has been silent, it gets this part of a lease to answer a new leader.

@@ -238,9 +238,8 @@ impl Tail {
 
     /// Gives back the memory that a burst took.
     pub fn trim(&mut self, now: Time) {
-        if now >= self.trim_at {
+        if now >= self.trim_at && self.queue.trim() {
             self.trim_at = now + TRIM_EVERY;
-            self.queue.trim();
         }
     }
 }

@@ -24,7 +24,7 @@ const TABLE_AT: usize = SPANS_AT + 2 * SPAN_BYTES;
 const FRAME_HEADER_BYTES: usize = 12;
 /// Free segments that are never released, and the most that are released at once.
 const MIN_SPARE_SEGMENTS: usize = 2;
-const MAX_RELEASED_SEGMENTS: usize = 128;
+const MAX_RELEASED_SEGMENTS: usize = 64;
 
 #[derive(Debug)]
 pub(super) struct Full;
@@ -192,12 +192,16 @@ impl Queue {
         self.publish(self.end);
     }
 
-    /// Releases segments that have not been needed since the last call.
-    pub fn trim(&mut self) {
-        let count = self.fewest_spare.saturating_sub(MIN_SPARE_SEGMENTS).min(MAX_RELEASED_SEGMENTS);
+    /// Releases some of the segments that have not been needed since it last returned true, which
+    /// it does when they are all gone.
+    pub fn trim(&mut self) -> bool {
+        let surplus = self.fewest_spare.saturating_sub(MIN_SPARE_SEGMENTS);
+        let count = surplus.min(MAX_RELEASED_SEGMENTS);
         let idle = self.spare.drain(..count).collect();
         self.release(idle);
-        self.fewest_spare = self.spare.len();
+        let is_done = count == surplus;
+        self.fewest_spare = if is_done { self.spare.len() } else { self.fewest_spare - count };
+        is_done
     }
 
     fn release(&mut self, mut segments: Vec<u16>) {
@@ -273,7 +277,7 @@ mod tests {
         assert!(taken_kib() <= 256, "{} KiB", taken_kib());
         queue.push(&vec![1; 10 << 20]).unwrap();
         queue.clear();
-        (0..3).for_each(|_| queue.trim());
+        assert_eq!([(); 4].map(|()| queue.trim()), [true, false, false, true]);
         assert!(taken_kib() <= 256, "{} KiB", taken_kib());
     }
 }
