@@ -37,9 +37,8 @@ fn status_lists_every_process_at_its_nodes_address() {
 #[test]
 fn sigterm_commits_everything_that_was_answered() {
     // No checkpoint falls due by itself during this test.
-    let mut cluster = Cluster::up(
-        "--shards 4 --workers 2 --checkpoint-ms 20000 --max-loss-ms 90000 --on-crash rollback",
-    );
+    let mut cluster =
+        Cluster::up("--shards 4 --workers 2 --checkpoint-ms 20000 --max-loss-ms 90000");
     let pids = cluster.status().pids("");
     cluster.connect().count(4);
     cluster.stop();
@@ -189,7 +188,9 @@ fn every_metric_in_the_alert_rules_is_exported() {
 
 #[test]
 fn a_rollback_counts_what_it_undoes_and_what_died_with_the_worker() {
-    let cluster = Cluster::up(&format!("{SMALL} --checkpoint-ms 20000 --max-loss-ms 90000"));
+    let cluster = Cluster::up(&format!(
+        "{SMALL} --checkpoint-ms 20000 --max-loss-ms 90000 --on-crash rollback"
+    ));
     let mut client = cluster.connect();
     client.count(4);
     client.count(4);
