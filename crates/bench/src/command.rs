@@ -21,7 +21,7 @@ use crate::run::{self, Controls, ProcessorTimes, Settings};
 use crate::target::Target;
 use crate::target::native::Tidemark;
 use crate::target::redis::Redis;
-use crate::target::tasks::{self, AsyncLink};
+use crate::target::tasks;
 use crate::target::tokens::{Gateway, TokenLink};
 use crate::workload::Workload;
 
@@ -208,7 +208,7 @@ pub fn run(args: &Args, security: Security) -> Result<()> {
         ClientKind::Reactor => run::run(&tidemark, |_| tidemark.connect(), &settings, controls),
         ClientKind::Async => {
             let client = tasks::connect(&options, settings.threads)?;
-            run::run(&tidemark, |_| Ok(AsyncLink::new(client.clone())), &settings, controls)
+            run::run(&tidemark, |_| Ok(tasks::link(client.clone())), &settings, controls)
         }
         ClientKind::Resp => {
             ensure!(options.security.tls.is_none(), "--client resp does not speak TLS");

@@ -8,10 +8,9 @@ use std::thread::{self, Thread};
 use std::time::Duration;
 
 use anyhow::Result;
-use futures_util::future::BoxFuture;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use smallvec::SmallVec;
-use tidemark_client::{Answer, Client, Config, Error, Failure, Options, Session};
+use tidemark_client::{Answer, Args, Client, Config, Error, Failure, Options, Replies, Session};
 use tidemark_dpr::ShardId;
 use tidemark_store::Command;
 
@@ -25,10 +24,46 @@ pub fn connect(options: &Options, threads: u32) -> Result<Client> {
 
 type Done<T> = Completion<Tracked<Session>, T>;
 
-pub struct AsyncLink<T> {
+/// `start` is always [`call`], whose future has no name.
+struct AsyncLink<T, S, F> {
     client: Client,
-    calls: FuturesUnordered<BoxFuture<'static, Done<T>>>,
+    start: S,
+    calls: FuturesUnordered<F>,
     done: VecDeque<Done<T>>,
+}
+
+pub fn link<T: Send>(client: Client) -> impl Link<T> + Send {
+    AsyncLink { client, start: call, calls: FuturesUnordered::new(), done: VecDeque::new() }
+}
+
+/// A command in the store's encoding. An empty one stands for a wait until the session is committed.
+#[derive(Default)]
+struct Encoded(SmallVec<[u8; 56]>);
+
+impl Args for Encoded {
+    #[inline]
+    fn for_each(&self, take: &mut impl FnMut(&[u8])) {
+        let (command, _) = Command::parse(&self.0).expect("the generator's own command");
+        take(command.spec().name.as_bytes());
+        command.args().for_each(take);
+    }
+}
+
+async fn call<T>(mut tracked: Tracked<Session>, command: Encoded, tag: T) -> Done<T> {
+    let (history, session) = tracked.parts();
+    let outcome = match command.0.is_empty() {
+        true => Box::pin(session.wait_committed()).await.map(|()| Replies::new()),
+        false => session.command_encoded(&command).await,
+    };
+    let result = match outcome {
+        Ok(replies) => {
+            (history.issued, history.committed) = (session.issued(), session.known_committed());
+            history.worldline = session.worldline();
+            Ok(Answer { at: None, replies })
+        }
+        Err(error) => Err(Box::pin(explain(session, error)).await),
+    };
+    Completion { session: tracked, tag, result }
 }
 
 struct Unparker(Thread);
@@ -47,11 +82,7 @@ thread_local! {
     static WAKER: Waker = Arc::new(Unparker(thread::current())).into();
 }
 
-impl<T> AsyncLink<T> {
-    pub fn new(client: Client) -> AsyncLink<T> {
-        AsyncLink { client, calls: FuturesUnordered::new(), done: VecDeque::new() }
-    }
-
+impl<T, S, F: Future<Output = Done<T>>> AsyncLink<T, S, F> {
     #[inline]
     fn poll_calls(&mut self) {
         WAKER.with(|waker| {
@@ -79,7 +110,11 @@ async fn explain(session: &mut Session, error: Error) -> Failure {
     }
 }
 
-impl<T: Send + 'static> Link<T> for AsyncLink<T> {
+impl<T, S, F> Link<T> for AsyncLink<T, S, F>
+where
+    S: Fn(Tracked<Session>, Encoded, T) -> F,
+    F: Future<Output = Done<T>>,
+{
     type Session = Tracked<Session>;
 
     fn new_session(&mut self) -> Self::Session {
@@ -87,38 +122,12 @@ impl<T: Send + 'static> Link<T> for AsyncLink<T> {
     }
 
     #[inline]
-    fn submit(&mut self, mut tracked: Self::Session, _: ShardId, command: &[u8], _: u32, tag: T) {
-        let command = SmallVec::<[u8; 96]>::from_slice(command);
-        self.calls.push(Box::pin(async move {
-            let (history, session) = tracked.parts();
-            let (command, _) = Command::parse(&command).expect("the generator's own command");
-            let name = command.spec().name.as_bytes();
-            let args: SmallVec<[&[u8]; 5]> = [name].into_iter().chain(command.args()).collect();
-            let result = match session.command_encoded(&args).await {
-                Ok(reply) => {
-                    (history.issued, history.committed) =
-                        (session.issued(), session.known_committed());
-                    history.worldline = session.worldline();
-                    Ok(Answer { at: None, replies: reply })
-                }
-                Err(error) => Err(Box::pin(explain(session, error)).await),
-            };
-            Completion { session: tracked, tag, result }
-        }));
+    fn submit(&mut self, session: Self::Session, _: ShardId, command: &[u8], _: u32, tag: T) {
+        self.calls.push((self.start)(session, Encoded(SmallVec::from_slice(command)), tag));
     }
 
-    fn wait_committed(&mut self, mut tracked: Self::Session, tag: T) {
-        self.calls.push(Box::pin(async move {
-            let (history, session) = tracked.parts();
-            let result = match session.wait_committed().await {
-                Ok(()) => {
-                    history.committed = session.known_committed();
-                    Ok(Answer::default())
-                }
-                Err(error) => Err(explain(session, error).await),
-            };
-            Completion { session: tracked, tag, result }
-        }));
+    fn wait_committed(&mut self, session: Self::Session, tag: T) {
+        self.calls.push((self.start)(session, Encoded::default(), tag));
     }
 
     fn turn(&mut self, timeout: Duration) -> Result<()> {

@@ -23,21 +23,23 @@ use crate::{Call, Completion, Core, Failure, Mode, Reactor, Replies};
 
 /// A driver that no task has turned for this long is left to the pool's thread.
 pub const UNLED_AFTER: Duration = Duration::from_millis(1);
+/// Asking to be polled again makes some executors wake another thread. So a leader with nothing to
+/// hand out turns again within its poll, for this share of a spin.
+const POLLS_PER_SPIN: u32 = 8;
 /// The next leader is one of this many newest calls, which have the longest to wait.
 const CANDIDATES: usize = 16;
 /// An empty buffer larger than this is given back.
 const MAX_IDLE_BYTES: usize = 1 << 20;
 
-/// A call works on a copy of its session's state, which the session adopts with the result.
+#[derive(Clone, Copy)]
 pub struct Job {
-    pub state: Session,
     /// Where its command runs. With none, it waits for the session to be committed.
     pub shard: Option<ShardId>,
     pub timeout: Option<Duration>,
 }
 
 pub enum Outcome {
-    Done(Session, Result<Replies, Failure>),
+    Done(Result<Replies, Failure>),
     /// Its time is up, and it may have run. It goes on, and will be done later.
     Overdue,
     Stopped,
@@ -53,9 +55,12 @@ pub struct Tag {
     is_command: bool,
 }
 
+/// A call works on a copy of its session's state, which replaces the original with the result.
 enum Slot {
     Waiting(Option<Waker>),
-    Ready(Outcome),
+    Done(Session, Result<Replies, Failure>),
+    Overdue,
+    Stopped,
     Abandoned,
 }
 
@@ -73,7 +78,7 @@ struct Calls {
 /// Each job comes with the length of its command, and the commands lie end to end.
 #[derive(Default)]
 struct Inbox {
-    jobs: Vec<(Key, Job, usize)>,
+    jobs: Vec<(Key, Session, Job, usize)>,
     commands: Vec<u8>,
 }
 
@@ -125,7 +130,7 @@ impl Driver {
     /// Returns `None` if the driver has stopped. The caller leads if nobody does, but its first turn
     /// comes only when it is next polled, so that other tasks' calls can join the batch.
     #[inline]
-    pub fn submit(&self, job: Job, command: &[u8], waker: &Waker) -> Option<Key> {
+    pub fn submit(&self, state: &Session, job: Job, command: &[u8], waker: &Waker) -> Option<Key> {
         let slot = Slot::Waiting(Some(waker.clone()));
         let mut guard = lock(&self.calls);
         let calls = &mut *guard;
@@ -133,7 +138,7 @@ impl Driver {
             return None;
         }
         let key = Key(calls.slots.insert(slot));
-        calls.inbox.jobs.push((key, job, command.len()));
+        calls.inbox.jobs.push((key, state.clone(), job, command.len()));
         calls.inbox.commands.extend_from_slice(command);
         calls.newest[calls.submitted % CANDIDATES] = key.0;
         calls.submitted = calls.submitted.wrapping_add(1);
@@ -147,9 +152,15 @@ impl Driver {
 
     /// After any outcome but `Overdue`, the key is no longer the caller's.
     #[inline]
-    pub fn poll(&self, key: Key, waker: &Waker, uses_couriers: bool) -> (Poll<Outcome>, Help) {
+    pub fn poll(
+        &self,
+        key: Key,
+        state: &mut Session,
+        waker: &Waker,
+        uses_couriers: bool,
+    ) -> (Poll<Outcome>, Help) {
         let mut calls = lock(&self.calls);
-        if let Some(outcome) = calls.take_outcome(key) {
+        if let Some(outcome) = calls.take_outcome(key, state) {
             hand_over(calls, key);
             return (Poll::Ready(outcome), Help::None);
         }
@@ -162,22 +173,34 @@ impl Driver {
             return (Poll::Pending, Help::None);
         }
         drop(calls);
-        self.lead(key, waker, uses_couriers)
+        self.lead(key, state, waker, uses_couriers)
     }
 
     #[inline(never)]
-    fn lead(&self, key: Key, waker: &Waker, uses_couriers: bool) -> (Poll<Outcome>, Help) {
+    fn lead(
+        &self,
+        key: Key,
+        state: &mut Session,
+        waker: &Waker,
+        uses_couriers: bool,
+    ) -> (Poll<Outcome>, Help) {
         let is_worth_spinning = match self.io.try_lock() {
             Ok(mut io) => {
-                let now = io.reactor.now();
+                let mut now = io.reactor.now();
+                let poll_ends_at = now.time + self.spin / POLLS_PER_SPIN;
                 self.led_at_ns.store(now.time.0, Relaxed);
                 self.turn(&mut io, now, Some(key), uses_couriers);
+                while io.commands_running > 0 && io.active_at < now.time && now.time < poll_ends_at
+                {
+                    now = io.reactor.now();
+                    self.turn(&mut io, now, Some(key), uses_couriers);
+                }
                 io.commands_running > 0 && now.time - io.active_at < self.spin
             }
             Err(error) => matches!(error, TryLockError::WouldBlock),
         };
         let mut calls = lock(&self.calls);
-        if let Some(outcome) = calls.take_outcome(key) {
+        if let Some(outcome) = calls.take_outcome(key, state) {
             hand_over(calls, key);
             return (Poll::Ready(outcome), Help::None);
         }
@@ -195,14 +218,12 @@ impl Driver {
     pub fn leave(&self, key: Key, is_abandoned: bool) {
         let mut calls = lock(&self.calls);
         let left = match &calls.slots[key.0] {
-            Slot::Ready(Outcome::Done(..) | Outcome::Stopped) if is_abandoned => {
-                Some(calls.slots.remove(key.0))
-            }
+            Slot::Done(..) | Slot::Stopped if is_abandoned => Some(calls.slots.remove(key.0)),
             _ if is_abandoned => Some(std::mem::replace(&mut calls.slots[key.0], Slot::Abandoned)),
             Slot::Waiting(_) => {
                 Some(std::mem::replace(&mut calls.slots[key.0], Slot::Waiting(None)))
             }
-            Slot::Ready(_) | Slot::Abandoned => None,
+            _ => None,
         };
         hand_over(calls, key);
         // Dropping a waker may drop a task, whose own calls then need the lock.
@@ -238,8 +259,8 @@ impl Driver {
         let mut calls = lock(&self.calls);
         calls.is_stopped = true;
         for (_, slot) in &mut calls.slots {
-            if !matches!(slot, Slot::Ready(Outcome::Done(..))) {
-                woken.extend(slot.fill(Outcome::Stopped));
+            if !matches!(slot, Slot::Done(..)) {
+                woken.extend(slot.fill(Slot::Stopped));
             }
         }
         drop(calls);
@@ -277,7 +298,7 @@ impl Driver {
         }
         while let Some(&Tag { key, .. }) = core.poll_overdue() {
             if let slot @ Slot::Waiting(_) = &mut calls.slots[key.0] {
-                woken.extend(slot.fill(Outcome::Overdue));
+                woken.extend(slot.fill(Slot::Overdue));
             }
         }
         let mut own_waker = None;
@@ -286,7 +307,7 @@ impl Driver {
             match &mut calls.slots[tag.key.0] {
                 Slot::Abandoned => drop(calls.slots.remove(tag.key.0)),
                 slot => {
-                    let waker = slot.fill(Outcome::Done(session, result.map(|it| it.replies)));
+                    let waker = slot.fill(Slot::Done(session, result.map(|it| it.replies)));
                     if Some(tag.key) == leader { own_waker = waker } else { woken.extend(waker) }
                 }
             }
@@ -315,24 +336,31 @@ fn hand_over(mut calls: MutexGuard<Calls>, key: Key) {
 
 impl Calls {
     #[inline]
-    fn take_outcome(&mut self, key: Key) -> Option<Outcome> {
-        let taken = match &mut self.slots[key.0] {
-            slot @ Slot::Ready(Outcome::Overdue) => std::mem::replace(slot, Slot::Waiting(None)),
-            Slot::Ready(_) => self.slots.remove(key.0),
-            _ => return None,
-        };
-        let Slot::Ready(outcome) = taken else { unreachable!("it was just seen") };
-        Some(outcome)
+    fn take_outcome(&mut self, key: Key, state: &mut Session) -> Option<Outcome> {
+        match &mut self.slots[key.0] {
+            Slot::Waiting(_) | Slot::Abandoned => None,
+            slot @ Slot::Overdue => {
+                *slot = Slot::Waiting(None);
+                Some(Outcome::Overdue)
+            }
+            Slot::Done(..) | Slot::Stopped => match self.slots.remove(key.0) {
+                Slot::Done(after, result) => {
+                    *state = after;
+                    Some(Outcome::Done(result))
+                }
+                _ => Some(Outcome::Stopped),
+            },
+        }
     }
 }
 
 impl Slot {
     /// Returns the waker of whoever waits.
     #[inline]
-    fn fill(&mut self, outcome: Outcome) -> Option<Waker> {
-        match std::mem::replace(self, Slot::Ready(outcome)) {
+    fn fill(&mut self, outcome: Slot) -> Option<Waker> {
+        match std::mem::replace(self, outcome) {
             Slot::Waiting(waker) => waker,
-            Slot::Ready(_) | Slot::Abandoned => None,
+            _ => None,
         }
     }
 }
@@ -342,7 +370,7 @@ impl Inbox {
     #[inline]
     fn start(&mut self, core: &mut Core<Tag>, now: Now) -> usize {
         let (mut unread, mut count) = (&self.commands[..], 0);
-        for (key, Job { state, shard, timeout }, length) in self.jobs.drain(..) {
+        for (key, state, Job { shard, timeout }, length) in self.jobs.drain(..) {
             let commands = unread.split_off(..length).expect("a job comes with its command");
             let deadline = timeout.and_then(|timeout| {
                 Some(Time(now.time.0.checked_add(timeout.as_nanos().try_into().ok()?)?))

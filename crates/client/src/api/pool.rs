@@ -13,6 +13,7 @@ use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use rustix::event::{EventfdFlags, PollFd, PollFlags, eventfd};
+use tidemark_dpr::Session;
 use tidemark_wire::Trust;
 use tidemark_wire::net::Clock;
 
@@ -25,14 +26,14 @@ use crate::{ConnectError, Options, Reactor, Switchboard};
 const SPIN: Duration = Duration::from_micros(150);
 /// With fewer cores, spinning would take the one that the reply needs.
 const MIN_CORES_TO_SPIN: usize = 4;
-const CORES_PER_DRIVER: usize = 3;
+const CORES_PER_DRIVER: usize = 2;
 const MAX_DEFAULT_DRIVERS: usize = 16;
 /// A fraction of what one can carry, so that a client that is held back by its drivers gets more.
 const CALLS_PER_S_PER_DRIVER: f64 = 150_000.0;
 const RESIZE_EVERY: Duration = Duration::from_millis(20);
 /// From this many drivers up, they share their connections through a switchboard.
 const MIN_SHARING_DRIVERS: usize = 6;
-const DRIVERS_PER_COURIER: usize = 6;
+const DRIVERS_PER_COURIER: usize = 8;
 
 /// Dropping it ends the thread.
 pub struct Pool {
@@ -118,6 +119,7 @@ impl Pool {
     #[inline]
     pub async fn call(
         &self,
+        state: &mut Session,
         mut job: Option<(Job, &[u8])>,
         ticket: &mut Option<Ticket>,
         driver_used: &mut usize,
@@ -130,7 +132,7 @@ impl Pool {
             let in_use = shared.in_use.load(Acquire);
             if let Some((job, command)) = job.take() {
                 let driver = thread_number() % in_use;
-                let key = shared.driver(driver).submit(job, command, context.waker());
+                let key = shared.driver(driver).submit(state, job, command, context.waker());
                 *ticket = key.map(|key| Ticket { driver, key });
                 (guard.1, *driver_used) = (*ticket, driver);
                 if shared.is_asleep.load(SeqCst) && shared.is_asleep.swap(false, SeqCst) {
@@ -139,8 +141,12 @@ impl Pool {
                 return key.map_or(Poll::Ready(Outcome::Stopped), |_| Poll::Pending);
             }
             let Ticket { driver, key } = ticket.expect("a call is under way");
-            let (outcome, help) =
-                shared.driver(driver).poll(key, context.waker(), in_use >= MIN_SHARING_DRIVERS);
+            let (outcome, help) = shared.driver(driver).poll(
+                key,
+                state,
+                context.waker(),
+                in_use >= MIN_SHARING_DRIVERS,
+            );
             if help == Help::WakeThread {
                 shared.wake();
             }

@@ -117,8 +117,8 @@ impl Session {
     /// Like [`execute`](Self::execute), but gives the reply as the store encoded it, which needs no
     /// allocation if it is short. A command's own error is such a reply too.
     #[inline]
-    pub fn command_encoded(&mut self, args: &[&[u8]]) -> impl Pending {
-        self.send(args)
+    pub fn command_encoded(&mut self, command: impl Args) -> impl Pending {
+        self.send(command)
     }
 
     #[inline]
@@ -126,9 +126,9 @@ impl Session {
         let timeout = self.next_timeout.take().or(self.timeout);
         self.check_usable()?;
         let shard = self.prepare(&command)?;
-        let job = Job { state: self.state.clone(), shard: Some(shard), timeout };
-        let job = Some((job, self.uncommitted.unanswered()));
-        let outcome = self.pool.call(job, &mut self.unresolved, &mut self.driver).await;
+        let job = Some((Job { shard: Some(shard), timeout }, self.uncommitted.unanswered()));
+        let outcome =
+            self.pool.call(&mut self.state, job, &mut self.unresolved, &mut self.driver).await;
         self.conclude(outcome)
     }
 
@@ -154,7 +154,11 @@ impl Session {
             return Some(Err(forked));
         }
         loop {
-            match self.pool.call(None, &mut self.unresolved, &mut self.driver).await {
+            match self
+                .pool
+                .call(&mut self.state, None, &mut self.unresolved, &mut self.driver)
+                .await
+            {
                 Outcome::Overdue => {}
                 outcome => return Some(self.conclude(outcome)),
             }
@@ -165,12 +169,12 @@ impl Session {
     pub async fn wait_committed(&mut self) -> Result<(), Error> {
         let timeout = self.next_timeout.take().or(self.timeout);
         self.check_usable()?;
-        let (job, mut wait) =
-            (Job { state: self.state.clone(), shard: None, timeout }, Wait(&self.pool, None));
-        let outcome = self.pool.call(Some((job, &[])), &mut wait.1, &mut self.driver).await;
+        let (job, mut wait) = (Job { shard: None, timeout }, Wait(&self.pool, None));
+        let outcome =
+            self.pool.call(&mut self.state, Some((job, &[])), &mut wait.1, &mut self.driver).await;
         drop(wait);
-        let Outcome::Done(state, result) = outcome else { return Err(Error::Stopped) };
-        self.adopt(state);
+        let Outcome::Done(result) = outcome else { return Err(Error::Stopped) };
+        self.uncommitted.drop_through(self.state.committed());
         result.map(drop).map_err(|failure| self.explain(failure))
     }
 
@@ -225,9 +229,9 @@ impl Session {
     #[inline]
     fn conclude(&mut self, outcome: Outcome) -> Result<Replies, Error> {
         match outcome {
-            Outcome::Done(state, result) => {
+            Outcome::Done(result) => {
                 self.uncommitted.settle(result.is_ok());
-                self.adopt(state);
+                self.uncommitted.drop_through(self.state.committed());
                 result.map_err(|failure| self.explain(failure))
             }
             Outcome::Overdue => Err(Error::TimedOut),
@@ -253,11 +257,6 @@ impl Session {
             Route::Anywhere => Ok(ShardId(0)),
             Route::EveryShard => Err(invalid(&"ERR it spans every shard; send it to a gateway")),
         }
-    }
-
-    fn adopt(&mut self, state: tidemark_dpr::Session) {
-        self.uncommitted.drop_through(state.committed());
-        self.state = state;
     }
 
     fn explain(&mut self, failure: Failure) -> Error {
