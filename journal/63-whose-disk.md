@@ -36,7 +36,7 @@ A text file in the directory names its cluster and node, with a checksum. Three 
 
 An unmounted disk leaves an empty directory, which looks like a new disk. With one copy the shard would be written there from
 memory, commits would go on, and mounting the real disk again would hide them. So a running worker refuses a directory on a device
-that lay beneath its first one. A worker that starts later cannot know, and treats it as an empty disk.
+that lay beneath its first one. A worker that started later could not know, until [journal 92](92-a-second-hunt-for-lost-data.md).
 
 ## A wrong guess
 

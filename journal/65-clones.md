@@ -44,6 +44,6 @@ it has been restored. Both are accepted. A copied node's gateway starts only fro
 - A copy made block by block, such as a machine's image, keeps its inodes. It is kept out only while the original speaks. So is a
   copy of a directory that has no label yet.
 - A clone that is started at the original's own addresses, while that is stopped, *is* the original, and takes its store in etcd.
-- A clone keeps the key that signs tokens, so each accepts the other's. For a separate cluster, restore a backup.
+- A clone kept the key that signs tokens, so each accepted the other's, until [journal 92](92-a-second-hunt-for-lost-data.md).
 
 The fault runner's `clone` sends `FLUSHALL` to a clone as it starts. With the forgetting taken out, a run of 10 s had 50,040 violations.

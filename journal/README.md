@@ -90,6 +90,8 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 90 | [Stock clients in the fault runner](90-stock-clients-in-the-fault-runner.md) |
 | 91 | [Checking the fast and durable ports](91-checking-the-fast-and-durable-ports.md) |
 | 96 | [Tests that changed together with their code](96-tests-that-changed-with-their-code.md) |
+| 92 | [A second hunt for lost and stranded data](92-a-second-hunt-for-lost-data.md) |
+| 93 | [The guide, followed to the letter](93-the-guide-to-the-letter.md) |
 | 94 | [A second hunt for requests that hurt other clients](94-a-second-hunt.md) |
 | 95 | [A second hunt for wrong answers](95-wrong-answers-again.md) |
 | 97 | [Typed commands in Python, TypeScript and Rust](97-typed-commands.md) |

@@ -58,7 +58,8 @@ fn wait_until_it_says(node: &Running, words: &str) {
 }
 
 #[test]
-fn the_only_coordinator_is_moved_and_the_copy_that_is_left_behind_is_refused() {
+fn the_only_coordinator_is_moved_and_the_copy_that_is_left_behind_is_refused_until_the_newest_is_back()
+ {
     let fleet = configured("", 3);
     let mut nodes = fleet.start(3);
     count(&fleet);
@@ -76,6 +77,11 @@ fn the_only_coordinator_is_moved_and_the_copy_that_is_left_behind_is_refused() {
     fs::write(fleet.config(), before).unwrap();
     nodes = (0..3).map(|id| fleet.spawn(id)).collect();
     wait_until_it_says(&nodes[0], "it is an old copy");
+    nodes[0].stop();
+    copy(&other.join("coordinator"), &fleet.0.dir());
+    nodes[0] = fleet.spawn(0);
+    nodes.iter_mut().for_each(Running::wait_until_ready);
+    assert_eq!(count(&fleet), 3);
 }
 
 #[test]
@@ -267,15 +273,21 @@ fn a_node_whose_disk_is_full_is_drained() {
     assert_eq!(count(&fleet), 2);
 }
 
-#[test]
-fn a_node_that_is_not_stopping_yet_stops_once_it_is_drained() {
+/// A key on the last shard, which is node 1's.
+fn large_key() -> String {
+    format!("{{{}}}large", key_on(SHARDS - 1, SHARDS))
+}
+
+/// Two nodes. Node 1 has been told to stop, but has a shard that is only in memory, over a full disk.
+fn not_stopping_yet() -> Option<(Fleet, SmallDisk, Vec<Running>)> {
     let fleet = configured("", 2);
-    let Some(disk) = SmallDisk::mount(disk_of(&fleet, 1)) else { return };
+    // The worker is paused for as long as the disk takes to fill.
+    fleet.edit("[tuning]", "[tuning]\non_crash = 'rollback'");
+    let disk = SmallDisk::mount(disk_of(&fleet, 1))?;
     let mut nodes = fleet.start(2);
     // A small shard would fit in the few blocks that its worker frees by itself.
-    let large = format!("{{{}}}large", key_on(SHARDS - 1, SHARDS));
     let mut client = fleet.0.connect();
-    client.call::<()>(&format!("SET {large} {}", "x".repeat(1 << 20))).unwrap();
+    client.call::<()>(&format!("SET {} {}", large_key(), "x".repeat(1 << 20))).unwrap();
     client.commit();
     // A file that is still open would give its space back only after the disk had been filled.
     restart(&fleet, &mut nodes, 1);
@@ -288,11 +300,23 @@ fn a_node_that_is_not_stopping_yet_stops_once_it_is_drained() {
     fleet.wait_for_problem(".snap: No space");
     signal(nodes[1].pid(), Signal::TERM);
     wait_until_it_says(&nodes[1], "not stopping yet");
+    Some((fleet, disk, nodes))
+}
 
+#[test]
+fn a_node_that_is_not_stopping_yet_stops_at_a_second_signal() {
+    let Some((_fleet, _disk, mut nodes)) = not_stopping_yet() else { return };
+    wait_until_it_says(&nodes[1], "signal again to kill it");
+    nodes[1].stop();
+}
+
+#[test]
+fn a_node_that_is_not_stopping_yet_stops_once_it_is_drained() {
+    let Some((fleet, _disk, mut nodes)) = not_stopping_yet() else { return };
     fleet.run("drain 1");
     assert!(nodes[1].wait_for_exit().success());
     go_on_alone(&fleet, &mut nodes[0]);
-    assert_eq!(fleet.0.connect().call(&format!("STRLEN {large}")), Ok(1 << 20));
+    assert_eq!(fleet.0.connect().call(&format!("STRLEN {}", large_key())), Ok(1 << 20));
 }
 
 #[test]
