@@ -14,6 +14,7 @@ import re
 import sys
 from pathlib import Path
 
+import libraries
 import plot
 import rates
 import recovery
@@ -52,6 +53,7 @@ OTHERS = [
     *(resp.tokens, resp.fast_port, resp.durable_port),
     *(recovery.footprint, recovery.redis_footprint, recovery.kill),
     *(recovery.realm_kill, recovery.realm_freeze),
+    *(libraries.client, libraries.programs),
 ]
 PARTS = [machine, rates.sweep, rates.redis, rates.echo, rates.baseline, rates.without, *OTHERS]
 PARTS += [recovery.stall, draw, everything]
