@@ -80,6 +80,8 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 80 | [The fast and durable ports, and many tokens on one connection](80-the-fast-and-durable-ports.md) |
 | 81 | [A durable read that need not wait](81-a-read-that-need-not-wait.md) |
 | 87 | [Five wrong servers that the generator would have passed](87-wrong-servers.md) |
+| 88 | [Futures that do their own I/O](88-futures-that-do-their-own-io.md) |
+| 89 | [One generator, three clients](89-one-generator-three-clients.md) |
 | 83 | [One set of session rules, and three implementations](83-one-set-of-session-rules.md) |
 | 73 | [Receipts are counted at their size](73-what-receipts-take.md) |
 | 74 | [Requests are stamped by the cut, not by a clock](74-stamps-from-the-cut.md) |
