@@ -7,12 +7,12 @@ use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener};
 use std::pin::pin;
 use std::sync::{Arc, Mutex};
-use std::task::{Context, Poll, Waker};
+use std::task::{Context, Poll, Wake, Waker};
 use std::time::Duration;
 
 use pollster::block_on;
 use tidemark_client::{
-    Client, Config, Error, Options, Reactor, Reply, Security, discover, seeds_in,
+    Client, Config, Error, Options, Reactor, Reply, Security, Session, discover, seeds_in,
 };
 use tidemark_dpr::{Recovery, Version, WallTime};
 use tidemark_store::{Changes, Command, Store};
@@ -212,6 +212,30 @@ fn a_future_that_is_never_polled_again_holds_up_neither_its_command_nor_other_se
     assert!(forgotten.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending());
     while block_on(other.get("gold")).unwrap().is_none() {}
     assert_eq!(block_on(forgotten), Ok(5));
+}
+
+#[test]
+fn a_future_may_move_on_from_a_task_that_only_its_waker_keeps_alive() {
+    struct Task {
+        _session: Session,
+    }
+    impl Wake for Task {
+        fn wake(self: Arc<Self>) {}
+    }
+    let (cluster, client) = Cluster::with_client();
+    cluster.set_busy(true);
+    let (done, is_done) = std::sync::mpsc::channel();
+    std::thread::spawn(move || {
+        let (mut left_behind, mut session) = (client.session(), client.session());
+        abandon(left_behind.incrby("gold", 1));
+        let task = Waker::from(Arc::new(Task { _session: left_behind }));
+        let mut call = pin!(session.incrby("gold", 1));
+        assert!(call.as_mut().poll(&mut Context::from_waker(&task)).is_pending());
+        drop(task);
+        // This drops the task, whose session then abandons its own call.
+        done.send(call.poll(&mut Context::from_waker(Waker::noop())).is_pending())
+    });
+    assert_eq!(is_done.recv_timeout(Duration::from_secs(20)), Ok(true), "it has deadlocked");
 }
 
 #[test]

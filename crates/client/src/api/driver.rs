@@ -164,15 +164,18 @@ impl Driver {
             hand_over(calls, key);
             return (Poll::Ready(outcome), Help::None);
         }
-        if let Slot::Waiting(known) = &mut calls.slots[key.0]
-            && !known.as_ref().is_some_and(|known| known.will_wake(waker))
-        {
-            *known = Some(waker.clone());
-        }
-        if *calls.leader.get_or_insert(key) != key {
+        let replaced = match &mut calls.slots[key.0] {
+            Slot::Waiting(Some(known)) if known.will_wake(waker) => None,
+            Slot::Waiting(known) => known.replace(waker.clone()),
+            _ => None,
+        };
+        let is_leader = *calls.leader.get_or_insert(key) == key;
+        drop(calls);
+        // Only now, for the same reason as in `leave`.
+        drop(replaced);
+        if !is_leader {
             return (Poll::Pending, Help::None);
         }
-        drop(calls);
         self.lead(key, state, waker, uses_couriers)
     }
 
