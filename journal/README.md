@@ -70,9 +70,9 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 63 | [Whose disk is this?](63-whose-disk.md) |
 | 64 | [Proof before deleting](64-proof-before-deleting.md) |
 | 65 | [Clones](65-clones.md) |
-| 69 | [Bounding the work and the memory of a request](69-bounding-a-request.md) |
 | 66 | [Witnesses of the coordinator's store](66-witnesses.md) |
 | 67 | [A store that is lost: repairing it, not founding over it, and rewinding](67-a-lost-store.md) |
+| 69 | [Bounding the work and the memory of a request](69-bounding-a-request.md) |
 | 71 | [Snapshots that end, whatever is written](71-snapshots-that-end.md) |
 | 72 | [Backups and restores with no limit on a key's size](72-backups-of-any-size.md) |
 | 86 | [Stopping in any order, hung workers, and callers that never log in](86-stops-hangs-and-strangers.md) |
@@ -89,13 +89,19 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 76 | [Memory is a copy: repairs, evictions and stops](76-memory-is-a-copy.md) |
 | 77 | [Full disks and bad sectors](77-full-disks-and-bad-sectors.md) |
 | 78 | [Every timeout, and what it measures](78-timeouts.md) |
+| 79 | [A halted connection, and what stock clients hide](79-a-halted-connection.md) |
+| 80 | [The fast and durable ports, and many tokens on one connection](80-the-fast-and-durable-ports.md) |
+| 81 | [A durable read that need not wait](81-a-read-that-need-not-wait.md) |
+| 83 | [One set of session rules, and three implementations](83-one-set-of-session-rules.md) |
+| 86 | [Stopping in any order, hung workers, and callers that never log in](86-stops-hangs-and-strangers.md) |
+| 87 | [Five wrong servers that the generator would have passed](87-wrong-servers.md) |
 | 90 | [Stock clients in the fault runner](90-stock-clients-in-the-fault-runner.md) |
 | 91 | [Checking the fast and durable ports](91-checking-the-fast-and-durable-ports.md) |
-| 96 | [Tests that changed together with their code](96-tests-that-changed-with-their-code.md) |
 | 92 | [A second hunt for lost and stranded data](92-a-second-hunt-for-lost-data.md) |
 | 93 | [The guide, followed to the letter](93-the-guide-to-the-letter.md) |
 | 94 | [A second hunt for requests that hurt other clients](94-a-second-hunt.md) |
 | 95 | [A second hunt for wrong answers](95-wrong-answers-again.md) |
+| 96 | [Tests that changed together with their code](96-tests-that-changed-with-their-code.md) |
 | 97 | [Typed commands in Python, TypeScript and Rust](97-typed-commands.md) |
 | 98 | [A C library that survives its caller](98-the-c-library.md) |
 | 100 | [A worker that dies loses nothing](100-a-worker-that-dies.md) |
