@@ -66,3 +66,12 @@ One thing wrong in the system, and two in the checks.
 - One seed of the first 20,000 (7018922 at 1cb256f) broke `NoOrphan`. A repeated `DO` was answered and lost, and its first attempt then ran, which is a documented exception. The player
   excused that only on hearing `ROLLBACK`, and here its token expired first. It now excuses both, and the seed passes on that commit.
 - `outside/` deleted a running node's directory, and failed when the node wrote a file meanwhile. It now deletes again.
+
+## A limit that one more run showed
+
+At ce822f8, seed 18 of `every_promise_holds_through_random_faults_when_every_job_is_long` showed `committed` going from 787 to 783. It has two nodes and one copy, so one witness's mark is enough to
+announce a change. The store went back, and at the same instant a bad sector took node 0's marks. Node 1 did not object, so the old store was taken.
+
+The contract already excepts an emptied witness among two, and now names a bad sector in the marks too. The random faults never harm a disk together with the store, but this story broke sectors behind
+their back. It now keeps their rule, and still breaks marks at other times. **That narrows the test, and the system is unchanged.** To close the gap, a coordinator would have to wait for an operator whenever one of
+two witnesses has lost its marks across a restart, or commits would have to stop when either node does. Both were only argued.

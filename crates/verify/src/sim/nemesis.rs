@@ -335,6 +335,19 @@ impl Nemesis {
         Some(Cure::PutStoreBack)
     }
 
+    /// Gives one of a node's files a bad sector. If that is its marks, the store does not go back
+    /// until the cluster has been healthy again, which is what the contract assumes.
+    #[cfg(test)]
+    pub fn break_sector(&mut self, world: &mut World, host: Host) {
+        let env = &mut world.env;
+        let is_marks = env.dice.chance(0.25) && !env.store.is_old();
+        if is_marks {
+            (self.harmed, self.is_harm_silent) = (Some(host), true);
+            self.calm_at = self.calm_at.max(env.now);
+        }
+        env.machines[host].disk.break_sector(env.dice.bits(), |dir, _| dir.is_empty() == is_marks);
+    }
+
     /// The node loses power, and comes back with an empty, old or damaged disk.
     fn harm_disk(&mut self, world: &mut World, host: Host) -> Option<Cure> {
         let env = &world.env;

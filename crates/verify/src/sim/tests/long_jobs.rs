@@ -335,8 +335,10 @@ fn every_promise_holds_through_random_faults_when_every_job_is_long() {
             nemesis.lurk(world, Duration::from_secs(3));
             nemesis.strike(world);
             // An only copy may be misread, and is then repaired while the faults go on.
-            let (host, bits) = (world.env.dice.within(0..nodes), world.env.dice.bits());
-            world.env.machines[host].disk.break_sector(bits, |_, _| copies == 1);
+            if copies == 1 {
+                let host = world.env.dice.within(0..nodes);
+                nemesis.break_sector(world, host);
+            }
         }
         world.env.machines.iter().for_each(|machine| machine.disk.mend_sectors());
         world.env.is_storming = false;
