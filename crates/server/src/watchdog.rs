@@ -55,10 +55,12 @@ fn thread_states(pid: u32) -> impl Iterator<Item = char> {
     threads.filter_map(|thread| Some(inspect(&thread.path())?.0))
 }
 
-/// Whether every thread of a process has ended. A debugger can keep it from being reaped after that.
-pub(crate) fn has_ended(pid: u32) -> bool {
-    let mut states = thread_states(pid).peekable();
-    states.peek().is_some() && states.all(|state| matches!(state, 'Z' | 'X'))
+/// Whether every thread of a process has ended, and only a debugger keeps it from being reaped.
+pub(crate) fn is_held_after_its_end(pid: u32) -> bool {
+    let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
+    let tracer = status.lines().find_map(|line| line.strip_prefix("TracerPid:"));
+    tracer.is_some_and(|it| it.trim() != "0")
+        && thread_states(pid).all(|state| matches!(state, 'Z' | 'X'))
 }
 
 impl Watchdog {

@@ -27,7 +27,7 @@ use super::{
     monitor,
 };
 use crate::relay;
-use crate::watchdog::{Watchdog, has_ended};
+use crate::watchdog::{Watchdog, is_held_after_its_end};
 use crate::worker::{Lifeline, SharedMemory};
 
 const MAX_QUEUED_SIGNALS: usize = 16;
@@ -308,7 +308,9 @@ impl Post {
         let Some(Running { child, watchdog, .. }) = &mut self.running else { return };
         let reaped = child.try_wait().ok().flatten();
         let is_held = || {
-            watchdog.as_ref().is_some_and(|it| !it.silent_for().is_zero() && has_ended(child.id()))
+            watchdog
+                .as_ref()
+                .is_some_and(|it| !it.silent_for().is_zero() && is_held_after_its_end(child.id()))
         };
         let Some(status) = reaped.or_else(|| is_held().then(|| ExitStatus::from_raw(SIGKILL)))
         else {
