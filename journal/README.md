@@ -106,3 +106,6 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 98 | [A C library that survives its caller](98-the-c-library.md) |
 | 100 | [A worker that dies loses nothing](100-a-worker-that-dies.md) |
 | 101 | [What counts as stuck](101-what-counts-as-stuck.md) |
+| 103 | [What a token's command costs, and a seal that had grown with it](103-what-a-token-costs.md) |
+| 104 | [Dividing 32 cores among workers, gateway and generator](104-dividing-the-cores.md) |
+| 105 | [Pipelines on the fast and durable ports](105-pipelines-on-the-plain-ports.md) |

@@ -135,7 +135,7 @@ def gateway():
 def tokens(*rates):
     """[MILLIONS…]  the main job as token sessions through the gateway; 0 is as fast as it goes"""
     with rig.tidemark() as cluster:
-        for rate in rates or (2, 4, 6, 8, 0):
+        for rate in rates or (0.5, 1, 1.5, 2, 3, 4, 6, 0):
             report = rig.bench(cluster, rate=rate * MILLION, seconds=2 * SECONDS, flags=["--client", "resp"])
             show(f"tokens {offered(rate)}", report)
 
