@@ -54,6 +54,10 @@ A model, searched before any code, gave the rules. Building it found five more, 
 - With two copies, the other nodes can commit the tail while the successor's own disk is still reading its files. Releasing then would make the load fail, and move
   the shard. So the release waits for that disk, though commits do not.
 
+A later review found one more, on real processes. A supervisor that was stopping started no successor. So workers that were killed within 2 ms before
+`SIGTERM` lost what they had answered, in four runs of four, and the stop took 3 s. Each now gets one last successor, which is told to stop once its
+event loop turns. In 32 runs with gaps of up to 10 ms, nothing was lost, and no stop took over 0.4 s. With two copies this is not certain, since the other nodes may leave first.
+
 Twelve bugs are planted, and random runs catch each. The simulator kills a worker between any two writes to its tail, and tears the one that it is in.
 
 ## What is not done

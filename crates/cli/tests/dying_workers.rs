@@ -42,6 +42,21 @@ fn a_paused_worker_that_is_alone_on_its_node_is_replaced_and_loses_nothing() {
 }
 
 #[test]
+fn workers_that_die_just_as_the_cluster_is_stopped_lose_nothing() {
+    for shape in ["--workers 2", "--nodes 3 --workers 3 --copies 2"] {
+        let mut cluster = Cluster::up(&format!("{RARE_COMMITS} {shape}"));
+        for round in 1..=3 {
+            let workers = cluster.wait_until_healthy().pids("worker");
+            assert_eq!(cluster.connect().count(SHARDS), [round; SHARDS]);
+            workers.iter().for_each(|&pid| signal(pid, Signal::KILL));
+            cluster.stop();
+            cluster.start("");
+        }
+        assert_eq!(cluster.connect().counters(SHARDS), [3; SHARDS]);
+    }
+}
+
+#[test]
 fn a_large_uncommitted_value_outlives_its_worker() {
     let cluster = Cluster::up(&format!("{RARE_COMMITS} --workers 1 --op-timeout-ms 60000"));
     let (mut client, key) = (cluster.connect(), key_on(0, SHARDS));

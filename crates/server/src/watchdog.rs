@@ -123,6 +123,11 @@ impl Watchdog {
         self.blocked_checks >= CHECKS_FOR_STUCK || (self.has_started && is_spinning)
     }
 
+    /// Whether the event loop has turned at all.
+    pub fn has_started(&self) -> bool {
+        self.has_started
+    }
+
     /// Whether, when it last spoke, the worker had a shard that no disk holds.
     pub fn has_only_copy(&self) -> bool {
         self.has_only_copy

@@ -66,6 +66,16 @@ struct Running {
     was_killed_as_hung: bool,
 }
 
+/// A worker that dies during a clean stop gets one successor, which commits its tail.
+#[derive(Default, PartialEq, Eq)]
+enum LastSuccessor {
+    #[default]
+    None,
+    Allowed,
+    /// It is told to stop once its event loop turns. Any sooner, the signal might kill it.
+    Starting,
+}
+
 /// One role on one node, and whichever process fills it.
 struct Post {
     node: NodeId,
@@ -78,6 +88,7 @@ struct Post {
     dead: VecDeque<Incarnation>,
     /// The memory that a worker's processes hand on. Each starts only once the last has ended.
     tail: Option<File>,
+    last_successor: LastSuccessor,
     /// Workers that have ended while a debugger held them.
     unreaped: Vec<Child>,
 }
@@ -156,6 +167,7 @@ impl Supervisor {
         for post in &mut self.posts {
             post.kill_if_hung(hung_after);
             post.reap();
+            post.stop_last_successor();
             if post.due().is_some_and(|due| due <= Instant::now()) {
                 post.start(&self.cluster, &self.scribe);
             }
@@ -191,8 +203,10 @@ impl Supervisor {
     /// Returns whether they all ended in time. The others are looked after meanwhile.
     fn end(&mut self, which: impl Fn(&Post) -> bool, signal: Signal, patience: Duration) -> bool {
         for post in self.posts.iter_mut().filter(|post| which(post)) {
-            post.start_at = None;
-            post.signal(signal);
+            post.stop(signal);
+            if signal == Signal::TERM && post.tail.is_some() {
+                post.last_successor = LastSuccessor::Allowed;
+            }
         }
         let (mut deadline, mut has_warned) = (Instant::now() + patience, false);
         loop {
@@ -223,8 +237,8 @@ impl Post {
     fn new(node: NodeId, role: Role, address: std::net::SocketAddr) -> Post {
         let process = Process::new(role, Some(node), address);
         let start_at = Some(Instant::now());
-        let (dead, tail, unreaped) = Default::default();
-        Post { node, process, running: None, start_at, failures: 0, dead, tail, unreaped }
+        let (running, failures, dead, tail, last_successor, unreaped) = Default::default();
+        Post { node, process, running, start_at, failures, dead, tail, last_successor, unreaped }
     }
 
     fn due(&self) -> Option<Instant> {
@@ -249,6 +263,19 @@ impl Post {
         if is_hung && !watchdog.has_only_copy() {
             *was_killed_as_hung = true;
             self.signal(Signal::KILL);
+        }
+    }
+
+    fn stop(&mut self, signal: Signal) {
+        (self.start_at, self.last_successor) = (None, LastSuccessor::None);
+        self.signal(signal);
+    }
+
+    fn stop_last_successor(&mut self) {
+        if self.last_successor == LastSuccessor::Starting
+            && self.watchdog().is_some_and(Watchdog::has_started)
+        {
+            self.stop(Signal::TERM);
         }
     }
 
@@ -325,7 +352,9 @@ impl Post {
         if since.elapsed() > STEADY_AFTER {
             self.failures = 0;
         }
-        if self.start_at.is_none() {
+        if self.last_successor == LastSuccessor::Allowed && !status.success() {
+            self.last_successor = LastSuccessor::Starting;
+        } else if self.start_at.is_none() {
             return;
         }
         if was_killed_as_hung {
