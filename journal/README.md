@@ -75,14 +75,6 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 69 | [Bounding the work and the memory of a request](69-bounding-a-request.md) |
 | 71 | [Snapshots that end, whatever is written](71-snapshots-that-end.md) |
 | 72 | [Backups and restores with no limit on a key's size](72-backups-of-any-size.md) |
-| 86 | [Stopping in any order, hung workers, and callers that never log in](86-stops-hangs-and-strangers.md) |
-| 79 | [A halted connection, and what stock clients hide](79-a-halted-connection.md) |
-| 80 | [The fast and durable ports, and many tokens on one connection](80-the-fast-and-durable-ports.md) |
-| 81 | [A durable read that need not wait](81-a-read-that-need-not-wait.md) |
-| 87 | [Five wrong servers that the generator would have passed](87-wrong-servers.md) |
-| 88 | [Futures that do their own I/O](88-futures-that-do-their-own-io.md) |
-| 89 | [One generator, three clients](89-one-generator-three-clients.md) |
-| 83 | [One set of session rules, and three implementations](83-one-set-of-session-rules.md) |
 | 73 | [Receipts are counted at their size](73-what-receipts-take.md) |
 | 74 | [Requests are stamped by the cut, not by a clock](74-stamps-from-the-cut.md) |
 | 75 | [A `DO` that a stock client repeats unseen](75-a-repeated-do.md) |
@@ -95,6 +87,8 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 83 | [One set of session rules, and three implementations](83-one-set-of-session-rules.md) |
 | 86 | [Stopping in any order, hung workers, and callers that never log in](86-stops-hangs-and-strangers.md) |
 | 87 | [Five wrong servers that the generator would have passed](87-wrong-servers.md) |
+| 88 | [Futures that do their own I/O](88-futures-that-do-their-own-io.md) |
+| 89 | [One generator, three clients](89-one-generator-three-clients.md) |
 | 90 | [Stock clients in the fault runner](90-stock-clients-in-the-fault-runner.md) |
 | 91 | [Checking the fast and durable ports](91-checking-the-fast-and-durable-ports.md) |
 | 92 | [A second hunt for lost and stranded data](92-a-second-hunt-for-lost-data.md) |
