@@ -49,6 +49,7 @@ SHAPES = {
     "crashes-one-copy": dict(shards=12, nodes=2, workers=4, copies=1, checkpoint_ms=200, goods=True, lockers=8),
     "crashes-two-copies": dict(shards=12, nodes=3, workers=6, copies=2, goods=True, lockers=8),
     "crashes-etcd": dict(shards=24, nodes=4, workers=12, copies=2, checkpoint_ms=200, relay_above=4, etcd=Etcd.URLS),
+    "crashes-shifts": dict(shards=24, nodes=3, workers=9, copies=2, balance_above=100, gateway_threads=8),
     "mistakes-one-copy": dict(shards=8, nodes=3, workers=3, copies=1),
     "mistakes-two-copies": dict(shards=8, nodes=3, workers=6, copies=2),
 }
@@ -151,6 +152,7 @@ def check_shape(shape, root, options):
         proofs += more if setting in SHAPES[shape] else []
     if kind is Crashes:
         proofs = ["workers killed", "paused workers replaced", "transactions that were too much work"]
+        proofs += ["shifts"] if "balance_above" in flags else []
     proofs += ["fast DO answered", "durable DO answered", "DO repeated", "commands that shared a connection"]
     for proof in proofs:
         assert checker.counts[proof], f"the run proves little, with no {proof}"
