@@ -72,42 +72,31 @@ class SharedConnection:
 
     def __init__(self, cluster, node, port):
         self.cluster, self.node, self.port = cluster, node, port
-        self.lock, self.connection, self.waiting = threading.Lock(), None, None
+        self.lock, self.connection, self.last = threading.Lock(), None, None
         self.overlaps = 0
 
     def call(self, commands):
-        reply = Future()
+        mine = Future()
         with self.lock:
             if not self.connection:
-                self.connection, self.waiting = self.cluster.connect(self.node, 2, 7, PORTS[self.port]), deque()
-            connection, waiting = self.connection, self.waiting
+                self.connection, self.last = self.cluster.connect(self.node, 2, 7, PORTS[self.port]), None
+            connection, before, self.last = self.connection, self.last, mine
+            self.overlaps += bool(before and not before.done())
             try:
                 connection.send(*commands)
             except OSError:
                 self.connection = None
                 raise
-            waiting.append((len(commands), reply))
-            if len(waiting) == 1:
-                threading.Thread(target=self.read, args=(connection, waiting), daemon=True).start()
-            else:
-                self.overlaps += 1
-        return reply.result()
-
-    def read(self, connection, waiting):
         try:
-            while True:
-                count, reply = waiting[0]
-                reply.set_result([connection.read() for _ in range(count)][-1])
-                with self.lock:
-                    waiting.popleft()
-                    if not waiting:
-                        return
+            if before:
+                before.result()
+            mine.set_result([connection.read() for _ in commands][-1])
         except OSError as error:
             with self.lock:
                 if self.connection is connection:
                     self.connection = None
-                for _, reply in waiting:
-                    reply.set_exception(error)
+            mine.set_exception(OSError(str(error)))
+        return mine.result()
 
 
 class PooledSession(TokenSession):
