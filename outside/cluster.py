@@ -53,12 +53,6 @@ def is_dead(pid):
     return thread_states(pid) <= {"Z"}
 
 
-def born_at(pid):
-    """Tells a process from a later one that is given its number, which on a busy machine takes seconds."""
-    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-        return open(f"/proc/{pid}/stat").read().rsplit(")", 1)[1].split()[19]
-
-
 def pause(pids):
     send_signal(pids, signal.SIGSTOP)
     until(lambda: all(thread_states(pid) <= {"T", "Z"} for pid in pids), 20, "a pause")
@@ -199,11 +193,10 @@ class Cluster:
         raise AssertionError(f"no `ready` line; see {self.dir}.log")
 
     def stop(self, number=signal.SIGTERM):
-        births = {pid: born_at(pid) for pid in self.pids()}
+        pids = self.pids()
         self.up.send_signal(number)
         exit_code = self.up.wait(30)
-        living = {pid: thread_states(pid) for pid, born in births.items() if not is_dead(pid) and born and born_at(pid) == born}
-        assert not living, f"a process outlived `up`: {living}"
+        assert all(map(is_dead, pids)), "a process outlived `up`"
         return exit_code
 
     def destroy(self):
