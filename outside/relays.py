@@ -82,8 +82,8 @@ class RelayFaults(Faults):
         return deck
 
     @contextmanager
-    def harming(self, every=False, whole_node=False, only_links=False):
-        """Yields a relay's address and process, or every relay's. With `only_links`, no worker may be given up on."""
+    def harming(self, every=False, whole_node=False, is_free=False):
+        """Yields a relay's address and process, or every relay's. With `is_free`, no worker may be given up on."""
         self.cluster.wait_healthy()
         # A fault that has just ended may still be reported.
         time.sleep(2)
@@ -100,7 +100,11 @@ class RelayFaults(Faults):
         with open(f"{self.cluster.dir}/logs/tidemark.log", errors="replace") as log:
             reasons = {int(line): why for why, line in re.findall(r"rolling back, because (.*) worldline=(\d+)", log.read())}
         rollbacks = [reasons.get(line, "no reason") for line in range(before["worldline"] + 1, after["worldline"] + 1)]
-        self.blames.append((set() if only_links else harmed, rollbacks))
+        self.blames.append((set() if is_free else harmed, rollbacks))
+
+    def recovers(self):
+        """Whether a worker that is killed or paused must cost no rollback."""
+        return self.cluster.flags["on_crash"] == "recover"
 
     def name(self, worker):
         return f"worker {int(worker['address'].split(':')[1]) - self.cluster.port - FIRST_WORKER} of node {worker['node']}"
@@ -112,11 +116,11 @@ class RelayFaults(Faults):
         assert users & {process["pid"] for process in status["processes"]}, "no worker has a link to a relay"
 
     def kill_relay(self):
-        with self.harming() as relays:
+        with self.harming(is_free=self.recovers()) as relays:
             kill(relays.values())
 
     def kill_every_relay(self):
-        with self.harming(every=True) as relays:
+        with self.harming(every=True, is_free=self.recovers()) as relays:
             kill(relays.values())
 
     def kill_relay_and_leader(self):
@@ -124,11 +128,11 @@ class RelayFaults(Faults):
             kill([*relays.values(), *self.cluster.pids(role="coordinator", node=self.cluster.status()["leader"])])
 
     def pause_relay(self):
-        with self.harming() as relays:
+        with self.harming(is_free=self.recovers()) as relays:
             self.paused(relays.values(), CUT_S)
 
     def pause_every_relay(self):
-        with self.harming(every=True) as relays:
+        with self.harming(every=True, is_free=self.recovers()) as relays:
             self.paused(relays.values(), CUT_S)
 
     def block(self, *matches):
@@ -137,7 +141,7 @@ class RelayFaults(Faults):
         drop()
 
     def cut_off_relay(self, every=False):
-        with self.harming(every, only_links=True) as relays:
+        with self.harming(every, is_free=True) as relays:
             addresses, port = f"{{ {','.join(relays)} }}", self.cluster.port + RELAY
             self.block(f"ip daddr {addresses} tcp dport {port}", f"ip saddr {addresses} tcp sport {port}")
 
@@ -172,5 +176,5 @@ class CrowdFaults(RelayFaults):
         return deck
 
     def strand_every_relay(self):
-        with self.harming(every=True, only_links=True):
+        with self.harming(every=True, is_free=True):
             strand_relays(self.cluster)

@@ -150,6 +150,9 @@ def check_shape(shape, root, options):
     proofs = ["sessions rolled back", "RETRY answered", "disks that lost an unsynced write"]
     for setting, more in PROOFS.items():
         proofs += more if setting in SHAPES[shape] else []
+    if flags["on_crash"] == "recover" and "relay_above" in flags:
+        # A dead relay must then cost no rollback, which is checked instead.
+        proofs.remove("rollbacks for relays")
     if kind is Crashes:
         proofs = ["workers killed", "paused workers replaced", "transactions that were too much work"]
         proofs += ["shifts"] if "balance_above" in flags else []
