@@ -2,7 +2,7 @@
 
 The [outside check](40-outside-check.md) knew six promises and one port. Since then the contract has gained the fast and durable ports, shared
 connections, a repeated `DO`, workers that die without loss, and refusals of old stores and wrong disks. Their authors had tested them, but nobody
-had held real processes to the documents alone. This was written from the documents, and the Rust source was read only to trace the two failures below.
+had held real processes to the documents alone. This was written from the documents, and the Rust source was read only to trace the failures below.
 
 ## Choices
 
@@ -37,4 +37,13 @@ kills of two workers, and the checker gave 547 violations.
 ## Failures on the way
 
 - `delete_store` waited in vain for the store to be written again. It had deleted the largest file in the directory, which is not the store but the space reserved for it.
-- One run of `relays` said that a process outlived `up`. See below.
+- **One run of `relays` on 5aca7ba said that a process outlived `up`.** My first guess was a reused process id, since the machine went through all of them in a minute,
+  and I changed the check for it. But 56 stops of that shape showed no reuse. The supervisor took a worker for ended if every thread listed in `/proc` was a zombie, and such a
+  listing skips living threads while others exit. A copy of that test in C was wrong in 83 of 1,500 kills. So `up` could exit, or start a successor, before a worker was gone.
+  f7866fd had meanwhile confined it to workers under a debugger, and the check is as it was. The one failure left no record of which process it was.
+- **One run of `forty-eight-workers` with `--on-crash recover` was not `healthy` 30 s after a node's files were erased,** and its coordinator did not answer. The load average was 271 on 32 cores,
+  and `crowd` beside it took 24 s over a fault of about five in the same half minute. With a debug build, the coordinator wants about 13% of a core in that shape. Confined to two cores it got 9% and
+  the cluster recovered each time. Confined to one it got 2%, and failed in the same way. Starvation is the likely cause, but that run's share was not measured.
+- With `--on-crash recover`, `relays-one-copy` lacked the rollback for a relay that it takes as proof of its faults. None is due in that mode, so a killed or paused relay must now cost none.
+- In one run `up` vanished without a word. The shell that had put the check in the background ended while the check had `up` paused, and `up` got `SIGHUP`. That was reproduced on an idle
+  cluster. Start a background check with `setsid`.
