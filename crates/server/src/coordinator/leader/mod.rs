@@ -29,7 +29,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidemark_dpr::probe::reached;
-use tidemark_dpr::{CutFinder, Deps, NodeId, Now, ShardId, Time, Version};
+use tidemark_dpr::{CutFinder, Deps, NodeId, Now, Position, ShardId, Time, Version};
 use tidemark_wire::{
     Change, Feed, Link, Links, Message, Phase, Readings, Revision, ShardState, Step, View, WorkerId,
 };
@@ -83,6 +83,8 @@ struct Heard {
     revision: Revision,
     /// The dependencies of its newest version that held operations.
     deps: Deps,
+    /// The end of its log as last reported, and when that last moved.
+    persisted: (Position, Time),
 }
 
 pub(super) struct Leader {

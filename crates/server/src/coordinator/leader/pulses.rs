@@ -190,8 +190,12 @@ impl Leader {
     /// A tenure is given to one process, so a report or a state with the current one is the owner's.
     fn handle_report(&mut self, now: Time, ShardReport { shard, tenure, report }: ShardReport) {
         if self.view.layout.shards.get(shard.index()).is_some_and(|at| at.tenure == tenure) {
+            let heard = &mut self.heard[shard.index()];
             if report.needs > report.after {
-                self.heard[shard.index()].deps.clone_from(&report.deps);
+                heard.deps.clone_from(&report.deps);
+            }
+            if report.position != heard.persisted.0 {
+                heard.persisted = (report.position, now);
             }
             if self.finder.report(shard, report) {
                 self.unsearched_since.get_or_insert(now);

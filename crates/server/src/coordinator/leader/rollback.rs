@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{Now, Recovery, ShardId, Time};
-use tidemark_wire::{Change, Links, Message, Phase, Placement, Stage, WorkerId};
+use tidemark_wire::{Change, Links, Message, Phase, Placement, ShardState, Stage, WorkerId};
 
 use super::Leader;
 
@@ -78,7 +78,7 @@ impl Leader {
             }
         }
         causes.extend(layout.forgotten_owners().map(|owner| (owner, "ran at another address")));
-        let stalled = self.stalled_shards();
+        let stalled = self.stalled_shards(now);
         let cause_of = |shard: ShardId| {
             let is_stalled = stalled.contains(&shard);
             let of_worker =
@@ -112,20 +112,31 @@ impl Leader {
     }
 
     /// Once one shard has stalled for too long, those that are halfway there go with it. They share
-    /// its disk and only report at other moments, and a rollback would restart their clocks.
+    /// its disk and only report at other moments, and a rollback would restart their clocks. So do
+    /// idle shards on the same disks, since the next write to each would cost another rollback.
     ///
     /// An adopted shard is the judge of its own progress, which includes reading files.
-    fn stalled_shards(&self) -> BTreeSet<ShardId> {
-        let stalled_past = |limit: Duration| {
-            self.in_service().filter(move |shard| {
-                self.heard[shard.index()]
-                    .state
-                    .as_ref()
-                    .is_some_and(|s| s.stalled_for > limit && s.stage != Stage::Adopted)
-            })
+    fn stalled_shards(&self, now: Time) -> BTreeSet<ShardId> {
+        let Some(limit) = self.config.evict_stalled_after else { return BTreeSet::new() };
+        let states = || {
+            let states = self.in_service().filter_map(|it| self.heard[it.index()].state.as_ref());
+            states.filter(|state| state.stage != Stage::Adopted)
         };
-        let reached = self.config.evict_stalled_after.filter(|&it| stalled_past(it).count() > 0);
-        reached.into_iter().flat_map(|limit| stalled_past(limit / 2)).collect()
+        let disks = |state: &ShardState| -> BTreeSet<_> {
+            state.copies.iter().map(|copy| copy.node).collect()
+        };
+        let stalled_disks: BTreeSet<_> =
+            states().filter(|state| state.stalled_for > limit).map(disks).collect();
+        if stalled_disks.is_empty() {
+            return BTreeSet::new();
+        }
+        let would_stall = |state: &ShardState| {
+            let is_idle = now - self.heard[state.shard.index()].persisted.1 > limit / 2;
+            let takes_writes = state.stage == Stage::Serving && !state.is_read_only;
+            is_idle && takes_writes && stalled_disks.contains(&disks(state))
+        };
+        let stalled = states().filter(|state| state.stalled_for > limit / 2 || would_stall(state));
+        stalled.map(|state| state.shard).collect()
     }
 
     pub(super) fn in_service(&self) -> impl Iterator<Item = ShardId> + '_ {
