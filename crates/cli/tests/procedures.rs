@@ -285,6 +285,7 @@ fn not_stopping_yet() -> Option<(Fleet, SmallDisk, Vec<Running>)> {
     fleet.edit("[tuning]", "[tuning]\non_crash = 'rollback'");
     let disk = SmallDisk::mount(disk_of(&fleet, 1))?;
     let mut nodes = fleet.start(2);
+    count(&fleet);
     // A small shard would fit in the few blocks that its worker frees by itself.
     let mut client = fleet.0.connect();
     client.call::<()>(&format!("SET {} {}", large_key(), "x".repeat(1 << 20))).unwrap();
@@ -317,6 +318,7 @@ fn a_node_that_is_not_stopping_yet_stops_once_it_is_drained() {
     assert!(nodes[1].wait_for_exit().success());
     go_on_alone(&fleet, &mut nodes[0]);
     assert_eq!(fleet.0.connect().call(&format!("STRLEN {}", large_key())), Ok(1 << 20));
+    assert_eq!(count(&fleet), 2);
 }
 
 #[test]

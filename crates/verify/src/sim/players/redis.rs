@@ -151,7 +151,9 @@ impl RedisClient {
         if is_repeats_oom {
             outcome = Outcome::Dropped;
         }
-        if matches!(outcome, Outcome::Rollback(_) | Outcome::Expired)
+        // An expiry that the run gives no cause for must reach the checker.
+        let has_expired = matches!(outcome, Outcome::Expired) && env.history.may_expire;
+        if (has_expired || matches!(outcome, Outcome::Rollback(_)))
             && let Some(op) = self.repeated.take()
             && self.player.in_doubt.is_none()
             && ask == Some(Ask::Info)
