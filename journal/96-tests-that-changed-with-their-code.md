@@ -75,3 +75,40 @@ announce a change. The store went back, and at the same instant a bad sector too
 The contract already excepts an emptied witness among two, and now names a bad sector in the marks too. The random faults never harm a disk together with the store, but this story broke sectors behind
 their back. It now keeps their rule, and still breaks marks at other times. **That narrows the test, and the system is unchanged.** To close the gap, a coordinator would have to wait for an operator whenever one of
 two witnesses has lost its marks across a restart, or commits would have to stop when either node does. Both were only argued.
+
+## A second reading, from dd4aabc to e5950d8
+
+Again by someone who had written none of it.
+
+| Eased, and strict again | Now |
+| --- | --- |
+| The token player excused any `BADTOKEN` after a repeated `DO`, and kept it from the checker | The old rule was wrong, as above. But the excuse now holds only in runs where a token may expire |
+| `a_node_that_is_not_stopping_yet_stops_once_it_is_drained` checked one large key, where it had checked a counter on every shard | Both |
+
+| Change | Why it stands |
+| --- | --- |
+| Tests pinned to `--on-crash rollback` | That is the behaviour that they were written for, and their assertions are the same. CI runs the simulator and the fault runner in both modes. `outside/` takes one at a time, and its default is `rollback` |
+| Tests pinned with `--min-checkpoint-ms`, read just before they were merged | They need work to be uncommitted when the fault comes, and would prove less without it |
+| `bad_input` and `procedures` pause the supervisor too | Only while the disk is filled, or it would kill the worker that the test is about. The 5 s pause in `bad_input` is still watched, now in both modes |
+| The hold by `ptrace` accepts that its worker was killed | `recover` is meant to kill it. The fault must still cost no rollback, and with `rollback` a kill would cost one |
+| `nothing_is_saved_in_the_mount_point…`, and the `data_dir` test of a clone | Each keeps every assertion, and gains some |
+| `long_requests_take_turns…` expects `Deferred` | The refusal has a new name. The same requests must run at the same times |
+| The Rust scenario driver has a timeout | A call could wait for ever, and now fails the scenario after 30 s. The trade through an outage now meets real timeouts |
+| Two stories in `long_jobs` got slower disks and no spool | They make the planted bug do harm on every seed |
+| `every_promise_holds…when_every_job_is_long` harms no marks together with the store | It is narrower, and stands only because the contract names the limit. See below |
+
+Could the system refuse there instead? A witness would have to tell a bad sector from an empty disk, which is easy. But the coordinator cannot tell an old store from a sound one, so it would have to refuse both.
+A cluster of one or two nodes would then wait for an operator after any restart that met a bad sector in the marks, and other fault tests require it to recover alone. That needs a procedure and a decision about the
+contract, so it was only argued. **The gap is open:** with two witnesses, those two faults at once can lose committed work. Three nodes close it.
+
+## One stalled disk, two rollbacks
+
+A change of the seeds made `one_stalled_disk_costs_one_rollback…` fail on seed 9. A shard with nothing unpersisted showed no stall, so it stayed in service when its neighbour was evicted, and its next write cost a second rollback.
+
+| Option | Verdict |
+| --- | --- |
+| Judge the stall by the listing that each copy is asked for every second | Only argued. It would pass in the simulator, but a real listing comes from the kernel's cache, and a frozen disk answers it |
+| Evict every shard on the same disks | Only argued. One shard's bad file would cost busy neighbours their uncommitted writes |
+| **Evict those on the same disks that have persisted nothing for half the limit** | Chosen. The coordinator already knows that from their reports. A shard that refuses writes cannot stall, and stays |
+
+An idle shard never starts a rollback, and its worker [keeps it in memory](76-memory-is-a-copy.md) as after any eviction. The price is that it answers no reads until its disk does.
