@@ -112,3 +112,10 @@ A change of the seeds made `one_stalled_disk_costs_one_rollback…` fail on seed
 | **Evict those on the same disks that have persisted nothing for half the limit** | Chosen. The coordinator already knows that from their reports. A shard that refuses writes cannot stall, and stays |
 
 An idle shard never starts a rollback, and its worker [keeps it in memory](76-memory-is-a-copy.md) as after any eviction. The price is that it answers no reads until its disk does.
+
+With that, the story had one rollback on each of 1,000 seeds.
+
+## A wait that started its timeout again
+
+Two seeds of 2,500 with `recover` (5000823 and 5001592 at 30d4f52) found a stuck connection on a gateway that had just woken from a pause. We first blamed the grace of a plain lane that moves, but a trace showed none.
+It was a token's `SESSION WAIT`, which took a whole new timeout to confirm its figure. It now gets a quarter, like any other overdue command, and both seeds pass.

@@ -18,6 +18,7 @@ use tidemark_wire::{Release, Token};
 use super::catalog::Verb;
 use super::conversation::{Conversation, Keyword, Pending, Step, Turn, integer};
 use super::data::{encode, shard_for};
+use super::deadlines::with_grace;
 use super::plain::Wait;
 use super::port::Port;
 use super::refusal::Refusal;
@@ -320,7 +321,12 @@ impl Conversation {
             }
             Verdict::Confirm if inquiry.stage < Stage::Confirmed => {
                 let deadline = match inquiry.question {
-                    Question::Wait { .. } => turn.deadline.min(turn.now.time + WAIT_GRACE),
+                    Question::Wait { until } => {
+                        // A gateway that was paused during the wait does not start its timeout afresh.
+                        let (now, timeout) = (turn.now.time, turn.config.op_timeout);
+                        let due = with_grace(until + timeout + timeout / 4, now, timeout);
+                        turn.deadline.min(now + WAIT_GRACE).min(due)
+                    }
                     _ => turn.deadline,
                 };
                 let inquiry = Inquiry { stage: Stage::Confirmed, ..inquiry };

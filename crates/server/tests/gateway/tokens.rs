@@ -57,6 +57,16 @@ fn a_wait_ends_at_commit_or_at_its_limit_with_a_confirmed_figure() {
 }
 
 #[test]
+fn a_wait_that_outlasts_a_pause_of_its_gateway_gets_a_quarter_of_the_timeout_to_confirm() {
+    let (mut rig, id, token) = after_one_write();
+    rig.say(id, &format!("SESSION WAIT 100 {token}"));
+    rig.pass_ms(2 * OP_TIMEOUT_MS);
+    assert_eq!(rig.hear(id), "");
+    rig.pass_ms(OP_TIMEOUT_MS / 4);
+    assert_starts(rig.hear(id), "-TRYAGAIN");
+}
+
+#[test]
 fn an_ack_from_ahead_of_the_view_is_confirmed_before_it_is_judged() {
     let (mut rig, id, token) = after_one_write();
     rig.roll_back();
