@@ -2,8 +2,9 @@
 //!
 //! A lane is open until its shard says `Busy` or its link breaks. Then it pauses, and *probes* with
 //! one request at a time until one is served, so a struggling shard is not buried in repeats. News
-//! of a commit ends a pause that `Busy` caused.
+//! of a commit ends a pause that `Busy` caused. A refused request keeps its place in the queue.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidemark_dpr::{MAX_SLOTS, Tenure, Time};
@@ -33,10 +34,22 @@ pub struct Lane {
     slots: Vec<Option<Key>>,
     /// Reused newest first, so that few slots, and so few receipts, are ever in use.
     free: Vec<u16>,
-    /// Requests that hold a slot and are to be sent again.
-    returned: List,
+    /// Requests that hold a slot and are to be sent again, by serial, which is to say oldest first.
+    returned: BTreeMap<u64, Key>,
     /// Requests without a slot, oldest first.
     waiting: List,
+    turns: Turns,
+}
+
+/// Which request probes next.
+#[derive(Default)]
+struct Turns {
+    follows_commit: bool,
+    was_oldest: bool,
+    /// Requests with a slot and without one alternate.
+    is_for_new: bool,
+    /// Those with a slot go round, and this one went last.
+    serial: u64,
 }
 
 impl Lane {
@@ -58,8 +71,24 @@ impl Lane {
     }
 
     #[inline]
-    pub fn queue(&mut self, has_ticket: bool) -> &mut List {
-        if has_ticket { &mut self.returned } else { &mut self.waiting }
+    pub fn push(&mut self, chains: &mut Chains, key: Key, ticket: Option<Ticket>) {
+        match ticket {
+            Some(ticket) => _ = self.returned.insert(ticket.serial, key),
+            None => chains.push(&mut self.waiting, key),
+        }
+    }
+
+    pub fn remove(&mut self, chains: &mut Chains, key: Key, ticket: Option<Ticket>) {
+        match ticket {
+            Some(ticket) => _ = self.returned.remove(&ticket.serial),
+            None => chains.remove(&mut self.waiting, key),
+        }
+    }
+
+    /// Takes all that waits, oldest first.
+    pub fn take_all(&mut self, chains: &mut Chains) -> Vec<Key> {
+        let returned = std::mem::take(&mut self.returned).into_values();
+        returned.chain(std::iter::from_fn(|| chains.pop(&mut self.waiting))).collect()
     }
 
     /// Takes the next request that the lane would admit.
@@ -69,12 +98,41 @@ impl Lane {
         if (!has_new && self.returned.is_empty()) || !self.is_open() {
             return None;
         }
-        // Old and new take turns to probe. A write that is refused for want of memory must not
-        // keep out the delete that would make room for it.
-        let is_turn_of_new =
-            self.is_probing && self.refusals > 0 && self.refusals.is_multiple_of(2);
-        let takes_new = has_new && (is_turn_of_new || self.returned.is_empty());
-        chains.pop(self.queue(!takes_new))
+        if self.is_probing && self.refusals > 0 {
+            return self.pop_probe(chains, has_new);
+        }
+        self.pop_oldest(chains)
+    }
+
+    #[inline]
+    fn pop_oldest(&mut self, chains: &mut Chains) -> Option<Key> {
+        self.returned.pop_first().map(|(_, key)| key).or_else(|| chains.pop(&mut self.waiting))
+    }
+
+    /// The room that a commit makes goes to the oldest request. Every other probe is another's turn,
+    /// since a refusal may be for one request alone: a write that is refused for want of memory must
+    /// not keep out the delete that would make room for it.
+    #[cold]
+    fn pop_probe(&mut self, chains: &mut Chains, has_new: bool) -> Option<Key> {
+        let Turns { follows_commit, was_oldest, is_for_new, serial } = &mut self.turns;
+        *was_oldest = std::mem::take(follows_commit) && !*was_oldest;
+        if *was_oldest {
+            return self.pop_oldest(chains);
+        }
+        let is_for_new = std::mem::replace(is_for_new, !*is_for_new);
+        let next = self.returned.range(*serial + 1..).chain(&self.returned).next();
+        match next.filter(|_| !(has_new && is_for_new)) {
+            Some((&next, _)) => {
+                *serial = next;
+                self.returned.remove(&next)
+            }
+            None => chains.pop(&mut self.waiting),
+        }
+    }
+
+    /// A commit may have made room.
+    pub fn note_commit(&mut self) {
+        self.turns.follows_commit = true;
     }
 
     #[inline]
@@ -130,5 +188,6 @@ impl Lane {
 
     pub fn reopen(&mut self) {
         (self.paused_until, self.is_probing, self.refusals) = (None, false, 0);
+        self.turns = Turns::default();
     }
 }

@@ -410,6 +410,7 @@ impl<T> Core<T> {
         let paused = self.pauses.iter().map(|&(_, shard)| shard);
         let refused: Vec<_> = paused.filter(|it| self.lanes[it.index()].was_refused()).collect();
         for shard in refused {
+            self.lanes[shard.index()].note_commit();
             self.end_pause(shard);
             self.pump(now, shard);
         }

@@ -74,7 +74,7 @@ impl<T> Core<T> {
         if lane.admits(has_ticket) {
             return self.send(now, key);
         }
-        self.lane_chains.push(lane.queue(has_ticket), key);
+        lane.push(&mut self.lane_chains, key, run.ticket);
         self.table[key].place = Place::InLane;
     }
 
@@ -164,7 +164,7 @@ impl<T> Core<T> {
         }
         if outcome == Outcome::Busy || waits_alone || is_behind {
             *place = Place::InLane;
-            self.lane_chains.push(lane.queue(true), key);
+            lane.push(&mut self.lane_chains, key, run.ticket);
             if let Some(pause) = lane.refused() {
                 self.pause(shard, now + pause);
             }
@@ -249,7 +249,7 @@ impl<T> Core<T> {
             if let Place::InFlight(_, worldline) = pending.place {
                 pending.run().unanswered_in = Some(worldline);
                 pending.place = Place::InLane;
-                self.lane_chains.push(lane.queue(true), key);
+                lane.push(&mut self.lane_chains, key, pending.run().ticket);
             }
         }
         lane.in_flight = 0;
@@ -258,11 +258,8 @@ impl<T> Core<T> {
     /// Looks again at all that waits in a lane, so that a session hears of its loss even while
     /// the shard that it wants is down.
     pub(super) fn reconsider(&mut self, now: Time, shard: ShardId) {
-        for has_ticket in [true, false] {
-            let mut queue = std::mem::take(self.lanes[shard.index()].queue(has_ticket));
-            while let Some(key) = self.lane_chains.pop(&mut queue) {
-                self.advance(now, key);
-            }
+        for key in self.lanes[shard.index()].take_all(&mut self.lane_chains) {
+            self.advance(now, key);
         }
     }
 
@@ -305,7 +302,7 @@ impl<T> Core<T> {
             Place::InLane => {
                 let run = pending.run();
                 let lane = &mut self.lanes[shard.insert(run.shard).index()];
-                self.lane_chains.remove(lane.queue(run.ticket.is_some()), key);
+                lane.remove(&mut self.lane_chains, key, run.ticket);
             }
             Place::InFlight(..) => {
                 self.lanes[shard.insert(pending.run().shard).index()].in_flight -= 1;

@@ -231,3 +231,42 @@ fn a_refused_request_goes_again_as_soon_as_a_commit_may_have_made_room() {
     script.commit([1, 1, 1]);
     assert_eq!(script.one_sent().request.serial, first.request.serial);
 }
+
+/// A shard at its bound takes two requests at each commit, and two more arrive meanwhile.
+#[test]
+fn a_refused_request_is_not_overtaken_by_newer_ones() {
+    let mut script = Script::new();
+    (0..6).for_each(|_| script.start(0, Mode::Native, None));
+    let mut served = Vec::new();
+    for version in 1..=20 {
+        for pause_ms in [0, 2, 4, 8].into_iter().take(2 + version as usize % 3) {
+            script.pass(pause_ms);
+            script.sent().into_iter().for_each(|sent| script.answer(sent, Outcome::Busy));
+        }
+        (0..2).for_each(|_| script.start(0, Mode::Native, None));
+        script.commit([version; 3]);
+        for _ in 0..2 {
+            for (place, sent) in script.sent().into_iter().enumerate() {
+                served.extend((place == 0).then_some(sent.request.serial));
+                script.answer(sent, if place == 0 { ran(version + 1) } else { Outcome::Busy });
+            }
+        }
+    }
+    assert_eq!(served, Vec::from_iter(1..=40));
+}
+
+#[test]
+fn a_request_that_is_always_refused_keeps_out_no_other_however_often_commits_come() {
+    let mut script = Script::new();
+    (0..3).for_each(|_| script.start(0, Mode::Native, None));
+    script.sent().into_iter().for_each(|sent| script.answer(sent, Outcome::Busy));
+    script.start(0, Mode::Native, None);
+    let mut probes = std::collections::BTreeSet::new();
+    for version in 1..=8 {
+        script.commit([version; 3]);
+        let probe = script.one_sent();
+        probes.insert(probe.request.serial);
+        script.answer(probe, Outcome::Busy);
+    }
+    assert_eq!(Vec::from_iter(probes), [1, 2, 3, 4]);
+}

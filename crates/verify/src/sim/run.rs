@@ -118,12 +118,6 @@ pub fn add_players(world: &mut World) {
             world.spawn(client, |env, _, _| RedisClient::new(env, kind));
         }
     }
-    // These are more than a shard with the smallest bound on uncommitted bytes can take in one
-    // commit, and a client that it refuses may lose the race for several. So they stay out of runs
-    // in which no request may time out, and yet the timeout is hardly longer than a commit.
-    if (LONGEST_COMMIT..2 * LONGEST_COMMIT).contains(&world.env.shape.op_timeout) {
-        return;
-    }
     let [first, second] = PLAYER_HOSTS.map(|host| (host, Role::Client, Trust::Client));
     world.spawn(first, |env, _, _| PlainClient::new(env, Port::Fast));
     world.spawn(second, |env, _, _| PlainClient::new(env, Port::Durable));
