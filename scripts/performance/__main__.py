@@ -19,6 +19,7 @@ import plot
 import rates
 import recovery
 import resp
+import waits
 
 
 def machine():
@@ -51,6 +52,7 @@ def everything():
 OTHERS = [
     *(rates.workloads, rates.overload, rates.layout, rates.tls, resp.gateway, resp.gateway_tls),
     *(resp.tokens, resp.fast_port, resp.durable_port),
+    *(waits.quiet_wait, waits.busy_wait),
     *(recovery.footprint, recovery.redis_footprint, recovery.kill),
     *(recovery.realm_kill, recovery.realm_freeze),
     *(libraries.client, libraries.programs),

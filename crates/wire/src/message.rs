@@ -56,7 +56,7 @@ pub enum Message {
     Lead(Revision),
     /// The coordinator still led after this beat arrived, and has sent everything that it knew.
     Grant(Beat),
-    /// Some shard has opened this version. Every other should follow.
+    /// Some shard has opened this version, or a session waits for the one before. All should open it.
     Highest(WorldLine, Version),
     /// This world-line is about to end. Stop, and persist everything, so that it can be spared.
     Flush(WorldLine),
@@ -126,6 +126,10 @@ pub enum Message {
     AskToDelete(Deletions),
     /// The part of that which is proved to be safe.
     MayDelete(Deletions),
+
+    /// A client to the worker that feeds it: a session waits for this version to commit. It is only
+    /// a hint, and may be lost.
+    Awaited(WorldLine, Version),
 }
 
 /// Files that a worker no longer needs. Each revision is that of its view when it first found so,
@@ -255,6 +259,10 @@ pub struct Pulse {
     pub work_done: Option<u64>,
     /// The sum of what its clients have sent since it last gave one.
     pub readings: Option<Box<Readings>>,
+    /// The highest version that one of its clients has waited for.
+    pub awaited: Version,
+    /// How busy it was during the last version, in small requests a second.
+    pub load_per_s: u64,
 }
 
 /// The part of a [`Pulse`] that commits wait for. It may come late, twice or out of order.

@@ -49,7 +49,7 @@ impl<T> Core<T> {
         }
         let run = match (goal, session.after()) {
             (Goal::Run(run), _) => run,
-            (Goal::Commit, Some(newest)) => return self.park(key, committed(newest)),
+            (Goal::Commit, Some(newest)) => return self.await_commit(now, key, newest),
             (Goal::Commit | Goal::Decide, _) => return self.complete(key, Ok(Answer::default())),
         };
         let Some(lane) = self.lanes.get_mut(run.shard.index()) else {
@@ -95,11 +95,19 @@ impl<T> Core<T> {
             self.complete(key, Ok(Answer { at: Some(at), replies: held.replies }));
         } else if held.worldline == frontier.worldline {
             pending.run().held = Some(held);
-            self.park(key, committed(at));
+            self.await_commit(now, key, at);
         } else {
             reached("client: a retry's answer is rolled back, and it starts again");
             self.advance(now, key);
         }
+    }
+
+    /// Parks an entry whose caller waits for `edge` to commit, and asks the cluster to hurry.
+    fn await_commit(&mut self, now: Time, key: Key, edge: Edge) {
+        if self.table[key].deadline.is_none_or(|due| due > now) {
+            self.subscription.await_version(edge.version, &mut self.links);
+        }
+        self.park(key, committed(edge));
     }
 
     #[inline]

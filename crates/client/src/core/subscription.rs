@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use tidemark_dpr::Time;
+use tidemark_dpr::{Time, Version, WorldLine};
 use tidemark_wire::{Feed, Link, Links, Message, View};
 
 use super::peers::reconnect_delay;
@@ -45,6 +45,8 @@ pub struct Subscription {
     failures: u32,
     asked: u64,
     confirmed: u64,
+    /// The newest version that a session has waited for.
+    awaited: Option<(WorldLine, Version)>,
 }
 
 impl Subscription {
@@ -75,6 +77,9 @@ impl Subscription {
         links.send(link, &Message::Subscribe);
         if self.asked > self.confirmed {
             links.send(link, &Message::Confirm(self.asked));
+        }
+        if let Some((worldline, version)) = self.awaited {
+            links.send(link, &Message::Awaited(worldline, version));
         }
         self.tried.insert(address);
         (self.source, self.latest) = (Some(Source { link, has_whole: false }), Some(address));
@@ -110,6 +115,15 @@ impl Subscription {
         self.asked += 1;
         self.send(&Message::Confirm(self.asked), links);
         self.asked
+    }
+
+    /// Says that a session waits for a version of the view's world-line, once for each version.
+    pub fn await_version(&mut self, version: Version, links: &mut Links) {
+        let worldline = self.view.as_ref().expect("a wait is judged by a view").frontier.worldline;
+        if self.awaited < Some((worldline, version)) {
+            self.awaited = Some((worldline, version));
+            self.send(&Message::Awaited(worldline, version), links);
+        }
     }
 
     /// To the source, if there is one.

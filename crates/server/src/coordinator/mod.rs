@@ -67,6 +67,8 @@ pub struct CoordinatorConfig {
     pub evict_stalled_after: Option<Duration>,
     /// The effort a second above which a worker's shards may be shifted to others on its node.
     pub balance_above: Option<u64>,
+    /// A waiting session ends no version that has been open for less than this.
+    pub min_checkpoint: Duration,
     /// With more workers than this, cuts are rationed, and a standby learns from a needless takeover.
     pub crowd_above: usize,
     /// Secret and random. It names this process, and any cluster that it founds.

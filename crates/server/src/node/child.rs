@@ -177,6 +177,7 @@ fn coordinate(cluster: &Cluster, node: NodeId) -> Result<(), Failure> {
         balance_above: Some(config.tuning.balance_above)
             .filter(|&effort| effort > 0 && config.tuning.max_memory.is_none()),
         evict_stalled_after: Some(evict_stalled_after).filter(|after| !after.is_zero()),
+        min_checkpoint: Duration::from_millis(config.tuning.min_checkpoint_ms),
         crowd_above: config.tuning.relay_above.min(CROWD),
         entropy: rand::random(),
     };

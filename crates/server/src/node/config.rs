@@ -121,9 +121,13 @@ pub enum OnCrash {
 #[serde(default, deny_unknown_fields)]
 #[command(next_help_heading = "Tuning")]
 pub struct Knobs {
-    /// How often a busy shard seals a version and writes it
+    /// How often a busy shard seals a version and writes it, when nobody waits for a commit
     #[arg(long, value_name = "MS", default_value_t = Knobs::default().checkpoint_ms)]
     pub checkpoint_ms: u64,
+    /// How soon a session that waits for a commit can have a version sealed. Raise it to spare the
+    /// disks' syncs. At checkpoint-ms, waiting hastens nothing
+    #[arg(long, value_name = "MS", default_value_t = Knobs::default().min_checkpoint_ms)]
+    pub min_checkpoint_ms: u64,
     /// The longest stretch of a session's work that one rollback may lose
     #[arg(long, value_name = "MS", default_value_t = Knobs::default().max_loss_ms)]
     pub max_loss_ms: u64,
@@ -168,6 +172,7 @@ impl Default for Knobs {
     fn default() -> Knobs {
         Knobs {
             checkpoint_ms: 50,
+            min_checkpoint_ms: 0,
             max_loss_ms: 1000,
             op_timeout_ms: 3000,
             session_ttl: Duration::from_secs(24 * 3600),
@@ -346,6 +351,7 @@ impl Knobs {
         const HOUR_MS: u64 = 3_600_000;
         let spans = [
             ("checkpoint-ms", self.checkpoint_ms, 1),
+            ("min-checkpoint-ms", self.min_checkpoint_ms, 0),
             ("max-loss-ms", self.max_loss_ms, 1),
             ("op-timeout-ms", self.op_timeout_ms, 1),
             ("lease-ms", self.lease_ms, 100),

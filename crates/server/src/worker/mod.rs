@@ -413,6 +413,9 @@ impl Worker {
             Message::Subscribe if !self.links.is_carried(link) => {
                 self.subscribers.add(link, visitor.trust, self.view.as_ref(), &mut self.links);
             }
+            Message::Awaited(worldline, version) => {
+                self.handle_awaited(now.time, worldline, version)
+            }
             Message::Readings(readings) => self.subscribers.readings.add(&readings),
             Message::Confirm(number) => {
                 self.subscribers.await_grant(link, number, self.uplink.request_beat());

@@ -101,7 +101,7 @@ pub(super) struct Shard {
     receipt_bytes: usize,
     /// All that has been logged in this tenure.
     logged_effects: u64,
-    logged_bytes: u64,
+    pub logged_bytes: u64,
     operations: u64,
     sealed_operations: u64,
     undone_operations: u64,

@@ -27,7 +27,7 @@ use crate::history::{Fault, SessionKind};
 const PATIENCE: Duration = Duration::from_secs(10);
 /// With no fault, a commit takes less: the longest checkpoint interval, and the slowest disk and store.
 const LONGEST_COMMIT: Duration = Duration::from_millis(500);
-/// One seed in this many runs its cluster as a crowd.
+/// One seed in this many runs its cluster as a crowd, and another commits only by its timers.
 const CROWD_EVERY: u64 = 4;
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 /// What the status says of a copy that has been left behind twice running.
@@ -50,6 +50,7 @@ pub fn run(seed: u64, on_crash: OnCrash) -> Result<Summary, String> {
     let mut dice = Dice::new(seed);
     let shape = Shape {
         is_crowd: seed % CROWD_EVERY == CROWD_EVERY - 1,
+        min_checkpoint: Duration::from_secs(if seed % CROWD_EVERY == 1 { 3600 } else { 0 }),
         on_crash,
         ..Shape::draw(&mut dice)
     };

@@ -33,6 +33,8 @@ pub struct Shape {
     pub balance_above: Option<u64>,
     /// Whether it is run as a large cluster is, with level cuts, and relays if it has two nodes.
     pub is_crowd: bool,
+    /// A long one leaves commits to the timers, so that more is uncommitted when a fault comes.
+    pub min_checkpoint: Duration,
     /// How long faults go on, and the longest gap between two.
     pub length: Duration,
     pub max_fault_gap_ms: u64,
@@ -89,6 +91,7 @@ impl Shape {
             evict_stalled_after: Some(evict).filter(|after| !after.is_zero()),
             balance_above: dice.pick(&[None, Some(1), Some(1)]),
             is_crowd: false,
+            min_checkpoint: Duration::ZERO,
             length: dice.millis(1000..8000),
             max_fault_gap_ms: dice.pick(&[100, 400, 1600, 1600]),
             has_wild_clocks: is_storm && dice.chance(0.12),

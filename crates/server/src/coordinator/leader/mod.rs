@@ -13,6 +13,7 @@ mod admission;
 mod crowd;
 mod delays;
 mod deletion;
+mod demand;
 mod marks;
 mod operator;
 mod placement;
@@ -36,6 +37,7 @@ use tidemark_wire::{
 
 use self::crowd::{Allowance, Greetings, HealthAskers, LevelWatch, Stragglers};
 use self::delays::Delays;
+use self::demand::Demand;
 use self::marks::Marks;
 use self::placement::{Ailments, Balance, Plans};
 use self::pulses::LeaseRequest;
@@ -102,6 +104,7 @@ pub(super) struct Leader {
     readings: Readings,
     /// The highest version open in `view`'s world-line.
     highest: Version,
+    demand: Demand,
     since: Time,
     retention: Retention,
     term: Revision,
@@ -158,6 +161,7 @@ impl Leader {
             plans: Plans::default(),
             readings: Readings::default(),
             highest: view.frontier.cut.highest().next(),
+            demand: Demand::default(),
             since: now,
             retention: Retention::default(),
             term: view.revision,
@@ -253,6 +257,7 @@ impl Leader {
         if let Some(late) = self.stragglers.take_due(now.time, self.roster.links()) {
             links.broadcast(late, &Message::Highest(self.view.frontier.worldline, self.highest));
         }
+        self.review_demand(now.time, links);
         if now.time >= self.review_at {
             (self.reviewed_at, self.review_at) = (now.time, now.time + REVIEW_EVERY);
             self.roster.look(now.time, &self.view.layout, signs);
@@ -275,12 +280,35 @@ impl Leader {
         }
     }
 
+    /// Ends the open version early if a session waits for it. A large cluster keeps to its timers.
+    fn review_demand(&mut self, now: Time, links: &mut Links) {
+        if self.is_crowd() {
+            return;
+        }
+        self.demand.note_highest(now, self.highest);
+        if self.demand.note_level(now, || self.finder.level()) {
+            self.search_at = now;
+        }
+        if self.demand_due().is_some_and(|due| due <= now) {
+            reached("coordinator: ends a version for a waiter");
+            self.highest = self.demand.end_version(now);
+            let order = Message::Highest(self.view.frontier.worldline, self.highest);
+            links.broadcast(self.roster.links(), &order);
+        }
+    }
+
+    fn demand_due(&self) -> Option<Time> {
+        let is_steady = !self.is_crowd() && self.failure.is_none() && self.resignation.is_none();
+        self.demand.due(self.roster.workers.len(), self.config.min_checkpoint).filter(|_| is_steady)
+    }
+
     pub fn next_deadline(&self, is_store_busy: bool) -> Time {
         let search_at =
             self.unsearched_since.filter(|_| !self.marks.is_holding()).map(|_| self.search_at);
         let store_work = self.write_by.into_iter().chain(search_at).filter(|_| !is_store_busy);
         let grants_by = self.grants.as_ref().map(|(by, _)| *by);
-        store_work.chain(self.stragglers.due).chain(grants_by).fold(self.review_at, Time::min)
+        let orders = self.stragglers.due.into_iter().chain(self.demand_due());
+        store_work.chain(orders).chain(grants_by).fold(self.review_at, Time::min)
     }
 
     /// The next swap, if one is due. The previous one must have succeeded.
@@ -291,7 +319,9 @@ impl Leader {
             // A level cut travels as one number. A ragged one is long, and soon overtaken.
             if self.is_crowd() {
                 self.find_cut_for_crowd(now);
-            } else if now - since >= self.gathering_time() || self.finder.is_level() {
+            } else if (now - since >= self.gathering_time() && !self.demand.holds_cut(now))
+                || self.finder.is_level()
+            {
                 self.find_cut();
             }
         }

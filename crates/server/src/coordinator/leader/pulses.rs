@@ -126,6 +126,8 @@ impl Leader {
             return;
         }
         self.handle_reports(now, worker, pulse.highest, pulse.reports);
+        self.demand.note_highest(now, self.highest);
+        self.demand.note_worker(pulse.highest, pulse.awaited, pulse.load_per_s);
         if pulse.highest == self.highest {
             self.stragglers.excuse(link);
         }

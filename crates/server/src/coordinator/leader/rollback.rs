@@ -196,7 +196,7 @@ impl Leader {
         self.find_cut();
         self.finder.roll_back();
         let (ended, cut) = (self.view.frontier.worldline, self.finder.cut().clone());
-        self.highest = cut.highest().next();
+        (self.highest, self.demand) = (cut.highest().next(), Default::default());
         self.decide(Change::RolledBack(ended, Arc::new(Recovery { cut, at: now.wall })));
         for &shard in &failure.shards {
             self.assign(now.time, shard, self.view.layout.shards[shard.index()].owner);

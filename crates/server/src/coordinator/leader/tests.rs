@@ -47,6 +47,7 @@ impl Rig {
             is_store_shared: true,
             evict_stalled_after: None,
             balance_above: None,
+            min_checkpoint: Duration::ZERO,
             crowd_above: crate::coordinator::CROWD,
             entropy: [1; 32],
         };

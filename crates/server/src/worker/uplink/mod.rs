@@ -4,6 +4,7 @@
 //! large cluster its [`route`] leads through a relay.
 //! When the link to the leader is held up, [`lifeline`] and [`detour`] are other ways to be heard.
 
+mod demand;
 mod detour;
 mod lifeline;
 mod route;
@@ -14,14 +15,16 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use tidemark_dpr::probe::{planted, reached};
-use tidemark_dpr::{Now, Time, Version};
+use tidemark_dpr::{Now, Time, Version, WorldLine};
 use tidemark_wire::{Beat, Feed, Join, Link, Message, Outline, Pulse, Revision, ShardReport};
 
+use self::demand::{Demand, Load};
 use self::detour::Detoured;
 pub use self::lifeline::Lifeline;
 use self::route::{Route, Way};
 use super::backlog::Backlog;
 use super::{Exit, Worker};
+use crate::coordinator::CROWD;
 
 /// Several beats in a row can be late before a lease lapses.
 const BEATS_PER_LEASE: u32 = 6;
@@ -71,6 +74,8 @@ pub(super) struct Uplink {
     highest_by: Option<Time>,
     reports: Vec<ShardReport>,
     reports_by: Option<Time>,
+    demand: Demand,
+    load: Load,
 }
 
 impl Uplink {
@@ -114,7 +119,7 @@ impl Uplink {
 
     /// Reports from before a rollback name numbers that will be used again.
     pub fn handle_new_worldline(&mut self) {
-        self.flush_for = None;
+        (self.flush_for, self.demand) = (None, Demand::default());
         self.start_afresh();
     }
 
@@ -345,6 +350,17 @@ impl Worker {
         self.subscribers.handle_grant(beat, is_keepalive_due, &mut self.links);
     }
 
+    pub(super) fn handle_awaited(&mut self, now: Time, worldline: WorldLine, version: Version) {
+        if let Some(view) = self.view.as_ref().filter(|it| it.frontier.worldline == worldline) {
+            // A large cluster's leader could not carry one more message from every worker.
+            let is_small = || view.layout.members().nth(CROWD).is_none();
+            self.uplink.demand.note(version, self.highest, is_small);
+            if self.uplink.demand.is_news {
+                self.tend_at = now;
+            }
+        }
+    }
+
     /// Tells the leader whatever is new or due, in one message.
     pub(super) fn send_pulse(&mut self, now: Time) {
         let Some(leader) = self.uplink.leader.filter(|_| self.uplink.is_in_step) else { return };
@@ -353,8 +369,11 @@ impl Worker {
             && (!self.is_yet_to_adopt() || planted("flush without the tail"));
         let work_done = (now >= self.uplink.states_at).then(|| self.work_done());
         let (Some(view), uplink) = (&self.view, &mut self.uplink) else { return };
+        let logged_bytes = || self.shards.iter().map(|shard| shard.logged_bytes).sum();
+        uplink.load.follow(now, self.highest, || (self.requests, logged_bytes()));
         let is_flushed = uplink.is_flushing() && is_all_reported;
         let has_news = uplink.is_highest_due(now, self.highest, view.layout.nodes.len())
+            || uplink.demand.is_news
             || (is_flushed && !uplink.has_said_flushed)
             || uplink.reports_by.is_some_and(|by| is_all_reported || now >= by)
             || now >= uplink.states_at + STATES_PATIENCE;
@@ -365,6 +384,8 @@ impl Worker {
             highest: self.highest,
             is_flushed,
             is_stopping: self.stop_at.is_some(),
+            awaited: uplink.demand.awaited,
+            load_per_s: uplink.load.per_s,
             ..Pulse::default()
         };
         let is_leaving = has_news || pulse.beat.is_some();
@@ -388,7 +409,7 @@ impl Worker {
             uplink.states_at = now + STATES_EVERY;
         }
         if is_leaving {
-            uplink.highest_by = None;
+            (uplink.highest_by, uplink.demand.is_news) = (None, false);
             (pulse.reports, uplink.reports_by) = (std::mem::take(&mut uplink.reports), None);
             (uplink.said_highest, uplink.has_said_flushed) = (pulse.highest, pulse.is_flushed);
             self.links.send(leader, &Message::Pulse(pulse));

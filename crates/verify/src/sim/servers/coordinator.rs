@@ -40,6 +40,7 @@ impl CoordinatorProcess {
             is_store_shared: env.shape.coordinators > 1,
             balance_above: env.shape.balance_above,
             evict_stalled_after: env.shape.evict_stalled_after,
+            min_checkpoint: env.shape.min_checkpoint,
             crowd_above: if env.shape.is_crowd { 0 } else { CROWD },
             entropy: std::array::from_fn(|_| env.dice.bits() as u8),
         };
