@@ -16,7 +16,7 @@ from rig import DURABLE, FAST, HERE, HOST, Cluster, connect, eventually
 
 ROLLBACKS = 3
 # Every kill finds plenty that is answered and not committed.
-SLOW_COMMITS = ["--checkpoint-ms", "150", "--on-crash", "rollback"]
+SLOW_COMMITS = ["--checkpoint-ms", "150", "--min-checkpoint-ms", "150", "--on-crash", "rollback"]
 PLAYERS = 16
 
 

@@ -188,7 +188,7 @@ impl Sandbox {
             .args(["up", "--shards=8", "--workers=8", &format!("--port={port}"), "--dir"])
             .arg(dir.path())
             // Slow checkpoints leave more to lose, and a long lease suits a busy laptop.
-            .args(["--checkpoint-ms=200", "--lease-ms=3000"])
+            .args(["--checkpoint-ms=200", "--min-checkpoint-ms=200", "--lease-ms=3000"])
             .env("TIDEMARK_LOG", "error")
             .stdout(Stdio::piped())
             .spawn()?;

@@ -7,7 +7,8 @@ use crate::raw::{Raw, assert_starts};
 use crate::{NO_RECOVERY, TWO_NODES};
 
 /// A wait for commit ends at a checkpoint, so what follows it stays uncommitted for this long.
-const RARE_CHECKPOINTS: &str = "--checkpoint-ms 2000 --max-loss-ms 30000 --op-timeout-ms 30000";
+const RARE_CHECKPOINTS: &str =
+    "--checkpoint-ms 2000 --min-checkpoint-ms 2000 --max-loss-ms 30000 --op-timeout-ms 30000";
 
 #[test]
 fn commands_that_span_slots_give_what_one_redis_would() {
@@ -43,7 +44,8 @@ fn a_long_pipeline_keeps_each_keys_order() {
 
 #[test]
 fn a_durable_read_waits_for_its_own_key_and_for_no_other() {
-    let flags = "--checkpoint-ms 3600000 --max-loss-ms 3600000 --op-timeout-ms 500";
+    let flags = "--checkpoint-ms 3600000 --min-checkpoint-ms 3600000 --max-loss-ms 3600000 \
+                 --op-timeout-ms 500";
     let mut cluster = Cluster::up("--shards 1");
     let keys = "SET {k}cold 1; SET {k}gone 1; SET {k}large 1; SETRANGE {k}large 100000 x";
     Raw::on(&cluster, 0, Durable).call(keys);
@@ -58,6 +60,31 @@ fn a_durable_read_waits_for_its_own_key_and_for_no_other() {
     assert_eq!(durable.call("GET {k}cold; GET {k}never; MGET {k}cold none"), "1; $-1; [1 $-1]");
     for read in ["GET {k}hot", "GET {k}gone", "EXISTS {k}cold {k}large", "DBSIZE"] {
         assert_starts(durable.call(read), "-TRYAGAIN");
+    }
+}
+
+#[test]
+fn every_kind_of_waiter_hastens_a_commit_and_nothing_else_does() {
+    let cluster = Cluster::up("--shards 2 --checkpoint-ms 3600000 --max-loss-ms 3600000");
+    let [mut fast, mut durable] = [Fast, Durable].map(|port| Raw::on(&cluster, 0, port));
+    let mut own = Raw::to(&cluster, 0);
+    assert_eq!(own.call("SET {a} 1; SET {b} 1; SESSION WAIT 60000"), "+OK; +OK; :2");
+    assert_eq!(fast.call("INCR {a}; WAITAOF 1 0 60000"), ":2; [:1 :0]");
+    assert_eq!(fast.call("INCR {a}; SESSION WAIT 60000"), ":3; :1");
+    assert_eq!(durable.call("INCR {a}"), ":4");
+    let mut token = own.call("SESSION NEW");
+    assert_eq!(own.with_token("RETRY", &mut token, "INCR {a}"), ":5");
+
+    own.call("INCR {a}");
+    own.with_token("DO", &mut token, "INCR {b}");
+    fast.call("INCR {a}");
+    for _ in 0..30 {
+        let progress = "[worldline :1 issued :3 committed :2]; :2";
+        assert_eq!(own.call("SESSION INFO; SESSION WAIT 0"), progress);
+        assert_eq!(own.call(&format!("SESSION WAIT 0 {token}")), ":1");
+        assert_eq!(fast.call("SESSION WAIT 0; WAITAOF 0 0 0"), ":0; [:0 :0]");
+        assert_eq!(durable.call("GET cold"), "$-1");
+        std::thread::sleep(std::time::Duration::from_millis(10));
     }
 }
 

@@ -33,6 +33,7 @@ macro_rules! are_caught {
 
 mod bad_disks;
 mod compaction;
+mod demand;
 mod dying_workers;
 mod long_jobs;
 mod old_store;
