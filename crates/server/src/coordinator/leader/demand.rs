@@ -18,10 +18,12 @@ const BUSY_GAP: Duration = Duration::from_millis(10);
 /// A version costs the leader a few messages for each worker.
 const QUIET_GAP_PER_WORKER: Duration = Duration::from_micros(100);
 const BUSY_GAP_PER_WORKER: Duration = Duration::from_micros(500);
-/// Above this load a worker has little to spare, and the gap grows with the cube of the load.
-const FULL_PER_S: f64 = 500_000.0;
-/// A busy cluster's disks are left this many rounds for each version, so that snapshots have room.
-const ROUNDS_PER_GAP: f64 = 2.0;
+/// Above this load a worker has little to spare, and the gap grows by a millisecond for each step.
+const FULL_PER_S: u64 = 500_000;
+const STEP_PER_S: u64 = 3_000;
+/// Longer rounds show that the disks are filling up. The gap goes with the square of their length,
+/// so that from here on it leaves the disks more and more time between two rounds.
+const FULL_ROUND: Duration = Duration::from_millis(15);
 /// The newest round counts for one part in this many of the average.
 const ROUNDS_AVERAGED: u32 = 8;
 const MAX_GAP: Duration = Duration::from_millis(100);
@@ -81,12 +83,13 @@ impl Demand {
     }
 
     fn gap(&self, workers: u32) -> Duration {
-        let load = self.load_per_s as f64;
-        let for_workers = BUSY_GAP.mul_f64((load / FULL_PER_S).clamp(1.0, 10.0).powi(3));
-        let for_disks = self.mean_round.mul_f64(ROUNDS_PER_GAP);
+        let steps = self.load_per_s.saturating_sub(FULL_PER_S) / STEP_PER_S;
+        let for_workers = BUSY_GAP + Duration::from_millis(steps);
+        let for_disks = self.mean_round.mul_f64(self.mean_round.div_duration_f64(FULL_ROUND));
         let busy = for_workers.max(for_disks).max(BUSY_GAP_PER_WORKER * workers);
         let quiet = QUIET_GAP_PER_WORKER * workers;
-        (quiet + (busy - quiet).mul_f64((load / BUSY_PER_S).min(1.0))).min(MAX_GAP)
+        let share = (self.load_per_s as f64 / BUSY_PER_S).min(1.0);
+        (quiet + (busy - quiet).mul_f64(share)).min(MAX_GAP)
     }
 
     /// Returns the version that every shard is to open.

@@ -28,25 +28,24 @@ enum Then {
 enum Step {
     Write,
     Ask(Time),
-    Read,
+    Load,
 }
 
-/// One session writes to shard 0 and asks, without a pause. Others read from shard 1.
+/// One session writes to shard 0 and asks, without a pause. Others write to shard 1, and never wait.
 struct Client {
     core: Core<Step>,
     wires: Wires,
     then: Then,
-    reads_per_ms: usize,
-    reads_at: Time,
+    load_per_ms: usize,
+    load_at: Time,
     answered_in: Rc<RefCell<Vec<Duration>>>,
 }
 
 impl Client {
     fn submit(&mut self, now: Now, session: Session, step: Step) {
         let mut commands = Vec::new();
-        let is_write = matches!(step, Step::Write);
-        encode_command(&mut commands, &[if is_write { &b"INCR"[..] } else { b"GET" }, b"key"]);
-        let (shard, mode) = (ShardId(u16::from(!is_write)), Mode::Native);
+        encode_command(&mut commands, &[&b"INCR"[..], b"key"]);
+        let (shard, mode) = (ShardId(u16::from(matches!(step, Step::Load))), Mode::Native);
         let call = Call { shard, commands: &commands, operations: 1, mode, deadline: None };
         self.core.submit(now, session, call, step);
     }
@@ -59,11 +58,11 @@ impl Program for Client {
             self.core.handle_event(now, event);
         }
         self.core.tick(now);
-        if env.now >= self.reads_at {
-            self.reads_at = env.now + MS;
-            for _ in 0..self.reads_per_ms {
+        if env.now >= self.load_at {
+            self.load_at = env.now + MS;
+            for _ in 0..self.load_per_ms {
                 let session = self.core.new_session();
-                self.submit(now, session, Step::Read);
+                self.submit(now, session, Step::Load);
             }
         }
         while let Some(Completion { session, tag, .. }) = self.core.poll_completion() {
@@ -78,11 +77,11 @@ impl Program for Client {
                     self.answered_in.borrow_mut().push(env.now - since);
                     self.submit(now, session, Step::Write);
                 }
-                (Step::Read, _) => {}
+                (Step::Load, _) => {}
             }
         }
         self.wires.flush(self.core.links(), env, me);
-        env.true_time(me, self.core.next_deadline()).into_iter().chain([self.reads_at]).min()
+        env.true_time(me, self.core.next_deadline()).into_iter().chain([self.load_at]).min()
     }
 }
 
@@ -95,7 +94,7 @@ struct Measured {
 }
 
 /// Two nodes with a shard each, on a quick network with quick disks, and the default tuning.
-fn measure(then: Then, reads_per_ms: usize, adjust: impl FnOnce(&mut Env)) -> Measured {
+fn measure(then: Then, load_per_ms: usize, adjust: impl FnOnce(&mut Env)) -> Measured {
     let mut dice = Dice::new(0);
     let drawn = Shape::draw(&mut dice);
     let (max_loss, lease) = (60 * SECOND, 600 * MS);
@@ -120,8 +119,8 @@ fn measure(then: Then, reads_per_ms: usize, adjust: impl FnOnce(&mut Env)) -> Me
     let answered_in = Rc::new(RefCell::new(Vec::new()));
     world.spawn((PLAYER_HOSTS[0], Role::Client, Trust::Client), |env, me, _| {
         let (core, wires) = (Core::new(ClientId(1), env.seeds()), Wires::default());
-        let (reads_at, answered_in) = (env.now, answered_in.clone());
-        let mut client = Client { core, wires, then, reads_per_ms, reads_at, answered_in };
+        let (load_at, answered_in) = (env.now, answered_in.clone());
+        let mut client = Client { core, wires, then, load_per_ms, load_at, answered_in };
         let session = client.core.new_session();
         client.submit(env.clock(me), session, Step::Write);
         client
@@ -137,7 +136,7 @@ fn measure(then: Then, reads_per_ms: usize, adjust: impl FnOnce(&mut Env)) -> Me
     let (after, longest) = (counts(world), answered_in.take().into_iter().max());
     let (versions, syncs) = (after.0 - before.0, after.1 - before.1);
     let measured = Measured { versions, syncs, longest: longest.expect("something was answered") };
-    println!("{then:?} beside {reads_per_ms} reads a millisecond: {measured:?}");
+    println!("{then:?} beside {load_per_ms} writes a millisecond: {measured:?}");
     measured
 }
 
@@ -145,8 +144,8 @@ fn measure(then: Then, reads_per_ms: usize, adjust: impl FnOnce(&mut Env)) -> Me
 fn a_waiter_on_a_quiet_cluster_waits_for_disks_and_not_for_a_timer() {
     let measured = measure(Then::Wait, 0, |_| {});
     assert!(measured.longest < 5 * MS, "{measured:?}");
-    // One for the block, and one for each witness's mark of the one cut.
-    assert!(measured.syncs < measured.versions * 7 / 2, "{measured:?}");
+    // Only the shard that was written to syncs its log, once for each version.
+    assert!(measured.syncs < measured.versions * 11 / 10, "{measured:?}");
 }
 
 #[test]
@@ -163,12 +162,12 @@ fn nothing_but_a_waiter_ends_a_version_early() {
 fn versions_stretch_with_the_load_of_a_worker_that_the_waiter_never_uses() {
     let busy = measure(Then::Wait, 300, |_| {});
     assert!((80..=105).contains(&busy.versions) && busy.longest < 15 * MS, "{busy:?}");
-    assert!(measure(Then::Wait, 950, |_| {}).versions <= 22);
+    assert!(measure(Then::Wait, 700, |_| {}).versions <= 22);
 }
 
 #[test]
 fn versions_stretch_with_the_time_that_a_busy_clusters_disks_take() {
-    let slow = |env: &mut Env| env.machines.iter_mut().for_each(|it| it.disk_delay = 25 * MS);
+    let slow = |env: &mut Env| env.machines[1].disk_delay = 30 * MS;
     assert!(measure(Then::Wait, 300, slow).versions <= 22);
 }
 
