@@ -263,6 +263,8 @@ pub struct Pulse {
     pub awaited: Version,
     /// How busy it was during the last version, in small requests a second.
     pub load_per_s: u64,
+    /// A copy that commits do not wait for is falling behind the others.
+    pub is_copy_behind: bool,
 }
 
 /// The part of a [`Pulse`] that commits wait for. It may come late, twice or out of order.

@@ -359,6 +359,11 @@ impl Writer {
         self.copies.iter_mut().filter_map(Follower::stream_mut).for_each(|it| it.scrub(bytes));
     }
 
+    /// Whether a copy has used half of its window, so that more blocks might leave it behind.
+    pub fn is_copy_behind(&self) -> bool {
+        self.streams().any(|stream| 2 * stream.unacked_log_bytes >= self.limits.log_window_bytes)
+    }
+
     /// Whether a copy is waiting for a snapshot to begin.
     pub fn needs_refill(&self) -> bool {
         self.streams().any(|stream| stream.needs_refill)

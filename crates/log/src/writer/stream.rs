@@ -36,7 +36,7 @@ pub(super) struct Stream {
     /// What is left of a job that is going in pieces. Nothing else is sent until it has gone.
     remainder: Option<(Work, Unacked)>,
     unacked: VecDeque<Unacked>,
-    unacked_log_bytes: u64,
+    pub unacked_log_bytes: u64,
     unacked_piece_bytes: u64,
     /// Snapshot jobs, queued or unacknowledged.
     snapshot_bytes: u64,

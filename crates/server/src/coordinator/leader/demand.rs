@@ -41,6 +41,7 @@ pub(super) struct Demand {
     is_round_over: bool,
     /// The highest that a worker has reported in this version.
     load_per_s: u64,
+    is_copy_behind: bool,
     mean_round: Duration,
 }
 
@@ -60,6 +61,11 @@ impl Demand {
         if highest == self.open {
             self.load_per_s = self.load_per_s.max(load_per_s);
         }
+    }
+
+    /// A round waits for two copies of three. Short versions must not outrun the third.
+    pub fn note_copy_behind(&mut self) {
+        self.is_copy_behind = true;
     }
 
     /// `level` is the highest version that every shard has persisted. Returns whether it ends a round.
@@ -83,6 +89,9 @@ impl Demand {
     }
 
     fn gap(&self, workers: u32) -> Duration {
+        if self.is_copy_behind {
+            return MAX_GAP;
+        }
         let steps = self.load_per_s.saturating_sub(FULL_PER_S) / STEP_PER_S;
         let for_workers = BUSY_GAP + Duration::from_millis(steps);
         let for_disks = self.mean_round.mul_f64(self.mean_round.div_duration_f64(FULL_ROUND));

@@ -128,6 +128,9 @@ impl Leader {
         self.handle_reports(now, worker, pulse.highest, pulse.reports);
         self.demand.note_highest(now, self.highest);
         self.demand.note_worker(pulse.highest, pulse.awaited, pulse.load_per_s);
+        if pulse.is_copy_behind {
+            self.demand.note_copy_behind();
+        }
         if pulse.highest == self.highest {
             self.stragglers.excuse(link);
         }

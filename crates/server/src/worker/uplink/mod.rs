@@ -409,6 +409,8 @@ impl Worker {
             uplink.states_at = now + STATES_EVERY;
         }
         if is_leaving {
+            pulse.is_copy_behind =
+                is_all_reported && self.shards.iter().any(|shard| shard.writer.is_copy_behind());
             (uplink.highest_by, uplink.demand.is_news) = (None, false);
             (pulse.reports, uplink.reports_by) = (std::mem::take(&mut uplink.reports), None);
             (uplink.said_highest, uplink.has_said_flushed) = (pulse.highest, pulse.is_flushed);
