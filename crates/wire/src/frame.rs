@@ -23,6 +23,9 @@ const REPLY: u8 = 3;
 const CHANNEL: u8 = 4;
 /// Set beside a request's attempt.
 const ASKS_LAST_CHANGE: u8 = 0x80;
+/// The versions waited lie between that bit and the attempt.
+const WAITED_SHIFT: u8 = 3;
+const ATTEMPT_MASK: u8 = (1 << WAITED_SHIFT) - 1;
 const CHANNEL_HEAD: [u8; 5] = [3, 0, 0, 0, CHANNEL];
 
 #[derive(Debug, thiserror::Error)]
@@ -56,6 +59,9 @@ pub struct Request<'a> {
     /// For reads that will wait for their commit. Their outcome then names the version that last
     /// changed their keys, or version 0 if that is committed.
     pub asks_last_change: bool,
+    /// How far the shard's cut has moved while the request has waited to run, up to
+    /// [`MAX_VERSIONS_WAITED`](Self::MAX_VERSIONS_WAITED).
+    pub versions_waited: u8,
     /// Present if the receipt is to be kept under the session's name rather than the slot's.
     pub token: Option<TokenClaim>,
     /// One or more encoded commands.
@@ -128,6 +134,8 @@ struct ClaimTail {
 }
 
 impl<'a> Request<'a> {
+    pub const MAX_VERSIONS_WAITED: u8 = 15;
+
     #[inline]
     pub fn encode(&self, out: &mut Vec<u8>) {
         let claim_bytes = self.token.map_or(0, |_| size_of::<ClaimTail>());
@@ -135,7 +143,9 @@ impl<'a> Request<'a> {
         let head = Head {
             length: (length as u32).into(),
             kind: if self.token.is_some() { TOKEN_REQUEST } else { REQUEST },
-            code: self.attempt as u8 | if self.asks_last_change { ASKS_LAST_CHANGE } else { 0 },
+            code: self.attempt as u8
+                | (self.versions_waited << WAITED_SHIFT)
+                | if self.asks_last_change { ASKS_LAST_CHANGE } else { 0 },
             shard: self.shard.0.into(),
             worldline: self.worldline.0.into(),
             slot: self.slot.into(),
@@ -173,7 +183,8 @@ impl<'a> Request<'a> {
             after: (after.version != Version(0)).then_some(after),
             stamp: Stamp(stamp.get()),
             attempt: *[Attempt::First, Attempt::Again, Attempt::Retry]
-                .get(usize::from(head.code & !ASKS_LAST_CHANGE))?,
+                .get(usize::from(head.code & ATTEMPT_MASK))?,
+            versions_waited: (head.code & !ASKS_LAST_CHANGE) >> WAITED_SHIFT,
             asks_last_change: head.code & ASKS_LAST_CHANGE != 0,
             token,
             commands,

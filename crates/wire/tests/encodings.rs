@@ -30,14 +30,14 @@ prop_compose! {
         slot in 0..tidemark_dpr::MAX_SLOTS as u16,
         after in option::of(edge()),
         attempt in select(&[Attempt::First, Attempt::Again, Attempt::Retry][..]),
-        asks_last_change in any::<bool>(),
+        (asks_last_change, versions_waited) in (any::<bool>(), 0..=Request::MAX_VERSIONS_WAITED),
         claim in option::of(any::<(u128, u64)>()),
         commands in vec(any::<u8>(), 0..80),
     ) -> Request<'static> {
         let token = claim.map(|(id, number)| TokenClaim { session: SessionId(id), number });
         let (worldline, shard, stamp) = (WorldLine(worldline), ShardId(shard), Stamp(stamp));
         let commands = commands.leak();
-        Request { worldline, shard, slot, serial, after, stamp, attempt, asks_last_change, token, commands }
+        Request { worldline, shard, slot, serial, after, stamp, attempt, asks_last_change, versions_waited, token, commands }
     }
 }
 

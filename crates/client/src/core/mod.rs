@@ -192,6 +192,7 @@ impl<T> Core<T> {
             kind,
             asks_last_change,
             is_timed,
+            waits_since: None,
             was_deferred: false,
             stamp,
             ticket,

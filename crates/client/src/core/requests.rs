@@ -74,6 +74,7 @@ impl<T> Core<T> {
         if lane.admits(has_ticket) {
             return self.send(now, key);
         }
+        run.waits_since.get_or_insert(self.subscription.cut_bits(run.shard));
         lane.push(&mut self.lane_chains, key, run.ticket);
         self.table[key].place = Place::InLane;
     }
@@ -128,6 +129,8 @@ impl<T> Core<T> {
             lane.take_ticket(key)
         });
         let claim = TokenClaim { session: session.id(), number: session.issued() + 1 };
+        let waited = |since| self.subscription.cut_bits(run.shard).wrapping_sub(since);
+        let waited = run.waits_since.map_or(0, waited).min(Request::MAX_VERSIONS_WAITED.into());
         let request = Request {
             worldline: session.worldline(),
             shard: run.shard,
@@ -137,6 +140,7 @@ impl<T> Core<T> {
             stamp: run.stamp,
             attempt,
             asks_last_change: run.asks_last_change,
+            versions_waited: waited as u8,
             token: (!is_native).then_some(claim),
             commands,
         };
@@ -172,6 +176,7 @@ impl<T> Core<T> {
         }
         if outcome == Outcome::Busy || waits_alone || is_behind {
             *place = Place::InLane;
+            run.waits_since.get_or_insert(self.subscription.cut_bits(shard));
             lane.push(&mut self.lane_chains, key, run.ticket);
             if let Some(pause) = lane.refused() {
                 self.pause(shard, now + pause);

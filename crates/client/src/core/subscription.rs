@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use tidemark_dpr::{Time, Version, WorldLine};
+use tidemark_dpr::{ShardId, Time, Version, WorldLine};
 use tidemark_wire::{Feed, Link, Links, Message, View};
 
 use super::peers::reconnect_delay;
@@ -57,6 +57,11 @@ impl Subscription {
     #[inline]
     pub fn is_on(&self, link: Link) -> bool {
         self.source.as_ref().is_some_and(|source| source.link == link)
+    }
+
+    /// The low bits of a shard's committed version, which are enough to tell how far it has moved.
+    pub fn cut_bits(&self, shard: ShardId) -> u16 {
+        self.view.as_ref().map_or(0, |view| view.frontier.cut[shard].0 as u16)
     }
 
     pub fn next_deadline(&self) -> Option<Time> {

@@ -49,6 +49,8 @@ pub struct Run {
     pub is_timed: bool,
     /// Whether it has had to wait for [`Until::Turn`].
     pub was_deferred: bool,
+    /// The low bits of its shard's cut when it first had to wait in its lane.
+    pub waits_since: Option<u16>,
     pub stamp: Stamp,
     pub ticket: Option<Ticket>,
     /// The latest world-line in which an attempt of ours went unanswered.

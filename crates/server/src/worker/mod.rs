@@ -20,6 +20,7 @@ mod ownership;
 mod payload;
 mod rehearsals;
 mod requests;
+mod reserve;
 mod run;
 mod shard;
 mod subscribers;

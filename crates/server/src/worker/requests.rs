@@ -285,12 +285,14 @@ impl Worker {
             && (request.worldline == view.frontier.worldline
                 || planted("accept another world-line"))
             && out.len() < MAX_UNSENT_BYTES;
-        let shard = self.shards.get_mut(request.shard).filter(|shard| {
-            is_welcome
+        let (max_age, max_bytes) = (view.settings.max_loss, tuning.max_uncommitted_bytes);
+        let shard = self.shards.get_mut(request.shard).and_then(|shard| {
+            let is_admitted = is_welcome
                 && shard.is_serving()
                 && !shard.is_paused
                 && (shard.is_writable || !run.is_write)
-                && shard.has_room(now.time, view.settings.max_loss, tuning.max_uncommitted_bytes)
+                && shard.admits(now.time, request.versions_waited, max_age, max_bytes);
+            is_admitted.then_some(shard)
         });
         let unsent_bytes = out.len();
         request.reply(out, |out| {

@@ -20,6 +20,7 @@ use super::effort::Effort;
 use super::import::{Import, Piece};
 use super::payload::pack;
 use super::requests::Run;
+use super::reserve::Reserve;
 use super::tail::{Base, SavedVersion, ShardTail};
 use super::taps::Tap;
 
@@ -87,6 +88,7 @@ pub(super) struct Shard {
     pub tap: Option<Tap>,
     pub import: Option<Import>,
     pub effort: Effort,
+    reserve: Reserve,
     /// Set if the worker keeps a tail.
     pub tail: Option<ShardTail>,
     /// Set if it comes from a dead worker's tail. Its store and receipts are then empty.
@@ -131,6 +133,7 @@ impl Shard {
             tap: None,
             import: None,
             effort: Effort::default(),
+            reserve: Reserve::default(),
             tail: None,
             adoption: None,
             changes,
@@ -215,6 +218,16 @@ impl Shard {
             && self.versions.oldest_uncommitted().is_none()
             && self.store.next_expiry().is_none_or(|at| at.0 > now.0 + span.as_millis() as u64)
             && self.writer.copies().all(|copy| copy.state == CopyState::Current)
+    }
+
+    /// Like `has_room`, but with regard to the requests that have waited longer than this one.
+    #[inline]
+    pub fn admits(&mut self, now: Time, waited: u8, max_age: Duration, max_bytes: usize) -> bool {
+        let has_room = self.has_room(now, max_age, self.reserve.limit_for(waited, max_bytes));
+        if !has_room {
+            self.reserve.note_refusal(waited);
+        }
+        has_room
     }
 
     /// Whether more may be put at risk. At a bound, requests wait for the cut to advance.
@@ -427,11 +440,15 @@ impl Shard {
     }
 
     pub fn commit(&mut self, version: Version, garbage: &mut Vec<Box<dyn Send>>) {
+        let held_bytes = self.versions.sealed_bytes();
         self.versions.commit(version, |undo| {
             if undo.store.is_heavy() {
                 garbage.push(Box::new(undo.store));
             }
         });
+        if self.versions.sealed_bytes() < held_bytes {
+            self.reserve.note_commit();
+        }
         self.writer.commit(self.versions.committed_position());
     }
 

@@ -112,6 +112,7 @@ impl Rig {
             stamp: Stamp(1),
             attempt,
             asks_last_change: false,
+            versions_waited: 0,
             token: Some(TokenClaim { session: self.session, number }),
             commands: &commands,
         };
