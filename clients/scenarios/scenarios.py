@@ -20,7 +20,7 @@ from proxy import Proxy
 QUICK_COMMITS = ("--checkpoint-ms", "5")
 # A wait for commit ends at a checkpoint, so what follows it stays uncommitted for this long.
 # Killing a worker then loses it.
-RARE_COMMITS = ("--checkpoint-ms", "2000", "--max-loss-ms", "20000", "--on-crash", "rollback")
+RARE_COMMITS = ("--checkpoint-ms", "2000", "--min-checkpoint-ms", "2000", "--max-loss-ms", "20000", "--on-crash", "rollback")
 PASSWORD = "the-password-of-this-cluster"
 
 

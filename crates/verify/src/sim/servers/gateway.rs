@@ -29,7 +29,7 @@ pub struct GatewayProcess {
 
 /// The replies that a connection waits for. A client could not tell a gateway that is stuck from
 /// one that is paused or cut off, so this is checked at the gateway.
-#[derive(Default)]
+#[derive(Debug, Default)]
 struct Owed {
     arrivals: VecDeque<Time>,
     last_reply: Time,
@@ -149,8 +149,14 @@ impl Program for GatewayProcess {
         self.core.tick(now);
         self.gateway.advance(now, &mut self.core);
         self.answer(env);
-        let is_stuck = |owed: &mut Owed| owed.is_stuck(env.now, env.shape.op_timeout);
-        assert!(!self.owed.values_mut().any(is_stuck), "a gateway left a connection stuck");
+        for (socket, owed) in &mut self.owed {
+            assert!(
+                !owed.is_stuck(env.now, env.shape.op_timeout),
+                "a gateway left a connection stuck: {socket:?} on {} at {:?}, with {owed:?}",
+                me.host,
+                env.now
+            );
+        }
         self.wires.flush(self.core.links(), env, me);
         let deadlines = [self.core.next_deadline(), self.gateway.next_deadline()];
         env.true_time(me, deadlines.into_iter().flatten().min())
