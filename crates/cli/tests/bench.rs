@@ -178,7 +178,8 @@ fn every_answer_is_right_through_those_deaths_with_tokens() {
 
 fn run_through_deaths(bench_flags: &str) {
     // Checkpoints this far apart leave work uncommitted whenever a process dies.
-    const FLAGS: &str = "--shards 8 --workers 2 --checkpoint-ms 200 --min-checkpoint-ms 200 --on-crash rollback";
+    const FLAGS: &str =
+        "--shards 8 --workers 2 --checkpoint-ms 200 --min-checkpoint-ms 200 --on-crash rollback";
     let mut cluster = Cluster::up(FLAGS);
     let mut bench = Bench::start(&cluster, "run", bench_flags);
     bench.wait_until_measuring();
