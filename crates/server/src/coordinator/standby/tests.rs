@@ -19,6 +19,7 @@ fn is_refused(is_copy: bool) -> bool {
         is_store_shared: false,
         evict_stalled_after: None,
         balance_above: None,
+        min_checkpoint: Duration::ZERO,
         crowd_above: crate::coordinator::CROWD,
         entropy: [1; 32],
     };
