@@ -4,8 +4,6 @@
 //! client that is a little further away could lose that race every time. So once a request has lost
 //! it, half of the bound is kept, after the next commit, for the requests that have waited longest.
 
-use tidemark_dpr::probe::planted;
-
 #[derive(Default)]
 pub(super) struct Reserve {
     /// The most versions that a request refused since the last commit had waited.
@@ -28,10 +26,6 @@ impl Reserve {
     /// By now all that was refused has waited one version more. The older half of it qualifies.
     pub fn note_commit(&mut self) {
         let longest = std::mem::take(&mut self.longest_refused);
-        self.min_waited = if longest == 0 || planted("keep no room for the oldest") {
-            0
-        } else {
-            longest / 2 + 2
-        };
+        self.min_waited = if longest == 0 { 0 } else { longest / 2 + 2 };
     }
 }

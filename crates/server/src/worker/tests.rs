@@ -19,6 +19,7 @@ const SESSION: SessionId = SessionId(7);
 
 /// It plays the coordinator and one visitor. Time stands still, so nothing is ever committed.
 struct Rig {
+    versions_waited: u8,
     worker: Worker,
     view: View,
     coordinator: Link,
@@ -50,7 +51,14 @@ impl Rig {
         let visitor = worker.links().accept();
         worker.handle_event(Now::default(), Event::Accepted(visitor, Trust::Peer));
 
-        let mut rig = Rig { worker, view: founded(member), coordinator, visitor, session: SESSION };
+        let mut rig = Rig {
+            worker,
+            view: founded(member),
+            coordinator,
+            visitor,
+            session: SESSION,
+            versions_waited: 0,
+        };
         rig.tell(coordinator, Message::Lead(Revision(1)));
         rig.announce();
         rig.worker.tick(Now::default());
@@ -112,7 +120,7 @@ impl Rig {
             stamp: Stamp(1),
             attempt,
             asks_last_change: false,
-            versions_waited: 0,
+            versions_waited: self.versions_waited,
             token: Some(TokenClaim { session: self.session, number }),
             commands: &commands,
         };
@@ -476,4 +484,32 @@ fn tokens_cannot_pile_up_receipts_past_the_memory_limit_with_writes_that_grow_no
     rig.session = SessionId(2);
     assert_eq!(rig.ask(2, "incr coins"), None);
     assert_eq!(rig.ask(2, "incr coins"), Some(Reply::Int(1)), "it has freed its own receipt");
+}
+
+#[test]
+fn a_request_that_lost_the_race_for_a_full_shards_room_finds_some_after_the_next_commit() {
+    let (mut rig, mut numbers) = (Rig::serving(10_000), 1..);
+    let mut fill = |rig: &mut Rig, versions_waited| {
+        rig.versions_waited = versions_waited;
+        let write = |number: &u64| {
+            rig.ask(*number, &format!("set {number} {}", "x".repeat(1000))).is_some()
+        };
+        numbers.by_ref().take_while(write).count()
+    };
+    let commit = |rig: &mut Rig, version| {
+        rig.tell(rig.coordinator, Message::Highest(WorldLine(1), Version(version + 1)));
+        rig.worker.tick(Now::default());
+        rig.view.frontier.cut[SHARD] = Version(version);
+        rig.announce();
+    };
+    let room = fill(&mut rig, 0);
+    commit(&mut rig, 1);
+    assert_eq!((fill(&mut rig, 0), fill(&mut rig, 1)), (room, 0));
+    commit(&mut rig, 2);
+    let (newer, older) = (fill(&mut rig, 1), fill(&mut rig, 2));
+    assert!(newer + older == room && older >= 4, "{newer} and {older} of {room}");
+    commit(&mut rig, 3);
+    assert!(fill(&mut rig, 0) < room);
+    commit(&mut rig, 4);
+    assert_eq!(fill(&mut rig, 0), room);
 }

@@ -147,15 +147,6 @@ pub fn draw_tuning(dice: &mut Dice) -> Tuning {
     if is_too_slow || is_left_behind { draw_tuning(dice) } else { tuning }
 }
 
-/// The players offer a shard with the smallest bound twice what it takes in a commit. In a fair queue a
-/// command then waits for two commits, for two more behind its connection's last, and for its own. So
-/// where no request may time out, and the timeout is 500 ms, five commits must fit in it.
-pub fn fit_to_timeout(tuning: Tuning, op_timeout: Duration) -> Tuning {
-    let is_tight = tuning.max_uncommitted_bytes <= 1000 && op_timeout == Duration::from_millis(500);
-    let longest = if is_tight { op_timeout / 6 } else { Duration::MAX };
-    Tuning { checkpoint: tuning.checkpoint.min(longest), ..tuning }
-}
-
 /// Whether an owner with this tuning may outrun a sound copy for as long as the writes go on.
 ///
 /// The small window and the small retention are seven blocks, and a job may take four turns of a disk.

@@ -4,11 +4,10 @@ use std::time::Duration;
 
 use tidemark_dpr::{NodeId, Time, WorldLine, probe};
 use tidemark_server::node::OnCrash;
-use tidemark_server::worker::Tuning;
 use tidemark_wire::{ClusterStatus, Settings};
 
 use super::dice::Dice;
-use super::env::{COORDINATOR_PORT, Env, PLAYER_HOSTS};
+use super::env::{COORDINATOR_PORT, Env};
 use super::network::{Host, Pid};
 use super::run::{add_players, await_health, finish, found};
 use super::shape::{Shape, Weather};
@@ -527,33 +526,4 @@ fn a_drain_does_not_wait_long_for_a_node_that_used_to_fail() {
     world.env.history.faults[0].ended = world.env.now;
     world.env.draining = Some(NodeId(0));
     finish(world).unwrap();
-}
-
-/// The players offer more than the shard takes in a commit, and some hear of each commit late.
-#[cfg(debug_assertions)]
-#[test]
-fn no_client_of_a_full_shard_loses_every_race_for_its_room() {
-    let failures = |bug| {
-        let story = |seed| {
-            let world = &mut cluster_with(seed, 3, 1, 1, |shape| {
-                (shape.settings.shards, shape.roaming, shape.op_timeout) =
-                    (1, 1, Duration::from_millis(500));
-                (shape.max_latency_us, shape.max_disk_us, shape.max_store_us) = (100, 4000, 400);
-                (shape.min_checkpoint, shape.has_memory_limits) =
-                    (Duration::from_secs(3600), false);
-                shape.retune = |_| Tuning {
-                    checkpoint: Duration::from_millis(70),
-                    max_uncommitted_bytes: 1000,
-                    ..Tuning::default()
-                };
-            });
-            world.env.network.delays.insert(PLAYER_HOSTS[1], Duration::from_millis(10));
-            play(world, 2000);
-            finish(world)
-        };
-        probe::observe(bug, || (0..20).filter(|&seed| story(seed).is_err()).count()).0
-    };
-    let counts = (failures(None), failures(Some("keep no room for the oldest")));
-    println!("COUNTS {counts:?}");
-    assert!(counts.0 == 0 && counts.1 > 0, "{counts:?}");
 }

@@ -15,7 +15,7 @@ use tidemark_wire::{Member, Show, Verdict, WorkerId};
 use crate::sim::env::{Env, worker_address};
 use crate::sim::network::{Arrival, Me, Socket};
 use crate::sim::process::{Inbox, Program, Wires};
-use crate::sim::shape::{Weather, draw_tuning, fit_to_timeout, may_outrun};
+use crate::sim::shape::{Weather, draw_tuning, may_outrun};
 use crate::sim::tail::{Countdown, MappedTail, TailBytes};
 
 /// A tail that never overflows, and one that often does.
@@ -69,10 +69,7 @@ impl WorkerProcess {
             on_disk: ShardId::all(env.shape.settings.shards).filter(has_files).collect(),
             disk: Default::default(),
             mark: marks.newest(),
-            tuning: (env.shape.retune)(fit_to_timeout(
-                draw_tuning(&mut env.dice),
-                env.shape.op_timeout,
-            )),
+            tuning: (env.shape.retune)(draw_tuning(&mut env.dice)),
         };
         env.may_outrun.insert(config.worker, may_outrun(&config.tuning, env.shape.max_disk_us));
         env.network.listen(address, me.pid);
