@@ -1,5 +1,7 @@
 //! With `--on-crash recover`: a worker that dies loses nothing, and on any doubt there is a rollback.
 
+use tidemark_server::worker::Tuning;
+
 use super::*;
 
 const SHAPES: [(usize, usize); 3] = [(1, 1), (2, 1), (3, 2)];
@@ -109,7 +111,11 @@ fn a_damaged_tail_costs_a_rollback() {
 #[test]
 fn a_tail_that_no_disk_takes_costs_a_rollback_even_if_stalled_shards_are_never_evicted() {
     for seed in 0..6 {
-        let world = &mut recovering(seed, 2, 1);
+        let world = &mut cluster_with(seed, 2, 1, 1, |shape| {
+            (shape.on_crash, shape.settings.shards, shape.roaming) = (OnCrash::Recover, 3, 3);
+            // A shard that is full when the disks stall takes no write that could go unwritten.
+            shape.retune = |drawn| Tuning { max_uncommitted_bytes: 1 << 20, ..drawn };
+        });
         allow_rollbacks(world);
         let host = kill_with_a_block_unwritten(world);
         world.env.machines[host].disk_stalled_until = world.env.now + Duration::from_secs(5);
