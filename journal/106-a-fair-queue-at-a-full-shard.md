@@ -15,7 +15,10 @@ they had taken all the room. Only the last option was built. The others were arg
 | Refused clients take turns | One request for each round trip, and a dead client holds up the rest |
 | An equal share for each client | A gateway speaks for many sessions, and it needs a count for each client |
 | Old requests may pass the bound | The bound is there for memory |
-| A request says how many versions it has waited, and after one has lost a race, half the bound is kept for the longest waiting | Chosen. Four spare bits of the frame, and two bytes a shard |
+| A request says how many versions it has waited, and after one has lost a race, most of the bound is kept for the longest waiting | Chosen. It takes four spare bits of the frame |
+
+At first half was kept, until the next commit. Newer requests then still ran ahead of older ones in one seed, and room that the old did not need stood empty. Now three quarters are kept,
+for 25 ms. The counts below are from before that change.
 
 **What is left is not unfairness.** One seed in 8,000 then failed with every request served in order after two commits. Its shard took nine requests a commit, and a durable
 write behind another needs five commits. I capped the checkpoint interval of such runs at 83 ms, and three seeds in 22,000 still failed, each with one shard that took about seven

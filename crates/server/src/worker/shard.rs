@@ -223,7 +223,8 @@ impl Shard {
     /// Like `has_room`, but with regard to the requests that have waited longer than this one.
     #[inline]
     pub fn admits(&mut self, now: Time, waited: u8, max_age: Duration, max_bytes: usize) -> bool {
-        let has_room = self.has_room(now, max_age, self.reserve.limit_for(waited, max_bytes));
+        let max_bytes = self.reserve.limit_for(now, waited, max_bytes);
+        let has_room = self.has_room(now, max_age, max_bytes);
         if !has_room {
             self.reserve.note_refusal(waited);
         }
