@@ -26,4 +26,4 @@ requests a commit. That cap was taken out again. A full shard could seal at once
 clients stay out of the runs that have both a 500 ms timeout and at most two shards, and play in all others.
 
 **Checks.** Two tests in `client/tests/core/lanes.rs`, and one in `worker/tests.rs`. A simulated story with one slow client passed with or without the reserve, so it was not kept.
-One of those 8,000 seeds also tripped the check for a stuck connection, among many pauses. I did not find out why, and it did not come back in the 22,000.
+One of those 8,000 seeds also tripped the check for a stuck connection, among many pauses. That check also fails without this work, when a gateway is paused during a token's wait.
