@@ -65,6 +65,7 @@ fn coordinator() -> Coordinator {
 is_store_shared: false,
         evict_stalled_after: None,
         balance_above: None,
+        min_checkpoint: Duration::ZERO,
         crowd_above: usize::MAX,
         entropy: ENTROPY,
     };
