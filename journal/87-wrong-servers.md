@@ -18,7 +18,10 @@ that pushed an answer outward, past a bound that we had thought of.
 too high for seconds. Each count therefore carries its world-line, and starts again from zero in the next. The bounds after a rollback
 are looser, and still sound.
 
-**What it costs.** A trade makes two more atomic updates, on cache lines that it had already fetched. A player is still one line, since
+**What it costs.** A trade makes two more stores, to cache lines that it had already fetched. They were atomic additions at first, and the check's share
+of the generator's time rose from 4.4% to 6.3%. With plain stores, two credits at one instant may count as one, which only loosens a floor. In turn on one EPYC the
+peak was 10.1, 11.1 and 11.1M/s with the additions, 12.9, 11.2 and 12.2M/s with the stores, and 12.2, 10.4 and 11.5M/s with neither. The order was fixed and the
+spread is as large as the difference, so that shows no gain. A player is still one line, since
 three fields became 32 bits wide. One trade in six crosses a band of scores and adds to its board's counts. A board's list of leaders is behind a
 lock, which a trade takes only if its score could enter the list.
 

@@ -42,13 +42,15 @@ impl AnsweredSum {
         Answered { worldline: WorldLine((bits >> 32) as u32), sum: bits as u32 }
     }
 
+    /// Of two threads that add at the same moment, one may be overwritten. Whatever is stored is
+    /// still a floor, and a locked instruction would wait for every cache miss before it.
     #[inline]
     pub fn add(&self, worldline: WorldLine, amount: u32) {
-        let _is_from_the_past = self.0.fetch_update(AcqRel, Acquire, |bits| {
-            let (newest, sum) = ((bits >> 32) as u32, bits as u32);
-            let sum = if newest == worldline.0 { sum.saturating_add(amount) } else { amount };
-            (newest <= worldline.0).then_some(u64::from(worldline.0) << 32 | u64::from(sum))
-        });
+        let known = self.get();
+        if known.worldline <= worldline {
+            let sum = (known.seen_in(worldline) as u32).saturating_add(amount);
+            self.0.store(u64::from(worldline.0) << 32 | u64::from(sum), Release);
+        }
     }
 }
 
