@@ -47,3 +47,11 @@ kills of two workers, and the checker gave 547 violations.
 - With `--on-crash recover`, `relays-one-copy` lacked the rollback for a relay that it takes as proof of its faults. None is due in that mode, so a killed or paused relay must now cost none.
 - In one run `up` vanished without a word. The shell that had put the check in the background ended while the check had `up` paused, and `up` got `SIGHUP`. That was reproduced on an idle
   cluster. Start a background check with `setsid`.
+
+## The result
+
+On a release build of 577d340, all 20 shapes passed: the four `crashes-*` with `--on-crash recover`, and the other 16 in both modes. All 58 rules held. The load average reached 300 on 32 cores.
+A reviewer then noted that waiting clients now shorten the 200 ms checkpoints of three shapes, which leaves less uncommitted to lose. Those got `--min-checkpoint-ms 200`, and their four runs were made again.
+
+The 40 runs had 1,014 faults, 563 rollbacks, 15,337,198 surviving operations and no violation. No run failed. [docs/guarantees.md](../docs/guarantees.md#on-one-machine) has the table, and
+says where the check stops. It was not run on several machines, and it counted 0 cases of the exception for a late first attempt.

@@ -37,7 +37,7 @@ SHAPES = {
     "etcd": dict(shards=8, nodes=3, workers=3, copies=2, etcd=Etcd.URLS),
     "goods": dict(shards=12, nodes=3, workers=6, copies=2, etcd=Etcd.URLS, goods=True),
     "process-per-shard": dict(shards=12, nodes=4, workers=12, copies=2, checkpoint_ms=20, port=7100),
-    "five-nodes": dict(shards=16, nodes=5, workers=5, copies=2, checkpoint_ms=200),
+    "five-nodes": dict(shards=16, nodes=5, workers=5, copies=2, checkpoint_ms=200, min_checkpoint_ms=200),
     "two-copies": dict(shards=12, nodes=3, workers=6, copies=2),
     # In the next three, shards shift between a node's workers at this load, and each gateway's threads share their connections.
     "goods-one-copy": dict(shards=16, nodes=2, workers=4, copies=1, balance_above=100, gateway_threads=8, goods=True),
@@ -46,9 +46,9 @@ SHAPES = {
     "one-copy": dict(shards=8, nodes=3, workers=3, copies=1, max_loss_ms=400, op_timeout_ms=1500),
     "one-node": dict(shards=8, nodes=1, workers=2, copies=1),
     # In these, only workers are harmed, and nothing may be lost.
-    "crashes-one-copy": dict(shards=12, nodes=2, workers=4, copies=1, checkpoint_ms=200, goods=True, lockers=8),
+    "crashes-one-copy": dict(shards=12, nodes=2, workers=4, copies=1, checkpoint_ms=200, min_checkpoint_ms=200, goods=True, lockers=8),
     "crashes-two-copies": dict(shards=12, nodes=3, workers=6, copies=2, goods=True, lockers=8),
-    "crashes-etcd": dict(shards=24, nodes=4, workers=12, copies=2, checkpoint_ms=200, relay_above=4, etcd=Etcd.URLS),
+    "crashes-etcd": dict(shards=24, nodes=4, workers=12, copies=2, checkpoint_ms=200, min_checkpoint_ms=200, relay_above=4, etcd=Etcd.URLS),
     "crashes-shifts": dict(shards=24, nodes=3, workers=9, copies=2, balance_above=100, gateway_threads=8),
     "mistakes-one-copy": dict(shards=8, nodes=3, workers=3, copies=1),
     "mistakes-two-copies": dict(shards=8, nodes=3, workers=6, copies=2),
