@@ -39,3 +39,7 @@ goes on, the call fails with `TimedOut`, and `resolve` gives the outcome. A comm
 
 **What it costs.** A task that waits keeps its thread busy for up to 150 µs, except on fewer than four cores. While calls are being made, the pool's
 thread wakes every millisecond.
+
+**Where it ended, at 577d340.** The plain program makes 2.5M calls a second, and a lone call takes 61 µs. `bench --client async` peaked at 3.1 to 3.9M/s in four runs of builds
+along the way, so **both rate targets are missed**. Its profile is flat, at about 3 µs an operation against the reactor's one. Copying the session's state less often and dropping a box
+for each future changed nothing that we could measure. A session and its history span eight cache lines, which is where we would look next.
