@@ -16,16 +16,16 @@ pub const MAX_SLOTS: usize = 1024;
 
 /// Serial numbers start at 1, so the default is a slot that holds nothing.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(super) struct Slot {
+pub(super) struct ReceiptSlot {
     serial: u64,
     version: Version,
     replies: Replies,
 }
 
-impl Slot {
+impl ReceiptSlot {
     #[inline]
-    pub fn new(serial: u64, version: Version, replies: &[u8]) -> Slot {
-        Slot { serial, version, replies: Replies::new(replies) }
+    pub fn new(serial: u64, version: Version, replies: &[u8]) -> ReceiptSlot {
+        ReceiptSlot { serial, version, replies: Replies::new(replies) }
     }
 }
 
@@ -33,7 +33,7 @@ impl Slot {
 pub(super) struct Client {
     /// The newest of all its requests' stamps. Its slots expire together.
     pub stamp: Stamp,
-    slots: Vec<Slot>,
+    slots: Vec<ReceiptSlot>,
     /// The slots that the open version has filled.
     filled: Vec<u16>,
 }
@@ -42,7 +42,7 @@ pub(super) struct Client {
 pub(super) type Filled = Vec<(ClientId, Vec<u16>)>;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub(super) struct Slots {
+pub(super) struct ReceiptSlots {
     pub clients: Table<ClientId, Client>,
     /// The clients that the open version has changed or dropped.
     pub changed: Vec<ClientId>,
@@ -62,7 +62,7 @@ impl Default for Guesses {
     }
 }
 
-/// They are no part of the state.
+/// Guesses are only a cache, so they never make two states unequal.
 impl PartialEq for Guesses {
     fn eq(&self, _: &Guesses) -> bool {
         true
@@ -72,24 +72,36 @@ impl PartialEq for Guesses {
 impl Eq for Guesses {}
 
 impl Client {
-    /// Puts `new` in a slot and returns what was there, keeping `heap_bytes` right.
-    #[inline]
-    fn replace(&mut self, slot: u16, new: Slot, heap_bytes: &mut usize) -> Slot {
+    /// Changes a slot, and keeps `heap_bytes` right. Returns the version that it had.
+    #[inline(always)]
+    fn edit(
+        &mut self,
+        slot: u16,
+        heap_bytes: &mut usize,
+        change: impl FnOnce(&mut ReceiptSlot),
+    ) -> Version {
         let index = usize::from(slot);
         if index >= self.slots.len() {
-            let before = self.slots.capacity();
-            self.slots.resize_with(index + 1, Slot::default);
-            *heap_bytes += (self.slots.capacity() - before) * size_of::<Slot>();
+            *heap_bytes += self.grow(index + 1);
         }
-        *heap_bytes += new.replies.heap_bytes();
-        let old = std::mem::replace(&mut self.slots[index], new);
-        *heap_bytes -= old.replies.heap_bytes();
-        old
+        let held = &mut self.slots[index];
+        let (version, before) = (held.version, held.replies.heap_bytes());
+        change(held);
+        *heap_bytes = *heap_bytes + held.replies.heap_bytes() - before;
+        version
+    }
+
+    /// Returns how much more memory that takes.
+    #[cold]
+    fn grow(&mut self, slots: usize) -> usize {
+        let before = self.slots.capacity();
+        self.slots.resize_with(slots, ReceiptSlot::default);
+        (self.slots.capacity() - before) * size_of::<ReceiptSlot>()
     }
 
     fn heap_bytes(&self) -> usize {
         let replies: usize = self.slots.iter().map(|slot| slot.replies.heap_bytes()).sum();
-        self.slots.capacity() * size_of::<Slot>() + replies
+        self.slots.capacity() * size_of::<ReceiptSlot>() + replies
     }
 
     /// Writes slots from `first` on, until the journal has reached `limit` bytes. Returns the slot
@@ -104,7 +116,7 @@ impl Client {
         journal.write(Entry::Client(id.0, self.stamp));
         let end = self.slots.len() as u16;
         for slot in first..end {
-            journal.write(Entry::Slot(slot, &self.slots[usize::from(slot)]));
+            journal.write(Entry::ReceiptSlot(slot, &self.slots[usize::from(slot)]));
             if journal.0.len() >= limit && slot + 1 < end {
                 return Some(slot + 1);
             }
@@ -113,25 +125,25 @@ impl Client {
     }
 }
 
-impl Slots {
+impl ReceiptSlots {
     #[inline]
     pub fn memory_bytes(&self) -> usize {
         table_bytes(&self.clients) + self.heap_bytes
     }
 
-    #[inline]
+    #[inline(always)]
     fn guess(&self, id: ClientId) -> Option<usize> {
         let index = usize::from(self.guesses.0[usize::from(id.0 as u8)]);
         (*self.clients.get_index(index)?.0 == id).then_some(index)
     }
 
-    #[inline]
-    fn get(&self, client: ClientId, slot: u16) -> Option<&Slot> {
+    #[inline(always)]
+    fn get(&self, client: ClientId, slot: u16) -> Option<&ReceiptSlot> {
         let index = self.guess(client).or_else(|| self.clients.get_index_of(&client))?;
         self.clients[index].slots.get(usize::from(slot))
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn prefetch(&self, client: ClientId, slot: u16) {
         if let Some(held) = self.get(client, slot) {
             prefetch(held);
@@ -139,7 +151,7 @@ impl Slots {
     }
 
     /// `None` if nothing is remembered of the slot.
-    #[inline]
+    #[inline(always)]
     pub fn check(&self, client: ClientId, slot: u16, serial: u64) -> Option<Verdict<'_>> {
         let held = self.get(client, slot)?;
         (held.serial > 0).then(|| match held.replies.get() {
@@ -151,7 +163,7 @@ impl Slots {
         })
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn record(
         &mut self,
         id: ClientId,
@@ -164,22 +176,38 @@ impl Slots {
         self.guesses.0[usize::from(id.0 as u8)] = index as u16;
         let client = &mut self.clients[index];
         client.stamp = client.stamp.max(claim.stamp);
-        self.fill(id, index, slot, Slot::new(claim.number, open, replies));
+        self.fill(id, index, slot, (claim.number, open), replies);
     }
 
     /// Drops the replies to a request that is over. The slot still refuses a late attempt at it.
     pub fn release(&mut self, id: ClientId, slot: u16, serial: u64, open: Version) {
-        let is_held = |held: &Slot| held.serial == serial && held.replies.heap_bytes() > 0;
+        let is_held = |held: &ReceiptSlot| held.serial == serial && held.replies.heap_bytes() > 0;
         if self.get(id, slot).is_some_and(is_held) {
             let index = self.clients.get_index_of(&id).expect("it has a slot");
-            self.fill(id, index, slot, Slot { serial, version: open, replies: Replies::default() });
+            self.fill(id, index, slot, (serial, open), &[]);
         }
     }
 
-    #[inline]
-    fn fill(&mut self, id: ClientId, index: usize, slot: u16, new: Slot) {
-        let (client, open) = (&mut self.clients[index], new.version);
-        if client.replace(slot, new, &mut self.heap_bytes).version != open {
+    #[inline(always)]
+    fn fill(
+        &mut self,
+        id: ClientId,
+        index: usize,
+        slot: u16,
+        (serial, open): (u64, Version),
+        replies: &[u8],
+    ) {
+        let client = &mut self.clients[index];
+        let earlier = client.edit(
+            slot,
+            &mut self.heap_bytes,
+            #[inline(always)]
+            |held| {
+                (held.serial, held.version) = (serial, open);
+                held.replies.set(replies);
+            },
+        );
+        if earlier != open {
             if client.filled.is_empty() {
                 self.changed.push(id);
             }
@@ -209,7 +237,7 @@ impl Slots {
             filled.iter().for_each(|&slot| prefetch(&client.slots[usize::from(slot)]));
             journal.write(Entry::Client(id.0, client.stamp));
             for &slot in &filled {
-                journal.write(Entry::Slot(slot, &client.slots[usize::from(slot)]));
+                journal.write(Entry::ReceiptSlot(slot, &client.slots[usize::from(slot)]));
             }
             undo.push((id, filled));
         }
@@ -221,7 +249,7 @@ impl Slots {
         for (id, filled) in undo {
             if let Some(client) = self.clients.get_mut(&id) {
                 for slot in filled {
-                    client.replace(slot, Slot::default(), &mut self.heap_bytes);
+                    client.edit(slot, &mut self.heap_bytes, |held| *held = ReceiptSlot::default());
                 }
             }
         }
@@ -237,8 +265,8 @@ impl Slots {
     }
 
     /// Returns whether the client and the slot are possible.
-    pub fn put_slot(&mut self, client: usize, slot: u16, held: Slot) -> bool {
+    pub fn put_slot(&mut self, client: usize, slot: u16, held: ReceiptSlot) -> bool {
         let client = self.clients.get_index_mut(client).filter(|_| usize::from(slot) < MAX_SLOTS);
-        client.map(|(_, client)| client.replace(slot, held, &mut self.heap_bytes)).is_some()
+        client.map(|(_, client)| client.edit(slot, &mut self.heap_bytes, |it| *it = held)).is_some()
     }
 }

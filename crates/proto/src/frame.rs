@@ -1,0 +1,429 @@
+//! Frames: a 32-bit little-endian length, a kind, and a body.
+//!
+//! There is no batch frame. A batch is whatever one `write` carried, so it needs no timer.
+
+use bytes::Bytes;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tidemark_dpr::append::append_array;
+use tidemark_dpr::{Attempt, Edge, MAX_SLOTS, SessionId, ShardId, Stamp, Version, WorldLine};
+use zerocopy::little_endian::{U16, U32, U64, U128};
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
+
+/// The most that one request's commands may take.
+pub const MAX_REQUEST_BYTES: usize = 64 << 20;
+/// The most that any frame may take.
+pub const MAX_FRAME_BYTES: usize = 512 << 20;
+
+const LENGTH_BYTES: usize = 4;
+const REQUEST: u8 = 1;
+const TOKEN_REQUEST: u8 = 2;
+const REPLY: u8 = 3;
+/// Only on a trunk: the frames that follow belong to the channel that this one names.
+const CHANNEL: u8 = 4;
+/// This kind and all above it are messages.
+const FIRST_MESSAGE: u8 = 16;
+/// A flag in the byte that holds a request's attempt.
+const ASKS_LAST_CHANGE: u8 = 0x80;
+/// In that byte, the count of versions waited lies between the flag and the attempt.
+const WAITED_SHIFT: u8 = 3;
+const ATTEMPT_MASK: u8 = (1 << WAITED_SHIFT) - 1;
+const CHANNEL_HEAD: [u8; 5] = [3, 0, 0, 0, CHANNEL];
+
+#[derive(Debug, thiserror::Error)]
+pub enum FrameError {
+    #[error("a frame of {0} bytes is over the limit")]
+    Oversized(usize),
+    #[error("a malformed frame; is the peer a different version of Tidemark?")]
+    Malformed,
+}
+
+#[derive(Debug)]
+pub enum Frame<'a> {
+    Request(Request<'a>),
+    Reply(Reply<'a>),
+    Message(Encoded<'a>),
+}
+
+impl Frame<'_> {
+    /// The message, if this is one of that pair of roles.
+    pub fn message<M: Message>(&self) -> Option<M> {
+        if let Frame::Message(message) = self { message.decode() } else { None }
+    }
+}
+
+/// A message that has not been decoded yet. Its receiver knows which kinds to expect.
+#[derive(Clone, Copy, Debug)]
+pub struct Encoded<'a> {
+    kind: u8,
+    body: &'a [u8],
+}
+
+impl Encoded<'_> {
+    /// `None` if it is malformed, or of another kind.
+    pub fn decode<M: Message>(self) -> Option<M> {
+        (self.kind == M::KIND).then(|| postcard::from_bytes(self.body).ok())?
+    }
+}
+
+/// A run of operations for one shard, executed together in one version or not at all.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Request<'a> {
+    pub worldline: WorldLine,
+    pub shard: ShardId,
+    /// Which of this client's slots for the shard the request occupies.
+    pub slot: u16,
+    /// Grows with each request that the client makes of the shard. Attempts at one share it.
+    pub serial: u64,
+    /// The session's previous operation, unless that is known to be committed.
+    pub after: Option<Edge>,
+    pub stamp: Stamp,
+    pub attempt: Attempt,
+    /// For reads that will wait for their commit. Their outcome then names the version that last
+    /// changed their keys, or version 0 if that is committed.
+    pub asks_last_change: bool,
+    /// How far the shard's cut has moved while the request has waited to run, up to
+    /// [`MAX_VERSIONS_WAITED`](Self::MAX_VERSIONS_WAITED).
+    pub versions_waited: u8,
+    /// Present if the receipt is to be kept under the session's name rather than the slot's.
+    pub token: Option<TokenClaim>,
+    /// One or more encoded commands.
+    pub commands: &'a [u8],
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TokenClaim {
+    pub session: SessionId,
+    /// The number of the request's first operation.
+    pub number: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Reply<'a> {
+    /// The request's.
+    pub worldline: WorldLine,
+    pub shard: ShardId,
+    pub slot: u16,
+    pub serial: u64,
+    pub outcome: Outcome,
+    /// One encoded reply for each command if it ran; the reason, as text, if it was `Invalid`.
+    pub body: &'a [u8],
+}
+
+/// Every outcome but the first means that *this attempt* did not run and never will.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    Ran(Version),
+    /// Not now: the shard is at a bound, or elsewhere, or in another world-line, or has no lease.
+    /// A worker queues nothing. The client waits a little, or for a newer view, and asks again.
+    Busy,
+    /// Not now, though the shard serves others: this request is long, and long ones have had their
+    /// share of the worker's time.
+    Deferred,
+    OutOfMemory,
+    /// The caller has moved past this request, or it is too old to be told from one that ran.
+    Stale,
+    Invalid,
+    /// A blocking command has nothing to take. If there is a body, it is the command to send from now on.
+    Blocked {
+        /// Whether this answers an [`Attempt::First`]. If not, no other attempt in this slot has run,
+        /// or ever will.
+        was_first: bool,
+    },
+}
+
+#[derive(Clone, Copy, Debug, FromBytes, IntoBytes, KnownLayout, Immutable, Unaligned)]
+#[repr(C)]
+struct Head {
+    length: U32,
+    kind: u8,
+    /// A request's attempt, or a reply's outcome.
+    code: u8,
+    shard: U16,
+    worldline: U32,
+    slot: U16,
+    serial: U64,
+    /// A request's dependency, or a reply's version. No operation runs in version 0.
+    version: U64,
+}
+
+#[derive(FromBytes, IntoBytes, KnownLayout, Immutable, Unaligned)]
+#[repr(C)]
+struct RequestHead {
+    head: Head,
+    after_shard: U16,
+    stamp: U64,
+}
+
+#[derive(FromBytes, IntoBytes, KnownLayout, Immutable, Unaligned)]
+#[repr(C)]
+struct ClaimTail {
+    session: U128,
+    number: U64,
+}
+
+impl<'a> Request<'a> {
+    pub const MAX_VERSIONS_WAITED: u8 = 15;
+
+    #[inline(always)]
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        let claim_bytes = self.token.map_or(0, |_| size_of::<ClaimTail>());
+        let length = size_of::<RequestHead>() - LENGTH_BYTES + claim_bytes + self.commands.len();
+        let head = Head {
+            length: (length as u32).into(),
+            kind: if self.token.is_some() { TOKEN_REQUEST } else { REQUEST },
+            code: self.attempt as u8
+                | (self.versions_waited << WAITED_SHIFT)
+                | if self.asks_last_change { ASKS_LAST_CHANGE } else { 0 },
+            shard: self.shard.0.into(),
+            worldline: self.worldline.0.into(),
+            slot: self.slot.into(),
+            serial: self.serial.into(),
+            version: self.after.map_or(0, |edge| edge.version.0).into(),
+        };
+        let after_shard = self.after.map_or(0, |edge| edge.shard.0).into();
+        out.extend_from_slice(
+            RequestHead { head, after_shard, stamp: self.stamp.0.into() }.as_bytes(),
+        );
+        if let Some(TokenClaim { session, number }) = self.token {
+            let tail = ClaimTail { session: session.0.into(), number: number.into() };
+            out.extend_from_slice(tail.as_bytes());
+        }
+        out.extend_from_slice(self.commands);
+    }
+
+    /// Appends this request's reply. `answer` appends the body in place and gives the outcome.
+    pub fn reply(&self, out: &mut Vec<u8>, answer: impl FnOnce(&mut Vec<u8>) -> Outcome) {
+        let mut frame = Vec::new();
+        Request { commands: &[], ..*self }.encode(&mut frame);
+        RequestFrame::split(&frame).expect("it has just been encoded").0.reply(out, answer);
+    }
+}
+
+/// A [`Request`] where it lies in a buffer. A worker holds many, and reads each field once.
+#[derive(Clone, Copy)]
+pub struct RequestFrame<'a> {
+    head: &'a RequestHead,
+    claim: Option<&'a ClaimTail>,
+    pub commands: &'a [u8],
+}
+
+impl<'a> RequestFrame<'a> {
+    /// The first frame and what follows it, if that frame is a sound request.
+    #[inline(always)]
+    pub fn split(bytes: &'a [u8]) -> Option<(Self, &'a [u8])> {
+        let (frame, rest) = bytes.split_at_checked(frame_bytes(bytes)?)?;
+        let (head, body) = RequestHead::ref_from_prefix(frame).ok()?;
+        let (claim, commands) = match head.head.kind {
+            REQUEST => (None, body),
+            TOKEN_REQUEST => {
+                ClaimTail::ref_from_prefix(body).ok().map(|(it, rest)| (Some(it), rest))?
+            }
+            _ => return None,
+        };
+        let is_sound = usize::from(head.head.slot.get()) < MAX_SLOTS
+            && head.head.code & ATTEMPT_MASK <= Attempt::Retry as u8;
+        is_sound.then_some((RequestFrame { head, claim, commands }, rest))
+    }
+
+    /// Once inlined, it reads only the fields that its caller uses.
+    #[inline(always)]
+    pub fn decode(&self) -> Request<'a> {
+        let RequestHead { head, after_shard, stamp } = self.head;
+        let after =
+            Edge { shard: ShardId(after_shard.get()), version: Version(head.version.get()) };
+        Request {
+            worldline: WorldLine(head.worldline.get()),
+            shard: ShardId(head.shard.get()),
+            slot: head.slot.get(),
+            serial: head.serial.get(),
+            after: (after.version != Version(0)).then_some(after),
+            stamp: Stamp(stamp.get()),
+            attempt: match head.code & ATTEMPT_MASK {
+                0 => Attempt::First,
+                1 => Attempt::Again,
+                _ => Attempt::Retry,
+            },
+            versions_waited: (head.code & !ASKS_LAST_CHANGE) >> WAITED_SHIFT,
+            asks_last_change: head.code & ASKS_LAST_CHANGE != 0,
+            token: self.claim.map(|tail| TokenClaim {
+                session: SessionId(tail.session.get()),
+                number: tail.number.get(),
+            }),
+            commands: self.commands,
+        }
+    }
+
+    /// As [`Request::reply`].
+    #[inline(always)]
+    pub fn reply(&self, out: &mut Vec<u8>, answer: impl FnOnce(&mut Vec<u8>) -> Outcome) {
+        let start = out.len();
+        append_array::<{ size_of::<Head>() }>(out, zerocopy::transmute!(self.head.head));
+        let (code, version) = match answer(out) {
+            Outcome::Ran(version) => (0, version.0),
+            Outcome::Busy => (1, 0),
+            Outcome::OutOfMemory => (2, 0),
+            Outcome::Stale => (3, 0),
+            Outcome::Invalid => (4, 0),
+            Outcome::Deferred => (5, 0),
+            Outcome::Blocked { was_first } => (6, was_first.into()),
+        };
+        let length = length_since(start, out);
+        let (head, _) = Head::mut_from_prefix(&mut out[start..]).expect("it was appended");
+        (head.length, head.kind, head.code, head.version) =
+            (length.into(), REPLY, code, version.into());
+    }
+}
+
+impl<'a> Reply<'a> {
+    #[inline(always)]
+    fn decode(frame: &'a [u8]) -> Option<Reply<'a>> {
+        let (head, body) = Head::ref_from_prefix(frame).ok()?;
+        let outcome = match head.code {
+            0 => Outcome::Ran(Version(head.version.get())),
+            1 => Outcome::Busy,
+            2 => Outcome::OutOfMemory,
+            3 => Outcome::Stale,
+            4 => Outcome::Invalid,
+            5 => Outcome::Deferred,
+            6 => Outcome::Blocked { was_first: head.version.get() != 0 },
+            _ => return None,
+        };
+        Some(Reply {
+            worldline: WorldLine(head.worldline.get()),
+            shard: ShardId(head.shard.get()),
+            slot: head.slot.get(),
+            serial: head.serial.get(),
+            outcome,
+            body,
+        })
+    }
+}
+
+/// The messages from one role to another.
+pub trait Message: Serialize + DeserializeOwned {
+    const KIND: u8;
+
+    /// Appends the message as one frame.
+    fn encode(&self, out: &mut Vec<u8>) {
+        let start = out.len();
+        out.extend_from_slice(&[0, 0, 0, 0, Self::KIND]);
+        postcard::to_io(self, &mut *out).expect("a vector takes any write");
+        let length = length_since(start, out);
+        out[start..start + LENGTH_BYTES].copy_from_slice(&length.to_le_bytes());
+    }
+
+    fn to_frame(&self) -> Bytes {
+        let mut frame = Vec::new();
+        self.encode(&mut frame);
+        frame.into()
+    }
+}
+
+#[inline]
+pub(crate) fn encode_channel(channel: u16, out: &mut Vec<u8>) {
+    out.extend_from_slice(&CHANNEL_HEAD);
+    out.extend_from_slice(&channel.to_le_bytes());
+}
+
+/// The channel that the first frame names, if it names one, and what follows it.
+#[inline]
+pub(crate) fn channel_at(bytes: &[u8]) -> Option<(u16, &[u8])> {
+    let (channel, rest) = bytes.strip_prefix(&CHANNEL_HEAD)?.split_first_chunk()?;
+    Some((u16::from_le_bytes(*channel), rest))
+}
+
+/// How many bytes of these whole frames come before one that names a channel, and how many replies.
+#[inline]
+pub(crate) fn until_channel(bytes: &[u8]) -> (usize, usize) {
+    let (mut rest, mut replies) = (bytes, 0);
+    while let Some(size) = frame_bytes(rest).filter(|_| !rest.starts_with(&CHANNEL_HEAD)) {
+        replies += usize::from(size > LENGTH_BYTES && rest.get(LENGTH_BYTES) == Some(&REPLY));
+        rest = rest.get(size..).unwrap_or_default();
+    }
+    (bytes.len() - rest.len(), replies)
+}
+
+/// How many of these whole frames are requests.
+#[inline]
+pub fn count_requests(mut frames: &[u8]) -> usize {
+    let mut count = 0;
+    while let Some(frame) = frame_bytes(frames).and_then(|size| frames.split_off(..size)) {
+        count += usize::from(matches!(frame.get(LENGTH_BYTES), Some(&(REQUEST | TOKEN_REQUEST))));
+    }
+    count
+}
+
+/// The length to write in a frame's header. A frame too long for that field is given a length that
+/// its receiver will refuse.
+#[inline]
+fn length_since(start: usize, out: &[u8]) -> u32 {
+    u32::try_from(out.len() - start - LENGTH_BYTES).unwrap_or(u32::MAX)
+}
+
+/// The size of the frame that `bytes` starts with, once its length has arrived.
+#[inline]
+fn frame_bytes(bytes: &[u8]) -> Option<usize> {
+    bytes.first_chunk().map(|length| LENGTH_BYTES + u32::from_le_bytes(*length) as usize)
+}
+
+/// How many of `bytes` make up whole frames. A frame over `limit` is refused as soon as its length
+/// is seen, before any memory is set aside for it.
+pub fn whole_frames(bytes: &[u8], limit: usize) -> Result<usize, FrameError> {
+    let mut whole = 0;
+    while let Some(size) = frame_bytes(&bytes[whole..]) {
+        if size > limit {
+            return Err(FrameError::Oversized(size));
+        }
+        if size > bytes.len() - whole {
+            break;
+        }
+        whole += size;
+    }
+    Ok(whole)
+}
+
+/// Decodes a run of whole frames. It ends after the first error.
+pub struct Frames<'a>(pub &'a [u8]);
+
+impl<'a> Frames<'a> {
+    /// Takes the next frame, whatever it is, and gives it if it is a message of this kind.
+    pub fn next_message<M: Message>(&mut self) -> Option<M> {
+        self.next()?.ok()?.message()
+    }
+
+    /// Takes the next frame only if it is a reply. This is cheaper than [`next`](Self::next).
+    #[inline(always)]
+    pub fn next_reply(&mut self) -> Option<Reply<'a>> {
+        let (frame, rest) = self.0.split_at_checked(frame_bytes(self.0)?)?;
+        let reply = Reply::decode(frame).filter(|_| frame[LENGTH_BYTES] == REPLY)?;
+        self.0 = rest;
+        Some(reply)
+    }
+}
+
+impl<'a> Iterator for Frames<'a> {
+    type Item = Result<Frame<'a>, FrameError>;
+
+    #[inline(always)]
+    fn next(&mut self) -> Option<Self::Item> {
+        let bytes = std::mem::take(&mut self.0);
+        if bytes.is_empty() {
+            return None;
+        }
+        let decoded = frame_bytes(bytes).and_then(|size| {
+            let (frame, rest) = bytes.split_at_checked(size)?;
+            let frame = match *frame.get(LENGTH_BYTES)? {
+                REQUEST | TOKEN_REQUEST => Frame::Request(RequestFrame::split(frame)?.0.decode()),
+                REPLY => Frame::Reply(Reply::decode(frame)?),
+                kind @ FIRST_MESSAGE.. => {
+                    Frame::Message(Encoded { kind, body: &frame[LENGTH_BYTES + 1..] })
+                }
+                _ => return None,
+            };
+            self.0 = rest;
+            Some(frame)
+        });
+        Some(decoded.ok_or(FrameError::Malformed))
+    }
+}

@@ -1,0 +1,541 @@
+//! One thread's sockets, behind one state machine's [`Links`].
+//!
+//! The caller's loop is: [`flush`](Hub::flush), [`poll`](Hub::poll), hand over every event, and
+//! round again. A link's index is not reused between its `Closed` event and the next flush or
+//! poll, so a table by index is safe. An event may name a link that an earlier event of the same
+//! batch led the state machine to close.
+
+mod local_links;
+mod shedding;
+
+use std::io;
+use std::io::ErrorKind::{ConnectionAborted, InvalidData, TimedOut, WouldBlock};
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::BytesMut;
+use mio::net::{TcpListener, TcpStream, UnixListener};
+use mio::{Interest, Registry, Token, Waker};
+use slab::Slab;
+use tidemark_proto::{Action, Event, Link, Links, Trust};
+
+use self::local_links::LocalLinks;
+use super::connection::{Connection, INBOX_BYTES, Transport};
+use super::handshake::Keys;
+use super::local::{self, LocalStream};
+use super::os::{self, Poller};
+use super::rings::Rings;
+use super::{Readiness, Security, Stream, Tls, TlsFiles};
+
+/// For connecting and the handshake together.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(1);
+/// At this many callers with unfinished handshakes, a quarter of them are closed to make room.
+const MAX_CALLERS: usize = 1024;
+/// So few that established links are served in between, and new callers are read before they could
+/// be closed for their silence.
+const MAX_ACCEPTS_PER_POLL: usize = 64;
+/// Every poll looks at each link through shared memory. Callers beyond these are left to use TCP.
+const MAX_LOCAL_LINKS: usize = 64;
+/// How soon to accept again after running out of descriptors.
+const ACCEPT_PAUSE: Duration = Duration::from_millis(20);
+/// A process with the wrong secret tries many times a second. One line says as much.
+const WARNING_INTERVAL: Duration = Duration::from_secs(5);
+
+const WAKER: Token = Token(Hub::FOREIGN - 1);
+const LISTENER: Token = Token(Hub::FOREIGN - 2);
+
+enum Listener {
+    Tcp(TcpListener),
+    /// With the address that it is named after.
+    Local(UnixListener, SocketAddr),
+}
+
+pub struct Hub {
+    poller: Poller,
+    waker: Arc<Waker>,
+    source_ip: Option<IpAddr>,
+    connect_as: Trust,
+    keys: Keys,
+    tls_files: Option<TlsFiles>,
+    client_tls: Option<Tls>,
+    server_tls: Option<Tls>,
+    listeners: Vec<Listener>,
+    local: LocalLinks,
+    accept_at: Option<Instant>,
+    /// [`MAX_CALLERS`], or fewer if they would take descriptors that files and links need.
+    max_callers: usize,
+    /// A connection's key is its mio token.
+    connections: Slab<Connection>,
+    key_by_link: Vec<usize>,
+    /// Connections still shaking hands, with their deadlines, soonest first.
+    handshakes: Vec<(usize, Instant)>,
+    /// Connections with bytes to read. Each is read once in a poll.
+    to_read: Vec<usize>,
+    reading: Vec<usize>,
+    /// Links that have broken, and are owed an event.
+    broken: Vec<Link>,
+    /// Links whose event went out in the last poll, and whose indexes are not yet free.
+    retired: Vec<Link>,
+    /// Whether a heavy client's buffers may have grown since they were last added up.
+    has_heavy_grown: bool,
+    inbox: BytesMut,
+    foreign: Vec<Readiness>,
+    last_failure: Option<String>,
+    warned_at: Option<Instant>,
+}
+
+impl Hub {
+    /// Mio tokens from this one up are free for the caller's own sockets.
+    pub const FOREIGN: usize = 1 << 30;
+
+    /// Outgoing links come from `source_ip`, and ask to be trusted as `connect_as`.
+    pub fn new(
+        source_ip: Option<IpAddr>,
+        security: &Security,
+        connect_as: Trust,
+    ) -> io::Result<Hub> {
+        let poller = Poller::new()?;
+        Ok(Hub {
+            waker: Arc::new(Waker::new(poller.registry(), WAKER)?),
+            poller,
+            source_ip,
+            connect_as,
+            keys: Keys::new(security),
+            tls_files: security.tls.clone(),
+            client_tls: security.tls.as_ref().map(Tls::client).transpose()?,
+            server_tls: None,
+            listeners: Vec::new(),
+            local: LocalLinks::default(),
+            accept_at: None,
+            max_callers: MAX_CALLERS.min(os::max_descriptors() / 4),
+            connections: Slab::new(),
+            key_by_link: Vec::new(),
+            handshakes: Vec::new(),
+            to_read: Vec::new(),
+            reading: Vec::new(),
+            broken: Vec::new(),
+            retired: Vec::new(),
+            has_heavy_grown: false,
+            inbox: BytesMut::new(),
+            foreign: Vec::new(),
+            last_failure: None,
+            warned_at: None,
+        })
+    }
+
+    /// Accepts links at `address`. Returns the address bound, which differs if the port was 0.
+    pub fn listen(&mut self, address: SocketAddr) -> io::Result<SocketAddr> {
+        self.server_tls = self.tls_files.as_ref().map(Tls::server).transpose()?;
+        let mut listener = os::listen(address)?;
+        self.registry().register(&mut listener, LISTENER, Interest::READABLE)?;
+        let bound = listener.local_addr()?;
+        self.listeners.push(Listener::Tcp(listener));
+        Ok(bound)
+    }
+
+    /// Also accepts links through shared memory, for an address that it [listens](Self::listen) on.
+    pub fn listen_locally(&mut self, address: SocketAddr) -> io::Result<()> {
+        let mut listener = local::listen(address)?;
+        self.registry().register(&mut listener, LISTENER, Interest::READABLE)?;
+        self.listeners.push(Listener::Local(listener, address));
+        Ok(())
+    }
+
+    /// From now on, links to `address` go through shared memory if a process of this machine
+    /// [listens locally](Self::listen_locally) on `listens_on`, and otherwise over TCP.
+    pub fn dial_locally(&mut self, address: SocketAddr, listens_on: SocketAddr) {
+        self.local.add_peer(address, listens_on);
+    }
+
+    /// Whether what it writes to shared memory from now on may wait for up to a quarter of a
+    /// millisecond, so that its peers wake less often and read more each time.
+    #[inline]
+    pub fn set_coalescing(&mut self, is_coalescing: bool) {
+        self.local.is_coalescing = is_coalescing;
+    }
+
+    /// Whether a peer has lately sent it bytes that could wait, so that it naps between reads.
+    #[inline]
+    pub fn has_coalescing_writers(&self) -> bool {
+        self.local.is_napping()
+    }
+
+    /// How many links go through shared memory.
+    pub fn local_links(&self) -> usize {
+        self.local.keys.len()
+    }
+
+    /// Ends a [`poll`](Self::poll) early, from any thread.
+    pub fn waker(&self) -> Arc<Waker> {
+        self.waker.clone()
+    }
+
+    pub fn registry(&self) -> &Registry {
+        self.poller.registry()
+    }
+
+    /// What the last poll heard of the caller's own sockets.
+    pub fn foreign(&self) -> &[Readiness] {
+        &self.foreign
+    }
+
+    /// Why a link last failed to come up, for a caller that is giving up.
+    pub fn last_failure(&self) -> Option<&str> {
+        self.last_failure.as_deref()
+    }
+
+    /// Opens and closes links as the state machine has asked, and writes each link once.
+    pub fn flush(&mut self, links: &mut Links) {
+        self.flush_while(links, || true);
+    }
+
+    /// The same, but asks after each write whether to go on. Returns whether it came to the end.
+    /// If not, the links that it left go first next time.
+    #[inline]
+    pub fn flush_while(&mut self, links: &mut Links, mut goes_on: impl FnMut() -> bool) -> bool {
+        self.carry_out_actions(links);
+        let (mut has_written, mut is_finished) = (false, true);
+        while is_finished && let Some((link, out)) = links.poll_output() {
+            let Some(key) = self.key_of(link) else {
+                out.clear();
+                continue;
+            };
+            if let Some(stream) = self.connections[key].local() {
+                stream.set_coalescing(self.local.is_coalescing);
+            }
+            if let Err(error) = self.connections[key].send(out) {
+                out.clear();
+                self.fail(key, &error);
+            } else {
+                self.has_heavy_grown |= self.connections[key].weigh();
+            }
+            (has_written, is_finished) = (true, goes_on());
+        }
+        if has_written {
+            self.local.wake_peers(&mut self.connections);
+        }
+        is_finished
+    }
+
+    /// Waits for at most `timeout`, and appends what happened. It may return early with nothing.
+    ///
+    /// Received bytes share a large buffer, which is reused once they are all dropped. Copy out
+    /// whatever is to be kept for long.
+    pub fn poll(
+        &mut self,
+        links: &mut Links,
+        timeout: Option<Duration>,
+        events: &mut Vec<Event>,
+    ) -> io::Result<()> {
+        self.carry_out_actions(links);
+        let timeout = [timeout, self.own_timeout()].into_iter().flatten().min();
+        let mut ready = std::mem::take(&mut self.foreign);
+        ready.clear();
+        self.local.wait(&mut self.poller, &self.connections, timeout, &mut ready)?;
+        // All readiness is noted before any key can be reused, so none of it is ever stale.
+        ready.retain(|&readiness| !self.take_readiness(readiness));
+        self.foreign = ready;
+        let has_ring_news = self.take_ring_readiness();
+
+        let _is_rewound = self.inbox.try_reclaim(INBOX_BYTES);
+        std::mem::swap(&mut self.to_read, &mut self.reading);
+        for at in 0..self.reading.len() {
+            self.read(self.reading[at], links, events);
+        }
+        if has_ring_news || !self.reading.is_empty() {
+            self.local.wake_peers(&mut self.connections);
+        }
+        self.reading.clear();
+        if std::mem::take(&mut self.has_heavy_grown) {
+            self.shed_heavy();
+        }
+        if self.accept_at.is_some() || !self.handshakes.is_empty() {
+            self.run_timers(Instant::now());
+        }
+        for link in self.broken.drain(..).filter(|&link| links.retire(link)) {
+            self.retired.push(link);
+            events.push(Event::Closed(link));
+        }
+        Ok(())
+    }
+
+    /// Returns whether any ring had news.
+    #[inline]
+    fn take_ring_readiness(&mut self) -> bool {
+        let (mut has_news, mut coalescing_writers) = (false, 0);
+        // Backwards, since a failure removes its own key.
+        for index in (0..self.local.keys.len()).rev() {
+            let key = self.local.keys[index];
+            if let Some(readiness) = self.connections[key].ring_readiness(key) {
+                has_news = true;
+                let rings = self.connections[key].rings();
+                coalescing_writers += usize::from(rings.is_some_and(Rings::has_coalesced_bytes));
+                self.handle_readiness(key, readiness);
+            }
+        }
+        self.local.plan_nap(coalescing_writers);
+        has_news
+    }
+
+    /// For a caller that waits for the [registry](Self::registry) by itself, between polls that do
+    /// not wait. Returns how long that wait may be.
+    pub fn prepare_to_wait(&self) -> Option<Duration> {
+        let may_sleep = self.local.begin_wait(&self.connections, false);
+        if may_sleep { self.own_timeout() } else { Some(Duration::ZERO) }
+    }
+
+    /// How soon it must be polled, even if no socket becomes ready.
+    fn own_timeout(&self) -> Option<Duration> {
+        if !self.to_read.is_empty() || !self.broken.is_empty() {
+            return Some(Duration::ZERO);
+        }
+        let handshake = self.handshakes.first().map(|&(_, deadline)| deadline);
+        let soonest = [handshake, self.accept_at].into_iter().flatten().min()?;
+        Some(soonest.saturating_duration_since(Instant::now()))
+    }
+
+    fn carry_out_actions(&mut self, links: &mut Links) {
+        self.retired.drain(..).for_each(|link| links.recycle(link));
+        while let Some(action) = links.poll_action() {
+            match action {
+                Action::Connect(link, to) => match self.dial(to) {
+                    Ok(key) => self.name(key, link),
+                    Err(error) => {
+                        self.report(to, &error, false);
+                        self.broken.push(link);
+                    }
+                },
+                Action::Close(link) => drop(self.key_of(link).map(|key| self.remove(key))),
+            }
+        }
+    }
+
+    fn dial(&mut self, to: SocketAddr) -> io::Result<usize> {
+        if let Some(listens_on) = self.local.address_to_dial(to) {
+            match LocalStream::connect(listens_on) {
+                Ok(stream) => return self.add_local(stream, to, Some(self.connect_as)),
+                Err(error) => tracing::debug!("cannot share memory with {to}: {error}"),
+            }
+        }
+        self.add_tcp(os::connect(self.source_ip, to)?, to, Some(self.connect_as))
+    }
+
+    /// Returns whether it was about one of the hub's own sockets.
+    fn take_readiness(&mut self, readiness: Readiness) -> bool {
+        let Token(key) = readiness.token;
+        if readiness.token == LISTENER {
+            self.accept_at.get_or_insert_with(Instant::now);
+        } else if let Some(connection) = self.connections.get_mut(key) {
+            let (registry, is_closing) = (self.poller.registry(), readiness.is_closing);
+            match connection.local().map(|it| it.handle_readiness(is_closing, registry, WAKER)) {
+                Some(Err(error)) => self.fail(key, &error),
+                Some(Ok(())) | None => self.handle_readiness(key, readiness),
+            }
+        }
+        key < Hub::FOREIGN
+    }
+
+    #[inline]
+    fn handle_readiness(&mut self, key: usize, readiness: Readiness) {
+        match self.connections[key].handle_readiness(readiness) {
+            Ok(()) => self.queue(key),
+            Err(error) => self.fail(key, &error),
+        }
+    }
+
+    fn queue(&mut self, key: usize) {
+        let connection = &mut self.connections[key];
+        if connection.wants_read() && !std::mem::replace(&mut connection.is_queued, true) {
+            self.to_read.push(key);
+        }
+    }
+
+    fn read(&mut self, key: usize, links: &mut Links, events: &mut Vec<Event>) {
+        let connection = &mut self.connections[key];
+        connection.is_queued = false;
+        let result = match connection.link.filter(|_| connection.is_established()) {
+            _ if !connection.wants_read() => Ok(()),
+            Some(link) => connection.receive(&mut self.inbox).map(|frames| {
+                events.extend((!frames.is_empty()).then_some(Event::Received(link, frames)));
+            }),
+            None => self.shake_hands(key, links, events),
+        };
+        self.has_heavy_grown |= self.connections[key].weigh();
+        match result {
+            Ok(()) => self.queue(key),
+            Err(error) => self.fail(key, &error),
+        }
+    }
+
+    fn shake_hands(
+        &mut self,
+        key: usize,
+        links: &mut Links,
+        events: &mut Vec<Event>,
+    ) -> io::Result<()> {
+        let Some(trust) = self.connections[key].shake_hands()? else { return Ok(()) };
+        self.handshakes.retain(|&(other, _)| other != key);
+        if self.connections[key].link.is_none() {
+            let link = links.accept();
+            self.name(key, link);
+            events.push(Event::Accepted(link, trust));
+        }
+        Ok(())
+    }
+
+    fn run_timers(&mut self, now: Instant) {
+        while let Some(&(key, _)) = self.handshakes.first().filter(|(_, due)| *due <= now) {
+            self.fail(key, &io::Error::new(TimedOut, "no answer within a second"));
+        }
+        if self.accept_at.take_if(|due| *due <= now).is_some() {
+            for listener in 0..self.listeners.len() {
+                match self.accept_some(listener) {
+                    Ok(()) => self.accept_at = self.accept_at.or(Some(now)),
+                    Err(error) if error.kind() == WouldBlock => {}
+                    Err(error) => {
+                        self.warn(format_args!("accepting no links for now: {error}"));
+                        self.accept_at = Some(now + ACCEPT_PAUSE);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Ends in `WouldBlock` if nobody is left in the kernel's queue.
+    fn accept_some(&mut self, listener: usize) -> io::Result<()> {
+        for _ in 0..MAX_ACCEPTS_PER_POLL.min(self.max_callers / 8).max(1) {
+            match self.accept(listener) {
+                Err(error) if error.kind() == ConnectionAborted => {}
+                outcome => outcome?,
+            }
+            if self.handshakes.len() >= self.max_callers {
+                self.shed_callers();
+            }
+        }
+        Ok(())
+    }
+
+    fn accept(&mut self, listener: usize) -> io::Result<()> {
+        match &self.listeners[listener] {
+            Listener::Tcp(listener) => {
+                let (socket, from) = listener.accept()?;
+                self.add_tcp(socket, from, None)?;
+            }
+            &Listener::Local(ref listener, address) => {
+                match LocalStream::accept(listener.accept()?.0) {
+                    Ok(_) if self.local_links() >= MAX_LOCAL_LINKS => {}
+                    Ok(stream) => _ = self.add_local(stream, address, None)?,
+                    Err(error) => self.warn(format_args!("refused a local link: {error}")),
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn shed_callers(&mut self) {
+        let pending = self.handshakes.iter().map(|&(key, _)| key);
+        let callers = shedding::callers_to_close(&self.connections, pending, self.max_callers);
+        if let Some(&first) = callers.first() {
+            let from = self.connections[first].address.ip();
+            self.warn(format_args!("closing connections that do not log in, most from {from}"));
+        }
+        callers.into_iter().for_each(|key| drop(self.remove(key)));
+    }
+
+    #[cold]
+    fn shed_heavy(&mut self) {
+        for key in shedding::heavy_clients_to_close(&self.connections) {
+            let why = "clients' large requests and unread replies take too much memory";
+            self.fail(key, &io::Error::new(InvalidData, why));
+        }
+    }
+
+    fn add_tcp(
+        &mut self,
+        mut socket: TcpStream,
+        address: SocketAddr,
+        dial_as: Option<Trust>,
+    ) -> io::Result<usize> {
+        os::tune(&socket)?;
+        let key = self.connections.vacant_key();
+        let interest = Interest::READABLE | Interest::WRITABLE;
+        self.registry().register(&mut socket, Token(key), interest)?;
+        let tls = if dial_as.is_some() { &self.client_tls } else { &self.server_tls };
+        let stream = Stream::new(socket, tls.as_ref())?;
+        Ok(self.add(Transport::Tcp(stream), address, dial_as))
+    }
+
+    fn add_local(
+        &mut self,
+        mut stream: LocalStream,
+        address: SocketAddr,
+        dial_as: Option<Trust>,
+    ) -> io::Result<usize> {
+        let (key, registry) = (self.connections.vacant_key(), self.poller.registry());
+        stream
+            .register(registry, Token(key), WAKER)
+            .inspect_err(|_| stream.deregister(registry))?;
+        self.local.keys.push(key);
+        Ok(self.add(Transport::Local(stream), address, dial_as))
+    }
+
+    fn add(&mut self, stream: Transport, address: SocketAddr, dial_as: Option<Trust>) -> usize {
+        let key = self.connections.insert(Connection::new(stream, address, self.keys, dial_as));
+        self.handshakes.push((key, Instant::now() + HANDSHAKE_TIMEOUT));
+        key
+    }
+
+    fn name(&mut self, key: usize, link: Link) {
+        self.connections[key].link = Some(link);
+        self.key_by_link.resize(self.key_by_link.len().max(link.index() + 1), 0);
+        self.key_by_link[link.index()] = key;
+    }
+
+    fn key_of(&self, link: Link) -> Option<usize> {
+        let key = *self.key_by_link.get(link.index())?;
+        (self.connections.get(key)?.link == Some(link)).then_some(key)
+    }
+
+    fn remove(&mut self, key: usize) -> Connection {
+        let mut connection = self.connections.remove(key);
+        if connection.is_queued {
+            self.to_read.retain(|&other| other != key);
+        }
+        // Even if it is established, for it may have failed in its handshake's last write.
+        self.handshakes.retain(|&(other, _)| other != key);
+        self.local.keys.retain(|&other| other != key);
+        connection.deregister(self.registry());
+        connection
+    }
+
+    fn fail(&mut self, key: usize, error: &io::Error) {
+        let mut connection = self.remove(key);
+        // A peer that was only slow is no reason to give up shared memory.
+        let was_refused = !connection.is_established() && error.kind() != TimedOut;
+        if was_refused && connection.is_dialled() && connection.local().is_some() {
+            self.local.note_failure(connection.address);
+        }
+        self.broken.extend(connection.link);
+        self.report(connection.address, error, connection.is_established());
+    }
+
+    /// Links break all the time. Only a refusal or a breach of the protocol is worth a warning.
+    fn report(&mut self, address: SocketAddr, error: &io::Error, was_established: bool) {
+        if error.kind() == InvalidData {
+            self.warn(format_args!("closed the link with {address}: {error}"));
+        } else {
+            tracing::debug!("lost the link with {address}: {error}");
+        }
+        if !was_established {
+            self.last_failure = Some(format!("{address}: {error}"));
+        }
+    }
+
+    fn warn(&mut self, message: std::fmt::Arguments<'_>) {
+        if self.warned_at.is_none_or(|at| at.elapsed() >= WARNING_INTERVAL) {
+            self.warned_at = Some(Instant::now());
+            tracing::warn!("{message}");
+        }
+    }
+}

@@ -1,0 +1,28 @@
+//! The real network and the real clock, for the drivers of Tidemark's state machines.
+//!
+//! A [`Hub`] carries one thread's [`Links`](tidemark_proto::Links) over TCP. A busy turn of its loop costs
+//! one wait, one read for each link with news, and one write for each link with output. Between a
+//! gateway or a client and the workers beside it, those reads and writes are of shared memory (`local`).
+
+mod clock;
+mod connection;
+pub mod cores;
+mod handshake;
+mod hub;
+mod local;
+mod os;
+mod polling;
+mod rings;
+mod security;
+pub mod signals;
+mod stream;
+mod write_limit;
+
+pub use clock::Clock;
+pub use hub::Hub;
+pub use local::is_local;
+pub use os::{Readiness, listen, os_rng, resend_early};
+pub use polling::PollingPolicy;
+pub use security::{Security, TlsFiles};
+pub use stream::{Stream, Tls};
+pub use write_limit::WriteLimit;

@@ -1,0 +1,13 @@
+//! A worker's part in replicating logs. As an owner it sends jobs out and takes their acks
+//! ([`replication`]), and as a replica [`host`] it has its disk do other owners' jobs.
+//! [`compaction`] keeps the copies short, and [`scrubbing`] has them read back.
+
+mod compaction;
+mod host;
+mod replication;
+mod scrubbing;
+
+pub(super) use self::compaction::Compactor;
+pub(super) use self::host::ReplicaHost;
+pub(super) use self::replication::Replication;
+pub(super) use self::scrubbing::Scrubber;

@@ -1,0 +1,224 @@
+//! Shards that are out of service, and that this worker is reading from disk or still has in
+//! memory.
+//!
+//! The files on disk may be damaged, and a load may take minutes. So a shard that is taken from
+//! this worker stays in memory, and a load that has been superseded is still finished. Either is
+//! kept until the view shows the shard in service, which means that enough disks hold it. If the
+//! shard is given to this worker before that, it needs no load.
+//!
+//! A *preload* is kept in the same way. It is of a shard that is still in service, on a machine
+//! that the leader suspects, and is dropped if nothing comes of that.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::time::Duration;
+
+use tidemark_dpr::probe::reached;
+use tidemark_dpr::{Epoch, Position, ShardId, Time};
+use tidemark_proto::{Layout, Phase, Placement, Revision, ShardState, Stage};
+
+use super::disk::Recovered;
+use super::shard::Garbage;
+
+/// How long to wait before trying an unloadable shard again. Its disk may have been put right.
+const RELOAD_AFTER: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct Loads(BTreeMap<ShardId, Load>);
+
+struct Load {
+    /// The committed position. While the shard is out of service, it does not move.
+    position: Position,
+    /// The epoch under which this worker has the shard, unless another worker has it.
+    given: Option<Epoch>,
+    step: Step,
+    last_failure: Option<String>,
+    /// Set for a preload, until its shard is taken out of service.
+    unwanted_at: Option<Time>,
+}
+
+enum Step {
+    Due(Time),
+    /// The disk was asked under this epoch.
+    Reading(Epoch),
+    InMemory(Box<Recovered>),
+    /// It failed, and another worker of this node still has the shard in memory. The disk was asked
+    /// under this revision to close the files for that worker.
+    Vacating(Revision),
+    Vacated,
+}
+
+impl Loads {
+    /// Keeps a shard that has been taken from this worker.
+    pub fn keep(&mut self, shard: ShardId, position: Position, recovered: Box<Recovered>) {
+        let step = Step::InMemory(recovered);
+        self.0.insert(
+            shard,
+            Load { position, given: None, step, last_failure: None, unwanted_at: None },
+        );
+    }
+
+    /// Plans a preload, unless there is a load already. Returns whether the disk should begin it.
+    /// `epoch` is the suspect's, so no later load is asked for under it.
+    pub fn preload(
+        &mut self,
+        shard: ShardId,
+        epoch: Epoch,
+        position: Position,
+        until: Time,
+    ) -> bool {
+        let Entry::Vacant(vacancy) = self.0.entry(shard) else { return false };
+        let (step, unwanted_at) = (Step::Reading(epoch), Some(until));
+        vacancy.insert(Load { position, given: None, step, last_failure: None, unwanted_at });
+        true
+    }
+
+    pub fn drop_unwanted(&mut self, now: Time, garbage: &mut Garbage) {
+        while let Some((&shard, _)) =
+            self.0.iter().find(|(_, it)| it.unwanted_at.is_some_and(|at| at <= now))
+        {
+            reached("worker: drops a preload");
+            garbage.push(Box::new(self.0.remove(&shard)));
+        }
+    }
+
+    /// Drops whatever is of no more use. `given` has the epoch of each of this worker's shards.
+    pub fn follow(
+        &mut self,
+        layout: &Layout,
+        given: impl Fn(ShardId) -> Option<Epoch>,
+        garbage: &mut Garbage,
+    ) {
+        for (shard, mut load) in std::mem::take(&mut self.0) {
+            let has_changed_hands = std::mem::replace(&mut load.given, given(shard)) != load.given;
+            load.last_failure.take_if(|_| has_changed_hands);
+            let has_begun = matches!(load.step, Step::Reading(_) | Step::InMemory(_));
+            let phase = layout.shards[shard.index()].phase;
+            load.unwanted_at.take_if(|_| load.given.is_some() || phase != Phase::Serving);
+            if load.unwanted_at.is_some()
+                || (phase == Phase::Loading(load.position) && (has_begun || !has_changed_hands))
+            {
+                self.0.insert(shard, load);
+            } else {
+                garbage.push(Box::new(load));
+            }
+        }
+    }
+
+    /// Plans to load a shard that this worker has been given, unless it has begun to.
+    pub fn want(&mut self, shard: ShardId, epoch: Epoch, position: Position, now: Time) {
+        let (given, step) = (Some(epoch), Step::Due(now));
+        self.0.entry(shard).or_insert(Load {
+            position,
+            given,
+            step,
+            last_failure: None,
+            unwanted_at: None,
+        });
+    }
+
+    /// The loads that the disk should begin now.
+    pub fn poll_reads(&mut self, now: Time) -> Vec<(ShardId, Epoch, Position)> {
+        let begin = |(&shard, load): (&ShardId, &mut Load)| {
+            let epoch = load.given.filter(|_| matches!(load.step, Step::Due(at) if at <= now))?;
+            load.step = Step::Reading(epoch);
+            Some((shard, epoch, load.position))
+        };
+        self.0.iter_mut().filter_map(begin).collect()
+    }
+
+    pub fn handle_read(
+        &mut self,
+        now: Time,
+        shard: ShardId,
+        (epoch, position): (Epoch, Position),
+        result: Result<Box<Recovered>, String>,
+        garbage: &mut Garbage,
+    ) {
+        // Two preloads under one epoch may be of different positions.
+        let is_awaited = |it: &&mut Load| {
+            it.position == position && matches!(it.step, Step::Reading(asked) if asked == epoch)
+        };
+        let Some(load) = self.0.get_mut(&shard).filter(is_awaited) else {
+            return garbage.push(Box::new(result));
+        };
+        match result {
+            Ok(recovered) => load.step = Step::InMemory(recovered),
+            Err(_) if load.unwanted_at.is_some() => load.step = Step::Due(now),
+            Err(reason) => {
+                reached("worker: cannot load a shard");
+                if load.last_failure.as_ref() != Some(&reason) {
+                    tracing::error!(%shard, "cannot serve: {reason}");
+                }
+                (load.step, load.last_failure) = (Step::Due(now + RELOAD_AFTER), Some(reason));
+            }
+        }
+    }
+
+    /// Takes a shard that this worker has been given and has in memory, if one `is_wanted`.
+    pub fn poll_loaded(
+        &mut self,
+        is_wanted: impl Fn(&Recovered) -> bool,
+    ) -> Option<(ShardId, Position, Box<Recovered>)> {
+        let mut ready = self.in_memory().filter(|&(id, _, it)| self.is_given(id) && is_wanted(it));
+        let (shard, ..) = ready.next()?;
+        drop(ready);
+        let Load { position, step, .. } = self.0.remove(&shard)?;
+        let Step::InMemory(recovered) = step else { unreachable!("it is ready") };
+        Some((shard, position, recovered))
+    }
+
+    /// The shards whose files are to be closed now, for another worker of this node.
+    pub fn poll_vacates(&mut self, placements: &[Placement], revision: Revision) -> Vec<ShardId> {
+        let begin = |(&shard, load): (&ShardId, &mut Load)| {
+            let is_idle = load.given.is_some() && matches!(load.step, Step::Due(_));
+            placements[shard.index()].migration_target.filter(|_| is_idle)?;
+            load.step = Step::Vacating(revision);
+            Some(shard)
+        };
+        self.0.iter_mut().filter_map(begin).collect()
+    }
+
+    pub fn handle_vacated(&mut self, shard: ShardId, revision: Revision) {
+        let is_awaited = |it: &&mut Load| matches!(it.step, Step::Vacating(at) if at == revision);
+        self.0
+            .get_mut(&shard)
+            .filter(is_awaited)
+            .into_iter()
+            .for_each(|it| it.step = Step::Vacated);
+    }
+
+    pub fn is_given(&self, shard: ShardId) -> bool {
+        self.0.get(&shard).is_some_and(|load| load.given.is_some())
+    }
+
+    /// Whether a shard that this worker has been given is on its way into memory.
+    pub fn is_any_under_way(&self) -> bool {
+        self.0.values().any(|load| load.given.is_some() && load.last_failure.is_none())
+    }
+
+    /// The shards that are in memory, each with its position.
+    pub fn in_memory(&self) -> impl Iterator<Item = (ShardId, Position, &Recovered)> {
+        self.0.iter().filter_map(|(&shard, load)| match &load.step {
+            Step::InMemory(recovered) => Some((shard, load.position, &**recovered)),
+            _ => None,
+        })
+    }
+
+    /// The preloads that have failed, as one does at once on a copy that lags.
+    pub fn failed_preloads(&self) -> impl Iterator<Item = ShardId> {
+        let has_failed = |it: &Load| it.unwanted_at.is_some() && matches!(it.step, Step::Due(_));
+        self.0.iter().filter(move |(_, load)| has_failed(load)).map(|(&shard, _)| shard)
+    }
+
+    /// Of the shards that this worker has been given.
+    pub fn states(&self) -> impl Iterator<Item = ShardState> {
+        self.0.iter().filter_map(|(&shard, load)| {
+            let stage = match load.step {
+                Step::Vacated => Stage::Vacated,
+                _ => load.last_failure.clone().map_or(Stage::Loading, Stage::Unloadable),
+            };
+            Some(ShardState { shard, epoch: load.given?, stage, ..ShardState::default() })
+        })
+    }
+}

@@ -1,0 +1,319 @@
+//! Following the view: loading, serving, committing, rolling back and letting go.
+
+use tidemark_dpr::probe::{planted, reached};
+use tidemark_dpr::{Epoch, Position, ShardId, Time, Versions};
+use tidemark_log::{TailMemory, Writer};
+use tidemark_proto::CopyState;
+use tidemark_proto::{Phase, Placement, Revision, View};
+
+use super::context::{Context, Timer};
+use super::disk::{Recovered, Work};
+use super::loads::Loads;
+use super::preloads::Preloads;
+use super::shard::{Duty, Retiring, Shard};
+use super::tail::{Inheritance, Tail};
+
+/// A copy that lacks no more than this of what a new owner has loaded is sent only what it lacks.
+const RECENT_BYTES: u64 = 4 << 20;
+
+/// The shards that are on their way into or out of this worker, and what it would leave a
+/// successor.
+#[derive(Default)]
+pub(super) struct Ownership {
+    pub loads: Loads,
+    pub preloads: Preloads,
+    pub tail: Option<Tail>,
+}
+
+impl Ownership {
+    /// Keeps a tail in `memory`, and offers to adopt the one that is there.
+    pub fn open_tail(&mut self, memory: Box<dyn TailMemory>, now: Time) {
+        self.tail = Some(Tail::open(memory, now));
+    }
+
+    /// Whether shards may be in service in this worker's name that it has yet to take on.
+    pub fn is_yet_to_adopt(&self) -> bool {
+        self.tail.as_ref().is_some_and(|tail| tail.has_inheritance())
+    }
+
+    /// Whether shards that are this worker's may not be in its memory yet.
+    pub fn is_loading(&self, cx: &Context) -> bool {
+        !cx.is_admitted()
+            || self.is_yet_to_adopt()
+            || self.loads.is_any_under_way()
+            || cx.shards.iter().any(|shard| shard.adoption.is_some())
+    }
+
+    /// Brings the shards in line with the view's cut, by a rollback if its world-line is new.
+    pub fn follow_cut(&mut self, cx: &mut Context, now: Time, is_new_worldline: bool) {
+        let cut = &cx.view.as_ref().expect("there is a cut to follow").frontier.cut;
+        for shard in cx.shards.iter_mut() {
+            match is_new_worldline {
+                // However many world-lines have passed, a shard's cut moves only on its own
+                // reports.
+                true => shard.roll_back(cut[shard.id], now, &mut cx.garbage),
+                false => shard.commit(cut[shard.id], &mut cx.garbage),
+            }
+        }
+        if is_new_worldline {
+            cx.highest = cut.highest().next();
+        }
+        self.tail.iter_mut().for_each(|tail| adopt(cx, now, tail));
+        cx.shards.note_moved_on();
+        // Every shard in service must be at or above the cut before it takes another request.
+        for shard in cx.shards.iter_mut().filter(|shard| shard.is_in_service()) {
+            cx.highest = cx.highest.max(shard.versions.open());
+            shard.advance_to(cx.highest, now);
+        }
+    }
+
+    pub fn follow_layout(&mut self, cx: &mut Context, now: Time) {
+        let mut given: Vec<(ShardId, Placement)> = Vec::new();
+        if let Some(View { layout, .. }) = cx.view.as_ref().filter(|_| cx.is_admitted()) {
+            let me = cx.config.worker;
+            let placements = ShardId::all(layout.shards.len()).zip(&layout.shards);
+            let mine = placements.filter(|(id, at)| at.owner == me.node && layout.owner(*id) == me);
+            given.extend(mine.map(|(id, placement)| (id, placement.clone())));
+        }
+        let epoch_of = |id: ShardId| {
+            given.binary_search_by_key(&id, |(id, _)| *id).ok().map(|at| given[at].1.epoch)
+        };
+        let taken = cx.shards.iter().filter(|shard| epoch_of(shard.id) != Some(shard.epoch));
+        for id in taken.map(|shard| shard.id).collect::<Vec<_>>() {
+            self.give_up(cx, now, id);
+        }
+        let layout = &cx.view.as_ref().expect("there is a layout to follow").layout;
+        self.loads.follow(layout, epoch_of, &mut cx.garbage);
+        for (id, placement) in given {
+            if let Some(shard) = cx.shards.get_mut(id) {
+                place(shard, &placement, now);
+            } else if let (Phase::Loading(position), false) = (placement.phase, cx.is_stopping) {
+                self.loads.want(id, placement.epoch, position, now);
+            }
+        }
+        self.take_loaded(cx, now);
+        self.preloads.follow_layout(cx, &self.loads);
+        cx.uplink.send_states_soon();
+    }
+
+    /// Ends a shard's epoch here. If no other owner has put it in service yet, what is committed
+    /// stays in memory.
+    fn give_up(&mut self, cx: &mut Context, now: Time, id: ShardId) {
+        let view = cx.view.as_ref().expect("a shard is loaded only under a view");
+        let shard = cx.shards.remove(id).expect("it is loaded");
+        let committed = match view.layout.shards[id.index()].phase {
+            _ if shard.adoption.is_some() && !planted("keep an adopted shard") => None,
+            Phase::Loading(position) if !planted("drop a shard that is out of service") => {
+                shard.versions.version_at(position).map(|version| (version, position))
+            }
+            _ => None,
+        };
+        let Some((version, position)) = committed else {
+            return cx.garbage.push(Box::new(shard));
+        };
+        reached("worker: keeps a shard that is out of service");
+        let recovered = shard.into_recovered(version, RECENT_BYTES, now, &mut cx.garbage);
+        self.loads.keep(id, position, recovered);
+    }
+
+    /// Gives the disk whatever work the loads have for it.
+    pub fn start_loads(&mut self, cx: &mut Context, now: Time) {
+        self.loads.drop_unwanted(now, &mut cx.garbage);
+        let Some(view) = cx.view.as_ref().filter(|_| !cx.is_stopping) else { return };
+        let placements = &view.layout.shards;
+        for shard in self.loads.poll_vacates(placements, view.revision) {
+            cx.disk.push(view, shard, Work::LetGo(view.revision));
+        }
+        for (shard, epoch, position) in self.loads.poll_reads(now) {
+            let seed = cx.config.seed_for(shard);
+            let has_peers = placements[shard.index()].copies.len() > 1;
+            let recent_bytes = if has_peers { RECENT_BYTES } else { 0 };
+            let work = Work::Load { epoch, position, seed, recent_bytes };
+            cx.disk.push(view, shard, work);
+            cx.disk.files.note_files(shard, view.revision);
+        }
+    }
+
+    /// Begins to load shards that this worker has copies of, since their owner seems to be gone.
+    pub fn preload(&mut self, cx: &mut Context, now: Time, shards: &[(ShardId, Position)]) {
+        let Some(view) = cx.view.as_ref().filter(|_| cx.is_admitted() && !cx.is_stopping) else {
+            return;
+        };
+        let (me, until) = (cx.config.worker, now + view.settings.timing().preload_life());
+        for &(shard, position) in shards {
+            let Some(at @ &Placement { epoch, .. }) = view.layout.shards.get(shard.index()) else {
+                return;
+            };
+            let has_copy =
+                at.copies.contains(&me.node) && view.layout.worker_on(me.node, shard) == me;
+            let is_anothers = at.owner != me.node && at.phase == Phase::Serving;
+            if has_copy && is_anothers && self.loads.preload(shard, epoch, position, until) {
+                reached("worker: preloads a suspect's shard");
+                let (seed, recent_bytes) = (cx.config.seed_for(shard), RECENT_BYTES);
+                cx.disk.push(view, shard, Work::Load { epoch, position, seed, recent_bytes });
+            }
+        }
+    }
+
+    pub fn finish_load(
+        &mut self,
+        cx: &mut Context,
+        now: Time,
+        id: ShardId,
+        asked: (Epoch, Position),
+        result: Result<Box<Recovered>, String>,
+    ) {
+        self.loads.handle_read(now, id, asked, result, &mut cx.garbage);
+        self.take_loaded(cx, now);
+        cx.uplink.send_states_soon();
+        cx.timers.set_by(Timer::Chores, now);
+    }
+
+    /// Begins the epoch of each shard that is given and in memory. A worker that is stopping takes
+    /// one only in order to save it.
+    fn take_loaded(&mut self, cx: &mut Context, now: Time) {
+        let is_stopping = cx.is_stopping;
+        let is_wanted = |it: &Recovered| !is_stopping || it.is_only_in_memory;
+        while let Some((id, position, recovered)) = self.loads.poll_loaded(is_wanted) {
+            self.begin_epoch(cx, now, id, position, *recovered);
+        }
+    }
+
+    fn begin_epoch(
+        &mut self,
+        cx: &mut Context,
+        now: Time,
+        id: ShardId,
+        position: Position,
+        mut loaded: Recovered,
+    ) {
+        let view = cx.view.as_ref().expect("a shard is given by a view");
+        let (placement, settings) = (&view.layout.shards[id.index()], &view.settings);
+        let versions = Versions::new(id, settings.shards, view.frontier.cut[id], position);
+        let mut writer = Writer::new(placement.epoch, position, loaded.footprint, settings.copies)
+            .with_limits(cx.config.tuning.log)
+            .with_recent(std::mem::take(&mut loaded.recent));
+        if loaded.is_only_in_memory {
+            writer = writer.with_nothing_on_disk();
+        }
+        let data = (loaded.store, loaded.receipts);
+        let mut shard =
+            Shard::new(id, placement.epoch, data, versions, writer).with_audience(&cx.audience);
+        shard.tail = self.tail.is_some().then(Default::default);
+        place(&mut shard, placement, now);
+        cx.shards.insert(shard);
+        cx.disk.files.note_files(id, view.revision);
+    }
+
+    /// A shard whose committed state would be lost if this process ended.
+    pub fn only_in_memory(&self, cx: &Context) -> Option<ShardId> {
+        let owned =
+            cx.shards.iter().filter(|it| it.adoption.is_none() && it.writer.is_only_in_memory());
+        let kept = self.loads.in_memory().filter(|(_, _, it)| it.is_only_in_memory);
+        let first = owned.map(|shard| shard.id).chain(kept.map(|(id, ..)| id)).next();
+        first.filter(|_| !planted("stop with a shard only in memory"))
+    }
+
+    /// The disk has closed a shard's files, as it was asked to under the view of `revision`.
+    pub fn finish_vacating(&mut self, cx: &mut Context, id: ShardId, revision: Revision) {
+        if let Some(shard) = cx.shards.get_mut(id).filter(|s| s.duty == Duty::Vacating(revision)) {
+            shard.duty = Duty::Vacated;
+        }
+        self.loads.handle_vacated(id, revision);
+        cx.uplink.send_states_soon();
+    }
+}
+
+/// Once this process is admitted, takes on the epochs in its tail that have not ended.
+fn adopt(cx: &mut Context, now: Time, tail: &mut Tail) {
+    let Some(view) = cx.view.as_ref().filter(|_| cx.is_admitted()) else { return };
+    let Some(Inheritance { cluster, worldline, shards }) = tail.take_inheritance() else { return };
+    for mut shard in shards.into_iter().filter(|_| cluster == view.cluster) {
+        let (placement, cut) = (&view.layout.shards[shard.id.index()], view.frontier.cut[shard.id]);
+        if placement.epoch != shard.epoch || matches!(placement.phase, Phase::Loading(_)) {
+            continue;
+        }
+        reached("tail: a shard is adopted");
+        if worldline == view.frontier.worldline || planted("adopt into the view's world-line") {
+            shard.commit(cut, &mut cx.garbage);
+        } else {
+            reached("tail: is from before a rollback");
+            shard.roll_back(cut, now, &mut cx.garbage);
+        }
+        shard.reported = (shard.writer.committed(), now);
+        place(&mut shard, placement, now);
+        cx.disk.files.note_files(shard.id, view.revision);
+        cx.shards.insert(shard);
+    }
+    cx.uplink.send_states_soon();
+}
+
+/// Brings a loaded shard in line with its placement, which is of the same epoch.
+fn place(shard: &mut Shard, placement: &Placement, now: Time) {
+    shard.duty = match (shard.duty, placement.phase) {
+        (duty @ (Duty::Adopted | Duty::Released | Duty::Vacated), _)
+        | (duty, Phase::Loading(_)) => duty,
+        (duty @ Duty::Vacating(_), Phase::Leaving { to }) if to == placement.owner => duty,
+        (_, Phase::Serving) => Duty::Serving,
+        (_, Phase::Leaving { to }) => Duty::Leaving { to },
+    };
+    if shard.retiring.map(|copy| copy.node) != placement.retiring {
+        shard.retiring =
+            placement.retiring.map(|node| Retiring { node, vouched: shard.writer.tip() });
+    }
+    let mut counted = placement.copies.clone();
+    counted.retain(|node| Some(*node) != placement.retiring);
+    if shard.adoption.is_none_or(|adoption| adoption.has_blocks) {
+        shard.writer.set_copies(&counted, now);
+    }
+}
+
+/// Moves on the shards that were waiting for their copies or for the cut.
+pub(super) fn update_stages(cx: &mut Context, now: Time) {
+    let (Some(view), is_stopping) = (&cx.view, cx.is_stopping) else { return };
+    for shard in cx.shards.iter_mut() {
+        shard.is_writable = shard.writer.is_writable();
+        let committed = shard.versions.committed_position();
+        let is_committed = shard.versions.oldest_uncommitted().is_none();
+        shard.duty = match shard.duty {
+            // Serving with too few copies would stall everyone who came to depend on it.
+            Duty::AwaitingCopies if shard.writer.is_persisted(committed) => Duty::Loaded,
+            Duty::Serving | Duty::Leaving { .. }
+                if is_stopping
+                    && is_committed
+                    && !shard.writer.is_probing()
+                    && !shard.writer.is_only_in_memory() =>
+            {
+                Duty::Released
+            }
+            Duty::Adopted => {
+                // Copies that are reading their files make progress, however long it takes.
+                if shard.writer.copies().any(|copy| copy.state == CopyState::Reading) {
+                    shard.reported.1 = now;
+                }
+                let node = cx.config.worker.node;
+                let waits = shard.adoption.is_some_and(|it| it.awaits_own_disk(shard, node, now));
+                let is_done = is_committed
+                    || (planted("release a tail once it is persisted")
+                        && shard.versions.oldest_unpersisted().is_none());
+                if !is_done || waits {
+                    continue;
+                }
+                Duty::Released
+            }
+            Duty::Leaving { to } if !(is_committed && shard.writer.holds(to, committed)) => {
+                continue;
+            }
+            Duty::Leaving { to } if to == cx.config.worker.node => {
+                cx.disk.push(view, shard.id, Work::LetGo(view.revision));
+                Duty::Vacating(view.revision)
+            }
+            Duty::Leaving { .. } => {
+                reached("worker: releases a shard that is moving");
+                Duty::Released
+            }
+            _ => continue,
+        };
+        cx.uplink.send_states_soon();
+    }
+}
