@@ -38,20 +38,6 @@ groups:
         annotations:
           summary: The cluster rolled back. The leading coordinator's log gives the cause.
 
-      - alert: TidemarkChainStepFailed
-        # Not `increase`: the count is durable, and if a rollback lowers it, that is no reset.
-        expr: sum(clamp_min(delta((max by (shard) (tidemark_shard_failed_chains_total))[1h:15s]), 0)) > 0
-        labels: {severity: page}
-        annotations:
-          summary: A step of a chain failed on the data. Its worker's log has the chain, to be repaired by hand.
-
-      - alert: TidemarkChainUnfinished
-        expr: max(tidemark_shard_oldest_chain_seconds) > 10
-        for: 30s
-        labels: {severity: page}
-        annotations:
-          summary: A chain has waited for over ten seconds. `tidemark status` says which shards cannot take writes.
-
       - alert: TidemarkCopiesMissing
         expr: count(tidemark_shard_copies < tidemark_shard_copies_wanted) > 0
         for: 10m
@@ -65,13 +51,6 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "Node {{ $labels.copy }} is not keeping up with its copies."
-
-      - alert: TidemarkNodeSlow
-        expr: max by (node) (tidemark_node_slow) == 1
-        for: 30s
-        labels: {severity: ticket}
-        annotations:
-          summary: "Node {{ $labels.node }} is slow, and its shards have been moved away."
 
       - alert: TidemarkNodeDown
         expr: up{job="tidemark"} == 0
@@ -94,8 +73,8 @@ groups:
           summary: One commit in a hundred takes over 250 ms.
 
       - alert: TidemarkSlowReplies
-        expr: histogram_quantile(0.99, sum by (le) (rate(tidemark_reply_seconds_bucket[5m]))) > 0.05
+        expr: histogram_quantile(0.99, sum by (le) (rate(tidemark_reply_seconds_bucket[5m]))) > 0.005
         for: 10m
         labels: {severity: ticket}
         annotations:
-          summary: One reply in a hundred takes over 50 ms.
+          summary: One reply in a hundred takes over 5 ms.

@@ -5,33 +5,97 @@
     pip install ./clients/python
     python examples/trade.py redis://127.0.0.1:6379
 
-A trade is one chain, so it happens whole or not at all. The cluster sees to that, even if this
-process dies half-way.
+A session loses only its newest operations, so a credit can never outlive its debit. What is left to
+handle is a debit with no credit: a rollback took the credit, or the payee's shard would not run it.
+From the debit on, the gold is in `trade`'s hands. It does not return or give up until the
+gold is in one purse or the other.
 """
 
 import sys
 import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from itertools import cycle
+from typing import Any
+
+import redis
 
 import tidemark
 
+# After any of these, the command has changed nothing.
+NO_EFFECT = (tidemark.CommandError, tidemark.UnavailableError, redis.ResponseError)
+PAUSE_S = 0.1
+
 
 def trade(session: tidemark.Session, payer: str, payee: str, amount: int) -> bool:
-    """Returns True once the trade is committed, or False if the payer cannot afford it."""
-    debit, credit = ("DEBIT", f"gold:{{{payer}}}", amount), ("INCRBY", f"gold:{{{payee}}}", amount)
-    attempt = lambda: session.chain(debit, credit)
+    """Returns True once the trade is committed, or False if the payer cannot afford it.
+
+    If the payee cannot take the gold, the payer gets it back, and the reason is raised. A
+    rollback that took earlier work took the whole trade too, and is the caller's to acknowledge.
+    The gold can end in neither purse only if the session expires, by default a day into an outage.
+    """
+    # A signal's handler, as for Ctrl-C or a task's time limit, raises in the main thread only. So
+    # the trade runs in another, and such an exception goes on from here once the trade has ended.
+    with ThreadPoolExecutor(1) as thread:
+        return thread.submit(move_gold, session, payer, payee, amount).result()
+
+
+def move_gold(session: tidemark.Session, payer: str, payee: str, amount: int) -> bool:
+    start = session.issued
+    debit = None  # The number of the debit, while it stands.
     while True:
         try:
-            attempt()
+            try:
+                if debit is None:
+                    run(session, "DEBIT", f"gold:{{{payer}}}", amount)
+                    debit = session.issued
+            except tidemark.CommandError as error:
+                session.wait_committed()  # The balance that it saw could still be undone.
+                if error.code != "INSUFFICIENT":
+                    raise
+                return False
+            refusal = credit(session, payer, payee, amount)
+            session.wait_committed()
+            if refusal is not None:
+                raise refusal
             return True
-        except tidemark.InDoubtError as doubt:
-            if doubt.is_final:
+        except tidemark.RollbackError as rollback:
+            if rollback.kept < start:
                 raise
-            attempt = session.resolve  # The outage is a long one. Ask until the outcome is known.
-            time.sleep(0.1)
-        except tidemark.CommandError as error:
-            if error.code != "INSUFFICIENT":
-                raise
-            return False
+            print("a rollback lost", [lost.command for lost in rollback.lost])
+            insist(session.acknowledge)
+            if debit is not None and debit > rollback.kept:
+                debit = None  # Both halves are gone, so start again.
+            # Otherwise the payer has paid for good, and only the credit is owed.
+
+
+def credit(session: tidemark.Session, payer: str, payee: str, amount: int) -> Exception | None:
+    """Offers the gold to each in turn until one takes it. Returns why, if that is not the payee."""
+    refusal = None
+    for player in cycle((payee, payer)):
+        try:
+            run(session, "INCRBY", f"gold:{{{player}}}", amount)
+            break
+        except NO_EFFECT as error:
+            refusal = error if player == payee else refusal
+            time.sleep(PAUSE_S)
+    return None if player == payee else refusal
+
+
+def run(session: tidemark.Session, *command: Any) -> Any:
+    """Like `execute`, but waits as long as it takes to learn whether the command ran."""
+    try:
+        return session.execute(*command)
+    except tidemark.InDoubtError:
+        return insist(session.resolve)
+
+
+def insist(call: Callable[[], Any]) -> Any:
+    while True:
+        try:
+            return call()
+        except (tidemark.InDoubtError, tidemark.UnavailableError):
+            time.sleep(PAUSE_S)
 
 
 def main(urls: list[str]) -> None:

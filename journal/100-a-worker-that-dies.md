@@ -3,7 +3,7 @@
 **The problem.** At 13c9553 one `kill -9` of a worker at 6M operations a second rolled the whole cluster back, and lost about 350,000
 answered operations. They were lost only because they were in that process's private memory. The machine still had every byte.
 
-[design.md](../docs/mechanisms.md#a-worker-that-dies) says what was built. This says why, and what it costs.
+[design.md](../docs/design.md#a-worker-that-dies) says what was built. This says why, and what it costs.
 
 ## What outlives the process
 
@@ -58,31 +58,11 @@ A later review found one more, on real processes. A supervisor that was stopping
 `SIGTERM` lost what they had answered, in four runs of four, and the stop took 3 s. Each now gets one last successor, which is told to stop once its
 event loop turns. In 32 runs with gaps of up to 10 ms, nothing was lost, and no stop took over 0.4 s. With two copies this is not certain, since the other nodes may leave first.
 
-That model kept each version's dependencies, and what was built does not. So the cut's model in `crates/dpr/tests/model/cut.rs`, which drives the real
-`Versions` and `CutFinder`, now has kills too, and rebuilds the versions as the worker does. It visits 1.9 million states with two kills and a failure, and finds a
-counterexample when any of five rules is taken away.
-
 Twelve bugs are planted, and random runs catch each. The simulator kills a worker between any two writes to its tail, and tears the one that it is in.
 
-## Saving the tail without reading the files
+## What is not done
 
-At 253b789 the successor opened its copies as any owner does, and that reads all their files. Every commit that depends on it waited meanwhile. The
-longest commit in the runs above was 324 ms with one copy, and 718 ms with two, on that loaded machine. With two copies and one kill, the other nodes
-have read their files already, so only a lone copy needs a shortcut.
-
-Damage to a lone copy's older files loses the shard whether or not more is committed, so verifying them protects nothing. The danger is another: an
-empty or older disk, mounted by mistake, takes the tail, and the right disk then lacks committed blocks. So the copy needs proof that it is the same directory.
-
-| Proof | Verdict |
-| --- | --- |
-| None, or any file with this shard's header | Argued only. An older copy of the directory passes |
-| The predecessor's index, or a file's inode, handed on in the tail | Argued only. It must travel from the disk threads through acks, the writer and the tail's format |
-| Every record's header, without the payloads | Argued only. Still one read for each block of the log |
-| Any recent block on the tail's chain | Argued only. A wrong disk that was being refilled has the blocks *after* the committed position |
-| A record that *ends* at the committed position, in the last megabyte or so of the newest files | Chosen. Positions are hashes, so it needs no state, and if it is not found the files are read as before |
-
-With it, a kill under the main job at 6M operations a second gave a commit p99 of 75 ms over the five seconds around it, 98 ms in the worst tenth of a
-second, and a longest commit of 99 ms. The shards answered again after 0.44 to 0.66 s, since the load no longer follows a reading of the same files. That is one
-run on a 32-vCPU Xeon; [performance.md](../docs/performance.md) has the repeats.
-
-A worker that had failed twice by itself, and was waiting out its backoff when the cluster was stopped, got no last successor and lost its tail. It now starts at once.
+The successor opens its copies as any owner does, and that reads all their files. Every commit that depends on it waits meanwhile. The
+longest commit in the runs above was 324 ms with one copy, and 718 ms with two, on that loaded machine. It grows with the size of a worker's files, and
+past 0.9 s it holds up replies too. Appending without reading would avoid it. But a copy would then vouch for a position without knowing that it
+has the blocks before it, and a disk that had been swapped or wiped would count as a holder. That needs a design of its own.

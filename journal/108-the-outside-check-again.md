@@ -53,56 +53,5 @@ kills of two workers, and the checker gave 547 violations.
 On a release build of 577d340, all 20 shapes passed: the four `crashes-*` with `--on-crash recover`, and the other 16 in both modes. All 58 rules held. The load average reached 300 on 32 cores.
 A reviewer then noted that waiting clients now shorten the 200 ms checkpoints of three shapes, which leaves less uncommitted to lose. Those got `--min-checkpoint-ms 200`, and their four runs were made again.
 
-The 40 runs had 1,014 faults, 563 rollbacks, 15,337,198 surviving operations and no violation. No run failed.
-It was not run on several machines, and it counted 0 cases of the exception for a late first attempt.
-
-This is `outside/run.py` in both modes of `--on-crash`, on a release build of commit 577d340, about eight shapes at a time on a busy 32-core VM. No history broke a promise,
-and all 58 rules held. Each was run once, except that three shapes were run again with `--min-checkpoint-ms 200`, since waiters had shortened their checkpoints. The table has those runs.
-
-| Shape | `--on-crash` | Faults | Rollbacks | Losses told | Operations kept | Told lost | Widest loss | Violations |
-| --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| One node, one copy | recover | 18 | 3 | 27 | 191,595 | 28 | 0 ms | 0 |
-| | rollback | 18 | 13 | 222 | 195,570 | 3,189 | 896 ms | 0 |
-| Three nodes, one copy, `--max-loss-ms 400` | recover | 22 | 7 | 185 | 305,205 | 1,260 | 356 ms | 0 |
-| | rollback | 22 | 17 | 396 | 276,208 | 2,674 | 357 ms | 0 |
-| Three nodes, two copies | recover | 27 | 6 | 171 | 307,816 | 2,192 | 652 ms | 0 |
-| | rollback | 27 | 26 | 720 | 362,469 | 7,109 | 895 ms | 0 |
-| Five nodes, two copies | recover | 27 | 9 | 433 | 516,805 | 12,388 | 891 ms | 0 |
-| | rollback | 27 | 35 | 1,458 | 462,137 | 22,324 | 898 ms | 0 |
-| Three nodes, two copies, etcd | recover | 29 | 12 | 285 | 485,259 | 2,462 | 860 ms | 0 |
-| | rollback | 29 | 29 | 731 | 416,406 | 9,077 | 889 ms | 0 |
-| Four nodes, two copies, a process for each shard | recover | 27 | 10 | 317 | 481,776 | 6,591 | 731 ms | 0 |
-| | rollback | 27 | 31 | 873 | 359,920 | 11,279 | 896 ms | 0 |
-| Two nodes, one copy, migrations | recover | 22 | 10 | 225 | 299,024 | 1,139 | 870 ms | 0 |
-| | rollback | 22 | 16 | 407 | 246,375 | 6,957 | 890 ms | 0 |
-| Three nodes, two copies, etcd, migrations | recover | 29 | 8 | 226 | 452,976 | 1,980 | 786 ms | 0 |
-| | rollback | 29 | 29 | 728 | 419,144 | 7,949 | 847 ms | 0 |
-| Five nodes, two copies, etcd, 15 workers behind relays | recover | 38 | 10 | 499 | 580,793 | 7,517 | 755 ms | 0 |
-| | rollback | 38 | 49 | 1,822 | 525,110 | 20,483 | 894 ms | 0 |
-| Three nodes, one copy, TLS, nine workers behind relays | recover | 31 | 5 | 197 | 403,517 | 1,590 | 724 ms | 0 |
-| | rollback | 31 | 23 | 844 | 339,080 | 8,371 | 892 ms | 0 |
-| Four nodes, two copies, TLS, 48 workers, one for each shard | recover | 27 | 8 | 211 | 401,805 | 5,403 | 832 ms | 0 |
-| | rollback | 27 | 40 | 694 | 465,759 | 12,161 | 848 ms | 0 |
-| Three nodes, two copies, etcd, trades | recover | 29 | 6 | 214 | 371,682 | 1,050 | 801 ms | 0 |
-| | rollback | 29 | 26 | 1,145 | 253,438 | 6,687 | 824 ms | 0 |
-| Two nodes, one copy, migrations, trades | recover | 22 | 7 | 202 | 284,649 | 2,438 | 671 ms | 0 |
-| | rollback | 22 | 20 | 567 | 320,902 | 9,145 | 895 ms | 0 |
-| Four nodes, two copies, etcd, 132 workers, trades | recover | 31 | 7 | 323 | 676,289 | 7,103 | 884 ms | 0 |
-| | rollback | 31 | 23 | 768 | 518,643 | 13,117 | 820 ms | 0 |
-| Mistakes: three nodes, one copy | recover | 13 | 9 | 106 | 224,408 | 472 | 860 ms | 0 |
-| | rollback | 13 | 11 | 135 | 213,044 | 553 | 864 ms | 0 |
-| Mistakes: three nodes, two copies | recover | 13 | 7 | 106 | 177,743 | 1,049 | 892 ms | 0 |
-| | rollback | 13 | 8 | 119 | 159,707 | 357 | 859 ms | 0 |
-| Crashes: two nodes, one copy, trades | recover | 25 | 0 | 0 | 414,523 | 0 | 0 ms | 0 |
-| Crashes: three nodes, two copies, trades | recover | 25 | 0 | 0 | 392,073 | 0 | 0 ms | 0 |
-| Crashes: four nodes, two copies, etcd, relays | recover | 25 | 0 | 0 | 505,948 | 0 | 0 ms | 0 |
-| Crashes: three nodes, two copies, migrations | recover | 25 | 0 | 0 | 496,792 | 0 | 0 ms | 0 |
-
-That is 910 faults and 13,504,590 surviving operations. The durable port answered 985,154 plain commands and lost none. The fast port answered 2,426,192 and
-lost 8,652 writes, all to rollbacks. 68,846 `DO`s were repeated. The crashes killed 171 workers, and supervisors replaced 55 paused ones.
-Twenty-four clean stops of three nodes lost none of 180,228 more operations.
-
-The shapes with migrations have `--balance-above 100` and a hot spot that wanders, so shards keep migrating between a node's workers, and
-`--gateway-threads 8`, so each gateway's threads share connections. `status` showed 1,131 migrations, and 355 of them
-were in calm spells, where a rollback is a violation. In five shapes, sessions also take locks, of which 25,112 expired.
-In those with trades, 705,711 transactions were replayed on the model, and 142 times a rollback kept a debit and took its credit.
+The 40 runs had 1,014 faults, 563 rollbacks, 15,337,198 surviving operations and no violation. No run failed. [docs/guarantees.md](../docs/guarantees.md#on-one-machine) has the table, and
+says where the check stops. It was not run on several machines, and it counted 0 cases of the exception for a late first attempt.

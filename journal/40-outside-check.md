@@ -7,7 +7,7 @@ contract would be in all three. So someone who had read only the documents wrote
 that only grow need no search: the final list is the order, and each reply says how much of it was seen. That is exact and
 short enough to audit. It cannot test the undo of an overwrite, so each transaction now also swaps its name into a string.
 
-**Result, on one machine.** No history broke one of the six promises. Both bugs were
+**Result, on one machine.** No history broke one of the six promises. [guarantees.md](../docs/guarantees.md) has the figures. Both bugs were
 found on idle clusters, where the checks under load had not looked.
 
 1. **An idle copy never noticed that its files were deleted.** Kill a node, let the supervisor restart it, delete its
@@ -72,7 +72,7 @@ rebuilt them from their author's description, and ran each planted bug three tim
 
 At commit 2b5cb38, by someone who had written neither Tidemark nor this check. Both halves ran once, with the same seeds and limits,
 and found no violation: eight shapes and 24 rules on one machine, and six records on several. The shape with five nodes, which had lost
-data, passed.
+data, passed. [guarantees.md](../docs/guarantees.md) has the figures.
 
 Two things were new. No shape was busy enough to shift a shard between workers, and only the shape with one node had a gateway
 large enough to share connections, and then only on a machine with many cores. Two added shapes force both. A low `--balance-above`
@@ -150,7 +150,7 @@ network namespaces with a frozen disk, along with a fourth cluster that has rela
 ## Repeated at d199e7d
 
 After the last fix, by someone who had written neither Tidemark nor this check. Everything ran once, on one release build, with the same
-seeds and limits, and nothing failed.
+seeds and limits, and nothing failed. [guarantees.md](../docs/guarantees.md) has the figures.
 
 - **One machine.** `outside/run.py --jobs 6`: all eleven shapes and 33 rules passed, together for the first time.
 - **Several machines.** All 83 steps ran, and the eight records had no violation. The kill under slow disks, missed last time, struck all four
@@ -170,6 +170,7 @@ now: relays that cannot reach the coordinator, a removed node, and one rollback 
 throughout. Starvation is the likely cause, but it is not proved. Such a failure now records the load and what `status` said was wrong.
 
 Both halves then ran once on the frozen commit, with the same seeds and limits, by someone who had written neither Tidemark nor this check.
+[guarantees.md](../docs/guarantees.md) has the figures.
 
 - **One machine,** with nothing else running. All 14 shapes and 53 rules passed. The crowd was `healthy` 44 ms after its last fault, and the slowest shape after 3.2 s.
 - **Several machines.** The eight records had no violation, but **two steps of the 83 failed**: the power cut of all four machines under slow disks, and
@@ -185,7 +186,7 @@ hide another shard that heals only when the writes stop. And if it is used betwe
 ## Repeated at 10bbbb0
 
 [Two more fixes](31-bugs-found-by-simulation.md#two-more-in-another-300000) landed, so both halves ran again: once, with the same seeds and limits, by someone who had
-written neither Tidemark nor this check. Nothing failed.
+written neither Tidemark nor this check. Nothing failed. The figures in [guarantees.md](../docs/guarantees.md) are now these.
 
 - **One machine** (32-core Xeon VM, with nothing else running). All 14 shapes and 53 rules passed. The slowest shape was `healthy` 0.9 s after its last fault.
 - **Several machines.** All 83 steps ran, the eight records had no violation, and `bench` had no wrong answer. The power cut under slow disks took 0.9 s this
@@ -204,30 +205,3 @@ a relay answers before it passes anything on. It does not help when a relay hang
 **The simulator's waiver,** by reading, is strictly narrower than at 6cccd42: whenever it applies the old one did, and the players come back after it. It draws no dice
 unless it applies, so every other seed runs and is judged as at 27cbf64. Inside the corner it judges by the last `status` and matches part of a shard's problem.
 So a second fault of that same shard, or an unfinished drain, gets the same pause in the writes. The cluster must still become wholly healthy.
-
-## The last run on several machines
-
-Four clusters of `tidemark node` shared four 8-core EPYC VMs, three of which also ran etcd, so each fault hit all that ran there. A fifth
-VM ran `outside/machines.py` for each, beside a `tidemark bench` of 20,000 operations a second on native clients. Each run was made once,
-at commit 10bbbb0, and every planned fault happened.
-
-- **Every fault.** First a drain and a clean restart of each machine, which must cost no rollback. Then each
-  role, and a whole machine, killed and paused; four two-way and three one-way partitions; power lost by one machine, and three
-  times by all, once while their disks were slow; with two copies, a disk back empty, old or damaged; disks held to 20 or 100 operations a second, and a worker
-  killed meanwhile; packets lost, repeated and reordered; and one relay, then all, killed and paused.
-- **Wrong clocks.** One clock jumps an hour ahead and one an hour behind, through kills, partitions, a pause
-  and a power cut, and then they jump back. Promise 5 is not required here. Then a machine is destroyed, and a new one takes
-  its place; the cluster with one copy is not on it.
-
-| Run | Shape | Rollbacks | Losses told | Operations kept | Told lost | Widest loss | Violations |
-| --- | --- | --- | --- | --- | --- | --- | --- |
-| Every fault | Three machines, two copies, etcd | 23 | 643 | 601,296 | 6,396 | 888 ms | 0 |
-| | Three machines, one copy | 30 | 716 | 464,983 | 8,839 | 890 ms | 0 |
-| | Four machines, two copies, etcd, a process for each shard | 24 | 798 | 589,223 | 8,206 | 893 ms | 0 |
-| | The same, behind relays | 28 | 881 | 580,487 | 9,682 | 893 ms | 0 |
-| Wrong clocks | Three machines, two copies, etcd | 12 | 289 | 204,044 | 2,152 | 723 ms | 0 |
-| | Three machines, one copy | 11 | 298 | 233,792 | 1,036 | 691 ms | 0 |
-| | Four machines, two copies, etcd, a process for each shard | 13 | 368 | 209,316 | 2,237 | 884 ms | 0 |
-| | The same, behind relays | 12 | 307 | 206,621 | 1,850 | 763 ms | 0 |
-
-`bench` checked 40 million answers in these runs, and found none wrong.

@@ -103,63 +103,6 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 103 | [What a token's command costs, and a seal that had grown with it](103-what-a-token-costs.md) |
 | 104 | [Dividing 32 cores among workers, gateway and generator](104-dividing-the-cores.md) |
 | 105 | [Pipelines on the fast and durable ports](105-pipelines-on-the-plain-ports.md) |
+| 108 | [The outside check, for the promises added since](108-the-outside-check-again.md) |
 | 106 | [A fair queue at a full shard](106-a-fair-queue-at-a-full-shard.md) |
 | 107 | [Commit on demand](107-commit-on-demand.md) |
-| 108 | [The outside check, for the promises added since](108-the-outside-check-again.md) |
-| 109 | [Redis and Valkey, as an expert would run them](109-redis-and-valkey-again.md) |
-| 110 | [One rule for failure](110-one-rule-for-failure.md) |
-| 111 | [The leader's components, and one `Timing`](111-the-leaders-components.md) |
-| 112 | [What a kill does to the other shards](112-what-a-kill-does-to-the-others.md) |
-| 115 | [Zones, copysets and realms](115-zones-copysets-and-realms.md) |
-| 116 | [Slow machines, and machines that only looked slow](116-slow-machines.md) |
-| 117 | [Forwarding, and a limit on writes](117-forwarding.md) |
-| 118 | [The large run, which we could not get](118-the-large-run.md) |
-| 119 | [Earlier runs on many machines](119-earlier-runs-on-many-machines.md) |
-| 125 | [Fewer bytes for each operation](125-fewer-bytes.md) |
-| 126 | [Commit on demand, and what the disk does meanwhile](126-commit-on-demand-and-the-disk.md) |
-| 127 | [The log comes first](127-the-log-comes-first.md) |
-| 128 | [A process for each shard](128-a-process-for-each-shard.md) |
-| 129 | [The worker's components](129-the-workers-components.md) |
-| 130 | [A worker's waits and instructions](130-a-workers-instructions.md) |
-| 131 | [The generator's and the client's share](131-the-generators-instructions.md) |
-| 134 | [Half as fast again: missed](134-half-as-fast-again.md) |
-| 135 | [Cores follow the load](135-cores-follow-the-load.md) |
-| 136 | [Shared memory to a node's own workers, and naps](136-shared-memory-and-naps.md) |
-| 137 | [Where token sessions stop](137-where-token-sessions-stop.md) |
-| 138 | [Fewer cores at low rates, and a container's quota](138-what-a-wake-up-costs.md) |
-| 139 | [One polling policy, one histogram, and no cycle in the gateway](139-one-polling-policy.md) |
-| 140 | [A migration is a stall](140-a-migration-is-a-stall.md) |
-| 141 | [Bytes for each player: 434, then 415](141-bytes-for-each-player.md) |
-| 142 | [One memory limit for a node](142-one-memory-limit-for-a-node.md) |
-| 145 | [The async client at six million](145-the-async-client-at-six-million.md) |
-| 146 | [A client beside its cluster](146-a-client-beside-its-cluster.md) |
-| 147 | [Measurements of earlier builds](147-measurements-of-earlier-builds.md) |
-| 150 | [Chains: the first shard drives, and the cut does the rest](150-chains.md) |
-| 151 | [A chain's arguments are checked by running them](151-a-chains-arguments.md) |
-| 152 | [Checking chains](152-checking-chains.md) |
-| 153 | [Chains in the libraries](153-chains-in-the-libraries.md) |
-| 154 | [Half a million chains a second](154-half-a-million-chains.md) |
-| 155 | [Lua: the stock interpreter, in a sandbox that can always stop it](155-lua.md) |
-| 156 | [Scripts are keys of a hidden database on every shard](156-where-scripts-are-kept.md) |
-| 157 | [A stream is one ordered map, and the other new types are not types](157-streams-and-other-types.md) |
-| 158 | [Redis's own tests](158-rediss-own-tests.md) |
-| 160 | [Numbered databases are keyspaces inside shards](160-numbered-databases.md) |
-| 161 | [A blocked command is woken, and asks again](161-blocking-commands.md) |
-| 162 | [`WATCH` is a write that the shard remembers](162-watch.md) |
-| 163 | [Messages: delivered at commit, and a loss is noticed](163-messages.md) |
-| 164 | [Job queues through faults](164-job-queues-through-faults.md) |
-| 170 | [The I/O boundary as a crate boundary, and the field's words](170-the-layout.md) |
-| 171 | [Upgrades, one node at a time](171-upgrades.md) |
-| 172 | [Importing from Redis, and what tools and administrators expect](172-import-and-tools.md) |
-| 173 | [The release check](173-the-release-check.md) |
-| 174 | [A newcomer explains it back](174-a-newcomer-explains-it-back.md) |
-| 175 | [Tests that changed, and what a stricter one found](175-tests-that-changed.md) |
-| 180 | [A hunt in storage, repair and backup](180-a-hunt-in-storage.md) |
-| 181 | [A hunt through the libraries](181-a-hunt-through-the-libraries.md) |
-| 182 | [Reading the tree](182-reading-the-tree.md) |
-| 183 | [A window for large writes](183-a-window-for-large-writes.md) |
-| 184 | [What an idle worker keeps](184-what-an-idle-worker-keeps.md) |
-| 185 | [More Redis libraries](185-more-redis-libraries.md) |
-| 186 | [The page on a large cluster, and the tests on a small machine](186-the-page-and-the-tests-at-both-ends.md) |
-| 187 | [Planted bugs without luck](187-planted-bugs-without-luck.md) |
-| 188 | [What fresh seeds found](188-what-fresh-seeds-found.md) |

@@ -175,7 +175,7 @@ class Cluster:
     def __init__(self, binary, directory, **flags):
         self.binary, self.dir, self.flags = binary, directory, flags
         self.nodes, self.port = flags.get("nodes", 1), flags.get("port", 6379)
-        self.up, self.password, self.tls = None, None, trusting(flags.get("tls_ca"))
+        self.up, self.tls = None, trusting(flags.get("tls_ca"))
 
     def command(self):
         flags = [word for name, value in self.flags.items() for word in (f"--{name.replace('_', '-')}", str(value))]
@@ -224,9 +224,6 @@ class Cluster:
         """The living children of `up` that `status` describes so."""
         described = [p["pid"] for p in self.status()["processes"] if wanted.items() <= p.items()]
         return [pid for pid in self.children() if pid in described]
-
-    def address(self, node):
-        return host(node), self.port
 
     def connect(self, node=0, protocol=2, timeout=15, offset=0):
         return Connection((host(node), self.port + offset), protocol, timeout, tls=self.tls)

@@ -1,23 +1,17 @@
-"""Disks that go bad under a running node: rot that only reading can find, a disk that stays full, and disks that are frozen."""
+"""Disks that go bad under a running node: rot that only reading can find, and a disk that stays full."""
 
 import glob
 import itertools
 import mmap
 import os
-import select
 import shutil
 import time
 
 from cluster import Disk, kill, sh, until
 from letter import A, B, rule, same
-from pools import PORTS
-from ports import pipeline
 from record import tags_of
-from resp import code
 
-SCRUB_S, FROZEN_S = 30, 3
-# By default requests are held back after a second with no commit, to keep promise 5.
-PATIENT = dict(max_loss_ms=20_000, op_timeout_ms=20_000, evict_stalled_ms=0)
+SCRUB_S = 30
 # One is large enough for its shard's own file, and the other small enough for the spool.
 VALUES = {A: "large value " * 10_000, B: "small value " * 4}
 
@@ -103,41 +97,3 @@ def a_disk_that_stays_full_gives_its_copies_to_a_spare_node(cluster):
     kill(cluster.pids(role="worker"))
     cluster.wait_healthy()
     same([cluster.connect().call("LLEN", tag) for tag in tags], [written] * len(tags))
-
-
-def answer_over_frozen_disks(cluster):
-    """No limit on time is needed: a reply that comes while every disk is frozen did not wait for one. A commit must."""
-    disks, tags = move_to_disks(cluster), tags_of(cluster)
-    listener, durable = (cluster.connect(offset=PORTS["durable"]) for _ in range(2))
-    same(listener.call("SUBSCRIBE", "news")[0], "subscribe")
-    for disk in disks:
-        disk.freeze()
-    try:
-        durable.send(("INCR", "durable"))
-        c, fast, end = cluster.connect(), cluster.connect(cluster.nodes - 1, offset=PORTS["fast"]), time.monotonic() + FROZEN_S
-        token, rounds = c.call("SESSION", "NEW"), 0
-        while time.monotonic() < end:
-            rounds += 1
-            for tag in tags:
-                writes = [("INCR", tag), ("SET", f"{tag}large", "x" * 20_000, "PX", 50), ("XADD", f"{tag}stream", "*", "n", 1), ("PUBLISH", "news", 1),
-                          ("EVAL", "return redis.call('GET', KEYS[1])", 1, tag), ("MULTI",), ("DEBIT", tag, 1), ("EXEC",), ("DBSIZE",)]
-                assert not any(map(code, replies := pipeline(c, *writes) + pipeline(fast, *writes))), replies
-                token, reply = fast.call("SESSION", "DO", token, "INCR", f"{tag}token")
-                same(reply, rounds)
-            time.sleep(0.1)
-        same((c.call("SESSION", "WAIT", 100), c.call("SESSION", "WAIT", 100, token)), (0, 0))
-        same(select.select([durable.socket, listener.socket], [], [], 0)[0], [])
-    finally:
-        for disk in disks:
-            disk.thaw()
-    same((durable.read(), listener.read()[0], c.call("SESSION", "WAIT", 10_000, token)), (1, "message", rounds * len(tags)))
-
-
-@rule(on_crash="recover", **PATIENT)
-def no_reply_waits_for_a_disk_with_one_copy(cluster):
-    answer_over_frozen_disks(cluster)
-
-
-@rule(nodes=3, workers=3, copies=2, **PATIENT)
-def no_reply_waits_for_a_disk_with_two_copies(cluster):
-    answer_over_frozen_disks(cluster)

@@ -361,9 +361,9 @@ def a_busy_copy_that_loses_an_old_file_stops_counting(cluster):
     """As when deleting a directory races with the restart of its node. The next disk goes once `status` is `healthy`."""
     c, owner = cluster.connect(), cluster.status()["shards"][slot(A) * 64 // 16384]["node"]
     same([c.call("SET", f"{A}old", "x" * 100_000), c.call("SESSION", "WAIT", 5000)], ["OK", 1])
-    host_nodes = sorted({0, 1, 2} - {owner})
-    for host_node in host_nodes:
-        kill(cluster.pids(node=host_node))
+    keepers = sorted({0, 1, 2} - {owner})
+    for keeper in keepers:
+        kill(cluster.pids(node=keeper))
         cluster.wait_healthy()
     c, counts = cluster.connect(), itertools.count(1)
 
@@ -373,8 +373,8 @@ def a_busy_copy_that_loses_an_old_file_stops_counting(cluster):
             time.sleep(0.05)
 
     keep_busy(1)
-    for host_node in host_nodes:
-        files = [f"{parent}/{name}" for parent, _, names in os.walk(f"{cluster.dir}/node-{host_node}") for name in names]
+    for keeper in keepers:
+        files = [f"{parent}/{name}" for parent, _, names in os.walk(f"{cluster.dir}/node-{keeper}") for name in names]
         sh("rm", *(path for path in files if b"x" * 1000 in open(path, "rb").read()))
         keep_busy(3)
         cluster.wait_healthy()

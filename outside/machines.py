@@ -17,11 +17,6 @@ import time
 import tomllib
 from contextlib import contextmanager
 
-import apps
-import goods
-import pools
-import stock
-from audit import Audit
 from check import COMMITTED, LINEARIZABLE, NEEDLESS, PROGRESS, PROTOCOL, Checker
 from cluster import until
 from record import Load, read_lists, tags_of
@@ -46,9 +41,6 @@ class Machines:
         if "password_file" in config:
             with open(os.path.join(os.path.dirname(path), config["password_file"])) as file:
                 self.password = file.read().strip()
-
-    def address(self, node):
-        return self.addresses[node]
 
     def connect(self, node=0, protocol=2, timeout=15, offset=0):
         address, port = self.addresses[node]
@@ -76,9 +68,7 @@ def record(cluster, options):
     signal.pthread_sigmask(signal.SIG_BLOCK, [FAULTS_BEGIN, FAULTS_END])
     first = cluster.wait_healthy()
     assert not any(read_lists(cluster).values()), "this cluster has been recorded before; start a new one"
-    kinds = [pools.clients, stock.clients, apps.clients if options.apps else goods.sessions]
-    load = Load(cluster, options.seed, more=lambda load: [client for kind in kinds for client in kind(load)])
-    started, failures, counts = time.monotonic(), [], {}
+    load, started, failures, counts = Load(cluster, options.seed), time.monotonic(), [], {}
     print(f"recording: send {os.getpid()} SIGUSR1 a few seconds before the first fault, and SIGUSR2 after the last", flush=True)
     signal.sigwait([FAULTS_BEGIN])
     calm = [(started, time.monotonic())]
@@ -95,18 +85,14 @@ def record(cluster, options):
         time.sleep(CALM_S)
     with noting(failures, PROTOCOL):
         load.stop()
-        if options.apps:
-            apps.settle(load)
     if last:
         calm.append((started, time.monotonic()))
         counts["rollbacks"] = last["worldline"] - first["worldline"]
         with noting(failures, NEEDLESS):
             assert cluster.status()["worldline"] == last["worldline"], "the world-line moved after the last fault"
     max_loss_s = math.inf if options.wrong_clocks else cluster.flags.get("max_loss_ms", 1000) / 1000
-    lists, kept, books, state = at_rest = read(cluster, 0, options.apps)
-    history = dict(sessions=load.sessions, statuses=load.statuses, calm=calm, faultless=calm, max_loss_s=max_loss_s, lists=lists,
-                   goods=[kept], books=books, trades=load.trades, apps=options.apps and dict(load.apps, state=state, backups=[]),
-                   op_timeout_s=cluster.flags.get("op_timeout_ms", 3000) / 1000, backups=[], at_rest=at_rest, failures=failures, counts=counts)
+    history = dict(sessions=load.sessions, statuses=load.statuses, calm=calm, max_loss_s=max_loss_s,
+                   lists=read_lists(cluster), backups=[], failures=failures, counts=counts)
     with noting(failures, LINEARIZABLE):
         compare_lists(cluster, history)
     with gzip.open(options.record, "wb", compresslevel=1) as file:
@@ -114,15 +100,10 @@ def record(cluster, options):
     return True
 
 
-def read(cluster, node, with_apps):
-    tags = tags_of(cluster)
-    return (read_lists(cluster, node, tags + apps.NUMBERED * bool(with_apps)), goods.read_goods(cluster, tags),
-            stock.read_books(cluster, tags), with_apps and apps.read_state(cluster, tags))
-
-
 def compare_lists(cluster, history):
     for node in range(cluster.nodes):
-        assert read(cluster, node, history["apps"]) == history["at_rest"], f"at rest, node {node} gives other contents"
+        changed = [key for key, names in read_lists(cluster, node).items() if names != history["lists"][key]]
+        assert not changed, f"at rest, node {node} gives other contents for {changed}"
 
 
 def check(cluster, options):
@@ -133,9 +114,6 @@ def check(cluster, options):
         cluster.wait_healthy()
         compare_lists(cluster, history)
     checker = Checker(history)
-    stock.audit(checker)
-    if history["apps"]:
-        Audit(checker)
     checker.violations[:0] = history["failures"]
     checker.counts.update(history["counts"])
     checker.report()
@@ -168,7 +146,6 @@ def main():
     parser.add_argument("--binary", default=f"{sys.path[0]}/../target/release/tidemark")
     parser.add_argument("--record", default="record.pickle.gz", help="the file that `record` writes and `check` reads")
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--apps", action="store_true", help="record chains, scripts, queues and messages, in place of goods")
     parser.add_argument("--wrong-clocks", action="store_true", help="clocks will disagree, which voids promise 5")
     parser.add_argument("--seconds", type=float, default=RECOVERY_S, help="how long `serves` keeps trying")
     options = parser.parse_args()

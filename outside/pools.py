@@ -8,7 +8,7 @@ import time
 from collections import deque
 from concurrent.futures import Future
 
-from record import SILENCE, Exchange, Session, TokenSession
+from record import SILENCE, Exchange, Session, TokenSession, frames
 from resp import code
 
 PORTS = {"session": 0, "fast": 4, "durable": 5}
@@ -57,9 +57,9 @@ class PlainClient(Session):
     def converse(self, connection, requests):
         sent, unanswered = time.monotonic(), deque(requests)
         try:
-            connection.send(*(frame for _, _, commands in requests for frame in self.frames(commands)))
+            connection.send(*(frame for _, _, commands in requests for frame in frames(commands)))
             for verb, name, commands in requests:
-                reply = [connection.read() for _ in self.frames(commands)][-1]
+                reply = [connection.read() for _ in frames(commands)][-1]
                 if verb == "DO" and code(reply) in (None, "INSUFFICIENT"):
                     reply = [reply]
                 self.log.append(Exchange(*unanswered.popleft(), sent, time.monotonic(), reply))
@@ -114,7 +114,7 @@ class PooledSession(TokenSession):
             return SILENCE
 
     def attempt(self, verb, name, commands):
-        request, began = self.frames(commands, ("SESSION", verb, self.token)), time.monotonic()
+        request, began = frames(commands, ("SESSION", verb, self.token)), time.monotonic()
         if verb == "DO" and self.random.random() < 0.1:
             # The first attempt's reply is thrown away. Unless it was a result, that attempt may still be on its way.
             is_held_up = not isinstance(self.call(request), list)

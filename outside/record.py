@@ -6,7 +6,6 @@ name into a string, which shows whether overwrites are undone in step with the l
 """
 
 import random
-import re
 import threading
 import time
 from collections import namedtuple
@@ -49,9 +48,6 @@ class Session(threading.Thread):
         }
         return name, self.random.choices(list(choices), choices.values())[0]
 
-    def frames(self, commands, prefix=()):
-        return frames(commands, prefix)
-
     def think(self):
         # A long sleep lets several rollbacks pass before the session hears of the first.
         sleeps_long = self.random.random() < self.think_s / 10
@@ -74,12 +70,10 @@ def worldline_of(rollback):
 class TokenSession(Session):
     """Sends each command to any gateway, and is often too impatient to hear the reply."""
 
-    opening = [("SESSION", "NEW")]
-
     def run(self):
         self.begin("token", self.name)
         self.pool, self.late = {}, []
-        while not isinstance(token := self.call(self.opening), str) or token == SILENCE:
+        while not isinstance(token := self.call([("SESSION", "NEW")]), str) or token == SILENCE:
             pass
         self.token = token
         while not self.load.stopping.is_set():
@@ -123,7 +117,7 @@ class TokenSession(Session):
 
     def attempt(self, verb, name, commands):
         sent = time.monotonic()
-        reply = self.call(self.frames(commands, ("SESSION", verb, self.token)))
+        reply = self.call(frames(commands, ("SESSION", verb, self.token)))
         if isinstance(reply, list):
             self.token, reply = reply[0], reply[1:]
         self.log.append(Exchange(verb, name, commands, sent, time.monotonic(), reply))
@@ -132,7 +126,7 @@ class TokenSession(Session):
     def operate(self, name, commands, doubt):
         if doubt:
             # The first attempt's reply is lost, or the attempt itself is held up until long after its retry.
-            first = self.frames(commands, ("SESSION", "DO", self.token))
+            first = frames(commands, ("SESSION", "DO", self.token))
             self.log.append(Exchange("DO", name, commands, time.monotonic(), time.monotonic(), reply := SILENCE))
             self.late.append(first)
             if self.random.random() < 0.5:
@@ -208,9 +202,9 @@ class ConnectionSessions(Session):
     def converse(self, requests):
         sent, replies = time.monotonic(), []
         try:
-            self.connection.send(*(frame for _, _, commands in requests for frame in self.frames(commands)))
+            self.connection.send(*(frame for _, _, commands in requests for frame in frames(commands)))
             for verb, name, commands in requests:
-                reply = [self.connection.read() for _ in self.frames(commands)][-1]
+                reply = [self.connection.read() for _ in frames(commands)][-1]
                 if verb != "DO":
                     reply = as_map(reply)
                 elif code(reply) in (None, "INSUFFICIENT"):
@@ -242,7 +236,7 @@ class Load:
         self.cluster, self.seed = cluster, seed
         self.tags, self.epoch = tags_of(cluster), time.time() - time.monotonic()
         self.stopping = threading.Event()
-        self.sessions, self.statuses, self.crashes, self.trades = {}, [], [], []
+        self.sessions, self.statuses, self.crashes = {}, [], []
         threading.excepthook = lambda failure: self.crashes.append(repr(failure.exc_value))
         self.threads = [TokenSession(self, f"t{n}") for n in range(tokens)]
         self.threads += [ConnectionSessions(self, f"c{n}") for n in range(connections)]
@@ -278,18 +272,8 @@ def tags_of(cluster, prefix="t"):
     return [key_on(shard, shards, prefix) for shard in range(shards)]
 
 
-def database_of(key):
-    """A key that starts with `db3:` is kept in database 3."""
-    return int(match[1]) if (match := re.match(r"db(\d+):", key)) else 0
-
-
-def call_on(connection, verb, key, *arguments):
-    connection.send(("SELECT", database_of(key)), (verb, key, *arguments))
-    return [connection.read(), connection.read()][-1]
-
-
 def read_lists(cluster, node=0, tags=None):
     connection, tags = cluster.connect(node), tags or tags_of(cluster)
-    lists = {tag + end: call_on(connection, "LRANGE", tag + end, 0, -1) for tag in tags for end in "ab"}
+    lists = {tag + end: connection.call("LRANGE", tag + end, 0, -1) for tag in tags for end in "ab"}
     assert not (errors := [reply for reply in lists.values() if code(reply)]), f"node {node} answered {errors[0]}"
     return lists

@@ -33,7 +33,7 @@ int connect(int socket, const struct sockaddr *address, socklen_t length) {
 }
 """
 # For commits to find a way round the relays, and then for how long they must go on.
-DETOUR_S, ISOLATED_S = 5, 8
+DETOUR_S, STRANDED_S = 5, 8
 
 
 def listeners(port):
@@ -58,14 +58,14 @@ def commits(cluster):
         return False
 
 
-def isolate_relays(cluster):
+def strand_relays(cluster):
     """Every relay answers its workers, and none reaches a coordinator, though all else does. Commits must go on."""
     firewall([f"ip dscp cs1 tcp dport {cluster.port + COORDINATOR} counter drop;"])
     try:
         until(lambda: commits(cluster), DETOUR_S, "a commit while no relay reaches a coordinator")
         # This outlasts the 5 s after which a worker tries the relays again.
         started = time.monotonic()
-        while time.monotonic() < started + ISOLATED_S:
+        while time.monotonic() < started + STRANDED_S:
             until(lambda: commits(cluster), DETOUR_S, "commits to go on while no relay reaches a coordinator")
             time.sleep(0.1)
         assert not re.search(r"packets 0\b", sh("nft", "list", "ruleset", capture_output=True, text=True).stdout), "no packet was marked"
@@ -160,8 +160,8 @@ class RelayFaults(Faults):
             drop()
 
 
-class LargeClusterFaults(RelayFaults):
-    """One more fault, which needs the relays to mark their packets. A large cluster is slow to refill, so it leaves most of the faults
+class CrowdFaults(RelayFaults):
+    """One more fault, which needs the relays to mark their packets. A crowd is slow to refill, so it leaves most of the faults
     of a single disk to the other shapes."""
 
     LEFT_OUT = re.compile("full_disk|fill_disk|old_disk|damaged_disk|in_turn|erase|unattended")
@@ -171,10 +171,10 @@ class LargeClusterFaults(RelayFaults):
         os.environ.update(marking(f"{root}/marker.so"))
 
     def deck(self):
-        deck = [fault for fault in super().deck() if not self.LEFT_OUT.search(fault.__name__)] + [self.isolate_every_relay]
+        deck = [fault for fault in super().deck() if not self.LEFT_OUT.search(fault.__name__)] + [self.strand_every_relay]
         self.random.shuffle(deck)
         return deck
 
-    def isolate_every_relay(self):
+    def strand_every_relay(self):
         with self.harming(every=True, is_free=True):
-            isolate_relays(self.cluster)
+            strand_relays(self.cluster)

@@ -14,27 +14,22 @@ import time
 import traceback
 from concurrent.futures import ThreadPoolExecutor
 
-import apps
 import goods
 import letter
 import pools
-import stock
-from audit import Audit
 from check import LOSSLESS, NEEDLESS, Checker
 from cluster import Cluster, Etcd, certify, sh
 from crashes import Crashes
 from faults import Faults
-from migrations import Migrations
 from mistakes import Mistakes
 from record import Load, read_lists
-from relays import LargeClusterFaults, RelayFaults
-from zones import ZoneFaults
+from relays import CrowdFaults, RelayFaults
+from shifts import Shifts
 
 CALM_S = 5
 SHAPES = {
     # The longest come first. `tls`, `lockers` and `goods` are not flags of `up`: the last two add sessions whose keys expire,
-    # and sessions that trade and keep every type. A name is part of the seed of its faults, so none may change.
-    # `crowd` is a large cluster, and `shifts` are migrations.
+    # and sessions that trade and keep every type.
     "crowd": dict(shards=132, nodes=4, workers=132, copies=2, relay_above=128, etcd=Etcd.URLS, goods=True),
     "relays": dict(shards=30, nodes=5, workers=15, copies=2, relay_above=4, etcd=Etcd.URLS, lockers=8),
     "relays-one-copy": dict(shards=12, nodes=3, workers=9, copies=1, relay_above=4, tls=True, lockers=8),
@@ -44,16 +39,7 @@ SHAPES = {
     "process-per-shard": dict(shards=12, nodes=4, workers=12, copies=2, checkpoint_ms=20, port=7100),
     "five-nodes": dict(shards=16, nodes=5, workers=5, copies=2, checkpoint_ms=200, min_checkpoint_ms=200),
     "two-copies": dict(shards=12, nodes=3, workers=6, copies=2),
-    # `apps` adds chains, scripts, streams, numbered databases, queues, messages and `WATCH`.
-    "apps-etcd": dict(shards=12, nodes=3, workers=6, copies=2, etcd=Etcd.URLS, apps=True),
-    "apps-shifts": dict(shards=24, nodes=3, workers=9, copies=2, balance_above=100, gateway_threads=8, apps=True),
-    "apps-one-copy": dict(shards=8, nodes=2, workers=4, copies=1, checkpoint_ms=200, min_checkpoint_ms=200, apps=True),
-    "apps-relays": dict(shards=30, nodes=5, workers=15, copies=2, relay_above=4, etcd=Etcd.URLS, apps=True),
-    "zones-twelve-nodes": dict(shards=48, nodes=12, workers=24, copies=2, zones=3, etcd=Etcd.URLS, apps=True),
-    "zones": dict(shards=18, nodes=6, workers=6, copies=2, zones=3, etcd=Etcd.URLS, apps=True),
-    # `stock` adds redis-py, ioredis and node-redis.
-    "stock": dict(shards=12, nodes=3, workers=3, copies=2, stock=True),
-    # In the next three, shards migrate between a node's workers at this load, and each gateway's threads share their connections.
+    # In the next three, shards shift between a node's workers at this load, and each gateway's threads share their connections.
     "goods-one-copy": dict(shards=16, nodes=2, workers=4, copies=1, balance_above=100, gateway_threads=8, goods=True),
     "shifts-two-copies": dict(shards=24, nodes=3, workers=9, copies=2, balance_above=100, gateway_threads=8, etcd=Etcd.URLS),
     "shifts": dict(shards=20, nodes=2, workers=6, copies=1, balance_above=100, gateway_threads=8),
@@ -64,35 +50,24 @@ SHAPES = {
     "crashes-two-copies": dict(shards=12, nodes=3, workers=6, copies=2, goods=True, lockers=8),
     "crashes-etcd": dict(shards=24, nodes=4, workers=12, copies=2, checkpoint_ms=200, min_checkpoint_ms=200, relay_above=4, etcd=Etcd.URLS),
     "crashes-shifts": dict(shards=24, nodes=3, workers=9, copies=2, balance_above=100, gateway_threads=8),
-    "crashes-apps": dict(shards=12, nodes=3, workers=6, copies=2, apps=True),
     "mistakes-one-copy": dict(shards=8, nodes=3, workers=3, copies=1),
     "mistakes-two-copies": dict(shards=8, nodes=3, workers=6, copies=2),
-    "mistakes-apps": dict(shards=8, nodes=3, workers=3, copies=2, apps=True),
 }
 # Faults that leave every gateway running and within its clients' reach.
 SPARE_GATEWAYS = re.compile("kill_(worker|coordinator|during_.*|etcd_member)|freeze_.*|fill_disk|cut_(off_from_peers|one_.*)|lose_etcd_quorum")
 # What a shape with each setting must show to have happened.
-PROOFS = dict(balance_above=["migrations", "migrations in calm"], lockers=["locks that expired"], relay_above=["rollbacks for relays"],
-              apps=["chains that ran", "chains refused", "chains that ran unanswered", "messages heard", "jobs taken",
-                    "watches that held", "watches that failed", "scripts that survived"],
-              stock=["stock trades on a new connection"],
+PROOFS = dict(balance_above=["shifts", "shifts in calm"], lockers=["locks that expired"], relay_above=["rollbacks for relays"],
               goods=["transactions replayed", "debits refused", "debits that outlived their credits"])
 # Rules that take one case at a time, by the modules that hold them.
-RULEBOOKS = {"letter": ["letter", "additions", "disks", "expiry", "guide", "ports", "tls"], "limits": ["limits", "upkeep"], "stops": ["stops"],
-             "procedures": ["procedures"]}
-if "OLD_TIDEMARK" in os.environ:
-    RULEBOOKS["upgrade"] = ["upgrade"]
+RULEBOOKS = {"letter": ["letter", "disks", "expiry", "guide", "ports", "tls"], "limits": ["limits", "upkeep"], "stops": ["stops"]}
 
 
-def record(cluster, faults, lockers, with_goods, with_apps, with_stock, options):
+def record(cluster, faults, lockers, with_goods, options):
     """Calm, faults, calm. Then the lists are read, and read again after a last power cut."""
     first = cluster.start().wait_healthy()
-    kinds = [pools.clients] + [goods.sessions] * with_goods + [apps.clients] * with_apps + [stock.clients] * with_stock
-    load = Load(cluster, options.seed, lockers=lockers, more=lambda load: [client for kind in kinds for client in kind(load)])
-    tags = load.tags + apps.NUMBERED * with_apps
-    read_apps = lambda cluster: apps.read_state(cluster, load.tags) if with_apps else None
+    load = Load(cluster, options.seed, lockers=lockers, more=lambda load: pools.clients(load) + (goods.sessions(load) if with_goods else []))
     started, outages, is_lossless = time.monotonic(), [], isinstance(faults, Crashes)
-    migrations = Migrations(load) if "balance_above" in cluster.flags else None
+    shifts = Shifts(load) if "balance_above" in cluster.flags else None
     time.sleep(CALM_S)
     # A drain is no fault.
     for undo in ([], ["--undo"]) if cluster.nodes > 1 else []:
@@ -119,42 +94,33 @@ def record(cluster, faults, lockers, with_goods, with_apps, with_stock, options)
     last, started = cluster.wait_healthy(), time.monotonic()
     time.sleep(CALM_S)
     load.stop()
-    if with_apps:
-        apps.settle(load)
-    lists, kept, state = read_lists(cluster, tags=tags), goods.read_goods(cluster, load.tags), read_apps(cluster)
-    books = stock.read_books(cluster, load.tags)
+    lists, kept = read_lists(cluster), goods.read_goods(cluster, load.tags)
     calm.append((started, time.monotonic()))
     assert cluster.status()["worldline"] == last["worldline"], NEEDLESS
-    faultless = calm
     if is_lossless:
         calm = [(0, time.monotonic())]
     faults.counts["commands that shared a connection"] = sum(connection.overlaps for connection in load.pool)
-    if migrations:
-        faults.counts["migrations"] = len(migrations.seen)
-        faults.counts["migrations in calm"] = sum(start < at < end for at in migrations.seen for start, end in calm)
+    if shifts:
+        faults.counts["shifts"] = len(shifts.seen)
+        faults.counts["shifts in calm"] = sum(start < at < end for at in shifts.seen for start, end in calm)
     faults.counts["rollbacks"] = last["worldline"] - first["worldline"]
     faults.power_off_everything()
-    assert read_lists(cluster, tags=tags) == lists, "a power cut changed a cluster at rest"
-    assert read_apps(cluster) == state, "a power cut changed the applications of a cluster at rest"
+    assert read_lists(cluster) == lists, "a power cut changed a cluster at rest"
     assert goods.read_goods(cluster, load.tags) == kept, "a power cut changed the goods of a cluster at rest"
-    assert stock.read_books(cluster, load.tags) == books, "a power cut changed the stock libraries' lists in a cluster at rest"
     max_loss_s = cluster.flags.get("max_loss_ms", 1000) / 1000
-    read = lambda fresh: (read_lists(fresh, tags=tags), goods.read_goods(fresh, load.tags), read_apps(fresh))
-    restored = [(began, *restore(cluster.binary, directory, read)) for began, directory in faults.backups]
-    backups = [(began, saved) for began, saved, _, _ in restored]
-    used = with_apps and dict(load.apps, state=state, backups=[(began, saved) for began, _, _, saved in restored])
+    restored = [(began, *restore(cluster.binary, directory, load.tags)) for began, directory in faults.backups]
+    backups = [(began, saved) for began, saved, _ in restored]
     return dict(sessions=load.sessions, lists=lists, statuses=load.statuses, calm=calm, max_loss_s=max_loss_s, backups=backups,
                 lossless_from=calm[-1][0], outages=outages, op_timeout_s=cluster.flags.get("op_timeout_ms", 3000) / 1000,
-                epoch=load.epoch, blames=faults.blames, goods=[kept, *(saved for _, _, saved, _ in restored)], apps=used, faultless=faultless,
-                trades=load.trades, books=books)
+                epoch=load.epoch, blames=faults.blames, goods=[kept, *(saved for _, _, saved in restored)])
 
 
-def restore(binary, backup, read):
-    """What `read` finds in a new cluster of another shape, to which the backup is restored."""
+def restore(binary, backup, tags):
+    """The lists and goods that a backup gives to a new cluster of another shape."""
     fresh = Cluster(binary, f"{backup}-restored", shards=3, workers=1, port=9000)
     try:
         sh(binary, "restore", backup, "--dir", fresh.start().dir, stdout=sys.stderr, timeout=60)
-        return read(fresh)
+        return read_lists(fresh, tags=tags), goods.read_goods(fresh, tags)
     finally:
         fresh.destroy()
 
@@ -162,25 +128,25 @@ def restore(binary, backup, read):
 def check_shape(shape, root, options):
     flags = dict(SHAPES[shape], on_crash=options.on_crash)
     lockers, keys = flags.pop("lockers", 0), certify(f"{root}/keys") if flags.pop("tls", False) else {}
-    with_goods, with_apps, with_stock = (flags.pop(name, False) for name in ("goods", "apps", "stock"))
-    families = dict(crowd=LargeClusterFaults, crashes=Crashes, mistakes=Mistakes, zones=ZoneFaults)
+    with_goods = flags.pop("goods", False)
+    families = dict(crowd=CrowdFaults, crashes=Crashes, mistakes=Mistakes)
     kind = families.get(shape.split("-")[0], RelayFaults if "relay_above" in flags else Faults)
+    if kind is Crashes:
+        flags["on_crash"] = "recover"
     cluster = Cluster(options.binary, f"{root}/cluster", **flags, **keys)
     faults = kind(cluster, root, f"{options.seed}/{shape}")
     try:
-        history = record(cluster, faults, lockers, with_goods, with_apps, with_stock, options)
+        history = record(cluster, faults, lockers, with_goods, options)
     finally:
         faults.close()
-    with open(f"{root}/history.pickle", "wb") as file:
-        pickle.dump(history, file)
     checker = Checker(history)
-    stock.audit(checker)
-    if with_apps:
-        Audit(checker)
     checker.counts += faults.counts
     if kind is Crashes:
         checker.require(not checker.counts["rollbacks"], LOSSLESS, "the world-line changed")
     checker.report()
+    if checker.violations:
+        with open(f"{root}/history.pickle", "wb") as file:
+            pickle.dump(history, file)
     proofs = ["sessions rolled back", "RETRY answered", "disks that lost an unsynced write"]
     for setting, more in PROOFS.items():
         proofs += more if setting in SHAPES[shape] else []
@@ -189,8 +155,7 @@ def check_shape(shape, root, options):
         proofs.remove("rollbacks for relays")
     if kind is Crashes:
         proofs = ["workers killed", "paused workers replaced", "transactions that were too much work"]
-        proofs += ["migrations"] if "balance_above" in flags else []
-        proofs += PROOFS["apps"] if with_apps else []
+        proofs += ["shifts"] if "balance_above" in flags else []
     proofs += ["fast DO answered", "durable DO answered", "DO repeated", "commands that shared a connection"]
     for proof in proofs:
         assert checker.counts[proof], f"the run proves little, with no {proof}"
@@ -206,24 +171,16 @@ def inside(shape, root, options):
     return check_shape(shape, root, options)
 
 
-def modes_of(shape, options):
-    """That a dead worker costs nothing is a promise of only one mode."""
-    if shape.startswith("crashes"):
-        return ["recover"]
-    return [options.on_crash] if options.on_crash else ["rollback", "recover"]
-
-
-def launch(shape, mode, options):
+def launch(shape, options):
     root = tempfile.mkdtemp(prefix=f"outside-{shape}-", dir=options.dir)
     command = ["unshare", "--net", "--mount", sys.executable, __file__, shape, f"--inside={root}",
                f"--binary={options.binary}", f"--seed={options.seed}", f"--rounds={options.rounds}",
-               f"--faults={options.faults}", f"--on-crash={mode}"]
+               f"--faults={options.faults}", f"--on-crash={options.on_crash}"]
     started = time.monotonic()
     with open(f"{root}/faults.log", "w") as log:
         done = subprocess.run(command, stdout=subprocess.PIPE, stderr=log, text=True)
     passed = done.returncode == 0
-    title = shape if shape in RULEBOOKS else f"{shape}, {mode}"
-    print(f"== {title}: {'passed' if passed else f'FAILED, see {root}'} ({time.monotonic() - started:.0f} s)\n{done.stdout}", flush=True)
+    print(f"== {shape}: {'passed' if passed else f'FAILED, see {root}'} ({time.monotonic() - started:.0f} s)\n{done.stdout}", flush=True)
     if passed:
         shutil.rmtree(root)
     return passed
@@ -238,8 +195,8 @@ def main():
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--rounds", type=int, default=1, help="how often each shape meets each fault")
     parser.add_argument("--faults", default="", help="only the faults, or rules, whose names match this pattern")
-    parser.add_argument("--on-crash", choices=["rollback", "recover"], help="for the shapes; by default both")
-    parser.add_argument("--jobs", type=int, default=2, help="shapes at once; most want one or two idle cores, and the largest six")
+    parser.add_argument("--on-crash", choices=["rollback", "recover"], default="rollback", help="for the shapes; run both")
+    parser.add_argument("--jobs", type=int, default=2, help="shapes at once; each wants about two cores")
     parser.add_argument("--inside", help=argparse.SUPPRESS)
     options = parser.parse_args()
     if unknown := set(options.shapes).difference(every):
@@ -250,10 +207,9 @@ def main():
         except Exception:
             traceback.print_exc(file=sys.stdout)
             return False
-    # Rules put little load on their clusters, so they run one at a time beside the shapes.
+    # Rules put no load on their clusters, so they run one at a time beside the shapes.
     with ThreadPoolExecutor(options.jobs) as shapes, ThreadPoolExecutor(1) as rules:
-        runs = [rules.submit(launch, book, "rollback", options) for book in options.shapes if book in RULEBOOKS]
-        runs += [shapes.submit(launch, shape, mode, options) for shape in options.shapes if shape in SHAPES for mode in modes_of(shape, options)]
+        runs = [(rules if shape in RULEBOOKS else shapes).submit(launch, shape, options) for shape in options.shapes]
     return all(run.result() for run in runs)
 
 

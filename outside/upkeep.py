@@ -1,4 +1,4 @@
-"""More of the operations guide: relays that cannot reach a coordinator, nodes and coordinators that go, the metrics, the tuning, wrong clocks, and TLS to etcd."""
+"""More of the operations guide: relays that are stranded, nodes and coordinators that go, the metrics, the tuning, wrong clocks, and TLS to etcd."""
 
 import os
 import re
@@ -17,9 +17,8 @@ from expiry import AN_HOUR_BEHIND
 from faults import EVERYONE
 from guide import PASSWORD, SECRETS, configure, start_node
 from letter import A, B, rule, same, tidemark, worker_of
-from machines import Machines
 from record import tags_of
-from relays import commits, marking, isolate_relays
+from relays import commits, marking, strand_relays
 from resp import code
 
 
@@ -37,7 +36,6 @@ def rewrite(machines, old, new):
     assert old in config
     with open(machines.path, "w") as file:
         file.write(config.replace(old, new))
-    return Machines(machines.binary, machines.path)
 
 
 def fetch(url, token=None):
@@ -62,7 +60,7 @@ def commits_go_on_when_no_relay_reaches_the_coordinator(cluster):
         before = cluster.start().wait_healthy()["worldline"]
     time.sleep(2)
     assert commits(cluster)
-    isolate_relays(cluster)
+    strand_relays(cluster)
     time.sleep(2)
     same((commits(cluster), cluster.wait_healthy()["worldline"]), (True, before))
 

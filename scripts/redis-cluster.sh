@@ -1,12 +1,11 @@
 #!/usr/bin/env bash
 # A Redis Cluster on loopback, for `tidemark bench --redis 127.0.0.1:PORT`.
 #
-#   scripts/redis-cluster.sh start DIR [MASTERS=16] [everysec|always|none] [PORT=7000] [SERVER OPTION…]
+#   scripts/redis-cluster.sh start DIR [MASTERS=16] [everysec|always] [PORT=7000]
 #   scripts/redis-cluster.sh stop DIR      ends the masters that `start` began; their files stay
 #
-# Masters listen on PORT, PORT+1, … and gossip on as many ports after those. They own equal runs of slots,
-# but for HOT_SLOTS="SLOT…": each of those has one of the last masters to itself.
-# SERVER names another binary, such as valkey-server. CORES_EACH=N pins each master's threads to N cores of its own.
+# Masters listen on PORT, PORT+1, … and gossip on as many ports after those. They own equal runs of slots.
+# To confine them to some cores, run `start` under taskset.
 set -euo pipefail
 
 fail() { echo "error: $*" >&2; exit 1; }
@@ -30,46 +29,24 @@ pids() {
     done
 }
 
-# The slots of master $1 of $2.
-slots_of() {
-    local hot=(${HOT_SLOTS:-})
-    local sharing=$(($2 - ${#hot[@]}))
-    if (($1 >= sharing)); then
-        echo "${hot[$1 - sharing]}"
-    else
-        seq $(($1 * 16384 / sharing)) $((($1 + 1) * 16384 / sharing - 1)) | grep -vxFf <(printf '%s\n' "${hot[@]}" none)
-    fi
-}
-
 start() {
-    local masters=${1:-16} fsync=${2:-everysec} first=${3:-7000} i port other
-    local options=(--appendonly yes --appendfsync "$fsync") pinning=() each=${CORES_EACH:-0}
-    local last_cores=$(($(nproc) - 2))-$(($(nproc) - 1))
-    case $fsync in
-    everysec | always) ;;
-    none) options=() ;;
-    *) fail "fsync is everysec, always or none, not $fsync" ;;
-    esac
+    local masters=${1:-16} fsync=${2:-everysec} first=${3:-7000} i port
+    [[ $fsync == everysec || $fsync == always ]] || fail "fsync is everysec or always, not $fsync"
     [[ -z $(ls -A "$dir") ]] || fail "$dir is not empty; stop any cluster in it, and remove it"
     trap stop EXIT
     for ((i = 0; i < masters; i++)); do
         port=$((first + i))
         mkdir "$dir/$port"
-        # Rewrites and syncs keep to the last two cores, as Tidemark's disk threads do.
-        ((each == 0)) || pinning=(--server_cpulist "$((i * each))-$((i * each + each - 1))"
-            --bio_cpulist "$last_cores" --aof_rewrite_cpulist "$last_cores")
-        (cd "$dir/$port" && exec "${SERVER:-redis-server}" --bind 127.0.0.1 --port "$port" --cluster-enabled yes \
+        (cd "$dir/$port" && exec redis-server --bind 127.0.0.1 --port "$port" --cluster-enabled yes \
             --cluster-port $((port + masters)) \
-            "${options[@]}" "${pinning[@]}" --save '' "${@:4}" >redis.log 2>&1 </dev/null) &
+            --appendonly yes --appendfsync "$fsync" --save '' >redis.log 2>&1 </dev/null) &
         echo $! >>"$dir/pids"
         # Anything else that already listens there is left alone.
         await says "$port" "process_id:$!"$'\r' INFO server
-        redis-cli -p "$port" CLUSTER ADDSLOTS $(slots_of "$i" "$masters") >/dev/null
+        redis-cli -p "$port" CLUSTER ADDSLOTSRANGE \
+            $((i * 16384 / masters)) $(((i + 1) * 16384 / masters - 1)) >/dev/null
         redis-cli -p "$port" CLUSTER SET-CONFIG-EPOCH $((i + 1)) >/dev/null
-        # Gossip would introduce them too, but it takes seconds.
-        for ((other = first; other < port; other++)); do
-            echo CLUSTER MEET 127.0.0.1 "$other" $((other + masters))
-        done | redis-cli -p "$port" >/dev/null
+        ((i == 0)) || redis-cli -p "$port" CLUSTER MEET 127.0.0.1 "$first" $((first + masters)) >/dev/null
     done
     for ((i = 0; i < masters; i++)); do
         await says $((first + i)) cluster_state:ok CLUSTER INFO
@@ -92,5 +69,5 @@ start | stop)
     dir=$(realpath -e "$2")
     "$1" "${@:3}"
     ;;
-*) sed -n '2,9s/^# \?//p' "$0" >&2; exit 2 ;;
+*) sed -n '2,8s/^# \?//p' "$0" >&2; exit 2 ;;
 esac

@@ -28,8 +28,7 @@ typedef enum tidemark_status {
     TIDEMARK_UNRESOLVED = 7,
     // It did not run: the token is not valid, or the session has expired.
     TIDEMARK_BAD_TOKEN = 8,
-    // It was not sent: the session was handed over or ended in doubt. Or else connect again: the
-    // handle is from before a `fork`, or another cluster has replaced the client's.
+    // It was not sent: the session was handed over, or the handle is from before a `fork`.
     TIDEMARK_ENDED = 9,
     // No command is in doubt, or no completion is ready.
     TIDEMARK_NOTHING = 10,
@@ -40,9 +39,6 @@ typedef enum tidemark_status {
     // A pointer is null, a length is impossible, or text is not UTF-8.
     TIDEMARK_BAD_ARGUMENT = 13,
     TIDEMARK_CANNOT_CONNECT = 14,
-    // A chain's conditions held, and then a command failed on the data. The others ran, and
-    // nothing was paid back. Do not send it again. The cluster has logged it.
-    TIDEMARK_NEEDS_REPAIR = 15,
 } tidemark_status;
 
 typedef enum tidemark_type {
@@ -50,7 +46,7 @@ typedef enum tidemark_type {
     TIDEMARK_INTEGER = 1,
     // A sorted set's score.
     TIDEMARK_DOUBLE = 2,
-    // A value, a status such as `OK`, or an error that a script has put in an array.
+    // A value, or a status such as `OK`.
     TIDEMARK_BYTES = 3,
     // Pairs, such as a hash's fields and values, are laid end to end.
     TIDEMARK_ARRAY = 4,
@@ -98,12 +94,6 @@ typedef struct tidemark_reply {
     size_t length;
 } tidemark_reply;
 
-// A command's name, then its arguments.
-typedef struct tidemark_command {
-    const struct tidemark_bytes *args;
-    size_t count;
-} tidemark_command;
-
 // Operations 1 to `kept` are committed, and those after them are undone.
 typedef struct tidemark_rollback {
     uint64_t worldline;
@@ -145,11 +135,6 @@ enum tidemark_status tidemark_client_free(struct tidemark_client client);
 enum tidemark_status tidemark_session_new(struct tidemark_client client,
                                           struct tidemark_session *session);
 
-// Starts a session in a numbered database, from 0 to 15. It stays there, also once it is resumed.
-enum tidemark_status tidemark_session_in(struct tidemark_client client,
-                                         uint32_t database,
-                                         struct tidemark_session *session);
-
 // Takes over a session by the token that its last holder gave. It does not wait.
 enum tidemark_status tidemark_resume(struct tidemark_client client,
                                      const char *token,
@@ -167,14 +152,6 @@ enum tidemark_status tidemark_execute(struct tidemark_session session,
                                       const struct tidemark_bytes *args,
                                       size_t count,
                                       const struct tidemark_reply **reply);
-
-// Runs up to 64 writes on any shards, whole or not at all, and returns once that is committed. The
-// reply has each command's. Any `DEBIT`s and `HDEBIT`s must come first. If one of them fails, those
-// before it are paid back, and the status is `TIDEMARK_COMMAND_ERROR`.
-enum tidemark_status tidemark_chain(struct tidemark_session session,
-                                    const struct tidemark_command *commands,
-                                    size_t count,
-                                    const struct tidemark_reply **reply);
 
 // Waits until every command so far is committed, and so will survive any failure.
 enum tidemark_status tidemark_wait_committed(struct tidemark_session session);
@@ -213,13 +190,6 @@ enum tidemark_status tidemark_start_execute(struct tidemark_queue queue,
                                             const struct tidemark_bytes *args,
                                             size_t count,
                                             uint64_t tag);
-
-// Starts `tidemark_chain`, in the same way.
-enum tidemark_status tidemark_start_chain(struct tidemark_queue queue,
-                                          struct tidemark_session session,
-                                          const struct tidemark_command *commands,
-                                          size_t count,
-                                          uint64_t tag);
 
 // Starts `tidemark_wait_committed`, in the same way.
 enum tidemark_status tidemark_start_wait_committed(struct tidemark_queue queue,

@@ -52,7 +52,6 @@ struct UnavailableError : Error { using Error::Error; };
 struct UnresolvedError : Error { using Error::Error; };
 struct BadTokenError : Error { using Error::Error; };
 struct SessionEndedError : Error { using Error::Error; };
-struct NeedsRepairError : Error { using Error::Error; };
 
 struct CommandError : Error {
     using Error::Error;
@@ -91,7 +90,6 @@ inline void check(tidemark_status status, tidemark_session session = {}) {
     case TIDEMARK_UNRESOLVED: throw UnresolvedError(status, message);
     case TIDEMARK_BAD_TOKEN: throw BadTokenError(status, message);
     case TIDEMARK_ENDED: throw SessionEndedError(status, message);
-    case TIDEMARK_NEEDS_REPAIR: throw NeedsRepairError(status, message);
     case TIDEMARK_ROLLBACK: break;
     default: throw Error(status, message);
     }
@@ -126,16 +124,6 @@ inline std::vector<tidemark_bytes> view(const Command &command) {
     for (const std::string &arg : command) args.push_back({arg.data(), arg.size()});
     return args;
 }
-
-struct ChainView {
-    std::vector<std::vector<tidemark_bytes>> args;
-    std::vector<tidemark_command> commands;
-
-    explicit ChainView(const std::vector<Command> &chain) {
-        for (const Command &command : chain) args.push_back(view(command));
-        for (const auto &each : args) commands.push_back({each.data(), each.size()});
-    }
-};
 
 inline uint32_t count(std::chrono::milliseconds time) {
     return time.count() < 0 ? 1 : time.count() > UINT32_MAX ? UINT32_MAX : uint32_t(time.count());
@@ -188,13 +176,6 @@ class Session {
         return Reply(*reply);
     }
 
-    std::vector<Reply> chain(const std::vector<Command> &commands) {
-        detail::Use use(state_);
-        const tidemark_reply *reply;
-        detail::check(tidemark_chain(use, detail::ChainView(commands).commands.data(), commands.size(), &reply), use);
-        return Reply(*reply).elements;
-    }
-
     /// Is empty if no command is in doubt.
     std::optional<Reply> resolve() {
         detail::Use use(state_);
@@ -238,9 +219,9 @@ class Client {
         detail::check(tidemark_connect(gateway.c_str(), &options, &owned_.handle));
     }
 
-    Session session(uint32_t database = 0) const {
+    Session session() const {
         Session session;
-        detail::check(tidemark_session_in(owned_.handle, database, &session.state_->handle));
+        detail::check(tidemark_session_new(owned_.handle, &session.state_->handle));
         return session;
     }
 
@@ -275,9 +256,6 @@ class Queue {
 
     void execute(Session &session, const Command &command, Callback done) {
         start(session, std::move(done), tidemark_start_execute, detail::view(command).data(), command.size());
-    }
-    void chain(Session &session, const std::vector<Command> &commands, Callback done) {
-        start(session, std::move(done), tidemark_start_chain, detail::ChainView(commands).commands.data(), commands.size());
     }
     void wait_committed(Session &session, Callback done) {
         start(session, std::move(done), tidemark_start_wait_committed);

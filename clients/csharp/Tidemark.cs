@@ -15,7 +15,7 @@ namespace Tidemark
     public enum Status
     {
         Ok, CommandError, Refused, Unavailable, Rollback, InDoubt, InDoubtFinal, Unresolved, BadToken,
-        Ended, Nothing, Busy, BadHandle, BadArgument, CannotConnect, NeedsRepair,
+        Ended, Nothing, Busy, BadHandle, BadArgument, CannotConnect,
     }
 
     /// <summary>The base of this library's errors. Misuse and a failure to connect throw it as it is.</summary>
@@ -30,7 +30,6 @@ namespace Tidemark
     public sealed class UnresolvedException : TidemarkException { internal UnresolvedException(Status s) : base(s) { } }
     public sealed class BadTokenException : TidemarkException { internal BadTokenException(Status s) : base(s) { } }
     public sealed class SessionEndedException : TidemarkException { internal SessionEndedException(Status s) : base(s) { } }
-    public sealed class NeedsRepairException : TidemarkException { internal NeedsRepairException(Status s) : base(s) { } }
 
     public sealed class CommandException : TidemarkException
     {
@@ -91,7 +90,7 @@ namespace Tidemark
         ~Client() => Dispose();
         public void Dispose() => Native.tidemark_client_free(handle);
 
-        public Session Session(uint database = 0) => Opened(Native.tidemark_session_in(handle, database, out var session), session);
+        public Session Session() => Opened(Native.tidemark_session_new(handle, out var session), session);
         public Session Resume(string token) => Opened(Native.tidemark_resume(handle, token, out var session), session);
 
         Session Opened(Status status, ulong session)
@@ -130,13 +129,6 @@ namespace Tidemark
             var reply = IntPtr.Zero;
             Native.Check(Native.WithArgs(command, (args, count) => Native.tidemark_execute(it, args, count, out reply)), it);
             return Native.Copy(reply);
-        });
-
-        public object[] Chain(params object[][] commands) => Use(it =>
-        {
-            var reply = IntPtr.Zero;
-            Native.Check(Native.WithChain(commands, (chain, count) => Native.tidemark_chain(it, chain, count, out reply)), it);
-            return (object[])Native.Copy(reply);
         });
 
         /// <summary>If no command is in doubt, it throws with the status Nothing.</summary>
@@ -212,8 +204,6 @@ namespace Tidemark
 
         public Task<object> Execute(Session session, params object[] command) => Start(session, (it, tag) =>
             Native.WithArgs(command, (args, count) => Native.tidemark_start_execute(handle, it, args, count, tag)));
-        public Task<object> Chain(Session session, params object[][] commands) => Start(session, (it, tag) =>
-            Native.WithChain(commands, (chain, count) => Native.tidemark_start_chain(handle, it, chain, count, tag)));
         public Task WaitCommitted(Session session) => Start(session, (it, tag) => Native.tidemark_start_wait_committed(handle, it, tag));
         public Task<object> Resolve(Session session) => Start(session, (it, tag) => Native.tidemark_start_resolve(handle, it, tag));
 
@@ -268,7 +258,6 @@ namespace Tidemark
     {
 #pragma warning disable 649 // The library fills these in.
         internal struct Bytes { public IntPtr Data; public UIntPtr Length; }
-        internal struct Command { public IntPtr Args; public UIntPtr Count; }
         internal struct Reply { public Kind Type; public long Integer; public double Real; public IntPtr Bytes, Elements; public UIntPtr Length; }
         internal struct Rollback { public long Worldline, Kept; public IntPtr Lost; }
         internal struct Completion { public ulong Tag, Session; public Status Status; public IntPtr Reply; }
@@ -280,12 +269,11 @@ namespace Tidemark
         [DllImport(Library)] static extern IntPtr tidemark_message();
         [DllImport(Library)] internal static extern Status tidemark_connect([MarshalAs(Text)] string gateway, Options options, out ulong client);
         [DllImport(Library)] internal static extern Status tidemark_client_free(ulong client);
-        [DllImport(Library)] internal static extern Status tidemark_session_in(ulong client, uint database, out ulong session);
+        [DllImport(Library)] internal static extern Status tidemark_session_new(ulong client, out ulong session);
         [DllImport(Library)] internal static extern Status tidemark_resume(ulong client, [MarshalAs(Text)] string token, out ulong session);
         [DllImport(Library)] internal static extern Status tidemark_session_free(ulong session);
         [DllImport(Library)] internal static extern Status tidemark_set_timeout(ulong session, uint timeoutMs);
         [DllImport(Library)] internal static extern Status tidemark_execute(ulong session, Bytes[] args, UIntPtr count, out IntPtr reply);
-        [DllImport(Library)] internal static extern Status tidemark_chain(ulong session, Command[] commands, UIntPtr count, out IntPtr reply);
         [DllImport(Library)] internal static extern Status tidemark_wait_committed(ulong session);
         [DllImport(Library)] internal static extern Status tidemark_resolve(ulong session, out IntPtr reply);
         [DllImport(Library)] internal static extern Status tidemark_get_rollback(ulong session, out Rollback rollback);
@@ -296,7 +284,6 @@ namespace Tidemark
         [DllImport(Library)] internal static extern Status tidemark_queue_new(out ulong queue);
         [DllImport(Library)] internal static extern Status tidemark_queue_free(ulong queue);
         [DllImport(Library)] internal static extern Status tidemark_start_execute(ulong queue, ulong session, Bytes[] args, UIntPtr count, ulong tag);
-        [DllImport(Library)] internal static extern Status tidemark_start_chain(ulong queue, ulong session, Command[] commands, UIntPtr count, ulong tag);
         [DllImport(Library)] internal static extern Status tidemark_start_wait_committed(ulong queue, ulong session, ulong tag);
         [DllImport(Library)] internal static extern Status tidemark_start_resolve(ulong queue, ulong session, ulong tag);
         [DllImport(Library)] internal static extern Status tidemark_poll(ulong queue, uint timeoutMs, out UIntPtr ready);
@@ -324,7 +311,6 @@ namespace Tidemark
                 case Status.Unresolved: return new UnresolvedException(status);
                 case Status.BadToken: return new BadTokenException(status);
                 case Status.Ended: return new SessionEndedException(status);
-                case Status.NeedsRepair: return new NeedsRepairException(status);
                 default: return new TidemarkException(status);
             }
         }
@@ -346,35 +332,15 @@ namespace Tidemark
             }
         }
 
-        internal static Status WithChain(object[][] commands, Func<Command[], UIntPtr, Status> call)
-        {
-            if (commands == null || commands.Contains(null)) throw new TidemarkException(Status.BadArgument, "a command is null");
-            return WithArgs(commands.SelectMany(command => command).ToArray(), (args, _) =>
-            {
-                var pin = GCHandle.Alloc(args, GCHandleType.Pinned);
-                try
-                {
-                    var chain = new Command[commands.Length];
-                    for (int at = 0, first = 0; at < chain.Length; first += commands[at++].Length)
-                        chain[at] = new Command { Args = pin.AddrOfPinnedObject() + first * Marshal.SizeOf<Bytes>(), Count = (UIntPtr)commands[at].Length };
-                    return call(chain, (UIntPtr)chain.Length);
-                }
-                finally { pin.Free(); }
-            });
-        }
-
         static byte[] Encode(object arg)
         {
             if (arg is byte[] bytes) return bytes;
             if (arg is string text) return StrictUtf8.GetBytes(text);
-            if (!(arg is double || arg is float || arg is int || arg is long || arg is uint || arg is ulong || arg is short || arg is ushort || arg is decimal))
+            bool isReal = arg is double || arg is float;
+            if (!isReal && !(arg is int || arg is long || arg is uint || arg is ulong || arg is short || arg is ushort || arg is decimal))
                 throw new TidemarkException(Status.BadArgument, "an argument must be a string, a byte[] or a number");
-            var format = arg is double real ? ExactFormat(real) : arg is float ? "R" : null;
-            return StrictUtf8.GetBytes(((IFormattable)arg).ToString(format, CultureInfo.InvariantCulture));
+            return StrictUtf8.GetBytes(((IFormattable)arg).ToString(isReal ? "R" : null, CultureInfo.InvariantCulture));
         }
-
-        // On Mono, "R" changes some doubles. Seventeen digits never do, but would turn 0.1 into 0.10000000000000001.
-        static string ExactFormat(double real) => Math.Abs(real) < 1e9 && Math.Round(real * 1e6) / 1e6 == real ? "G15" : "G17";
 
         internal static object Copy(IntPtr pointer)
         {

@@ -4,14 +4,13 @@ import errno
 import json
 import os
 import random
-import shutil
 import signal
 import socket
 import subprocess
 import tempfile
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -64,15 +63,11 @@ class Cluster:
         if password is not None:
             Path(self._dir.name, "password").write_text(password)
             command += ["--password-file", f"{self._dir.name}/password"]
-        self._command = command
-        self._start()
-
-    def _start(self) -> None:
         self.supervisor = subprocess.Popen(
-            self._command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True
+            command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True
         )
         if not any(line.startswith("ready") for line in self.supervisor.stdout):
-            raise RuntimeError(f"{' '.join(self._command)} ended before it was ready")
+            raise RuntimeError(f"{' '.join(command)} ended before it was ready")
 
     def processes(self, role: str) -> list[dict[str, Any]]:
         """By node."""
@@ -101,20 +96,6 @@ class Cluster:
 
     def get(self, key: str) -> bytes | None:
         return self.call(("GET", key))
-
-    @contextmanager
-    def replaced(self) -> Iterator[None]:
-        """Loses the whole cluster at once. Afterwards a new one is at the same addresses."""
-        roles = ("worker", "gateway", "coordinator")
-        pids = [self.supervisor.pid, *(it["pid"] for role in roles for it in self.processes(role))]
-        for sent in (signal.SIGSTOP, signal.SIGKILL):
-            for pid in pids:
-                with suppress(ProcessLookupError):  # It may have ended with its supervisor.
-                    os.kill(pid, sent)
-        self.supervisor.communicate()
-        yield
-        shutil.rmtree(self._data)
-        self._start()
 
     def stop(self) -> None:
         self.supervisor.send_signal(signal.SIGTERM)

@@ -113,16 +113,6 @@ class Scenarios(unittest.TestCase):
         ann.execute("ZADD", "board", 0.1, "ann")
         self.assertEqual(float(ann.execute("ZSCORE", "board", "ann")), 0.1)
 
-    def test_a_command_that_would_block_or_watch_is_refused(self):
-        ann = self.start()
-        read = ("XREADGROUP", "GROUP", "block", "block")
-        commands = [("blpop", "jobs", 1), ("XREAD", "block", 1, "STREAMS", "block", "$")]
-        for command in [*commands, (*read, "BLOCK", 1, "STREAMS", "block", ">"), ("WATCH", "gold")]:
-            with self.fails("refused"):
-                ann.execute(*command)
-        with self.fails("command", code="NOGROUP"):
-            ann.execute(*read, "STREAMS", "block", ">")
-
     def test_sessions_that_share_a_client_get_their_own_replies_while_a_gateway_dies(self):
         self.start()
         gateway = self.cluster.pid("gateway", 0)
@@ -288,7 +278,7 @@ class Scenarios(unittest.TestCase):
     def test_a_command_that_can_never_run_is_refused_even_after_a_cut(self):
         ann = self.start()
         commands = [("NOSUCH", "key"), ("GET", "key", "extra"), ("MGET", "key{a}", "key{b}")]
-        for command in [*commands, ("KEYS", "key"), ("WAIT", "key", 0), ("AUTH", "key")]:
+        for command in [*commands, ("KEYS", "key"), ("XLEN", "key"), ("AUTH", "key")]:
             with self.proxy.rule("key", cut_reply=0), self.fails("refused"):
                 ann.execute(*command)
         self.assertEqual((ann.execute("INCR", "n"), ann("issued")), (1, 1))
@@ -314,17 +304,6 @@ class Scenarios(unittest.TestCase):
         with self.proxy.rule("APPEND", cut_reply=0), self.fails("refused"):
             ann.execute("APPEND", "log", b"x" * size)  # As a DO, it takes exactly 64 MiB.
         self.assertEqual(ann.execute("STRLEN", "log"), 0)
-
-    def test_a_session_of_a_lost_cluster_is_ended_and_writes_nothing_to_the_next(self):
-        ann = self.start()
-        with self.cluster.replaced():
-            ann.start("INCR", "n")
-        with self.fails("bad token", "in doubt"):
-            self.driver.finish()
-        with self.fails("bad token", "ended"):
-            ann.execute("INCR", "n")
-        self.connect(self.driver)
-        self.assertEqual(Session(self.driver, "bob").execute("INCR", "n"), 1)
 
     # Rollbacks
 
@@ -383,12 +362,6 @@ class Scenarios(unittest.TestCase):
         purses = [int(self.cluster.get(f"gold:{{{player}}}")) for player in "ba"]
         self.assertEqual(purses, [payer, payee])
 
-    def stop_after_the_debit(self, ann: Session, payees_worker: int) -> None:
-        os.kill(payees_worker, signal.SIGSTOP)
-        self.driver.start("trade", ann.name, "b", "a", 30)
-        until(lambda: self.cluster.get("gold:{b}") == b"70")
-        self.cluster.commit(("GET", "gold:{b}"))
-
     def fill(self, tag: str) -> None:
         with self.assertRaises(redis.OutOfMemoryError):
             for number in range(1000):
@@ -404,21 +377,18 @@ class Scenarios(unittest.TestCase):
         self.assertTrue(re.fullmatch(expected, output), output)
 
     def test_a_trade_pays_once_when_the_debit_survived_and_the_credit_did_not(self):
-        ann = self.start_trading("--on-crash", "rollback")
+        ann = self.start_trading(*RARE_COMMITS)
         worker = self.cluster.pid("worker", 1)
-        self.stop_after_the_debit(ann, worker)
+        with self.proxy.rule("gold:{a}", hold_request=True) as credit:
+            self.driver.start("trade", ann.name, "b", "a", 30)
+            until(lambda: credit.matches)
+            self.cluster.commit(("GET", "gold:{b}"))
+        until(lambda: self.cluster.get("gold:{a}") == b"30")
         os.kill(worker, signal.SIGKILL)
         self.assertTrue(self.driver.finish())
-        self.assertEqual(ann("issued"), 1)
-        self.assert_purses(70, 30)
-
-    def test_a_trade_ends_although_its_client_and_the_payees_worker_die(self):
-        ann = self.start_trading("--on-crash", "rollback")
-        worker = self.cluster.pid("worker", 1)
-        self.stop_after_the_debit(ann, worker)
-        self.driver.stop()
-        os.kill(worker, signal.SIGKILL)
-        until(lambda: self.cluster.get("gold:{a}") == b"30")
+        self.assertEqual((len(self.driver.output), ann("issued")), (1, 2))
+        self.assertRegex(self.driver.output[0], "INCRBY")
+        self.assertNotRegex(self.driver.output[0], "DEBIT")
         self.assert_purses(70, 30)
 
     def test_a_trade_leaves_an_earlier_loss_to_its_caller(self):
@@ -432,31 +402,27 @@ class Scenarios(unittest.TestCase):
         self.assertTrue(ann("trade", "b", "a", 30))
         self.assert_purses(70, 30)
 
-    def test_a_trade_that_the_payee_cannot_take_is_said_to_need_repair(self):
-        ann = self.start_trading()
+    def test_a_trade_pays_back_what_the_payee_cannot_take(self):
+        ann = self.start_trading("--max-memory", "8MiB", *QUICK_COMMITS)
         self.cluster.commit(("RPUSH", "gold:{list}", 1), ("SET", "gold:{rich}", 2**63 - 1))
         for payee in ("list", "rich"):
-            with self.fails("needs repair"):
+            with self.fails("command"):
                 ann("trade", "b", payee, 30)
-        with self.fails("command", code="WRONGTYPE"):
-            ann("trade", "list", "a", 30)
-        self.assertFalse(ann("trade", "b", "a", 41))
-        self.assertEqual(ann("issued"), 4)
-        self.assert_purses(40, 0)
-
-    def test_a_trade_does_not_begin_while_the_payees_shard_is_full(self):
-        ann = self.start_trading("--max-memory", "8MiB", *QUICK_COMMITS)
         self.fill("{a}")
-        until(lambda: not self.begins("CHAIN", 3, "DEBIT", "none{b}", 1, 2, "INCR", "{a}"))
         with self.fails("refused"):
             ann("trade", "b", "a", 30)
         self.assert_purses(100, 0)
 
-    def begins(self, *chain: Any) -> bool:
-        try:
-            return bool(self.cluster.call(("SESSION", "DO", self.cluster.call(("SESSION", "NEW")), *chain)))
-        except redis.OutOfMemoryError:
-            return False
+    def test_a_trade_waits_while_neither_player_can_take_the_gold(self):
+        ann = self.start_trading("--max-memory", "8MiB", *QUICK_COMMITS)
+        self.fill("{a}")
+        self.fill("{b}")
+        with self.proxy.rule("gold:{a}") as credit:
+            self.driver.start("trade", ann.name, "b", "a", 30)
+            until(lambda: credit.matches >= 3)
+        self.cluster.call(("DEL", *(f"junk:{{a}}:{number}" for number in range(1000))))
+        self.assertTrue(self.driver.finish())
+        self.assert_purses(70, 30)
 
     def test_a_trade_outlasts_an_outage_longer_than_the_clients_patience(self):
         ann = self.start_trading("--op-timeout-ms", "500", patience_ms=1000)

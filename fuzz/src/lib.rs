@@ -6,13 +6,12 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use tidemark_client::Core;
-use tidemark_coordinator::{Contents, Coordinator, CoordinatorConfig, CoordinatorStore};
 use tidemark_dpr::{ClientId, Incarnation, NodeId, Now, ShardId, Time, WallTime};
-use tidemark_gateway::{ConnectionId, Gateway, GatewayConfig, Port, Ports, Tag};
 use tidemark_log::MemDisk;
-use tidemark_membership::{Routes, };
-use tidemark_proto::{Timing, Action, Event, Link, Links, Member, Settings, TokenKey, Trust, WorkerId};
-use tidemark_worker::{ShardDisk, Tuning, Worker, WorkerConfig};
+use tidemark_server::coordinator::{Contents, Coordinator, CoordinatorConfig, CoordinatorStore};
+use tidemark_server::gateway::{ConnectionId, Gateway, GatewayConfig, Port, Ports, Tag};
+use tidemark_server::worker::{ShardDisk, Tuning, Worker, WorkerConfig};
+use tidemark_wire::{Action, Event, Link, Links, Member, Settings, TokenKey, Trust, WorkerId};
 
 pub const SHARDS: usize = 2;
 pub const START: Now = Now { time: Time(1_000_000_000), wall: WallTime(1_800_000_000_000) };
@@ -63,12 +62,11 @@ fn coordinator() -> Coordinator {
         settings: Settings { shards: SHARDS, copies: 1, max_loss, session_ttl, lease },
         founders: vec![1],
         latecomers: Vec::new(),
-        is_store_shared: false,
+is_store_shared: false,
         evict_stalled_after: None,
         balance_above: None,
-        slow_above: None,
         min_checkpoint: Duration::ZERO,
-        large_above: usize::MAX,
+        crowd_above: usize::MAX,
         entropy: ENTROPY,
     };
     Coordinator::new(config, START)
@@ -79,10 +77,9 @@ fn worker() -> Worker {
         worker: WorkerId { node: NodeId(0), index: 0 },
         member: Member { address: address(Process::Worker), incarnation: Incarnation(1) },
         node_workers: 1,
-        zone: None,
         dead: Vec::new(),
-        routes: vec![Routes::direct(address(Process::Coordinator))],
-        timing: Timing::default(),
+        coordinators: vec![address(Process::Coordinator)],
+        relays: Vec::new(),
         on_disk: Vec::new(),
         disk: Default::default(),
         mark: None,
@@ -98,12 +95,7 @@ impl Cluster {
         let mut cluster = Cluster {
             now: START,
             worker: worker(),
-            gateway: Gateway::new(GatewayConfig {
-                op_timeout,
-                password: None,
-                ports: Ports::above(6379),
-                first_client_id: 1,
-            }),
+            gateway: Gateway::new(GatewayConfig { op_timeout, password: None, ports: Ports::above(6379), first_client_id: 1 }),
             coordinator: coordinator(),
             store: Contents::default(),
             core: Core::new(CLIENT_ID, vec![address(Process::Worker)]),
@@ -182,7 +174,7 @@ impl Cluster {
             is_busy = true;
         }
         while self.worker.poll_show().is_some() {
-            self.worker.handle_verdict(tidemark_proto::Verdict::Accepted);
+            self.worker.handle_verdict(tidemark_wire::Verdict::Accepted);
             is_busy = true;
         }
         while self.worker.take_garbage().is_some() {}
@@ -271,10 +263,10 @@ pub fn assert_resp(all: &[u8]) {
 /// fuzzer spends its time on arguments.
 pub fn command_from(line: &[u8]) -> Vec<u8> {
     let (&pick, words) = line.split_first().unwrap_or((&0, &[]));
-    let names: Vec<_> = tidemark_command::SPECS.iter().map(|spec| spec.name.as_bytes()).collect();
+    let names: Vec<_> = tidemark_store::commands().map(|spec| spec.name.as_bytes()).collect();
     let mut args = vec![names[usize::from(pick) % names.len()]];
     args.extend(words.split(|&byte| byte == b' ').skip(1));
     let mut command = Vec::new();
-    tidemark_command::encode_command(&mut command, &args);
+    tidemark_store::encode_command(&mut command, &args);
     command
 }

@@ -6,8 +6,8 @@ use libfuzzer_sys::arbitrary::{self, Arbitrary};
 use libfuzzer_sys::fuzz_target;
 use tidemark_dpr::{Attempt, ClientId, Edge, SessionId, ShardId, Stamp, Version, WorldLine};
 use tidemark_fuzz::{Cluster, command_from};
-use tidemark_proto::trunk::{Channel, Trunks, split};
-use tidemark_proto::{ClientToWorker, Event, Frames, Message, Request, TokenClaim, Trust};
+use tidemark_wire::trunk::{Channel, Trunks, split};
+use tidemark_wire::{Event, Frames, Message, Request, TokenClaim, Trust};
 
 #[derive(Arbitrary, Debug)]
 enum Act<'a> {
@@ -66,7 +66,7 @@ fuzz_target!(|acts: Vec<Act>| {
         let link = *open.get_or_insert_with(|| {
             let link = cluster.worker.links().accept();
             hear(&mut cluster, &mut trunks, Event::Accepted(link, Trust::Client));
-            ClientToWorker::Hello { client: ClientId(1), cluster: None }.encode(&mut out);
+            Message::Hello { client: ClientId(1), cluster: None }.encode(&mut out);
             link
         });
         match act {
@@ -77,7 +77,7 @@ fuzz_target!(|acts: Vec<Act>| {
             Act::Wait(ms) => cluster.wait_ms(ms.into()),
             Act::Channel(number) => {
                 let mut hello = Vec::new();
-                ClientToWorker::Hello { client: ClientId(number.into()), cluster: None }
+                Message::Hello { client: ClientId(number.into()), cluster: None }
                     .encode(&mut hello);
                 out.clear();
                 Channel((number % 4).into()).carry(&hello, &mut out);

@@ -3,7 +3,6 @@
     python3 scripts/performance PART [ARGUMENT…]
 
 TIDEMARK names the binary, TMPDIR the disk under test, and PORT the first of 1,000 free ports.
-BENCH_FLAGS=--tcp is given to every `tidemark bench`.
 SCALE=0.1 takes a tenth of the players and rates. Reply times print as p50/p99/p99.9, and commit
 times as p99. A wrong answer ends the run.
 """
@@ -15,15 +14,11 @@ import re
 import sys
 from pathlib import Path
 
-import bursts
-import kills
 import libraries
 import plot
-import messages
 import rates
 import recovery
 import resp
-import slow
 import waits
 
 
@@ -39,7 +34,7 @@ def draw():
 
 
 def everything():
-    """all of the above but `limit`, `shares`, `baseline`, `without`, `stall` and `slow-machine`, in about an hour; writes latency.svg"""
+    """all of the above but `baseline`, `without` and `stall`, in about an hour; writes latency.svg"""
     machine()
     for_plot = io.StringIO()
     with contextlib.redirect_stdout(for_plot):
@@ -50,21 +45,20 @@ def everything():
     Path("latency.svg").write_text(plot.draw(for_plot.getvalue()))
     rates.redis(rates.WORKERS, rates.THREADS, "always", 0.25, 0)
     for part in OTHERS:
-        if part not in (recovery.realm_freeze, kills.kill, kills.kill_with_copies) or os.geteuid() == 0:
+        if part is not recovery.realm_freeze or os.geteuid() == 0:
             part()
 
 
 OTHERS = [
-    *(rates.workloads, rates.neighbours, rates.overload, rates.layout, rates.tls, resp.gateway, resp.gateway_tls),
+    *(rates.workloads, rates.overload, rates.layout, rates.tls, resp.gateway, resp.gateway_tls),
     *(resp.tokens, resp.fast_port, resp.durable_port),
-    *(waits.quiet_wait, waits.busy_wait, messages.delivery, bursts.bursts),
-    *(recovery.footprint, recovery.redis_footprint),
-    *(kills.kill, kills.kill_with_copies, kills.recovery_cost),
+    *(waits.quiet_wait, waits.busy_wait),
+    *(recovery.footprint, recovery.redis_footprint, recovery.kill),
     *(recovery.realm_kill, recovery.realm_freeze),
     *(libraries.client, libraries.programs),
 ]
-PARTS = [machine, rates.sweep, rates.limit, rates.shares, rates.redis, rates.echo, rates.baseline, rates.without, *OTHERS]
-PARTS += [recovery.stall, slow.slow_machine, draw, everything]
+PARTS = [machine, rates.sweep, rates.redis, rates.echo, rates.baseline, rates.without, *OTHERS]
+PARTS += [recovery.stall, draw, everything]
 
 
 def parse(word):
@@ -77,7 +71,7 @@ def parse(word):
 def main(name="", *words):
     parts = {part.__name__.replace("_", "-"): part for part in PARTS}
     if name not in parts:
-        sys.exit("\n".join([__doc__, *(f"  {name:16} {part.__doc__.strip()}" for name, part in parts.items())]))
+        sys.exit("\n".join([__doc__, *(f"  {name:16} {part.__doc__}" for name, part in parts.items())]))
     sys.stdout.reconfigure(line_buffering=True)
     parts[name](*map(parse, words))
 

@@ -15,7 +15,7 @@ def client(kind="async", *rates):
     """[reactor|async|resp MILLIONS…]  the main job through one client, at each rate"""
     with rig.tidemark() as cluster:
         for rate in rates or (2, 4, 6, 0):
-            report = rig.bench(cluster, rate=rate * MILLION, flags=["--client", kind])
+            report = rig.bench(cluster, rate=rate * MILLION, seconds=10, flags=["--client", kind])
             show(f"{kind} {offered(rate)}", report)
 
 

@@ -1,6 +1,5 @@
 """Rate and reply time under `tidemark bench`, for Tidemark, its baseline, Redis and a bare echo."""
 
-import contextlib
 import os
 import subprocess
 import time
@@ -10,7 +9,7 @@ import rig
 MILLION = 1e6
 # The shape of the echo and of Redis, unless another is asked for.
 WORKERS = max(1, len(os.sched_getaffinity(0)) // 2)
-THREADS = max(1, (len(os.sched_getaffinity(0)) * 5 + 8) // 16)
+THREADS = max(1, (len(os.sched_getaffinity(0)) + 1) // 3)
 
 
 def show(label, report):
@@ -18,8 +17,7 @@ def show(label, report):
     print(
         f"{label}: {rate / MILLION:.2f}M/s reply_us {reply['p50']}/{reply['p99']}/{reply['p999']}",
         f"commit_ms {report['commit_ms']['p99']:.0f} cores {report['server_cores']:.1f}",
-        f"busiest {report['busiest_process_cores']:.2f} memory_gb {max(report['memory_bytes']) / 1e9:.2f}",
-        f"taken_over {report['actions_taken_over']}",
+        f"memory_gb {max(report['memory_bytes']) / 1e9:.2f}",
         *(f"{name} {report[name]}" for name in ("errors", "rollbacks") if report[name]),
     )
 
@@ -35,42 +33,6 @@ def sweep(*rates):
             show(f"tidemark {offered(rate)}", rig.bench(cluster, rate=rate * MILLION))
 
 
-def is_inside_limits(report):
-    is_served = report["ops_per_s"] >= 0.99 * report["offered_ops_per_s"]
-    return is_served and report["reply_us"]["p99"] < 1000 and report["commit_ms"]["p99"] < 150
-
-
-def limit(steps=3):
-    """[STEPS]  the highest rate inside the limits, by bisection between three fifths of the peak and the peak"""
-    with rig.tidemark() as cluster:
-        report = rig.bench(cluster, rate=0)
-        show("tidemark at peak", report)
-        high = report["ops_per_s"] / MILLION / rig.SCALE
-        low, best = 0.6 * high, None
-        for _ in range(steps):
-            rate = round((low + high) / 2, 1)
-            report = rig.bench(cluster, rate=rate * MILLION)
-            show(f"tidemark {offered(rate)}", report)
-            low, high, best = (rate, high, rate) if is_inside_limits(report) else (low, rate, best)
-    print(f"inside the limits: {best}M/s" if best else "inside the limits: none of these")
-
-
-def neighbours(rate=6):
-    """[MILLIONS]  the main job beside two busy programs that are not pinned"""
-    with rig.tidemark() as cluster, contextlib.ExitStack() as busy:
-        for _ in range(2):
-            loop = busy.enter_context(subprocess.Popen(["sh", "-c", "while :; do :; done"]))
-            busy.callback(loop.kill)
-        show(f"beside two {offered(rate)}", rig.bench(cluster, rate=rate * MILLION))
-
-
-def shares():
-    """the peak with too few workers, which is the server's speed, and with too few threads, which is the generator's"""
-    for name, workers, threads in (("server", 4, 8), ("generator", 12, 2)):
-        with rig.tidemark("--workers", workers, "--shards", 48) as cluster:
-            show(f"{name} at peak", rig.bench(cluster, rate=0, flags=["--threads", threads]))
-
-
 def baseline(binary):
     """BINARY  an older build and this one in turn, three times, at 6M/s and at peak"""
     for _ in range(3):
@@ -81,11 +43,11 @@ def baseline(binary):
 
 
 def without(rate=8):
-    """[MILLIONS]  this build as it is, without migrations, and without I/O threads, in turn, three times"""
+    """[MILLIONS]  this build as it is, without shifts, and without couriers, in turn, three times"""
     ways = (
         ("as it is", [], []),
-        ("without migrations", ["--balance-above", 0], []),
-        ("without I/O threads", [], ["--io-threads", 0]),
+        ("without shifts", ["--balance-above", 0], []),
+        ("without couriers", [], ["--couriers", 0]),
     )
     for _ in range(3):
         for name, up_flags, flags in ways:
@@ -93,32 +55,12 @@ def without(rate=8):
                 show(f"{name} {offered(rate)}", rig.bench(cluster, rate=rate * MILLION, flags=flags))
 
 
-def redis(masters=WORKERS, threads=THREADS, disk="everysec", *rates):
-    """[MASTERS THREADS none|everysec|rewriting|always MILLIONS…]  the same against Redis Cluster
-
-    SERVER names another binary, such as valkey-server, and SERVER_THREADS gives each master I/O threads.
-    The largest HOT_BOARDS (3) have a master each. Only `rewriting` ever rewrites the append-only files.
-    A short run would miss that, so it also has one master after another rewrite, every three seconds."""
-    each, hot = int(os.environ.get("SERVER_THREADS", 1)), int(os.environ.get("HOT_BOARDS", 3))
-    options = ["--io-threads", each] + ["--auto-aof-rewrite-percentage", 0] * (disk != "rewriting")
-    settings = ["HOT_SLOTS=" + " ".join(str(rig.slot_of(board)) for board in range(hot))]
-    launcher, cores = [], os.cpu_count()
-    if masters * each + threads <= cores - 2:
-        settings.append(f"CORES_EACH={each}")
-        launcher = ["taskset", "-c", f"{masters * each}-{cores - 3}"]
-    flags = ["--threads", threads]
-    name = f"redis {os.path.basename(os.environ.get('SERVER', 'redis-server'))} {masters}x{each}+{threads} {disk}"
-
-    def rewrite_in_turn(opens_at):
-        for turn, second in enumerate(range(0, int(rig.SECONDS), 3)):
-            time.sleep(max(0, opens_at + second - time.monotonic()))
-            rig.output("redis-cli", "-p", rig.PORT + turn % masters, "BGREWRITEAOF")
-
-    with rig.redis(masters, disk.replace("rewriting", "everysec"), *options, settings=settings) as cluster:
+def redis(masters=WORKERS, threads=THREADS, fsync="everysec", *rates):
+    """[MASTERS THREADS everysec|always MILLIONS…]  the same against Redis Cluster"""
+    with rig.redis(masters, fsync) as cluster:
         for rate in rates or (0.25, 0.5, 1, 1.5, 2, 3, 0):
-            meanwhile = rewrite_in_turn if disk == "rewriting" else None
-            report = rig.bench(cluster, rate=rate * MILLION, flags=flags, launcher=launcher, meanwhile=meanwhile)
-            show(f"{name} {offered(rate)}", report)
+            report = rig.bench(cluster, rate=rate * MILLION, flags=["--threads", threads])
+            show(f"redis {masters}+{threads} {fsync} {offered(rate)}", report)
 
 
 def echo(*rates):
@@ -141,7 +83,7 @@ def workloads(*names):
     others = sorted(file.stem for file in rig.ROOT.glob("workloads/*.toml") if file.stem != "tidewater")
     for name in names or others:
         with rig.tidemark() as cluster:
-            show(name, rig.bench(cluster, name))
+            show(name, rig.bench(cluster, name, seconds=20))
 
 
 def overload(rate=30):

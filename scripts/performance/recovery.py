@@ -1,15 +1,19 @@
 """What the data cost to keep, and what failures cost the players."""
 
+import os
+import signal
 import statistics
+import threading
 import time
 
-import kills
 import rig
 from rates import MILLION, show
 
 # A worker gives back spare memory after five idle seconds.
 IDLE_S = 12
 STRIKE_AFTER_S = 4
+PROBE_EVERY_S = 0.005
+PROBE_OTHERS_FOR_S = 3
 FREEZE_S = 3
 
 
@@ -49,6 +53,83 @@ def redis_footprint(masters=16):
         show_memory(cluster, report)
 
 
+def probe(tag, answered_at, is_done):
+    """Reads one shard through the gateway. Each read is a new session, with nothing to lose."""
+    while not is_done():
+        if rig.ask("EXISTS", f"probe:{{{tag}}}").startswith(b":"):
+            answered_at.append(time.monotonic())
+        time.sleep(PROBE_EVERY_S)
+
+
+def strike(victim, bystanders, shards):
+    """Kills a worker. Returns when, the longest wait at any bystander, and each victim's wait."""
+    answers = {shard: [] for shard in victim["shards"] + bystanders}
+
+    def watch(shard, is_done):
+        thread = threading.Thread(target=probe, args=[rig.tag_on(shard, shards), answers[shard], is_done])
+        thread.start()
+        return thread
+
+    until = time.monotonic() + PROBE_OTHERS_FOR_S
+    probes = [watch(shard, lambda: time.monotonic() > until) for shard in bystanders]
+    time.sleep(0.1)
+    killed_at = time.monotonic()
+    os.kill(victim["pid"], signal.SIGKILL)
+    time.sleep(0.05)
+    probes += [watch(shard, answers[shard].__len__) for shard in victim["shards"]]
+    for thread in probes:
+        thread.join()
+    gaps = [b - a for shard in bystanders for a, b in zip(answers[shard], answers[shard][1:])]
+    return killed_at, max(gaps), [answers[shard][0] - killed_at for shard in victim["shards"]]
+
+
+def calm_after_s(timeline, since_s):
+    """The time until five ticks in a row have a p99 under 1 ms, at a tenth of the mean rate or more."""
+    least = statistics.mean(moment["ops_per_s"] for moment in timeline) / 10
+    ticks = [moment for moment in timeline if moment["at_ms"] >= since_s * 1e3]
+    is_calm = [tick["reply_p99_us"] < 1000 and tick["ops_per_s"] > least for tick in ticks]
+    starts = (at for at in range(len(ticks) - 4) if all(is_calm[at : at + 5]))
+    return next((ticks[at]["at_ms"] / 1e3 for at in starts), float("inf"))
+
+
+def kill_under_load(cluster, workload, choose):
+    """`choose` picks the victim from the workers at the last moment, since shards shift."""
+    found = []
+
+    def meanwhile(opened_at):
+        time.sleep(STRIKE_AFTER_S)
+        workers = cluster.workers()
+        shards, victim = sum(len(worker["shards"]) for worker in workers), choose(workers)
+        bystanders = [worker["shards"][0] for worker in workers if worker is not victim][:3]
+        killed_at, *waits = strike(victim, bystanders, shards)
+        found.extend([victim, killed_at - opened_at, *waits])
+
+    report = rig.bench(cluster, workload, seconds=20, meanwhile=meanwhile)
+    victim, killed_s, others_s, back_s = found
+    before = [moment["reply_p99_us"] for moment in report["timeline"][: STRIKE_AFTER_S * 10]]
+    calm_s = calm_after_s(report["timeline"], killed_s + max(back_s)) - killed_s
+    print(
+        f"  others_ms {others_s * 1e3:.0f} killed_s {min(back_s):.2f}..{max(back_s):.2f}",
+        f"calm_s {calm_s:.1f} p99_before_us {statistics.median(before):.0f}",
+        f"lost_ops {report['lost_ops']} rollbacks {report['rollbacks']}",
+    )
+    return report, victim
+
+
+def kill(*victims):
+    """[ordinary|board…]  kill -9 of a worker under the main job; `board` holds the largest board"""
+    with rig.tidemark() as cluster:
+        for which in victims or ("ordinary", "board") * 3:
+
+            def choose(workers):
+                board = rig.shard_of(0, sum(len(worker["shards"]) for worker in workers))
+                fitting = [w for w in workers if (board in w["shards"]) == (which == "board")]
+                return fitting[len(fitting) // 2]
+
+            print(f"kill {which}:", end="")
+            kill_under_load(cluster, "tidewater", choose)
+
+
 def realms_on(shard_ids, cluster, report):
     shards = len(cluster.status()["shards"])
     return sorted({shard * len(report["realms"]) // shards for shard in shard_ids})
@@ -57,7 +138,8 @@ def realms_on(shard_ids, cluster, report):
 def realm_kill():
     """kill -9 of a worker under workloads/realms.toml: who loses what in a rollback"""
     with rig.tidemark("--on-crash", "rollback") as cluster:
-        report, [victim] = kills.strike_under_load(cluster, "realms", ["ordinary"])
+        print("realm kill:", end="")
+        report, victim = kill_under_load(cluster, "realms", lambda workers: workers[-1])
         print("  realms on the worker", realms_on(victim["shards"], cluster, report))
         print("  lost_ops by realm", *(realm["lost_ops"] for realm in report["realms"]))
 

@@ -19,8 +19,6 @@ TIDEMARK = os.environ.get("TIDEMARK", str(ROOT / "target/release/tidemark"))
 PORT = int(os.environ.get("PORT", 7379))
 # Shrinks sessions and rates, for a small machine.
 SCALE = float(os.environ.get("SCALE", 1))
-# The length of a run, unless its part says otherwise.
-SECONDS = float(os.environ.get("SECONDS_EACH", 15))
 SLOTS = 16384
 PATIENCE_S = 120
 
@@ -79,12 +77,8 @@ def ask(*words):
         return link.recv(4096)
 
 
-def slot_of(tag):
-    return binascii.crc_hqx(str(tag).encode(), 0) % SLOTS
-
-
 def shard_of(tag, shards):
-    return slot_of(tag) * shards // SLOTS
+    return binascii.crc_hqx(str(tag).encode(), 0) % SLOTS * shards // SLOTS
 
 
 def tag_on(shard, shards):
@@ -151,11 +145,10 @@ class Redis:
 
 
 @contextlib.contextmanager
-def redis(masters, fsync="everysec", *options, settings=()):
-    """`options` are the server's, and `settings` the script's variables."""
+def redis(masters, fsync="everysec"):
     script = ROOT / "scripts/redis-cluster.sh"
     with scratch() as work:
-        output("env", *settings, script, "start", work, masters, fsync, PORT, *options)
+        output(script, "start", work, masters, fsync, PORT)
         try:
             yield Redis(work)
         finally:
@@ -185,16 +178,15 @@ def setting(name, workload):
     raise KeyError(name)
 
 
-def bench(cluster, workload="tidewater", rate=None, seconds=SECONDS, flags=(), meanwhile=None, launcher=()):
+def bench(cluster, workload="tidewater", rate=None, seconds=15, flags=(), meanwhile=None):
     """Runs `tidemark bench`, and adds what the servers used to its report.
 
     `meanwhile` is called in a thread as the measured window opens, with the time of that.
     """
     warmup_s = min(8, seconds / 2)
     rate = setting("rate", workload) if rate is None else rate
-    command = [*launcher, cluster.binary, "bench", ROOT / f"workloads/{workload}.toml", *cluster.target, "--json"]
+    command = [cluster.binary, "bench", ROOT / f"workloads/{workload}.toml", *cluster.target, "--json"]
     command += ["--rate", int(rate * SCALE), "--sessions", int(setting("sessions", workload) * SCALE)]
-    command += os.environ.get("BENCH_FLAGS", "").split()
     command += ["--seconds", seconds, "--warmup", warmup_s, *flags]
     with tempfile.TemporaryFile("w+") as report:
         load = subprocess.Popen(list(map(str, command)), stdout=report, stderr=subprocess.PIPE, text=True)
@@ -216,14 +208,12 @@ def bench(cluster, workload="tidewater", rate=None, seconds=SECONDS, flags=(), m
 
 def watch(cluster, pids, load, until):
     began, cpu_before, memory, disk = time.monotonic(), usage(pids)[0], [0], [0]
-    each_before = [usage([pid])[0] for pid in pids]
     while time.monotonic() < until and load.poll() is None:
         memory.append(usage(pids)[1])
         disk.append(sum(map(sum, file_bytes(cluster.directory))))
         time.sleep(max(0, min(1, until - time.monotonic())))
     cores = (usage(pids)[0] - cpu_before) / (time.monotonic() - began)
-    busiest = max(usage([pid])[0] - before for pid, before in zip(pids, each_before)) / (time.monotonic() - began)
-    return {"server_cores": cores, "busiest_process_cores": busiest, "memory_bytes": memory[1:], "disk_bytes": disk[1:]}
+    return {"server_cores": cores, "memory_bytes": memory[1:], "disk_bytes": disk[1:]}
 
 
 def loop_disks(count, size_bytes=16 << 30):

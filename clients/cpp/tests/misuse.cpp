@@ -25,12 +25,6 @@ int main(int, char **argv) {
     assert(status_of([&] { session.execute(Command()); }) == TIDEMARK_BAD_ARGUMENT);
     assert(command(0.1, -7, UINT64_MAX, std::string("a\0b", 3)) == (Command{"0.1", "-7", "18446744073709551615", {"a\0b", 3}}));
 
-    assert(status_of([&] { client.session(16); }) == TIDEMARK_REFUSED);
-    Session queues = client.session(3);
-    queues.chain({command("MSET", "a", 1, "b", 2), command("INCR", "a")});
-    assert(client.resume(queues.token()).execute("GET", "a").bytes == "2");
-    assert(client.session().execute("GET", "a").type == TIDEMARK_NIL);
-
     Queue queue;
     std::string echoed;
     queue.execute(session, command("ECHO", "hello"), [&](const Completion &done) { echoed = done.get().bytes; });

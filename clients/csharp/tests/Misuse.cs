@@ -32,11 +32,6 @@ static class Misuse
         session.Execute("ZADD", "csharp", 0.1, "a", double.NegativeInfinity, "b");
         Expect(0.1, session.Execute("ZSCORE", "csharp", "a"));
 
-        session.Execute("ZADD", "csharp", 0.84551240822557006, "a"); // The format "R" drops its last digits.
-        Expect(0.84551240822557006, session.Execute("ZSCORE", "csharp", "a"));
-        Expect("0.1", Encoding.UTF8.GetString((byte[])session.Execute("ECHO", 0.1)));
-        Expect(0L, client.Session(3).Execute("EXISTS", "csharp"));
-
         var queue = new CompletionQueue();
         var echo = queue.Execute(session, "ECHO", "épée");
         Gives(Status.Busy, () => session.Execute("PING"));

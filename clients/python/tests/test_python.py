@@ -2,16 +2,15 @@
 
 import asyncio
 import itertools
-import pickle
 import runpy
+import signal
 import sys
-import tracemalloc
+import threading
 import unittest
 from pathlib import Path
 
 import redis
 from cluster import Cluster, paused
-from proxy import Proxy
 
 import tidemark
 import tidemark.asyncio
@@ -105,86 +104,25 @@ class Python(unittest.TestCase):
                 break
         self.assertGreater(doubts, 20)
 
-    def test_a_trade_that_is_interrupted_anywhere_is_whole_or_not_at_all(self):
-        session, trade = self.connect().session(), runpy.run_path(str(EXAMPLE))["trade"]
-        session.execute("SET", "gold:{b}", 10_000)
-        for point in itertools.count():
-            try:
-                is_over = interrupted(lambda: trade(session, "b", "a", 1), point)
-            except Interrupt:
-                is_over = False
-            if session.in_doubt:
-                session.resolve()
-            purses = [int(self.cluster.get(f"gold:{{{player}}}") or 0) for player in "ba"]
-            self.assertEqual(purses, [10_001 - session.issued, session.issued - 1])
-            if is_over:
-                break
+    def test_a_trade_interrupted_after_its_debit_is_finished_first(self):
+        session, handled = self.connect().session(), threading.Event()
+        session.execute("SET", "gold:{b}", 100)
+        execute = session.execute
 
-    def test_a_chain_gives_each_reply_or_says_what_went_wrong(self):
-        session = self.connect().session()
-        replies = session.chain(("SET", "name{a}", "ann"), ("INCRBY", "xp{b}", 5))
-        self.assertEqual((replies, session.committed), ([b"OK", 5], 1))
-        with self.assertRaises(tidemark.NeedsRepairError) as failure:
-            session.chain(("DEBIT", "xp{b}", 1), ("INCR", "name{a}"))
-        self.assertEqual((failure.exception.replies[0], failure.exception.replies[1].code), (4, "ERR"))
-        for bad in [("GET", "xp{b}"), ("INCRBY", "xp{b}", 28.5), ()]:
-            self.assertRaises(redis.ResponseError, session.chain, ("DEBIT", "xp{b}", 1), bad)
-        self.assertEqual((session.issued, session.execute("GET", "xp{b}")), (2, b"4"))
+        def handler(*_):
+            handled.set()
+            raise Interrupt
 
-    def test_a_chain_needs_repair_however_its_name_is_spelt(self):
-        chain = (b"chain", 3, "SET", "word", "a", 2, "INCR", "word")
-        self.assertRaises(tidemark.NeedsRepairError, self.connect().session().execute, *chain)
+        def then_a_signal(*command):
+            reply = execute(*command)
+            while command[0] == "DEBIT" and not handled.wait(0.2):
+                signal.pthread_kill(threading.main_thread().ident, signal.SIGUSR1)
+            return reply
 
-    def test_a_scripts_error_is_its_own_whatever_it_says(self):
-        async def with_asyncio(*script):
-            async with tidemark.asyncio.Client(*self.cluster.urls, patience_s=1) as client:
-                await (await client.session()).eval(*script)
-
-        session = self.connect(patience_s=1).session()
-        for run in (session.eval, lambda *script: asyncio.run(with_asyncio(*script))):
-            with self.assertRaisesRegex(tidemark.CommandError, "^LOADING the level$"):
-                run("return redis.error_reply('LOADING the level')", 1, "level")
-
-    def test_an_error_can_be_passed_to_another_process(self):
-        lost = [tidemark.Operation(3, ("INCR", "n"))]
-        for error in (tidemark.RollbackError(2, 2, lost), tidemark.InDoubtError(("INCR",), True)):
-            copy = pickle.loads(pickle.dumps(error))
-            self.assertEqual((repr(copy), vars(copy)), (repr(error), vars(error)))
-
-    def test_gateways_with_different_databases_are_refused(self):
-        self.assertRaises(ValueError, tidemark.Client, "redis://a/1", "redis://b")
-
-    def test_a_session_does_not_hoard_large_commands(self):
-        session = self.connect().session()
-        tracemalloc.start()
-        self.addCleanup(tracemalloc.stop)
-        for number in range(50):
-            session.set("save", bytes([number]) * (1 << 20))
-            self.cluster.commit(("GET", "save"))
-        self.assertLess(tracemalloc.get_traced_memory()[0], 25 << 20)
-
-    def test_one_gateway_cannot_say_that_another_did_not_run_a_command(self):
-        # The second gateway stands for one of an older build, which does not know the command.
-        proxy = Proxy([("127.0.0.11", self.cluster.port)])
-        self.addCleanup(proxy.close)
-        urls = [self.cluster.urls[0], self.cluster.urls[1].replace(".0.11", ".1.11")]
-        with tidemark.Client(*urls, patience_s=3, socket_timeout=0.5) as client:
-            session = client.session()
-            with (
-                proxy.rule("RETRY", answer=b"-ERR unknown command 'INCR'\r\n"),
-                paused(self.cluster.pid("gateway", 0)),
-            ):
-                self.assertRaises(tidemark.InDoubtError, session.incr, "upgrades")
-            self.assertEqual(session.resolve(), 1)
-
-    @unittest.skipUnless(hasattr(asyncio, "eager_task_factory"), "it needs Python 3.12")
-    def test_with_eager_tasks_a_gateway_that_fails_at_once_is_passed_over(self):
-        async def play():
-            asyncio.get_running_loop().set_task_factory(asyncio.eager_task_factory)
-            async with tidemark.asyncio.Client("unix:///no/such", *self.cluster.urls) as client:
-                await asyncio.wait_for(client.session(), 20)
-
-        asyncio.run(play())
+        self.addCleanup(signal.signal, signal.SIGUSR1, signal.signal(signal.SIGUSR1, handler))
+        session.execute = then_a_signal
+        self.assertRaises(Interrupt, runpy.run_path(str(EXAMPLE))["trade"], session, "b", "a", 30)
+        self.assertEqual([self.cluster.get(f"gold:{{{p}}}") for p in "ba"], [b"70", b"30"])
 
     def test_a_resumed_session_knows_what_is_committed(self):
         client = self.connect()

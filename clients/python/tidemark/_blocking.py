@@ -7,18 +7,9 @@ from typing import Any, Literal
 
 import redis
 
-from ._commands import Commands, Conversion
+from ._commands import Commands, Options
 from ._errors import Command, TidemarkError
-from ._gateways import (
-    Gateways,
-    NoAnswer,
-    NotSent,
-    Request,
-    copy_of,
-    failure,
-    keep_errors_verbatim,
-    refusal,
-)
+from ._gateways import Gateways, NoAnswer, NotSent, Request, copy_of, failure
 from ._protocol import ONE_AT_A_TIME, BaseSession, Batch, Outcome, Progress, Steps, T
 
 # Requests are written this much at a time, and then their replies are read. The kernel takes that
@@ -119,7 +110,7 @@ class Client:
                     try:
                         results.append(connection.read_response(disable_decoding=True))
                     except redis.ResponseError as error:
-                        results.append(refusal(error))
+                        results.append(error)
         except redis.RedisError as error:
             if connection is not None:
                 connection.disconnect()
@@ -135,7 +126,6 @@ class Client:
             except IndexError:
                 connection = self._gateways.new_connection(gateway)
                 connection.connect()
-                keep_errors_verbatim(connection)
                 return connection
             # One that the gateway has closed would put a command in doubt for nothing.
             try:
@@ -176,8 +166,8 @@ class Session(BaseSession):
         a Call, for `Client.run`."""
         return Deferred(self)
 
-    def _execute(self, command: Command, conversion: Conversion | None) -> Any:
-        return self._state.deliver(self._drive(self._state.execute(command, conversion)))
+    def _execute(self, command: Command, options: Options | None) -> Any:
+        return self._state.deliver(self._drive(self._state.execute(command, options)))
 
     def _join(self, batch: Batch) -> None:
         if self._batch.is_running:
@@ -211,8 +201,8 @@ class Deferred(Commands):
     def wait_committed(self, timeout_s: float | None = None) -> "Call":
         return Call(self._session, self._session._state.wait_committed(timeout_s))
 
-    def _execute(self, command: Command, conversion: Conversion | None) -> "Call":
-        return Call(self._session, self._session._state.execute(copy_of(command), conversion))
+    def _execute(self, command: Command, options: Options | None) -> "Call":
+        return Call(self._session, self._session._state.execute(copy_of(command), options))
 
 
 class Call:

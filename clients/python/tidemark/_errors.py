@@ -1,6 +1,5 @@
 """What can go wrong, by what the application should do about it."""
 
-import copyreg
 from typing import Any, NamedTuple
 
 Command = tuple[Any, ...]
@@ -16,10 +15,6 @@ class Operation(NamedTuple):
 class TidemarkError(Exception):
     """The base of this package's errors."""
 
-    def __reduce__(self) -> tuple[Any, ...]:
-        # By default, unpickling would give the message to `__init__`, which takes other arguments.
-        return copyreg.__newobj__, (type(self), *self.args), self.__dict__  # type: ignore[attr-defined]
-
 
 class CommandError(TidemarkError):
     """The command ran and failed, as with INSUFFICIENT or WRONGTYPE. It took a number."""
@@ -27,19 +22,6 @@ class CommandError(TidemarkError):
     @property
     def code(self) -> str:
         return str(self).partition(" ")[0]
-
-
-class NeedsRepairError(TidemarkError):
-    """A chain's conditions held, and then a command failed on the data. Do not send it again.
-
-    The others ran, and nothing was paid back. In `replies`, a failed command has a CommandError.
-    """
-
-    def __init__(self, replies: list[Any]):
-        failed = ((n, it) for n, it in enumerate(replies, 1) if isinstance(it, CommandError))
-        failures = ", ".join(f"command {place} failed ({error})" for place, error in failed)
-        super().__init__(f"{failures}; the rest of the chain ran, and it needs repair")
-        self.replies = replies
 
 
 class RollbackError(TidemarkError):

@@ -3,29 +3,22 @@
 from typing import Any, NamedTuple
 
 from redis import ConnectionPool, Redis, exceptions
-from redis.connection import DefaultParser
 
-from ._commands import Conversion
 from ._errors import Command
 
 # A gateway's limits on one request.
 MAX_REQUEST_BYTES = 64 << 20
 MAX_REQUEST_ARGUMENTS = 1 << 20
-DATABASES = range(16)
-
-_BLOCKING = {"BLPOP", "BRPOP", "BLMPOP", "BLMOVE", "BRPOPLPUSH", "BZPOPMIN", "BZPOPMAX", "BZMPOP"}
 
 # redis-py's settings that decide the shape of a typed command's reply.
 _REPLY_SETTINGS = ("protocol", "legacy_responses")
 
 # The codes that redis-py leaves in an error's text. Before version 8, it records no code.
-_KEPT_CODES = ("ROLLBACK", "INDOUBT", "BADTOKEN", "INSUFFICIENT", "WRONGTYPE", "BUSYGROUP", "NOGROUP")
+_KEPT_CODES = ("ROLLBACK", "INDOUBT", "BADTOKEN", "INSUFFICIENT", "WRONGTYPE")
 _REMOVED_CODES = {
     exceptions.TryAgainError: "TRYAGAIN",
     exceptions.ClusterCrossSlotError: "CROSSSLOT",
     exceptions.OutOfMemoryError: "OOM",
-    exceptions.NoScriptError: "NOSCRIPT",
-    exceptions.NoPermissionError: "NOPERM",
 }
 
 
@@ -44,28 +37,6 @@ class NotSent(Exception):
 
 class NoAnswer(Exception):
     """The request may have reached the gateway, and its reply will never be read."""
-
-
-class VerbatimError(exceptions.ResponseError):
-    """An error as the gateway wrote it."""
-
-    def __init__(self, text: str):
-        super().__init__(text)
-        self.status_code = text.partition(" ")[0]
-
-
-def keep_errors_verbatim(connection: Any) -> None:
-    """A script may fail with any text. redis-py's own parser would take one that begins with
-    LOADING or NOAUTH for a broken connection, even inside a reply, and so at every retry."""
-    connection._parser.parse_error = VerbatimError
-
-
-def refusal(error: exceptions.ResponseError) -> Exception:
-    """What redis-py makes of an error that is a whole reply. Some it raises, as the connection's."""
-    meant = DefaultParser.parse_error(str(error)) if isinstance(error, VerbatimError) else error
-    if not isinstance(meant, exceptions.ResponseError):
-        raise meant
-    return meant
 
 
 def failure(kind: type[Exception], cause: BaseException) -> Exception:
@@ -92,9 +63,6 @@ class Gateways:
         # The pools only read the URLs and options. redis-py's own would lend out a connection that
         # an interrupted call left with a reply unread, and its clients send commands again.
         self._pools = [pool_class.from_url(u, **{"socket_timeout": 10.0, **options}) for u in urls]
-        # A session stays in the database of the gateway that happened to start it.
-        if len({int(it.connection_kwargs.get("db", 0)) for it in self._pools} & {*DATABASES}) > 1:
-            raise ValueError("give every gateway's URL the same database")
         self._encoder = self._pools[0].get_encoder()
         settings = self._pools[0].connection_kwargs
         shape = {name: settings[name] for name in _REPLY_SETTINGS if name in settings}
@@ -119,10 +87,10 @@ class Gateways:
             parts += (b"$%d\r\n" % len(arg), arg, b"\r\n")
         return b"".join(parts)
 
-    def convert(self, reply: Any, conversion: Conversion) -> Any:
+    def convert(self, name: str, reply: Any, options: dict[str, Any]) -> Any:
         """Makes of a decoded reply what redis-py's method for the command would return."""
-        converter = self._converters.get(conversion.name)
-        return converter(reply, **conversion.options) if converter else reply
+        converter = self._converters.get(name)
+        return converter(reply, **options) if converter else reply
 
     def decode(self, reply: Any) -> Any:
         """Applies `decode_responses`. A value that is not text stays bytes, so none is lost."""
@@ -136,23 +104,6 @@ class Gateways:
             return self._encoder.decode(reply)
         except UnicodeError:
             return reply
-
-
-def word_of(arg: Any) -> str:
-    """A command's name or option, however it was spelt."""
-    return (arg.decode("latin-1") if isinstance(arg, bytes) else str(arg)).upper()
-
-
-def may_block(command: Command) -> bool:
-    if word_of(command[0]) not in ("XREAD", "XREADGROUP"):
-        return word_of(command[0]) in _BLOCKING
-    words = map(word_of, command[1:])
-    for word in words:
-        if word in ("BLOCK", "STREAMS"):
-            return word == "BLOCK"
-        if word == "GROUP":  # Its name and its consumer's follow.
-            next(words, None), next(words, None)
-    return False
 
 
 def copy_of(command: Command) -> Command:

@@ -10,7 +10,7 @@ from typing import Any
 
 import redis
 
-from ._gateways import Gateways, NoAnswer, NotSent, Request, failure, keep_errors_verbatim, refusal
+from ._gateways import Gateways, NoAnswer, NotSent, Request, failure
 
 # Replies come in order, so new requests avoid a connection whose oldest has waited this long.
 STALLED_AFTER_S = 0.05
@@ -70,16 +70,13 @@ class Pipeline:
     async def _run(self) -> None:
         writer = None
         try:
-            # An eager task starts inside `__init__`, and must not fail before its first request.
-            await asyncio.sleep(0)
             await self._connection.connect()
-            keep_errors_verbatim(self._connection)
             writer = self._loop.create_task(self._write())
             while self.is_open:
                 try:
                     reply = await self._connection.read_response(disable_decoding=True)
                 except redis.ResponseError as error:
-                    reply = refusal(error)
+                    reply = error
                 if len(self._owed) == len(self._unsent):
                     raise redis.ConnectionError(f"the gateway said, unasked: {reply}")
                 _, result = self._owed.popleft()

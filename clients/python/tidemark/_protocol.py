@@ -14,15 +14,13 @@ from dataclasses import dataclass
 from typing import Any, NamedTuple, TypeVar
 
 from redis import exceptions
-from redis.client import EMPTY_RESPONSE
 
-from ._commands import Commands, Conversion
+from ._commands import Commands, Options
 from ._errors import (
     BadTokenError,
     Command,
     CommandError,
     InDoubtError,
-    NeedsRepairError,
     Operation,
     RollbackError,
     SessionEndedError,
@@ -38,16 +36,14 @@ from ._gateways import (
     NotSent,
     Request,
     copy_of,
-    may_block,
     text_of,
-    word_of,
 )
 
 T = TypeVar("T")
 Steps = Generator[Request | float, Any, T]
 
-# After so many more commands or bytes, a gateway is asked which commands can be forgotten.
-TRIM_EVERY, TRIM_EVERY_BYTES = 256, 256 << 10
+# How many more commands are remembered before a gateway is asked which can be forgotten.
+TRIM_EVERY = 256
 # A long wait is made of short ones, so that a dead gateway is noticed.
 WAIT_SLICE_S = 1.0
 FIRST_PAUSE_S, LONGEST_PAUSE_S = 0.01, 0.5
@@ -58,8 +54,7 @@ _ROLLBACK = re.compile(r"ROLLBACK worldline=(\d+) kept=(\d+) issued=(\d+)")
 # Refusals that depend on nothing but the command, so that no attempt at it can have run.
 _NEVER_RUNS = re.compile(
     r"CROSSSLOT |ERR (unknown command (?!'SESSION')|wrong number of arguments"
-    r"|a session runs only|a cluster-wide command|\S+ is not supported"
-    r"|a chain|'\S+' (is not allowed in|must come before) a chain|.*none of the chain ran$)",
+    r"|a session runs only|a cluster-wide command|\S+ is not supported)",
     re.IGNORECASE,
 )
 
@@ -91,9 +86,9 @@ class SessionState:
         self._pid = os.getpid()
         # What was sent, by number. Only the entries for committed+1..issued mean anything.
         self._commands: dict[int, Command] = {}
-        self._trim_at, self._untrimmed_bytes = TRIM_EVERY, 0
+        self._trim_at = TRIM_EVERY
         # How to convert the reply to the latest command, also if `resolve` gives it.
-        self._conversion: Conversion | None = None
+        self._options: Options | None = None
 
     def start(self) -> Steps[None]:
         token = yield from self._ask("NEW")
@@ -104,32 +99,25 @@ class SessionState:
         with suppress(RollbackError):  # The first call will raise it again.
             yield from self._refresh(self._patience_s)
 
-    def execute(self, command: Command, conversion: Conversion | None) -> Steps[Outcome]:
+    def execute(self, command: Command, options: Options | None) -> Steps[Outcome]:
         self._check_usable()
         command = copy_of(command)
-        if conversion is not None and EMPTY_RESPONSE in conversion.options:  # `mget` of no keys.
-            return Outcome(self.progress, conversion.options[EMPTY_RESPONSE])
-        if may_block(command):
-            # It would hold up every session behind it, and each retry would begin its wait again.
-            raise exceptions.ResponseError("a session cannot block; poll, or use a stock client")
         packed = self._gateways.pack("SESSION", "DO", self.progress.token, *command)
         # What could not be retried must not be tried.
         retry_bytes = len(packed) + len("RETRY") - len("DO")
         if retry_bytes > MAX_REQUEST_BYTES or len(command) + 3 > MAX_REQUEST_ARGUMENTS:
             raise exceptions.ResponseError("the command is too large to send; split it")
-        if len(self._commands) >= self._trim_at or self._untrimmed_bytes >= TRIM_EVERY_BYTES:
+        if len(self._commands) >= self._trim_at:
             with suppress(UnavailableError):
                 yield from self._refresh(patience_s=0)
-            self._trim_at, self._untrimmed_bytes = len(self._commands) + TRIM_EVERY, 0
-        self._untrimmed_bytes += len(packed)
+            self._trim_at = len(self._commands) + TRIM_EVERY
 
-        before, result, self._conversion = self.progress, None, conversion
+        before, result, self._options = self.progress, None, options
         self._commands[before.issued + 1] = command
         for pause_s, gateway in self._attempts(self._patience_s):
             yield pause_s
             self.progress = before._replace(in_doubt=command)
-            may_wait = pause_s > 0 or word_of(command[0]) == "CHAIN"
-            result = yield Request(gateway, packed, may_wait)
+            result = yield Request(gateway, packed, may_wait=pause_s > 0)
             if not isinstance(result, Exception):
                 return self._answered(command, result, is_committed=False)
             if isinstance(result, NoAnswer) or _code(result) == "INDOUBT":
@@ -146,7 +134,7 @@ class SessionState:
         if command is None:
             raise TidemarkError("no command is in doubt")
         packed = self._gateways.pack("SESSION", "RETRY", self.progress.token, *command)
-        result, bad_tokens, refusers = None, 0, set()
+        result, refusals = None, 0
         for pause_s, gateway in self._attempts(self._patience_s):
             yield pause_s
             result = yield Request(gateway, packed, may_wait=True)
@@ -157,12 +145,12 @@ class SessionState:
                 raise self._translate(result)
             # Any other error is about this attempt, and the first may have run all the same. One
             # gateway may have a wrong clock or an older version, so the others get their turn.
-            if code and _NEVER_RUNS.match(text_of(result)):
-                refusers.add(gateway)
-            if len(refusers) == self._gateways.count:
-                return Outcome(self.progress._replace(in_doubt=None), result)
-            bad_tokens += code == "BADTOKEN"
-            if bad_tokens == self._gateways.count:
+            if code == "BADTOKEN" or (code and _NEVER_RUNS.match(text_of(result))):
+                refusals += 1
+                if refusals < self._gateways.count:
+                    continue
+                if code != "BADTOKEN":
+                    return Outcome(self.progress._replace(in_doubt=None), result)
                 doubt = InDoubtError(command, is_final=True)
                 self.progress = self.progress._replace(ended=str(doubt))
                 raise doubt from result
@@ -269,23 +257,19 @@ class SessionState:
     def _answered(self, command: Command, reply: list[Any], is_committed: bool) -> Outcome:
         token, result = reply
         issued = self.progress.issued + 1
-        is_chain = word_of(command[0]) == "CHAIN"
-        committed = issued if is_committed or is_chain else self.progress.committed
+        committed = issued if is_committed else self.progress.committed
         progress = Progress(token.decode(), issued, committed)
         if isinstance(result, Exception):
             return Outcome(progress, CommandError(text_of(result)))
         result = self._gateways.decode(result)
-        if is_chain and any(isinstance(it, Exception) for it in result):
-            replies = [CommandError(text_of(r)) if isinstance(r, Exception) else r for r in result]
-            return Outcome(progress, NeedsRepairError(replies))
         # A conversion that fails, as a caller's `score_cast_func` may, leaves the command in doubt.
         # `resolve` then gives the reply unconverted.
-        conversion = self._conversion
-        if conversion is not None:
+        options = self._options
+        if options is not None:
             try:
-                result = self._gateways.convert(result, conversion)
+                result = self._gateways.convert(command[0], result, options)
             except (TypeError, ValueError, ArithmeticError):
-                self._conversion = None
+                self._options = None
                 raise
         return Outcome(progress, result)
 

@@ -29,7 +29,6 @@ static class Driver
         if (error is RollbackException it)
             return $"\"rollback\", \"kept\": {it.Kept}, \"lost\": {Json(it.Lost.Select(lost => new object[] { lost.Number, lost.Command }))}";
         return Json(
-            error is NeedsRepairException ? "needs repair" :
             error is RefusedException ? "refused" :
             error is UnavailableException ? "unavailable" :
             error is UnresolvedException ? "unresolved" :
@@ -37,15 +36,6 @@ static class Driver
             error is SessionEndedException ? "ended" :
             error is TaskCanceledException ? "abandoned" :
             (error as TidemarkException)?.Status == Status.Nothing ? "nothing" : error.GetType().Name);
-    }
-
-    static void WaitCommitted(Session session)
-    {
-        while (true)
-        {
-            try { session.WaitCommitted(); return; }
-            catch (UnavailableException) { }
-        }
     }
 
     static T WithBuffers<T>(IEnumerable<string> words, Func<object[], T> call)
@@ -106,7 +96,7 @@ static class Driver
             case "execute": return WithBuffers(words.Skip(2), session.Execute);
             case "abandon": return Abandon(session, words);
             case "resolve": return session.Resolve();
-            case "wait": WaitCommitted(session); return true;
+            case "wait": Example.WaitCommitted(session); return true;
             case "acknowledge": session.Acknowledge(); return null;
             case "token": return session.Token();
             case "issued": return session.Issued;

@@ -4,10 +4,8 @@
 #include "../../../examples/trade.c"
 #undef main
 
-#include <inttypes.h>
 #include <stdlib.h>
 #include <sys/wait.h>
-#include <time.h>
 #include <unistd.h>
 
 enum { MAX_WORDS = 64, MAX_SESSIONS = 8, ABANDONED = 100 };
@@ -21,20 +19,6 @@ static tidemark_session *named(const char *name) {
     while (names[at][0] && strcmp(names[at], name) != 0) at++;
     strcpy(names[at], name);
     return &sessions[at];
-}
-
-static tidemark_status wait_committed(tidemark_session session) {
-    tidemark_status status;
-    do status = tidemark_wait_committed(session);
-    while (status == TIDEMARK_UNAVAILABLE);
-    return status;
-}
-
-static tidemark_status pay(tidemark_session session, char *payer, char *payee, char *amount, bool *is_paid) {
-    char keys[2][64];
-    snprintf(keys[0], sizeof keys[0], "gold:{%s}", payer);
-    snprintf(keys[1], sizeof keys[1], "gold:{%s}", payee);
-    return trade(session, keys[0], keys[1], amount, is_paid);
 }
 
 static void print_reply(FILE *out, const tidemark_reply *reply) {
@@ -54,7 +38,7 @@ static void print_reply(FILE *out, const tidemark_reply *reply) {
 static void print_error(FILE *out, int status, tidemark_session session) {
     static const char *const kinds[ABANDONED + 1] = {
         "", "command", "refused", "unavailable", "rollback", "in doubt", "in doubt", "unresolved",
-        "bad token", "ended", "nothing", [TIDEMARK_NEEDS_REPAIR] = "needs repair", [ABANDONED] = "abandoned"};
+        "bad token", "ended", "nothing", [ABANDONED] = "abandoned"};
     const char *message = tidemark_message();
     fprintf(out, "{\"error\": \"%s\", \"status\": %d, \"is_final\": %s, \"code\": \"%.*s\"",
             kinds[status] ? kinds[status] : "other", status, status == TIDEMARK_IN_DOUBT_FINAL ? "true" : "false",
@@ -192,7 +176,7 @@ static int obey(FILE *out, char **words) {
     } else if (!strcmp(verb, "issued")) {
         if (!(status = tidemark_issued(*session, &issued))) fprintf(out, "%" PRIu64, issued);
     } else {
-        status = strcmp(verb, "wait") ? pay(*session, words[2], words[3], words[4], &is_true)
+        status = strcmp(verb, "wait") ? trade(*session, words[2], words[3], atoi(words[4]), &is_true)
                                       : wait_committed(*session);
         fputs(is_true ? "true" : "false", out);
     }

@@ -10,19 +10,10 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
-using namespace std::literals;
+using namespace std::string_literals;
 using namespace tidemark;
 using std::to_string;
 using Words = std::vector<string>;
-
-static void wait_committed(Session &session) {
-    for (;;) {
-        try {
-            return session.wait_committed();
-        } catch (const UnavailableError &) {
-        }
-    }
-}
 
 static string gateway;
 static std::optional<Client> client;
@@ -73,7 +64,6 @@ static string attempt(const std::function<string()> &call) {
         };
         return error("rollback", R"(, "kept": )" + to_string(it.kept) + R"(, "lost": )" + list(it.lost, show));
     }
-    catch (const NeedsRepairError &) { return error("needs repair"); }
     catch (const RefusedError &) { return error("refused"); }
     catch (const UnavailableError &) { return error("unavailable"); }
     catch (const UnresolvedError &) { return error("unresolved"); }

@@ -11,7 +11,6 @@ const KINDS: Record<string, string> = {
   BadTokenError: "bad token",
   CommandError: "command",
   InDoubtError: "in doubt",
-  NeedsRepairError: "needs repair",
   ReplyError: "refused",
   RollbackError: "rollback",
   SessionEndedError: "ended",
@@ -99,6 +98,8 @@ function describe(error: any): string {
   return JSON.stringify({ error: kind, text, code, kept, is_final, command, lost: named });
 }
 
+// The example's output is to take one line for each rollback.
+console.log = (...values) => void process.stdout.write(`${JSON.stringify(values)}\n`);
 for await (const line of createInterface(process.stdin)) {
   const words = line.split(" ");
   const succeed = (value: unknown) => `{"ok": ${words[0] === "token" ? value : toJson(value)}}`;

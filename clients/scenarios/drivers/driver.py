@@ -27,7 +27,6 @@ KINDS = {
     "BadTokenError": "bad token",
     "CommandError": "command",
     "InDoubtError": "in doubt",
-    "NeedsRepairError": "needs repair",
     "RollbackError": "rollback",
     "SessionEndedError": "ended",
     "TidemarkError": "nothing",
@@ -48,7 +47,7 @@ class Blocking:
 
     def __getattr__(self, name):
         found = getattr(self.inner, name)
-        if not inspect.iscoroutinefunction(found) and not (IS_ASYNC and name == "chain"):
+        if not inspect.iscoroutinefunction(found):
             return found
         return lambda *args: loop.run_until_complete(found(*args))
 

@@ -42,15 +42,6 @@ fn to_json(reply: Reply) -> Value {
     }
 }
 
-async fn wait(session: &mut Session) -> Result<(), Error> {
-    loop {
-        match session.wait_committed().await {
-            Err(Error::Unavailable) => {}
-            outcome => return outcome,
-        }
-    }
-}
-
 fn describe(error: &Error) -> Value {
     let code = match error {
         Error::Insufficient => "INSUFFICIENT",
@@ -73,7 +64,6 @@ fn describe(error: &Error) -> Value {
     };
     let kind = match error.kind() {
         ErrorKind::Command => "command",
-        ErrorKind::NeedsRepair => "needs repair",
         ErrorKind::Refused => "refused",
         ErrorKind::Unavailable => "unavailable",
         ErrorKind::Unresolved => "unresolved",
@@ -163,7 +153,7 @@ impl Driver {
                 Some(reply) => to_json(reply?),
                 None => return Ok(json!({"error": "nothing"})),
             },
-            (["wait", _], _, Some(session)) => wait(session).await.map(|()| true)?.into(),
+            (["wait", _], _, Some(session)) => example::wait(session).await.map(|()| true)?.into(),
             (["acknowledge", _], _, Some(session)) => {
                 session.acknowledge(self.rollback.as_ref().unwrap()).await?.into()
             }

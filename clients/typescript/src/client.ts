@@ -27,9 +27,7 @@ export class Client {
   }
 
   /** Takes over a session by its newest token. Its previous holder must not use it again. */
-  async resume(token: string): Promise<Session> {
-    // A token that went missing must not become a new session, which would be told of no loss.
-    if (typeof token !== "string") throw new TypeError(`a token is a string, not ${typeof token}`);
+  resume(token: string): Promise<Session> {
     return Session.open(this.#gateways, this.#patienceMs, token);
   }
 

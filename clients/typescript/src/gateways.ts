@@ -8,7 +8,6 @@ import { type Argument, TidemarkError } from "./errors.js";
 const STALLED_AFTER_MS = 50;
 /** To each gateway, for quick requests and again for those that may wait. */
 const MAX_CONNECTIONS = 16;
-const DATABASES = 16;
 
 /** These override the application's options, and its URLs'. */
 const REQUIRED = {
@@ -20,8 +19,6 @@ const REQUIRED = {
   retryStrategy: () => null,
   lazyConnect: true,
   enableAutoPipelining: false,
-  // It sends INFO, which a named user may not, and which waits while the coordinator is away.
-  enableReadyCheck: false,
   disconnectTimeout: 0,
   // It would round large integers.
   stringNumbers: true,
@@ -118,10 +115,6 @@ export class Gateways {
       if (replyMapping === "resp3") {
         throw new TidemarkError('replyMapping "resp3" would corrupt binary fields; leave it out');
       }
-    }
-    // A session stays in the database of the gateway that happened to start it.
-    if (new Set(all.map(({ db }) => db ?? 0).filter((db) => db < DATABASES)).size > 1) {
-      throw new TidemarkError("give every gateway's URL the same database");
     }
     this.stringNumbers = Boolean(all[0].stringNumbers);
     this.#gateways = all.map((it) => ({ options: { ...it, ...REQUIRED }, quick: [], waiting: [] }));

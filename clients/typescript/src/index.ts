@@ -3,4 +3,4 @@
 export { Client, type ClientOptions } from "./client.js";
 export type { Commands } from "./commands.js";
 export * from "./errors.js";
-export type { ChainReplies, Session } from "./session.js";
+export type { Session } from "./session.js";

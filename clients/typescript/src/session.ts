@@ -11,7 +11,6 @@ import {
   type Command,
   CommandError,
   InDoubtError,
-  NeedsRepairError,
   type Operation,
   RollbackError,
   SessionEndedError,
@@ -20,11 +19,10 @@ import {
   UnresolvedError,
 } from "./errors.js";
 import type { Gateways, Result } from "./gateways.js";
-import { copyOf, decode, mayBlock, packedBytes, wordOf } from "./values.js";
+import { copyOf, decode, packedBytes } from "./values.js";
 
-/** After so many more commands or bytes, a gateway is asked which commands can be forgotten. */
+/** How many more commands are remembered before a gateway is asked which can be forgotten. */
 const TRIM_EVERY = 256;
-const TRIM_EVERY_BYTES = 256 << 10;
 /** A long wait is made of short ones, so that a dead gateway is noticed. */
 const WAIT_SLICE_MS = 1000;
 const FIRST_PAUSE_MS = 10;
@@ -35,18 +33,11 @@ const MAX_REQUEST_ARGUMENTS = 1 << 20;
 /** Refusals that depend on nothing but the command, so that no attempt at it can have run. */
 const NEVER_RUNS = new RegExp(
   "^(CROSSSLOT |ERR (unknown command (?!'SESSION')|wrong number of arguments" +
-    "|a session runs only|a cluster-wide command|\\S+ is not supported" +
-    "|a chain|'\\S+' (is not allowed in|must come before) a chain|.*none of the chain ran$))",
+    "|a session runs only|a cluster-wide command|\\S+ is not supported))",
   "i",
 );
 
 type Failure = Exclude<Result, { kind: "reply" }>;
-
-type Counting = "DEBIT" | "HDEBIT" | "INCRBY" | "HINCRBY" | "INCR" | "DECR" | "DECRBY";
-/** A reply for each command. As elsewhere, an integer beyond 2⁵³ comes as a bigint. */
-export type ChainReplies<Chain extends readonly Readonly<Command>[]> = {
-  -readonly [At in keyof Chain]: Uppercase<Chain[At][0]> extends Counting ? number : unknown;
-};
 
 export interface Session extends Commands {}
 
@@ -66,7 +57,6 @@ export class Session {
   /** By number, oldest first. */
   readonly #uncommitted = new Map<number, Command>();
   #trimAt = TRIM_EVERY;
-  #untrimmedBytes = 0;
   /** Set from when a command is accepted until its outcome is known. */
   #inDoubt?: Call;
   /** The world-line to acknowledge. Operations committed+1..issued are lost. */
@@ -125,17 +115,6 @@ export class Session {
     return this.#exclusively(() => this.#execute({ command, asBuffers: true }));
   }
 
-  /**
-   * Runs writes on any shards, whole or not at all, and returns their replies, committed.
-   * Any DEBITs and HDEBITs must come first. If one of them fails, those before it are paid back,
-   * and its CommandError is thrown. If a later command fails on the data, NeedsRepairError is.
-   */
-  async chain<const Chain extends readonly Readonly<Command>[]>(...commands: Chain) {
-    const words = commands.flatMap((command) => [command.length, ...command]);
-    const call: Call = { command: ["CHAIN", ...words], asBuffers: false };
-    return (await this.#exclusively(() => this.#execute(call))) as ChainReplies<Chain>;
-  }
-
   /** Returns whether everything so far was committed in time. */
   waitCommitted(timeoutMs = Infinity): Promise<boolean> {
     return this.#exclusively(async () => {
@@ -179,25 +158,19 @@ export class Session {
   async #execute(given: Call): Promise<unknown> {
     const call = { ...given, command: copyOf(given.command) };
     this.#checkUsable();
-    // It would hold up every session behind it, and each retry would begin its wait again.
-    if (mayBlock(call.command)) {
-      throw new ReplyError("ERR a session cannot block; poll, or use a stock client");
-    }
     // What could not be retried must not be tried.
     const retry = ["SESSION", "RETRY", this.#token, ...call.command];
-    const bytes = packedBytes(retry);
-    if (retry.length > MAX_REQUEST_ARGUMENTS || bytes > MAX_REQUEST_BYTES) {
+    if (retry.length > MAX_REQUEST_ARGUMENTS || packedBytes(retry) > MAX_REQUEST_BYTES) {
       throw new ReplyError("ERR the command is too large to send; split it");
     }
     // Nothing can stop the call from here on, so its token must not be handed over.
     this.#inDoubt = call;
     let result;
     try {
-      if (this.#uncommitted.size >= this.#trimAt || this.#untrimmedBytes >= TRIM_EVERY_BYTES) {
+      if (this.#uncommitted.size >= this.#trimAt) {
         await this.#refresh(0).catch(ignoring(UnavailableError));
-        [this.#trimAt, this.#untrimmedBytes] = [this.#uncommitted.size + TRIM_EVERY, 0];
+        this.#trimAt = this.#uncommitted.size + TRIM_EVERY;
       }
-      this.#untrimmedBytes += bytes;
       result = await this.#sendFirst(call.command);
     } catch (error) {
       this.#inDoubt = undefined;
@@ -211,8 +184,7 @@ export class Session {
     let cause;
     for await (const gateway of this.#attempts(this.patienceMs)) {
       const args = ["DO", this.#token, ...command];
-      const mayWait = cause !== undefined || wordOf(command[0]) === "CHAIN";
-      const result = await this.gateways.send(gateway, args, mayWait);
+      const result = await this.gateways.send(gateway, args, cause !== undefined);
       if (result.kind === "reply") return result;
       if (result.kind === "no answer" || result.code === "INDOUBT") {
         this.gateways.passOver(gateway);
@@ -225,8 +197,7 @@ export class Session {
   }
 
   async #resolve(call: Call): Promise<unknown> {
-    let [cause, badTokens] = [undefined as Error | undefined, 0];
-    const refusers = new Set<number>();
+    let [cause, refusals] = [undefined as Error | undefined, 0];
     for await (const gateway of this.#attempts(this.patienceMs)) {
       const args = ["RETRY", this.#token, ...call.command];
       const result = await this.gateways.send(gateway, args, true);
@@ -238,12 +209,14 @@ export class Session {
       cause = result.error;
       // Any error but ROLLBACK is about this attempt, and the first may have run all the same. One
       // gateway may have a wrong clock or an older version, so the others get their turn.
-      if (result.kind === "refused" && NEVER_RUNS.test(cause.message)) refusers.add(gateway);
-      if (result.code === "ROLLBACK" || refusers.size === this.gateways.count) {
+      const neverRuns = result.kind === "refused" && NEVER_RUNS.test(cause.message);
+      const isFinal =
+        (neverRuns || result.code === "BADTOKEN") && ++refusals >= this.gateways.count;
+      if (result.code === "ROLLBACK" || (isFinal && neverRuns)) {
         this.#inDoubt = undefined;
         throw this.#translate(result);
       }
-      if (result.code === "BADTOKEN" && ++badTokens === this.gateways.count) {
+      if (isFinal) {
         const doubt = new InDoubtError(copyOf(call.command), { cause }, true);
         this.#ended = doubt.message;
         throw doubt;
@@ -315,14 +288,8 @@ export class Session {
     this.#token = token.toString();
     this.#inDoubt = undefined;
     if (++this.#issued > this.#committed) this.#uncommitted.set(this.#issued, command);
-    const isChain = wordOf(command[0]) === "CHAIN";
-    if (isChain) this.#learn(this.#issued);
     if (result instanceof Error) throw new CommandError(result.message);
     const decoded = decode(result, { asBuffers, stringNumbers: this.gateways.stringNumbers });
-    if (isChain && Array.isArray(decoded) && decoded.some((it) => it instanceof Error)) {
-      const own = (it: unknown) => (it instanceof Error ? new CommandError(it.message) : it);
-      throw new NeedsRepairError(decoded.map(own));
-    }
     return convert ? convert(decoded) : decoded;
   }
 

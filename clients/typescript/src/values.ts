@@ -4,37 +4,15 @@ import { isUtf8 } from "node:buffer";
 
 import type { Argument, Command } from "./errors.js";
 
-const BLOCKING = /^(BLPOP|BRPOP|BLMPOP|BLMOVE|BRPOPLPUSH|BZPOPMIN|BZPOPMAX|BZMPOP)$/;
-
 /** The command with nothing in it that its caller could change afterwards. */
 export function copyOf(command: Command): Command {
   if (command.length === 0) throw new TypeError("give a command's name");
   return command.map((arg) => {
     if (arg instanceof Uint8Array) return Buffer.from(arg);
-    if (typeof arg === "string" && /\p{Surrogate}/u.test(arg)) {
-      // UTF-8 would store U+FFFD in its place, so two keys could become one.
-      throw new TypeError("a string has half of a surrogate pair; send it as bytes");
-    }
     if (["string", "number", "bigint"].includes(typeof arg)) return arg;
     // ioredis would store "" or "[object Object]".
     throw new TypeError(`an argument must be a string, a number or bytes, not ${typeof arg}`);
   }) as Command;
-}
-
-/** A command's name or option, however it was spelt. */
-export function wordOf(arg: Argument): string {
-  return `${arg}`.toUpperCase();
-}
-
-export function mayBlock(command: Command): boolean {
-  const name = wordOf(command[0]);
-  if (name !== "XREAD" && name !== "XREADGROUP") return BLOCKING.test(name);
-  for (let at = 1; at < command.length; at++) {
-    const word = wordOf(command[at]);
-    if (word === "BLOCK" || word === "STREAMS") return word === "BLOCK";
-    if (word === "GROUP") at += 2; // Its name and its consumer's follow.
-  }
-  return false;
 }
 
 /** How many bytes the request takes on the wire. */

@@ -11,8 +11,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 use tidemark_client::{Options, discover, seeds_in};
-use tidemark_node::{Process, Role, local};
-use tidemark_runtime::Security;
+use tidemark_server::cores::Cores;
+use tidemark_server::node::{Process, Role, local};
+use tidemark_wire::net::Security;
 
 use crate::random::Stripe;
 use crate::report::{Outcome, Report};
@@ -22,20 +23,19 @@ use crate::target::native::Tidemark;
 use crate::target::redis::Redis;
 use crate::target::tasks;
 use crate::target::tokens::{Gateway, TokenLink};
-use crate::workload::{Action, Workload};
+use crate::workload::Workload;
 
 #[derive(Debug, clap::Args)]
 #[group(skip)]
 pub struct Args {
-    /// The workload's file; see workloads/README.md [default: the main job, sized to this machine]
-    workload: Option<PathBuf>,
+    /// The workload's file; see workloads/README.md
+    workload: PathBuf,
     #[command(flatten)]
     target: TargetArgs,
     /// How the measured operations reach Tidemark
     #[arg(long, value_enum, default_value = "reactor", conflicts_with = "redis")]
     client: ClientKind,
-    /// Operations offered a second; 0 is as fast as it goes [default: the workload's, scaled with
-    /// --sessions]
+    /// Operations offered a second; 0 is as fast as it goes [default: the workload's]
     #[arg(long, value_name = "OPS")]
     rate: Option<f64>,
     /// How long to measure
@@ -47,23 +47,13 @@ pub struct Args {
     /// Scale the workload's sessions, and its players with them
     #[arg(long, value_name = "N")]
     sessions: Option<NonZero<u32>>,
-    /// Threads that generate load [default: 6 for 16 cores; 5 over TCP, or 3 with --client resp]
+    /// Threads that generate load [default: a third of the cores, or a fifth with --client resp]
     #[arg(long, value_name = "T")]
     threads: Option<NonZero<u16>>,
     /// Threads that carry the others' requests on shared connections; with 0 each has its own
-    /// [default: one for every four threads, if there are eight or more]
+    /// [default: one for every six threads, if there are eight or more]
     #[arg(long, value_name = "N")]
-    io_threads: Option<usize>,
-    /// Use TCP, as a client on another machine would [default: shared memory, if the cluster is one
-    /// node on this machine]
-    #[arg(long)]
-    tcp: bool,
-    /// Send requests through the forwarders of a large cluster, and not straight to each worker
-    #[arg(long, conflicts_with_all = ["io_threads", "client", "redis"])]
-    forwarded: bool,
-    /// Have each thread make at most so many writes a second, so that requests share packets
-    #[arg(long, value_name = "N", conflicts_with_all = ["io_threads", "client", "redis"])]
-    writes_per_s: Option<NonZero<u32>>,
+    couriers: Option<usize>,
     /// Decides the data and the draws [default: random]
     #[arg(long, value_name = "N")]
     seed: Option<u64>,
@@ -98,9 +88,9 @@ enum ClientKind {
 }
 
 #[derive(Debug, clap::Args)]
-#[group(multiple = false)]
+#[group(required = true, multiple = false)]
 struct TargetArgs {
-    /// The directory of a running `tidemark up` [default: tidemark-data]
+    /// The directory of a running `tidemark up`
     #[arg(long, value_name = "D")]
     dir: Option<PathBuf>,
     /// Any gateway of a Tidemark cluster. Only --client resp sends it the load
@@ -121,17 +111,6 @@ pub struct MergeArgs {
     json: bool,
 }
 
-const MAIN_JOB: &str = include_str!("tidewater.toml");
-
-/// The whole job takes 32 cores and 16 GiB, with its generator. A smaller machine gets half of its
-/// share of those cores, since it has no room for a core's worth of noise.
-fn share_of_main_job(cores: u32) -> f64 {
-    let machine = rustix::system::sysinfo();
-    let gib = machine.totalram as f64 * f64::from(machine.mem_unit) / f64::from(1 << 30);
-    let of_cores = if cores >= 32 { 1.0 } else { f64::from(cores) / 64.0 };
-    of_cores.min(gib / 16.0)
-}
-
 /// In whole milliseconds.
 fn seconds(text: &str) -> Result<Duration> {
     let span = Duration::try_from_secs_f64(text.parse()?)?;
@@ -147,40 +126,22 @@ fn part(text: &str) -> Result<Stripe> {
 
 impl Args {
     pub fn dir(&self) -> Option<&Path> {
-        let TargetArgs { dir, cluster, redis } = &self.target;
-        let is_local = cluster.is_none() && redis.is_none();
-        is_local.then(|| dir.as_deref().unwrap_or(Path::new(local::DEFAULT_DIR)))
+        self.target.dir.as_deref()
     }
 
-    fn settings(&self, shares_memory: bool) -> Result<Settings> {
-        let cores = std::thread::available_parallelism().map_or(1, NonZero::get) as u32;
-        let (mut workload, share) = match &self.workload {
-            Some(path) => {
-                let not_one = || format!("{} is not a workload", path.display());
-                (Workload::parse(&read(path)?).with_context(not_one)?, 1.0)
-            }
-            None => (Workload::parse(MAIN_JOB)?, share_of_main_job(cores)),
-        };
-        let fitting = (f64::from(workload.sessions) * share) as u32;
-        let sessions = self.sessions.map_or(fitting, NonZero::get);
-        let scaled_rate = workload.rate * f64::from(sessions) / f64::from(workload.sessions);
-        workload.rate = self.rate.unwrap_or(scaled_rate);
-        workload.scale_to(sessions);
+    fn settings(&self) -> Result<Settings> {
+        let path = self.workload.display();
+        let mut workload = Workload::parse(&read(&self.workload)?)
+            .with_context(|| format!("{path} is not a workload"))?;
+        workload.rate = self.rate.unwrap_or(workload.rate);
+        workload.scale_to(self.sessions.map_or(workload.sessions, NonZero::get));
         workload.validate().context("--rate or --sessions does not suit the workload")?;
-        let is_for_redis = self.target.redis.is_some();
-        ensure!(
-            !is_for_redis || workload.share(Action::Sale) == 0.0,
-            "a `sale` is a chain, and Redis has none"
-        );
         ensure!(!self.seconds.is_zero(), "--seconds must be more than 0");
-        let default = match self.client {
-            // Each thread that speaks to a gateway keeps one of the gateway's busy too.
-            ClientKind::Resp => (cores + 1) / 5,
-            // No I/O threads need cores.
-            _ if shares_memory => cores * 3 / 8,
-            _ => (cores * 5 + 8) / 16,
-        };
-        let threads = self.threads.map_or(default.max(1), |threads| threads.get().into());
+        let cores = std::thread::available_parallelism().map_or(1, NonZero::get) as u32;
+        // Each thread that speaks to a gateway keeps one of the gateway's busy too.
+        let share = if self.client == ClientKind::Resp { 5 } else { 3 };
+        let threads =
+            self.threads.map_or(((cores + 1) / share).max(1), |threads| threads.get().into());
         Ok(Settings {
             workload,
             seed: self.seed.unwrap_or_else(|| rand::random::<u32>().into()),
@@ -188,8 +149,8 @@ impl Args {
             window: self.seconds,
             part: self.part.unwrap_or(Stripe::ALL),
             threads,
-            shares_memory,
             in_flight: self.in_flight.get(),
+            cores: Cores::divided_for(threads as usize + self.couriers(threads)),
             may_overwrite: self.overwrite,
         })
     }
@@ -217,27 +178,14 @@ impl Args {
         Ok(())
     }
 
-    fn needs_tcp(&self) -> bool {
-        let shapes_packets =
-            self.io_threads.is_some() || self.forwarded || self.writes_per_s.is_some();
-        self.tcp || shapes_packets || self.client == ClientKind::Resp
-    }
-
-    fn io_threads(&self, threads: u32) -> usize {
-        self.io_threads.unwrap_or(
-            if threads >= 8 && !self.forwarded && self.writes_per_s.is_none() {
-                threads.div_ceil(4) as usize
-            } else {
-                0
-            },
-        )
+    fn couriers(&self, threads: u32) -> usize {
+        self.couriers.unwrap_or(if threads >= 8 { threads.div_ceil(6) as usize } else { 0 })
     }
 }
 
 /// Runs a workload and prints its report. Fails on any wrong answer or error.
 pub fn run(args: &Args, security: Security) -> Result<()> {
-    // A mistake in the workload is reported before anything is asked of the cluster.
-    let settings = args.settings(false)?;
+    let settings = args.settings()?;
     let restart = || args.restart();
     let processor_times = || args.dir().map(processor_times).unwrap_or_default();
     let controls = Controls {
@@ -246,19 +194,16 @@ pub fn run(args: &Args, security: Security) -> Result<()> {
     };
     let seeds = match &args.target {
         TargetArgs { redis: Some(address), .. } => {
-            let redis = Redis::new(address, security.password, args.io_threads(settings.threads))?;
+            let redis = Redis::new(address, security.password)?;
             return print(run::run(&redis, |_| redis.connect(), &settings, controls)?, args.json);
         }
         TargetArgs { cluster: Some(gateway), .. } => discover(gateway, &security)?,
-        TargetArgs { .. } => seeds_in(args.dir().expect("one target is required"))?,
+        TargetArgs { dir, .. } => seeds_in(dir.as_deref().expect("one target is required"))?,
     };
-    let options = Options { seeds, source_ip: None, security, tcp_only: args.needs_tcp() };
-    let settings = args.settings(options.shares_memory())?;
-    let is_multiplexed = args.client == ClientKind::Reactor && !settings.shares_memory;
-    let io_threads = if is_multiplexed { args.io_threads(settings.threads) } else { 0 };
-    let tidemark = Tidemark::new(options.clone(), io_threads)?.limited(args.writes_per_s);
-    let (part, threads) = (settings.part.first as usize, settings.threads as usize);
-    let tidemark = tidemark.forwarded(args.forwarded.then(|| part * threads..(part + 1) * threads));
+    let options = Options { seeds, source_ip: None, security };
+    let couriers =
+        if args.client == ClientKind::Reactor { args.couriers(settings.threads) } else { 0 };
+    let tidemark = Tidemark::new(options.clone(), couriers)?;
     let outcome = match args.client {
         ClientKind::Reactor => run::run(&tidemark, |_| tidemark.connect(), &settings, controls),
         ClientKind::Async => {
@@ -266,10 +211,7 @@ pub fn run(args: &Args, security: Security) -> Result<()> {
             run::run(&tidemark, |_| Ok(tasks::link(client.clone())), &settings, controls)
         }
         ClientKind::Resp => {
-            ensure!(
-                options.security.tls.is_none(),
-                "--client resp does not speak TLS; use another client"
-            );
+            ensure!(options.security.tls.is_none(), "--client resp does not speak TLS");
             let (gateways, password) = (args.gateways()?, options.security.password);
             let gateway = |lane: usize| Gateway {
                 address: gateways[lane % gateways.len()],

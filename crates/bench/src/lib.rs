@@ -26,7 +26,6 @@ mod state;
 mod target;
 #[cfg(test)]
 mod tests;
-mod text;
 mod workload;
 mod world;
 

@@ -3,8 +3,8 @@
 
 use anyhow::{Result, bail};
 use itoa::Buffer;
-use tidemark_command::reply::Item;
 use tidemark_dpr::Session;
+use tidemark_store::reply::Item;
 
 use crate::bulk::{Bulk, Run};
 use crate::keys::Kind;
@@ -13,7 +13,6 @@ use crate::operation::text;
 use crate::progress::Counter;
 use crate::state::Write;
 use crate::target::Link;
-use crate::world::GOODS;
 
 /// Progress is shared after this many players.
 pub const PLAYERS_PER_REPORT: usize = 4_096;
@@ -56,7 +55,7 @@ fn load_once(
     model: &Model,
     progress: &Counter,
 ) -> Result<bool> {
-    let (world, has_stalls) = (model.world, model.world.has_stalls());
+    let world = model.world;
     let mut bulk = Bulk::new(link, world.shards(), expect_no_error);
     let numbers = 0..world.workload.world.items.max(crate::world::MAX_STARTING_COUNT + 1);
     let numerals: Vec<String> = numbers.map(|number| number.to_string()).collect();
@@ -82,14 +81,6 @@ fn load_once(
         bulk.push_first(inventory.shard, (), &[b"DEL", inventory.bytes()]);
         if !counts.is_empty() {
             bulk.push(inventory.shard, (), &args)?;
-        }
-
-        if has_stalls {
-            let stall = world.key(Kind::Stall, player);
-            let stock = text(&mut a, world.starting_stock(player));
-            let fields = GOODS.iter().flat_map(|goods| [goods.as_bytes(), stock]);
-            let args: Vec<_> = [b"HSET", stall.bytes()].into_iter().chain(fields).collect();
-            bulk.push(stall.shard, (), &args)?;
         }
 
         let board = world.key(Kind::Board, model.board_of(player));

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use tidemark_dpr::Time;
-use tidemark_runtime::cores::{Loops, Pinner};
+use tidemark_server::cores::Cores;
 
 use crate::audit::audit;
 use crate::barrier::Barrier;
@@ -34,10 +34,10 @@ pub struct Settings {
     /// The players and sessions that this process plays.
     pub part: Stripe,
     pub threads: u32,
-    /// Whether they reach the workers through shared memory, and not over TCP.
-    pub shares_memory: bool,
     /// For each thread, with a rate of 0.
     pub in_flight: usize,
+    /// The cores that the threads take seats on while they measure, if there are enough.
+    pub cores: Option<Cores>,
     /// Whether to run on a cluster that holds other data.
     pub may_overwrite: bool,
 }
@@ -61,7 +61,7 @@ pub fn run<T: Target, L: Link<Job> + Send>(
 ) -> Result<Outcome> {
     let Settings { ref workload, seed, warmup, window, part, .. } = *settings;
     let threads = settings.threads.min(part.len(workload.sessions));
-    ensure!(part.step <= workload.sessions, "there are more parts than sessions; raise --sessions");
+    ensure!(part.step <= workload.sessions, "there are more parts than sessions");
     let world = World::new(workload.clone(), seed, target.topology());
     let roster = Roster::new(&world, part);
     let players = Goal::Players(part.len(workload.players));
@@ -135,27 +135,27 @@ pub fn run<T: Target, L: Link<Job> + Send>(
         window_ms: window.as_millis() as u64,
         tick_ms: times.tick.as_millis() as u64,
     };
-    let shares_memory = settings.shares_memory;
-    Ok(Outcome { setup, part, threads, shares_memory, load_s, audit_s, server_cores, tally })
+    Ok(Outcome { setup, part, threads, load_s, audit_s, server_cores, tally })
 }
 
 fn measure<L: Link<Job> + Send>(
     mut ready: Vec<Ready<L>>,
     models: &mut [Model],
-    &Settings { warmup, window, in_flight, .. }: &Settings,
+    &Settings { warmup, window, in_flight, cores, .. }: &Settings,
     times: Window,
     max_loss: Duration,
 ) -> Result<Vec<Tally>> {
     tracing::info!("loaded; warming up for {warmup:?}, then measuring for {window:?}");
     let pages = ready.iter_mut().zip(&*models).map(|(ready, model)| ready.page(model, times));
     let pages: Vec<_> = pages.collect();
-    let _pinner = Pinner::start(|| vec![(std::process::id(), Loops::Named(&["bench-", "io-"]))])?;
+    let _seats = cores.map(|cores| cores.seat_threads("courier")).transpose()?;
     let (lanes, total) = (ready.into_iter().zip(models).enumerate(), warmup + window);
     in_parallel(
         "measuring",
         Goal::Time { warmup, total },
         lanes,
         |(lane, (ready, model)), progress| {
+            let _seat = cores.map(|cores| cores.seat_this_thread());
             Lane::new(ready, model, (&pages, lane), times, (in_flight, max_loss)).run(progress)
         },
     )

@@ -22,12 +22,10 @@ use ::tidemark_client::{Client, Config, Security, TlsFiles};
 use pollster::block_on;
 
 use queue::{Finished, Queue, with_queue};
-use session::{Call, Lease, SessionCell, lease};
+use session::{Call, Lease, Slot, lease};
 use status::tidemark_status::{self, *};
 use status::{Checked, explain, fail, status_of};
-use values::{
-    copy_chain, optional_text, output, text, tidemark_bytes, tidemark_command, tidemark_reply,
-};
+use values::{optional_text, output, text, tidemark_bytes, tidemark_reply};
 
 /// A connection to a whole cluster, which mends itself. Threads may share it.
 #[repr(C)]
@@ -134,21 +132,10 @@ pub extern "C" fn tidemark_session_new(
     client: tidemark_client,
     session: Option<&mut MaybeUninit<tidemark_session>>,
 ) -> tidemark_status {
-    tidemark_session_in(client, 0, session)
-}
-
-/// Starts a session in a numbered database, from 0 to 15. It stays there, also once it is resumed.
-#[unsafe(no_mangle)]
-pub extern "C" fn tidemark_session_in(
-    client: tidemark_client,
-    database: u32,
-    session: Option<&mut MaybeUninit<tidemark_session>>,
-) -> tidemark_status {
     status_of(|| {
         let handle = output(session, tidemark_session { id: 0 })?;
         let connection = handles::get::<Connection>(client.id)?;
-        let opened = connection.client.session_in(database).map_err(explain)?;
-        handle.id = session::open(opened, connection.timeout);
+        handle.id = session::open(connection.client.session(), connection.timeout);
         Ok(())
     })
 }
@@ -173,7 +160,7 @@ pub unsafe extern "C" fn tidemark_resume(
 /// A call that is under way goes on, and its completion still comes.
 #[unsafe(no_mangle)]
 pub extern "C" fn tidemark_session_free(session: tidemark_session) -> tidemark_status {
-    status_of(|| handles::remove::<SessionCell>(session.id))
+    status_of(|| handles::remove::<Slot>(session.id))
 }
 
 /// How long each of its commands and waits may take from now on. Zero is no limit.
@@ -196,20 +183,6 @@ pub unsafe extern "C" fn tidemark_execute(
 ) -> tidemark_status {
     // SAFETY: the caller's promise.
     block(unsafe { with_command(session, args, count) }, Call::Execute, reply)
-}
-
-/// Runs up to 64 writes on any shards, whole or not at all, and returns once that is committed. The
-/// reply has each command's. Any `DEBIT`s and `HDEBIT`s must come first. If one of them fails, those
-/// before it are paid back, and the status is `TIDEMARK_COMMAND_ERROR`.
-#[unsafe(no_mangle)]
-pub unsafe extern "C" fn tidemark_chain(
-    session: tidemark_session,
-    commands: *const tidemark_command,
-    count: usize,
-    reply: Option<&mut MaybeUninit<*const tidemark_reply>>,
-) -> tidemark_status {
-    // SAFETY: the caller's promise.
-    block(unsafe { with_chain(session, commands, count) }, Call::Chain, reply)
 }
 
 /// Waits until every command so far is committed, and so will survive any failure.
@@ -331,19 +304,6 @@ pub unsafe extern "C" fn tidemark_start_execute(
     start(queue, unsafe { with_command(session, args, count) }, Call::Execute, tag)
 }
 
-/// Starts `tidemark_chain`, in the same way.
-#[unsafe(no_mangle)]
-pub unsafe extern "C" fn tidemark_start_chain(
-    queue: tidemark_queue,
-    session: tidemark_session,
-    commands: *const tidemark_command,
-    count: usize,
-    tag: u64,
-) -> tidemark_status {
-    // SAFETY: the caller's promise.
-    start(queue, unsafe { with_chain(session, commands, count) }, Call::Chain, tag)
-}
-
 /// Starts `tidemark_wait_committed`, in the same way.
 #[unsafe(no_mangle)]
 pub extern "C" fn tidemark_start_wait_committed(
@@ -406,17 +366,6 @@ unsafe fn with_command(
     let mut lease = lease(session.id)?;
     // SAFETY: the caller's promise.
     unsafe { lease.command.copy(args, count) }?;
-    Ok(lease)
-}
-
-unsafe fn with_chain(
-    session: tidemark_session,
-    commands: *const tidemark_command,
-    count: usize,
-) -> Checked<Lease> {
-    let mut lease = lease(session.id)?;
-    // SAFETY: the caller's promise.
-    lease.chain = Some(unsafe { copy_chain(commands, count) }?);
     Ok(lease)
 }
 

@@ -10,7 +10,7 @@ use std::task::{Context, Poll, Wake, Waker};
 use std::time::{Duration, Instant};
 
 use crate::handles::{self, lock};
-use crate::session::{Call, Lease, Outcome, SessionCell};
+use crate::session::{Call, Lease, Outcome, Slot};
 use crate::status::tidemark_status::TIDEMARK_BUSY;
 use crate::status::{Checked, fail};
 
@@ -37,7 +37,7 @@ pub struct Queue {
     due: Vec<usize>,
     finished: VecDeque<Finished>,
     /// Owns the last collected reply, even if its session's handle has been freed.
-    collected: Option<Arc<SessionCell>>,
+    collected: Option<Arc<Slot>>,
 }
 
 #[derive(Default)]
@@ -88,8 +88,7 @@ impl Queue {
         self.advance(index);
     }
 
-    /// Returns how many calls can be collected. It waits only if there are none, and some are
-    /// running.
+    /// Returns how many calls can be collected. It waits only if there are none, and some are running.
     pub fn poll(&mut self, timeout: Duration) -> usize {
         let deadline = Instant::now() + timeout;
         for round in 1.. {
@@ -117,7 +116,7 @@ impl Queue {
 
     pub fn collect(&mut self) -> Option<Finished> {
         let finished = self.finished.pop_front()?;
-        self.collected = Some(finished.lease.cell.clone());
+        self.collected = Some(finished.lease.slot.clone());
         Some(finished)
     }
 

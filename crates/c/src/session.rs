@@ -1,25 +1,23 @@
-//! A session behind a handle. A call takes it out of its cell, so a second call finds it busy.
+//! A session behind a handle. A call takes it out of its slot, so a second call finds it busy.
 
 use std::ffi::CString;
 use std::ops::{Deref, DerefMut};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use tidemark_client::{Chain, Error, Replies, ReplyItem, ReplyReader, Rollback, Session};
+use tidemark_client::{Error, Replies, ReplyItem, ReplyReader, Rollback, Session};
 
 use crate::handles::{self, lock};
 use crate::status::tidemark_status::*;
 use crate::status::{Checked, explain, fail};
 use crate::values::{Command, Reply, tidemark_reply};
 
-pub struct SessionCell(Mutex<Option<Box<State>>>);
+pub struct Slot(Mutex<Option<Box<State>>>);
 
 pub struct State {
     pub session: Session,
     pub timeout: Option<Duration>,
     pub command: Command,
-    /// From when it is given until it is sent.
-    pub chain: Option<Chain>,
     /// The reply to a command whose completion was never collected. It awaits a resolve.
     pub unseen: Option<Replies>,
     /// The one that the caller has been told of, and has not acknowledged.
@@ -32,7 +30,6 @@ pub struct State {
 #[derive(Clone, Copy)]
 pub enum Call {
     Execute,
-    Chain,
     WaitCommitted,
     Resolve,
 }
@@ -44,29 +41,29 @@ pub enum Outcome {
     Failed(Box<Error>),
 }
 
-/// The use of a session, which goes back to its cell however the call ends.
+/// The use of a session, which goes back to its slot however the call ends.
 pub struct Lease {
     pub id: u64,
-    pub cell: Arc<SessionCell>,
+    pub slot: Arc<Slot>,
     state: Option<Box<State>>,
 }
 
 pub fn open(session: Session, timeout: Option<Duration>) -> u64 {
-    let (command, chain, unseen, rollback, token, reply, lost) = Default::default();
-    let state = State { session, timeout, command, chain, unseen, rollback, token, reply, lost };
-    handles::insert(Arc::new(SessionCell(Mutex::new(Some(Box::new(state))))))
+    let (command, unseen, rollback, token, reply, lost) = Default::default();
+    let state = State { session, timeout, command, unseen, rollback, token, reply, lost };
+    handles::insert(Arc::new(Slot(Mutex::new(Some(Box::new(state))))))
 }
 
 pub fn lease(id: u64) -> Checked<Lease> {
-    let cell = handles::get::<SessionCell>(id)?;
-    let state = lock(&cell.0).take();
+    let slot = handles::get::<Slot>(id)?;
+    let state = lock(&slot.0).take();
     let state = state.ok_or_else(|| fail(TIDEMARK_BUSY, "a session runs one call at a time"))?;
-    Ok(Lease { id, cell, state: Some(state) })
+    Ok(Lease { id, slot, state: Some(state) })
 }
 
 impl Drop for Lease {
     fn drop(&mut self) {
-        *lock(&self.cell.0) = self.state.take();
+        *lock(&self.slot.0) = self.state.take();
     }
 }
 
@@ -106,10 +103,6 @@ impl State {
                 Call::Execute => {
                     self.session.execute(&self.command).encoded().await.map(Outcome::Answered)
                 }
-                Call::Chain => {
-                    let chain = self.chain.take().expect("it was given with the call");
-                    self.session.chain_encoded(&chain).await.map(Outcome::Answered)
-                }
                 _ => self.session.wait_committed().await.map(|()| Outcome::Committed),
             }
         };
@@ -123,8 +116,6 @@ impl State {
                 if let Ok(ReplyItem::Error(text)) = ReplyReader::new(&encoded).next() {
                     return Err(fail(TIDEMARK_COMMAND_ERROR, text));
                 }
-                let check = if self.session.is_last_a_chain() { Chain::check_steps } else { Ok };
-                let encoded = check(encoded).map_err(explain)?;
                 let unreadable = "the command ran, but its reply is unreadable; check the versions";
                 self.reply.set(encoded).ok_or_else(|| fail(TIDEMARK_IN_DOUBT_FINAL, unreadable))
             }

@@ -32,8 +32,7 @@ pub enum tidemark_status {
     TIDEMARK_UNRESOLVED = 7,
     /// It did not run: the token is not valid, or the session has expired.
     TIDEMARK_BAD_TOKEN = 8,
-    /// It was not sent: the session was handed over or ended in doubt. Or else connect again: the
-    /// handle is from before a `fork`, or another cluster has replaced the client's.
+    /// It was not sent: the session was handed over, or the handle is from before a `fork`.
     TIDEMARK_ENDED = 9,
     /// No command is in doubt, or no completion is ready.
     TIDEMARK_NOTHING = 10,
@@ -44,9 +43,6 @@ pub enum tidemark_status {
     /// A pointer is null, a length is impossible, or text is not UTF-8.
     TIDEMARK_BAD_ARGUMENT = 13,
     TIDEMARK_CANNOT_CONNECT = 14,
-    /// A chain's conditions held, and then a command failed on the data. The others ran, and
-    /// nothing was paid back. Do not send it again. The cluster has logged it.
-    TIDEMARK_NEEDS_REPAIR = 15,
 }
 
 thread_local!(static MESSAGE: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) });
@@ -81,7 +77,6 @@ pub fn explain(error: Error) -> tidemark_status {
         ErrorKind::InDoubt { is_final: true } | ErrorKind::Unexpected => TIDEMARK_IN_DOUBT_FINAL,
         ErrorKind::Unresolved => TIDEMARK_UNRESOLVED,
         ErrorKind::BadToken => TIDEMARK_BAD_TOKEN,
-        ErrorKind::NeedsRepair => TIDEMARK_NEEDS_REPAIR,
         ErrorKind::Ended => TIDEMARK_ENDED,
     };
     fail(status, error)

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::ensure;
 use bytesize::ByteSize;
 use indicatif::{ProgressBar, ProgressStyle};
-use tidemark_node::backup::{self, Manifest};
+use tidemark_server::backup::{self, Manifest};
 
 use crate::target::Target;
 
@@ -32,7 +32,7 @@ pub struct RestoreArgs {
 }
 
 pub fn backup(args: BackupArgs) -> anyhow::Result<()> {
-    ensure!(args.rate.0 > 0, "a rate of 0 would never finish; give --rate a size such as 32MiB");
+    ensure!(args.rate.0 > 0, "a rate of 0 would never finish");
     let cluster = args.target.cluster()?;
     let manifest = with_bar("copying", |show| backup::take(&cluster, &args.to, args.rate.0, show))?;
     println!("{} holds {}", args.to.display(), describe(&manifest));

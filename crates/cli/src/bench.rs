@@ -3,8 +3,8 @@
 use std::path::PathBuf;
 
 use anyhow::Context;
-use tidemark_node::local;
-use tidemark_runtime::{Security, TlsFiles};
+use tidemark_server::node::local;
+use tidemark_wire::net::{Security, TlsFiles};
 
 #[derive(clap::Args)]
 pub struct Args {

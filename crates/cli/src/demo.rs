@@ -1,8 +1,9 @@
 //! `tidemark demo`: players trade, and the books are checked. First a worker is killed under them,
-//! which loses nothing. Then the whole machine is, which loses no trade and splits none.
+//! which loses nothing. Then the whole machine is, which leaves each of them an exact prefix.
 //!
-//! Each trade is a chain across two shards. A counter meanwhile counts with plain commands, whose
-//! newest are lost with the machine. The demo reads the data back to see that everyone was told the truth.
+//! Each player pays the next, again and again, by a debit on one shard and a credit on another.
+//! Odd operations are debits and even ones credits, so what a session is told says exactly what the
+//! data must hold. The demo reads the data back to see that it does.
 
 use std::io::{BufRead, BufReader};
 use std::net::TcpListener;
@@ -15,16 +16,14 @@ use anyhow::{Context, Result, ensure};
 use pollster::block_on;
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
-use tidemark_client::{Chain, Client, Error, Session};
-use tidemark_node::Role;
-use tidemark_node::admin::{Report, runs};
+use tidemark_client::{Client, Error, Rollback, Session};
+use tidemark_server::admin::{Report, runs};
+use tidemark_server::node::Role;
 
 const PLAYERS: [&str; 8] = ["ann", "bob", "cat", "dan", "eve", "fay", "gus", "hal"];
 const STARTING_GOLD: i64 = 1_000_000;
 const PRICE: i64 = 10;
-const PACE: Duration = Duration::from_millis(2);
 const TRADING_BEFORE_THE_KILL: Duration = Duration::from_millis(1500);
-const SLOW_PAUSE: Duration = Duration::from_secs(10);
 const TRADING_AFTER_IT: Duration = Duration::from_millis(500);
 
 /// A cluster in a directory of its own. Both go when this does.
@@ -34,107 +33,142 @@ struct Sandbox {
     dir: TempDir,
 }
 
-#[derive(clap::Args)]
-pub struct Args {
-    /// Trade for longer around each fault, so that there is time to watch it in the web page
-    #[arg(long)]
-    slow: bool,
+struct Player {
+    name: &'static str,
+    payee: &'static str,
+    session: Session,
+    told: Option<Rollback>,
 }
 
-pub fn run(Args { slow }: Args) -> Result<()> {
+pub fn run() -> Result<()> {
     println!("Starting a cluster of 8 shards, each in its own process.");
     let mut sandbox = Sandbox::start()?;
-    let hint = if slow { "" } else { ", with `tidemark demo --slow`" };
-    println!("You can watch it at http://127.0.0.10:{}/{hint}", sandbox.port + 2);
-    let pause = if slow { SLOW_PAUSE } else { Duration::ZERO };
     let client = block_on(Client::connect(&format!("127.0.0.1:{}", sandbox.port)))?;
-    let (mut players, mut counter) = (PLAYERS.map(|_| client.session()), client.session());
     let mut bank = client.session();
     for name in PLAYERS {
-        block_on(bank.set(format!("purse:{name}"), STARTING_GOLD))?;
+        block_on(bank.set(purse(name), STARTING_GOLD.to_string()))?;
     }
     block_on(bank.wait_committed())?;
-    println!("Each player pays the next {PRICE} gold, over and over, by a chain across shards.");
-    println!(
-        "One more session counts with plain commands, which are answered before they are committed."
-    );
 
-    println!("\nFirst, a process dies.");
-    play_through(&mut players, &mut counter, pause, || sandbox.kill_the_busiest_worker())?;
-    ensure!(
-        audit(&mut client.session(), &players, &mut counter)?,
-        "a killed worker lost operations"
-    );
-    println!("Its successor saved all that it had answered. Nothing was lost.");
+    println!("Each player pays the next {PRICE} gold, over and over: a DEBIT, then a credit.");
+    println!("Every reply comes from memory, and nobody waits for a commit.\n");
+    let player = |(index, &name): (usize, &&'static str)| {
+        let payee = PLAYERS[(index + 1) % PLAYERS.len()];
+        Player { name, payee, session: client.session(), told: None }
+    };
+    let mut players: Vec<_> = PLAYERS.iter().enumerate().map(player).collect();
 
-    println!("\nNow the machine dies, and its memory with it.");
-    play_through(&mut players, &mut counter, pause, || sandbox.crash_and_restart())?;
-    audit(&mut client.session(), &players, &mut counter)?;
-    println!("No trade was split, and the data is exactly what each session was told.");
+    println!("First, a process dies.");
+    trade_through(&mut players, || sandbox.kill_the_busiest_worker())?;
+    audit(&mut client.session(), &players)?;
+    ensure!(players.iter().all(|it| it.told.is_none()), "a killed worker lost operations");
+    println!("\nIts successor saved all that it had answered. Nothing was lost.\n");
+
+    println!("Now the machine dies, and its memory with it.");
+    trade_through(&mut players, || sandbox.crash_and_restart())?;
+    let in_flight = audit(&mut client.session(), &players)?;
+    println!("\nNo credit outlived its debit, and the data is exactly what each session was told.");
+
+    for player in &mut players {
+        block_on(player.finish())?;
+    }
+    println!("{in_flight} of the players had a debit without its credit, and have now finished.");
+    let (mut auditor, mut total) = (client.session(), 0);
+    for key in PLAYERS.into_iter().flat_map(|name| [purse(name), inbox(name)]) {
+        total += read(&mut auditor, &key)?;
+    }
+    let minted = STARTING_GOLD * PLAYERS.len() as i64;
+    println!("The players hold {total} gold of the {minted} that they began with.");
+    ensure!(total == minted, "gold was not conserved");
     Ok(())
 }
 
-fn play_through(
-    players: &mut [Session],
-    counter: &mut Session,
-    pause: Duration,
-    fault: impl FnOnce() -> Result<()>,
-) -> Result<()> {
-    let is_over = AtomicBool::new(false);
-    let turns = || (0..).take_while(|_| !is_over.load(Ordering::Relaxed));
+fn trade_through(players: &mut [Player], fault: impl FnOnce() -> Result<()>) -> Result<()> {
+    let is_over = &AtomicBool::new(false);
     thread::scope(|scope| {
-        // It stops at a rollback, which the audit then asks about.
-        scope.spawn(|| {
-            turns().try_for_each(|_| block_on(counter.incr("count")).map(|_| thread::sleep(PACE)))
-        });
-        let trade = |(player, session): (usize, &mut Session)| {
-            let (purse, inbox) = keys(player);
-            let chain = Chain::new().debit(purse, PRICE as u64).incrby(inbox, PRICE);
-            turns().try_for_each(|_| block_on(session.chain(&chain)).map(drop))
-        };
-        let trading = players.iter_mut().enumerate().map(|it| scope.spawn(move || trade(it)));
-        let trading: Vec<_> = trading.collect();
-        thread::sleep(TRADING_BEFORE_THE_KILL + pause);
+        let mut trading = Vec::new();
+        for (index, player) in (0..).zip(players) {
+            let pace = Duration::from_millis(5 + 3 * index);
+            trading.push(scope.spawn(move || block_on(player.trade(pace, is_over))));
+        }
+        thread::sleep(TRADING_BEFORE_THE_KILL);
         let killed = fault();
-        thread::sleep(TRADING_AFTER_IT + pause);
+        thread::sleep(TRADING_AFTER_IT);
         is_over.store(true, Ordering::Relaxed);
         killed?;
         trading.into_iter().try_for_each(|player| Ok(player.join().expect("a player panicked")?))
     })
 }
 
-/// Where a player's gold comes from, and where it goes.
-fn keys(player: usize) -> (String, String) {
-    let payee = PLAYERS[(player + 1) % PLAYERS.len()];
-    (format!("purse:{}", PLAYERS[player]), format!("inbox:{payee}"))
+/// Prints what each player was told beside what the shards hold. Returns how many are mid-trade.
+fn audit(auditor: &mut Session, players: &[Player]) -> Result<usize> {
+    println!("\n{:<8}{:<48}{:>7}{:>9}", "player", "was told", "debits", "credits");
+    let mut in_flight = 0;
+    for Player { name, payee, session, told } in players {
+        let debits = (STARTING_GOLD - read(auditor, &purse(name))?) / PRICE;
+        let credits = read(auditor, &inbox(payee))? / PRICE;
+        let kept = told.as_ref().map_or(session.issued(), |rollback| rollback.kept) as i64;
+        let words = match told {
+            Some(lost) => {
+                format!("ROLLBACK: 1..{kept} are kept, {}..{} are lost", kept + 1, lost.issued)
+            }
+            None => format!("nothing: all {kept} operations are committed"),
+        };
+        println!("{name:<8}{words:<48}{debits:>7}{credits:>9}");
+        ensure!((debits, credits) == ((kept + 1) / 2, kept / 2), "{name} was told wrong");
+        in_flight += usize::from(debits > credits);
+    }
+    Ok(in_flight)
 }
 
-/// Prints what each was told beside what the shards hold. Returns whether nothing was lost.
-fn audit(auditor: &mut Session, players: &[Session], counter: &mut Session) -> Result<bool> {
-    let mut read = |key| block_on(auditor.get(key).to::<i64>());
-    println!("\n{:<8}{:>15}{:>8}{:>9}", "player", "trades answered", "debits", "credits");
-    let mut total = 0;
-    for (player, (name, session)) in PLAYERS.iter().zip(players).enumerate() {
-        let (purse, inbox) = keys(player);
-        let (left, received, trades) = (read(purse)?, read(inbox)?, session.issued() as i64);
-        let (debits, credits) = ((STARTING_GOLD - left) / PRICE, received / PRICE);
-        println!("{name:<8}{trades:>15}{debits:>8}{credits:>9}");
-        ensure!(debits == trades && credits == trades, "{name} was told wrong");
-        total += left + received;
-    }
-    let minted = STARTING_GOLD * PLAYERS.len() as i64;
-    println!("The players hold {total} gold of the {minted} that they began with.");
+fn purse(name: &str) -> String {
+    format!("purse:{name}")
+}
 
-    let (kept, told) = match block_on(counter.wait_committed()) {
-        Err(Error::Rollback(it)) => {
-            (it.kept, format!("ROLLBACK: {:?} are lost", it.lost_numbers()))
+fn inbox(name: &str) -> String {
+    format!("inbox:{name}")
+}
+
+fn read(session: &mut Session, key: &str) -> Result<i64> {
+    let value = block_on(session.get(key))?.unwrap_or(b"0".into());
+    Ok(String::from_utf8(value)?.parse()?)
+}
+
+impl Player {
+    /// Until the demo is over, or the session hears of a rollback.
+    async fn trade(&mut self, pace: Duration, is_over: &AtomicBool) -> Result<(), Error> {
+        let mut outcome = Ok(());
+        while outcome.is_ok() && !is_over.load(Ordering::Relaxed) {
+            outcome = self.step().await;
+            thread::sleep(pace);
         }
-        waited => waited.map(|()| (counter.issued(), "all are committed".into()))?,
-    };
-    let count = read("count".into())?;
-    println!("The counter was told of its commands: {told}. Its count is {count}.\n");
-    ensure!(count as u64 == kept, "The counter was told wrong");
-    Ok(kept == counter.issued())
+        if outcome.is_ok() {
+            outcome = self.session.wait_committed().await;
+        }
+        match outcome {
+            Err(Error::Rollback(rollback)) => self.told = Some(rollback),
+            other => other?,
+        }
+        Ok(())
+    }
+
+    /// The session's count of operations is all the bookkeeping that a trade needs.
+    async fn step(&mut self) -> Result<(), Error> {
+        match self.session.issued() % 2 {
+            0 => self.session.debit(purse(self.name), PRICE as u64).await.map(drop),
+            _ => self.session.incrby(inbox(self.payee), PRICE).await.map(drop),
+        }
+    }
+
+    async fn finish(&mut self) -> Result<(), Error> {
+        if let Some(rollback) = &self.told {
+            self.session.acknowledge(rollback).await?;
+        }
+        if self.session.issued() % 2 == 1 {
+            self.step().await?;
+        }
+        self.session.wait_committed().await
+    }
 }
 
 impl Sandbox {

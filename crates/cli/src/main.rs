@@ -5,7 +5,6 @@ mod bench;
 mod demo;
 mod drain;
 mod heap;
-mod import;
 mod node;
 mod process;
 mod rewind;
@@ -31,7 +30,7 @@ enum Command {
     /// Run a whole cluster on this machine
     Up(Box<up::Args>),
     /// Trade gold on a cluster of its own, kill a worker and then a machine, and show what survived
-    Demo(demo::Args),
+    Demo,
     /// Run this machine's part of a cluster
     Node(node::Args),
     /// Show the processes and shards, and what is wrong
@@ -44,14 +43,12 @@ enum Command {
     Backup(backup::BackupArgs),
     /// Load a backup into a running cluster that has no keys
     Restore(backup::RestoreArgs),
-    /// Copy a running Redis or Redis Cluster into this cluster, and verify the copy
-    Import(import::Args),
     /// Start a stopped cluster from an old copy of its store, and lose all that came after
     Rewind(rewind::Args),
     /// Check the promises on real processes, under load and real faults
     Chaos(Box<tidemark_verify::chaos::Args>),
     /// Run a workload against Tidemark or Redis, and check every answer
-    Bench(Box<bench::Args>),
+    Bench(bench::Args),
     /// Join the reports of a run that `bench --part` shared among machines
     BenchMerge(tidemark_bench::MergeArgs),
     /// Run whole clusters through faults in a deterministic simulator
@@ -71,32 +68,29 @@ enum Command {
 fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Up(args) => up::run(*args),
-        Command::Demo(args) => demo::run(args),
+        Command::Demo => demo::run(),
         Command::Node(args) => node::run(args),
         Command::Status(args) => status::run(args),
         Command::Top(args) => top::run(args),
         Command::Drain(args) => drain::run(args),
         Command::Backup(args) => backup::backup(args),
         Command::Restore(args) => backup::restore(args),
-        Command::Import(args) => import::run(args),
         Command::Rewind(args) => rewind::run(args),
         Command::Chaos(args) => tidemark_verify::chaos::run(*args),
-        Command::Bench(args) => bench::run(*args),
+        Command::Bench(args) => bench::run(args),
         Command::BenchMerge(args) => tidemark_bench::merge(&args),
         Command::Sim(args) => tidemark_verify::sim::run(args),
         Command::BenchCut(args) => tidemark_bench::cut::run(args),
         Command::MetricsToken(target) => {
             target.settings().map(|c| println!("{}", c.metrics_token()))
         }
-        Command::Serve { .. } => tidemark_node::serve().map_err(anyhow::Error::from_boxed),
+        Command::Serve { .. } => tidemark_server::node::serve().map_err(anyhow::Error::from_boxed),
     }
 }
 
 fn main() -> ExitCode {
-    let is_server =
-        |command: std::ffi::OsString| ["serve", "up", "node"].iter().any(|it| command == *it);
-    heap::keep_warm(std::env::args_os().nth(1).is_some_and(is_server));
     let cli = Cli::parse();
+    heap::keep_warm(matches!(cli.command, Command::Serve { .. }));
     process::raise_file_limit();
     let logs = process::start_logging();
     let result = run(cli.command);

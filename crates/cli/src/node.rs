@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use tidemark_dpr::NodeId;
-use tidemark_node::{self as node, Cluster};
+use tidemark_server::node::{self, Cluster};
 
 #[derive(clap::Args)]
 pub struct Args {

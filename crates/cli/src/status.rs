@@ -3,9 +3,9 @@
 use std::io::{self, Write};
 
 use bytesize::ByteSize;
-use tidemark_node::Role;
-use tidemark_node::admin::{Report, runs};
-use tidemark_proto::{ChainCounts, ClusterStatus, ShardState};
+use tidemark_server::admin::{Report, runs};
+use tidemark_server::node::Role;
+use tidemark_wire::ShardState;
 
 use crate::target::Target;
 
@@ -27,20 +27,15 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if printed.as_ref().is_err_and(|error| error.kind() != io::ErrorKind::BrokenPipe) {
         printed?;
     }
-    anyhow::ensure!(
-        !report.processes.is_empty() || report.status.is_some(),
-        "nothing is running; start the cluster, or check --dir or --config"
-    );
+    anyhow::ensure!(!report.processes.is_empty() || report.status.is_some(), "nothing is running");
     Ok(())
 }
 
 fn print(report: &Report, out: &mut impl Write) -> io::Result<()> {
     writeln!(out, "{}", headline(report))?;
-    chains(report).iter().try_for_each(|line| writeln!(out, "{line}"))?;
-    for problem in report.complaints() {
+    for problem in &report.problems {
         writeln!(out, "  ! {problem}")?;
     }
-    report.status.iter().filter_map(upgrade).try_for_each(|line| writeln!(out, "  {line}"))?;
     if report.processes.is_empty() {
         return Ok(());
     }
@@ -57,25 +52,6 @@ fn print(report: &Report, out: &mut impl Write) -> io::Result<()> {
         writeln!(out, "{}", line.trim_end())?;
     }
     Ok(())
-}
-
-fn chains(report: &Report) -> Option<String> {
-    let (ChainCounts { begun, failed, unfinished, .. }, oldest_age) = report.chains();
-    let mut line = format!("{begun} chains begun, {unfinished} unfinished");
-    if unfinished > 0 {
-        line += &format!(" (the oldest for {} ms)", oldest_age.as_millis());
-    }
-    if failed > 0 {
-        line += &format!(", {failed} with a failed step (the workers' logs have them)");
-    }
-    (begun > 0).then_some(line)
-}
-
-fn upgrade(status: &ClusterStatus) -> Option<String> {
-    let newest = status.nodes.iter().map(|it| it.format).max().filter(|&it| it > status.format)?;
-    let older = status.nodes.iter().filter(|it| it.format < newest).map(|it| it.node.to_string());
-    let older = older.collect::<Vec<_>>().join(", ");
-    Some(format!("format {newest} will be used once these nodes are upgraded: {older}"))
 }
 
 pub fn headline(report: &Report) -> String {

@@ -2,8 +2,8 @@
 
 use std::path::PathBuf;
 
-use tidemark_node::admin::Report;
-use tidemark_node::{Cluster, local};
+use tidemark_server::admin::Report;
+use tidemark_server::node::{Cluster, local};
 
 #[derive(clap::Args)]
 pub struct Target {

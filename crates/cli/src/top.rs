@@ -10,28 +10,25 @@ use ratatui::layout::{Constraint, Layout};
 use ratatui::style::{Color, Stylize};
 use ratatui::text::Line;
 use ratatui::widgets::{Paragraph, Row, Table, Wrap};
-use tidemark_node::admin::Report;
-use tidemark_node::admin::holdup::{Finding, Holdup, findings, verdict};
-use tidemark_proto::ShardStatus;
+use tidemark_server::admin::Report;
+use tidemark_server::admin::holdup::{Finding, Holdup, findings, verdict};
+use tidemark_wire::ShardStatus;
 
 use crate::status::headline;
 use crate::target::Target;
 
 const REFRESH: Duration = Duration::from_secs(1);
 const MAX_SHOWN_PROBLEMS: usize = 4;
-/// In a narrower terminal only the essential columns are shown, to leave room for the reasons.
-const WIDE: u16 = 120;
-/// Each one's name and width, and whether it is essential.
-const COLUMNS: [(&str, u16, bool); 9] = [
-    ("SHARD", 5, true),
-    ("NODE", 4, true),
-    ("OPS/S", 8, true),
-    ("OPEN", 9, false),
-    ("PERSISTED", 9, false),
-    ("COMMITTED", 9, true),
-    ("AT RISK", 10, false),
-    ("MEMORY", 10, false),
-    ("COPIES", 6, true),
+const COLUMNS: [(&str, u16); 9] = [
+    ("SHARD", 5),
+    ("NODE", 4),
+    ("OPS/S", 8),
+    ("OPEN", 9),
+    ("PERSISTED", 9),
+    ("COMMITTED", 9),
+    ("AT RISK", 10),
+    ("MEMORY", 10),
+    ("COPIES", 6),
 ];
 
 #[derive(clap::Args)]
@@ -105,7 +102,7 @@ impl Screen {
         if let Some(status) = &self.now.status {
             lines.push(verdict(status, self.then.status.as_ref()).bold().into());
         }
-        let problems = self.now.complaints().into_iter().take(MAX_SHOWN_PROBLEMS);
+        let problems = self.now.problems.iter().take(MAX_SHOWN_PROBLEMS);
         lines.extend(problems.map(|problem| Line::from(format!("! {problem}").red())));
         lines
     }
@@ -118,24 +115,14 @@ impl Screen {
                 .areas(frame.area());
         frame.render_widget(Paragraph::new(summary).wrap(Wrap { trim: false }), top);
         let findings = self.now.status.iter().flat_map(findings).skip(self.scroll);
-        let shown = COLUMNS.map(|(_, _, is_essential)| is_essential || middle.width >= WIDE);
-        let columns =
-            || COLUMNS.iter().zip(shown).filter_map(|(it, is_shown)| is_shown.then_some(it));
-        let taken: u16 = columns().map(|(_, width, _)| width + 1).sum();
-        let why_width = usize::from(middle.width.saturating_sub(taken)).max(1);
-        let rows = findings.take(middle.height.into()).map(|it| self.row(it, shown, why_width));
-        let widths = columns().map(|&(_, width, _)| width.into()).chain([Constraint::Fill(1)]);
-        let header = Row::new(columns().map(|&(name, ..)| name).chain(["WHY"])).reversed();
+        let rows = findings.take(middle.height.into()).map(|finding| self.row(finding));
+        let widths = COLUMNS.iter().map(|&(_, width)| width.into()).chain([Constraint::Fill(1)]);
+        let header = Row::new(COLUMNS.iter().map(|&(name, _)| name).chain(["WHY"])).reversed();
         frame.render_widget(Table::new(rows, widths).header(header), middle);
         frame.render_widget("q quits, arrows scroll".dim(), bottom);
     }
 
-    fn row(
-        &self,
-        Finding { shard, holdup, why }: Finding,
-        shown: [bool; 9],
-        why_width: usize,
-    ) -> Row<'static> {
+    fn row(&self, Finding { shard, holdup, why }: Finding) -> Row<'static> {
         let state = shard.state.as_ref();
         let holders = state.map_or(0, |state| state.holders.len());
         let color = match holdup {
@@ -143,7 +130,7 @@ impl Screen {
             Holdup::OutOfService => Color::Yellow,
             Holdup::Waiting | Holdup::None => Color::Reset,
         };
-        let cells = [
+        Row::new([
             shard.shard.to_string(),
             shard.placement.owner.to_string(),
             self.rate(shard).to_string(),
@@ -153,11 +140,8 @@ impl Screen {
             ByteSize(state.map_or(0, |state| state.uncommitted_bytes)).to_string(),
             ByteSize(state.map_or(0, |state| state.memory_bytes)).to_string(),
             format!("{holders}/{}", shard.placement.copies.len()),
-        ];
-        let why = textwrap::fill(&why, why_width);
-        let height = why.lines().count().max(1) as u16;
-        let cells =
-            cells.into_iter().zip(shown).filter_map(|(it, is_shown)| is_shown.then_some(it));
-        Row::new(cells.chain([why])).height(height).fg(color)
+            why,
+        ])
+        .fg(color)
     }
 }

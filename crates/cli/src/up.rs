@@ -2,7 +2,8 @@
 
 use std::path::PathBuf;
 
-use tidemark_node::{DEFAULT_PORT, Knobs, TlsPaths, UpOptions, local};
+use tidemark_server::node::local::{self, UpOptions};
+use tidemark_server::node::{DEFAULT_PORT, Knobs, TlsPaths};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -19,10 +20,7 @@ pub struct Args {
     /// Stand-ins for machines, from 127.0.0.10 up [default: 1, or 3 with --copies 2]
     #[arg(long, value_name = "M")]
     nodes: Option<usize>,
-    /// Node i of M is in zone i*Z/M, and a shard's copies lie in different zones [default: none]
-    #[arg(long, value_name = "Z")]
-    zones: Option<usize>,
-    /// Shard-serving processes in all [default: as last time, or one for every two cores]
+    /// Shard-serving processes in all [default: one for every two cores]
     #[arg(long, value_name = "W")]
     workers: Option<usize>,
     /// How many nodes' disks hold a version before it counts as persisted: 1 or 2 [default: 1]
@@ -43,9 +41,6 @@ struct SecurityArgs {
     /// Clients must give the password in this file
     #[arg(long, value_name = "FILE")]
     password_file: Option<PathBuf>,
-    /// Named users with limited rights, in the format of Redis's `aclfile`
-    #[arg(long, value_name = "FILE")]
-    acl_file: Option<PathBuf>,
     /// Use TLS everywhere, trusting this authority (PEM)
     #[arg(long, value_name = "FILE", requires_all = ["tls_cert", "tls_key"])]
     tls_ca: Option<PathBuf>,
@@ -58,22 +53,10 @@ struct SecurityArgs {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let Args { dir, port, shards, nodes, zones, workers, copies, etcd, tuning, security } = args;
-    let SecurityArgs { password_file, acl_file, tls_ca, tls_cert, tls_key } = security;
+    let Args { dir, port, shards, nodes, workers, copies, etcd, tuning, security } = args;
+    let SecurityArgs { password_file, tls_ca, tls_cert, tls_key } = security;
     let tls = tls_ca.zip(tls_cert.zip(tls_key)).map(|(ca, (cert, key))| TlsPaths { ca, cert, key });
-    let options = UpOptions {
-        dir,
-        port,
-        shards,
-        nodes,
-        zones,
-        workers,
-        copies,
-        etcd,
-        password_file,
-        acl_file,
-        tls,
-        tuning,
-    };
-    Ok(tidemark_node::up(&options)?)
+    let options =
+        UpOptions { dir, port, shards, nodes, workers, copies, etcd, password_file, tls, tuning };
+    Ok(local::up(&options)?)
 }

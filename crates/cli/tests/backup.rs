@@ -73,11 +73,6 @@ fn audit(cluster: &Cluster) -> u64 {
     rounds.min().unwrap()
 }
 
-/// Leaves a test seconds in which to interrupt a restore of the ballast. With so little room, each
-/// of the restore's requests waits for the last one's commit.
-const SLOW_TO_RESTORE: &str =
-    "--max-uncommitted-bytes 1000 --checkpoint-ms 700 --min-checkpoint-ms 700 --max-loss-ms 10000";
-
 /// Enough data that a backup at a low rate spans many versions.
 fn add_ballast(cluster: &Cluster) {
     let (mut client, mut pipe) = (cluster.connect(), redis::pipe());
@@ -127,58 +122,6 @@ fn no_backup_taken_under_load_has_a_credit_without_its_debit() {
         target.connect().call::<()>("FLUSHALL").unwrap();
     }
     assert!(rounds[0] >= 1 && rounds.is_sorted() && rounds[0] < rounds[5], "{rounds:?}");
-}
-
-/// Chains that move an item and its price between players at random, many of which are refused.
-fn trade_in_chains(client: &mut Client, trader: usize, round: usize) -> RedisResult<()> {
-    let (buyer, seller) = ((trader * 7 + round) % ACCOUNTS, (trader + round * 5) % ACCOUNTS);
-    let mut pipe = redis::pipe();
-    pipe.cmd("MULTI").arg("CHAIN");
-    pipe.cmd("DEBIT").arg(format!("gold:{buyer}")).arg(1);
-    pipe.cmd("DEBIT").arg(format!("items:{seller}")).arg(1 + round % 3);
-    pipe.incr(format!("gold:{seller}"), 1).incr(format!("items:{buyer}"), 1 + round % 3);
-    pipe.incr(format!("bought:{buyer}"), 1).incr(format!("sold:{seller}"), 1).cmd("EXEC");
-    let is_refusal = |error: &redis::RedisError| error.to_string().contains("INSUFFICIENT");
-    pipe.exec(&mut client.0).or_else(|error| if is_refusal(&error) { Ok(()) } else { Err(error) })
-}
-
-#[test]
-fn every_chain_in_a_backup_is_whole_or_paid_back_on_any_number_of_shards() {
-    let source = Cluster::up("--shards 8 --nodes 3 --workers 3 --checkpoint-ms 10");
-    let (mut client, is_over) = (source.connect(), Arc::new(AtomicBool::new(false)));
-    for account in 0..ACCOUNTS {
-        client.call::<()>(&format!("SET gold:{account} 20")).unwrap();
-        client.call::<()>(&format!("SET items:{account} 5")).unwrap();
-    }
-    client.commit();
-    let start = |trader| {
-        let (mut client, is_over) = (source.connect(), is_over.clone());
-        thread::spawn(move || {
-            let mut rounds = (0..).take_while(|_| !is_over.load(Relaxed));
-            rounds.try_for_each(|round| trade_in_chains(&mut client, trader, round))
-        })
-    };
-    let trades = Trades { threads: (0..64).map(start).collect(), is_over };
-
-    let (target, mut unfinished) = (Cluster::up("--shards 5 --workers 2"), 0);
-    for attempt in 0..100 {
-        let backup = back_up(&source, &format!("b{attempt}"), "1GiB");
-        let mut restore = spawn(&target, "restore", &backup);
-        assert!(restore.wait_for_exit().success());
-        let mut client = target.connect();
-        let mut total = |name| -> u64 {
-            let mut get = |n| client.call::<Option<u64>>(&format!("GET {name}:{n}")).unwrap();
-            (0..ACCOUNTS).filter_map(&mut get).sum()
-        };
-        assert_eq!([total("gold"), total("items")], [20, 5].map(|each| each * ACCOUNTS as u64));
-        assert_eq!(total("bought"), total("sold"));
-        client.call::<()>("FLUSHALL").unwrap();
-        unfinished += u32::from(restore.output().contains("unfinished chains"));
-        if unfinished == 5 {
-            return trades.finish().unwrap();
-        }
-    }
-    panic!("too few backups caught a chain part way");
 }
 
 #[test]
@@ -277,11 +220,7 @@ fn every_type_and_deadline_comes_back_exactly_and_survives_a_crash() {
         format!("ZADD zset {}", many(|n| format!("{} m{n}", n as f64 / 3.0))),
         "EXPIRE list 100000".to_owned(),
     ];
-    for database in ["SELECT 5", "SELECT 0"] {
-        client.call::<()>(database).unwrap();
-        commands.iter().for_each(|command| client.call::<()>(command).unwrap());
-    }
-    client.call::<()>("DEL number").unwrap();
+    commands.iter().for_each(|command| client.call::<()>(command).unwrap());
     let token: String = client.call("SESSION NEW").unwrap();
     let backup = back_up(&source, "backup", "1GiB");
 
@@ -290,12 +229,8 @@ fn every_type_and_deadline_comes_back_exactly_and_survives_a_crash() {
     succeed(&target, "restore", &backup);
     target.crash();
     target.start(flags);
-    let mut restored = target.connect();
-    for (database, keys) in [("SELECT 0", 8), ("SELECT 5", 9), ("SELECT 6", 0)] {
-        let dumps =
-            [&mut restored, &mut client].map(|it| (it.call::<()>(database).unwrap(), dump(it)).1);
-        assert!(dumps[0].len() == keys && dumps[0] == dumps[1], "{database}");
-    }
+    let restored = dump(&mut target.connect());
+    assert!(restored.len() == 9 && restored == dump(&mut client));
     let refusal = target.connect().call::<()>(&format!("SESSION INFO {token}")).unwrap_err();
     assert_eq!(refusal.code(), Some("BADTOKEN"));
 }
@@ -306,9 +241,6 @@ fn nothing_is_overwritten_and_nothing_damaged_is_restored() {
     add_ballast(&cluster);
     let dir = back_up(&cluster, "backup", "1GiB");
     assert!(spawn(&cluster, "backup", &dir).refusal().contains("is not empty"));
-    assert!(spawn(&cluster, "restore", &dir).refusal().contains("already has keys"));
-    let mut client = cluster.connect();
-    ["FLUSHDB", "SELECT 9", "SET k v"].iter().for_each(|it| client.call::<()>(it).unwrap());
     assert!(spawn(&cluster, "restore", &dir).refusal().contains("already has keys"));
 
     cluster.connect().call::<()>("FLUSHALL").unwrap();
@@ -336,35 +268,6 @@ fn a_backup_that_never_reached_its_cluster_leaves_the_directory_for_the_next() {
     succeed(&cluster, "backup", &dir);
 }
 
-fn load_library(cluster: &Cluster, name: &str) {
-    let code =
-        format!("#!lua name=rules\nredis.register_function('{name}', function() return 1 end)");
-    let mut client = cluster.connect();
-    redis::cmd("FUNCTION").arg(&["LOAD", "REPLACE", &code]).exec(&mut client.0).unwrap();
-    client.commit();
-}
-
-#[test]
-fn a_restore_never_mixes_its_functions_with_any_that_were_there_before() {
-    let source = Cluster::up("--shards 8 --workers 1");
-    let plain = back_up(&source, "plain", "1GiB");
-    load_library(&source, "old");
-    add_ballast(&source);
-    let with_library = back_up(&source, "library", "1GiB");
-
-    let target = Cluster::up(&format!("--shards 2 --workers 2 {SLOW_TO_RESTORE}"));
-    load_library(&target, "new");
-    assert!(spawn(&target, "restore", &with_library).refusal().contains("FUNCTION FLUSH"));
-    target.connect().call::<()>("FUNCTION FLUSH").unwrap();
-
-    let stale = spawn(&target, "restore", &with_library);
-    // The library goes with the first of the backup's eight shards.
-    eventually("two shards' keys", || target.status().column("keys").iter().sum::<u64>() > 400);
-    signal(stale.pid(), Signal::KILL);
-    succeed(&target, "restore", &plain);
-    assert_eq!(target.connect().call::<Vec<Value>>("FUNCTION LIST").unwrap(), []);
-}
-
 #[test]
 fn an_interrupted_restore_serves_nobody_until_another_finishes() {
     let source = Cluster::up("--shards 8 --workers 1");
@@ -374,13 +277,12 @@ fn an_interrupted_restore_serves_nobody_until_another_finishes() {
     source.connect().call::<()>("SET only one").unwrap();
     let small = back_up(&source, "small", "1GiB");
 
-    let flags = &format!("--shards 2 --workers 2 --op-timeout-ms 300 {SLOW_TO_RESTORE}");
+    // With so little room, each of the restore's requests waits for the last one's commit.
+    let flags = "--shards 2 --workers 2 --op-timeout-ms 300 --max-uncommitted-bytes 1000";
     let mut target = Cluster::up(flags);
     let stale = spawn(&target, "restore", &large);
     eventually("the first keys", || target.status().column("keys").iter().any(|&keys| keys > 0));
     signal(stale.pid(), Signal::STOP);
-    // Once those have committed, nothing but the restore keeps a request out.
-    std::thread::sleep(std::time::Duration::from_secs(3));
     let is_closed = |target: &Cluster| {
         let refusal = target.connect().call::<()>("GET ballast:1").unwrap_err();
         refusal.code() == Some("TRYAGAIN") && !target.status().is_healthy()
@@ -389,7 +291,6 @@ fn an_interrupted_restore_serves_nobody_until_another_finishes() {
     target.crash();
     target.start(flags);
     assert!(is_closed(&target), "a restart opened it");
-    eventually("its keys", || target.status().column("keys").iter().any(|&keys| keys > 0));
     let dir = target.scratch().join("of-a-part");
     assert!(spawn(&target, "backup", &dir).refusal().contains("unfinished restore"));
 
@@ -401,29 +302,10 @@ fn an_interrupted_restore_serves_nobody_until_another_finishes() {
 }
 
 #[test]
-fn a_cluster_that_a_restore_has_closed_still_names_a_disk_that_would_stop_the_next() {
-    let source = Cluster::up("--shards 2 --workers 1");
-    add_ballast(&source);
-    let backup = back_up(&source, "backup", "1GiB");
-    let target = Cluster::up(&format!("--shards 1 --workers 1 {SLOW_TO_RESTORE}"));
-    let restore = spawn(&target, "restore", &backup);
-    eventually("the first keys", || target.status().column("keys")[0] > 0);
-    signal(restore.pid(), Signal::KILL);
-    // A file in place of the shard's directory takes no writes, even from root.
-    let dir = target.dir().join("node-0/shard-0");
-    std::fs::rename(&dir, target.scratch().join("aside")).unwrap();
-    std::fs::write(&dir, "").unwrap();
-    eventually("both problems", || {
-        let problem = target.status().shards()[0]["problem"].to_string();
-        problem.contains("until a restore finishes") && problem.contains("shard-0")
-    });
-}
-
-#[test]
-fn no_shard_migrates_under_a_backup_however_uneven_the_traffic_becomes() {
+fn no_shard_shifts_under_a_backup_however_uneven_the_traffic_becomes() {
     let cluster = Cluster::up("--shards 4 --workers 2 --balance-above 100");
     let mut client = cluster.connect();
-    // A key of the same size on each shard, so that there is no reason to migrate as yet.
+    // A key of the same size on each shard, so that there is no reason to shift as yet.
     for shard in 0..4 {
         client.call::<u64>(&format!("SETRANGE {} 300000 x", key_on(shard, 4))).unwrap();
         client.call::<u64>(&format!("SETRANGE {{{}}}2 300000 x", key_on(shard, 4))).unwrap();
@@ -442,38 +324,12 @@ fn no_shard_migrates_under_a_backup_however_uneven_the_traffic_becomes() {
     });
     assert!(backup.wait_for_exit().success());
     assert!(!backup.output().contains("starting the backup again"), "{}", backup.output());
-    eventually("a shard to migrate, now that it may", || {
+    eventually("a shard to shift, now that it may", || {
         load();
         let status = cluster.status();
         let mut workers = status.processes().iter().filter(|process| process["role"] == "worker");
         workers.any(|worker| worker["shards"].as_array().unwrap().len() == 3)
     });
-}
-
-#[test]
-fn no_shard_migrates_between_the_attempts_of_a_backup() {
-    let cluster = Cluster::up("--shards 4 --workers 2 --balance-above 100");
-    let mut client = cluster.connect();
-    for shard in 0..4 {
-        client.call::<u64>(&format!("SETRANGE {} 300000 x", key_on(shard, 4))).unwrap();
-        client.call::<u64>(&format!("SETRANGE {{{}}}2 300000 x", key_on(shard, 4))).unwrap();
-    }
-    let dir = cluster.scratch().join("backup");
-    let backup = spawn(&cluster, "backup --rate 16KiB", &dir);
-    wait_until_under_way(&dir);
-    // The leader hears of the backup with the workers' next periodic report of their state.
-    std::thread::sleep(std::time::Duration::from_secs(1));
-    let interrupted = std::time::Instant::now();
-    signal(backup.pid(), Signal::KILL);
-    eventually("a shard to migrate", || {
-        for shard in [0, 1].repeat(50) {
-            client.call::<u64>(&format!("STRLEN {}", key_on(shard, 4))).unwrap();
-        }
-        let status = cluster.status();
-        let mut workers = status.processes().iter().filter(|process| process["role"] == "worker");
-        workers.any(|worker| worker["shards"].as_array().unwrap().len() == 3)
-    });
-    assert!(interrupted.elapsed().as_secs() >= 3, "a second attempt would have been interrupted");
 }
 
 #[test]
@@ -499,7 +355,7 @@ fn a_backup_ends_although_the_writes_outrun_its_rate() {
 
 #[test]
 fn a_key_that_no_one_command_could_write_comes_back_and_survives_a_crash() {
-    let source = Cluster::up("--shards 2 --workers 1 --op-timeout-ms 30000");
+    let source = Cluster::up("--shards 2 --workers 1");
     let (name, element) = (format!("{{k}}{}", "n".repeat(2 << 20)), "x".repeat(63 << 20));
     let far_off = i64::MAX - 1;
     let mut client = source.connect();
@@ -509,7 +365,7 @@ fn a_key_that_no_one_command_could_write_comes_back_and_survives_a_crash() {
     client.commit();
     let backup = back_up(&source, "backup", "1GiB");
 
-    let flags = "--shards 3 --workers 1 --op-timeout-ms 30000";
+    let flags = "--shards 3 --workers 1";
     let mut target = Cluster::up(flags);
     succeed(&target, "restore", &backup);
     target.crash();

@@ -9,9 +9,8 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
-use tidemark_node::stores::embedded::EmbeddedStore;
-
 use common::*;
+use tidemark_server::coordinator::embedded::EmbeddedStore;
 
 const SMALL: &str = "--shards 2 --workers 2";
 
@@ -228,7 +227,6 @@ fn a_shard_whose_committed_data_is_damaged_refuses_to_serve_and_says_why() {
     });
 }
 
-#[test_with::root()]
 #[test]
 fn a_full_disk_commits_nothing_more_says_so_and_loses_nothing() {
     let mut cluster = Cluster::stopped();
@@ -249,28 +247,11 @@ fn a_full_disk_commits_nothing_more_says_so_and_loses_nothing() {
     assert_eq!(cluster.connect().call("STRLEN large"), Ok(4 << 20));
 }
 
-#[test_with::root()]
-#[test]
-fn overwrites_never_fill_a_disk_that_has_room_for_the_data_twice() {
-    let mut cluster = Cluster::stopped();
-    let Some(_disk) = SmallDisk::mount(cluster.dir().join("node-0")) else { return };
-    cluster.start("--shards 4 --workers 1");
-    let (mut client, value) = (cluster.connect(), "x".repeat(100 << 10));
-    // 13 MiB of data, written three times over at no more than 3 MiB a second, on 32 MiB of disk.
-    for key in (0..130).cycle().take(3 * 130) {
-        client.call::<()>(&format!("SET {key} {value}")).unwrap();
-        client.commit();
-        std::thread::sleep(std::time::Duration::from_millis(33));
-    }
-    assert_eq!(cluster.wait_until_healthy().worldline(), 1);
-}
-
-#[test_with::root()]
 #[test]
 fn the_embedded_store_outlives_a_full_disk() {
-    use tidemark_coordinator::{CoordinatorStore, StoreReply, StoreRequest, Swap};
-    use tidemark_node::stores::embedded::EmbeddedStore;
-    use tidemark_proto::Revision;
+    use tidemark_server::coordinator::embedded::EmbeddedStore;
+    use tidemark_server::coordinator::{CoordinatorStore, StoreReply, StoreRequest, Swap};
+    use tidemark_wire::Revision;
 
     let scratch = tempfile::tempdir().unwrap();
     let Some(disk) = SmallDisk::mount(scratch.path().join("disk")) else { return };
@@ -292,7 +273,6 @@ fn await_problem(cluster: &Cluster, words: &str) {
     eventually(words, || cluster.status().0["problems"].to_string().contains(words));
 }
 
-#[test_with::root()]
 #[test]
 fn a_cluster_on_one_full_disk_is_read_and_backed_up_even_after_a_crash() {
     let mut cluster = Cluster::stopped();

@@ -39,15 +39,11 @@ struct Bench {
 
 impl Bench {
     fn start(cluster: &Cluster, name: &str, flags: &str) -> Bench {
-        Bench::start_on(WORKLOAD, cluster, name, flags)
-    }
-
-    fn start_on(text: &str, cluster: &Cluster, name: &str, flags: &str) -> Bench {
         let file = |ending| cluster.scratch().join(format!("{name}.{ending}"));
         let (workload, report, log) = (file("toml"), file("json"), file("log"));
-        std::fs::write(&workload, text).unwrap();
+        std::fs::write(&workload, WORKLOAD).unwrap();
         let mut command = tidemark(["bench", "--json", "--warmup", "0"]);
-        command.arg(workload).args(flags.split_whitespace());
+        command.arg(workload).args(flags.split(' '));
         if !flags.contains("--cluster") && !flags.contains("--redis") {
             command.arg("--dir").arg(cluster.dir());
         }
@@ -162,43 +158,17 @@ fn gold_from_nowhere_fails_the_run() {
 
 #[test]
 fn every_answer_is_right_through_the_death_of_a_worker_the_coordinator_and_everything() {
-    run_through_deaths("--seconds 15 --threads 2 --tcp");
-}
-
-/// Two cores are too few for these two workers to share memory, so there it uses TCP.
-#[test]
-fn every_answer_is_right_through_those_deaths_through_shared_memory() {
-    for client in ["reactor", "async"] {
-        run_through_deaths(&format!("--seconds 15 --threads 2 --client {client}"));
-    }
-}
-
-#[test]
-fn a_client_shares_memory_only_with_one_node_that_allows_it() {
-    for (shape, flags, is_shared) in [
-        ("--workers 1", "", true),
-        ("--workers 1", "--tcp", false),
-        ("--workers 1 --no-shared-memory", "", false),
-        ("--workers 2 --nodes 2", "", false),
-    ] {
-        let cluster = Cluster::up(&format!("--shards 8 {shape}"));
-        let flags = format!("--seconds 2 --threads 1 {flags}");
-        let mut bench = Bench::start_on(WORKLOAD, &cluster, "run", &flags);
-        bench.wait_until_measuring();
-        let maps = read(Path::new(&format!("/proc/{}/maps", bench.child.id())));
-        assert_eq!(maps.contains("tidemark-link"), is_shared, "{shape} {flags}");
-        assert_eq!(bench.clean_report()["shares_memory"], is_shared, "{shape} {flags}");
-    }
+    run_through_deaths("--seconds 15 --threads 2");
 }
 
 #[test]
 fn every_answer_is_right_through_those_deaths_when_threads_share_their_connections() {
-    run_through_deaths("--seconds 15 --threads 3 --io-threads 2");
+    run_through_deaths("--seconds 15 --threads 3 --couriers 2");
 }
 
 #[test]
 fn every_answer_is_right_through_those_deaths_with_the_async_client() {
-    run_through_deaths("--seconds 15 --threads 3 --client async --tcp");
+    run_through_deaths("--seconds 15 --threads 3 --client async");
 }
 
 #[test]
@@ -206,24 +176,12 @@ fn every_answer_is_right_through_those_deaths_with_tokens() {
     run_through_deaths("--seconds 15 --threads 3 --client resp");
 }
 
-#[test]
-fn gold_and_goods_are_conserved_through_those_deaths_when_sales_are_chains() {
-    for client in ["reactor", "async", "resp"] {
-        let flags = format!("--seconds 6 --threads 2 --client {client} --tcp");
-        run_through_deaths_on(&format!("{WORKLOAD}\nsale = 10"), &flags);
-    }
-}
-
 fn run_through_deaths(bench_flags: &str) {
-    run_through_deaths_on(WORKLOAD, bench_flags);
-}
-
-fn run_through_deaths_on(workload: &str, bench_flags: &str) {
     // Checkpoints this far apart leave work uncommitted whenever a process dies.
     const FLAGS: &str =
         "--shards 8 --workers 2 --checkpoint-ms 200 --min-checkpoint-ms 200 --on-crash rollback";
     let mut cluster = Cluster::up(FLAGS);
-    let mut bench = Bench::start_on(workload, &cluster, "run", bench_flags);
+    let mut bench = Bench::start(&cluster, "run", bench_flags);
     bench.wait_until_measuring();
     for role in ["worker", "coordinator"] {
         let_it_run(&cluster);
@@ -257,7 +215,6 @@ fn the_reports_of_two_parts_merge_into_one_that_balances() {
     assert!(!merge(&parts[..1]).status.success());
 }
 
-#[test_with::executable("redis-server")]
 #[test]
 fn a_redis_cluster_passes_the_same_checks() {
     /// Stops the masters, however the test ends.
@@ -280,9 +237,7 @@ fn a_redis_cluster_passes_the_same_checks() {
     let place = Cluster::stopped();
     let (masters, port) = (Masters(place.dir()), place.ports.first.to_string());
     assert!(masters.script("start", &["3", "everysec", &port]));
-    for sharing in ["--io-threads 0", "--io-threads 2"] {
-        let flags = format!("--seconds 1 --threads 2 {sharing} --redis 127.0.0.1:{port}");
-        let report = Bench::start(&place, "run", &flags).clean_report();
-        assert_eq!((&report["shards"], &report["debits_worked_share"]), (&3.into(), &1.0.into()));
-    }
+    let flags = format!("--seconds 1 --threads 2 --redis 127.0.0.1:{port}");
+    let report = Bench::start(&place, "run", &flags).clean_report();
+    assert_eq!((&report["shards"], &report["debits_worked_share"]), (&3.into(), &1.0.into()));
 }

@@ -32,27 +32,10 @@ fn sessions_that_lose_operations_to_crashes_are_told_exactly() {
 }
 
 #[test]
-fn scripts_and_streams_roll_back_with_everything_else() {
-    let faults = "--seconds 6 --faults kill-worker,kill-all --on-crash rollback";
-    let said = chaos(&format!("--scripts {faults} --shards 4 --nodes 2 --workers 2"));
-    assert!(!said.contains("\n0 rollbacks told"), "{said}");
-}
-
-#[test]
 fn workers_that_are_killed_or_paused_under_load_cost_no_rollback() {
     for copies in [1, 2] {
         let shape = format!("--shards 6 --nodes 3 --workers 3 --copies {copies}");
         chaos(&format!("--seconds 5 --faults kill-worker,pause-worker {shape}"));
-    }
-}
-
-#[test]
-fn chains_are_whole_or_not_at_all_through_crashes() {
-    for on_crash in ["rollback", "recover"] {
-        let shape = format!("--shards 6 --nodes 3 --workers 3 --on-crash {on_crash}");
-        let faults = "--faults kill-worker,gateway,kill-all";
-        let said = chaos(&format!("--chains --seconds 5 {faults} {shape}"));
-        assert!(said.contains(" chains whole"), "{said}");
     }
 }
 
@@ -78,7 +61,6 @@ fn has_firewall() -> bool {
     firewall.is_ok_and(|output| output.status.success())
 }
 
-#[test_with::root()]
 #[test]
 fn one_stalled_connection_to_the_leader_costs_no_rollback() {
     if !has_firewall() {
@@ -87,7 +69,6 @@ fn one_stalled_connection_to_the_leader_costs_no_rollback() {
     chaos("--seconds 1 --faults stall-link --shards 4 --nodes 2 --workers 2");
 }
 
-#[test_with::root()]
 #[test]
 fn a_relays_stalled_connection_to_the_leader_costs_no_rollback() {
     if !has_firewall() {
@@ -106,26 +87,6 @@ fn workers_behind_a_relay_that_is_killed_or_paused_lose_nothing_that_was_committ
             "--seconds 6 --faults kill-worker,pause-worker {shape} --on-crash {on_crash}"
         ));
     }
-}
-
-#[test_with::root()]
-#[test]
-fn a_slow_machine_is_named_and_loses_its_shards_with_no_rollback() {
-    if !has_firewall() || !std::path::Path::new("/dev/net/tun").exists() {
-        return skip("late packets need root, nftables and a TUN device");
-    }
-    chaos("--seconds 1 --faults late-machine --shards 8 --nodes 4 --workers 4 --copies 2");
-}
-
-#[test]
-fn every_shard_serves_again_after_one_rollback_when_a_zone_is_lost() {
-    chaos("--seconds 1 --faults lose-zone --shards 12 --nodes 6 --zones 3 --workers 6 --copies 2");
-}
-
-#[test]
-fn forwarders_that_are_killed_or_paused_run_nothing_twice_and_cost_no_rollback() {
-    let shape = "--shards 8 --nodes 4 --workers 4 --relay-above 0";
-    chaos(&format!("--seconds 6 --faults kill-worker,pause-worker {shape} --forwarded"));
 }
 
 #[test]

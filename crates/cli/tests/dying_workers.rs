@@ -57,26 +57,6 @@ fn workers_that_die_just_as_the_cluster_is_stopped_lose_nothing() {
 }
 
 #[test]
-fn a_worker_that_is_waiting_to_be_restarted_loses_nothing_at_a_clean_stop() {
-    let mut cluster = Cluster::up(&format!("{RARE_COMMITS} --workers 1 --op-timeout-ms 60000"));
-    let mut client = cluster.connect();
-    // An abort counts as its own failure, and after the second it waits 100 ms.
-    let mut worker = cluster.wait_until_healthy().pids("worker")[0];
-    signal(worker, Signal::ABORT);
-    eventually("it to die", || !is_alive(worker));
-    worker = cluster.wait_until_healthy().pids("worker")[0];
-    assert_eq!(client.count(SHARDS), [1; SHARDS]);
-    signal(worker, Signal::ABORT);
-    while is_alive(worker) {
-        std::thread::yield_now();
-    }
-    std::thread::sleep(std::time::Duration::from_millis(20));
-    cluster.stop();
-    cluster.start("");
-    assert_eq!(cluster.connect().counters(SHARDS), [1; SHARDS]);
-}
-
-#[test]
 fn a_large_uncommitted_value_outlives_its_worker() {
     let cluster = Cluster::up(&format!("{RARE_COMMITS} --workers 1 --op-timeout-ms 60000"));
     let (mut client, key) = (cluster.connect(), key_on(0, SHARDS));

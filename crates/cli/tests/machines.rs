@@ -1,5 +1,4 @@
-//! Several nodes: coordinators and etcd members that die, disks that vanish, nodes that come and
-//! go.
+//! Several nodes: coordinators and etcd members that die, disks that vanish, nodes that come and go.
 
 mod common;
 
@@ -11,8 +10,8 @@ const LEASE_MS: u64 = Fleet::LEASE_MS;
 const SHARDS: usize = Fleet::SHARDS;
 
 fn three_nodes(flags: &str) -> Cluster {
-    let timeout = format!("--lease-ms {LEASE_MS} --op-timeout-ms 30000");
-    Cluster::up(&format!("--shards {SHARDS} --nodes 3 --workers 3 {timeout} {flags}"))
+    let patience = format!("--lease-ms {LEASE_MS} --op-timeout-ms 30000");
+    Cluster::up(&format!("--shards {SHARDS} --nodes 3 --workers 3 {patience} {flags}"))
 }
 
 fn leader(status: &Status) -> u32 {
@@ -26,7 +25,6 @@ fn wait_for_commits(cluster: &Cluster) -> Vec<u64> {
     wait_for("every shard to commit more", || answer().filter(is_later))
 }
 
-#[test_with::executable(etcd)]
 #[test]
 fn losing_the_leading_coordinator_costs_no_rollback() {
     let Some(etcd) = Etcd::start() else { return };
@@ -45,7 +43,6 @@ fn losing_the_leading_coordinator_costs_no_rollback() {
     assert_eq!(cluster.wait_until_healthy().worldline(), 1);
 }
 
-#[test_with::executable(etcd)]
 #[test]
 fn losing_any_member_of_etcd_costs_no_rollback() {
     let Some(etcd) = Etcd::start() else { return };
@@ -189,24 +186,6 @@ fn stopping_every_node_loses_nothing_when_the_last_is_left_with_one_copy() {
 }
 
 #[test]
-fn a_key_that_expires_while_the_last_node_is_alone_costs_no_rollback_when_that_stops() {
-    const TTL: std::time::Duration = std::time::Duration::from_secs(4);
-    let fleet = Fleet(Cluster::stopped());
-    fleet.configure("copies = 2", 3);
-    let mut nodes = fleet.start(3);
-    fleet.wait_until_healthy();
-    let mut client = fleet.0.connect();
-    client.call::<()>(&format!("SET {} 1 EX {}", key_on(0, SHARDS), TTL.as_secs())).unwrap();
-    client.commit();
-    nodes[1..].iter_mut().rev().for_each(Running::stop);
-    std::thread::sleep(TTL);
-    nodes[0].stop();
-    let _nodes = fleet.start(3);
-    assert_eq!(fleet.wait_until_healthy().worldline(), 1);
-}
-
-#[test_with::executable(etcd)]
-#[test]
 fn stopping_every_node_loses_nothing_when_the_lead_passes_from_each_to_the_next() {
     let Some(etcd) = Etcd::start() else { return };
     stop_one_after_another(&format!("copies = 2\netcd = {:?}", etcd.urls), [0, 1, 2], 100);
@@ -225,7 +204,6 @@ fn a_worker_that_hangs_is_replaced() {
     assert_eq!(cluster.connect().counters(2), counts);
 }
 
-#[test_with::executable(etcd)]
 #[test]
 fn an_etcd_that_asks_for_no_certificate_needs_only_its_authority_named() {
     let fleet = Fleet(Cluster::stopped());
@@ -241,7 +219,6 @@ fn an_etcd_that_asks_for_no_certificate_needs_only_its_authority_named() {
     client.commit();
 }
 
-#[test_with::executable(etcd)]
 #[test]
 fn an_etcd_that_is_emptied_is_written_again_by_the_leader_and_otherwise_founds_nothing() {
     let Some(etcd) = Etcd::start() else { return };
@@ -276,11 +253,10 @@ fn an_etcd_that_is_emptied_is_written_again_by_the_leader_and_otherwise_founds_n
     has_refused(&nodes[0], "store is empty, but node 1");
 }
 
-#[test_with::executable(etcd)]
 #[test]
 fn an_old_etcd_is_refused_until_it_is_rewound_though_a_witness_is_gone_for_good() {
-    use tidemark_coordinator::{CoordinatorStore, StoreReply, StoreRequest, Swap};
-    use tidemark_node::stores::etcd::{EtcdOptions, EtcdStore};
+    use tidemark_server::coordinator::etcd::{EtcdOptions, EtcdStore};
+    use tidemark_server::coordinator::{CoordinatorStore, StoreReply, StoreRequest, Swap};
 
     let Some(etcd) = Etcd::start() else { return };
     let (urls, cluster_name) = (etcd.urls.clone(), "main".to_owned());
@@ -317,7 +293,7 @@ fn an_old_etcd_is_refused_until_it_is_rewound_though_a_witness_is_gone_for_good(
 #[test]
 fn the_example_config_is_valid() {
     let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/tidemark.toml");
-    tidemark_node::Config::load(path.as_ref()).unwrap().validate().unwrap();
+    tidemark_server::node::Config::load(path.as_ref()).unwrap().validate().unwrap();
 }
 
 #[test]
@@ -373,7 +349,7 @@ fn only_a_native_client_with_the_peer_secret_can_make_a_token_that_gateways_acce
     let secret = fs::read_to_string(cluster.dir().join("coordinator/peer-secret")).unwrap();
     let export_with = |peer_secret: Option<&str>| {
         let security = Security { peer_secret: peer_secret.map(Into::into), ..Security::default() };
-        let config = Config { security, connect_timeout: common::TIMEOUT, ..Config::default() };
+        let config = Config { security, connect_timeout: common::PATIENCE, ..Config::default() };
         let client = pollster::block_on(Client::connect_with(&cluster.gateway(0), config)).unwrap();
         let token = pollster::block_on(client.session().token()).unwrap();
         pollster::block_on(client.resume(&token)).expect("its own kind accept it");

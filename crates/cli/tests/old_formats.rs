@@ -68,7 +68,6 @@ fn an_old_data_directory_opens_and_goes_on_through_a_crash() {
     assert_eq!(cluster.connect().counters(4), counts);
 }
 
-#[test_with::executable(faketime)]
 #[test]
 fn old_tokens_keep_their_place_their_losses_and_their_receipts() {
     let library =

@@ -7,15 +7,14 @@ use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::path::Path;
 
+use common::*;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use tidemark_coordinator::{Contents, CoordinatorStore, StoreReply, StoreRequest, Swap};
-use tidemark_node::stores::embedded::{EmbeddedError, EmbeddedStore};
-use tidemark_node::stores::etcd::{EtcdOptions, EtcdStore};
-use tidemark_proto::Revision;
-use tidemark_runtime::TlsFiles;
-
-use common::*;
+use tidemark_server::coordinator::embedded::{EmbeddedError, EmbeddedStore};
+use tidemark_server::coordinator::etcd::{EtcdOptions, EtcdStore};
+use tidemark_server::coordinator::{Contents, CoordinatorStore, StoreReply, StoreRequest, Swap};
+use tidemark_wire::Revision;
+use tidemark_wire::net::TlsFiles;
 
 fn put(expected: u64, name: &str, value: &[u8]) -> StoreRequest {
     let (puts, deletes) = (vec![(name.to_owned(), value.to_vec())], Vec::new());
@@ -138,7 +137,6 @@ fn power_lost_during_a_swap_leaves_the_embedded_store_before_it_or_after_it() {
     }
 }
 
-#[test_with::executable(etcd)]
 #[test]
 fn etcd_acts_like_a_map_for_two_coordinators_and_keeps_clusters_apart() {
     let Some(etcd) = Etcd::start() else { return };
@@ -171,7 +169,6 @@ fn swallow_answers(url: &str) -> String {
     format!("http://{front}")
 }
 
-#[test_with::executable(etcd)]
 #[test]
 fn a_swap_whose_answer_is_lost_is_found_to_have_happened() {
     let Some(etcd) = Etcd::start() else { return };
@@ -181,7 +178,6 @@ fn a_swap_whose_answer_is_lost_is_found_to_have_happened() {
     assert_eq!(store.call(StoreRequest::ReadRevision), StoreReply::Revision(Revision(1)));
 }
 
-#[test_with::executable(etcd)]
 #[test]
 fn etcds_old_history_is_compacted_away() {
     let Some(etcd) = Etcd::start() else { return };
@@ -196,7 +192,6 @@ fn etcds_old_history_is_compacted_away() {
     eventually("a compaction", is_compacted);
 }
 
-#[test_with::executable(etcd)]
 #[test]
 fn etcd_is_reached_over_tls_with_a_client_certificate() {
     let [ours, theirs] = [(); 2].map(|()| tempfile::tempdir().unwrap());

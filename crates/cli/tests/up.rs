@@ -221,7 +221,7 @@ fn the_demo_finds_its_books_in_order() {
 }
 
 #[test]
-fn a_busy_workers_shards_migration_with_no_rollback_and_stay_migrated_through_a_restart() {
+fn a_busy_workers_shards_shift_with_no_rollback_and_stay_shifted_through_a_restart() {
     let flags = "--shards 4 --workers 2 --balance-above 100";
     let mut cluster = Cluster::up(flags);
     let shares = |cluster: &Cluster| -> Vec<usize> {
@@ -240,7 +240,7 @@ fn a_busy_workers_shards_migration_with_no_rollback_and_stay_migrated_through_a_
             );
         }
     };
-    eventually("a shard to migrate", || {
+    eventually("a shard to shift", || {
         count(&mut client);
         shares(&cluster) == [1, 3]
     });
@@ -252,28 +252,6 @@ fn a_busy_workers_shards_migration_with_no_rollback_and_stay_migrated_through_a_
     cluster.start(flags);
     assert_eq!(shares(&cluster), [1, 3]);
     count(&mut cluster.connect());
-}
-
-#[test]
-fn a_nodes_memory_limit_is_shared_by_its_workers_and_shards_migration_under_it() {
-    let cluster = Cluster::up("--shards 4 --workers 2 --balance-above 100 --max-memory 8MiB");
-    let (mut client, workers) = (cluster.connect(), cluster.wait_until_healthy().column("worker"));
-    let (value, big) = ("x".repeat(100_000), key_on(0, 4));
-    let push = |client: &mut Client| client.call::<u64>(&format!("RPUSH {big} {value}"));
-    // Three quarters of the limit, on one worker of two.
-    (0..60).for_each(|_| _ = push(&mut client).unwrap());
-    eventually("a shard to migrate", || {
-        for shard in [0, 1].repeat(50) {
-            client.call::<u64>(&format!("EXISTS {}", key_on(shard, 4))).unwrap();
-        }
-        cluster.status().column("worker") != workers
-    });
-    let more = (0..60).take_while(|_| push(&mut client).is_ok()).count();
-    assert!((5..30).contains(&more), "{more} more values fitted");
-    let set_elsewhere = || cluster.connect().call::<String>(&format!("SET {} 1", key_on(3, 4)));
-    assert!(set_elsewhere().unwrap_err().to_string().contains("OOM"));
-    cluster.connect().call::<u64>(&format!("DEL {big}")).unwrap();
-    assert_eq!(set_elsewhere().unwrap(), "OK");
 }
 
 #[test]
@@ -292,7 +270,7 @@ fn the_cluster_stays_healthy_while_shards_move_between_the_workers_of_a_node() {
         });
         let (start, mut problems) = (Instant::now(), Vec::new());
         let mut settled_polls = 0;
-        while settled_polls < 50 && start.elapsed() < TIMEOUT {
+        while settled_polls < 50 && start.elapsed() < PATIENCE {
             let status = cluster.status();
             problems.extend((!status.is_healthy()).then(|| status.0["problems"].clone()));
             settled_polls += usize::from(status.column("worker") != workers);
@@ -305,9 +283,9 @@ fn the_cluster_stays_healthy_while_shards_move_between_the_workers_of_a_node() {
 
 #[test]
 fn workers_go_through_relays_and_each_relay_can_be_restarted_with_no_rollback() {
-    // Each worker and each node's supervisor has two paths to the coordinator.
-    restart_each_relay("rollback", 12);
-    restart_each_relay("recover", 12);
+    // Each worker has a link for the coordinator, and two for its lifeline. A supervisor has two.
+    restart_each_relay("rollback", 9);
+    restart_each_relay("recover", 15);
 }
 
 fn restart_each_relay(on_crash: &str, links: usize) {
@@ -330,12 +308,4 @@ fn restart_each_relay(on_crash: &str, links: usize) {
     }
     load.finish();
     assert_eq!(cluster.status().worldline(), 1);
-}
-
-#[test]
-fn a_restart_that_names_no_workers_keeps_their_number() {
-    let mut cluster = Cluster::up("--shards 64 --workers 3");
-    cluster.stop();
-    cluster.start("");
-    assert_eq!(cluster.status().pids("worker").len(), 3);
 }

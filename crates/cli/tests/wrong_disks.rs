@@ -64,6 +64,11 @@ fn crash_and_wait(cluster: &mut Cluster) {
     fs::File::open(cluster.dir().join("run/up.json")).unwrap().lock().unwrap();
 }
 
+#[track_caller]
+fn wait_until_it_says(running: &Running, words: &str) {
+    eventually(words, || running.output().contains(words));
+}
+
 #[test]
 fn swapped_disks_are_refused_untouched() {
     let mut cluster = counted("");
@@ -88,8 +93,8 @@ fn swapped_disks_with_no_labels_are_known_by_their_shards() {
     swap(&first, &second);
     let before = [&first, &second].map(|dir| contents(dir));
     let mut up = cluster.spawn(THREE_NODES);
-    up.wait_until_it_says("holds the shards of node 1, and lacks those of node 0");
-    up.wait_until_it_says("holds the shards of node 0, and lacks those of node 1");
+    wait_until_it_says(&up, "holds the shards of node 1, and lacks those of node 0");
+    wait_until_it_says(&up, "holds the shards of node 0, and lacks those of node 1");
     up.stop();
     assert_unchanged(&first, &before[0]);
     assert_unchanged(&second, &before[1]);
@@ -121,7 +126,7 @@ fn a_disk_is_not_labelled_while_another_node_is_away_whose_disk_it_may_be() {
     fs::remove_file(&label).unwrap();
     let mut nodes: Vec<_> =
         (0..2).map(|id| spawn_node(&cluster, &format!("n{id}"), id, "")).collect();
-    nodes[0].wait_until_it_says("gateway started");
+    wait_until_it_says(&nodes[0], "gateway started");
     count_once(&cluster);
     // A worker asks once a second whether it may label its disk.
     std::thread::sleep(std::time::Duration::from_secs(3));
@@ -146,7 +151,6 @@ fn disks_that_are_swapped_under_running_nodes_are_left_alone_until_they_are_swap
     assert_eq!(cluster.connect().counters(SHARDS), [2; SHARDS]);
 }
 
-#[test_with::root()]
 #[test]
 fn nothing_is_saved_in_the_mount_point_of_a_disk_that_is_unmounted() {
     let cluster = Cluster::stopped();
@@ -202,13 +206,12 @@ fn bind(disk: &SmallDisk, at: &Path) -> SmallDisk {
     SmallDisk(at.into())
 }
 
-#[test_with::root()]
 #[test]
 fn with_one_copy_a_node_that_starts_before_its_disk_is_mounted_waits_for_it() {
     // Its shards are empty, so the bare mount point would do for them.
     let Some((cluster, aside)) = stopped_and_unmounted("") else { return };
     let (dir, mut up) = (node_dir(&cluster, 1), cluster.spawn(THREE_NODES));
-    up.wait_until_it_says("has been unmounted");
+    wait_until_it_says(&up, "has been unmounted");
     assert!(contents(&dir).is_empty());
     let disk = bind(&aside, &dir);
     up.wait_until_ready();
@@ -219,12 +222,11 @@ fn with_one_copy_a_node_that_starts_before_its_disk_is_mounted_waits_for_it() {
     cluster.spawn(THREE_NODES).wait_until_ready();
 }
 
-#[test_with::root()]
 #[test]
 fn with_two_copies_a_node_whose_disk_is_not_mounted_says_so_and_is_refilled() {
     let Some((mut cluster, _aside)) = stopped_and_unmounted("--copies 2") else { return };
     cluster.start(THREE_NODES);
-    cluster.running().wait_until_it_says("node 1's disk is not mounted");
+    wait_until_it_says(cluster.running(), "node 1's disk is not mounted");
     cluster.wait_until_healthy();
 }
 
@@ -262,7 +264,7 @@ fn another_clusters_disk_is_refused_untouched_with_or_without_its_label() {
     swap(&dir, &node_dir(&theirs, 1));
     for _ in 0..2 {
         let (before, mut up) = (contents(&dir), ours.spawn(THREE_NODES));
-        up.wait_until_it_says("its disk belongs to another cluster");
+        wait_until_it_says(&up, "its disk belongs to another cluster");
         up.stop();
         assert_unchanged(&dir, &before);
         let _ = fs::remove_file(dir.join("label"));
@@ -306,7 +308,7 @@ fn a_second_node_can_take_neither_the_disk_nor_the_id_of_one_that_runs() {
 
     let load = Load::start(&cluster.gateway(0), SHARDS);
     let empty = spawn_node(&cluster, "second", 1, &elsewhere);
-    empty.wait_until_it_says("worker 0 of node 1 is already running");
+    wait_until_it_says(&empty, "worker 0 of node 1 is already running");
     load.finish();
     assert_eq!(Status::wait_until_healthy(|| status_of_nodes(&cluster)).worldline(), 1);
 }
@@ -318,7 +320,7 @@ fn a_cloned_node_never_joins_but_the_node_itself_may_move() {
     let port = format!("port = {}", ports.first);
     let clone =
         spawn_node(&cluster, "clone", 1, &format!("{port}\ndir = 'clone'\ndata_dir = 'copy'"));
-    clone.wait_until_it_says("its disk is a copy of node 1's");
+    wait_until_it_says(&clone, "its disk is a copy of node 1's");
     count_once(&cluster);
     let mut through_clone = Client::connect(&format!("127.0.0.11:{}", ports.first));
     through_clone.0.set_read_timeout(Some(std::time::Duration::from_secs(1))).unwrap();
@@ -419,7 +421,7 @@ fn a_node_of_a_clone_that_has_gone_further_does_not_keep_the_originals_coordinat
     let stray = spawn_node(&cluster, "stray", 1, &edit);
 
     let mut nodes = vec![spawn_node(&cluster, "n0", 0, "")];
-    stray.wait_until_it_says("its disk is a copy of node 1's");
+    wait_until_it_says(&stray, "its disk is a copy of node 1's");
     nodes.extend((1..3).map(|id| spawn_node(&cluster, &format!("n{id}"), id, "")));
     nodes.iter_mut().for_each(Running::wait_until_ready);
     assert!(!nodes[0].output().contains("it is an old copy"));
@@ -444,7 +446,6 @@ fn a_copy_whose_store_was_taken_before_its_disks_is_refused_until_it_is_rewound(
     assert_eq!(original.connect().counters(SHARDS), [2; SHARDS]);
 }
 
-#[test_with::executable(etcd)]
 #[test]
 fn a_clone_never_takes_the_originals_store_in_etcd_but_the_original_may_change_its_port() {
     let Some(etcd) = Etcd::start() else { return };

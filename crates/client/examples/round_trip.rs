@@ -5,7 +5,7 @@
 //! Times are the client thread's processor time, in the quickest of many stretches: the one that
 //! the rest of the machine disturbed least.
 
-#[path = "../../client-core/tests/common/mod.rs"]
+#[path = "../tests/common/mod.rs"]
 mod common;
 
 use std::net::SocketAddr;
@@ -13,11 +13,10 @@ use std::time::Duration;
 
 use tidemark_client::{Call, Core, Mode, Options, Reactor};
 use tidemark_dpr::{ClientId, Edge, Now, Session, ShardId, Version};
-use tidemark_proto::{
-    Change, ClientToWorker, Event, Feed, Frame, Frames, Link, Links, Message, Outcome, Revision,
-    Step, Trust, View, WorkerToClient,
+use tidemark_wire::net::{Hub, Security};
+use tidemark_wire::{
+    Change, Event, Feed, Frame, Frames, Link, Links, Message, Outcome, Revision, Step, Trust, View,
 };
-use tidemark_runtime::{Hub, Security};
 
 const WORKERS: usize = 16;
 const SHARDS: usize = 128;
@@ -59,10 +58,8 @@ fn answer(frames: &[u8], view: &View, out: &mut Vec<u8>) {
                 body.extend_from_slice(&[0; 8]);
                 Outcome::Ran(Version(1))
             }),
-            Frame::Message(message)
-                if matches!(message.decode(), Some(ClientToWorker::Subscribe)) =>
-            {
-                WorkerToClient::Feed(Feed::Whole(view.clone().into())).encode(out);
+            Frame::Message(message) if matches!(*message, Message::Subscribe) => {
+                Message::Feed(Feed::Whole(view.clone().into())).encode(out);
             }
             _ => {}
         }
@@ -139,7 +136,7 @@ fn cut_with_a_million_waiting() -> Duration {
     for revision in (2..1002).map(Revision) {
         let changes = vec![Change::Cut(view.frontier.cut.clone())];
         let step = Feed::Step(Step { revision, changes, fenced: view.frontier.fenced });
-        core.handle_event(now, Event::Received(feed, WorkerToClient::Feed(step).to_frame()));
+        core.handle_event(now, Event::Received(feed, Message::Feed(step).to_frame()));
     }
     (processor_time() - start) / 1000
 }

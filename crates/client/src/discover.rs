@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use rand::seq::SliceRandom;
-use tidemark_runtime::{Security, Stream, Tls, os_rng};
+use tidemark_wire::net::{Security, Stream, Tls, os_rng};
 
 const GATEWAY_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_ANSWER_BYTES: u64 = 1 << 20;
@@ -49,9 +49,7 @@ pub fn seeds_in(dir: &Path) -> Result<Vec<SocketAddr>, ConnectError> {
     let seeds = File::open(&path).and_then(|file| {
         // `up` holds a lock on it. Without one it is stale, or a copy that names the original.
         if file.try_lock_shared().is_ok() {
-            return Err(io::Error::other(
-                "the cluster is not running; start it with `tidemark up`",
-            ));
+            return Err(io::Error::other("the cluster is not running"));
         }
         io::read_to_string(file)?.split_whitespace().map(parse_address).collect()
     });

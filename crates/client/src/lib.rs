@@ -40,30 +40,28 @@
 //!
 //! A failure can undo the newest operations of a session, but never one without all that followed
 //! it: the credit cannot outlive its debit. The session is then told what it lost, by
-//! [`Error::Rollback`]. For a trade that happens whole or not at all, even if this process dies,
-//! use [`Session::chain`], as `examples/trade.rs` does. `clients/README.md` has the rules that this
-//! library shares with those for other languages.
+//! [`Error::Rollback`]. `examples/trade.rs` shows how to finish the trade. `clients/README.md` has
+//! the rules that this library shares with those for other languages.
 //!
 //! There are two layers below. [`Reactor`] is for programs with an event loop of their own, such as
 //! the gateway. [`Core`] is the protocol alone, with no sockets, threads or clock. A process with
-//! many busy reactors should have them share a [`Multiplexer`].
+//! many busy reactors should have them share a [`Switchboard`].
 
 mod api;
+mod core;
 mod discover;
-mod forwarding;
-mod multiplexer;
 mod reactor;
+mod switchboard;
 
-pub use tidemark_command::Reply;
-pub use tidemark_command::reply::{Item as ReplyItem, Reader as ReplyReader};
-pub use tidemark_runtime::{Security, TlsFiles};
+pub use tidemark_store::Reply;
+pub use tidemark_store::reply::{Item as ReplyItem, Reader as ReplyReader};
+pub use tidemark_wire::net::{Security, TlsFiles};
 
+pub use crate::core::{Answer, Call, Completion, Core, Failure, Mode, Replies};
 pub use api::{
-    Arg, Args, Chain, Client, Config, End, Error, ErrorKind, FromReply, Operation, Pending, Place,
+    Arg, Args, Client, Config, End, Error, ErrorKind, FromReply, Operation, Pending, Place,
     Rollback, Scores, Session, Typed,
 };
 pub use discover::{ConnectError, discover, seeds_in};
-pub use forwarding::Forwarding;
-pub use multiplexer::Multiplexer;
 pub use reactor::{Options, Reactor};
-pub use tidemark_client_core::{Answer, Call, Completion, Core, Failure, Mode, Replies};
+pub use switchboard::Switchboard;

@@ -1,6 +1,5 @@
 //! The async API over real sockets, against a stand-in worker that has a real store.
 
-#[path = "../../client-core/tests/common/mod.rs"]
 mod common;
 mod typed;
 
@@ -15,14 +14,12 @@ use pollster::block_on;
 use tidemark_client::{
     Client, Config, Error, Options, Reactor, Reply, Security, Session, discover, seeds_in,
 };
-use tidemark_command::Command;
 use tidemark_dpr::{Recovery, Version, WallTime};
-use tidemark_proto::{
-    BadToken, Change, ClientToWorker, Event, Feed, Frame, Frames, Link, Links, Outcome, Phase,
-    Trust, View, WorkerToClient,
+use tidemark_store::{Changes, Command, Store};
+use tidemark_wire::net::Hub;
+use tidemark_wire::{
+    BadToken, Change, Event, Feed, Frame, Frames, Link, Links, Message, Outcome, Phase, Trust, View,
 };
-use tidemark_runtime::Hub;
-use tidemark_store::{Changes, Store};
 
 /// Runs every shard in one version, which commits or rolls back when the test says so.
 struct Worker {
@@ -30,14 +27,12 @@ struct Worker {
     store: Store,
     open: Version,
     is_busy: bool,
-    ignores_requests: bool,
     subscribers: Vec<Link>,
 }
 
 impl Worker {
     fn handle(&mut self, link: Link, frame: Frame, links: &mut Links) {
         match frame {
-            Frame::Request(_) if self.ignores_requests => {}
             Frame::Request(request) => request.reply(links.out(link), |out| {
                 if self.is_busy || request.worldline != self.view.frontier.worldline {
                     return Outcome::Busy;
@@ -46,9 +41,7 @@ impl Worker {
                 self.store.execute(command, WallTime(1), &mut Changes::default(), out);
                 Outcome::Ran(self.open)
             }),
-            Frame::Message(message)
-                if matches!(message.decode(), Some(ClientToWorker::Subscribe)) =>
-            {
+            Frame::Message(message) if matches!(*message, Message::Subscribe) => {
                 self.subscribers.push(link);
             }
             _ => {}
@@ -68,14 +61,7 @@ impl Cluster {
         let (mut view, store) = (common::view_of(&[address], 4), Store::new(1));
         // Nothing commits by itself here, so a slow test must not be held back for it.
         view.settings.max_loss = Duration::from_secs(3600);
-        let worker = Worker {
-            view,
-            store,
-            open: Version(1),
-            is_busy: false,
-            ignores_requests: false,
-            subscribers: vec![],
-        };
+        let worker = Worker { view, store, open: Version(1), is_busy: false, subscribers: vec![] };
         let worker = Arc::new(Mutex::new(worker));
         let shared = Arc::downgrade(&worker);
         std::thread::spawn(move || {
@@ -90,10 +76,9 @@ impl Cluster {
                         .for_each(|frame| worker.handle(link, frame.unwrap(), &mut links));
                 }
                 worker.view.revision.0 += 1;
-                for news in [
-                    WorkerToClient::Feed(Feed::Whole(worker.view.clone().into())),
-                    WorkerToClient::Confirmed(0),
-                ] {
+                for news in
+                    [Message::Feed(Feed::Whole(worker.view.clone().into())), Message::Confirmed(0)]
+                {
                     links.broadcast(worker.subscribers.iter().copied(), &news);
                 }
             }
@@ -309,37 +294,10 @@ fn an_exported_session_lives_on_only_in_its_token() {
         assert_eq!(client.resume(&token[1..]).await.unwrap_err(), BadToken::Invalid.into());
 
         cluster.roll_back();
-        let mut resumed = client.resume(&token).await.unwrap();
-        let Err(Error::Rollback(rollback)) = resumed.wait_committed().await else { panic!() };
+        let mut heir = client.resume(&token).await.unwrap();
+        let Err(Error::Rollback(rollback)) = heir.wait_committed().await else { panic!() };
         assert_eq!(rollback.lost_numbers(), 1..=1);
     });
-}
-
-#[test]
-fn a_session_stays_in_its_database_when_it_is_resumed() {
-    let (_cluster, client) = Cluster::with_client();
-    let mut session = client.session_in(3).unwrap();
-    block_on(async {
-        session.mset([("a", 1), ("b", 2)]).await.unwrap();
-        let mut resumed = client.resume(&session.token().await.unwrap()).await.unwrap();
-        assert_eq!(resumed.mget(["a", "b"]).to().await, Ok((1, 2)));
-        assert_eq!(client.session().get("a").await, Ok(None));
-    });
-    assert!(client.session_in(16).is_err());
-}
-
-#[test]
-fn after_a_final_doubt_no_other_call_is_said_to_be_in_doubt() {
-    let (cluster, client) = Cluster::with_client();
-    let mut session = client.session();
-    block_on(session.incr("gold")).unwrap();
-    cluster.worker.lock().unwrap().ignores_requests = true;
-    let soon = Duration::from_millis(300);
-    assert_eq!(block_on(session.within(soon).incr("gold")), Err(Error::TimedOut));
-    // There has been a rollback, whose cut is no longer kept.
-    cluster.worker.lock().unwrap().view.frontier.worldline = session.worldline().next();
-    assert_eq!(block_on(session.resolve()), Some(Err(Error::InDoubt)));
-    assert_eq!(block_on(session.incr("gold")), Err(Error::Ended));
 }
 
 /// A gateway that expects one exchange after another.

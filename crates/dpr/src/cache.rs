@@ -1,5 +1,5 @@
-//! Memory prefetching. Sessions, receipts and keys number in the millions and fit in no cache, so
-//! every layer prefetches the memory for a whole batch before it uses any of it.
+//! Sessions, receipts and keys number in the millions and fit in no cache. Every layer hides its
+//! misses the same way: ask for a batch's memory first, and use it afterwards.
 
 const LINE_BYTES: usize = 64;
 
@@ -22,17 +22,5 @@ pub fn prefetch<T>(value: &T) {
     prefetch_bytes(start, size_of::<T>());
     if align_of::<T>() < LINE_BYTES && size_of::<T>() > align_of::<T>() {
         prefetch_bytes(start.wrapping_add(1).wrapping_byte_sub(1), 1);
-    }
-}
-
-/// Asks for the cache line that `value` begins in, and for other cores to give up their copies.
-#[inline(always)]
-pub fn prefetch_to_write<T>(value: &T) {
-    #[cfg(not(target_arch = "x86_64"))]
-    prefetch(value);
-    #[cfg(target_arch = "x86_64")]
-    // SAFETY: a prefetch changes nothing and cannot fault. Processors that lack this one ignore it.
-    unsafe {
-        std::arch::asm!("prefetchw [{}]", in(reg) value, options(nostack, readonly, preserves_flags));
     }
 }

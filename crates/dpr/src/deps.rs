@@ -34,13 +34,6 @@ impl Deps {
         self.0.iter().map(|(first, last)| first.index()..last.index() + 1)
     }
 
-    /// The shard indexes from the start of the first run to the end of the last. A realm is a run
-    /// of shards, so all of these lie in one realm.
-    pub fn extent(&self) -> Range<usize> {
-        let ends = self.0.first().zip(self.0.last());
-        ends.map_or(0..0, |((first, _), (_, last))| first.index()..last.index() + 1)
-    }
-
     pub(crate) fn extend(&mut self, other: &Deps) {
         self.0.extend_from_slice(&other.0);
     }

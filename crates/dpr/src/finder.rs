@@ -12,10 +12,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Cut, Deps, Position, ShardId, Version};
 
-/// A shard's statement that its versions in `after + 1 ..= through` are persisted.
+/// A shard's word that its versions in `after + 1 ..= through` are persisted.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Report {
-    /// Where the previous report ended. The cut advances only along reports with no gap.
+    /// Where the previous report ended. The cut advances only along unbroken chains.
     pub after: Version,
     pub through: Version,
     /// The last version here that holds operations; the numbers above it were skipped by a jump.
@@ -28,14 +28,14 @@ pub struct Report {
 
 /// One shard's reports above the cut.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-struct Reported {
+struct Chain {
     reports: VecDeque<Report>,
     /// A shard out of service is frozen at the cut. All that survives of it is committed, so a
     /// dependency on it is always met.
     in_service: bool,
 }
 
-impl Reported {
+impl Chain {
     fn count_within(&self, ceiling: Version) -> usize {
         self.reports.partition_point(|report| report.through <= ceiling)
     }
@@ -60,20 +60,18 @@ impl Reported {
 pub struct CutFinder {
     cut: Cut,
     positions: Vec<Position>,
-    shards: Vec<Reported>,
+    chains: Vec<Chain>,
 }
 
-/// The version assumed for a shard on which every dependency is met.
+/// The standing of a shard that holds nothing back.
 const UNBOUNDED: Version = Version(u64::MAX);
-/// Keeps a cut with a level for each realm under a kilobyte.
-const MAX_REALMS: usize = 256;
 
 impl CutFinder {
     /// Resumes from a durable cut, with every shard in service.
     pub fn new(cut: Cut, positions: Vec<Position>) -> CutFinder {
         assert_eq!(cut.shards(), positions.len());
-        let shards = vec![Reported { reports: VecDeque::new(), in_service: true }; positions.len()];
-        CutFinder { cut, positions, shards }
+        let chains = vec![Chain { reports: VecDeque::new(), in_service: true }; positions.len()];
+        CutFinder { cut, positions, chains }
     }
 
     /// The newest cut found. It must be made durable before anyone hears of it.
@@ -87,40 +85,35 @@ impl CutFinder {
     }
 
     pub fn persisted(&self, shard: ShardId) -> Version {
-        self.shards[shard.index()].reports.back().map_or(self.cut[shard], |last| last.through)
+        self.chains[shard.index()].reports.back().map_or(self.cut[shard], |last| last.through)
     }
 
     /// Whether every shard in service has reported up to the same version. The greatest cut then
     /// takes in every report, and waiting would not improve it.
     pub fn is_level(&self) -> bool {
-        let mut ends = self.ends(self.all());
+        let mut ends = self.ends();
         ends.next().is_none_or(|first| ends.all(|end| end == first))
     }
 
-    fn all(&self) -> Range<usize> {
-        0..self.shards.len()
+    /// How far each shard in service has reported.
+    fn ends(&self) -> impl Iterator<Item = Version> {
+        let chains = ShardId::all(self.chains.len()).zip(&self.chains);
+        chains.filter(|(_, chain)| chain.in_service).map(|(shard, _)| self.persisted(shard))
     }
 
-    /// How far each of these shards has reported, if it is in service.
-    fn ends(&self, shards: Range<usize>) -> impl Iterator<Item = Version> {
-        let in_service = shards.filter(|&shard| self.shards[shard].in_service);
-        in_service.map(|shard| self.persisted(ShardId(shard as u16)))
-    }
-
-    /// Accepts a report, unless it is already covered or leaves a gap. Returns whether it was
-    /// accepted.
+    /// Takes a report, unless it is old news or leaves a gap. Returns whether it was taken.
     pub fn report(&mut self, shard: ShardId, report: Report) -> bool {
         let persisted = self.persisted(shard);
-        let reported = &mut self.shards[shard.index()];
-        if !reported.in_service || report.after > persisted || report.through <= persisted {
+        let chain = &mut self.chains[shard.index()];
+        if !chain.in_service || report.after > persisted || report.through <= persisted {
             return false;
         }
-        match reported.reports.back_mut() {
+        match chain.reports.back_mut() {
             // Folding empty versions keeps memory flat however long the cut is stuck.
             Some(last) if report.deps.is_empty() && report.position == last.position => {
                 last.through = report.through;
             }
-            _ => reported.reports.push_back(report),
+            _ => chain.reports.push_back(report),
         }
         true
     }
@@ -128,7 +121,7 @@ impl CutFinder {
     /// Counts the numbers up to `through` as empty, for a shard that has reported all that it will
     /// ever run in this world-line.
     pub fn close(&mut self, shard: ShardId, through: Version) {
-        let last = self.shards[shard.index()].reports.back();
+        let last = self.chains[shard.index()].reports.back();
         let position = last.map_or(self.positions[shard.index()], |last| last.position);
         let after = self.persisted(shard);
         self.report(
@@ -140,76 +133,44 @@ impl CutFinder {
     /// Freezes a shard at the cut, or lets it go on. Freezing is safe only at a rollback, or once
     /// everything that the shard ran is in the cut.
     pub fn set_in_service(&mut self, shard: ShardId, in_service: bool) {
-        self.shards[shard.index()] = Reported { reports: VecDeque::new(), in_service };
+        self.chains[shard.index()] = Chain { reports: VecDeque::new(), in_service };
     }
 
     /// Forgets everything above the cut, whose numbers the next world-line will use again.
     pub fn roll_back(&mut self) {
-        self.shards.iter_mut().for_each(|reported| reported.reports.clear());
+        self.chains.iter_mut().for_each(|chain| chain.reports.clear());
     }
 
     /// Moves to the greatest consistent cut. Returns whether any shard advanced.
     pub fn advance(&mut self) -> bool {
-        self.advance_within(self.shards.iter().map(|reported| reported.reports.len()).collect())
+        self.advance_within(UNBOUNDED)
     }
 
     /// The highest version that every shard in service has persisted.
     pub fn level(&self) -> Version {
-        self.ends(self.all()).min().unwrap_or_default()
-    }
-
-    /// Divides the shards into *realms*: runs that no uncommitted dependency leaves. Neighbours that
-    /// nothing ties to any shard count as one realm, and a realm that is too short joins the next.
-    pub fn realms(&self) -> Vec<Range<usize>> {
-        let count = self.shards.len();
-        // For each shard, the end of the longest dependency that begins there.
-        let mut reaches = vec![0; count];
-        for (shard, reported) in self.shards.iter().enumerate() {
-            for extent in
-                reported.reports.iter().map(|it| it.deps.extent()).filter(|it| !it.is_empty())
-            {
-                let reach = &mut reaches[extent.start.min(shard)];
-                *reach = extent.end.max(shard + 1).max(*reach);
-            }
-        }
-        let (mut realms, mut start, mut tied_until) = (Vec::new(), 0, 0);
-        for (shard, reach) in reaches.into_iter().enumerate() {
-            let is_border = shard == tied_until || (shard > tied_until && reach > 0);
-            if is_border && shard - start >= count.div_ceil(MAX_REALMS) {
-                realms.push(std::mem::replace(&mut start, shard)..shard);
-            }
-            tied_until = tied_until.max(reach);
-        }
-        realms.push(start..count);
-        realms
+        self.ends().min().unwrap_or_default()
     }
 
     /// Like `advance`, but takes no shard above the level, so that the cut is short to send.
     pub fn advance_to_level(&mut self) -> bool {
-        self.advance_to_levels(&[self.all()])
-    }
-
-    /// The same, with a level for each of these runs of shards. The cut is consistent whatever they
-    /// are. If they are the realms, no realm waits for another.
-    pub fn advance_to_levels(&mut self, runs: &[Range<usize>]) -> bool {
-        let (mut kept, mut is_behind) = (vec![0; self.shards.len()], false);
-        for run in runs {
-            let level = self.ends(run.clone()).min().unwrap_or_default();
-            for shard in run.clone().filter(|&shard| self.cut.versions()[shard] < level) {
-                self.shards[shard].split_at(level);
-                kept[shard] = self.shards[shard].count_within(level);
-                is_behind |= self.shards[shard].in_service;
+        let level = self.level();
+        let is_behind = |(chain, &at): (&Chain, &Version)| chain.in_service && at < level;
+        if !self.chains.iter().zip(self.cut.versions()).any(is_behind) {
+            return false;
+        }
+        for (chain, &committed) in self.chains.iter_mut().zip(self.cut.versions()) {
+            if committed < level {
+                chain.split_at(level);
             }
         }
-        is_behind && self.advance_within(kept)
+        self.advance_within(level)
     }
 
-    /// `most` says how many of each shard's reports may be taken.
-    fn advance_within(&mut self, most: Vec<usize>) -> bool {
-        let kept = self.greatest(most);
+    fn advance_within(&mut self, ceiling: Version) -> bool {
+        let kept = self.greatest(ceiling);
         let mut advanced = false;
         for (shard, kept) in ShardId::all(kept.len()).zip(kept) {
-            if let Some(last) = self.shards[shard.index()].reports.drain(..kept).next_back() {
+            if let Some(last) = self.chains[shard.index()].reports.drain(..kept).next_back() {
                 self.cut[shard] = last.through;
                 self.positions[shard.index()] = last.position;
                 advanced = true;
@@ -218,16 +179,17 @@ impl CutFinder {
         advanced
     }
 
-    /// How many of each shard's reports lie inside the greatest consistent cut, `kept` at most.
-    fn greatest(&self, mut kept: Vec<usize>) -> Vec<usize> {
-        let shards = ShardId::all(self.shards.len());
+    /// How many of each shard's reports lie inside the greatest consistent cut up to `ceiling`.
+    fn greatest(&self, ceiling: Version) -> Vec<usize> {
+        let shards = ShardId::all(self.chains.len());
+        let mut kept: Vec<usize> = self.chains.iter().map(|it| it.count_within(ceiling)).collect();
         let mut standing = MinTree::new(shards.clone().map(|s| self.standing(s, kept[s.index()])));
         let mut waiting: Vec<ShardId> = shards.filter(|shard| kept[shard.index()] > 0).collect();
         loop {
             let mut lowered = false;
             waiting.retain(|&shard| {
                 let kept = &mut kept[shard.index()];
-                let mut reports = self.shards[shard.index()].reports.iter().take(*kept);
+                let mut reports = self.chains[shard.index()].reports.iter().take(*kept);
                 let is_unmet = |r: &Report| r.deps.runs().any(|run| standing.min(run) < r.needs);
                 if let Some(first_unmet) = reports.position(is_unmet) {
                     *kept = first_unmet;
@@ -239,18 +201,18 @@ impl CutFinder {
             if !lowered {
                 return kept;
             }
-            // Alternating direction settles a series of dependencies that runs either way.
+            // Alternating direction settles a chain of dependencies that runs either way.
             waiting.reverse();
         }
     }
 
     /// The version at which a shard stands if `kept` of its reports are in the cut.
     fn standing(&self, shard: ShardId, kept: usize) -> Version {
-        let reported = &self.shards[shard.index()];
+        let chain = &self.chains[shard.index()];
         match kept {
-            _ if !reported.in_service => UNBOUNDED,
+            _ if !chain.in_service => UNBOUNDED,
             0 => self.cut[shard],
-            _ => reported.reports[kept - 1].through,
+            _ => chain.reports[kept - 1].through,
         }
     }
 }

@@ -1,4 +1,4 @@
-//! Identifiers and counters. Each is its own type, so that one is never passed for another.
+//! The names of things. Each is its own type, so that one is never passed for another.
 
 use std::fmt;
 
@@ -57,15 +57,8 @@ id!(
     counts
 );
 id!(
-    /// Counts a shard's owners. It grows whenever the shard is given to a worker to load.
-    Epoch(u32),
-    counts
-);
-
-id!(
-    /// Counts the chains that have begun on one shard. The counter is undone with the data, so a
-    /// number is used again only if nothing of its first chain has survived.
-    ChainNumber(u64),
+    /// One owner's turn at a shard. It grows whenever the shard is given to a worker to load.
+    Tenure(u32),
     counts
 );
 
@@ -78,18 +71,6 @@ pub struct ClusterId(pub u128);
 impl fmt::Display for ClusterId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{:032x}", self.0)
-    }
-}
-
-impl ClientId {
-    /// The threads of one process share their top bits, so that a worker can tell which are one gateway's.
-    pub fn in_process(process: u32, random: u128) -> ClientId {
-        ClientId(u128::from(process) << 96 | random >> 32)
-    }
-
-    #[inline]
-    pub fn process(self) -> u32 {
-        (self.0 >> 96) as u32
     }
 }
 

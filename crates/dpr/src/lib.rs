@@ -4,10 +4,9 @@
 //! version depends on. Once a version is on disk the shard sends a [`Report`]. The [`CutFinder`]
 //! turns reports into the greatest [`Cut`] that no dependency leaves: the commit point. After a
 //! failure the cluster returns to that cut and starts a new [`WorldLine`]. A [`Session`] learns
-//! what it kept by comparing its own few versions with the [`Frontier`], and [`Receipts`] make a
+//! what it kept by holding its own few versions against the [`Frontier`], and [`Receipts`] make a
 //! request that was sent twice take effect once.
 
-pub mod append;
 pub mod cache;
 mod cut;
 mod deps;
@@ -17,22 +16,18 @@ pub mod probe;
 mod receipts;
 mod session;
 mod time;
-mod timers;
 mod versions;
 
 pub use cut::{Cut, Frontier, Recovery};
 pub use deps::Deps;
 pub use finder::{CutFinder, Report};
 pub use ids::{
-    ChainNumber, ClientId, ClusterId, Epoch, Incarnation, NodeId, Position, ShardId, Version,
-    WorldLine,
+    ClientId, ClusterId, Incarnation, NodeId, Position, ShardId, Tenure, Version, WorldLine,
 };
 pub use receipts::{
-    Attempt, Caller, ChainRecord, Chains, ChainsCursor, Claim, CorruptReceipts,
-    LARGE_REPLIES_BYTES, MAX_SLOTS, MIN_TOMBSTONE_LIFE, Receipts, ReceiptsCursor, ReceiptsUndo,
-    Stamp, StepId, StepVerdict, Sweep, Verdict,
+    Attempt, Caller, Claim, CorruptReceipts, LARGE_REPLIES_BYTES, MAX_SLOTS, MIN_TOMBSTONE_LIFE,
+    Receipts, ReceiptsCursor, ReceiptsUndo, Stamp, Sweep, Verdict,
 };
 pub use session::{AckError, Edge, Rollback, Session, SessionId, Standing};
 pub use time::{Now, Time, WallTime};
-pub use timers::Timers;
 pub use versions::{Checkpoint, Versions};

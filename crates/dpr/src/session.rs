@@ -53,7 +53,7 @@ pub enum AckError {
     WrongWorldLine(WorldLine),
 }
 
-/// The first operation of one uncommitted (shard, version). Millions of sessions hold a few
+/// The first operation of one uncommitted (shard, version). Three million sessions hold a few
 /// each, so it is packed: the wrapping fields are only ever compared with values close by.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 struct Span {
@@ -137,7 +137,7 @@ impl Session {
     }
 
     /// Counts `operations` more as answered, by `at` in the session's world-line.
-    #[inline(always)]
+    #[inline]
     pub fn record(&mut self, at: Edge, operations: u64, now: Time) {
         let newest = self.spans.iter().rev().map(|span| span.edge());
         if !newest.take_while(|edge| edge.version == at.version).any(|edge| edge == at) {
@@ -150,7 +150,7 @@ impl Session {
     ///
     /// A session is judged by the cut that ended *its* world-line. The current cut has since
     /// covered the same numbers with other operations.
-    #[inline(always)]
+    #[inline]
     pub fn catch_up(&mut self, frontier: &Frontier) -> Standing {
         if self.worldline > frontier.worldline {
             return Standing::Undecided;
@@ -195,17 +195,6 @@ impl Session {
         }
     }
 
-    /// Moves the session out. What stays behind gives the same id, world-line and counts, and is
-    /// good for nothing else.
-    #[inline]
-    pub fn take(&mut self) -> Session {
-        let mut spans = SmallVec::new();
-        if let Some(&oldest) = self.spans.first() {
-            spans.push(oldest);
-        }
-        std::mem::replace(self, Session { spans, ..*self })
-    }
-
     /// The uncommitted spans as `(first operation, where, age of its reply)`, for a token.
     #[inline]
     pub fn spans(&self, now: Time) -> impl ExactSizeIterator<Item = (u64, Edge, Duration)> + '_ {
@@ -230,7 +219,7 @@ impl Session {
         session
     }
 
-    #[inline(always)]
+    #[inline]
     fn drop_committed(&mut self, cut: &Cut) {
         let edges = self.spans.iter().map(|span| span.edge());
         let committed = edges.take_while(|edge| cut.covers(edge.shard, edge.version)).count();

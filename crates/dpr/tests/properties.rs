@@ -168,20 +168,15 @@ proptest! {
     #[test]
     fn a_level_cut_is_consistent_and_costs_the_greatest_cut_nothing(
         chains in vec(chain(), SHARDS),
-        has_realms: bool,
     ) {
         let mut finder = CutFinder::new(Cut::zero(SHARDS), vec![Position::default(); SHARDS]);
         for round in 0..4 {
             for (id, chain) in ShardId::all(SHARDS).zip(&chains) {
                 chain.get(round).map(|report| finder.report(id, report.clone()));
             }
-            if has_realms {
-                finder.advance_to_levels(&finder.realms());
-            } else {
-                finder.advance_to_level();
-            }
+            finder.advance_to_level();
             let cut = finder.cut();
-            prop_assert!(has_realms || cut.highest() <= finder.level());
+            prop_assert!(cut.highest() <= finder.level());
             for (id, chain) in ShardId::all(SHARDS).zip(&chains) {
                 let mut position = Position::default();
                 for report in chain.iter().filter(|report| report.needs <= cut[id]) {

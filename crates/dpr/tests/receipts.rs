@@ -93,7 +93,7 @@ fn session(id: u128) -> Caller {
 }
 
 fn slot(slot: u16) -> Caller {
-    Caller::ReceiptSlot(ClientId(5), slot)
+    Caller::Slot(ClientId(5), slot)
 }
 
 #[test]
@@ -209,7 +209,7 @@ fn a_refused_request_still_frees_the_receipt_before_it() {
 #[test]
 fn an_idle_shard_frees_its_receipts_on_time_however_often_it_restarts() {
     let mut shard = Shard::new();
-    let callers = (1..10_000).flat_map(|id| [session(id), Caller::ReceiptSlot(ClientId(id), 0)]);
+    let callers = (1..10_000).flat_map(|id| [session(id), Caller::Slot(ClientId(id), 0)]);
     let claims: Vec<_> = callers.map(|caller| shard.write(caller, 1, b"ok")).collect();
     for restarts in 0..12 {
         if restarts < 8 {

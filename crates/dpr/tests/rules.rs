@@ -229,7 +229,7 @@ fn a_retry_pins_the_receipt_and_is_answered_in_the_pins_own_version() {
 }
 
 fn in_slot(slot: u16, serial: u64) -> Claim {
-    Claim { caller: Caller::ReceiptSlot(ClientId(5), slot), ..claim(serial, Attempt::Again) }
+    Claim { caller: Caller::Slot(ClientId(5), slot), ..claim(serial, Attempt::Again) }
 }
 
 #[test]

@@ -10,26 +10,24 @@
 //! chain that passes through both.
 //!
 //! There are two halves. The [`Writer`] lives with the shard's owner and does no I/O. It streams
-//! [`Job`](tidemark_proto::Job)s to a [`Replica`] on each node that keeps a copy, and learns from
-//! their [`Ack`](tidemark_proto::Ack)s which positions would survive. A replica blocks on an
-//! [`Fs`]: [`DiskFs`] in production, [`MemDisk`] in simulation. Small blocks of many shards share
-//! one sync by going through a [`SharedLog`] first. Nothing here reads a clock or draws an unseeded
-//! random number.
+//! [`Job`]s to a [`Replica`] on each node that keeps a copy, and learns from their [`Ack`]s which
+//! positions would survive. A replica blocks on an [`Fs`]: [`DiskFs`] in production, [`MemDisk`]
+//! in simulation. Small blocks of many shards share one sync by going through a [`Spool`] first.
+//! Nothing here reads a clock or draws an unseeded random number.
 
-mod appender;
 mod format;
 mod fs;
-mod hashed;
+mod job;
 mod replica;
-mod shared_log;
+mod spool;
 mod writer;
 
 pub use format::Footprint;
 pub use fs::{
-    DiskFs, DiskImage, DiskVolume, Fs, MemDisk, ReadFile, ReadMeter, SECTOR_BYTES, SharedMemory,
-    Stamp, Stat, TailMemory, Volume, WriteFile, give_back_buffers, is_media_error,
+    DiskFs, DiskImage, DiskVolume, Fs, MemDisk, ReadFile, ReadMeter, SECTOR_BYTES, Stamp, Stat,
+    Volume, WriteFile, is_media_error,
 };
-pub use hashed::{Hashed, Recent, RunningHash};
+pub use job::{Ack, Hashed, Job, Recent, RunningHash};
 pub use replica::{LoadError, Replica};
-pub use shared_log::{SharedLog, SharedLogDir, SharedLogId, SharedLogLimits, Tidying};
-pub use writer::{Limits, SnapshotPhase, Writer};
+pub use spool::{Shelf, Spool, SpoolId, SpoolLimits, Tidying};
+pub use writer::{CopyState, CopyStatus, Limits, SnapshotPhase, Writer};

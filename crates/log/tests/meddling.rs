@@ -6,11 +6,9 @@ use std::fs::{self, File};
 use std::path::Path;
 use std::time::UNIX_EPOCH;
 
-use tidemark_dpr::NodeId;
-use tidemark_log::{DiskFs, MemDisk, SnapshotPhase};
-use tidemark_proto::CopyState;
-
 use common::{DIR, Rig, load, replica};
+use tidemark_dpr::NodeId;
+use tidemark_log::{CopyState, DiskFs, MemDisk, SnapshotPhase};
 
 const MEDDLINGS: [fn(&Path); 4] = [delete, cut_short, swap, overwrite];
 

@@ -2,11 +2,9 @@
 
 mod common;
 
-use tidemark_dpr::{Epoch, NodeId, Position};
-use tidemark_log::{Limits, LoadError, MemDisk};
-use tidemark_proto::CopyState;
-
 use common::{DIR, Rig, load, recover, replica};
+use tidemark_dpr::{NodeId, Position, Tenure};
+use tidemark_log::{CopyState, Limits, LoadError, MemDisk};
 
 /// One file has a bad sector, and a scrub has found it.
 fn find_bad_sector(rig: &mut Rig, disk: &MemDisk) {
@@ -47,7 +45,7 @@ fn a_copy_that_never_had_the_log_commits_nothing_until_it_is_refilled() {
     let a = rig.commit("a");
     second.wipe();
     rig.restart(1, second.fs(DIR));
-    rig.take_over(Epoch(2), a, Limits::default());
+    rig.take_over(Tenure(2), a, Limits::default());
     first.set_full(true);
     rig.writer.begin_snapshot(rig.now);
     let b = rig.write("b");
@@ -63,7 +61,7 @@ fn a_new_copy_whose_refill_was_rolled_back_does_not_stand_in_for_a_sound_one() {
     let a = rig.commit("a");
     second.wipe();
     rig.restart(1, second.fs(DIR));
-    rig.take_over(Epoch(2), a, Limits::default());
+    rig.take_over(Tenure(2), a, Limits::default());
     rig.write("undone");
     rig.snapshot(&["a undone"]);
     rig.writer.roll_back(a);

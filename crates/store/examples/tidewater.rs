@@ -11,18 +11,14 @@ use std::time::{Duration, Instant};
 use rand::distr::weighted::WeightedIndex;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use tidemark_command::{Command, encode_command};
 use tidemark_dpr::WallTime;
-use tidemark_store::{Changes, Limits, Loader, MAX_BATCH, SnapshotCursor, Store};
+use tidemark_store::{Changes, Command, Loader, SnapshotCursor, Store, encode_command};
 
 #[path = "../../cli/src/heap/allocator.rs"]
 mod allocator;
 #[allow(dead_code, reason = "no thread keeps a stock here")]
 #[path = "../../cli/src/heap/slabs.rs"]
 mod slabs;
-#[allow(dead_code, reason = "no thread keeps a stock here")]
-#[path = "../../cli/src/heap/trim.rs"]
-mod trim;
 
 const SHARDS: usize = 8;
 const WORKERS: usize = 16;
@@ -30,6 +26,7 @@ const PLAYERS: usize = 12_000_000;
 const ROUNDS: usize = 8000;
 /// Commands between seals: few enough that the scheduler interrupts few rounds.
 const ROUND: usize = 256;
+const BATCH: usize = 32;
 
 /// Each command with its weight. This worker's boards get 2.9 times the average share.
 const MIX: [(&str, f64); 10] = [
@@ -114,29 +111,21 @@ impl Worker {
     fn run(&mut self, requests: &Requests, prefetch: bool) -> Duration {
         let started = Instant::now();
         let (mut rest, mut replies) = (&requests.bytes[..], Vec::new());
-        let (mut batch, mut hints) = (Vec::new(), Vec::new());
-        for shards in requests.shards.chunks(MAX_BATCH) {
+        let (mut batch, mut hints) = (Vec::with_capacity(BATCH), Vec::with_capacity(BATCH));
+        for shards in requests.shards.chunks(BATCH) {
             for &shard in shards {
                 let command;
                 (command, rest) = Command::parse(rest).unwrap();
-                hints.push(self.stores[shard].0.hint(command));
+                hints.extend(prefetch.then(|| (shard, self.stores[shard].0.hint(command))));
                 batch.push((shard, command));
             }
-            if prefetch {
-                Store::prefetch(shards.iter().map(|&shard| &self.stores[shard].0), &mut hints);
+            while !hints.is_empty() {
+                hints.retain_mut(|(shard, hint)| self.stores[*shard].0.prefetch(hint));
             }
             replies.clear();
-            for ((shard, command), hint) in batch.drain(..).zip(hints.drain(..)) {
-                let ((store, changes), now) =
-                    (&mut self.stores[shard], WallTime(1_800_000_000_000));
-                store.execute_within(
-                    (command, []),
-                    &hint,
-                    now,
-                    changes,
-                    &mut replies,
-                    Limits::NONE,
-                );
+            for (shard, command) in batch.drain(..) {
+                let (store, changes) = &mut self.stores[shard];
+                store.execute(command, WallTime(1_800_000_000_000), changes, &mut replies);
             }
         }
         for ((_, changes), log) in self.stores.iter_mut().zip(&mut self.logs) {

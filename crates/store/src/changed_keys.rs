@@ -4,16 +4,15 @@
 //! indexes as much of the undo as is new. A shard that is never asked pays nothing.
 
 use hashbrown::HashTable;
-use tidemark_command::{Command, Keys};
-use tidemark_dpr::probe::planted;
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::command::{Command, Keys};
 use crate::effect::{Effect, Reader};
 use crate::keyspace::Displaced;
 
 #[derive(Default)]
 pub(crate) struct ChangedKeys {
-    /// Two names with one hash, or one name in two databases, only make a read wait when it need not.
+    /// Two names with one hash only make a read wait when it need not.
     hashes: HashTable<u64>,
     has_all: bool,
     /// How much of the undo has been indexed.
@@ -50,13 +49,15 @@ impl ChangedKeys {
             let hash = xxh3_64(key);
             self.has_all || self.hashes.find(hash, |&other| other == hash).is_some()
         };
+        let mut args = command.args();
         match command.spec().keys {
-            Keys::Script if planted("scripts: a read waits for nothing") => false,
-            Keys::Shard | Keys::Everything | Keys::Script | Keys::FirstAndOthers => {
-                self.has_all || !self.hashes.is_empty()
-            }
+            Keys::None => false,
+            Keys::First(count) => args.take(count).any(has),
+            Keys::Every(step) => args.step_by(step).any(has),
+            // Taking an option for a key does no harm.
+            Keys::CountedAt(_) => args.any(has),
+            Keys::Shard => self.has_all || !self.hashes.is_empty(),
             Keys::Nested => command.nested().any(|inner| self.has_any_of(inner)),
-            _ => command.keys().any(has),
         }
     }
 }

@@ -1,26 +1,19 @@
 //! The store as a command sees it: typed reads, and writes that can only be effects.
 
 use std::cell::Cell;
-use tidemark_command::{CrossSlot, Database, slot_of};
 
-use tidemark_command::args::Fail;
 use tidemark_dpr::WallTime;
 use tidemark_dpr::probe::planted;
-use tidemark_script::Engine;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::changes::Changes;
-use crate::commands::WRONG_TYPE;
+use crate::commands::{Fail, WRONG_TYPE};
 use crate::data::{
-    Collection, Deadline, Entry, Fields, Key, Kind, List, MemberKey, Packed, Scalar, Table, Timers,
-    Value, Zset,
+    Collection, Deadline, Entry, Fields, Key, Kind, List, Packed, Scalar, Table, Value, Zset,
 };
 use crate::effect::Effect;
-use crate::hint::Hint;
 use crate::keyspace::{Keyspace, Located};
 use crate::limits::{Execution, Limits, Refusal, cost};
-use crate::messages::{Audience, Message};
-use crate::observers::{KeyId, Observers};
 
 /// The randomness of commands such as `SPOP`. Only their outcomes are logged.
 pub struct Dice {
@@ -40,8 +33,6 @@ impl Dice {
 
 /// The limits are looked at after this much work, which also takes about as many bytes at most.
 const REVIEW_EVERY: usize = if cfg!(test) { 500 } else { 64 << 10 };
-/// An expiry is not published if matching it against the patterns would take more than this.
-const MAX_NOTIFICATION_WORK: usize = 20_000_000;
 /// A request may write as much in all as its store may hold, or this if that is more.
 const ALWAYS_WRITABLE_BYTES: usize = if cfg!(test) { 100_000 } else { 32 << 20 };
 
@@ -51,8 +42,6 @@ pub struct Db<'s> {
     keyspace: &'s mut Keyspace,
     changes: &'s mut Changes,
     pub dice: &'s Dice,
-    pub engine: &'s mut Option<Box<Engine>>,
-    hint: &'s Hint<'s>,
     pub now_ms: i64,
     /// Whether a command has begun that is held to the limit on memory.
     pub may_grow: bool,
@@ -68,24 +57,20 @@ pub struct Db<'s> {
 }
 
 impl<'s> Db<'s> {
-    #[inline(always)]
+    #[inline]
     pub fn new(
         keyspace: &'s mut Keyspace,
         changes: &'s mut Changes,
         dice: &'s Dice,
-        engine: &'s mut Option<Box<Engine>>,
-        hint: &'s Hint<'s>,
         now: WallTime,
         limits: Limits,
     ) -> Self {
         Db {
             redo_start: changes.redo_len(),
             padded_bytes: 0,
-            hint: hint.for_seed(keyspace.table().seed()),
             keyspace,
             changes,
             dice,
-            engine,
             now_ms: now.0.try_into().unwrap_or(i64::MAX),
             may_grow: false,
             limits,
@@ -103,11 +88,6 @@ impl<'s> Db<'s> {
     #[inline]
     pub fn is_refused(&self) -> bool {
         self.refusal.get().is_some()
-    }
-
-    /// So far.
-    pub fn work(&self) -> usize {
-        self.work.get()
     }
 
     /// Counts work, and fails if the request may not go on.
@@ -135,11 +115,8 @@ impl<'s> Db<'s> {
 
     /// Fails if the data may not grow by this much.
     pub fn expect_growth(&self, bytes: usize) -> Result<(), Refusal> {
-        if self.has_room_for(bytes) { Ok(()) } else { Err(self.refuse(Refusal::Memory)) }
-    }
-
-    pub fn has_room_for(&self, bytes: usize) -> bool {
-        self.keyspace.memory_bytes() + bytes <= self.limits.memory_bytes
+        let is_too_much = self.keyspace.memory_bytes() + bytes > self.limits.memory_bytes;
+        if is_too_much { Err(self.refuse(Refusal::Memory)) } else { Ok(()) }
     }
 
     /// A command that is allowed at the memory limit could otherwise store any amount as a name.
@@ -181,8 +158,6 @@ impl<'s> Db<'s> {
         if self.is_refused() || total > self.limits.work {
             return Err(self.refuse(Refusal::Work));
         }
-        // The last review was a fixed amount of work before this one was due.
-        crate::limits::report_long_work(total.saturating_sub(self.review_at.get()) + REVIEW_EVERY);
         self.work.set(total);
         self.review_at.set(total.saturating_add(REVIEW_EVERY).min(self.limits.work));
         if !self.may_grow {
@@ -199,34 +174,11 @@ impl<'s> Db<'s> {
     /// here, so no command sees an expired one.
     #[inline(always)]
     pub fn key<'k>(&mut self, name: &'k [u8]) -> Key<'k> {
-        let key = match self.hint.key(name) {
-            Some(Key { hash, guess, .. }) => Key { name, hash, guess },
-            None => self.hash(name),
-        };
+        let key = self.table().key(name);
         if self.alarm_is_due() && !planted("read a key past its deadline") {
             self.delete_if_expired(key);
         }
         key
-    }
-
-    /// Like [`key`](Self::key), for one that did not help to choose the shard.
-    pub fn key_beside<'k>(&mut self, first: Key, name: &'k [u8]) -> Result<Key<'k>, Fail> {
-        if self.database().is_sharded() && slot_of(name) != slot_of(first.name) {
-            return Err(CrossSlot.to_string().into());
-        }
-        Ok(self.key(name))
-    }
-
-    #[inline(never)]
-    fn hash<'k>(&self, name: &'k [u8]) -> Key<'k> {
-        self.table().key(name)
-    }
-
-    /// Hashes a member of a sorted set.
-    #[inline(always)]
-    pub fn member<'k>(&self, name: &'k [u8]) -> Key<'k> {
-        let key = self.hint.member().or_hashing(name, self.table().seed()).key;
-        Key { name, hash: key.hash, guess: key.guess }
     }
 
     #[inline(never)]
@@ -234,80 +186,6 @@ impl<'s> Db<'s> {
         if self.deadline(key).is_some_and(|deadline| deadline <= self.now_ms) {
             // The key goes even if that is too much work. The next charge then fails too.
             _ = self.write(key, Effect::Delete);
-            if self.are_expiries_published() {
-                self.publish_expiry(key.name);
-            }
-        }
-    }
-
-    #[inline]
-    pub fn database(&self) -> Database {
-        self.keyspace.selected()
-    }
-
-    /// Does something in another database.
-    #[cold]
-    pub fn in_database<R>(&mut self, database: Database, action: impl FnOnce(&mut Self) -> R) -> R {
-        let visit = self.changes.enter(self.keyspace, database);
-        let result = action(self);
-        self.changes.leave(self.keyspace, visit);
-        result
-    }
-
-    /// The databases that have keys on this shard.
-    pub fn used_databases(&self) -> Vec<Database> {
-        let used = self.keyspace.databases().filter(|(_, table, _)| table.len() > 0);
-        used.map(|(database, ..)| database).filter(|&it| it != Database::SCRIPTS).collect()
-    }
-
-    /// The entries of [`Database::SCRIPTS`], if it has been used.
-    pub fn scripts(&self) -> Option<&Table<Entry>> {
-        self.keyspace.databases().find(|it| it.0 == Database::SCRIPTS).map(|(_, table, _)| table)
-    }
-
-    /// A numbered database that has an alarm due.
-    pub fn due_database(&self) -> Option<Database> {
-        let is_due = |timers: &Timers| timers.first().is_some_and(|(at, _)| at <= self.now_ms);
-        let mut others = self.keyspace.databases().skip(1);
-        others.find(|(.., timers)| is_due(timers)).map(|(database, ..)| database)
-    }
-
-    /// The observers, and what they call this key. It is deleted first if it has expired.
-    pub fn observe(&mut self, name: &[u8]) -> (&mut Observers, KeyId) {
-        let key = self.key(name);
-        let id = self.keyspace.id_of(key);
-        (&mut self.keyspace.observers, id)
-    }
-
-    pub fn audience(&self) -> &Audience {
-        self.changes.audience()
-    }
-
-    /// Returns how many subscribers the message has at the gateway that sent it.
-    pub fn publish(&mut self, mut message: Message) -> Result<usize, Refusal> {
-        let (publisher, charge) = (self.changes.publisher, |work| self.charge(work));
-        let count = self.audience().get().publish(publisher, &mut message, charge)?;
-        self.changes.publish(message);
-        self.charge(cost::WRITE).map(|()| count)
-    }
-
-    fn are_expiries_published(&self) -> bool {
-        self.database() != Database::SCRIPTS && self.audience().get().wants_notifications()
-    }
-
-    /// The key has gone whatever this costs, so only the next charge can be refused.
-    #[cold]
-    fn publish_expiry(&mut self, name: &[u8]) {
-        for mut message in Message::of_expiry(self.database(), name) {
-            let spent = Cell::new(cost::WRITE);
-            let charge = |work| {
-                spent.set(spent.get() + work);
-                if spent.get() <= MAX_NOTIFICATION_WORK { Ok(()) } else { Err(Refusal::Work) }
-            };
-            if self.audience().get().publish(0, &mut message, charge).is_ok() {
-                self.changes.publish(message);
-            }
-            self.count(spent.get());
         }
     }
 
@@ -361,7 +239,7 @@ impl<'s> Db<'s> {
         }
     }
 
-    #[inline(always)]
+    #[inline]
     pub fn zset(&self, key: Key) -> Result<Option<&Zset>, Fail> {
         as_zset(self.entry(key))
     }
@@ -382,7 +260,7 @@ impl<'s> Db<'s> {
     #[inline(always)]
     fn make(&mut self, at: Located, effect: Effect) -> Result<(), Refusal> {
         let extra = match (effect, at.place) {
-            (Effect::Score(..) | Effect::Cell(..) | Effect::Put(_, Some(_)), _) => cost::REORDER,
+            (Effect::Score(..) | Effect::Put(_, Some(_)), _) => cost::REORDER,
             (Effect::Delete, Some(place)) if self.table().item(place).timer().is_some() => {
                 2 * cost::REORDER
             }
@@ -398,7 +276,6 @@ impl<'s> Db<'s> {
             }
             _ => 0,
         };
-        let at = Located { member: self.hint.member(), ..at };
         let bytes = self.changes.make(self.keyspace, at, effect);
         self.count(cost::EFFECT + extra + cost::reading(2 * at.key.name.len()) + bytes);
         self.charge(0)
@@ -443,7 +320,7 @@ impl<'s> Db<'s> {
         self.write(key, if passed { Effect::Delete } else { Effect::Expire(Some(deadline)) })
     }
 
-    #[inline(always)]
+    #[inline]
     pub fn alarm_is_due(&self) -> bool {
         self.keyspace.timers().first().is_some_and(|(alarm, _)| alarm <= self.now_ms)
     }
@@ -453,9 +330,9 @@ impl<'s> Db<'s> {
     pub fn ring_alarms(&mut self, most: usize) {
         let due = self.keyspace.timers().iter().take_while(|&(alarm, _)| alarm <= self.now_ms);
         let due: Vec<_> = due.take(most).collect();
-        due.iter().for_each(|&(_, hash)| self.table().prefetch_bucket(hash));
+        due.iter().for_each(|&(_, hash)| self.table().prefetch_slot(hash));
         due.iter().for_each(|&(_, hash)| self.table().prefetch_item(hash));
-        let (mut name, are_published) = (Vec::new(), self.are_expiries_published());
+        let mut name = Vec::new();
         for (alarm, hash) in due {
             let rings = |entry: &Entry| {
                 entry.timer().is_some_and(|timer| timer.alarm == alarm)
@@ -470,12 +347,8 @@ impl<'s> Db<'s> {
                 let mut unlogged =
                     planted("expire a key without logging it").then(Changes::default);
                 let changes = unlogged.as_mut().unwrap_or(self.changes);
-                let (key, member) = (Key::hashed(&name, hash), &MemberKey::NONE);
-                let at = Located { key, place: Some(place), member };
+                let at = Located { key: Key { name: &name, hash }, place: Some(place) };
                 changes.make(self.keyspace, at, Effect::Delete);
-                if are_published {
-                    self.publish_expiry(&name);
-                }
             }
             if self.charge(work).is_err() {
                 return;

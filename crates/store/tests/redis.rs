@@ -3,27 +3,20 @@
 
 #[path = "../src/tests/generate.rs"]
 mod generate;
-#[path = "redis/lua.rs"]
-mod lua;
 
 use std::io::{BufRead, BufReader, Read, Write};
 use std::os::unix::net::UnixStream;
 use std::process::{self, Child, Stdio};
 use std::time::{Duration, SystemTime};
 
-use generate::{CALLING_SCRIPT, Generator, TEMPLATES, templates};
+use generate::{Generator, TEMPLATES, templates};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use tidemark_command::{Command, Database, Reply, encode_command, format_double};
 use tidemark_dpr::WallTime;
-use tidemark_store::{Changes, Store};
+use tidemark_store::{Changes, Command, Reply, Store, encode_command, format_double};
 
 /// Nothing is allowed to expire this soon, since the two clocks are not read together.
 const SOON_MS: u64 = 3_600_000;
-
-/// Chance decides the first. Redis has its own errors for the others' subcommands in a script, and
-/// `FLUSHALL` is for every shard.
-const NOT_SCRIPTED: [&str; 4] = ["spop", "xgroup", "xinfo", "flushall"];
 
 /// A RESP value: its type byte, with its text or its elements.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -121,10 +114,7 @@ fn render(reply: &Reply, resp3: bool) -> Resp {
 }
 
 /// Takes out what Redis leaves open: order where there is none, and which elements chance picks.
-fn canonical(args: &[String], reply: Resp) -> Resp {
-    let has = |words: &[&str]| args.iter().any(|arg| words.contains(&arg.as_str()));
-    let name = args[0].as_str();
-    let is_search = name.starts_with("georadius") || name == "geosearch";
+fn canonical(name: &str, reply: Resp) -> Resp {
     let sorted = |all: &[Resp], width: usize| {
         let mut groups: Vec<_> = all.chunks(width).collect();
         groups.sort();
@@ -138,11 +128,9 @@ fn canonical(args: &[String], reply: Resp) -> Resp {
         (_, Resp::Text(kind, zero)) if zero == "-0" && name.starts_with('z') => {
             Resp::Text(kind, "0".into())
         }
-        (_, Resp::Text(',', digits)) if name.starts_with("geo") => Resp::Text('=', digits),
         (_, text @ Resp::Text(..)) => text,
-        (_, Resp::Many(kind, mut all)) => {
-            without_timings(name, &mut all);
-            let all: Vec<_> = all.into_iter().map(|one| canonical(args, one)).collect();
+        (_, Resp::Many(kind, all)) => {
+            let all: Vec<_> = all.into_iter().map(|one| canonical(name, one)).collect();
             let is_page = name.ends_with("scan") && !matches!(all[..], [_, Resp::Many(..)]);
             Resp::Many(
                 kind,
@@ -153,7 +141,6 @@ fn canonical(args: &[String], reply: Resp) -> Resp {
                     "hkeys" | "hvals" | "smembers" | "sinter" | "sunion" | "sdiff" | "keys" => {
                         sorted(&all, 1)
                     }
-                    _ if is_search && !has(&["asc", "desc", "count"]) => sorted(&all, 1),
                     _ => all,
                 },
             )
@@ -161,35 +148,10 @@ fn canonical(args: &[String], reply: Resp) -> Resp {
     }
 }
 
-/// Takes out times, and figures about how Redis holds a stream.
-fn without_timings(name: &str, all: &mut Vec<Resp>) {
-    let is_open = |it: &Resp| match it {
-        Resp::Text(_, field) => {
-            ["idle", "seen-time", "radix"].iter().any(|it| field.starts_with(it))
-        }
-        Resp::Many(..) => false,
-    };
-    match (name, &all[..]) {
-        // A pending entry.
-        (
-            "xpending" | "xinfo",
-            [Resp::Text('=', id), .., Resp::Text(':', _), Resp::Text(':', _)],
-        ) if id.contains('-') => {
-            all.remove(all.len() - 2);
-        }
-        ("xinfo", _) => {
-            *all = all.chunks(2).filter(|it| !is_open(&it[0])).collect::<Vec<_>>().concat()
-        }
-        _ => {}
-    }
-}
-
 /// The store's reply, or `None`, with the command undone, if it made something expire soon.
 fn run(store: &mut Store, args: &[String]) -> Option<Reply> {
     let now = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
     let (mut encoded, mut reply, mut changes) = (Vec::new(), Vec::new(), Changes::default());
-    // A numbered database lets a command use any keys, as Redis does.
-    Database::new(1).unwrap().write_prefix(&mut encoded);
     encode_command(&mut encoded, &args.iter().map(String::as_bytes).collect::<Vec<_>>());
     match Command::parse(&encoded) {
         Ok((command, _)) => store.execute(command, WallTime(now), &mut changes, &mut reply),
@@ -207,13 +169,7 @@ fn follow(redis: &mut Redis, args: &[String], ours: &Reply) -> Resp {
     let taken = match ours {
         Reply::Set(members) if args[0] == "spop" && !members.is_empty() => &members[..],
         Reply::Bulk(_) if args[0] == "spop" => std::slice::from_ref(ours),
-        _ if !is_blocking(args) => return redis.ask(args),
-        // The store never waits, and inside a transaction nor does Redis.
-        _ => {
-            _ = [redis.ask(&["multi"]), redis.ask(args)];
-            let Resp::Many(_, mut replies) = redis.ask(&["exec"]) else { panic!("{args:?}") };
-            return replies.remove(0);
-        }
+        _ => return redis.ask(args),
     };
     redis.ask(&["copy", &args[1], "spare"]);
     let reply = redis.ask(&[&["spop".into(), "spare".into()], &args[2..]].concat());
@@ -223,12 +179,6 @@ fn follow(redis: &mut Redis, args: &[String], ours: &Reply) -> Resp {
         assert_eq!(redis.ask(&["srem", &args[1], &member]), Resp::Text(':', "1".into()));
     }
     reply
-}
-
-fn is_blocking(args: &[String]) -> bool {
-    let mut encoded = Vec::new();
-    encode_command(&mut encoded, &args.iter().map(String::as_bytes).collect::<Vec<_>>());
-    Command::parse(&encoded).is_ok_and(|(command, _)| command.timeout().is_some())
 }
 
 fn same_time(name: &str, ours: &Resp, theirs: &Resp) -> bool {
@@ -259,20 +209,13 @@ fn compare(resp3: bool, seed: u64, members: usize, extra: &'static str) {
         if args[0].ends_with("scan") && (args.iter().any(paged) || !args.contains(&"1000".into())) {
             continue;
         }
-        let is_scripted = rng.random_ratio(1, 8) && !NOT_SCRIPTED.contains(&args[0].as_str());
-        let script = CALLING_SCRIPT.map(String::from).into_iter().filter(|_| is_scripted);
-        let sent: Vec<_> = script.chain(args.clone()).collect();
-        let Some(mut reply) = run(&mut store, &sent) else { continue };
-        if let (Reply::Map(streams), true) = (&reply, args[0].starts_with("xread") && !resp3) {
-            let pair = |(key, entries)| Reply::Array(vec![key, entries]);
-            reply = Reply::Array(streams.iter().cloned().map(pair).collect());
-        }
-        let theirs = canonical(&args, follow(&mut redis, &sent, &reply));
+        let Some(reply) = run(&mut store, &args) else { continue };
+        let theirs = canonical(&args[0], follow(&mut redis, &args, &reply));
         if args[0] == "set" && args.len() > 3 {
             // Redis counts a key that was set with a deadline in the past until it is touched.
             redis.ask(&["exists", &args[1]]);
         }
-        let ours = canonical(&args, render(&reply, resp3));
+        let ours = canonical(&args[0], render(&reply, resp3));
         if ours != theirs && !same_time(&args[0], &ours, &theirs) {
             differences.push(format!("{args:?}\n   ours: {ours:?}\n  Redis: {theirs:?}"));
             store = Store::new(seed);
@@ -282,31 +225,18 @@ fn compare(resp3: bool, seed: u64, members: usize, extra: &'static str) {
     assert!(differences.is_empty(), "{}", differences[..differences.len().min(12)].join("\n"));
 }
 
-#[test_with::executable("redis-server")]
 #[test]
 fn replies_are_those_of_redis_in_resp2() {
     compare(false, 1, 14, "type K");
 }
 
-#[test_with::executable("redis-server")]
 #[test]
 fn replies_are_those_of_redis_in_resp3() {
     compare(true, 2, 14, "type K");
 }
 
-#[test_with::executable("redis-server")]
-#[test]
-fn replies_are_those_of_redis_for_busy_streams() {
-    let streams =
-        templates(TEMPLATES).into_iter().filter(|it| it.trim_matches('!').starts_with('x'));
-    let streams: Vec<_> = streams.chain(["!del x0|x1:longer|none|none|none"]).collect();
-    compare(false, 4, 14, vec![streams.join(";"); 30].join(";").leak());
-}
-
-#[test_with::executable("redis-server")]
 #[test]
 fn replies_are_those_of_redis_for_large_collections() {
-    let grow = "hset K *M,V *M,V *M,V M V; sadd K *M *M *M M; zadd K *N,M *N,M *N,M N M
-        !pfadd P *U *U *U *U *U *U *U *U; !geoadd places G M *G,M";
+    let grow = "hset K *M,V *M,V *M,V M V; sadd K *M *M *M M; zadd K *N,M *N,M *N,M N M";
     compare(true, 3, 400, [grow; 40].join(";").leak());
 }

@@ -3,5 +3,4 @@
 pub mod chaos;
 pub mod checker;
 pub mod history;
-pub mod queues;
 pub mod sim;

@@ -1,10 +1,10 @@
 //! `tidemark bench-cut`: can one coordinator keep up with this many shards?
 //!
-//! The `subject` is the real coordinator process. A few threads each run a `group` of `stand_in`
+//! The `subject` is the real coordinator process. A few threads each run a `crowd` of `stand_in`
 //! workers, whose versions depend on each other by a `pattern`. They note when each report leaves
 //! and when each cut arrives, and the `lag` between the two is worked out afterwards.
 
-mod group;
+mod crowd;
 mod lag;
 mod pattern;
 mod stand_in;
@@ -20,7 +20,7 @@ use std::{fmt, thread};
 use anyhow::ensure;
 use serde::Serialize;
 use tidemark_dpr::{Cut, ShardId, Time};
-use tidemark_runtime::Clock;
+use tidemark_wire::net::Clock;
 
 use self::lag::Micros;
 use self::pattern::Pattern;
@@ -29,7 +29,7 @@ use self::subject::Subject;
 const SHARDS_PER_WORKER: usize = 8;
 const WORKERS_PER_THREAD: usize = 16;
 const MAX_THREADS: usize = 8;
-const START_TIMEOUT: Duration = Duration::from_secs(120);
+const START_PATIENCE: Duration = Duration::from_secs(120);
 /// Before the measurement, and after it so that the last versions can be announced.
 const SETTLE: Duration = Duration::from_secs(1);
 /// By then every shard that waits for the stalled one has reached its bound on loss.
@@ -70,6 +70,8 @@ struct Plan {
     is_over: AtomicBool,
     /// How many stand-ins have all their shards in service.
     serving: AtomicUsize,
+    bytes_in: AtomicU64,
+    bytes_out: AtomicU64,
     cuts: AtomicU64,
 }
 
@@ -101,9 +103,6 @@ struct Outcome {
     coordinator_cores: f64,
     coordinator_bytes_in_per_s: f64,
     coordinator_bytes_out_per_s: f64,
-    /// Those that carry data.
-    coordinator_packets_in_per_s: f64,
-    coordinator_packets_out_per_s: f64,
     coordinator_resident_bytes: u64,
     /// How often a real worker's lease would have run out, start-up included.
     lapsed_leases: u64,
@@ -136,22 +135,24 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         has_stall: AtomicBool::new(false),
         is_over: AtomicBool::new(false),
         serving: AtomicUsize::new(0),
+        bytes_in: AtomicU64::new(0),
+        bytes_out: AtomicU64::new(0),
         cuts: AtomicU64::new(0),
     };
     let dir = args.dir.clone().unwrap_or_else(std::env::temp_dir);
     let subject = Subject::start(&dir, shards, plan.workers)?;
-    let (topology, threads) =
-        (&subject.topology, plan.workers.div_ceil(WORKERS_PER_THREAD).min(MAX_THREADS));
+    let (address, threads) =
+        (subject.address, plan.workers.div_ceil(WORKERS_PER_THREAD).min(MAX_THREADS));
     let (watched, accounts) = thread::scope(|scope| {
         let start = |index: usize| {
             let nodes = index * plan.workers / threads..(index + 1) * plan.workers / threads;
             let give_up = |_: &anyhow::Error| plan.is_over.store(true, Relaxed);
-            scope.spawn(move || group::run(plan, topology, nodes).inspect_err(give_up))
+            scope.spawn(move || crowd::run(plan, address, nodes).inspect_err(give_up))
         };
-        let groups: Vec<_> = (0..threads).map(start).collect();
+        let crowds: Vec<_> = (0..threads).map(start).collect();
         let watched = Watch { plan, subject: &subject, clock: Clock::new() }.run(&args);
         plan.is_over.store(true, Relaxed);
-        let accounts = groups.into_iter().map(|group| group.join().expect("a group never panics"));
+        let accounts = crowds.into_iter().map(|crowd| crowd.join().expect("a crowd never panics"));
         (watched, accounts.collect::<anyhow::Result<Vec<_>>>())
     });
     drop(subject);
@@ -183,14 +184,13 @@ impl Watch<'_> {
     fn run(&self, args: &Args) -> anyhow::Result<(Outcome, Range<Micros>)> {
         let Plan { shards, workers, pattern, began, .. } = *self.plan;
         while !self.plan.is_all_serving() {
-            ensure!(self.now() - began < START_TIMEOUT, "the shards were never put in service");
+            ensure!(self.now() - began < START_PATIENCE, "the shards were never put in service");
             self.wait(LOOK_EVERY)?;
         }
         let start_up_ms = (self.now() - began).as_millis();
         self.wait(SETTLE)?;
         let start = self.plan.micros(self.now());
-        let [cores, cuts, bytes_in, bytes_out, packets_in, packets_out] =
-            self.rates_over(args.seconds)?;
+        let [cores, bytes_in, bytes_out, cuts] = self.rates_over(args.seconds)?;
         let window = start..self.plan.micros(self.now());
         let resident_bytes = self.subject.resident_bytes()?;
         self.wait(SETTLE)?;
@@ -203,8 +203,6 @@ impl Watch<'_> {
             coordinator_cores: cores,
             coordinator_bytes_in_per_s: bytes_in.round(),
             coordinator_bytes_out_per_s: bytes_out.round(),
-            coordinator_packets_in_per_s: packets_in.round(),
-            coordinator_packets_out_per_s: packets_out.round(),
             coordinator_resident_bytes: resident_bytes,
             stall: args.stall.map(|seconds| self.stall(seconds)).transpose()?,
             ..Outcome::default()
@@ -223,12 +221,12 @@ impl Watch<'_> {
         Ok(Stall { seconds, resident_bytes_at_onset, resident_bytes_at_end, coordinator_cores })
     }
 
-    /// Processor seconds, cuts, and then the [traffic](Subject::traffic), each for one second.
-    fn rates_over(&self, seconds: u64) -> anyhow::Result<[f64; 6]> {
+    /// Processor seconds, bytes in, bytes out and cuts, each for one second.
+    fn rates_over(&self, seconds: u64) -> anyhow::Result<[f64; 4]> {
         let read = || {
-            let [a, b, c, d] = self.subject.traffic()?.map(|count| count as f64);
-            let cuts = self.plan.cuts.load(Relaxed) as f64;
-            self.subject.cpu_time().map(|cpu| (self.now(), [cpu.as_secs_f64(), cuts, a, b, c, d]))
+            let Plan { bytes_in, bytes_out, cuts, .. } = self.plan;
+            let [a, b, c] = [bytes_in, bytes_out, cuts].map(|count| count.load(Relaxed) as f64);
+            self.subject.cpu_time().map(|cpu| (self.now(), [cpu.as_secs_f64(), a, b, c]))
         };
         let (start, before) = read()?;
         self.wait(Duration::from_secs(seconds))?;
@@ -266,9 +264,6 @@ impl fmt::Display for Outcome {
             mb(self.coordinator_bytes_out_per_s),
             mb(self.coordinator_resident_bytes as f64),
         )?;
-        let (inward, outward) =
-            (self.coordinator_packets_in_per_s, self.coordinator_packets_out_per_s);
-        writeln!(f, "its packets    {inward:.0}/s in, {outward:.0}/s out")?;
         writeln!(f, "lapsed leases  {}", self.lapsed_leases)?;
         self.stall.iter().try_for_each(|stall| {
             writeln!(

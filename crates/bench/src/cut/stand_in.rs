@@ -1,18 +1,17 @@
-//! A node with one worker and no data. It keeps real [`Versions`], and talks to the coordinator by
-//! the [`Uplink`] and [`Heartbeats`] that a real worker and supervisor use.
+//! A worker with no data. It keeps real [`Versions`], and talks to the coordinator when and as a
+//! real worker does: compare `worker/uplink/mod.rs` in the server.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use anyhow::bail;
+use anyhow::{bail, ensure};
 use tidemark_dpr::{
-    Checkpoint, Cut, Frontier, Incarnation, NodeId, Position, ShardId, Time, Version, Versions,
+    Checkpoint, Cut, Incarnation, NodeId, Position, ShardId, Time, Version, Versions, WorldLine,
 };
-use tidemark_membership::{Heartbeats, Progress, Topology, Uplink};
-use tidemark_proto::{
-    Change, CoordinatorToNode, CopyState, CopyStatus, Event, Feed, Format, Join, Layout, Link,
-    Links, Member, NodeToCoordinator, Phase, Placement, Settings, ShardReport, ShardState, Stage,
-    Step, Timing, Verdict, View, WorkerId,
+use tidemark_log::{CopyState, CopyStatus};
+use tidemark_wire::{
+    Beat, Change, Feed, Join, Member, Message, Phase, Placement, Pulse, Revision, ShardReport,
+    ShardState, Stage, Verdict, WorkerId,
 };
 
 use super::Plan;
@@ -21,7 +20,13 @@ use crate::random::{below, nth};
 
 const CHECKPOINT: Duration = Duration::from_millis(50);
 const MAX_LOSS: Duration = Duration::from_secs(1);
-const TEND_EVERY: Duration = Duration::from_millis(100);
+const LEASE: Duration = Duration::from_millis(600);
+const BEAT_EVERY: Duration = Duration::from_millis(100);
+const STATES_EVERY: Duration = Duration::from_millis(200);
+const EARLY_BEAT: Duration = Duration::from_millis(60);
+const HIGHEST_PATIENCE_PER_NODE: Duration = Duration::from_micros(20);
+const MAX_HIGHEST_PATIENCE: Duration = Duration::from_millis(15);
+const REPORT_PATIENCE: Duration = Duration::from_millis(3);
 /// A version takes this long to persist, and up to `DISK_SPREAD_US` more.
 const DISK_US: u32 = 1_000;
 const DISK_SPREAD_US: u32 = 4_000;
@@ -37,72 +42,45 @@ struct Shard {
     sent: Sent,
 }
 
+#[derive(Default)]
 pub struct StandIn {
     node: NodeId,
-    uplink: Uplink,
-    heartbeats: Heartbeats,
     shards: Vec<Shard>,
-    /// Without its layout and its cut, since a thousand whole views would fill the memory.
-    view: Option<View>,
+    /// Until the whole view has come, it says nothing.
+    revision: Option<Revision>,
     is_admitted: bool,
     highest: Version,
-    has_had_lease: bool,
+    said_highest: Version,
+    highest_by: Option<Time>,
+    next_beat: u64,
+    beat_at: Time,
+    states_at: Time,
+    reports: Vec<ShardReport>,
+    reports_by: Option<Time>,
+    lease_until: Option<Time>,
     /// How often a real worker's lease would have run out.
     pub lapses: u64,
     pub tend_at: Time,
 }
 
-/// What the uplink needs to see of an item of the feed. The coordinator's lease is a long one, but
-/// a stand-in keeps to the usual.
-fn without_layout(feed: &Feed) -> Feed {
-    match feed {
-        Feed::Step(step) => Feed::Step(Step { changes: Vec::new(), ..*step }),
-        Feed::Whole(view) => Feed::Whole(Box::new(View {
-            token_key: view.token_key.clone(),
-            settings: Settings { lease: Timing::default().lease(), ..view.settings },
-            layout: Layout { founders: 0, nodes: Default::default(), shards: Vec::new() },
-            frontier: Frontier::new(0),
-            ..**view
-        })),
-    }
-}
-
 impl StandIn {
-    pub fn new(node: NodeId, topology: &Topology) -> StandIn {
-        let routes = |index| topology.routes_from(WorkerId { node, index });
-        StandIn {
-            node,
-            uplink: Uplink::new(routes(0), Timing::default()),
-            heartbeats: Heartbeats::new(node, routes(u16::MAX), Timing::default()),
-            shards: Vec::new(),
-            view: None,
-            is_admitted: false,
-            highest: Version(1),
-            has_had_lease: false,
-            lapses: 0,
-            tend_at: Time::default(),
-        }
+    pub fn new(node: NodeId) -> StandIn {
+        StandIn { node, highest: Version(1), ..StandIn::default() }
     }
 
-    pub fn has(&self, link: Link) -> bool {
-        self.uplink.has(link) || self.heartbeats.has(link)
-    }
-
-    fn join(&self) -> Join {
+    pub fn join(&self) -> Join {
         let incarnation = Incarnation(nth(0, self.node.0.into()));
         Join {
             worker: WorkerId { node: self.node, index: 0 },
             // Nothing ever connects to a stand-in.
             member: Member { address: ([127, 0, 0, 1], 1).into(), incarnation },
             node_workers: 1,
-            zone: None,
             dead: Vec::new(),
             is_blank: true,
             disk: Default::default(),
             seen: None,
             mark: None,
             tails: Vec::new(),
-            format: Format::NEWEST,
         }
     }
 
@@ -114,76 +92,41 @@ impl StandIn {
         self.shards.into_iter().map(|shard| shard.sent)
     }
 
-    /// Takes whatever the uplink's messages do not show.
-    pub fn handle_event(&mut self, now: Time, event: &Event, links: &mut Links) {
-        self.heartbeats.handle_event(now, event, links);
-        if let Event::Closed(link) = *event {
-            self.uplink.handle_closed(now, link);
-        }
-        self.tend_at = now;
-    }
-
-    /// Returns whether it was news.
-    pub fn handle_message(
-        &mut self,
-        now: Time,
-        link: Link,
-        message: &CoordinatorToNode,
-        links: &mut Links,
-    ) -> anyhow::Result<bool> {
-        let had_lease = self.uplink.has_lease(now);
-        let seen = match message {
-            CoordinatorToNode::Feed(feed) => CoordinatorToNode::Feed(without_layout(feed)),
-            other => other.clone(),
-        };
-        let news = self.uplink.handle_message(now, link, seen, self.view.as_ref(), links);
-        match (&news, message) {
-            (Some(CoordinatorToNode::Refused(reason)), _) => {
-                bail!("the coordinator refused a stand-in: {reason}")
-            }
+    /// Returns its answer, if the message needs one.
+    pub fn handle(&mut self, now: Time, message: &Message) -> anyhow::Result<Option<Message>> {
+        match message {
+            Message::Refused(reason) => bail!("the coordinator refused a stand-in: {reason}"),
+            Message::Lead(_) => ensure!(self.revision.is_none(), "the coordinator began again"),
+            Message::Outline(_) => return Ok(Some(Message::GetView)),
             // A real witness would take a sync's time over it.
-            (&Some(CoordinatorToNode::Show(show)), _) => {
-                links.send(link, &NodeToCoordinator::Verdict(show, Verdict::Accepted));
+            Message::Show(show) => return Ok(Some(Message::Verdict(*show, Verdict::Accepted))),
+            Message::Feed(Feed::Step(_)) if self.revision.is_none() => {}
+            Message::Highest(_, version) => {
+                self.highest = self.highest.max(*version);
+                self.said_highest = self.said_highest.max(*version);
             }
-            (&Some(CoordinatorToNode::Highest(_, version)), _) => {
-                self.highest = self.highest.max(version)
+            Message::Noted => {}
+            Message::Grant(beat) => {
+                let last = self.lease_until.replace(beat.sent + LEASE);
+                self.lapses += u64::from(last.is_some_and(|until| until < now));
             }
-            (Some(CoordinatorToNode::Grant(_)), _) => {
-                self.lapses +=
-                    u64::from(std::mem::replace(&mut self.has_had_lease, true) && !had_lease);
+            Message::Feed(Feed::Whole(view)) => {
+                let placements = ShardId::all(view.settings.shards).zip(&view.layout.shards);
+                let mine = placements.filter(|(_, placement)| placement.owner == self.node);
+                self.shards = mine.map(|(id, placement)| Shard::new(id, placement)).collect();
+                self.revision = Some(view.revision);
             }
-            (
-                Some(CoordinatorToNode::Feed(Feed::Whole(slim))),
-                CoordinatorToNode::Feed(Feed::Whole(view)),
-            ) => {
-                self.follow_whole(view)?;
-                self.view = Some(View::clone(slim));
-            }
-            (Some(CoordinatorToNode::Feed(slim)), CoordinatorToNode::Feed(Feed::Step(step))) => {
-                self.view.iter_mut().for_each(|view| view.follow(slim));
+            Message::Feed(Feed::Step(step)) => {
+                self.revision = Some(step.revision);
                 step.changes.iter().try_for_each(|change| self.follow(change))?;
                 if step.changes_layout() {
-                    self.uplink.send_states_soon();
+                    self.states_at = Time::default();
                 }
             }
-            _ => {}
+            _ => bail!("the coordinator took a stand-in for dead; is the machine overloaded?"),
         }
-        Ok(news.is_some())
-    }
-
-    fn follow_whole(&mut self, view: &View) -> anyhow::Result<()> {
-        let placements = ShardId::all(view.settings.shards).zip(&view.layout.shards);
-        for (id, placement) in
-            placements.filter(|(_, placement)| placement.owner == self.node).collect::<Vec<_>>()
-        {
-            if self.view.is_none() {
-                self.shards.push(Shard::new(id, placement));
-            }
-            self.follow(&Change::Shard(id, placement.clone()))?;
-        }
-        self.is_admitted = view.layout.member(self.join().worker).is_some();
-        self.commit(&view.frontier.cut);
-        Ok(())
+        self.tend_at = now;
+        Ok(None)
     }
 
     fn follow(&mut self, change: &Change) -> anyhow::Result<()> {
@@ -197,7 +140,7 @@ impl StandIn {
                 shard.placement.clone_from(placement);
             }
             Change::RolledBack(..) => bail!("the coordinator rolled back, with no fault"),
-            Change::Shard(..) | Change::Forget(_) | Change::Restore(_) | Change::Format(_) => {}
+            Change::Shard(..) | Change::Forget(_) | Change::Restore(_) => {}
         }
         Ok(())
     }
@@ -206,16 +149,10 @@ impl StandIn {
         self.shards.iter_mut().for_each(|shard| shard.versions.commit(cut[shard.id], drop));
     }
 
-    /// Seals what is due, takes more operations, and says whatever there is to say.
-    pub fn tend(&mut self, now: Time, plan: &Plan, links: &mut Links) {
-        self.tend_at = now + TEND_EVERY;
-        self.heartbeats.tick(now, vec![0], links);
-        for link in self.uplink.tick(now, links) {
-            links.send(link, &NodeToCoordinator::Join(self.join()));
-        }
-        if self.uplink.poll_report_again() {
-            self.shards.iter_mut().for_each(|shard| shard.versions.report_again());
-        }
+    /// Seals what is due, takes more operations, and returns whatever there is to say.
+    pub fn tend(&mut self, now: Time, plan: &Plan) -> Option<Pulse> {
+        self.tend_at = now + BEAT_EVERY;
+        let revision = self.revision?;
         let is_due = |shard: &Shard| {
             shard.versions.open() == self.highest
                 && shard.versions.seal_due(CHECKPOINT).is_some_and(|due| due <= now)
@@ -229,32 +166,47 @@ impl StandIn {
             if plan.is_all_serving() {
                 shard.take_operation(now);
             }
-            let due = shard.collect_reports(now, plan, &mut self.uplink);
+            let due = shard.collect_reports(now, plan, &mut self.reports);
             self.tend_at = due.into_iter().fold(self.tend_at, Time::min);
         }
-        self.send_progress_report(now, plan, links);
-        let deadlines = [self.uplink.next_deadline(), self.heartbeats.next_deadline()];
-        self.tend_at = deadlines.into_iter().flatten().fold(self.tend_at, Time::min);
+        if !self.reports.is_empty() {
+            self.reports_by.get_or_insert(now + REPORT_PATIENCE);
+        }
+        let patience = (HIGHEST_PATIENCE_PER_NODE * plan.workers as u32).min(MAX_HIGHEST_PATIENCE);
+        self.highest_by =
+            (self.highest > self.said_highest).then(|| self.highest_by.unwrap_or(now + patience));
+        let pulse = self.poll_pulse(now, revision);
+        for ShardReport { shard, report, .. } in pulse.iter().flat_map(|pulse| &pulse.reports) {
+            let first = self.shards[0].id.index();
+            let sent = &mut self.shards[shard.index() - first].sent;
+            sent.times.reach(report.through, plan.micros(now));
+            sent.used.extend((report.needs > report.after).then_some(report.needs));
+        }
+        let deadlines = self.reports_by.into_iter().chain(self.highest_by);
+        self.tend_at = deadlines.fold(self.tend_at.min(self.beat_at), Time::min);
+        pulse
     }
 
-    fn send_progress_report(&mut self, now: Time, plan: &Plan, links: &mut Links) -> Option<()> {
+    fn poll_pulse(&mut self, now: Time, revision: Revision) -> Option<Pulse> {
         let is_all_reported = self.shards.iter().all(|shard| shard.writing.is_empty());
-        let (highest, nodes) = (self.highest, plan.workers);
-        let progress = Progress { highest, is_all_reported, is_urgent: false, nodes };
-        let (mut progress_report, needs_states) =
-            self.uplink.poll_progress_report(now, self.view.as_ref()?, progress)?;
-        if needs_states && self.is_admitted {
-            progress_report.states = self.shards.iter().map(|shard| shard.state(now)).collect();
+        let has_news = self.highest_by.is_some_and(|by| now >= by)
+            || self.reports_by.is_some_and(|by| is_all_reported || now >= by)
+            || (self.is_admitted && self.states_at == Time::default());
+        if !has_news && now < self.beat_at {
+            return None;
         }
-        for ShardReport { shard, report, .. } in &progress_report.reports {
-            let shard = self.shards.iter_mut().find(|it| it.id == *shard).expect("it is its own");
-            shard.sent.times.reach(report.through, plan.micros(now));
-            if report.needs > report.after && shard.sent.used.last() < Some(&report.needs) {
-                shard.sent.used.push(report.needs);
-            }
+        let (worldline, highest) = (WorldLine(1), self.highest);
+        let mut pulse = Pulse { worldline, revision, highest, ..Pulse::default() };
+        if now + EARLY_BEAT >= self.beat_at {
+            pulse.beat = Some(Beat { number: self.next_beat, sent: now, is_urgent: false });
+            (self.next_beat, self.beat_at) = (self.next_beat + 1, now + BEAT_EVERY);
         }
-        self.uplink.send_progress_report(now, progress_report, links);
-        Some(())
+        if now >= self.states_at && self.is_admitted {
+            pulse.states = self.shards.iter().map(|shard| shard.state(now)).collect();
+            self.states_at = now + STATES_EVERY;
+        }
+        (self.said_highest, self.reports_by, self.highest_by) = (highest, None, None);
+        Some(Pulse { reports: std::mem::take(&mut self.reports), ..pulse })
     }
 }
 
@@ -289,7 +241,12 @@ impl Shard {
     }
 
     /// Returns when it next has something to do.
-    fn collect_reports(&mut self, now: Time, plan: &Plan, uplink: &mut Uplink) -> Option<Time> {
+    fn collect_reports(
+        &mut self,
+        now: Time,
+        plan: &Plan,
+        reports: &mut Vec<ShardReport>,
+    ) -> Option<Time> {
         let is_stalled = plan.is_stalled(self.id);
         while let Some(&(offset, _)) = self.writing.front().filter(|w| !is_stalled && w.1 <= now) {
             self.persisted = offset;
@@ -299,10 +256,7 @@ impl Shard {
             if report.needs > report.after {
                 report.deps = plan.pattern.deps(plan.shards, self.id, report.needs);
             }
-            uplink.add_report(
-                now,
-                ShardReport { shard: self.id, epoch: self.placement.epoch, report },
-            );
+            reports.push(ShardReport { shard: self.id, tenure: self.placement.tenure, report });
         }
         let written_at = self.writing.front().filter(|_| !is_stalled).map(|&(_, at)| at);
         written_at.into_iter().chain(self.versions.seal_due(CHECKPOINT)).min()
@@ -314,7 +268,7 @@ impl Shard {
         let copy = |node| CopyStatus { node, state: CopyState::Current, lag_bytes: BLOCK_BYTES };
         ShardState {
             shard: self.id,
-            epoch: self.placement.epoch,
+            tenure: self.placement.tenure,
             stage: if self.is_serving() { Stage::Serving } else { Stage::Loaded },
             version: self.versions.open(),
             uncommitted_bytes: self.versions.sealed_bytes() as u64,

@@ -1,26 +1,23 @@
 //! The coordinator under test: the process that a supervisor would start, on the embedded store.
-//! Its relays are real too, and are threads of this process.
 
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::path::Path;
-use std::process::{Child, Command};
+use std::process::Child;
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use anyhow::{Context, ensure};
 use tempfile::TempDir;
 use tidemark_dpr::NodeId;
-use tidemark_membership::Topology;
-use tidemark_node::{self as node, Cluster, Config, Knobs, NodeConfig};
+use tidemark_server::node::{self, Cluster, Config, Knobs, NodeConfig};
 
-const START_TIMEOUT: Duration = Duration::from_secs(30);
-/// Stand-ins share a few threads, so they can be late in ways that real workers are not. They renew
+const START_PATIENCE: Duration = Duration::from_secs(30);
+/// Stand-ins share a few threads, so they can be late in ways that real workers are not. They beat
 /// at the real pace and count the real lease's lapses, but the coordinator is told to wait longer.
 const LEASE_MS: u64 = 30_000;
 
 pub struct Subject {
-    address: SocketAddr,
-    pub topology: Topology,
+    pub address: SocketAddr,
     child: Child,
     _dir: TempDir,
 }
@@ -46,18 +43,11 @@ impl Subject {
             nodes: (0..workers).map(node).collect(),
             ..Config::default()
         })?;
-        let mut topology = cluster.topology(NodeId(0));
-        let mut of_relays = cluster.clone();
-        of_relays.config.tuning = Knobs::default();
-        for (node, listen) in &mut topology.relays {
-            *listen = node::spawn_relay(&of_relays, *node, SocketAddr::new(address.ip(), 0))?;
-        }
-        let mut subject =
-            Subject { address, topology, child: node::spawn_coordinator(&cluster)?, _dir: dir };
+        let mut subject = Subject { address, child: node::spawn_coordinator(&cluster)?, _dir: dir };
         let began = Instant::now();
         while TcpStream::connect(address).is_err() {
             let is_alive = subject.child.try_wait()?.is_none();
-            ensure!(is_alive && began.elapsed() < START_TIMEOUT, "the coordinator did not start");
+            ensure!(is_alive && began.elapsed() < START_PATIENCE, "the coordinator did not start");
             thread::sleep(Duration::from_millis(10));
         }
         Ok(subject)
@@ -71,19 +61,6 @@ impl Subject {
         let ticks = user_and_system.map(str::parse::<u64>).sum::<Result<u64, _>>()?;
         // Linux gives these in hundredths of a second, whatever its own tick.
         Ok(Duration::from_millis(ticks * 10))
-    }
-
-    /// The kernel's counts for its open connections: bytes in and out, then packets of data in and
-    /// out.
-    pub fn traffic(&self) -> anyhow::Result<[u64; 4]> {
-        let filter = format!("sport = :{}", self.address.port());
-        let listed = Command::new("ss").args(["-Htin", &filter]).output();
-        let listed =
-            String::from_utf8(listed.context("cannot run `ss`; install iproute2")?.stdout)?;
-        Ok(["bytes_received:", "bytes_sent:", "data_segs_in:", "data_segs_out:"].map(|name| {
-            let counts = listed.split_whitespace().filter_map(|word| word.strip_prefix(name));
-            counts.filter_map(|count| count.parse::<u64>().ok()).sum()
-        }))
     }
 
     pub fn resident_bytes(&self) -> anyhow::Result<u64> {

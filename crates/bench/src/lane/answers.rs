@@ -13,22 +13,20 @@ use crate::operation::Operation;
 use crate::target::{Completion, Link, PlayerSession};
 
 /// The clock is read again after this many, so time spent on a long queue is charged to it.
-const ANSWERS_PER_CLOCK_READ: usize = 32;
-/// What answers will touch is fetched for this many at a time, while as many others are checked.
-const BATCH: usize = 16;
+const ANSWERS_PER_CLOCK_READ: u32 = 32;
+/// What an answer will touch is fetched this many answers ahead.
+const LOOKAHEAD: usize = 6;
 /// Without the cut, commits are timed by having a session wait this often, while few are waiting.
 const SAMPLE_EVERY: Duration = Duration::from_millis(2);
-const ACTORS_PER_SAMPLE: usize = 16;
+const SEATS_PER_SAMPLE: usize = 16;
 
 impl<L: Link<Job>> Lane<'_, '_, L> {
     /// Handles every completion, and says if there was any.
     pub(super) fn collect(&mut self, mut now: Time) -> Result<bool> {
-        let mut count = 0usize;
-        self.prefetch(0);
+        let mut count = 0u32;
+        (0..LOOKAHEAD).for_each(|ahead| self.prefetch(ahead));
         while let Some(Completion { mut session, tag: job, result }) = self.link.poll_completion() {
-            if count.is_multiple_of(BATCH) {
-                self.prefetch(BATCH - 1);
-            }
+            self.prefetch(LOOKAHEAD - 1);
             count += 1;
             if count.is_multiple_of(ANSWERS_PER_CLOCK_READ) {
                 now = self.meter.now();
@@ -42,7 +40,7 @@ impl<L: Link<Job>> Lane<'_, '_, L> {
                     self.answered(&mut session, &job, operation, &answer, now)?
                 }
                 (Ok(_), Step::AwaitCommit { is_purchase }) => {
-                    if job.actor.is_some() && self.model.has_debit {
+                    if job.seat.is_some() && self.model.has_debit {
                         self.time_wait(&job, is_purchase, now);
                     }
                     None
@@ -52,20 +50,18 @@ impl<L: Link<Job>> Lane<'_, '_, L> {
                 }
                 (Err(failure), _) => self.refuse(&job, failure).map(|()| None)?,
             };
-            let step = match (next, job.actor) {
-                (Some(step), _) => step,
-                (None, Some(actor)) => {
-                    self.actors.put(actor, job.player, session);
-                    continue;
+            match (next, job.seat) {
+                (Some(step), _) => self.send(session, Job { due: now, step, ..job }),
+                (None, Some(seat)) => self.seats.put(seat, job.player, session),
+                (None, None) if !session.is_committed() => {
+                    let step = Step::AwaitCommit { is_purchase: false };
+                    self.send(session, Job { due: now, step, ..job });
                 }
-                (None, None) if !session.is_committed() => Step::AwaitCommit { is_purchase: false },
                 (None, None) => {
-                    self.actors.log_out(job.player);
+                    self.seats.log_out(job.player);
                     self.log_in(now);
-                    continue;
                 }
-            };
-            self.send(session, Job { due: now, step, ..job });
+            }
         }
         Ok(count > 0)
     }
@@ -79,23 +75,17 @@ impl<L: Link<Job>> Lane<'_, '_, L> {
         }
     }
 
-    #[inline(never)]
-    fn prefetch(&mut self, first: usize) {
-        for ahead in first..first + BATCH {
-            match self.link.peek_tag(ahead) {
-                Some(&Job {
-                    player, actor: Some(actor), step: Step::Send(operation, _), ..
-                }) => {
-                    self.actors.prefetch(actor);
-                    self.model.prefetch_to_check(player, operation);
-                }
-                Some(_) => {}
-                None => return,
-            }
+    #[inline]
+    fn prefetch(&mut self, ahead: usize) {
+        if let Some(&Job { player, seat: Some(seat), step: Step::Send(operation, _), .. }) =
+            self.link.peek_tag(ahead)
+        {
+            self.seats.prefetch(seat);
+            self.model.prefetch(player, operation);
         }
     }
 
-    #[inline(always)]
+    #[inline]
     fn answered(
         &mut self,
         session: &mut L::Session,
@@ -114,7 +104,7 @@ impl<L: Link<Job>> Lane<'_, '_, L> {
             if operation.sees_others() && self.link.may_have_run_after(worldline)? {
                 tally.answers_checked -= 1;
             } else {
-                tally.wrong(move || {
+                tally.wrong(|| {
                     format!("player {player}: {operation:?} got {}; {rule}", show(replies))
                 });
             }
@@ -122,10 +112,6 @@ impl<L: Link<Job>> Lane<'_, '_, L> {
         if let Operation::Debit { .. } = operation {
             tally.debits += 1;
             tally.debits_worked += u64::from(verdict.next.is_some());
-        }
-        if let Operation::Sale { .. } = operation {
-            tally.debits += 1;
-            tally.debits_worked += u64::from(!model::is_error(replies));
         }
         if let (Some(at), Some((_, frontier))) = (*at, self.link.frontier()) {
             let (realm, number) = (self.model.world.players.realm_of(player), session.issued());
@@ -139,7 +125,7 @@ impl<L: Link<Job>> Lane<'_, '_, L> {
             history.record(verdict.effect, now, safe_before);
             is_sampled = now >= self.sample_at
                 && verdict.next.is_none()
-                && self.awaiting_commit <= self.actors.len() as usize / ACTORS_PER_SAMPLE;
+                && self.awaiting_commit <= self.seats.len() as usize / SEATS_PER_SAMPLE;
         }
         Ok(match operation {
             Operation::Loot { is_purchase: true, .. } => {

@@ -98,7 +98,7 @@ impl Meter {
         self.quiet_since = now;
     }
 
-    #[inline(always)]
+    #[inline]
     pub fn reply(&mut self, due: Time, now: Time) {
         self.reply_us.record(microseconds(due, now), 1);
         if now > self.quiet_since {

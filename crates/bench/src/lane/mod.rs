@@ -1,14 +1,14 @@
 //! One thread of the generator: its share of the sessions, on its own connections.
 //!
-//! Independent Poisson streams add up to one, so each lane keeps its own schedule, at its actors'
+//! Independent Poisson streams add up to one, so each lane keeps its own schedule, at its seats'
 //! share of the rate. The loop sends what is due, waits for the next due time or the next answer,
 //! and checks what came back. This file sends; `answers` receives.
 
-mod actors;
 mod agenda;
 mod answers;
 mod fate;
 mod meter;
+mod seats;
 mod timetable;
 
 use std::collections::VecDeque;
@@ -17,11 +17,11 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use tidemark_dpr::Time;
 
-use self::actors::Actors;
 use self::agenda::{Agenda, Plan};
 use self::fate::Fates;
 use self::meter::Meter;
 pub use self::meter::Window;
+use self::seats::Seats;
 pub use self::timetable::Page;
 use self::timetable::Timetable;
 use crate::memory::touch_heap;
@@ -31,7 +31,7 @@ use crate::progress::Counter;
 use crate::random::{Rng, Zipf};
 use crate::report::Tally;
 use crate::schedule::{NEVER, Schedule};
-use crate::target::{Link, TIMEOUT};
+use crate::target::{Link, PATIENCE};
 use crate::workload::{Action, Burst};
 use crate::world::Stream;
 
@@ -45,17 +45,16 @@ const GRACE: Duration = Duration::from_secs(1);
 const SPIN: Duration = Duration::from_micros(10);
 const LONGEST_SLEEP: Duration = Duration::from_millis(5);
 const REVIEW_EVERY: Duration = Duration::from_millis(100);
-/// What buffers would take, beyond the link's reserve, if every session were waiting for the
-/// cluster.
-const BACKLOG_BYTES_PER_ACTOR: usize = 256;
+/// What buffers would take, beyond the link's reserve, if every session were waiting for the cluster.
+const BACKLOG_BYTES_A_SEAT: usize = 256;
 
-/// Travels with a session while it is away from its actor.
+/// Travels with a session while it is away from its seat.
 #[derive(Clone, Copy, Debug)]
 pub struct Job {
     due: Time,
     player: u32,
     /// `None` once the session is ending: it finishes any trade, learns its fate, and is dropped.
-    actor: Option<u32>,
+    seat: Option<u32>,
     step: Step,
 }
 
@@ -73,16 +72,16 @@ pub struct Lane<'a, 'm, L: Link<Job>> {
     model: &'m mut Model<'a>,
     encoder: Encoder<'a>,
     rng: Rng,
-    actors: Actors<L::Session>,
+    seats: Seats<L::Session>,
     timetable: Timetable<'m>,
     agenda: Agenda,
     fates: Fates,
     meter: Meter,
-    /// Actions that a rollback refused, to go again with their due times. At most one an actor.
+    /// Actions that a rollback refused, to go again with their due times. At most one a seat.
     refused: VecDeque<(Time, Action)>,
     churn: Schedule,
     next_logout: Time,
-    /// Actors that wait for a player, when none was offline. At most an eighth of all.
+    /// Seats that wait for a player, when none was offline. At most an eighth of all.
     vacant: Vec<u32>,
     /// This lane's share of the rate. With a rate of 0, `max_in_flight` sets the pace instead.
     ops_per_s: f64,
@@ -100,7 +99,7 @@ pub struct Lane<'a, 'm, L: Link<Job>> {
 pub struct Ready<L: Link<Job>> {
     link: L,
     rng: Rng,
-    actors: Actors<L::Session>,
+    seats: Seats<L::Session>,
 }
 
 impl<L: Link<Job>> Ready<L> {
@@ -109,10 +108,10 @@ impl<L: Link<Job>> Ready<L> {
         let mut rng = Rng(model.world.draw(Stream::Lane, stripe.first.into()));
         let law = Zipf::over(stripe, workload.sessions, workload.skew.actor);
         let (count, players) = (stripe.len(workload.sessions), (stripe, workload.players));
-        let actors = Actors::new(law, count, players, &mut rng, || link.new_session());
+        let seats = Seats::new(law, count, players, &mut rng, || link.new_session());
         link.reserve(count as usize);
-        touch_heap(count as usize * BACKLOG_BYTES_PER_ACTOR);
-        Ready { link, rng, actors }
+        touch_heap(count as usize * BACKLOG_BYTES_A_SEAT);
+        Ready { link, rng, seats }
     }
 
     pub fn page(&mut self, model: &Model, window: Window) -> Page {
@@ -130,10 +129,10 @@ impl<'a, 'm, L: Link<Job>> Lane<'a, 'm, L> {
         window: Window,
         (in_flight, max_loss): (usize, Duration),
     ) -> Self {
-        let Ready { mut link, mut rng, actors } = ready;
+        let Ready { mut link, mut rng, seats } = ready;
         let workload = &model.world.workload;
         let logouts_per_s =
-            workload.churn_per_s * f64::from(actors.len()) / f64::from(workload.sessions);
+            workload.churn_per_s * f64::from(seats.len()) / f64::from(workload.sessions);
         let mut churn = Schedule::new(
             Rng(rng.bits()),
             logouts_per_s,
@@ -144,7 +143,7 @@ impl<'a, 'm, L: Link<Job>> Lane<'a, 'm, L> {
         Lane {
             encoder: Encoder::new(model.world, model.has_debit),
             timetable: Timetable::new(pages, lane),
-            agenda: Agenda::new(model, &actors, &mut rng),
+            agenda: Agenda::new(model, &seats, &mut rng),
             fates: Fates::new(link.frontier()),
             meter: Meter::new(window, workload.world.realms as usize),
             refused: VecDeque::new(),
@@ -162,7 +161,7 @@ impl<'a, 'm, L: Link<Job>> Lane<'a, 'm, L> {
             link,
             model,
             rng,
-            actors,
+            seats,
         }
     }
 
@@ -196,7 +195,7 @@ impl<'a, 'm, L: Link<Job>> Lane<'a, 'm, L> {
                 let checked = self.meter.tally.answers_checked;
                 progress.add(checked - std::mem::replace(&mut reported, checked));
             }
-            if self.actors.any_free() {
+            if self.seats.any_free() {
                 let count = self.timetable.lend_a_hand(now) as u64;
                 self.meter.tally.actions_taken_over +=
                     if self.meter.window.holds(now) { count } else { 0 };
@@ -228,7 +227,7 @@ impl<'a, 'm, L: Link<Job>> Lane<'a, 'm, L> {
     #[inline]
     fn next_start(&self, now: Time) -> Time {
         match (self.refused.front(), self.max_in_flight) {
-            _ if !self.actors.any_free() => NEVER,
+            _ if !self.seats.any_free() => NEVER,
             (Some(&(due, _)), _) => due,
             (None, None) => self.timetable.next_due(),
             (None, Some(most)) if self.in_flight < most && now < self.meter.window.end => now,
@@ -243,87 +242,89 @@ impl<'a, 'm, L: Link<Job>> Lane<'a, 'm, L> {
                 return;
             }
             let plan = match self.refused.pop_front() {
-                Some((_, action)) => self.plan_on_any_actor(action, due),
+                Some((_, action)) => Plan { action, seat: 0, prepared: None },
                 None => {
                     self.meter.offer(due, self.ops_per_action);
                     self.timetable.advance();
-                    self.agenda.pop(due, self.model, &self.actors, &mut self.rng)
+                    self.agenda.pop(due, self.model, &self.seats, &mut self.rng)
                 }
             };
             self.start(plan, due, now);
         }
     }
 
-    #[cold]
-    fn plan_on_any_actor(&mut self, action: Action, due: Time) -> Plan {
-        let actor = self.actors.draw_free(&mut self.rng);
-        let player = self.actors.last_player(actor);
-        let operation = Operation::first(action, player, due, self.model.world, &mut self.rng);
-        Plan { action, actor, player, operation }
-    }
-
-    #[inline(always)]
-    fn start(&mut self, mut plan: Plan, due: Time, now: Time) {
-        if self.actors.player_if_free(plan.actor) != Some(plan.player) {
-            plan = self.plan_on_any_actor(plan.action, due);
-        }
-        let Plan { action, actor, player, operation } = plan;
+    #[inline]
+    fn start(&mut self, Plan { action, seat, prepared }: Plan, due: Time, now: Time) {
+        let (seat, player, operation) = match prepared {
+            Some((player, operation)) if self.seats.player_if_free(seat) == Some(player) => {
+                (seat, player, operation)
+            }
+            _ => {
+                let seat = self.seats.draw_free(&mut self.rng);
+                let player = self.seats.player_if_free(seat).expect("drawn for being free");
+                (
+                    seat,
+                    player,
+                    Operation::first(action, player, due, self.model.world, &mut self.rng),
+                )
+            }
+        };
         if self.in_flight == 0 {
             self.meter.start_waiting(now);
         }
-        let session = self.actors.take(actor);
+        let session = self.seats.take(seat);
         self.send(
             session,
-            Job { due, player, actor: Some(actor), step: Step::Send(operation, Some(action)) },
+            Job { due, player, seat: Some(seat), step: Step::Send(operation, Some(action)) },
         );
     }
 
-    #[inline(always)]
+    #[inline]
     fn send(&mut self, session: L::Session, mut job: Job) {
         let Step::Send(operation, _) = &mut job.step else {
             self.awaiting_commit += 1;
             return self.link.wait_committed(session, job);
         };
         self.model.announce(job.player, operation);
-        let board = || self.model.board_of(job.player);
+        let board = self.model.board_of(job.player);
         let (shard, command) = self.encoder.encode(*operation, job.player, board);
         self.in_flight += 1;
         self.link.submit(session, shard, command, 1, job);
     }
 
-    /// Churn. The actor goes to a new session at once, while the old one waits to learn its fate.
+    /// Churn. The seat goes to a new session at once, while the old one waits to learn its fate.
     fn log_out(&mut self, now: Time) {
         for _ in 0..MAX_BURST {
-            let has_many_vacant = self.vacant.len() > self.actors.len() as usize / 8;
-            if self.next_logout > now || has_many_vacant || !self.actors.any_free() {
+            let is_crowded = self.vacant.len() > self.seats.len() as usize / 8;
+            if self.next_logout > now || is_crowded || !self.seats.any_free() {
                 return;
             }
-            let actor = self.rng.below(self.actors.len());
-            if self.end_session(actor, now) {
+            let seat = self.rng.below(self.seats.len());
+            if self.end_session(seat, now) {
                 self.next_logout = self.churn.next();
-                self.vacant.push(actor);
+                self.vacant.push(seat);
                 self.log_in(now);
             }
         }
     }
 
     fn log_in(&mut self, now: Time) {
-        if let Some(&actor) = self.vacant.last()
-            && let Some(player) = self.actors.log_in(&mut self.rng)
+        if let Some(&seat) = self.vacant.last()
+            && let Some(player) = self.seats.log_in(&mut self.rng)
         {
             self.vacant.pop();
-            self.actors.put(actor, player, self.link.new_session());
+            self.seats.put(seat, player, self.link.new_session());
             self.meter.tally.logins += u64::from(self.meter.window.holds(now));
         }
     }
 
-    /// Ends the actor's session, unless it is busy.
-    fn end_session(&mut self, actor: u32, now: Time) -> bool {
-        let Some(player) = self.actors.player_if_free(actor) else { return false };
-        let session = self.actors.take(actor);
+    /// Ends the seat's session, unless it is busy.
+    fn end_session(&mut self, seat: u32, now: Time) -> bool {
+        let Some(player) = self.seats.player_if_free(seat) else { return false };
+        let session = self.seats.take(seat);
         self.send(
             session,
-            Job { due: now, player, actor: None, step: Step::AwaitCommit { is_purchase: false } },
+            Job { due: now, player, seat: None, step: Step::AwaitCommit { is_purchase: false } },
         );
         true
     }
@@ -333,9 +334,9 @@ impl<'a, 'm, L: Link<Job>> Lane<'a, 'm, L> {
         self.drain()?;
         let now = self.meter.now();
         self.refused.drain(..).for_each(|(due, _)| self.meter.unsent(due, now, 1));
-        for actor in 0..self.actors.len() {
-            self.end_session(actor, now);
-            if (actor as usize).is_multiple_of(MAX_BURST) {
+        for seat in 0..self.seats.len() {
+            self.end_session(seat, now);
+            if (seat as usize).is_multiple_of(MAX_BURST) {
                 self.turn(now)?;
             }
         }
@@ -363,8 +364,8 @@ impl<'a, 'm, L: Link<Job>> Lane<'a, 'm, L> {
             self.last_completion = now;
         }
         ensure!(
-            now - self.last_completion < TIMEOUT,
-            "the cluster has owed answers for {TIMEOUT:?}; see `tidemark status`"
+            now - self.last_completion < PATIENCE,
+            "the cluster has owed answers for {PATIENCE:?}; see `tidemark status`"
         );
         Ok(())
     }

@@ -6,14 +6,13 @@
 use std::ops::RangeInclusive;
 use std::sync::atomic::Ordering::{Acquire, Relaxed};
 
-use tidemark_command::reply::Item;
 use tidemark_dpr::{Time, WorldLine};
+use tidemark_store::reply::Item;
 
 use super::{
     Answered, Balance, Effect, Latest, Ledger, Model, Replies, Standing, add, milliseconds,
     queue_bit,
 };
-use crate::memory::prefetch;
 use crate::operation::{MATCH, Operation, TOP};
 use crate::random::nth;
 use crate::state::{Origin, Write};
@@ -39,10 +38,10 @@ pub struct Verdict {
 }
 
 /// `None` is an answer of the wrong shape.
-pub(super) type Holds = Option<bool>;
+type Holds = Option<bool>;
 
 impl Model<'_> {
-    #[inline(always)]
+    #[inline]
     pub fn check(&mut self, me: u32, operation: Operation, answer: &Answer) -> Verdict {
         let (player, reply) = (self.own(me), &mut Replies::new(answer.bytes));
         let (mut effect, mut next, worldline) = (None, None, answer.worldline);
@@ -50,10 +49,10 @@ impl Model<'_> {
             Operation::Debit { amount, other, since } => {
                 let holds = self.debit(me, amount, (since, worldline), reply, &mut effect);
                 let since = Balance::default();
-                next = effect.map(|_| Operation::Credit { amount, other, since, is_repeat: false });
+                next = effect.map(|_| Operation::Credit { amount, other, since });
                 holds
             }
-            Operation::Credit { amount, other, since, .. } => {
+            Operation::Credit { amount, other, since } => {
                 self.ledger.credit(self.world, other, amount.into());
                 effect = Some(Effect::Credited { amount, other });
                 next = Some(Operation::Score { amount });
@@ -69,9 +68,6 @@ impl Model<'_> {
                 effect = Some(Effect::Scored { amount });
                 self.board(player.board).note_score(me, player.score(), worldline, answer.now);
                 self.is_score(me, reply)
-            }
-            Operation::Sale { amount, other, since } => {
-                self.sale(me, (other, amount), since, reply, answer)
             }
             Operation::ReadState => self.is_own_state(me, reply, answer),
             Operation::WriteState { serial } => {
@@ -114,7 +110,7 @@ impl Model<'_> {
 
     /// What a player's balance can be, apart from `unpaid` of what has been promised to them.
     #[inline]
-    pub(super) fn possible_gold(
+    fn possible_gold(
         &self,
         number: u32,
         unpaid: i64,
@@ -136,7 +132,7 @@ impl Model<'_> {
 
     /// A balance that is too high but within bounds is caught later, because it raises the floor.
     #[inline]
-    pub(super) fn debit(
+    fn debit(
         &mut self,
         me: u32,
         n: u8,
@@ -297,12 +293,9 @@ impl Model<'_> {
         let (board, count) = (self.board(player.board), reply.pairs()?);
         let (mine, mut holds) =
             (Standing::new(player.score(), me), count == TOP.min(board.size() as usize));
-        let top = &mut [mine; TOP][..count.min(TOP)];
-        for shown in top.iter_mut() {
-            *shown = reply.standing()?;
-            self.roster.get(shown.player).map(prefetch);
-        }
-        for (rank, &shown @ Standing { score, player: member, .. }) in top.iter().enumerate() {
+        let mut top = [mine; TOP];
+        for rank in 0..count.min(TOP) {
+            let shown @ Standing { score, player: member, .. } = reply.standing()?;
             let start = world.starting_score(member);
             holds &= top[..rank].iter().all(|above| shown < *above && above.player != member)
                 && member < world.players.total
@@ -311,7 +304,9 @@ impl Model<'_> {
                 && self.roster.get(member).is_none_or(|member| score <= start + member.spent())
                 && (member != me || shown == mine)
                 && board.possible_ranks(score, self.roster.sees_all()).contains(&(rank as i64));
+            top[rank] = shown;
         }
+        let top = &top[..count.min(TOP)];
         holds &= top.contains(&mine) || *top.last()? > mine;
         Some(holds && board.has_every_leader(top, answer.worldline, answer.due))
     }
@@ -340,10 +335,7 @@ impl Model<'_> {
     /// have asked to join with those ratings. Gives their number, and the change to the ledger.
     pub fn leave_queue(&mut self, queue: u32, reply: &mut Replies) -> Option<(usize, u64)> {
         let (count, realm) = (reply.pairs()?, self.world.queues.realm_of(queue));
-        let (mut marks, mut last, mut ahead) = (0u64, None, reply.clone());
-        for member in std::iter::from_fn(|| ahead.standing()).take(count.min(MATCH)) {
-            self.roster.get(member.player).map(prefetch);
-        }
+        let (mut marks, mut last) = (0u64, None);
         for _ in 0..count {
             let order @ Standing { score: rating, player: member, .. } = reply.standing()?;
             let asked = self.roster.get(member).map(|member| member.queues.load(Acquire));
@@ -365,7 +357,6 @@ fn rule(operation: Operation) -> &'static str {
         Operation::Credit { .. } => {
             "a balance must have every trade answered, and none not yet sent"
         }
-        Operation::Sale { .. } => "a sale must have five possible replies, or a reason to fail",
         Operation::Score { .. } => "a score must be the sum of the player's trades",
         Operation::ReadState => "a state must be the player's last write, a poke, or duly expired",
         Operation::WriteState { .. } | Operation::Poke { .. } => "a SET must answer OK",

@@ -1,34 +1,33 @@
 //! Reads a reply as the type that its command must give. Anything else is `None`.
 
-use tidemark_command::reply::{Item, Reader};
+use tidemark_store::reply::{Item, Reader};
 
 use super::Standing;
 
-#[derive(Clone)]
 pub struct Replies<'a>(Reader<'a>);
 
 impl<'a> Replies<'a> {
-    #[inline(always)]
+    #[inline]
     pub fn new(bytes: &'a [u8]) -> Replies<'a> {
         Replies(Reader::new(bytes))
     }
 
-    #[inline(always)]
+    #[inline]
     pub fn item(&mut self) -> Option<Item<'a>> {
         self.0.next().ok()
     }
 
-    #[inline(always)]
+    #[inline]
     pub fn is_over(&self) -> bool {
         self.0.rest().is_empty()
     }
 
-    #[inline(always)]
+    #[inline]
     pub fn is_ok(&mut self) -> bool {
         self.item() == Some(Item::Status("OK"))
     }
 
-    #[inline(always)]
+    #[inline]
     pub fn int(&mut self) -> Option<i64> {
         match self.item()? {
             Item::Int(n) => Some(n),
@@ -36,7 +35,7 @@ impl<'a> Replies<'a> {
         }
     }
 
-    #[inline(always)]
+    #[inline]
     pub fn bulk(&mut self) -> Option<&'a [u8]> {
         match self.item()? {
             Item::Bulk(bytes) => Some(bytes),
@@ -45,13 +44,13 @@ impl<'a> Replies<'a> {
     }
 
     /// A string that holds a whole number.
-    #[inline(always)]
+    #[inline]
     pub fn decimal(&mut self) -> Option<i64> {
         decimal(self.bulk()?)
     }
 
     /// A whole score. Redis sends it as a string.
-    #[inline(always)]
+    #[inline]
     pub fn score(&mut self) -> Option<i64> {
         match self.item()? {
             Item::Double(x) if x as i64 as f64 == x => Some(x as i64),
@@ -61,7 +60,7 @@ impl<'a> Replies<'a> {
     }
 
     /// How many pairs follow. Redis sends them as one flat array.
-    #[inline(always)]
+    #[inline]
     pub fn pairs(&mut self) -> Option<usize> {
         match self.item()? {
             Item::Map(pairs) | Item::Pairs(pairs) => Some(pairs),
@@ -71,7 +70,7 @@ impl<'a> Replies<'a> {
     }
 
     /// A sorted set's member, which must be a player's number, and its score.
-    #[inline(always)]
+    #[inline]
     pub fn standing(&mut self) -> Option<Standing> {
         let player = u32::try_from(self.decimal()?).ok()?;
         Some(Standing::new(self.score()?, player))
@@ -79,7 +78,7 @@ impl<'a> Replies<'a> {
 }
 
 /// Only the one way in which a number is printed: no plus sign, and no leading zero.
-#[inline(always)]
+#[inline]
 fn decimal(text: &[u8]) -> Option<i64> {
     let (sign, digits) = match text {
         [digit @ b'0'..=b'9'] => return Some(i64::from(digit - b'0')),
@@ -92,10 +91,6 @@ fn decimal(text: &[u8]) -> Option<i64> {
     let push =
         |n: i64, digit: &u8| digit.is_ascii_digit().then(|| n * 10 + i64::from(digit - b'0'));
     Some(sign * digits.iter().try_fold(0, push)?)
-}
-
-pub fn is_error(reply: &[u8]) -> bool {
-    matches!(Replies::new(reply).item(), Some(Item::Error(_)))
 }
 
 /// The start of a reply, for a complaint.

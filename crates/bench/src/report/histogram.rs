@@ -1,60 +1,51 @@
-//! Counts of times, in buckets under a hundredth of their value wide. Percentiles round up.
+//! Counts of times, in buckets a sixty-fourth of their value wide. Percentiles round up.
 
 use serde::{Deserialize, Serialize};
 
-const SIGNIFICANT_DIGITS: u8 = 2;
+const PRECISION_BITS: u32 = 6;
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Recorder {
-    counts: hdrhistogram::Histogram<u64>,
-    /// Exactly, whereas the counts know only its bucket.
+    counts: Vec<u64>,
     max: u64,
-}
-
-impl Default for Recorder {
-    fn default() -> Recorder {
-        let counts = hdrhistogram::Histogram::new(SIGNIFICANT_DIGITS);
-        Recorder { counts: counts.expect("it allows that precision"), max: 0 }
-    }
 }
 
 impl Recorder {
     #[inline]
     pub fn record(&mut self, value: u64, count: u64) {
-        self.counts.record_n(value, count).expect("it grows to hold any value");
+        let shift = (value >> PRECISION_BITS | 1).ilog2();
+        let bucket = ((u64::from(shift) << PRECISION_BITS) + (value >> shift)) as usize;
+        if bucket >= self.counts.len() {
+            self.counts.resize(bucket + 1, 0);
+        }
+        self.counts[bucket] += count;
         self.max = self.max.max(value);
     }
 
     /// What has been recorded since the last call.
     pub fn take(&mut self) -> Histogram {
-        let used = self.counts.iter_recorded();
-        let buckets = used.map(|it| (it.value_iterated_to(), it.count_at_value())).collect();
-        self.counts.reset();
-        Histogram { buckets, max: std::mem::take(&mut self.max) }
-    }
-
-    fn of(histograms: &[&Histogram]) -> Recorder {
-        let mut recorder = Recorder::default();
-        for histogram in histograms {
-            for &(top, count) in &histogram.buckets {
-                recorder.record(top.min(histogram.max), count);
-            }
-        }
-        recorder
+        let used = (0..).zip(self.counts.drain(..)).filter(|&(_, count)| count > 0);
+        Histogram { buckets: used.collect(), max: std::mem::take(&mut self.max) }
     }
 }
 
 /// Sparse, so that one can be kept for every tick of a run and sent between machines.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Histogram {
-    /// Each bucket's highest value and its count, in order.
-    buckets: Vec<(u64, u64)>,
+    /// `(bucket, count)`, in order.
+    buckets: Vec<(u16, u64)>,
     max: u64,
 }
 
 impl Histogram {
     pub fn merge(&mut self, other: &Histogram) {
-        *self = Recorder::of(&[self, other]).take();
+        self.buckets.extend_from_slice(&other.buckets);
+        self.buckets.sort_by_key(|&(bucket, _)| bucket);
+        self.buckets.dedup_by(|next, kept| {
+            kept.1 += if next.0 == kept.0 { next.1 } else { 0 };
+            next.0 == kept.0
+        });
+        self.max = self.max.max(other.max);
     }
 
     pub fn count(&self) -> u64 {
@@ -63,7 +54,16 @@ impl Histogram {
 
     /// A value that at least `share` of the counts do not exceed; 0 if there are none.
     pub fn quantile(&self, share: f64) -> u64 {
-        Recorder::of(&[self]).counts.value_at_quantile(share).min(self.max)
+        let mut owed = (self.count() as f64 * share).ceil() as u64;
+        let reached = self.buckets.iter().find(|&&(_, count)| {
+            owed = owed.saturating_sub(count);
+            owed == 0
+        });
+        reached.map_or(self.max, |&(bucket, _)| {
+            let shift = (bucket >> PRECISION_BITS).saturating_sub(1);
+            let top = u64::from(bucket - (shift << PRECISION_BITS));
+            (top << shift | ((1 << shift) - 1)).min(self.max)
+        })
     }
 }
 
@@ -72,13 +72,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_percentile_is_never_understated_and_at_most_a_hundredth_over() {
+    fn a_percentile_is_never_understated_and_at_most_a_sixty_fourth_over() {
         for value in (0..5_000).chain([999_999, 1 << 20, 123_456_789_012]) {
             let mut recorder = Recorder::default();
             recorder.record(value, 99);
             recorder.record(u64::MAX / 2, 1);
             let histogram = recorder.take();
-            assert!((value..=value + value / 100).contains(&histogram.quantile(0.99)), "{value}");
+            assert!((value..=value + value / 64).contains(&histogram.quantile(0.99)), "{value}");
             assert_eq!(histogram.quantile(0.999), u64::MAX / 2);
         }
     }

@@ -17,7 +17,6 @@ pub struct Outcome {
     pub setup: Setup,
     pub part: Stripe,
     pub threads: u32,
-    pub shares_memory: bool,
     pub load_s: f64,
     pub audit_s: f64,
     pub server_cores: Option<f64>,
@@ -65,9 +64,6 @@ pub struct Report {
     pub seed: u64,
     pub seconds: f64,
     pub threads: u32,
-    /// Whether the requests went through shared memory, which only a client on the cluster's own
-    /// machine can do.
-    pub shares_memory: bool,
     pub shards: usize,
     pub load_s: f64,
     pub audit_s: f64,
@@ -139,9 +135,7 @@ impl Outcome {
 impl Report {
     pub fn new(outcome: Outcome) -> Report {
         let part = (outcome.part != Stripe::ALL).then(|| outcome.clone());
-        let Outcome {
-            setup, threads, shares_memory, load_s, audit_s, server_cores, mut tally, ..
-        } = outcome;
+        let Outcome { setup, threads, load_s, audit_s, server_cores, mut tally, .. } = outcome;
         if part.is_none() {
             let imbalances = tally.imbalances();
             tally.wrong_answers += imbalances.len() as u64;
@@ -181,7 +175,6 @@ impl Report {
             seed: setup.seed,
             seconds,
             threads,
-            shares_memory,
             shards: setup.shards,
             load_s,
             audit_s,

@@ -20,11 +20,10 @@ impl Report {
         let Report { seconds, threads, shards, seed, load_s, audit_s, .. } = self;
         let (sessions, players) = (Count(self.sessions.into()), Count(self.players.into()));
         row("run", format!("{sessions} sessions, {players} players, {shards} shards, seed {seed}"));
-        let path = if self.shares_memory { "through shared memory" } else { "over TCP" };
         row(
             "",
             format!(
-                "{threads} threads, {path}; load {load_s:.1} s, measured {seconds} s, audit {audit_s:.1} s"
+                "{threads} threads; load {load_s:.1} s, measured {seconds} s, audit {audit_s:.1} s"
             ),
         );
         let (answered, offered) = (Count(self.ops_per_s), Count(self.offered_ops_per_s));

@@ -1,10 +1,8 @@
 //! What the generator drives. Every client of Tidemark, and Redis, gets the same operations from
 //! the same loop.
 //!
-//! A [`Target`] loads and audits in long runs of commands. The measured operations go by any
-//! [`Link`].
+//! A [`Target`] loads and audits in long runs of commands. The measured operations go by any [`Link`].
 
-mod executor;
 pub mod native;
 pub mod redis;
 pub mod resp;
@@ -17,13 +15,13 @@ use std::time::Duration;
 use anyhow::Result;
 use tidemark_client::{Answer, Failure};
 use tidemark_dpr::{Frontier, Session, ShardId, WorldLine};
-use tidemark_proto::Revision;
+use tidemark_wire::Revision;
 
 pub use self::session::{PlayerSession, Tracked};
 use crate::keys::Topology;
 
 /// A cluster that answers nothing for this long has failed the run.
-pub const TIMEOUT: Duration = Duration::from_secs(120);
+pub const PATIENCE: Duration = Duration::from_secs(120);
 
 pub trait Target: Sync {
     const HAS_DEBIT: bool;

@@ -1,15 +1,12 @@
 //! Tidemark, through the native client. No call has a deadline, so none is ever in doubt.
 
 use std::num::NonZero;
-use std::ops::Range;
-use std::sync::atomic::AtomicUsize;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use tidemark_client::{Call, Mode, Multiplexer, Options, Reactor};
+use tidemark_client::{Call, Mode, Options, Reactor, Switchboard};
 use tidemark_dpr::{Frontier, Now, Rollback, Session, ShardId};
-use tidemark_proto::{Revision, Settings, Trust};
+use tidemark_wire::{Revision, Settings, Trust};
 
 use super::{Completion, Link, Target};
 use crate::keys::Topology;
@@ -19,30 +16,19 @@ const NO_ANSWER: &str = "no worker answers; is the cluster up?";
 
 pub struct Tidemark {
     options: Options,
-    multiplexer: Option<Multiplexer>,
+    switchboard: Option<Switchboard>,
     settings: Settings,
-    /// If its links go through forwarders: the places that they take in turn, and how many have.
-    places: Option<(Range<usize>, AtomicUsize)>,
-    writes_per_s: Option<NonZero<u32>>,
 }
 
 impl Tidemark {
-    /// With no I/O threads, each thread has connections of its own.
-    pub fn new(options: Options, io_threads: usize) -> Result<Tidemark> {
-        let start = |io_threads| Multiplexer::start(Trust::Client, &options, io_threads);
-        let multiplexer = NonZero::new(io_threads).map(start).transpose()?;
+    /// With no `couriers`, each thread has connections of its own.
+    pub fn new(options: Options, couriers: usize) -> Result<Tidemark> {
+        let start = |couriers| Switchboard::start(Trust::Client, &options, couriers);
+        let switchboard = NonZero::new(couriers).map(start).transpose()?;
         let mut reactor = Reactor::<()>::new(&options)?;
         reactor.wait_for_view(CONNECT_TIMEOUT).context(NO_ANSWER)?;
         let settings = reactor.core().view().expect("it was waited for").settings.clone();
-        Ok(Tidemark { options, multiplexer, settings, places: None, writes_per_s: None })
-    }
-
-    pub fn limited(self, writes_per_s: Option<NonZero<u32>>) -> Tidemark {
-        Tidemark { writes_per_s, ..self }
-    }
-
-    pub fn forwarded(self, places: Option<Range<usize>>) -> Tidemark {
-        Tidemark { places: places.map(|places| (places, AtomicUsize::new(0))), ..self }
+        Ok(Tidemark { options, switchboard, settings })
     }
 }
 
@@ -59,15 +45,10 @@ impl Target for Tidemark {
     }
 
     fn connect<T: Send>(&self) -> Result<NativeLink<T>> {
-        let mut reactor = match (&self.places, &self.multiplexer) {
-            (Some((places, taken)), _) => {
-                let place = places.start + taken.fetch_add(1, Relaxed) % places.len();
-                Reactor::forwarded(&self.options, place)?
-            }
-            (None, Some(multiplexer)) => Reactor::sharing(&self.options, multiplexer)?,
-            (None, None) => Reactor::new(&self.options)?,
+        let mut reactor = match &self.switchboard {
+            Some(switchboard) => Reactor::sharing(&self.options, switchboard)?,
+            None => Reactor::new(&self.options)?,
         };
-        self.writes_per_s.inspect(|&limit| reactor.limit_writes(limit));
         reactor.wait_for_view(CONNECT_TIMEOUT).context(NO_ANSWER)?;
         Ok(NativeLink { now: reactor.now(), reactor })
     }
@@ -91,7 +72,7 @@ impl<T> Link<T> for NativeLink<T> {
         self.reactor.core().reserve(sessions);
     }
 
-    #[inline(always)]
+    #[inline]
     fn submit(&mut self, session: Session, shard: ShardId, commands: &[u8], count: u32, tag: T) {
         let call = Call { shard, commands, operations: count, mode: Mode::Native, deadline: None };
         self.reactor.core().submit(self.now, session, call, tag);
@@ -107,7 +88,7 @@ impl<T> Link<T> for NativeLink<T> {
         Ok(())
     }
 
-    #[inline(always)]
+    #[inline]
     fn poll_completion(&mut self) -> Option<Completion<Session, T>> {
         let tidemark_client::Completion { session, tag, result } =
             self.reactor.core().poll_completion()?;

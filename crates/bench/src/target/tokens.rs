@@ -14,12 +14,12 @@ use mio::net::TcpStream;
 use mio::{Events, Interest, Poll};
 use smallvec::SmallVec;
 use tidemark_client::{Answer, Failure, Replies};
-use tidemark_command::reply::Item;
-use tidemark_command::{Command, Reply, chain};
 use tidemark_dpr::{Rollback, ShardId, WorldLine};
+use tidemark_store::reply::Item;
+use tidemark_store::{Command, Reply};
 
 use super::resp::{self, Blocking};
-use super::{Completion, Link, PlayerSession, TIMEOUT, Tracked};
+use super::{Completion, Link, PATIENCE, PlayerSession, Tracked};
 
 const READ_BYTES: usize = 256 << 10;
 /// New tokens are fetched this many at a time.
@@ -33,10 +33,6 @@ const FENCED_AFTER: Duration = Duration::from_secs(2);
 
 /// A session is fetched this many replies ahead.
 const LOOKAHEAD: usize = 4;
-
-/// Room is set aside for a backlog of this many commands, of about this size.
-const MAX_RESERVED_CALLS: usize = 1 << 16;
-const CALL_BYTES: usize = 192;
 
 const COMMANDS: usize = 0;
 const WAITS: usize = 1;
@@ -56,7 +52,7 @@ impl Gateway {
         let began = Instant::now();
         loop {
             match Blocking::dial(self.address, self.password.as_deref()) {
-                Err(_) if began.elapsed() < TIMEOUT => std::thread::sleep(RECONNECT_PAUSE),
+                Err(_) if began.elapsed() < PATIENCE => std::thread::sleep(RECONNECT_PAUSE),
                 outcome => return outcome,
             }
         }
@@ -124,10 +120,6 @@ impl<T> Connection<T> {
     fn send(&mut self, mut session: Session, tag: T, verb: Verb, command: &[u8]) {
         let (token, out) = (&session.parts().1[..], &mut self.output);
         match verb {
-            Verb::Do | Verb::Retry if command.starts_with(&chain::PREFIX) => {
-                let verb: &[u8] = if matches!(verb, Verb::Do) { b"DO" } else { b"RETRY" };
-                resp::write_chain(&[b"SESSION", verb, token], command, out);
-            }
             Verb::Do | Verb::Retry => {
                 let (command, _) = Command::parse(command).expect("the generator's own command");
                 resp::write_header(4 + command.args().len(), out);
@@ -211,7 +203,7 @@ impl<T> TokenLink<T> {
         let began = Instant::now();
         loop {
             match self.control.ask_many(words, count) {
-                Err(_) if began.elapsed() < TIMEOUT => {
+                Err(_) if began.elapsed() < PATIENCE => {
                     std::thread::sleep(RECONNECT_PAUSE);
                     self.control = self.gateway.dial()?;
                 }
@@ -377,17 +369,6 @@ impl<T> Link<T> for TokenLink<T> {
     fn new_session(&mut self) -> Session {
         let token = if self.failure.is_none() { self.fresh_token() } else { Ok(Token::new()) };
         Tracked::new(token.map_err(|error| self.failure = Some(error)).unwrap_or_default())
-    }
-
-    /// Otherwise a stall makes the buffers grow, and a fresh page makes the next stall.
-    fn reserve(&mut self, sessions: usize) {
-        let calls = sessions.min(MAX_RESERVED_CALLS);
-        let connection = &mut self.connections[COMMANDS];
-        connection.output.resize(calls * CALL_BYTES, 1);
-        connection.output.clear();
-        connection.commands.resize(calls * CALL_BYTES, 1);
-        connection.commands.clear();
-        connection.calls.reserve(calls);
     }
 
     #[inline]

@@ -1,8 +1,7 @@
 //! Blocks that are exactly one huge page, which is how a shard asks for most of its memory.
 //!
-//! Each is a mapping of its own, so one that is freed goes back to the system even while the
-//! process is busy. A few are kept in stock, already touched, so that an event loop need not wait
-//! for one.
+//! Each is a mapping of its own, so one that is freed goes back to the system even while the process
+//! is busy. A few are kept in stock, already touched, so that an event loop need not wait for one.
 
 use std::alloc::Layout;
 use std::ptr::null_mut;
@@ -60,18 +59,17 @@ unsafe fn stock(slab: *mut u8) {
 
 /// Keeps the stock in step with demand. There is one, on the heap's thread.
 #[derive(Default)]
-pub struct Refiller {
+pub struct Keeper {
     taken: usize,
     wanted: usize,
 }
 
-impl Refiller {
-    /// Stocks as many more than the least as have lately been taken between two looks. For a process
-    /// that is resting, the least is none.
-    pub fn look(&mut self, is_resting: bool) {
+impl Keeper {
+    /// Stocks as many more than the least as have lately been taken between two looks.
+    pub fn look(&mut self) {
         let taken = TAKEN.load(Relaxed);
         let lately = taken - std::mem::replace(&mut self.taken, taken);
-        let least = if taken == 0 || is_resting { 0 } else { MIN_STOCK };
+        let least = if taken == 0 { 0 } else { MIN_STOCK };
         self.wanted = self.wanted.saturating_sub(1).max(least + lately).min(MAX_STOCK);
         let stocked = || STOCK.iter().filter(|place| !place.load(Relaxed).is_null());
         for _ in stocked().count()..self.wanted {
@@ -125,8 +123,7 @@ mod tests {
     #[test]
     fn a_slab_is_an_ordinary_block_whether_it_is_new_or_from_the_stock() {
         let layout = |bytes| Layout::from_size_align(bytes, HUGE_PAGE_BYTES).unwrap();
-        let (slab, half, mut refiller) =
-            (HUGE_PAGE_BYTES, HUGE_PAGE_BYTES / 2, Refiller::default());
+        let (slab, half, mut keeper) = (HUGE_PAGE_BYTES, HUGE_PAGE_BYTES / 2, Keeper::default());
         // SAFETY: each block is used within its size, and freed once with its layout.
         unsafe {
             let slabs = [(); MAX_STOCK + 2].map(|()| alloc(layout(slab)));
@@ -140,9 +137,7 @@ mod tests {
             assert_eq!(*zeroed.add(slab - 1), 0);
             dealloc(zeroed, layout(slab));
         }
-        for (is_resting, stock) in [(false, MIN_STOCK), (true, 0)] {
-            (0..=MAX_STOCK).for_each(|_| refiller.look(is_resting));
-            assert_eq!(STOCK.iter().filter(|place| !place.load(Relaxed).is_null()).count(), stock);
-        }
+        (0..=MAX_STOCK).for_each(|_| keeper.look());
+        assert_eq!(STOCK.iter().filter(|place| !place.load(Relaxed).is_null()).count(), MIN_STOCK);
     }
 }

@@ -5,9 +5,9 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::thread::{self, JoinHandle};
 
 use redis::{FromRedisValue, RedisResult};
-use tidemark_command::{shard_of, slot_of};
+use tidemark_store::{shard_of, slot_of};
 
-use super::{TIMEOUT, eventually};
+use super::{PATIENCE, eventually};
 
 /// A key that lives on `shard`.
 pub fn key_on(shard: usize, shards: usize) -> String {
@@ -22,7 +22,7 @@ impl Client {
     pub fn connect(gateway: &str) -> Client {
         let client = redis::Client::open(format!("redis://{gateway}")).unwrap();
         let connection = client.get_connection().unwrap();
-        connection.set_read_timeout(Some(TIMEOUT)).unwrap();
+        connection.set_read_timeout(Some(PATIENCE)).unwrap();
         Client(connection)
     }
 

@@ -40,11 +40,6 @@ impl Running {
         self.output.lock().unwrap().clone()
     }
 
-    #[track_caller]
-    pub fn wait_until_it_says(&self, words: &str) {
-        super::eventually(words, || self.output().contains(words));
-    }
-
     pub fn has_said_ready(&self) -> bool {
         self.output().lines().any(|line| line.starts_with("ready"))
     }

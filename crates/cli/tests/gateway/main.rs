@@ -2,21 +2,15 @@
 //!
 //! With two shards on two nodes, keys tagged `{b}` are on node 0 and those tagged `{a}` on node 1.
 
-mod blocking;
-mod chains;
 #[path = "../common/mod.rs"]
 mod common;
-mod databases;
 mod faults;
 mod limits;
-mod messages;
 mod ports;
 mod raw;
 mod receipts;
-mod scripts;
 mod sessions;
 mod stock;
-mod watch;
 
 /// For a test that kills a worker in order to get a rollback, or pauses one in order to stall its shard.
 const NO_RECOVERY: &str = "--on-crash rollback";

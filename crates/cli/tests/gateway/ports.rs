@@ -1,6 +1,6 @@
 //! The contract's "Ports for stock clients", on real processes.
 
-use tidemark_gateway::Port::{Durable, Fast};
+use tidemark_server::gateway::Port::{Durable, Fast};
 
 use crate::common::{Cluster, Signal, eventually, signal};
 use crate::raw::{Raw, assert_starts};
@@ -22,13 +22,12 @@ fn commands_that_span_slots_give_what_one_redis_would() {
         assert_eq!(written, format!("+OK; :50; [$-1 last {} k1]", keys[1..].join(" ")));
         assert_eq!(raw.call("EXISTS k1 k2 k1 none; TOUCH k1 k2; KEYS k49"), ":3; :2; [k49]");
         assert_eq!(raw.call("DEL k1 k2 k1 none; UNLINK k2 k3; DBSIZE"), ":2; :1; :47");
-        assert_starts(raw.call("SCAN 0 COUNT 1000"), "[1 [k");
+        assert_starts(raw.call("SCAN 0 COUNT 1000"), &format!("[{} [k", 1u64 << 48));
         assert_starts(raw.call("MSET k1 1 k2"), "-ERR wrong number of arguments");
         assert_starts(raw.call("RENAME k4 k5"), "-CROSSSLOT");
         assert_eq!(raw.call("MULTI; INCR n; INCR n; EXEC"), "+OK; +QUEUED; +QUEUED; [:1 :2]");
         assert_eq!(raw.call("FLUSHALL; SET only 1; RANDOMKEY; DEL only"), "+OK; +OK; only; :1");
         assert_eq!(raw.call("WAITAOF 1 0 0; SESSION WAIT 0"), "[:1 :0]; :1");
-        assert_eq!(raw.call("SET k5 1; WAIT 1 0; SESSION WAIT 0; DEL k5"), "+OK; :0; :1; :1");
     }
 }
 

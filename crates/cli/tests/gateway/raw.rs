@@ -3,9 +3,9 @@
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{SocketAddr, TcpStream};
 
-use tidemark_gateway::{Port, Ports};
+use tidemark_server::gateway::{Port, Ports};
 
-use crate::common::{Cluster, TIMEOUT};
+use crate::common::{Cluster, PATIENCE};
 
 pub struct Raw<S = TcpStream>(pub BufReader<S>);
 
@@ -17,7 +17,7 @@ fn socket_on(cluster: &Cluster, node: u16, port: Port) -> TcpStream {
     let session: SocketAddr = cluster.gateway(node).parse().unwrap();
     let socket =
         TcpStream::connect((session.ip(), Ports::above(session.port()).number(port))).unwrap();
-    socket.set_read_timeout(Some(TIMEOUT)).unwrap();
+    socket.set_read_timeout(Some(PATIENCE)).unwrap();
     socket
 }
 
@@ -50,7 +50,6 @@ impl<S: Read + Write> Raw<S> {
             |count: usize| (0..count).map(|_| self.read()).collect::<Vec<_>>().join(" ");
         match (&line[..1], line[1..].parse()) {
             ("*", Ok(count)) => format!("[{}]", several(count)),
-            (">", Ok(count)) => format!(">[{}]", several(count)),
             ("~", Ok(count)) => format!("~[{}]", several(count)),
             ("%", Ok(count)) => format!("{{{}}}", several(2 * count)),
             ("$" | "=", Ok(length)) => {

@@ -1,12 +1,11 @@
 //! What stock clients and tools expect of any Redis.
 
-use std::collections::HashSet;
 use std::io::{BufReader, Write};
 use std::sync::Arc;
 
 use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
 
-use crate::common::{Client, Cluster};
+use crate::common::Cluster;
 use crate::raw::{Raw, assert_starts, socket};
 
 #[test]
@@ -15,22 +14,15 @@ fn the_commands_that_clients_send_unasked_are_understood() {
     let mut raw = Raw::to(&cluster, 0);
     for (command, reply) in [
         ("ping hi; ECHO there; SELECT 0", "hi; there; +OK"),
-        ("SELECT 16", "-ERR DB index is out of range"),
+        ("SELECT 1", "-ERR DB index is out of range"),
         ("CLIENT SETINFO lib-name x; CLIENT SETNAME me; CLIENT GETNAME", "+OK; +OK; me"),
-        ("CONFIG SET list-max-ziplist-size 5 appendonly yes", "+OK"),
         ("CONFIG GET save appendonly nosuch", "[save  appendonly yes]"),
         ("COMMAND INFO get nosuch", "[[get :2 [+readonly] :1 :1 :1 [] [] [] []] $-1]"),
-        ("CONFIG GET *MEMORY", "[maxmemory "),
-        ("COMMAND GETKEYS mset a 1 b 2; COMMAND GETKEYS eval x 0", "[a b]; []"),
-        ("COMMAND GETKEYS sort a get store store b store c", "[a c]"),
-        ("COMMAND GETKEYS ping", "-ERR The command has no key arguments"),
-        ("MODULE LIST; LATENCY LATEST; LASTSAVE", "[]; []; :1"),
-        ("MULTI; INCR n; INFO cluster; EXEC", "+OK; +QUEUED; +QUEUED; [:1 # Cluster\r\n"),
         ("COMMAND DOCS session", "[session [summary "),
         ("INFO persistence", "# Persistence\r\nloading:0\r\n"),
         ("CLUSTER KEYSLOT foo", ":12182"),
         ("TIDEMARK SEEDS", "[127.0.0.10:"),
-        ("WAIT 1 0", "-ERR 'wait' is not supported"),
+        ("BLPOP q 0", "-ERR 'blpop' is not supported"),
         ("HELLO 4", "-NOPROTO"),
         ("ZADD z 1.5 m; ZRANGE z 0 -1 WITHSCORES; GET none", ":1; [m 1.5]; $-1"),
         ("HELLO 3", "{server tidemark version 7.0.0 proto :3 id :"),
@@ -109,29 +101,4 @@ fn with_tls_large_pipelines_pass_and_plain_text_does_not() {
     let mut heard = Vec::new();
     let _reset = std::io::Read::read_to_end(&mut plain.0, &mut heard);
     assert!(heard.len() < 100, "at most an alert");
-}
-
-/// node-redis 4 holds a cursor as a JavaScript number, and Lua prints one with 14 digits.
-#[test]
-fn a_scan_finds_every_key_with_cursors_of_at_most_14_digits() {
-    const KEYS: usize = 100_000;
-    let cluster = Cluster::up("--shards 64 --workers 2");
-    let mut client = Client::connect(&format!("127.0.0.10:{}", cluster.ports.first + 4));
-    let pairs: String = (0..KEYS).map(|n| format!(" {n} 1")).collect();
-    client.call::<()>(&format!("MSET{pairs}")).unwrap();
-    client.call::<()>(&format!("HSET h{pairs}")).unwrap();
-    for (command, count) in [("SCAN", KEYS + 1), ("HSCAN h", KEYS)] {
-        let (mut found, mut cursor) = (HashSet::new(), 0u64);
-        loop {
-            let page: (u64, Vec<String>) =
-                client.call(&format!("{command} {cursor} COUNT 500")).unwrap();
-            found.extend(page.1);
-            cursor = page.0;
-            assert!(cursor < 10u64.pow(14), "{command} gave {cursor}");
-            if cursor == 0 {
-                break;
-            }
-        }
-        assert_eq!(found.len(), count);
-    }
 }

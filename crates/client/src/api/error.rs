@@ -4,9 +4,9 @@ use std::fmt;
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
-use tidemark_command::{Command, Reply};
 use tidemark_dpr::WorldLine;
-use tidemark_proto::BadToken;
+use tidemark_store::{Command, Reply};
+use tidemark_wire::BadToken;
 
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 #[non_exhaustive]
@@ -21,10 +21,6 @@ pub enum Error {
     /// Any other error of the command's own, as Redis words it.
     #[error("{0}")]
     Command(String),
-    /// A chain's conditions held, and then some of its commands failed on the data. The others ran,
-    /// and nothing was paid back. This has each one's reply. The cluster has logged the chain.
-    #[error("{}; the rest of the chain ran, and it needs repair", failures(.0))]
-    NeedsRepair(Vec<Reply>),
     /// The command ran, but its reply is not of the type that was asked for.
     #[error("the command ran, but its reply is not of the type that was asked for: {0:?}")]
     Unexpected(Reply),
@@ -62,30 +58,12 @@ pub enum Error {
     /// Nothing was sent. The parent's copy of the session is unharmed.
     #[error("this client was made before the process forked; connect again in the child")]
     Forked,
-    /// Nothing was sent. An earlier call failed with [`InDoubt`](Self::InDoubt).
-    #[error("the fate of an earlier command can no longer be known; start a new session")]
-    Ended,
-    /// Nothing was sent, and no session of this client can do anything more.
-    #[error("the client has stopped, as when another cluster replaces its own; connect again")]
-    Disconnected,
     /// The cluster was out of reach for so long that it has dropped the command's receipt, or its
     /// record of a rollback.
     #[error("whether the session's last command ran can no longer be known; start a new session")]
     InDoubt,
-    /// As [`Disconnected`](Self::Disconnected), for a command that was under way.
-    #[error(
-        "the client has stopped, as when another cluster replaces its own, and the command may or \
-         may not have run; connect again"
-    )]
+    #[error("the client's thread has stopped; the session's last command may or may not have run")]
     Stopped,
-}
-
-fn failures(replies: &[Reply]) -> String {
-    let describe = |(place, reply): (u32, &Reply)| match reply {
-        Reply::Error(error) => Some(format!("command {place} failed ({error})")),
-        _ => None,
-    };
-    (1..).zip(replies).filter_map(describe).collect::<Vec<_>>().join(", ")
 }
 
 /// The kinds of error that the libraries of all languages share. Each says what became of the command.
@@ -107,8 +85,6 @@ pub enum ErrorKind {
     BadToken,
     /// It was not sent. Start a new session.
     Ended,
-    /// A chain ran, but for some commands that failed on the data. Do not send it again.
-    NeedsRepair,
     /// It ran and took effect, but its reply could not be converted.
     Unexpected,
 }
@@ -124,10 +100,7 @@ impl Error {
             Error::InDoubt | Error::Stopped => ErrorKind::InDoubt { is_final: true },
             Error::Unresolved => ErrorKind::Unresolved,
             Error::BadToken(_) | Error::Expired => ErrorKind::BadToken,
-            Error::Exported | Error::Forked | Error::Ended | Error::Disconnected => {
-                ErrorKind::Ended
-            }
-            Error::NeedsRepair(_) => ErrorKind::NeedsRepair,
+            Error::Exported | Error::Forked => ErrorKind::Ended,
             Error::Unexpected(_) => ErrorKind::Unexpected,
         }
     }

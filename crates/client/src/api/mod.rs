@@ -4,7 +4,6 @@
 //! that future. So cancelling can never leave an operation half sent, or its result unrecorded.
 
 mod args;
-mod chain;
 mod commands;
 mod driver;
 mod error;
@@ -17,19 +16,17 @@ mod uncommitted;
 
 use std::net::{IpAddr, SocketAddr};
 use std::num::NonZeroUsize;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_channel::oneshot;
 use rand::Rng;
-use tidemark_command::Database;
 use tidemark_dpr::SessionId;
-use tidemark_proto::{Release, Token};
-use tidemark_runtime::{Security, os_rng};
+use tidemark_wire::net::{Security, os_rng};
+use tidemark_wire::{Release, Token};
 
 use crate::{ConnectError, Options, discover};
 pub use args::{Arg, Args, End, Place, Scores};
-pub use chain::Chain;
 pub use error::{Error, ErrorKind, Operation, Rollback};
 use pool::Pool;
 pub use replies::{FromReply, Pending, Typed};
@@ -41,8 +38,6 @@ pub struct Config {
     pub security: Security,
     /// The address to connect from, if it matters.
     pub source_ip: Option<IpAddr>,
-    /// Use TCP even where [shared memory](Options::shares_memory) would do.
-    pub tcp_only: bool,
     /// How many of the application's threads always do their own I/O. Others share theirs, until the
     /// rate calls for more. Set it if each of several threads runs an executor of its own.
     pub threads: NonZeroUsize,
@@ -59,7 +54,6 @@ impl Default for Config {
         Config {
             security,
             source_ip: None,
-            tcp_only: false,
             threads: NonZeroUsize::MIN,
             connect_timeout,
             timeout: None,
@@ -72,9 +66,6 @@ impl Default for Config {
 ///
 /// Requests are sent and replies read by the tasks that wait for them, on any executor. A task that
 /// waits goes on asking to be polled for up to 150 µs, and then leaves the waiting to a thread.
-///
-/// If another cluster takes most of its workers' addresses, as after a restore, it stops. Its sessions
-/// then fail with [`Error::Disconnected`].
 ///
 /// It does not survive `fork`. In a child, its sessions fail with [`Error::Forked`].
 #[derive(Clone)]
@@ -104,10 +95,10 @@ impl Client {
     }
 
     fn start(mut seeds: Vec<SocketAddr>, config: Config) -> Result<Client, ConnectError> {
-        let Config { security, source_ip, tcp_only, threads, connect_timeout, timeout } = config;
-        // In a fixed order, every game server would take its feed from the same worker.
+        let Config { security, source_ip, threads, connect_timeout, timeout } = config;
+        // Or every game server would take its feed from the same worker.
         rand::seq::SliceRandom::shuffle(&mut seeds[..], &mut os_rng());
-        let options = Options { seeds, source_ip, security, tcp_only };
+        let options = Options { seeds, source_ip, security };
         Ok(Client {
             pool: Arc::new(Pool::start(options, threads.get(), connect_timeout)?),
             timeout,
@@ -116,19 +107,8 @@ impl Client {
 
     /// A new session. Making one costs the cluster nothing, and nor does dropping one.
     pub fn session(&self) -> Session {
-        self.new_session(Database::SHARDED)
-    }
-
-    /// A new session in a numbered database, from 0 to 15. It stays there, also once it is resumed.
-    pub fn session_in(&self, database: u32) -> Result<Session, Error> {
-        let database = u8::try_from(database).ok().and_then(Database::new);
-        let out_of_range = || Error::Invalid("ERR DB index is out of range".into());
-        Ok(self.new_session(database.ok_or_else(out_of_range)?))
-    }
-
-    fn new_session(&self, database: Database) -> Session {
         let state = tidemark_dpr::Session::new(SessionId(os_rng().random()));
-        Session::new(self.pool.clone(), state, database, self.timeout)
+        Session::new(self.pool.clone(), state, self.timeout)
     }
 
     /// Takes over a session from its newest token, which [`Session::token`] made. A gateway's token
@@ -136,17 +116,17 @@ impl Client {
     /// The token must not be used again, nor have a command in doubt.
     pub async fn resume(&self, token: &str) -> Result<Session, Error> {
         self.pool.check_process()?;
-        let (state, database) = self.pool.driver(0).with_core(|core, now| {
+        let state = self.pool.driver(0).with_core(|core, now| {
             let view = core.view().expect("the first driver began with one");
-            let Token { session, receipt, database, .. } =
+            let Token { session, receipt, .. } =
                 Token::decode(token.as_bytes(), &view.token_key, view.settings.session_ttl, now)?;
             if let Some((shard, number)) = receipt {
                 let (worldline, session) = (session.worldline(), session.id());
                 core.release(Release { worldline, shard, session, number });
             }
-            Ok::<_, Error>((session, database))
+            Ok::<_, Error>(session)
         })?;
-        Ok(Session::new(self.pool.clone(), state, database, self.timeout))
+        Ok(Session::new(self.pool.clone(), state, self.timeout))
     }
 }
 
@@ -158,9 +138,4 @@ async fn unblock(
     let thread = std::thread::Builder::new().name("tidemark-connect".into());
     thread.spawn(move || drop(done.send(work())))?;
     result.await.expect("connecting does not panic")
-}
-
-#[inline]
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

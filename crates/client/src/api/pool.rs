@@ -1,43 +1,43 @@
-//! A client's [drivers](super::driver), and the one background thread that turns any driver which
-//! no task does.
+//! A client's [drivers](super::driver), and the one thread that stands behind them all.
 //!
 //! A call goes to the driver of the thread that makes it. A quiet client has one driver, so that it
 //! has few connections and one spinning task at most. More are brought in as the rate climbs.
 
+use std::future::poll_fn;
 use std::num::NonZero;
 use std::os::fd::OwnedFd;
-use std::pin::Pin;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, OnceLock};
-use std::task::{Context, Poll, Waker};
+use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use rustix::event::{EventfdFlags, PollFd, PollFlags, eventfd};
 use tidemark_dpr::Session;
-use tidemark_proto::Trust;
-use tidemark_runtime::Clock;
+use tidemark_wire::Trust;
+use tidemark_wire::net::Clock;
 
 use super::Error;
 use super::driver::{Driver, Help, Job, Key, Outcome, UNLED_AFTER};
 use super::fork::Process;
-use super::uncommitted::{Owner, Uncommitted};
-use crate::{ConnectError, Multiplexer, Options, Reactor};
+use crate::{ConnectError, Options, Reactor, Switchboard};
 
-/// Over TCP each driver also costs packets, so there are half as many.
-const MAX_DEFAULT_DRIVERS: usize = 32;
+/// About a round trip to a worker on the same machine or rack.
+const SPIN: Duration = Duration::from_micros(150);
+/// With fewer cores, spinning would take the one that the reply needs.
+const MIN_CORES_TO_SPIN: usize = 4;
+const CORES_PER_DRIVER: usize = 2;
+const MAX_DEFAULT_DRIVERS: usize = 16;
 /// A fraction of what one can carry, so that a client that is held back by its drivers gets more.
 const CALLS_PER_S_PER_DRIVER: f64 = 150_000.0;
 const RESIZE_EVERY: Duration = Duration::from_millis(20);
-/// From this many drivers up, they share their connections through a multiplexer.
+/// From this many drivers up, they share their connections through a switchboard.
 const MIN_SHARING_DRIVERS: usize = 6;
-const DRIVERS_PER_IO_THREAD: usize = 8;
+const DRIVERS_PER_COURIER: usize = 8;
 
-/// Dropping it ends the thread. Every call reads it, so it keeps clear of its reference count.
-#[repr(align(128))]
+/// Dropping it ends the thread.
 pub struct Pool {
     pub shards: usize,
-    pub uncommitted: Arc<Uncommitted>,
     shared: Arc<Shared>,
     process: Process,
 }
@@ -48,10 +48,10 @@ struct Shared {
     /// How many of them take new calls.
     in_use: AtomicUsize,
     fewest: usize,
-    uncommitted: Arc<Uncommitted>,
     options: Options,
     trust: Trust,
-    multiplexer: Option<Multiplexer>,
+    switchboard: Option<Switchboard>,
+    spin: Duration,
     /// An eventfd that wakes the thread.
     alarm: OwnedFd,
     /// Whether the thread has stopped watching, because no calls were being made.
@@ -62,7 +62,7 @@ struct Shared {
 /// A call that has been submitted, and is not done.
 #[derive(Clone, Copy)]
 pub struct Ticket {
-    pub driver: u16,
+    pub driver: usize,
     key: Key,
 }
 
@@ -77,22 +77,18 @@ impl Pool {
     /// Blocks until `fewest` drivers have a view.
     pub fn start(options: Options, fewest: usize, timeout: Duration) -> Result<Pool, ConnectError> {
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
-        let fewest = fewest.min(u16::MAX.into());
-        let shares_memory = options.shares_memory();
-        let most = fewest.max(cores.min(MAX_DEFAULT_DRIVERS) / if shares_memory { 1 } else { 2 });
+        let most = fewest.max((cores / CORES_PER_DRIVER).min(MAX_DEFAULT_DRIVERS));
         let trust = options.security.peer_secret.as_ref().map_or(Trust::Client, |_| Trust::Peer);
-        let io_threads = NonZero::new(most.div_ceil(DRIVERS_PER_IO_THREAD));
-        let io_threads = io_threads.filter(|_| most >= MIN_SHARING_DRIVERS && !shares_memory);
+        let couriers = NonZero::new(most.div_ceil(DRIVERS_PER_COURIER));
+        let couriers = couriers.filter(|_| most >= MIN_SHARING_DRIVERS);
         let shared = Arc::new(Shared {
             drivers: (0..most).map(|_| OnceLock::new()).collect(),
             in_use: fewest.into(),
             fewest,
-            uncommitted: Uncommitted::new(most).into(),
-            multiplexer: io_threads
-                .map(|it| Multiplexer::start(trust, &options, it))
-                .transpose()?,
+            switchboard: couriers.map(|it| Switchboard::start(trust, &options, it)).transpose()?,
             options,
             trust,
+            spin: if cores >= MIN_CORES_TO_SPIN { SPIN } else { Duration::ZERO },
             alarm: eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)
                 .map_err(std::io::Error::from)?,
             is_asleep: AtomicBool::new(false),
@@ -105,9 +101,7 @@ impl Pool {
             let guard = guard;
             guard.0.watch();
         })?;
-        let (shards, uncommitted) =
-            (shards.expect("it was waited for"), shared.uncommitted.clone());
-        Ok(Pool { shards, uncommitted, shared, process: Process::current() })
+        Ok(Pool { shards: shards.expect("it was waited for"), shared, process: Process::current() })
     }
 
     /// In a forked child the thread is gone, and a lock may be held for ever.
@@ -116,45 +110,52 @@ impl Pool {
         if self.process.is_current() { Ok(()) } else { Err(Error::Forked) }
     }
 
-    #[inline]
-    pub fn driver(&self, index: u16) -> &Driver {
-        self.shared.driver(index.into())
+    pub fn driver(&self, index: usize) -> &Driver {
+        self.shared.driver(index)
     }
 
-    pub fn new_owner(&self) -> Owner {
-        static OWNERS: AtomicU64 = AtomicU64::new(0);
-        Owner(OWNERS.fetch_add(1, Relaxed))
-    }
-
-    /// Returns `None` if the client has stopped. The caller has checked the process.
+    /// Submits a job when first polled, and keeps its ticket in `ticket` until it is done. If the
+    /// future is dropped, the job goes on, and a call with no job takes up the wait again.
     #[inline]
-    pub fn submit(
+    pub async fn call(
         &self,
         state: &mut Session,
-        job: Job,
-        command: &[u8],
-        waker: &Waker,
-    ) -> Option<Ticket> {
-        let shared = &*self.shared;
-        let (thread, in_use) = (thread_number(), shared.in_use.load(Acquire));
-        let driver = if thread < in_use { thread } else { thread % in_use };
-        let key = shared.driver(driver).submit(state, job, command, waker);
-        if shared.is_asleep.load(SeqCst) && shared.is_asleep.swap(false, SeqCst) {
-            shared.wake();
-        }
-        key.map(|key| Ticket { driver: driver as u16, key })
-    }
-
-    /// Waits for the call in `ticket`, which it takes once that is done. If the future is dropped,
-    /// the call goes on, and can be waited for again. `is_fresh` if this poll has just submitted it.
-    #[inline]
-    pub fn outcome<'a>(
-        &'a self,
-        state: &'a mut Session,
-        ticket: &'a mut Option<Ticket>,
-        is_fresh: bool,
-    ) -> impl Future<Output = Outcome> {
-        Waiting { pool: self, state, ticket, is_fresh, is_over: false }
+        mut job: Option<(Job, &[u8])>,
+        ticket: &mut Option<Ticket>,
+        driver_used: &mut usize,
+    ) -> Outcome {
+        let (shared, mut guard) = (&*self.shared, LeaveOnDrop(self, None));
+        poll_fn(|context| {
+            if !self.process.is_current() {
+                return Poll::Ready(Outcome::Stopped);
+            }
+            let in_use = shared.in_use.load(Acquire);
+            if let Some((job, command)) = job.take() {
+                let driver = thread_number() % in_use;
+                let key = shared.driver(driver).submit(state, job, command, context.waker());
+                *ticket = key.map(|key| Ticket { driver, key });
+                (guard.1, *driver_used) = (*ticket, driver);
+                if shared.is_asleep.load(SeqCst) && shared.is_asleep.swap(false, SeqCst) {
+                    shared.wake();
+                }
+                return key.map_or(Poll::Ready(Outcome::Stopped), |_| Poll::Pending);
+            }
+            let Ticket { driver, key } = ticket.expect("a call is under way");
+            let (outcome, help) = shared.driver(driver).poll(
+                key,
+                state,
+                context.waker(),
+                in_use >= MIN_SHARING_DRIVERS,
+            );
+            if help == Help::WakeThread {
+                shared.wake();
+            }
+            ticket
+                .take_if(|_| matches!(outcome, Poll::Ready(Outcome::Done(..) | Outcome::Stopped)));
+            guard.1 = ticket.filter(|_| outcome.is_pending());
+            outcome
+        })
+        .await
     }
 
     /// Nobody will ever want the call's outcome.
@@ -174,46 +175,13 @@ impl Drop for Pool {
     }
 }
 
-struct Waiting<'a> {
-    pool: &'a Pool,
-    state: &'a mut Session,
-    ticket: &'a mut Option<Ticket>,
-    is_fresh: bool,
-    is_over: bool,
-}
+struct LeaveOnDrop<'a>(&'a Pool, Option<Ticket>);
 
-impl Future for Waiting<'_> {
-    type Output = Outcome;
-
-    #[inline]
-    fn poll(self: Pin<&mut Self>, context: &mut Context) -> Poll<Outcome> {
-        let Waiting { pool, state, ticket, is_fresh, is_over } = self.get_mut();
-        let Some(Ticket { driver, key }) = ticket.filter(|_| pool.process.is_current()) else {
-            return Poll::Ready(Outcome::Stopped);
-        };
-        if std::mem::take(is_fresh) {
-            return Poll::Pending;
-        }
-        let uses_multiplexer = pool.shared.in_use.load(Relaxed) >= MIN_SHARING_DRIVERS;
-        let (outcome, help) =
-            pool.driver(driver).poll(key, state, context.waker(), uses_multiplexer);
-        if help == Help::WakeThread {
-            pool.shared.wake();
-        }
-        ticket.take_if(|_| matches!(outcome, Poll::Ready(Outcome::Done(..) | Outcome::Stopped)));
-        *is_over = outcome.is_ready();
-        outcome
-    }
-}
-
-impl Drop for Waiting<'_> {
+impl Drop for LeaveOnDrop<'_> {
     #[inline]
     fn drop(&mut self) {
-        if let Some(Ticket { driver, key }) = *self.ticket
-            && !self.is_over
-            && self.pool.process.is_current()
-        {
-            self.pool.driver(driver).leave(key, false);
+        if let Some(Ticket { driver, key }) = self.1.filter(|_| self.0.process.is_current()) {
+            self.0.driver(driver).leave(key, false);
         }
     }
 }
@@ -238,12 +206,12 @@ impl Shared {
     }
 
     fn make_driver(&self, index: usize, timeout: Option<Duration>) -> Result<(), ConnectError> {
-        let mut reactor = match &self.multiplexer {
-            Some(multiplexer) => Reactor::sharing(&self.options, multiplexer)?,
+        let mut reactor = match &self.switchboard {
+            Some(switchboard) => Reactor::sharing(&self.options, switchboard)?,
             None => Reactor::connecting_as(self.trust, &self.options)?,
         };
         timeout.map_or(Ok(()), |timeout| reactor.wait_for_view(timeout))?;
-        let driver = Driver::new(reactor, (self.uncommitted.clone(), index))?;
+        let driver = Driver::new(reactor, self.spin)?;
         self.drivers[index].get_or_init(|| driver);
         Ok(())
     }
@@ -261,15 +229,12 @@ impl Shared {
         while !self.is_closed.load(SeqCst) {
             // Said before the drivers are looked at, so a new call is either seen or wakes it.
             self.is_asleep.store(is_quiet, SeqCst);
-            let uses_multiplexer = self.in_use.load(Relaxed) >= MIN_SHARING_DRIVERS;
+            let uses_couriers = self.in_use.load(Relaxed) >= MIN_SHARING_DRIVERS;
             let mut timeout = Duration::from_secs(1);
             ready.clear();
             ready.push(PollFd::new(&self.alarm, PollFlags::IN));
             for driver in self.made() {
-                let wait = driver.turn_unless_led(clock.now(), uses_multiplexer);
-                if wait.is_some() && driver.is_stopped() {
-                    return;
-                }
+                let wait = driver.turn_unless_led(clock.now(), uses_couriers);
                 ready.extend(wait.map(|_| PollFd::new(&driver.readiness, PollFlags::IN)));
                 timeout = timeout.min(wait.unwrap_or(UNLED_AFTER));
             }

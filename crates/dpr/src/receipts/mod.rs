@@ -8,18 +8,12 @@
 //!
 //! A receipt that nothing has replaced or released expires by its [`Stamp`], a while after its
 //! token would have. No wall clock is involved.
-//!
-//! What a shard knows of [`Chains`] is kept here too, since it must be logged and undone in the
-//! same way.
 
-mod chain_callers;
-mod chains;
 mod notes;
 mod replies;
 mod sessions;
 mod slots;
 mod stamps;
-mod table;
 mod tombstones;
 
 use std::collections::BTreeMap;
@@ -30,12 +24,10 @@ use indexmap::IndexMap;
 use postcard::fixint;
 use serde::{Deserialize, Serialize};
 
-use self::chains::ChainsUndo;
-pub use self::chains::{ChainRecord, Chains, ChainsCursor, StepId, StepVerdict};
 pub use self::replies::LARGE_REPLIES_BYTES;
 use self::sessions::{Changes, Receipt, Sessions};
 pub use self::slots::MAX_SLOTS;
-use self::slots::{Filled, ReceiptSlot, ReceiptSlots};
+use self::slots::{Filled, Slot, Slots};
 pub use self::stamps::Stamp;
 use self::stamps::{Ages, Uptime};
 pub use self::tombstones::MIN_TOMBSTONE_LIFE;
@@ -64,7 +56,7 @@ fn shrink<Id, T>(table: &mut Table<Id, T>) {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Caller {
     /// One slot, below [`MAX_SLOTS`], of a native client.
-    ReceiptSlot(ClientId, u16),
+    Slot(ClientId, u16),
     Session(SessionId),
 }
 
@@ -103,15 +95,15 @@ pub enum Verdict<'a> {
 
 /// Takes back one version's changes.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-pub struct ReceiptsUndo(Changes, Filled, ChainsUndo);
+pub struct ReceiptsUndo(Changes, Filled);
 
 impl ReceiptsUndo {
     pub fn bytes(&self) -> usize {
-        self.0.memory_bytes() + self.2.bytes
+        self.0.memory_bytes()
     }
 }
 
-/// How far a snapshot has got. It skips receipts that are added after it began, so it always ends.
+/// How far a snapshot has got. It takes in nothing that is added behind its back, so it ends.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct ReceiptsCursor {
     sessions: Walk,
@@ -120,10 +112,9 @@ pub struct ReceiptsCursor {
     unfinished: Option<(ClientId, u16)>,
     /// The generations of tombstones that are still to be written, from and to.
     generations: Option<(usize, usize)>,
-    chains: ChainsCursor,
 }
 
-/// The inputs to one step of the search for expired receipts.
+/// What a step of expiry goes by.
 #[derive(Clone, Copy, Debug)]
 pub struct Sweep {
     pub now: Time,
@@ -149,14 +140,14 @@ impl Walk {
     }
 }
 
-/// What logs and snapshots hold. Variants are stored by index, so add new ones last.
+/// What logs and snapshots hold. Files name these by their place, so new ones go last.
 #[derive(Serialize, Deserialize)]
-enum Entry<S = ReceiptSlot, R = Receipt, A = Ages> {
+enum Entry<S = Slot, R = Receipt, A = Ages> {
     Horizon(Stamp),
     Session(SessionId, Option<R>),
     /// The slots that follow are this client's.
     Client(#[serde(with = "fixint::le")] u128, Stamp),
-    ReceiptSlot(u16, S),
+    Slot(u16, S),
     NoClient(#[serde(with = "fixint::le")] u128),
     /// The session's receipt, which had this number and stamp, has become a tombstone.
     Released(SessionId, u64, Stamp),
@@ -165,22 +156,13 @@ enum Entry<S = ReceiptSlot, R = Receipt, A = Ages> {
     Ages(A),
     /// When the releases that follow were made.
     Uptime(Uptime),
-    /// An entry about chains follows.
-    Chain,
 }
 
 struct Journal<'a>(&'a mut Vec<u8>);
 
 impl Journal<'_> {
-    #[inline(always)]
-    fn write(&mut self, entry: Entry<&ReceiptSlot, &Receipt, &Ages>) {
-        match entry {
-            Entry::Session(id, Some(receipt)) => sessions::write_receipt(id, receipt, self.0),
-            Entry::Released(id, number, stamp) => {
-                sessions::write_release(id, number, stamp, self.0)
-            }
-            _ => self.put(&entry),
-        }
+    fn write(&mut self, entry: Entry<&Slot, &Receipt, &Ages>) {
+        self.put(&entry);
     }
 
     fn put(&mut self, value: &impl Serialize) {
@@ -218,9 +200,8 @@ pub struct CorruptReceipts;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Receipts {
-    slots: ReceiptSlots,
+    slots: Slots,
     sessions: Sessions,
-    chains: Chains,
     /// The newest stamp of any receipt that has expired. Refusing unknown requests up to it makes
     /// expiry safe, however early it comes.
     horizon: Stamp,
@@ -242,21 +223,18 @@ impl Receipts {
     /// The memory that receipts take, with their replies and tombstones, but not their undo.
     #[inline]
     pub fn memory_bytes(&self) -> usize {
-        self.sessions.memory_bytes() + self.slots.memory_bytes() + self.chains.memory_bytes()
+        self.sessions.memory_bytes() + self.slots.memory_bytes()
     }
 
     /// The memory that the open version's undo takes.
     #[inline]
     pub fn undo_bytes(&self) -> usize {
-        self.sessions.changes.memory_bytes() + self.chains.undo_bytes()
+        self.sessions.changes.memory_bytes()
     }
 
     /// Whether anything has changed since the last [`seal`](Self::seal).
     pub fn is_changed(&self) -> bool {
-        !self.sessions.changes.is_empty()
-            || !self.slots.changed.is_empty()
-            || self.ages.is_changed
-            || self.chains.is_changed()
+        !self.sessions.changes.is_empty() || !self.slots.changed.is_empty() || self.ages.is_changed
     }
 
     /// Starts to fetch what checking a write in this slot will touch.
@@ -265,25 +243,24 @@ impl Receipts {
         self.slots.prefetch(client, slot);
     }
 
-    /// Starts to fetch what will say whether a session has a receipt.
+    /// Brings a session's receipt, or its absence, into the cache. These tables cannot be
+    /// prefetched, but a short loop of such calls waits for all of its cache misses together.
     #[inline]
     pub fn touch(&self, session: SessionId) {
-        self.sessions.receipts.prefetch_place(session);
+        std::hint::black_box(self.sessions.receipts.get_index_of(&session));
     }
 
-    /// Follows [`touch`](Self::touch), and fetches the receipt itself and the newest tombstones. Those
-    /// cannot be prefetched, but a short loop of these calls waits for all its cache misses together.
+    /// The same for the newest tombstones, which are what a busy session's requests look in.
     #[inline]
     pub fn touch_tombstones(&self, session: SessionId) {
         self.sessions.tombstones.touch(Tombstone::new(session, 0));
-        self.sessions.receipts.prefetch_entry(session);
     }
 
     /// Says whether a write request may run. It may change a receipt, by pinning it.
-    #[inline(always)]
+    #[inline]
     pub fn check(&mut self, claim: &Claim, open: Version) -> Verdict<'_> {
         let known = match claim.caller {
-            Caller::ReceiptSlot(client, slot) => self.slots.check(client, slot, claim.number),
+            Caller::Slot(client, slot) => self.slots.check(client, slot, claim.number),
             Caller::Session(id) => self.sessions.check(id, claim, open),
         };
         known.unwrap_or(if claim.stamp <= self.horizon { Verdict::Stale } else { Verdict::New })
@@ -291,29 +268,25 @@ impl Receipts {
 
     /// Remembers that a request ran in the open version. Failed commands count too: a retried
     /// debit must not succeed because money has arrived since.
-    #[inline(always)]
+    #[inline]
     pub fn record(&mut self, claim: &Claim, open: Version, replies: &[u8]) {
         match claim.caller {
-            Caller::ReceiptSlot(client, slot) => {
-                self.slots.record(client, slot, claim, open, replies)
-            }
+            Caller::Slot(client, slot) => self.slots.record(client, slot, claim, open, replies),
             Caller::Session(id) => self.sessions.record(id, claim, open, replies),
         }
     }
 
-    /// Releases the receipt for the caller's request `number`, whose reply is known to have
-    /// arrived. A session's numbers are reused after a rollback, so the news must be from this
-    /// world-line.
+    /// Releases the receipt for the caller's request `number`, whose reply is known to have arrived.
+    /// A session's numbers are reused after a rollback, so the news must be from this world-line.
     pub fn release(&mut self, caller: Caller, number: u64, open: Version) {
         match caller {
-            Caller::ReceiptSlot(client, slot) => self.slots.release(client, slot, number, open),
+            Caller::Slot(client, slot) => self.slots.release(client, slot, number, open),
             Caller::Session(id) => self.sessions.release(id, |it| it == number, self.ages.uptime),
         }
     }
 
-    /// Releases the session's earlier receipt when a new request was not run. That request still
-    /// shows that the earlier replies arrived. Without this, a session at the memory limit could be
-    /// refused because of its own receipt, until that expired.
+    /// A new request was not run, but it still shows that the session's earlier replies arrived.
+    /// Otherwise its own receipt could keep a session out of memory until it expired.
     pub fn release_before(&mut self, claim: &Claim) {
         if let Caller::Session(id) = claim.caller {
             self.sessions.release(id, |number| number < claim.number, self.ages.uptime);
@@ -343,7 +316,7 @@ impl Receipts {
         let (sessions, slots) = (&mut self.sessions, &mut self.slots);
         for _ in 0..count {
             let Some(index) = self.sweep.0.next(sessions.receipts.len()) else { break };
-            if expires(sessions.receipts.entries()[index].1.stamp) {
+            if expires(sessions.receipts[index].stamp) {
                 sessions.expire(index);
             }
         }
@@ -371,17 +344,10 @@ impl Receipts {
                 false => Entry::Uptime(self.ages.uptime),
             });
         }
-        let (sessions, slots) = (self.sessions.seal(&mut journal), self.slots.seal(&mut journal));
-        ReceiptsUndo(sessions, slots, self.chains.seal(log))
+        ReceiptsUndo(self.sessions.seal(&mut journal), self.slots.seal(&mut journal))
     }
 
-    /// Learns that the version with this undo is committed.
-    pub fn commit(&mut self, sealed: &ReceiptsUndo) {
-        self.chains.commit(&sealed.2);
-    }
-
-    pub fn undo(&mut self, ReceiptsUndo(changes, filled, chains): ReceiptsUndo) {
-        self.chains.undo(chains);
+    pub fn undo(&mut self, ReceiptsUndo(changes, filled): ReceiptsUndo) {
         self.sessions.undo(changes);
         self.slots.undo(filled);
     }
@@ -404,7 +370,7 @@ impl Receipts {
                 tombstones.write(*generation, &mut journal);
                 *generation += 1;
             } else if let Some(index) = cursor.sessions.next(receipts.len()) {
-                let (id, receipt) = &receipts.entries()[index];
+                let (id, receipt) = receipts.get_index(index).expect("in the table");
                 journal.write(Entry::Session(*id, Some(receipt)));
             } else if let Some((id, first)) = cursor
                 .unfinished
@@ -414,10 +380,6 @@ impl Receipts {
                 let next = clients.get(&id).and_then(|it| it.write(id, first, limit, &mut journal));
                 cursor.unfinished = next.map(|slot| (id, slot));
             } else {
-                let room = limit.saturating_sub(journal.0.len());
-                if !self.chains.snapshot_step(&mut cursor.chains, journal.0, room) {
-                    return false;
-                }
                 journal.write(Entry::Ages(&self.ages));
                 return true;
             }
@@ -450,15 +412,14 @@ impl Receipts {
                 }
                 Entry::Ages(ages) => self.ages = ages,
                 Entry::Uptime(uptime) => self.ages.uptime = uptime,
-                Entry::Chain => bytes = self.chains.apply(bytes)?,
-                Entry::ReceiptSlot(slot, held) => {
+                Entry::Slot(slot, held) => {
                     if !client.is_some_and(|client| self.slots.put_slot(client, slot, held)) {
                         return Err(CorruptReceipts);
                     }
                 }
             }
         }
-        self.sessions.receipts.shrink();
+        shrink(&mut self.sessions.receipts);
         shrink(&mut self.slots.clients);
         Ok(())
     }
@@ -467,11 +428,10 @@ impl Receipts {
 /// For the model checker. Like equality, it ignores the tables' order.
 impl Hash for Receipts {
     fn hash<H: Hasher>(&self, state: &mut H) {
-        let sessions = self.sessions.receipts.entries().iter().map(|(id, receipt)| (id, receipt));
-        sessions.collect::<BTreeMap<_, _>>().hash(state);
+        self.sessions.receipts.iter().collect::<BTreeMap<_, _>>().hash(state);
         self.slots.clients.iter().collect::<BTreeMap<_, _>>().hash(state);
         (&self.sessions.tombstones, &self.sessions.changes, &self.slots.changed).hash(state);
-        (self.horizon, &self.ages, self.sweep, &self.chains).hash(state);
+        (self.horizon, &self.ages, self.sweep).hash(state);
     }
 }
 

@@ -16,16 +16,16 @@ pub const MAX_SLOTS: usize = 1024;
 
 /// Serial numbers start at 1, so the default is a slot that holds nothing.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(super) struct ReceiptSlot {
+pub(super) struct Slot {
     serial: u64,
     version: Version,
     replies: Replies,
 }
 
-impl ReceiptSlot {
+impl Slot {
     #[inline]
-    pub fn new(serial: u64, version: Version, replies: &[u8]) -> ReceiptSlot {
-        ReceiptSlot { serial, version, replies: Replies::new(replies) }
+    pub fn new(serial: u64, version: Version, replies: &[u8]) -> Slot {
+        Slot { serial, version, replies: Replies::new(replies) }
     }
 }
 
@@ -33,7 +33,7 @@ impl ReceiptSlot {
 pub(super) struct Client {
     /// The newest of all its requests' stamps. Its slots expire together.
     pub stamp: Stamp,
-    slots: Vec<ReceiptSlot>,
+    slots: Vec<Slot>,
     /// The slots that the open version has filled.
     filled: Vec<u16>,
 }
@@ -42,7 +42,7 @@ pub(super) struct Client {
 pub(super) type Filled = Vec<(ClientId, Vec<u16>)>;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub(super) struct ReceiptSlots {
+pub(super) struct Slots {
     pub clients: Table<ClientId, Client>,
     /// The clients that the open version has changed or dropped.
     pub changed: Vec<ClientId>,
@@ -62,7 +62,7 @@ impl Default for Guesses {
     }
 }
 
-/// Guesses are only a cache, so they never make two states unequal.
+/// They are no part of the state.
 impl PartialEq for Guesses {
     fn eq(&self, _: &Guesses) -> bool {
         true
@@ -72,36 +72,24 @@ impl PartialEq for Guesses {
 impl Eq for Guesses {}
 
 impl Client {
-    /// Changes a slot, and keeps `heap_bytes` right. Returns the version that it had.
-    #[inline(always)]
-    fn edit(
-        &mut self,
-        slot: u16,
-        heap_bytes: &mut usize,
-        change: impl FnOnce(&mut ReceiptSlot),
-    ) -> Version {
+    /// Puts `new` in a slot and returns what was there, keeping `heap_bytes` right.
+    #[inline]
+    fn replace(&mut self, slot: u16, new: Slot, heap_bytes: &mut usize) -> Slot {
         let index = usize::from(slot);
         if index >= self.slots.len() {
-            *heap_bytes += self.grow(index + 1);
+            let before = self.slots.capacity();
+            self.slots.resize_with(index + 1, Slot::default);
+            *heap_bytes += (self.slots.capacity() - before) * size_of::<Slot>();
         }
-        let held = &mut self.slots[index];
-        let (version, before) = (held.version, held.replies.heap_bytes());
-        change(held);
-        *heap_bytes = *heap_bytes + held.replies.heap_bytes() - before;
-        version
-    }
-
-    /// Returns how much more memory that takes.
-    #[cold]
-    fn grow(&mut self, slots: usize) -> usize {
-        let before = self.slots.capacity();
-        self.slots.resize_with(slots, ReceiptSlot::default);
-        (self.slots.capacity() - before) * size_of::<ReceiptSlot>()
+        *heap_bytes += new.replies.heap_bytes();
+        let old = std::mem::replace(&mut self.slots[index], new);
+        *heap_bytes -= old.replies.heap_bytes();
+        old
     }
 
     fn heap_bytes(&self) -> usize {
         let replies: usize = self.slots.iter().map(|slot| slot.replies.heap_bytes()).sum();
-        self.slots.capacity() * size_of::<ReceiptSlot>() + replies
+        self.slots.capacity() * size_of::<Slot>() + replies
     }
 
     /// Writes slots from `first` on, until the journal has reached `limit` bytes. Returns the slot
@@ -116,7 +104,7 @@ impl Client {
         journal.write(Entry::Client(id.0, self.stamp));
         let end = self.slots.len() as u16;
         for slot in first..end {
-            journal.write(Entry::ReceiptSlot(slot, &self.slots[usize::from(slot)]));
+            journal.write(Entry::Slot(slot, &self.slots[usize::from(slot)]));
             if journal.0.len() >= limit && slot + 1 < end {
                 return Some(slot + 1);
             }
@@ -125,25 +113,25 @@ impl Client {
     }
 }
 
-impl ReceiptSlots {
+impl Slots {
     #[inline]
     pub fn memory_bytes(&self) -> usize {
         table_bytes(&self.clients) + self.heap_bytes
     }
 
-    #[inline(always)]
+    #[inline]
     fn guess(&self, id: ClientId) -> Option<usize> {
         let index = usize::from(self.guesses.0[usize::from(id.0 as u8)]);
         (*self.clients.get_index(index)?.0 == id).then_some(index)
     }
 
-    #[inline(always)]
-    fn get(&self, client: ClientId, slot: u16) -> Option<&ReceiptSlot> {
+    #[inline]
+    fn get(&self, client: ClientId, slot: u16) -> Option<&Slot> {
         let index = self.guess(client).or_else(|| self.clients.get_index_of(&client))?;
         self.clients[index].slots.get(usize::from(slot))
     }
 
-    #[inline(always)]
+    #[inline]
     pub fn prefetch(&self, client: ClientId, slot: u16) {
         if let Some(held) = self.get(client, slot) {
             prefetch(held);
@@ -151,7 +139,7 @@ impl ReceiptSlots {
     }
 
     /// `None` if nothing is remembered of the slot.
-    #[inline(always)]
+    #[inline]
     pub fn check(&self, client: ClientId, slot: u16, serial: u64) -> Option<Verdict<'_>> {
         let held = self.get(client, slot)?;
         (held.serial > 0).then(|| match held.replies.get() {
@@ -163,7 +151,7 @@ impl ReceiptSlots {
         })
     }
 
-    #[inline(always)]
+    #[inline]
     pub fn record(
         &mut self,
         id: ClientId,
@@ -176,38 +164,22 @@ impl ReceiptSlots {
         self.guesses.0[usize::from(id.0 as u8)] = index as u16;
         let client = &mut self.clients[index];
         client.stamp = client.stamp.max(claim.stamp);
-        self.fill(id, index, slot, (claim.number, open), replies);
+        self.fill(id, index, slot, Slot::new(claim.number, open, replies));
     }
 
     /// Drops the replies to a request that is over. The slot still refuses a late attempt at it.
     pub fn release(&mut self, id: ClientId, slot: u16, serial: u64, open: Version) {
-        let is_held = |held: &ReceiptSlot| held.serial == serial && held.replies.heap_bytes() > 0;
+        let is_held = |held: &Slot| held.serial == serial && held.replies.heap_bytes() > 0;
         if self.get(id, slot).is_some_and(is_held) {
             let index = self.clients.get_index_of(&id).expect("it has a slot");
-            self.fill(id, index, slot, (serial, open), &[]);
+            self.fill(id, index, slot, Slot { serial, version: open, replies: Replies::default() });
         }
     }
 
-    #[inline(always)]
-    fn fill(
-        &mut self,
-        id: ClientId,
-        index: usize,
-        slot: u16,
-        (serial, open): (u64, Version),
-        replies: &[u8],
-    ) {
-        let client = &mut self.clients[index];
-        let earlier = client.edit(
-            slot,
-            &mut self.heap_bytes,
-            #[inline(always)]
-            |held| {
-                (held.serial, held.version) = (serial, open);
-                held.replies.set(replies);
-            },
-        );
-        if earlier != open {
+    #[inline]
+    fn fill(&mut self, id: ClientId, index: usize, slot: u16, new: Slot) {
+        let (client, open) = (&mut self.clients[index], new.version);
+        if client.replace(slot, new, &mut self.heap_bytes).version != open {
             if client.filled.is_empty() {
                 self.changed.push(id);
             }
@@ -237,7 +209,7 @@ impl ReceiptSlots {
             filled.iter().for_each(|&slot| prefetch(&client.slots[usize::from(slot)]));
             journal.write(Entry::Client(id.0, client.stamp));
             for &slot in &filled {
-                journal.write(Entry::ReceiptSlot(slot, &client.slots[usize::from(slot)]));
+                journal.write(Entry::Slot(slot, &client.slots[usize::from(slot)]));
             }
             undo.push((id, filled));
         }
@@ -249,7 +221,7 @@ impl ReceiptSlots {
         for (id, filled) in undo {
             if let Some(client) = self.clients.get_mut(&id) {
                 for slot in filled {
-                    client.edit(slot, &mut self.heap_bytes, |held| *held = ReceiptSlot::default());
+                    client.replace(slot, Slot::default(), &mut self.heap_bytes);
                 }
             }
         }
@@ -265,8 +237,8 @@ impl ReceiptSlots {
     }
 
     /// Returns whether the client and the slot are possible.
-    pub fn put_slot(&mut self, client: usize, slot: u16, held: ReceiptSlot) -> bool {
+    pub fn put_slot(&mut self, client: usize, slot: u16, held: Slot) -> bool {
         let client = self.clients.get_index_mut(client).filter(|_| usize::from(slot) < MAX_SLOTS);
-        client.map(|(_, client)| client.edit(slot, &mut self.heap_bytes, |it| *it = held)).is_some()
+        client.map(|(_, client)| client.replace(slot, held, &mut self.heap_bytes)).is_some()
     }
 }

@@ -15,7 +15,7 @@ use crate::{Frontier, Time, WallTime};
 /// The first release stamped requests with 32 bits of wall-clock seconds. Starting above those makes
 /// them older than any other, even if their clock was ahead.
 const FIRST: u64 = 1 << 32;
-/// With this many notes, a receipt outlives its retention by an eighth at most.
+/// So a receipt outlives its retention by an eighth at most.
 const NOTES_PER_RETENTION: u64 = 16;
 /// The most uptime that an idle shard forgets when it is loaded again.
 const MAX_UNLOGGED_MS: u64 = 60_000;

@@ -11,10 +11,6 @@ use std::hash::Hash;
 
 use stateright::{Checker, HasDiscoveries, Model};
 
-/// The checker spends its time copying states.
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 trait Plain: Clone + Debug + PartialEq + Send + Sync {}
 impl<T: Clone + Debug + PartialEq + Send + Sync> Plain for T {}
 

@@ -1,7 +1,7 @@
 //! Exactly once: one session writes to one shard, while any attempt may be delayed for ever.
 //!
-//! A *call* is a command in the hands of a gateway or a native client, which may send it twice.
-//! The application gives up on a call by starting another with `RETRY`; the first goes on.
+//! An *errand* is a command in the hands of a gateway or a native client, which may send it twice.
+//! The application gives up on an errand by starting another with `RETRY`; the first goes on.
 //! A stock client does the same unseen, with another `DO`: a *repeat*.
 
 use std::time::Duration;
@@ -48,7 +48,7 @@ struct Retries {
 type Write = u8;
 
 #[derive(Clone, Debug, PartialEq, Hash)]
-struct Call {
+struct Errand {
     write: Write,
     session: Session,
     attempt: Attempt,
@@ -60,7 +60,7 @@ struct Call {
 
 #[derive(Clone, Debug, PartialEq, Hash)]
 struct Request {
-    call: usize,
+    errand: usize,
     worldline: WorldLine,
     write: Write,
     claim: Claim,
@@ -82,7 +82,7 @@ struct State {
     told_lost: Vec<Write>,
     writes: Write,
     /// Only the last can answer the application, and only while it waits.
-    calls: Vec<Call>,
+    errands: Vec<Errand>,
     is_waiting: bool,
     requests: Vec<Request>,
     hints: Vec<(WorldLine, u64)>,
@@ -117,16 +117,16 @@ enum Step {
 impl State {
     fn start(&mut self, attempt: Attempt) {
         let (write, session) = (self.writes, self.token.clone());
-        self.calls.push(Call { write, session, attempt, sent_in: None, held: None });
+        self.errands.push(Errand { write, session, attempt, sent_in: None, held: None });
         self.is_waiting = true;
     }
 
     fn answer(&mut self, version: Version, reply: u8, is_native: bool) {
-        // A call that has answered sends nothing more.
-        let call = self.calls.pop().expect("one is awaited");
-        self.token = call.session;
+        // An errand that has answered sends nothing more.
+        let errand = self.errands.pop().expect("one is awaited");
+        self.token = errand.session;
         self.token.record(Edge { shard: SHARD, version }, 1, NOW);
-        self.answered.push((call.write, reply));
+        self.answered.push((errand.write, reply));
         self.hints.extend((!is_native).then_some((self.token.worldline(), self.token.issued())));
         self.stop_waiting();
     }
@@ -159,34 +159,33 @@ impl Retries {
 
     /// Sending again is free after a rollback; otherwise it takes a broken link.
     fn send(&self, state: &mut State, index: usize) -> Option<()> {
-        let call = &mut state.calls[index];
-        (call.session.catch_up(&state.frontier) == Standing::Current).then_some(())?;
-        let worldline = call.session.worldline();
-        if call.sent_in == Some(worldline) {
+        let errand = &mut state.errands[index];
+        (errand.session.catch_up(&state.frontier) == Standing::Current).then_some(())?;
+        let worldline = errand.session.worldline();
+        if errand.sent_in == Some(worldline) {
             state.resends = Some(state.resends + 1).filter(|&n| n <= self.resends)?;
         }
-        if call.sent_in.replace(worldline).is_some() && call.attempt == Attempt::First {
-            call.attempt = Attempt::Again;
+        if errand.sent_in.replace(worldline).is_some() && errand.attempt == Attempt::First {
+            errand.attempt = Attempt::Again;
         }
-        call.held = None;
-        let serial = call.write + if self.has(Rule::KeepTheSerial) { 0 } else { state.resends };
+        errand.held = None;
+        let serial = errand.write + if self.has(Rule::KeepTheSerial) { 0 } else { state.resends };
         let (caller, number) = match self.is_native {
-            true => (Caller::ReceiptSlot(ClientId(7), 0), u64::from(serial)),
-            false => (Caller::Session(SESSION), call.session.issued() + 1),
+            true => (Caller::Slot(ClientId(7), 0), u64::from(serial)),
+            false => (Caller::Session(SESSION), errand.session.issued() + 1),
         };
-        let (write, attempt) = (call.write, call.attempt);
-        // Different writes may well be the same command, but then a lost repeat can stand for the
-        // next.
+        let (write, attempt) = (errand.write, errand.attempt);
+        // Different writes may well be the same command, but then a lost repeat can stand for the next.
         let fingerprint = if self.repeats > 0 { write.into() } else { 0 };
         let claim = Claim { caller, number, fingerprint, stamp: Stamp(write.into()), attempt };
-        let own = state.requests.iter_mut().filter(|request| request.call == index);
+        let own = state.requests.iter_mut().filter(|request| request.errand == index);
         own.for_each(|request| request.is_awaited = false);
-        state.requests.push(Request { call: index, worldline, write, claim, is_awaited: true });
+        state.requests.push(Request { errand: index, worldline, write, claim, is_awaited: true });
         Some(())
     }
 
     fn deliver(&self, state: &mut State, index: usize) {
-        let Request { call, worldline, write, mut claim, is_awaited } =
+        let Request { errand, worldline, write, mut claim, is_awaited } =
             state.requests.remove(index);
         if worldline != state.frontier.worldline && self.has(Rule::RefuseOldWorldLines) {
             return;
@@ -200,7 +199,7 @@ impl Retries {
             Some(Rule::LeaveTombstones) if !is_awaited => claim.stamp = Stamp(99),
             _ => {}
         }
-        let is_awaited = is_awaited && state.is_waiting && call + 1 == state.calls.len();
+        let is_awaited = is_awaited && state.is_waiting && errand + 1 == state.errands.len();
         let open = state.versions.open();
         let (version, reply) = match state.receipts.check(&claim, open) {
             Verdict::Stale => return state.is_refused |= is_awaited,
@@ -217,23 +216,23 @@ impl Retries {
             return;
         }
         if is_retry && self.has(Rule::AnswerRetryOnceCommitted) {
-            state.calls[call].held = Some((version, reply));
+            state.errands[errand].held = Some((version, reply));
         } else if state.resends < self.resends
             || state.retries < self.retries
             || state.repeated.len() < self.repeats.into()
         {
             // The reply may yet be lost, so taking it is a step of its own.
-            state.calls[call].held = Some((version, reply));
+            state.errands[errand].held = Some((version, reply));
         } else {
             state.answer(version, reply, self.is_native);
         }
     }
 
     fn answer_held(&self, state: &mut State) -> Option<()> {
-        let call = state.calls.last().filter(|_| state.is_waiting)?;
-        let (version, reply) = call.held?;
-        if call.attempt == Attempt::Retry && self.has(Rule::AnswerRetryOnceCommitted) {
-            state.frontier.cut_of(call.sent_in?)?.covers(SHARD, version).then_some(())?;
+        let errand = state.errands.last().filter(|_| state.is_waiting)?;
+        let (version, reply) = errand.held?;
+        if errand.attempt == Attempt::Retry && self.has(Rule::AnswerRetryOnceCommitted) {
+            state.frontier.cut_of(errand.sent_in?)?.covers(SHARD, version).then_some(())?;
         }
         state.answer(version, reply, self.is_native);
         Some(())
@@ -247,7 +246,7 @@ impl Retries {
         state.told_lost.extend(state.answered.drain(loss.kept as usize..).map(|(write, _)| write));
         if state.is_waiting {
             state.told_lost.push(state.writes);
-            state.calls.pop();
+            state.errands.pop();
         }
         state.stop_waiting();
         state.token.acknowledge(loss.worldline, &state.frontier).ok()
@@ -301,7 +300,7 @@ impl Model for Retries {
             answered: vec![],
             told_lost: vec![],
             writes: 0,
-            calls: vec![],
+            errands: vec![],
             is_waiting: false,
             requests: vec![],
             hints: vec![],
@@ -317,7 +316,7 @@ impl Model for Retries {
 
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
         let is_sealed = state.frontier.cut[SHARD].next() < state.versions.open();
-        let is_doing = state.calls.last().is_some_and(|it| it.attempt != Attempt::Retry);
+        let is_doing = state.errands.last().is_some_and(|it| it.attempt != Attempt::Retry);
         let may_repeat = is_doing && state.repeated.len() < self.repeats.into();
         let may_drop = (self.repeats == 0 || !self.has(Rule::KeepTombstonesForARepeat))
             && !(self.is_native || self.may_expire || state.has_dropped_tombstones)
@@ -328,18 +327,15 @@ impl Model for Retries {
             (Step::Retry, state.is_waiting && state.retries < self.retries),
             (Step::Repeat, state.is_waiting && may_repeat),
             (Step::DropTombstones, may_drop),
-            (Step::AnswerHeld, state.is_waiting),
-            (Step::Acknowledge, state.token.worldline() < state.frontier.worldline),
+            (Step::AnswerHeld, true),
+            (Step::Acknowledge, true),
             (Step::Seal, state.versions.is_used() && !is_sealed),
             (Step::Commit, is_sealed),
             (Step::RollBack, state.frontier.worldline.0 <= self.rollbacks),
             (Step::Expire, self.may_expire && !state.has_expired),
         ];
         steps.extend(possible.into_iter().filter(|(_, is_possible)| *is_possible).map(|s| s.0));
-        let has_resends = state.resends < self.resends;
-        let may_send =
-            |it: &usize| has_resends || state.calls[*it].sent_in != Some(state.frontier.worldline);
-        steps.extend((0..state.calls.len()).filter(may_send).map(Step::Send));
+        steps.extend((0..state.errands.len()).map(Step::Send));
         steps.extend((0..state.requests.len()).map(Step::Deliver));
         steps.extend((0..state.hints.len()).map(Step::Hint));
     }
@@ -360,7 +356,7 @@ impl Model for Retries {
                 state.start(Attempt::First);
             }
             Step::DropTombstones => Self::drop_tombstones(&mut state),
-            Step::Send(call) => self.send(&mut state, call)?,
+            Step::Send(errand) => self.send(&mut state, errand)?,
             Step::Deliver(request) => self.deliver(&mut state, request),
             Step::AnswerHeld => self.answer_held(&mut state)?,
             Step::Hint(index) => {

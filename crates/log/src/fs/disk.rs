@@ -7,9 +7,8 @@ use std::ops::Range;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::PathBuf;
 use std::sync::LazyLock;
-use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+use std::sync::mpsc::{SyncSender, sync_channel};
 use std::thread;
-use std::time::Duration;
 
 use tidemark_dpr::{ClusterId, ShardId};
 
@@ -18,17 +17,13 @@ use super::buffers::{LARGE_BYTES, Mapping, lend};
 use super::{Fs, ReadFile, SECTOR_BYTES, SHARD_DIR_PREFIX, Stamp, Stat, WriteFile, check_size};
 use crate::format::{FileHeader, FileName, HEADER_BYTES};
 
-/// A reader that has gone straight through this many buffers has so many more read for it. A step
-/// of a scrub stops short of that.
+/// A reader that has gone straight through this many buffers has so many more read for it. A step of
+/// a scrub stops short of that.
 const READ_AHEAD_AFTER: u32 = 4;
 const READ_AHEAD_BUFFERS: usize = 2;
 
 /// Removed files whose space is yet to be freed. Beyond this, whoever removes one frees it.
-const MAX_UNFREED_FILES: usize = 32;
-/// The pause after freeing one file, so that no commit waits for several. Files that have queued up
-/// together share one pause, so the pauses cannot make the queue grow for ever.
-const FREEING_PAUSE: Duration = Duration::from_millis(20);
-const MAX_FREEING_PAUSES: Duration = Duration::from_millis(200);
+const MAX_UNFREED_FILES: usize = 16;
 
 /// What a node's directory on a real disk holds.
 pub struct DiskVolume(pub PathBuf);
@@ -61,7 +56,7 @@ impl DiskVolume {
         clusters.next().filter(|&first| clusters.all(|other| other == first))
     }
 
-    /// This, `overwrite` and `rename` do what [`Volume`](super::Volume) says.
+    /// These three are as in [`Volume`](super::Volume).
     pub fn read_file(&self, name: &str) -> io::Result<Vec<u8>> {
         match fs::read(self.0.join(name)) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
@@ -138,8 +133,7 @@ impl Fs for DiskFs {
             let entry = entry?;
             match (entry.file_name().into_string(), entry.metadata()) {
                 (Ok(name), Ok(metadata)) => files.push((name, stat(&metadata))),
-                // Workers share the directory of shared logs, so a file may go while it is being
-                // listed.
+                // Workers share the directory of spools, so a file may go while it is being listed.
                 (_, Err(error)) if error.kind() != ErrorKind::NotFound => return Err(error),
                 _ => {}
             }
@@ -197,28 +191,18 @@ impl Fs for DiskFs {
     }
 }
 
-/// Closes a removed file on another thread. Closing frees its space, and a file system that
-/// discards takes some 10 ms over a segment. The shard's next block would otherwise wait for that,
-/// and every commit for that block (journal 44).
+/// A removed file is freed when it is closed, and a file system that discards takes some 10 ms over a
+/// segment. A shard's next block would wait for that, and every commit for that block (journal 44).
 fn free_later(file: File) {
     static FREER: LazyLock<SyncSender<File>> = LazyLock::new(|| {
         let (sender, files) = sync_channel(MAX_UNFREED_FILES);
         // Without the thread nothing can be sent, so files are freed at once.
-        let _ = thread::Builder::new().name("disk-free".to_owned()).spawn(|| free_in_turn(files));
+        let _ = thread::Builder::new()
+            .name("disk-free".to_owned())
+            .spawn(|| files.into_iter().for_each(drop));
         sender
     });
     drop(FREER.try_send(file));
-}
-
-fn free_in_turn(queue: Receiver<File>) {
-    while let Ok(first) = queue.recv() {
-        let files: Vec<_> = std::iter::once(first).chain(queue.try_iter()).collect();
-        let pause = FREEING_PAUSE.min(MAX_FREEING_PAUSES / files.len() as u32);
-        for file in files {
-            drop(file);
-            thread::sleep(pause);
-        }
-    }
 }
 
 fn stat(metadata: &fs::Metadata) -> Stat {

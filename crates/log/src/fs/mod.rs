@@ -5,18 +5,15 @@ mod buffers;
 mod disk;
 mod memory;
 mod meter;
-mod shared_memory;
 
 use std::io;
 
 use rustix::io::Errno;
 use tidemark_dpr::{ClusterId, ShardId};
 
-pub use buffers::give_back_buffers;
 pub use disk::{DiskFs, DiskVolume};
 pub use memory::{DiskImage, MemDisk};
 pub use meter::ReadMeter;
-pub use shared_memory::{SharedMemory, TailMemory};
 
 /// Every write is a multiple of this. So no sector is written twice, and a torn write cannot
 /// damage what an earlier sync made safe.

@@ -5,30 +5,25 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use tidemark_dpr::probe::{planted, reached};
-use tidemark_dpr::{Epoch, Position};
-use tidemark_proto::copy::Payload;
+use tidemark_dpr::{Position, Tenure};
 
 use super::LoadError;
-use super::files::{Contents, Span, survey};
-use super::index::Index;
+use super::files::{Appender, survey};
+use super::index::{Contents, Index, Span};
 use super::room::Room;
-use super::staging::Markers;
-use crate::appender::Appender;
+use super::spooling::Markers;
 use crate::format::{
     FORMAT_VERSION, FileHeader, FileKind, FileName, Identity, Record, Records, Salt,
 };
 use crate::fs::{Fs, ReadMeter, Stat, is_media_error};
-use crate::shared_log::SharedLogId;
+use crate::job::Payload;
+use crate::spool::SpoolId;
 
 pub(super) type Result<T> = std::result::Result<T, LoadError>;
 pub(super) type See<'a> = &'a mut dyn FnMut(FileName, &Record, &[u8]);
 
 /// A segment this large is followed by a new one.
 const SEGMENT_BYTES: u64 = 64 << 20;
-/// A disk that discards answers nothing else while it frees a file. So a copy that is small enough
-/// is spread over about this many segments, down to the size below.
-const WANTED_SEGMENTS: u64 = 16;
-const MIN_SEGMENT_BYTES: u64 = 8 << 20;
 
 pub(super) struct Directory {
     pub fs: Box<dyn Fs>,
@@ -37,15 +32,11 @@ pub(super) struct Directory {
     pub markers: Markers,
     pub room: Room,
     pub meter: ReadMeter,
-    /// The highest epoch found in the files.
-    pub epoch_on_disk: Epoch,
+    /// The highest tenure found in the files.
+    pub tenure_on_disk: Tenure,
     pub segment_bytes: u64,
     /// The last file that a survey could not read, to explain a load that then fails.
     pub bad_sector: Option<(String, io::Error)>,
-    /// A load found no way to its position. An operator may restore the files, and their names and
-    /// sizes would not show it, so the next load reads them again. A stream that opens need not:
-    /// most often this copy only lagged, and its shard cannot serve until it has caught up.
-    pub has_fallen_short: bool,
     last_number: u64,
     segment: Option<Appender>,
     snapshot: Option<Appender>,
@@ -56,8 +47,8 @@ pub(super) struct Directory {
 }
 
 pub(super) struct Listing {
-    pub files: BTreeMap<FileName, Stat>,
-    pub markers: BTreeSet<SharedLogId>,
+    files: BTreeMap<FileName, Stat>,
+    pub markers: BTreeSet<SpoolId>,
 }
 
 impl Directory {
@@ -69,10 +60,9 @@ impl Directory {
             markers: Markers::default(),
             room: Room::default(),
             meter: ReadMeter::default(),
-            epoch_on_disk: Epoch::default(),
+            tenure_on_disk: Tenure::default(),
             segment_bytes: SEGMENT_BYTES,
             bad_sector: None,
-            has_fallen_short: false,
             last_number: 0,
             segment: None,
             snapshot: None,
@@ -90,7 +80,7 @@ impl Directory {
     pub fn refresh_with(&mut self, see: See<'_>) -> Result<()> {
         let listing = self.list()?;
         self.notice_lost_marker(&listing.markers);
-        if self.matches(&listing) && !self.index.is_unverified && !self.has_fallen_short {
+        if self.matches(&listing) {
             return Ok(());
         }
         self.forget();
@@ -99,9 +89,6 @@ impl Directory {
 
     /// The same, but it reads only the files that have changed. Blocks wait while it does.
     pub fn refresh_changed(&mut self) -> Result<()> {
-        if self.index.is_unverified {
-            return self.refresh();
-        }
         let listing = self.list()?;
         self.notice_lost_marker(&listing.markers);
         if self.matches(&listing) {
@@ -115,7 +102,7 @@ impl Directory {
     /// Indexes the listed files, reading those that are not in `index` as they now are.
     pub fn survey(&mut self, listing: &Listing, mut index: Index, see: See<'_>) -> Result<()> {
         self.notice_lost_marker(&listing.markers);
-        index.staged.clear();
+        index.spooled.clear();
         index.scrub.restart_file();
         index.files.retain(|name, file| {
             listing.files.get(name).is_some_and(|stat| stat.size == file.size && file.is_in(stat))
@@ -131,13 +118,13 @@ impl Directory {
         if !listing.files.is_empty() || !listing.markers.is_empty() {
             self.sync_dir()?;
         }
-        self.survey_shared_logs(&listing.markers, &mut index)?;
+        self.survey_spools(&listing.markers, &mut index)?;
         self.index = index;
         Ok(())
     }
 
-    /// A file with a bad sector is suspect, as if a scrub had found it: nothing is recovered from
-    /// it, and it is kept until it has been replaced, since the error may pass.
+    /// A file with a bad sector is suspect, as if a scrub had found it: nothing is recovered from it,
+    /// and it is kept until it has been replaced, since the error may pass.
     fn survey_file(
         &mut self,
         name: FileName,
@@ -145,13 +132,14 @@ impl Directory {
         see: impl FnMut(&Record, &[u8]),
     ) -> Result<Contents> {
         let contents = self.read(name).and_then(|records| {
-            let contents = survey(records, stat, &mut self.epoch_on_disk, see);
+            let contents = survey(records, stat, &mut self.tenure_on_disk, see);
             contents.map_err(|error| self.unreadable(name, error))
         });
         match contents {
             Err(LoadError::Unreadable { error, .. }) if is_media_error(&error) => {
                 self.note_bad_sector(name, error);
-                Ok(Contents::suspect(stat))
+                let (size, stamp) = (stat.size, Some(stat.stamp));
+                Ok(Contents { size, stamp, is_suspect: true, ..Contents::default() })
             }
             contents => {
                 self.bad_sector.take_if(|(bad, _)| *bad == name.to_string());
@@ -169,15 +157,14 @@ impl Directory {
         self.bad_sector = Some((name, error));
     }
 
-    /// Whether no file has been added, deleted, shortened or replaced behind our back. None is
-    /// read.
+    /// Whether no file has been added, deleted, shortened or replaced behind our back. None is read.
     pub fn is_as_indexed(&mut self) -> Result<bool> {
         let listing = self.list()?;
         Ok(self.matches(&listing))
     }
 
-    /// Removes files that hold nothing usable. They may still help an operator until the shard has
-    /// been recovered from somewhere, so a load that fails must not call this.
+    /// Removes files that hold nothing usable. They are evidence until the shard is known to have
+    /// been recovered from somewhere, so a load that fails must not come here.
     pub fn sweep(&mut self) {
         let in_use = [&self.segment, &self.snapshot].map(|file| file.as_ref().map(|f| f.name));
         let mut useless = self.index.useless();
@@ -187,23 +174,21 @@ impl Directory {
         }
     }
 
-    /// Appends blocks, after any that were staged, with one write and one sync.
+    /// Appends blocks, after any that were spooled, with one write and one sync.
     pub fn append_blocks(&mut self, blocks: &[(Record, Payload)]) -> Result<()> {
-        let bytes = self.index.staged.iter().chain(blocks).map(|(block, _)| block.len).sum();
+        let bytes = self.index.spooled.iter().chain(blocks).map(|(block, _)| block.len).sum();
         let written = self.write_blocks(blocks);
         self.room.failed_bytes = written.is_err().then_some(bytes);
         written
     }
 
     fn write_blocks(&mut self, blocks: &[(Record, Payload)]) -> Result<()> {
-        let share = self.index.files.values().map(|file| file.size).sum::<u64>() / WANTED_SEGMENTS;
-        let full_bytes = share.max(MIN_SEGMENT_BYTES).min(self.segment_bytes);
         let mut segment = match self.segment.take() {
-            Some(segment) if segment.size < full_bytes => segment,
+            Some(segment) if segment.size < self.segment_bytes => segment,
             _ => self.create(FileKind::Segment)?,
         };
         let is_new = segment.size == 0;
-        let written = segment.append(&[&self.index.staged, blocks].concat()).and_then(|placed| {
+        let written = segment.append(&[&self.index.spooled, blocks].concat()).and_then(|placed| {
             let mut marker = self.create_marker()?;
             if !planted("skip an fsync") {
                 segment.sync()?;
@@ -230,7 +215,7 @@ impl Directory {
 
     /// Starts a snapshot's file. Later blocks go to later files, so that the earlier ones can go.
     pub fn begin_snapshot(&mut self, is_refill: bool) -> Result<()> {
-        self.file_staged()?;
+        self.file_spooled()?;
         self.segment = None;
         let snapshot = self.create(FileKind::Snapshot)?;
         self.refill = is_refill.then_some(snapshot.name);
@@ -271,7 +256,7 @@ impl Directory {
             && self.is_as_indexed().unwrap_or(false)
         {
             reached("log: an unfinished refill is deleted");
-            self.drop_staged();
+            self.drop_spooled();
             self.segment = None;
             let names: Vec<_> = self.index.files.range(first..).map(|(&name, _)| name).collect();
             // What stays goes with the next prune.
@@ -281,8 +266,8 @@ impl Directory {
 
     /// Deletes what `committed` has made obsolete. A crash may bring any of it back, harmlessly.
     pub fn prune(&mut self, committed: Position) -> Result<()> {
-        if self.markers.has_unreadable() && self.index.plan(committed).is_ok() {
-            self.release_unreadable_shared_logs();
+        if self.markers.has_unreadable() && self.index.route(committed).is_ok() {
+            self.release_unreadable_spools();
         }
         let obsolete = self.index.obsolete(committed);
         if obsolete.is_empty() {
@@ -309,7 +294,7 @@ impl Directory {
         }
         names.iter().try_for_each(|&name| self.remove(name))?;
         markers.iter().try_for_each(|&id| self.remove_marker(id))?;
-        self.disown_shared_log();
+        self.disown_spool();
         if !names.is_empty() || !markers.is_empty() {
             self.sync_dir()?;
         }
@@ -319,7 +304,7 @@ impl Directory {
     pub fn list(&mut self) -> Result<Listing> {
         let all = self.fs.list().map_err(|error| self.unreadable("", error))?;
         let files = all.iter().filter_map(|(name, stat)| Some((FileName::parse(name)?, *stat)));
-        let markers = all.iter().filter_map(|(name, _)| SharedLogId::parse_marker(name));
+        let markers = all.iter().filter_map(|(name, _)| SpoolId::parse_marker(name));
         Ok(Listing { files: files.collect(), markers: markers.collect() })
     }
 
@@ -333,11 +318,10 @@ impl Directory {
     pub fn forget(&mut self) {
         self.markers.known.clear();
         (self.index, self.segment, self.snapshot) = (Index::default(), None, None);
-        (self.refill, self.has_fallen_short) = (None, false);
+        self.refill = None;
     }
 
-    /// Forgets the failed writes before another process takes the directory. That process knows
-    /// nothing of them, and may rely on whatever it reads back.
+    /// The next keeper knows nothing of what failed here. It may rely on whatever it reads back.
     pub fn let_go(&mut self) {
         self.forget();
         self.failed.clear();
@@ -380,8 +364,8 @@ impl Directory {
         Ok(Appender::new(file, self.identity, name))
     }
 
-    /// After a failed write or sync, nothing more in the file is trusted. If it holds no earlier
-    /// data it is deleted, so that retries on a full disk leave no files behind.
+    /// After a failed write or sync, nothing more of the file is believed. If it holds nothing from
+    /// before, it goes, so that retries on a full disk leave no trail.
     fn give_up(&mut self, file: &Appender, error: io::Error) -> LoadError {
         reached("log: a write or sync fails");
         let name = file.name;

@@ -6,18 +6,22 @@ use tidemark_dpr::{ClusterId, Position, ShardId};
 
 use crate::format::FORMAT_VERSION;
 
+/// A commit does not wait for every copy, so a sound disk may lack one.
+const IF_LACKING: &str = "if the shard has other copies this one may only have lagged, so start or \
+                          reconnect their nodes; if none has it all, restore this disk";
+
 /// Why [`Replica::load`](crate::Replica::load) failed. Whatever it had applied must be thrown away.
 #[derive(Debug, thiserror::Error)]
 pub enum LoadError {
     #[error(
-        "shard {shard}: the log in {dir} ends at byte {ends_at} but {} is committed",
+        "shard {shard}: the log in {dir} ends at byte {ends_at} but {} is committed; {IF_LACKING}",
         target.offset
     )]
     Behind { shard: ShardId, dir: String, ends_at: u64, target: Position },
 
     #[error(
         "shard {shard}: the log in {dir} is damaged or incomplete: nothing intact leads to byte \
-         {breaks_at}, and {} is committed",
+         {breaks_at}, and {} is committed; {IF_LACKING}",
         target.offset
     )]
     Broken { shard: ShardId, dir: String, breaks_at: u64, target: Position },
@@ -63,13 +67,4 @@ pub enum LoadError {
          release that wrote it"
     )]
     Rejected { shard: ShardId, file: String, reason: String },
-}
-
-impl LoadError {
-    /// Whether the files are intact but end too early. That can happen on a sound disk, since a
-    /// commit does not wait for every copy. What to do then depends on whether the shard has other
-    /// copies.
-    pub fn is_lacking(&self) -> bool {
-        matches!(self, LoadError::Behind { .. } | LoadError::Broken { .. })
-    }
 }

@@ -4,23 +4,54 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidemark_dpr::Position;
-use tidemark_proto::copy::Reach;
 
-use super::files::{Contents, Scrub, Span};
+use super::scrub::Scrub;
 use crate::format::{FileKind, FileName, Footprint, Record};
-use crate::shared_log::StagedBlock;
+use crate::fs::{Stamp, Stat};
+use crate::job::Reach;
+use crate::spool::Spooled;
 
-/// Stands for the shared log in a [`Place`], whose `at` then indexes [`Index::staged`].
-pub(super) const IN_SHARED_LOG: FileName = FileName { number: u64::MAX, kind: FileKind::Segment };
+/// Stands for the spool in a [`Place`], whose `at` then indexes [`Index::spooled`].
+pub(super) const IN_SPOOL: FileName = FileName { number: u64::MAX, kind: FileKind::Segment };
 
 #[derive(Default)]
 pub(super) struct Index {
     pub files: BTreeMap<FileName, Contents>,
     pub scrub: Scrub,
-    /// Blocks that are synced in a shared log, and not yet in any of the files.
-    pub staged: Vec<StagedBlock>,
-    /// The files that were there when it was made are listed as suspect, and have not been read.
-    pub is_unverified: bool,
+    /// Blocks that are synced in a spool, and not yet in any of the files.
+    pub spooled: Vec<Spooled>,
+}
+
+#[derive(Default)]
+pub(super) struct Contents {
+    pub size: u64,
+    /// As it was when last read or written. `None` for a snapshot that is being written.
+    pub stamp: Option<Stamp>,
+    /// A segment's blocks, each with its offset in the file.
+    pub blocks: Vec<(u64, Record)>,
+    /// Set for a snapshot that is whole.
+    pub span: Option<Span>,
+    /// It could not be read back, so nothing is recovered from it.
+    pub is_suspect: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Span {
+    pub begin: Position,
+    pub end: Position,
+}
+
+impl Contents {
+    /// Whether the file listed as `stat` is the one described here. A failed write may leave more.
+    pub fn is_in(&self, stat: &Stat) -> bool {
+        stat.size >= self.size && self.stamp.is_none_or(|stamp| stamp == stat.stamp)
+    }
+
+    /// The highest offset that the file says anything about, or `None` if it is of no use.
+    pub fn extent(&self) -> Option<u64> {
+        let ends = self.blocks.iter().map(|(_, block)| block.position.offset + block.len);
+        ends.chain(self.span.map(|span| span.end.offset)).max()
+    }
 }
 
 /// Where a block is.
@@ -32,7 +63,7 @@ pub(super) struct Place {
 }
 
 /// The shortest way to recover a position.
-pub(super) struct RecoveryPlan {
+pub(super) struct Route {
     /// `None` to start from the empty log.
     pub snapshot: Option<(FileName, Span)>,
     pub blocks: Vec<Place>,
@@ -41,12 +72,12 @@ pub(super) struct RecoveryPlan {
 }
 
 impl Index {
-    /// The plan that recovers `target`, or else the position at which the walk backward stopped.
-    pub fn plan(&self, target: Position) -> Result<RecoveryPlan, Position> {
-        self.plan_in(&self.blocks_by_end(), target)
+    /// The route to `target`, or else the position at which the walk backward was stranded.
+    pub fn route(&self, target: Position) -> Result<Route, Position> {
+        self.route_in(&self.blocks_by_end(), target)
     }
 
-    /// The blocks that lead from `base` to `target`, or else where the walk backward stopped.
+    /// The blocks that lead from `base` to `target`, or else where the walk backward was stranded.
     pub fn path(&self, base: Position, target: Position) -> Result<Vec<Place>, Position> {
         let (blocks, mut path, mut oldest) = (self.blocks_by_end(), Vec::new(), target);
         while oldest != base {
@@ -63,7 +94,7 @@ impl Index {
         let blocks = self.blocks_by_end();
         offers.sort_unstable();
         offers.into_iter().rev().find_map(|tip| {
-            self.plan_in(&blocks, tip).ok().map(|plan| Reach { floor: plan.floor, tip })
+            self.route_in(&blocks, tip).ok().map(|route| Reach { floor: route.floor, tip })
         })
     }
 
@@ -72,8 +103,7 @@ impl Index {
     /// This does not rely on fencing. A file that reaches past `committed` is kept, so even a
     /// deposed owner with an old idea of what is committed cannot destroy its successor's blocks.
     pub fn obsolete(&self, committed: Position) -> Vec<FileName> {
-        let Ok(RecoveryPlan { snapshot: Some((snapshot, _)), blocks, .. }) = self.plan(committed)
-        else {
+        let Ok(Route { snapshot: Some((snapshot, _)), blocks, .. }) = self.route(committed) else {
             return Vec::new();
         };
         let needed: BTreeSet<_> = blocks.iter().map(|place| place.file).collect();
@@ -93,12 +123,12 @@ impl Index {
     }
 
     pub fn extent(&self) -> u64 {
-        let staged = self.staged.iter().map(|(block, _)| block.end().offset);
-        self.files.values().filter_map(Contents::extent).chain(staged).max().unwrap_or(0)
+        let spooled = self.spooled.iter().map(|(block, _)| block.end().offset);
+        self.files.values().filter_map(Contents::extent).chain(spooled).max().unwrap_or(0)
     }
 
-    pub fn footprint(&self, plan: &RecoveryPlan) -> Footprint {
-        let snapshot = plan.snapshot.map(|(name, _)| name);
+    pub fn footprint(&self, route: &Route) -> Footprint {
+        let snapshot = route.snapshot.map(|(name, _)| name);
         let since = |name: FileName| name.kind == FileKind::Segment && Some(name) > snapshot;
         let segments = self.files.iter().filter(|&(&name, _)| since(name));
         Footprint {
@@ -119,17 +149,17 @@ impl Index {
                 blocks.insert(block.end(), Place { file, at, block });
             }
         }
-        for (at, &(block, _)) in (0..).zip(&self.staged) {
-            blocks.insert(block.end(), Place { file: IN_SHARED_LOG, at, block });
+        for (at, &(block, _)) in (0..).zip(&self.spooled) {
+            blocks.insert(block.end(), Place { file: IN_SPOOL, at, block });
         }
         blocks
     }
 
-    fn plan_in(
+    fn route_in(
         &self,
         blocks: &BTreeMap<Position, Place>,
         target: Position,
-    ) -> Result<RecoveryPlan, Position> {
+    ) -> Result<Route, Position> {
         // No block is empty, so offsets fall and the walk ends.
         let mut path = Vec::new();
         let mut oldest = target;
@@ -151,6 +181,6 @@ impl Index {
         let start = snapshot.map_or(0, |(_, span)| span.begin.offset);
         path.retain(|place| place.block.position.offset >= start);
         path.reverse();
-        Ok(RecoveryPlan { snapshot, blocks: path, floor })
+        Ok(Route { snapshot, blocks: path, floor })
     }
 }

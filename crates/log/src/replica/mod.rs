@@ -8,13 +8,12 @@ mod directory;
 mod error;
 mod files;
 mod index;
-mod last_records;
 mod loading;
 mod one_pass;
-mod preload;
+mod rehearsal;
 mod room;
 mod scrub;
-mod staging;
+mod spooling;
 
 use std::{io, mem};
 
@@ -23,11 +22,11 @@ use tidemark_dpr::{ClusterId, Position, ShardId};
 
 use self::directory::Directory;
 pub use self::error::LoadError;
-use self::files::Span;
+pub(crate) use self::files::Appender;
+use self::index::Span;
 use crate::format::{Footprint, Identity, Kind, Record, digest};
 use crate::fs::{Fs, ReadMeter};
-use crate::hashed::Recent;
-use tidemark_proto::copy::{Ack, Job, Payload, Reach, Reply, StreamId, Work};
+use crate::job::{Ack, Job, Payload, Reach, Recent, Reply, StreamId, Work};
 
 /// One copy of a shard's log and snapshots. Only one may use a directory at a time.
 pub struct Replica {
@@ -100,9 +99,9 @@ impl Replica {
     }
 
     /// Does the jobs, all but writing the last blocks and acknowledging them.
-    fn stage(&mut self, jobs: Vec<Job>) -> Vec<Ack> {
+    pub(crate) fn stage(&mut self, jobs: Vec<Job>) -> Vec<Ack> {
         let mut acks = Vec::new();
-        // A garbled job cannot even be trusted for its epoch, so it is treated as lost.
+        // A garbled job cannot even be trusted for its tenure, so it is treated as lost.
         for job in jobs.into_iter().filter(|job| !job.is_garbled()) {
             let stream = job.stream;
             if stream > self.latest {
@@ -122,8 +121,8 @@ impl Replica {
         acks
     }
 
-    /// Recovers `target`: gives `apply` a snapshot's chunks and then the blocks from its begin,
-    /// each verified, in order. It works even if the disk takes no writes.
+    /// Recovers `target`: gives `apply` a snapshot's chunks and then the blocks from its begin, each
+    /// verified, in order. It works even if the disk takes no writes.
     pub fn load(
         &mut self,
         target: Position,
@@ -133,8 +132,7 @@ impl Replica {
         self.directory.load(target, apply)
     }
 
-    /// Verifies the files now, and not when a stream opens. That is also when any error is
-    /// reported.
+    /// Verifies the files now, and not when a stream opens. That is also when any error is reported.
     pub fn read_files(&mut self) {
         if self.stream.is_none() {
             let _ = self.directory.refresh_changed();
@@ -156,14 +154,14 @@ impl Replica {
     fn handle(&mut self, job: Job) -> Result<(), Reply> {
         self.check_fence(job.stream)?;
         let Some(stream) = &mut self.stream else {
-            let Work::Open { offers, is_last_resort } = job.work else { return Err(Reply::Reopen) };
-            return self.open(job.stream, offers, is_last_resort);
+            let Work::Open { offers } = job.work else { return Err(Reply::Reopen) };
+            return self.open(job.stream, offers);
         };
         stream.owes_ack = true;
         match job.work {
             Work::Open { .. } => Ok(()),
             Work::Probe if job.sequence == stream.sequence => {
-                if self.directory.is_as_indexed()? && self.directory.confirm_staged()? {
+                if self.directory.is_as_indexed()? && self.directory.confirm_spooled()? {
                     stream.check_writable(&mut self.directory);
                     return Ok(());
                 }
@@ -181,41 +179,27 @@ impl Replica {
     }
 
     fn check_fence(&self, stream: StreamId) -> Result<(), Reply> {
-        let epoch = self.latest.epoch.max(self.directory.epoch_on_disk);
-        if stream.epoch < epoch {
+        let tenure = self.latest.tenure.max(self.directory.tenure_on_disk);
+        if stream.tenure < tenure {
             reached("log: an old owner wakes and is refused");
             let shard = self.directory.identity.shard;
             return Err(Reply::Failed(format!(
-                "shard {shard}: the owner of epoch {} has been replaced by that of epoch {epoch}",
-                stream.epoch
+                "shard {shard}: the owner of tenure {} has been replaced by that of tenure {tenure}",
+                stream.tenure
             )));
         }
         if stream < self.latest { Err(Reply::Reopen) } else { Ok(()) }
     }
 
-    fn open(
-        &mut self,
-        id: StreamId,
-        offers: Vec<Position>,
-        is_last_resort: bool,
-    ) -> Result<(), Reply> {
-        let ends = offers.first().zip(offers.last()).filter(|_| is_last_resort);
-        let unverified = ends.and_then(|(&committed, tip)| {
-            let uncommitted_bytes = tip.offset.saturating_sub(committed.offset);
-            // Whatever goes wrong here, verifying the files explains it.
-            let is_open = self.directory.open_unverified(committed, uncommitted_bytes).ok()?;
-            is_open.then_some(Reach { floor: committed, tip: committed })
-        });
-        if unverified.is_none() {
-            self.directory.refresh_changed()?;
-        }
+    fn open(&mut self, id: StreamId, offers: Vec<Position>) -> Result<(), Reply> {
+        self.directory.refresh_changed()?;
         self.check_fence(id)?;
         self.directory.sweep();
         if self.directory.has_inherited() {
-            // Only so that the shared log can go. Its blocks count either way.
+            // Only so that the spool can go. Its blocks count either way.
             let _ = self.directory.append_blocks(&[]);
         }
-        let found = unverified.or_else(|| self.directory.index.best_of(offers));
+        let found = self.directory.index.best_of(offers);
         let stream = self.stream.insert(Stream {
             id,
             found,
@@ -240,8 +224,7 @@ impl Replica {
         let Some(stream) = self.stream.as_mut().filter(|stream| stream.owes_ack) else { return };
         stream.owes_ack = false;
         let (sequence, found) = (stream.sequence, stream.found);
-        let (unwritable, free_bytes) = (stream.unwritable.clone(), self.directory.room.free_bytes);
-        let done = Reply::Done { sequence, found, unwritable, free_bytes };
+        let done = Reply::Done { sequence, found, unwritable: stream.unwritable.clone() };
         let (id, flushed) = (stream.id, stream.flush(&mut self.directory));
         if flushed.is_err() {
             self.close();
@@ -260,9 +243,9 @@ impl Stream {
             self.pieces.extend_from_slice(&payload.bytes);
             payload.bytes = mem::take(&mut self.pieces).into();
         }
-        let epoch = self.id.epoch;
+        let tenure = self.id.tenure;
         let record =
-            |kind, position, payload| (Record::new(kind, epoch, position, &payload), payload);
+            |kind, position, payload| (Record::new(kind, tenure, position, &payload), payload);
         match (work, &mut self.snapshot) {
             (Work::Block { payload, .. } | Work::Chunk(payload), _) if !payload.is_intact() => {
                 return Err(refusal(directory, "a payload was damaged on its way to this copy"));
@@ -295,9 +278,9 @@ impl Stream {
             (Work::Piece(bytes), _) => self.pieces.extend_from_slice(&bytes),
             (Work::Scrub { .. }, _) if !directory.is_as_indexed()? => return Err(Reply::Changed),
             (Work::Scrub { bytes }, _) => {
-                // Shared logs are not scrubbed, so nothing may stay in one for long. If the disk is
-                // full the next probe says so, and the files can be checked all the same.
-                let _ = directory.file_staged();
+                // Spools are not scrubbed, so nothing may stay in one for long. If the disk is full
+                // the next probe says so, and the files can be checked all the same.
+                let _ = directory.file_spooled();
                 directory.scrub(bytes)?;
             }
             (Work::Prune { committed }, _) => {
@@ -309,8 +292,7 @@ impl Stream {
         Ok(())
     }
 
-    /// Writes the batch. Blocks go before snapshot chunks, because commits need the blocks and the
-    /// disk may have room for only one of the two.
+    /// Blocks go first: if the disk has room for only one of the two, it is they that matter.
     fn flush(&mut self, directory: &mut Directory) -> Result<(), LoadError> {
         if !self.blocks.is_empty() {
             directory.append_blocks(&mem::take(&mut self.blocks))?;

@@ -17,16 +17,13 @@ const MIN_FREE_BYTES: u64 = 1 << 20;
 pub(super) struct Room {
     /// The size of the last write of blocks, if it failed. The same blocks are likely to come again.
     pub failed_bytes: Option<u64>,
-    /// As of the last check.
-    pub free_bytes: Option<u64>,
 }
 
 impl Directory {
     /// Costs a write only if the last one failed.
     pub fn check_writable(&mut self) -> Result<()> {
         let wanted = MIN_FREE_BYTES.max(self.room.failed_bytes.unwrap_or(0));
-        self.room.free_bytes = self.fs.free_bytes();
-        if self.room.free_bytes.is_some_and(|free| free < wanted) {
+        if self.fs.free_bytes().is_some_and(|free| free < wanted) {
             return Err(self.unwritable("", io::Error::from(Errno::NOSPC)));
         }
         if self.room.failed_bytes.is_some() {

@@ -10,13 +10,14 @@
 
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use tidemark_dpr::probe::planted;
 use tidemark_dpr::{NodeId, Position, Time};
-use tidemark_proto::copy::{Ack, CopyState, CopyStatus, Job, Reach, Reply, StreamId, Work};
 
 use super::Limits;
-use super::retained::Retained;
 use super::stream::{Progress, Stream};
+use super::tail::Tail;
+use crate::job::{Ack, Job, Reach, Reply, StreamId, Work};
 
 /// The first wait after a failure. It doubles with each failure that follows.
 const MIN_BACKOFF: Duration = Duration::from_millis(50);
@@ -28,11 +29,33 @@ const RECONNECT_AFTER: Duration = Duration::from_millis(10);
 /// An unanswered `Open` is repeated after as long as it has waited already, within these bounds.
 const MIN_REPEAT: Duration = Duration::from_millis(100);
 const MAX_REPEAT: Duration = Duration::from_secs(1);
-/// How often a copy is asked to check its files. Busy copies are asked too, since a write that
-/// succeeds says nothing about older files.
+/// Busy or not: a write that succeeds says nothing about the files that came before it.
 const PROBE_EVERY: Duration = Duration::from_secs(1);
 /// A copy that has work and acknowledges none for this long is reported as failed.
 const FROZEN_AFTER: Duration = Duration::from_secs(3);
+
+/// How one copy is doing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CopyStatus {
+    pub node: NodeId,
+    pub state: CopyState,
+    /// How much of the log it is not known to have synced.
+    pub lag_bytes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CopyState {
+    /// It has not said what it holds, and counts for nothing.
+    Opening,
+    /// The same, but its disk is seen to be reading, as it must after a restart.
+    Reading,
+    /// It needs a snapshot, or has one whose end is not yet committed.
+    Refilling,
+    /// It follows the log, and no rollback can undo its starting point.
+    Current,
+    /// Why it last failed. It is being retried, and has not worked since.
+    Failed(String),
+}
 
 pub(super) struct Follower {
     pub node: NodeId,
@@ -47,8 +70,6 @@ pub(super) struct Follower {
     pub has_answered: bool,
     /// Why it last said that its disk takes no new blocks.
     unwritable: Option<String>,
-    /// How much more it last said that its disk would take.
-    pub free_bytes: Option<u64>,
     /// Its last interim answer, and when one last showed that it had read more.
     bytes_read: Option<u64>,
     read_at: Option<Time>,
@@ -67,16 +88,15 @@ enum Link {
 }
 
 impl Follower {
-    pub fn new(node: NodeId, retained: &Retained, now: Time) -> Self {
+    pub fn new(node: NodeId, tail: &Tail, now: Time) -> Self {
         Self {
             node,
             link: Link::Closed { until: now },
-            last_seen: Some(Progress::at(retained.base())),
+            last_seen: Some(Progress::at(tail.base())),
             was_unbroken: false,
             is_whole: None,
             has_answered: false,
             unwritable: None,
-            free_bytes: None,
             bytes_read: None,
             read_at: None,
             work_done: 0,
@@ -119,9 +139,8 @@ impl Follower {
         self.unwritable.is_some()
     }
 
-    pub fn status(&self, retained: &Retained, now: Time) -> CopyStatus {
-        let settled =
-            |stream: &Stream| stream.floor.is_some_and(|floor| floor <= retained.committed());
+    pub fn status(&self, tail: &Tail, now: Time) -> CopyStatus {
+        let settled = |stream: &Stream| stream.floor.is_some_and(|floor| floor <= tail.committed());
         let state = match (self.stream(), self.unwritable.as_ref().or(self.trouble.as_ref())) {
             (_, Some(reason)) => CopyState::Failed(reason.clone()),
             (None, _) if self.read_at.is_some_and(|at| now - at <= FROZEN_AFTER) => {
@@ -137,11 +156,7 @@ impl Follower {
             (Some(_), _) => CopyState::Refilling,
         };
         let synced = self.progress().map_or(0, |progress| progress.synced.offset);
-        CopyStatus {
-            node: self.node,
-            state,
-            lag_bytes: retained.tip().offset.saturating_sub(synced),
-        }
+        CopyStatus { node: self.node, state, lag_bytes: tail.tip().offset.saturating_sub(synced) }
     }
 
     /// Ends the stream. Another opens at `until`, or when a backoff that is running ends.
@@ -153,8 +168,7 @@ impl Follower {
         }
     }
 
-    /// Ends a stream that has not kept up. One such end may be a passing stall, but two in a row
-    /// show that the copy is too slow.
+    /// Ends a stream that has not kept up. Once may be a stall, but twice running is its pace.
     pub fn leave_behind(&mut self, now: Time) {
         if self.left_behind_at.replace(now).is_some_and(|last| now - last < FORGIVE_AFTER) {
             self.trouble = Some("its disk or link is slower than the shard's writes".to_owned());
@@ -167,18 +181,17 @@ impl Follower {
     }
 
     /// `may_resume` says whether a copy that has lost its files should go on taking blocks.
-    pub fn handle_ack(&mut self, ack: Ack, retained: &Retained, may_resume: bool, now: Time) {
+    pub fn handle_ack(&mut self, ack: Ack, tail: &Tail, may_resume: bool, now: Time) {
         let (Link::Opening { id, .. } | Link::Open { id, .. }) = self.link else { return };
         if ack.stream != id {
             return;
         }
         match ack.reply {
-            Reply::Done { sequence, found, unwritable, free_bytes } => {
-                self.free_bytes = free_bytes;
+            Reply::Done { sequence, found, unwritable } => {
                 (self.unwritable, self.has_answered) = (unwritable, true);
-                self.handle_done(id, sequence, found, retained, now);
+                self.handle_done(id, sequence, found, tail, now);
                 if may_resume {
-                    self.resume(retained, now);
+                    self.resume(tail, now);
                 }
             }
             Reply::Reading { bytes_read } => {
@@ -215,11 +228,11 @@ impl Follower {
     }
 
     /// Resumes a stream that found nothing, if that leaves no gap in what the copy has been sent.
-    fn resume(&mut self, retained: &Retained, now: Time) {
+    fn resume(&mut self, tail: &Tail, now: Time) {
         let has_no_gap = self.was_unbroken
-            && self.last_seen.is_some_and(|last| last.synced.offset >= retained.base().offset);
+            && self.last_seen.is_some_and(|last| last.synced.offset >= tail.base().offset);
         if let Some(stream) = self.stream_mut().filter(|it| it.progress.is_none() && has_no_gap) {
-            stream.resume(retained.base(), now);
+            stream.resume(tail.base(), now);
         }
     }
 
@@ -228,23 +241,22 @@ impl Follower {
         id: StreamId,
         sequence: u64,
         found: Option<Reach>,
-        retained: &Retained,
+        tail: &Tail,
         now: Time,
     ) {
         let wrote = match &mut self.link {
-            Link::Opening { .. } if found.is_none_or(|reach| retained.contains(reach.tip)) => {
-                let stream = Box::new(Stream::new(found, retained.committed(), now));
+            Link::Opening { .. } if found.is_none_or(|reach| tail.contains(reach.tip)) => {
+                let stream = Box::new(Stream::new(found, tail.committed(), now));
                 self.link = Link::Open { id, stream, probe_after: now + PROBE_EVERY };
                 false
             }
             Link::Open { stream, .. } if stream.found == found => {
-                stream.acknowledge(sequence, retained, now)
+                stream.acknowledge(sequence, tail, now)
             }
             // The log moved on while it answered, or it has answered twice from different disks.
             _ => return self.close(now),
         };
-        let works =
-            |stream: &Stream| (wrote && stream.floor.is_some()) || stream.holds(retained.tip());
+        let works = |stream: &Stream| (wrote && stream.floor.is_some()) || stream.holds(tail.tip());
         if self.trouble.is_some() && self.stream().is_some_and(works) {
             self.trouble = None;
         }
@@ -254,9 +266,8 @@ impl Follower {
     pub fn poll(
         &mut self,
         last_id: &mut StreamId,
-        retained: &Retained,
+        tail: &Tail,
         limits: &Limits,
-        is_last_resort: bool,
         now: Time,
     ) -> Option<Job> {
         if matches!(self.link, Link::Closed { until } if until <= now) {
@@ -267,10 +278,9 @@ impl Follower {
             // A repeat keeps its id, so that a slow answer to the first still counts.
             Link::Opening { id, since, repeat_at } if *repeat_at <= now => {
                 *repeat_at = now + (now - *since).clamp(MIN_REPEAT, MAX_REPEAT);
-                let last = self.last_seen.unwrap_or(Progress::at(retained.base()));
-                let mut offers = retained.offers([last.synced, last.sent]);
-                offers.retain(|&offer| !is_last_resort || offer >= retained.committed());
-                Some(Job::new(*id, 0, Work::Open { offers, is_last_resort }))
+                let last = self.last_seen.unwrap_or(Progress::at(tail.base()));
+                let offers = tail.offers([last.synced, last.sent]);
+                Some(Job::new(*id, 0, Work::Open { offers }))
             }
             Link::Open { id, stream, probe_after } => {
                 let is_due = now > *probe_after
@@ -279,7 +289,7 @@ impl Follower {
                     *probe_after = now + PROBE_EVERY;
                     Work::Probe
                 } else {
-                    stream.poll(retained, limits, now)?
+                    stream.poll(tail, limits, now)?
                 };
                 self.work_done += if self.trouble.is_none() { work.bytes() as u64 } else { 0 };
                 Some(Job::new(*id, stream.sequence, work))

@@ -6,28 +6,28 @@
 //! is committed. A copy that then cannot continue is refilled with a fresh snapshot.
 
 mod copy;
-mod retained;
 mod stream;
+mod tail;
 
 use std::time::Duration;
 
 use tidemark_dpr::probe::{planted, reached};
-use tidemark_dpr::{Epoch, NodeId, Position, Time};
-use tidemark_proto::copy::{Ack, CopyStatus, Job, Payload, StreamId};
+use tidemark_dpr::{NodeId, Position, Tenure, Time};
 
 use self::copy::Follower;
-use self::retained::Retained;
+pub use self::copy::{CopyState, CopyStatus};
 use self::stream::Stream;
+use self::tail::Tail;
 use crate::format::{Footprint, chain, padded};
-use crate::hashed::{Hashed, Recent};
+use crate::job::{Ack, Hashed, Job, Payload, Recent, StreamId};
 
 /// A copy that holds up a snapshot, and acknowledges nothing for this long, is left out of it.
-const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(1);
+const SNAPSHOT_PATIENCE: Duration = Duration::from_secs(1);
 /// The same, if no other copy wants the snapshot. Leaving it out would only make it start again.
-const LONE_SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(10);
+const LONE_SNAPSHOT_PATIENCE: Duration = Duration::from_secs(10);
 /// How long commits wait for the only copy to be repaired. A small shard is whole again by then.
 const REPAIR_WAIT: Duration = Duration::from_millis(250);
-/// How long [`Writer::probe`] waits for an answer. After that, the copies' last answers are used.
+/// How long [`Writer::probe`] waits for an answer. After that, the copies' last word stands.
 const PROBE_WAIT: Duration = Duration::from_millis(500);
 
 /// The bounds on a writer's queues. A window may be overshot by one block or chunk.
@@ -39,8 +39,7 @@ pub struct Limits {
     pub log_window_bytes: u64,
     /// Unacknowledged chunks, for each copy. A block may have to wait behind this much.
     pub snapshot_window_bytes: u64,
-    /// The most that one job carries. A larger block or chunk goes in pieces, a log window at a
-    /// time.
+    /// The most that one job carries. A larger block or chunk goes in pieces, a log window at a time.
     pub piece_bytes: usize,
 }
 
@@ -68,11 +67,11 @@ pub enum SnapshotPhase {
     Finishing,
 }
 
-/// One owner's end of a shard's log, for one epoch.
+/// One owner's end of a shard's log, for one tenure.
 pub struct Writer {
     needed: usize,
     limits: Limits,
-    retained: Retained,
+    tail: Tail,
     copies: Vec<Follower>,
     last_stream: StreamId,
     footprint: Footprint,
@@ -81,8 +80,6 @@ pub struct Writer {
     finishing: Option<Finishing>,
     /// Whether a disk held the committed position when this writer began.
     began_on_disk: bool,
-    /// Whether it only saves a dead worker's blocks, and has no data for a snapshot.
-    is_adopted: bool,
     /// Until when an answer to [`probe`](Self::probe) is awaited.
     probing_until: Time,
     /// The latest time given.
@@ -92,12 +89,10 @@ pub struct Writer {
 /// What a snapshot will do to the footprint.
 #[derive(Clone, Copy)]
 struct Compaction {
-    /// Whether it is a refill, which does not shrink the other copies' files.
+    /// A refill shrinks nobody else's files.
     is_refill: bool,
     snapshot_bytes: u64,
     log_bytes_since: u64,
-    /// See [`Writer::widen_snapshot_window`].
-    window_bytes: u64,
 }
 
 struct Finishing {
@@ -108,19 +103,18 @@ struct Finishing {
 impl Writer {
     /// Continues the log from `committed`, which was loaded with this `footprint`. A position is
     /// persisted once `needed` copies hold it.
-    pub fn new(epoch: Epoch, committed: Position, footprint: Footprint, needed: usize) -> Self {
+    pub fn new(tenure: Tenure, committed: Position, footprint: Footprint, needed: usize) -> Self {
         assert!(needed > 0, "a position that no copy holds is not persisted");
         Self {
             needed,
             limits: Limits::default(),
-            retained: Retained::new(committed),
+            tail: Tail::new(committed),
             copies: Vec::new(),
-            last_stream: StreamId { epoch, number: 0 },
+            last_stream: StreamId { tenure, number: 0 },
             footprint,
             producing: None,
             finishing: None,
             began_on_disk: true,
-            is_adopted: false,
             probing_until: Time::default(),
             now: Time::default(),
         }
@@ -135,25 +129,23 @@ impl Writer {
     /// made and committed them. A copy that lacks only some of these then needs no refill.
     #[must_use]
     pub fn with_recent(mut self, recent: Recent) -> Self {
-        let mut retained = Retained::new(recent.base);
-        recent.blocks.into_iter().for_each(|block| retained.push(block.into()));
-        if retained.tip() == self.committed() {
-            retained.commit(retained.tip());
-            self.retained = retained;
+        let mut tail = Tail::new(recent.base);
+        recent.blocks.into_iter().for_each(|block| tail.push(block.into()));
+        if tail.tip() == self.committed() {
+            tail.commit(tail.tip());
+            self.tail = tail;
         }
         self
     }
 
-    /// For the process that carries on an epoch after `generation` others, with their blocks but
-    /// without their data. Its streams replace theirs.
+    /// For the process that carries on a tenure after `generation` others. Its streams replace theirs.
     #[must_use]
-    pub fn adopted(mut self, generation: u32) -> Self {
-        (self.last_stream.number, self.is_adopted) = (u64::from(generation) << 32, true);
+    pub fn with_generation(mut self, generation: u32) -> Self {
+        self.last_stream.number = u64::from(generation) << 32;
         self
     }
 
-    /// For a shard that is carried over from a writer that was [only in
-    /// memory](Self::is_only_in_memory).
+    /// For a shard that is carried over from a writer that was [only in memory](Self::is_only_in_memory).
     #[must_use]
     pub fn with_nothing_on_disk(self) -> Self {
         Self { began_on_disk: false, ..self }
@@ -161,7 +153,7 @@ impl Writer {
 
     /// What the next writer of the same shard should [start with](Self::with_recent).
     pub fn into_recent(self, bytes: u64) -> Recent {
-        self.retained.into_recent(bytes)
+        self.tail.into_recent(bytes)
     }
 
     /// Sets the nodes that keep a copy. Those that already did are not disturbed.
@@ -170,7 +162,7 @@ impl Writer {
         self.copies.retain(|copy| nodes.contains(&copy.node));
         for &node in nodes {
             if self.copy(node).is_none() {
-                self.copies.push(Follower::new(node, &self.retained, now));
+                self.copies.push(Follower::new(node, &self.tail, now));
             }
         }
         self.settle();
@@ -185,7 +177,7 @@ impl Writer {
             for compaction in self.producing.iter_mut().chain(finishing) {
                 compaction.log_bytes_since += bytes;
             }
-            self.retained.push(payload);
+            self.tail.push(payload);
         }
         self.tip()
     }
@@ -199,11 +191,11 @@ impl Writer {
     }
 
     pub fn tip(&self) -> Position {
-        self.retained.tip()
+        self.tail.tip()
     }
 
     pub fn committed(&self) -> Position {
-        self.retained.committed()
+        self.tail.committed()
     }
 
     /// Whether enough copies can each recover exactly `position`.
@@ -214,7 +206,7 @@ impl Writer {
     pub fn is_persisted(&self, position: Position) -> bool {
         let needed = if planted("count one copy as enough") { 1 } else { self.needed };
         self.streams().filter(|stream| stream.holds(position)).count() >= needed
-            && self.retained.contains(position)
+            && self.tail.contains(position)
     }
 
     /// Whether `position` may be reported: it is persisted, or the only copy is being repaired and
@@ -230,25 +222,23 @@ impl Writer {
         self.is_persisted(position)
             || (self.streams().any(has_synced)
                 && self.is_only_in_memory()
-                && self.retained.contains(position))
+                && self.tail.contains(position))
     }
 
-    /// Whether, by their last answers, no copy has what is committed. A copy that is merely out of
+    /// Whether, by their last word, no copy has what is committed. A copy that is merely out of
     /// reach is taken to have what it had.
     pub fn is_only_in_memory(&self) -> bool {
         let has_said = |word| self.copies.iter().any(|copy| copy.is_whole == Some(word));
         !has_said(true) && (has_said(false) || !self.began_on_disk)
     }
 
-    /// Asks every copy whether its files are still there, since its last answer may be a second
-    /// old.
+    /// Asks every copy whether its files are still there, since its last word may be a second old.
     pub fn probe(&mut self, now: Time) {
         (self.now, self.probing_until) = (now, now + PROBE_WAIT);
         self.copies.iter_mut().for_each(Follower::probe);
     }
 
-    /// Whether it is too soon after a [`probe`](Self::probe) to say that any copy has what is
-    /// committed.
+    /// Whether it is too soon after a [`probe`](Self::probe) to say that any copy has what is committed.
     pub fn is_probing(&self) -> bool {
         self.now < self.probing_until
             && !self.copies.iter().any(|copy| copy.has_answered && copy.is_whole == Some(true))
@@ -263,35 +253,6 @@ impl Writer {
             || self.copies.iter().filter(is_sound).count() >= self.needed
     }
 
-    /// False if any copy has said that its disk has less than this much free.
-    pub fn has_free_space(&self, bytes: u64) -> bool {
-        self.copies.iter().all(|copy| copy.free_bytes.is_none_or(|free| free >= bytes))
-    }
-
-    /// Whether a copy that is whole and still takes writes has less than this much free.
-    pub fn is_short_of_space(&self, bytes: u64) -> bool {
-        let sound =
-            self.copies.iter().filter(|it| it.is_whole == Some(true) && !it.is_unwritable());
-        sound.filter_map(|copy| copy.free_bytes).any(|free| free < bytes)
-    }
-
-    /// The memory that committed blocks take, which are kept for copies that lag.
-    pub fn retained_bytes(&self) -> u64 {
-        self.retained.committed_memory()
-    }
-
-    /// Frees those blocks. A copy that has yet to sync them is left behind, and will be refilled.
-    pub fn drop_retained(&mut self, now: Time) {
-        self.now = now;
-        self.retained.trim(u64::MAX, 0);
-        let base = self.retained.base().offset;
-        let lags = |it: &Stream| it.progress.is_some_and(|at| at.synced.offset < base);
-        for copy in self.copies.iter_mut().filter(|copy| copy.stream().is_some_and(lags)) {
-            copy.leave_behind(now);
-        }
-        self.settle();
-    }
-
     /// A number that changes while sound copies read their files or take what they are sent.
     pub fn work_done(&self) -> u64 {
         self.copies.iter().map(|copy| copy.work_done).sum()
@@ -300,7 +261,7 @@ impl Writer {
     /// Whether `node` is known to be able to recover exactly `position`.
     pub fn holds(&self, node: NodeId, position: Position) -> bool {
         self.copy(node).and_then(Follower::stream).is_some_and(|stream| stream.holds(position))
-            && self.retained.contains(position)
+            && self.tail.contains(position)
     }
 
     /// Records that no recovery will ever go back before `position`. Old news is ignored.
@@ -309,7 +270,7 @@ impl Writer {
     /// If `position` is news but is not in this log.
     pub fn commit(&mut self, position: Position) {
         if position.offset >= self.committed().offset && position != self.committed() {
-            self.retained.commit(position);
+            self.tail.commit(position);
             self.settle();
         }
     }
@@ -321,7 +282,7 @@ impl Writer {
     pub fn roll_back(&mut self, position: Position) {
         self.commit(position);
         assert_eq!(position, self.committed(), "a rollback may not undo committed blocks");
-        self.retained.drop_uncommitted();
+        self.tail.drop_uncommitted();
         self.finishing = None;
         // A stream is one unbroken chain, so one that has heard of an undone position ends here.
         for copy in &mut self.copies {
@@ -338,7 +299,7 @@ impl Writer {
     pub fn handle_ack(&mut self, node: NodeId, ack: Ack, now: Time) {
         self.now = now;
         if let Some(copy) = self.copies.iter_mut().find(|copy| copy.node == node) {
-            copy.handle_ack(ack, &self.retained, self.needed == 1, now);
+            copy.handle_ack(ack, &self.tail, self.needed == 1, now);
             self.settle();
         }
     }
@@ -359,12 +320,11 @@ impl Writer {
             return;
         }
         let wanting = self.streams().filter(|it| it.in_snapshot || it.needs_refill).count();
-        let timeout = if wanting == 1 { LONE_SNAPSHOT_TIMEOUT } else { SNAPSHOT_TIMEOUT };
-        let window_bytes = self.snapshot_window_bytes();
+        let patience = if wanting == 1 { LONE_SNAPSHOT_PATIENCE } else { SNAPSHOT_PATIENCE };
         let stalled = |stream: &Stream| {
-            stream.blocks_snapshot(window_bytes)
+            stream.blocks_snapshot(&self.limits)
                 && stream.is_waiting()
-                && now - stream.heard_at > timeout
+                && now - stream.heard_at > patience
         };
         for copy in &mut self.copies {
             if copy.stream().is_some_and(stalled) {
@@ -377,16 +337,14 @@ impl Writer {
 
     /// The next job to send. Any other call may make more.
     pub fn poll_job(&mut self) -> Option<(NodeId, Job)> {
-        let is_last_resort = self.is_adopted && self.needed == 1 && self.copies.len() == 1;
-        let Self { copies, last_stream, retained, limits, now, .. } = self;
-        copies.iter_mut().find_map(|copy| {
-            let job = copy.poll(last_stream, retained, limits, is_last_resort, *now)?;
+        self.copies.iter_mut().find_map(|copy| {
+            let job = copy.poll(&mut self.last_stream, &self.tail, &self.limits, self.now)?;
             Some((copy.node, job))
         })
     }
 
     pub fn copies(&self) -> impl Iterator<Item = CopyStatus> {
-        self.copies.iter().map(|copy| copy.status(&self.retained, self.now))
+        self.copies.iter().map(|copy| copy.status(&self.tail, self.now))
     }
 
     /// What a copy takes on disk, if each block is padded alone. It shrinks when the end of a
@@ -413,7 +371,7 @@ impl Writer {
 
     pub fn snapshot_phase(&self) -> SnapshotPhase {
         if self.producing.is_some() {
-            let blocked = self.streams().any(|it| it.blocks_snapshot(self.snapshot_window_bytes()));
+            let blocked = self.streams().any(|stream| stream.blocks_snapshot(&self.limits));
             if blocked { SnapshotPhase::Blocked } else { SnapshotPhase::WantsChunk }
         } else if self.finishing.is_some() && !self.needs_refill() {
             // Without the refill, there may be too few copies ever to commit the end.
@@ -421,16 +379,6 @@ impl Writer {
         } else {
             SnapshotPhase::Idle
         }
-    }
-
-    /// Lets the snapshot that is being produced have this much unacknowledged, if that is more than
-    /// its usual window.
-    pub fn widen_snapshot_window(&mut self, bytes: u64) {
-        self.producing.iter_mut().for_each(|compaction| compaction.window_bytes = bytes);
-    }
-
-    fn snapshot_window_bytes(&self) -> u64 {
-        self.limits.snapshot_window_bytes.max(self.producing.map_or(0, |it| it.window_bytes))
     }
 
     /// Begins a snapshot at the tip: for the copies that need a refill if any do, or else for all
@@ -459,12 +407,8 @@ impl Writer {
                 stream.begin_snapshot(begin);
             }
         }
-        self.producing = Some(Compaction {
-            is_refill: !for_all,
-            snapshot_bytes: padded(0),
-            log_bytes_since: 0,
-            window_bytes: 0,
-        });
+        self.producing =
+            Some(Compaction { is_refill: !for_all, snapshot_bytes: padded(0), log_bytes_since: 0 });
         self.settle();
     }
 
@@ -491,7 +435,7 @@ impl Writer {
         self.settle();
     }
 
-    /// Updates the writer's state after any change in the copies or in what is committed.
+    /// Draws the consequences of any change in the copies or in what is committed.
     fn settle(&mut self) {
         self.trim();
         if !self.streams().any(|stream| stream.in_snapshot) {
@@ -500,7 +444,7 @@ impl Writer {
         let committed = self.committed();
         self.copies.iter_mut().for_each(|copy| copy.review(committed));
         if let Some(done) = self.finishing.take_if(|finishing| finishing.end <= committed) {
-            let Compaction { is_refill, snapshot_bytes, log_bytes_since, .. } = done.compaction;
+            let Compaction { is_refill, snapshot_bytes, log_bytes_since } = done.compaction;
             if !is_refill {
                 self.footprint = Footprint { snapshot_bytes, log_bytes: log_bytes_since };
             }
@@ -510,17 +454,16 @@ impl Writer {
         }
     }
 
-    /// Frees the blocks that no copy can use, and ends the streams that need blocks which are no
-    /// longer kept.
+    /// Frees the blocks that no copy can use, and ends the streams that fall off the back.
     fn trim(&mut self) {
-        let base = self.retained.base().offset;
+        let base = self.tail.base().offset;
         let within_reach = self.copies.iter().filter_map(Follower::progress);
         let wanted = within_reach.filter(|at| at.sent.offset >= base).map(|at| at.synced.offset);
-        self.retained.trim(wanted.min().unwrap_or(u64::MAX), self.limits.retained_bytes);
+        self.tail.trim(wanted.min().unwrap_or(u64::MAX), self.limits.retained_bytes);
 
         for copy in &mut self.copies {
             let progress = copy.stream().and_then(|stream| stream.progress);
-            if progress.is_some_and(|at| at.sent < self.retained.base()) {
+            if progress.is_some_and(|at| at.sent < self.tail.base()) {
                 reached("log: a copy falls too far behind");
                 copy.leave_behind(self.now);
             }

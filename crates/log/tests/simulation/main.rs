@@ -13,15 +13,15 @@ mod shard;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use common::{DIR, replica};
 use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 use shard::{History, Owner};
-use tidemark_dpr::{Epoch, NodeId, Position, Time};
-use tidemark_log::{DiskImage, Footprint, Limits, MemDisk, Replica, SnapshotPhase, Writer};
-use tidemark_proto::{Ack, CopyState, Job};
-
-use common::{DIR, replica};
+use tidemark_dpr::{NodeId, Position, Tenure, Time};
+use tidemark_log::{
+    Ack, CopyState, DiskImage, Footprint, Job, Limits, MemDisk, Replica, SnapshotPhase, Writer,
+};
 
 const NODES: usize = 4;
 const STEPS: usize = 1500;
@@ -76,7 +76,7 @@ struct World {
     nodes: Vec<Node>,
     copies: Vec<NodeId>,
     needed: usize,
-    epoch: Epoch,
+    tenure: Tenure,
     owner: Owner,
     deposed: Option<Owner>,
     /// The coordinator's view, which the owner learns late.
@@ -91,7 +91,7 @@ impl World {
     fn new(seed: u64) -> Self {
         let (count, needed) = if seed.is_multiple_of(5) { (1, 1) } else { (3, 2) };
         let copies: Vec<_> = (0..count).map(NodeId).collect();
-        let mut writer = Writer::new(Epoch(1), Position::default(), Footprint::default(), needed);
+        let mut writer = Writer::new(Tenure(1), Position::default(), Footprint::default(), needed);
         writer.set_copies(&copies, Time(0));
         Self {
             rng: StdRng::seed_from_u64(seed),
@@ -99,7 +99,7 @@ impl World {
             nodes: (0..NODES).map(|_| Node::new()).collect(),
             copies,
             needed,
-            epoch: Epoch(1),
+            tenure: Tenure(1),
             owner: Owner::new(writer.with_limits(LIMITS), History::default()),
             deposed: None,
             committed: Position::default(),
@@ -290,10 +290,10 @@ impl World {
         let Ok(footprint) = history.load(&mut self.nodes[index].replica, self.committed) else {
             return self.count("failed load");
         };
-        self.epoch = self.epoch.next();
+        self.tenure = self.tenure.next();
         let recent = self.nodes[index].replica.recent(self.committed, index as u64 * 20_000);
         let mut writer =
-            Writer::new(self.epoch, self.committed, footprint, self.needed).with_recent(recent);
+            Writer::new(self.tenure, self.committed, footprint, self.needed).with_recent(recent);
         writer.set_copies(&self.copies, self.now);
         let owner = Owner::new(writer.with_limits(LIMITS), history);
         self.deposed = Some(std::mem::replace(&mut self.owner, owner));

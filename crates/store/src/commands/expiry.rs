@@ -1,9 +1,8 @@
 //! Deadlines. They are logged as absolute times, and an expiry as a delete.
 
-use tidemark_command::args::{self, Word};
-use tidemark_command::{Args, SHOWN_BYTES, shown};
-
+use super::args::{self, Word};
 use super::{Fail, Family, Out, Outcome, fail, read, write};
+use crate::command::{Args, SHOWN_BYTES, shown};
 use crate::data::Deadline;
 use crate::db::Db;
 use crate::effect::Effect;

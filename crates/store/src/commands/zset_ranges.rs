@@ -3,10 +3,9 @@
 
 use std::ops::Range;
 
-use tidemark_command::{Args, Keys};
-
 use super::args;
 use super::{Fail, Family, Out, Outcome, SYNTAX, fail, grow, read, write, zsets};
+use crate::command::{Args, Keys};
 use crate::data::{Scored, Zset};
 use crate::db::{Db, is_mostly_removed};
 use crate::limits::cost;

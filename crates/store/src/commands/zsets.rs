@@ -2,25 +2,22 @@
 
 use std::ops::Range;
 
-use tidemark_command::args::{NOT_FLOAT, Word, parse_float};
-use tidemark_command::reply::{Item, format_double};
-use tidemark_command::{Args, Keys};
-
+use super::args::{NOT_FLOAT, Word, parse_float};
 use super::scan::{self, Scan};
 use super::{Done, Fail, Family, Out, Outcome, SYNTAX, fail, grow, pick, read, write};
+use crate::command::{Args, Keys};
 use crate::data::{Key, Scalar, Score, Scored, Zset};
 use crate::db::Db;
 use crate::effect::Effect;
 use crate::hint::Reach;
 use crate::limits::{Refusal, cost};
+use crate::reply::{Item, format_double};
 
 const NAN: Fail = fail("ERR resulting score is not a number (NaN)");
 /// `ZSCAN` returns a set this small whole and in order, as Redis does.
 const SCANNED_WHOLE: usize = 128;
 /// The work of printing a score.
 const PRINT_WORK: usize = 600;
-
-pub const ENDS: [&[u8]; 2] = [b"min", b"max"];
 
 pub const FAMILY: Family = Family {
     title: "Sorted sets",
@@ -113,7 +110,7 @@ impl Out<'_> {
     }
 }
 
-#[inline(always)]
+#[inline]
 fn parse_score(arg: &[u8]) -> Result<Score, Fail> {
     parse_float(arg).and_then(Score::new).ok_or(NOT_FLOAT)
 }
@@ -178,7 +175,7 @@ fn zadd(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     let (mut counted, mut last) = (0, None);
     for (score, member) in args.pairs() {
         db.charge(cost::reading(key.name.len()))?;
-        let old = db.zset(key)?.and_then(|zset| zset.score_of(db.member(member)));
+        let old = db.zset(key)?.and_then(|zset| zset.score(member));
         last = options.decide(old, parse_score(score)?)?;
         if last.is_some() && last != old {
             db.write_inline(key, Effect::Score(member, last))?;
@@ -189,14 +186,10 @@ fn zadd(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
 }
 
 fn zincrby(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
-    let (name, amount, member) = (args.bytes(), args.bytes(), db.member(args.bytes()));
-    let (key, amount) = (db.hold(name), parse_score(amount)?);
-    let old = key.zset()?.and_then(
-        #[inline(always)]
-        |zset| zset.score_of(member),
-    );
+    let (key, amount, member) = (db.hold(args.bytes()), parse_score(args.bytes())?, args.bytes());
+    let old = key.zset()?.and_then(|zset| zset.score(member));
     let new = Score::new(old.map_or(0.0, Score::get) + amount.get()).ok_or(NAN)?;
-    key.write(Effect::Score(member.name, Some(new)))?;
+    key.write(Effect::Score(member, Some(new)))?;
     Ok(out.score(Some(new)))
 }
 
@@ -215,8 +208,7 @@ fn zrem(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
 }
 
 fn zscore(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
-    let (key, member) = (db.key(args.bytes()), db.member(args.bytes()));
-    Ok(out.score(db.zset(key)?.and_then(|zset| zset.score_of(member))))
+    Ok(out.score(zset(db, &mut args)?.and_then(|zset| zset.score(args.bytes()))))
 }
 
 fn zmscore(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
@@ -228,13 +220,14 @@ fn zmscore(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
 }
 
 fn rank(db: &mut Db, mut args: Args, out: &mut Out, down: bool) -> Outcome {
-    let (key, member) = (db.key(args.bytes()), db.member(args.bytes()));
-    let Some(zset) = db.zset(key)? else { return Ok(out.nil()) };
-    let Some(rank) = zset.rank(member) else { return Ok(out.nil()) };
+    let Some(zset) = zset(db, &mut args)? else { return Ok(out.nil()) };
+    let Some(rank) = zset.rank(args.bytes()) else {
+        return Ok(out.nil());
+    };
     Ok(out.count(if down { zset.len() - 1 - rank } else { rank }))
 }
 
-pub fn take(db: &mut Db, key: Key, count: usize, highest: bool) -> Result<Vec<Scored>, Fail> {
+fn take(db: &mut Db, key: Key, count: usize, highest: bool) -> Result<Vec<Scored>, Fail> {
     let Some(zset) = db.zset(key)? else { return Ok(Vec::new()) };
     let (len, count) = (zset.len(), count.min(zset.len()));
     let mut items = copy(db, zset, if highest { len - count..len } else { 0..count })?;
@@ -255,8 +248,8 @@ fn pop(db: &mut Db, mut args: Args, out: &mut Out, highest: bool) -> Outcome {
     Ok(done)
 }
 
-pub fn zmpop(db: &mut Db, args: Args, out: &mut Out) -> Outcome {
-    let pop = args.multi_pop(ENDS)?;
+fn zmpop(db: &mut Db, args: Args, out: &mut Out) -> Outcome {
+    let pop = args.multi_pop([b"min", b"max"])?;
     for name in pop.keys {
         let key = db.key(name);
         let items = take(db, key, pop.count, pop.far_end)?;

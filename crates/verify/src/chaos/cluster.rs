@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
 use rustix::process::{Pid, Signal};
 use serde::Deserialize;
-use tidemark_runtime::Security;
+use tidemark_wire::net::Security;
 
 use super::Shape;
 use super::host::{self, Daemon, Disk, Firewall};
@@ -40,22 +40,13 @@ pub struct Status {
     pub leader: Option<usize>,
     #[serde(default)]
     pub problems: Vec<String>,
-    pub slow: Vec<usize>,
     pub shards: Vec<ShardStatus>,
-}
-
-impl Status {
-    pub fn is_served_without(&self, nodes: &[usize]) -> bool {
-        !self.shards.is_empty()
-            && self.shards.iter().all(|it| it.serving && !nodes.contains(&it.node))
-    }
 }
 
 #[derive(Debug, Deserialize)]
 pub struct ShardStatus {
     pub id: usize,
     pub node: usize,
-    pub serving: bool,
     pub committed: u64,
 }
 
@@ -181,9 +172,8 @@ impl Cluster {
             let mut up = self.tidemark("up")?;
             up.args(flags.split(' ')).args(checkpoint_ms.map(|ms| format!("--checkpoint-ms={ms}")));
             up.args(checkpoint_ms.map(|ms| format!("--min-checkpoint-ms={ms}")));
-            up.args(self.shape.balance_above.map(|load| format!("--balance-above={load}")));
+            up.args(self.shape.balance_above.map(|effort| format!("--balance-above={effort}")));
             up.args(self.shape.relay_above.map(|workers| format!("--relay-above={workers}")));
-            up.args(self.shape.zones.map(|zones| format!("--zones={zones}")));
             let on_crash = self.shape.on_crash.to_possible_value().expect("no mode is hidden");
             up.args(["--on-crash", on_crash.get_name()]);
             if self.shape.etcd {

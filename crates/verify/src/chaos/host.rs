@@ -19,7 +19,7 @@ use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal
 
 /// Sparse, so only what is written takes room.
 const DISK_BYTES: u64 = 8 << 30;
-const SHORT_TIMEOUT: Duration = Duration::from_secs(20);
+const SHORT_PATIENCE: Duration = Duration::from_secs(20);
 
 /// Runs a command to its end.
 pub fn run(command: &mut Command) -> Result<()> {
@@ -30,8 +30,8 @@ pub fn run(command: &mut Command) -> Result<()> {
 }
 
 /// Tries until it works, and otherwise gives the last error.
-pub fn persist<T>(timeout: Duration, mut attempt: impl FnMut() -> Result<T>) -> Result<T> {
-    let deadline = Instant::now() + timeout;
+pub fn persist<T>(patience: Duration, mut attempt: impl FnMut() -> Result<T>) -> Result<T> {
+    let deadline = Instant::now() + patience;
     loop {
         match attempt() {
             Err(_) if Instant::now() < deadline => sleep(Duration::from_millis(20)),
@@ -95,7 +95,7 @@ pub fn signal(pids: &[Pid], signal: Signal) {
 pub fn halt(pids: &[Pid], with: Signal) -> Result<()> {
     signal(pids, with);
     let is_halted = |state| state == 'Z' || (state == 'T' && with == Signal::STOP);
-    persist(SHORT_TIMEOUT, || {
+    persist(SHORT_PATIENCE, || {
         match pids.iter().find(|&&pid| stat(pid).is_some_and(|(state, _)| !is_halted(state))) {
             Some(pid) => bail!("process {pid:?} ignores {with:?}"),
             None => Ok(()),
@@ -120,7 +120,7 @@ pub fn hold_first_thread(pid: Pid, span: Duration) -> Result<()> {
         let status = rustix::process::waitpid(Some(pid), rustix::process::WaitOptions::NOHANG);
         status.is_ok_and(|it| it.is_some_and(|(_, status)| status.signaled()))
     };
-    persist(SHORT_TIMEOUT, || if has_died() { Ok(()) } else { trace(libc::PTRACE_DETACH) })
+    persist(SHORT_PATIENCE, || if has_died() { Ok(()) } else { trace(libc::PTRACE_DETACH) })
 }
 
 /// The local ports of the established connections from one address to another's port.
@@ -174,22 +174,7 @@ impl Firewall {
         )))
     }
 
-    pub fn cut_both_ways(&self, name: &str, one: &[Ipv4Addr], other: &[Ipv4Addr]) -> Result<()> {
-        self.cut(name, one, other).and_then(|()| self.cut(name, other, one))
-    }
-
-    /// Drops some of what `ip` sends to others, until [`Self::HARASSMENT`] is healed.
-    pub fn lose_outgoing(&self, ip: Ipv4Addr, percent: u32) -> Result<()> {
-        let name = Self::HARASSMENT;
-        run(Command::new("nft").arg(format!(
-            "add chain ip chaos {name} {{ type filter hook input priority 0; }}; \
-             add rule ip chaos {name} ip saddr {ip} ip daddr != {ip} \
-             numgen random mod 100 < {percent} drop"
-        )))
-    }
-
-    /// Gives `verdict` on some of the packets to and from `ip`, until [`Self::HARASSMENT`] is
-    /// healed.
+    /// Gives `verdict` on some of the packets to and from `ip`, until [`Self::HARASSMENT`] is healed.
     pub fn harass(&self, ip: Ipv4Addr, percent: u32, verdict: &str) -> Result<()> {
         let name = Self::HARASSMENT;
         let rule = format!(
@@ -239,7 +224,7 @@ impl Disk {
 
     fn unmount(&self) -> Result<()> {
         // A killed process lets go of its files a moment after it shows as dead.
-        persist(SHORT_TIMEOUT, || run(Command::new("umount").arg(&self.mount_point)))
+        persist(SHORT_PATIENCE, || run(Command::new("umount").arg(&self.mount_point)))
     }
 
     /// Every write blocks until the result is dropped, or the runner dies.

@@ -4,7 +4,6 @@
 //! `cluster` that the runner starts, or, with `--cluster`, by someone else into theirs.
 
 mod cluster;
-mod delay;
 mod faults;
 mod host;
 mod load;
@@ -26,8 +25,8 @@ use rand::rngs::SmallRng;
 use rustix::process::Signal;
 use signal_hook::consts::{SIGINT, SIGTERM};
 use tidemark_dpr::{MAX_SLOTS, Time};
-use tidemark_node::OnCrash;
-use tidemark_runtime::Security;
+use tidemark_server::node::OnCrash;
+use tidemark_wire::net::Security;
 
 use self::cluster::Cluster;
 use self::faults::{FaultKind, Injector};
@@ -75,21 +74,9 @@ pub struct Args {
     /// The stock clients to run, at their default options [default: those that are installed]
     #[arg(long, value_name = "LIBRARIES", value_delimiter = ',', conflicts_with = "flood")]
     stock: Vec<LibraryName>,
-    /// Have the native clients share their connections, through this many I/O threads
+    /// Have the native clients share their connections, through this many couriers
     #[arg(long, value_name = "N")]
-    io_threads: Option<std::num::NonZero<usize>>,
-    /// Have the native clients go through forwarders. The cluster has them above `--relay-above`
-    #[arg(long, conflicts_with = "io_threads")]
-    forwarded: bool,
-    /// Have a share of the operations be chains, on the native client, tokens and connections
-    #[arg(long, conflicts_with = "flood")]
-    chains: bool,
-    /// Have a third of the keys be used through Lua scripts, some as streams or bitmaps
-    #[arg(long)]
-    scripts: bool,
-    /// Add job queues on the fast and durable ports, with blocking commands, messages, scripts and WATCH
-    #[arg(long, conflicts_with = "flood")]
-    queues: bool,
+    couriers: Option<std::num::NonZero<usize>>,
     #[command(flatten)]
     shape: Shape,
 }
@@ -101,16 +88,14 @@ struct Shape {
     shards: usize,
     #[arg(long, value_name = "M", default_value_t = 3)]
     nodes: usize,
-    #[arg(long, value_name = "Z")]
-    zones: Option<usize>,
     #[arg(long, value_name = "W", default_value_t = 6)]
     workers: usize,
     #[arg(long, value_name = "K", default_value_t = 1)]
     copies: usize,
     #[arg(long, value_name = "MS")]
     checkpoint_ms: Option<u64>,
-    /// As for `up`. A low one makes shards migrate between a node's workers
-    #[arg(long, value_name = "LOAD")]
+    /// As for `up`. A low one makes shards shift between a node's workers
+    #[arg(long, value_name = "EFFORT")]
     balance_above: Option<u64>,
     /// As for `up`. A low one makes workers reach the coordinators through relays
     #[arg(long, value_name = "WORKERS")]
@@ -123,13 +108,6 @@ struct Shape {
     etcd: bool,
     #[arg(long, value_name = "P", default_value_t = 7379)]
     port: u16,
-}
-
-impl Shape {
-    /// With no zones, each node is one of its own.
-    fn zone_of(&self, node: usize) -> usize {
-        node * self.zones.unwrap_or(self.nodes) / self.nodes
-    }
 }
 
 /// Fails if any promise was broken. Call it on the main thread, whose end also ends the cluster.
@@ -183,15 +161,11 @@ fn mix(args: &Args) -> Mix {
         (args.sessions, args.gateway_sessions, args.rate);
     let mix = Mix {
         native_clients: 2,
-        io_threads: args.io_threads,
-        is_forwarded: args.forwarded,
+        couriers: args.couriers,
         native_sessions,
         gateway_sessions,
         rate,
         is_flood: false,
-        has_chains: args.chains,
-        has_scripts: args.scripts,
-        has_queues: args.queues,
     };
     args.flood.map_or(mix, |requests| Mix {
         // A margin, for the sessions that are between requests at any instant.

@@ -7,11 +7,8 @@
 //!    final read, and all that those follow in their sessions or observed. None of it may be lost.
 //! 3. `keys` searches for a linearization of that set on each key, ending in the final read.
 //!
-//! A chain is one operation of its session. `chains` holds its steps against the final read.
-//!
 //! An operation whose fate nothing shows is left out, so the checker raises no false alarm.
 
-mod chains;
 mod keys;
 mod plain;
 mod sessions;
@@ -27,14 +24,11 @@ use tidemark_dpr::{ShardId, Time};
 use crate::history::{
     Action, Ask, Disconnection, Event, Fault, History, Key, OpId, SessionKind, Value,
 };
-use crate::queues::{self, QueueTally};
 
 /// One broken promise tends to break thousands of operations. The rest are only counted.
 const MAX_SHOWN_PER_RULE: usize = 3;
 /// A process that was killed as an outage ended may take this long to close its connections.
 const TIME_TO_DIE: Duration = Duration::from_secs(1);
-
-const MAX_QUEUE_VIOLATIONS: usize = 5;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Rule {
@@ -45,9 +39,6 @@ pub enum Rule {
     OneSecondAtMost,
     LinearizableKeys,
     AnswerIsFinal,
-    WholeOrNotAtAll,
-    /// The contract's section of that name.
-    Messages,
     /// An operation takes effect once in all, and a write's retry gives its original reply.
     ExactlyOnce,
     /// What got `TRYAGAIN` never runs.
@@ -94,12 +85,6 @@ pub struct Tally {
     /// Results on the durable port.
     pub final_answers: u64,
     pub losses_told_by_waits: u64,
-    pub whole_chains: u64,
-    /// Those that the cluster finished although no client was given their reply.
-    pub whole_chains_unanswered: u64,
-    /// Answered with a failed condition.
-    pub refused_chains: u64,
-    pub queues: QueueTally,
     /// The most time between the first reply and the last send that one rollback cost a session.
     pub longest_loss_ms: u64,
 }
@@ -119,7 +104,6 @@ impl Report {
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}", self.tally.queues)?;
         let Tally { operations, keys, survived, survived_unanswered, lost, not_run, .. } =
             self.tally;
         let Tally { rollbacks_told, refusals, retries_answered, replies_compared, .. } = self.tally;
@@ -137,14 +121,6 @@ impl fmt::Display for Report {
             "{final_answers} results on the durable port, {losses_told_by_waits} losses told by \
              waits on the fast port"
         )?;
-        let Tally { whole_chains, whole_chains_unanswered, refused_chains, .. } = self.tally;
-        if whole_chains + refused_chains > 0 {
-            writeln!(
-                f,
-                "{whole_chains} chains whole ({whole_chains_unanswered} unanswered), \
-                 {refused_chains} refused by a condition"
-            )?;
-        }
         self.violations.iter().try_for_each(|violation| writeln!(f, "{violation}"))?;
         match self.violations.len() as u64 + self.violations_not_shown {
             0 => f.write_str("no violation"),
@@ -158,7 +134,7 @@ pub fn check(history: &History) -> Report {
     let mut checker = Checker {
         history,
         ops: Vec::new(),
-        by_id: vec![Vec::new(); history.workload.shards() + 1],
+        by_id: vec![Vec::new(); history.workload.shards()],
         report: Report::default(),
     };
     let (mut endings, mut connections) = (Vec::new(), Vec::new());
@@ -173,10 +149,7 @@ pub fn check(history: &History) -> Report {
     keys.iter().for_each(|key| checker.check_key(key));
     checker.check_every_shard_commits();
     history.disconnections.iter().for_each(|it| checker.check_disconnection(it));
-    let (violations, queues) = queues::check(history);
-    checker.report.violations.extend(violations.into_iter().take(MAX_QUEUE_VIOLATIONS));
     let tally = &mut checker.report.tally;
-    tally.queues = queues;
     (tally.operations, tally.keys) = (checker.ops.len() as u64, keys.len() as u64);
     checker.report
 }
@@ -237,7 +210,7 @@ struct KeyOps<'a> {
 struct Checker<'a> {
     history: &'a History,
     ops: Vec<Op>,
-    /// By shard and serial. The last are chains.
+    /// By shard and serial.
     by_id: Vec<Vec<Option<OpIndex>>>,
     report: Report,
 }
@@ -303,9 +276,7 @@ impl<'a> Checker<'a> {
             has_committed[op.id.shard.index()] |=
                 matches!(op.fate, Fate::Survived(Proof::Committed(_)));
         }
-        for shard in
-            ShardId::all(self.history.workload.shards()).filter(|id| !has_committed[id.index()])
-        {
+        for shard in ShardId::all(has_committed.len()).filter(|id| !has_committed[id.index()]) {
             let summary = format!("shard {shard} committed nothing sent after the faults ended");
             self.flag(Rule::Progress, &summary, |_| Vec::new());
         }

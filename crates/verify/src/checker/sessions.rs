@@ -3,7 +3,7 @@
 use tidemark_dpr::{Rollback, Time, WorldLine};
 
 use super::{At, Checker, Fate, OpIndex, Rule};
-use crate::history::{Action, Ask, OpId, Outcome, SessionKind, Value};
+use crate::history::{Ask, OpId, Outcome, SessionKind, Value};
 
 /// What a session knows so far, and in the end.
 #[derive(Default)]
@@ -135,8 +135,6 @@ impl Checker<'_> {
         }
         if let Ask::Retry(_) = event.ask {
             self.report.tally.retries_answered += 1;
-        }
-        if matches!(event.ask, Ask::Retry(_)) || self.op(index).action == Action::Chain {
             self.commit(dialogue, dialogue.issued(), at);
         }
     }
@@ -235,10 +233,7 @@ impl Checker<'_> {
         let (Ask::Stray(id), &Outcome::Value(stray)) = (event.ask, &event.outcome) else { return };
         let op = self.op(self.find(id).expect("a stray attempt is of a recorded operation"));
         let Some((replied, value)) = op.answer.filter(|_| op.action.is_write()) else { return };
-        if event.sent > replied
-            || op.action == Action::Chain
-            || !self.may_roll_back(op.sent, replied)
-        {
+        if event.sent > replied || !self.may_roll_back(op.sent, replied) {
             self.report.tally.replies_compared += 1;
             if stray != value {
                 self.flag_events(Rule::ExactlyOnce, "one write gave two replies", &[at, op.at]);

@@ -30,18 +30,15 @@
 //! assert_eq!(check(&history).violations[0].rule, Rule::Protocol); // RETRY never gets TRYAGAIN
 //! ```
 
-mod chains;
-mod scripts;
 mod workload;
 
 use std::fmt;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidemark_command::Reply;
 use tidemark_dpr::{Rollback, Time, WorldLine};
+use tidemark_store::Reply;
 
-pub use chains::ChainStep;
 pub(crate) use workload::marks_in;
 pub use workload::{Action, Extras, Key, Kind, OPS_PER_KEY, OpId, Value, Words, Workload};
 
@@ -54,7 +51,6 @@ pub struct History {
     /// The faults that may break or stall a connection between a client and a gateway.
     pub outages: Vec<(Time, Time)>,
     pub disconnections: Vec<Disconnection>,
-    pub queues: crate::queues::Ledger,
     /// How long after a fault's end it may still cause a rollback, or a request to time out.
     pub recovery: Duration,
     /// Whether sessions may have been idle, or clocks wrong, by more than the session TTL.
@@ -75,7 +71,6 @@ impl History {
             faults: Vec::new(),
             outages: Vec::new(),
             disconnections: Vec::new(),
-            queues: Default::default(),
             recovery: Duration::from_secs(5),
             may_expire: false,
             clock_error: Duration::ZERO,

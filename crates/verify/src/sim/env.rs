@@ -5,12 +5,12 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidemark_coordinator::{Contents, CoordinatorStore, StoreReply, StoreRequest};
 use tidemark_dpr::{Incarnation, NodeId, Now, Time, WallTime};
-use tidemark_gateway::{Port, Ports};
 use tidemark_log::MemDisk;
-use tidemark_membership::Topology;
-use tidemark_proto::{ClusterStatus, Timing, WorkerId, Zone};
+use tidemark_server::coordinator::{Contents, CoordinatorStore, StoreReply, StoreRequest};
+use tidemark_server::gateway::{Port, Ports};
+use tidemark_server::relay;
+use tidemark_wire::{ClusterStatus, WorkerId};
 
 use super::dice::Dice;
 use super::network::{Host, Me, Network, Socket, address};
@@ -44,24 +44,17 @@ pub struct Machine {
     pub workers: u16,
     pub disk: MemDisk,
     pub disk_stalled_until: Time,
-    /// Added to each of its workers' disk jobs.
+    /// Added to each of its workers' disk errands.
     pub disk_delay: Duration,
-    /// How long its disk takes over each KiB of a load, so that a small shard can stand for a large
-    /// one.
+    /// How long its disk takes over each KiB of a load, so that a small shard can stand for a large one.
     pub read_time_per_kib: Duration,
     /// Until then, its workers are at their memory limit.
     pub memory_full_until: Time,
-    /// Whether its workers find that their own work fills it.
-    pub is_saturated: bool,
     pub wall_offset_ms: i64,
     /// The workers that its supervisor has seen exit.
     pub dead: Vec<(WorkerId, Incarnation)>,
     /// The memory that its supervisor holds for each worker, by index.
     pub tails: BTreeMap<u16, TailBytes>,
-    /// Until when its supervisor vouches for each worker, by index.
-    pub vouched_until: BTreeMap<u16, Time>,
-    /// Its supervisor does not vouch for a worker that stays paused, until this time.
-    pub paused_until: BTreeMap<u16, Time>,
     /// The next worker to start here is killed after so many steps.
     pub next_worker_steps: Option<u64>,
 }
@@ -91,6 +84,7 @@ impl Store {
     fn apply(&mut self, request: StoreRequest) -> StoreReply {
         if let StoreRequest::Swap(swap) = &request
             && swap.expected == self.contents.revision
+            && !swap.puts.is_empty()
         {
             let is_founded = !self.contents.entries.is_empty();
             if self.newest.take_if(|newest| swap.next > newest.revision).is_some() {
@@ -162,11 +156,6 @@ pub struct Env {
 }
 
 impl Env {
-    /// Whether a player's next operation is to be a chain.
-    pub fn wants_chain(&mut self) -> bool {
-        self.shape.extras.has_chains && self.dice.chance(0.3)
-    }
-
     pub fn new(shape: Shape, mut dice: Dice) -> Env {
         let settings = &shape.settings;
         let workload = Workload::new(dice.bits() >> 56, settings.shards).with(shape.extras);
@@ -230,39 +219,20 @@ impl Env {
         (0..self.shape.coordinators).map(|host| address(host, COORDINATOR_PORT)).collect()
     }
 
-    pub fn zone_of(&self, host: Host) -> Option<usize> {
-        self.shape.zones.map(|zones| host % zones)
-    }
-
-    pub fn zone_name(&self, host: Host) -> Option<Zone> {
-        self.zone_of(host).map(|zone| Zone(zone.to_string()))
-    }
-
-    /// The nodes that may fail together with this one, and itself.
-    pub fn zone_around(&self, host: Host) -> Vec<Host> {
-        let is_near =
-            |&other: &Host| self.zone_of(other).is_some_and(|it| Some(it) == self.zone_of(host));
-        (0..self.nodes).filter(|other| *other == host || is_near(other)).collect()
-    }
-
-    pub fn timing(&self) -> Timing {
-        Timing::new(self.shape.settings.lease).expect("a shape has a valid lease")
-    }
-
-    pub fn topology(&self) -> Topology {
-        let Shape { founders, coordinators, is_large, .. } = &self.shape;
-        let on_port = |port| move |host: Host| (NodeId(host as u16), address(host, port));
-        let nodes: Vec<_> = (0..founders.len()).map(on_port(RELAY_PORT)).collect();
-        // As many relays as a large cluster would have if each worker stood for two.
-        let workers = 2 * usize::from(founders.iter().sum::<u16>());
-        let coordinators = (0..*coordinators).map(on_port(COORDINATOR_PORT)).collect();
-        Topology::new(coordinators, &nodes, workers, *is_large)
-            .with_zones(|node| self.zone_name(node.0.into()))
-    }
-
-    /// The nodes whose relays are used.
+    /// The nodes whose relays workers use.
     pub fn relays(&self) -> Vec<Host> {
-        self.topology().relays.iter().map(|(node, _)| node.0.into()).collect()
+        let Shape { founders, coordinators, is_crowd, .. } = &self.shape;
+        let nodes: Vec<Host> = (0..founders.len()).filter(|_| *is_crowd).collect();
+        // As many as a crowd would have if each worker stood for two.
+        let workers = 2 * usize::from(founders.iter().sum::<u16>());
+        relay::choose_nodes(&nodes, |host| host < *coordinators, workers)
+    }
+
+    pub fn relays_for(&self, worker: WorkerId) -> Vec<SocketAddr> {
+        relay::order_for(
+            worker,
+            self.relays().into_iter().map(|it| address(it, RELAY_PORT)).collect(),
+        )
     }
 
     pub fn gateways(&self) -> Vec<SocketAddr> {

@@ -7,7 +7,6 @@
 
 mod dice;
 mod env;
-mod faults;
 mod nemesis;
 mod network;
 mod players;
@@ -32,10 +31,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use tidemark_dpr::probe::{self, Paths};
-use tidemark_node::OnCrash;
+use tidemark_server::node::OnCrash;
 
 pub use self::run::Summary;
-use crate::queues::QueueTally;
 
 thread_local! {
     /// A release build aborts on a panic, so the seed has to be printed before that.
@@ -54,15 +52,6 @@ pub struct Args {
     /// As for `up`. A seed tells a different story in each mode
     #[arg(long, value_name = "MODE", value_enum, default_value_t)]
     on_crash: OnCrash,
-    /// Have a share of the operations be chains. A seed then tells a different story
-    #[arg(long)]
-    chains: bool,
-    /// Have a third of the keys be used through Lua scripts, some as streams or bitmaps
-    #[arg(long)]
-    scripts: bool,
-    /// Add job queues, with blocking commands, messages, scripts and WATCH. That changes the story too
-    #[arg(long)]
-    queues: bool,
     /// [default: one for each core]
     #[arg(long)]
     threads: Option<NonZeroUsize>,
@@ -92,9 +81,6 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         bug: args.plant.map(|bug| &*bug.leak()),
         detail: args.trace,
         on_crash: args.on_crash,
-        has_chains: args.chains,
-        has_scripts: args.scripts,
-        has_queues: args.queues,
     };
     let started = Instant::now();
     let results = campaign.run(first..first.saturating_add(count));
@@ -118,9 +104,6 @@ pub struct Campaign {
     pub bug: Option<&'static str>,
     pub detail: u8,
     pub on_crash: OnCrash,
-    pub has_chains: bool,
-    pub has_scripts: bool,
-    pub has_queues: bool,
 }
 
 impl Default for Campaign {
@@ -131,9 +114,6 @@ impl Default for Campaign {
             bug: None,
             detail: 0,
             on_crash: OnCrash::Rollback,
-            has_chains: false,
-            has_scripts: false,
-            has_queues: false,
         }
     }
 }
@@ -163,12 +143,11 @@ impl Campaign {
     pub fn run_one(self, seed: u64) -> (Result<Summary, String>, Paths) {
         SEED.set(Some(seed));
         probe::observe(self.bug, || {
-            catch_unwind(|| trace::traced(self.detail, || run::run(seed, self))).unwrap_or_else(
-                |panic| {
+            catch_unwind(|| trace::traced(self.detail, || run::run(seed, self.on_crash)))
+                .unwrap_or_else(|panic| {
                     let text = panic.downcast_ref::<String>().map(String::as_str);
                     Err(format!("Panic: {}", text.or(panic.downcast_ref().copied()).unwrap_or("?")))
-                },
-            )
+                })
         })
     }
 }
@@ -208,17 +187,6 @@ impl fmt::Display for Results {
             sum(|run| run.tally.survived_unanswered),
             sum(|run| run.tally.retries_answered),
         )?;
-        let (whole, refused) =
-            (sum(|run| run.tally.whole_chains), sum(|run| run.tally.refused_chains));
-        if whole + refused > 0 {
-            let unanswered = sum(|run| run.tally.whole_chains_unanswered);
-            writeln!(
-                f,
-                "{whole} chains whole ({unanswered} unanswered), {refused} refused by a condition"
-            )?;
-        }
-        let queues = self.clean.values().map(|run| run.tally.queues);
-        write!(f, "{}", queues.fold(QueueTally::default(), |sum, run| sum + run))?;
         let mut healing: Vec<(Duration, u64)> =
             self.clean.iter().map(|(&seed, run)| (run.healed_in, seed)).collect();
         healing.sort_unstable();

@@ -1,5 +1,4 @@
-//! Begins and ends the [faults](super::faults). Each run draws its own few kinds, since a rare bug is
-//! often hidden by a common fault.
+//! The faults. Each run draws its own few kinds, since a rare bug is often hidden by a common fault.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -7,23 +6,131 @@ use std::time::Duration;
 use tidemark_dpr::probe::{reached, times_reached};
 use tidemark_dpr::{NodeId, Time};
 use tidemark_log::DiskImage;
-use tidemark_node::OnCrash;
+use tidemark_server::node::OnCrash;
 
 use super::env::{
     COORDINATOR_PORT, Env, MAX_NODES, OPERATOR_HOST, PLAYER_HOSTS, RELAY_PORT, STORE_HOST,
 };
-use super::faults::{
-    DELICATE, DELICATE_WITH_TAILS, Fault, GENTLE, HARSH, OF_RELAYS, OF_SUPERVISORS, OF_ZONES,
-};
-use super::network::{Host, Pid, SlowLink};
+use super::network::{Host, Pid};
 use super::shape::Weather;
 use super::world::{Role, World};
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Fault {
+    CrashWorker,
+    CrashCoordinator,
+    CrashGateway,
+    StopWorker,
+    StopAllWorkers,
+    Pause,
+    PauseNode,
+    PowerLoss,
+    Blackout,
+    BadDisk,
+    /// Files are deleted, cut short or replaced under a running node.
+    Meddle,
+    Isolate,
+    /// A rollback that one node does not hear of, while its lease still runs.
+    Ambush,
+    Cut,
+    Delay,
+    Sever,
+    BlackHole,
+    /// One connection to a coordinator stalls, one way or both.
+    StallLink,
+    /// A worker's event loop is held up, by a long command or for want of a processor.
+    Starve,
+    DiskStall,
+    DiskFull,
+    FailSyncs,
+    StoreStall,
+    StoreFailure,
+    /// The store is emptied or put back to an older copy, perhaps while every node is off.
+    OldStore,
+    ClockJump,
+    Drain,
+    AddNode,
+    MemoryFull,
+    CrashRelay,
+    PauseRelay,
+    /// One connection to a relay stalls.
+    StallRelayLink,
+    /// A worker dies in the middle of a turn, and its supervisor replaces it.
+    KillWorker,
+    /// So does its successor, or that of another worker of the node.
+    KillWorkerTwice,
+    KillManyWorkers,
+    PauseWorker,
+    DamageTail,
+}
+
+const GENTLE: [Fault; 10] = {
+    use Fault::*;
+    [
+        CrashCoordinator,
+        CrashGateway,
+        StopWorker,
+        StopAllWorkers,
+        Sever,
+        BlackHole,
+        StallLink,
+        Starve,
+        Drain,
+        AddNode,
+    ]
+};
+/// Gentle too, in a cluster that has relays.
+const OF_RELAYS: [Fault; 3] = [Fault::CrashRelay, Fault::PauseRelay, Fault::StallRelayLink];
+/// And with `--on-crash recover`.
+const OF_SUPERVISORS: [Fault; 4] =
+    [Fault::KillWorker, Fault::KillWorkerTwice, Fault::KillManyWorkers, Fault::PauseWorker];
+const HARSH: [Fault; 20] = {
+    use Fault::*;
+    [
+        CrashWorker,
+        CrashWorker,
+        Pause,
+        PauseNode,
+        PowerLoss,
+        Blackout,
+        BadDisk,
+        BadDisk,
+        Meddle,
+        Isolate,
+        Ambush,
+        Cut,
+        Delay,
+        DiskStall,
+        DiskFull,
+        FailSyncs,
+        StoreStall,
+        StoreFailure,
+        OldStore,
+        ClockJump,
+    ]
+};
+
+/// Moments at which the cluster is in the middle of something.
+const DELICATE: [&str; 9] = [
+    "coordinator: asks for a flush",
+    "coordinator: a flush closes a shard",
+    "coordinator: takes the lead",
+    "coordinator: retires a copy",
+    "coordinator: tries a shard on another copy",
+    "worker: releases a shard that is moving",
+    "worker: discards a copy",
+    "log: a copy is refilled",
+    "log: old files are pruned",
+];
+
+const DELICATE_WITH_TAILS: [&str; 3] = [
+    "coordinator: admits a worker with its predecessor's tail",
+    "tail: a shard is adopted",
+    "tail: overflows",
+];
+
 /// With no other fault in the way, the status shows meddling after this long.
 const NOTICED_WITHIN: Duration = Duration::from_secs(3);
-
-/// About how long it takes to find that a machine is slow.
-const SLOW_FOR: Duration = Duration::from_secs(2);
 
 /// What ends a fault.
 #[derive(Debug)]
@@ -32,7 +139,6 @@ enum Cure {
     Boot(Vec<Host>),
     Mend(Vec<(Host, Host)>),
     Hasten(Host),
-    SpeedUp(Host),
     HealDisk(Host),
     SetClock(Host, i64),
     Undrain,
@@ -69,9 +175,6 @@ impl Nemesis {
         if !faults.is_empty() && env.shape.on_crash == OnCrash::Recover {
             faults.extend([OF_SUPERVISORS; 3].as_flattened());
             faults.extend((env.shape.weather == Weather::Storm).then_some(Fault::DamageTail));
-        }
-        if env.shape.weather == Weather::Storm && env.shape.zones.is_some() {
-            faults.extend(OF_ZONES);
         }
         let (always, share) = (env.dice.any(faults.clone()), env.dice.pick(&[0.15, 0.4, 1.0]));
         faults.retain(|&fault| Some(fault) == always || env.dice.chance(share));
@@ -129,7 +232,6 @@ impl Nemesis {
     fn inflict(&mut self, world: &mut World, fault: Fault) {
         let env = &mut world.env;
         let (host, until) = (env.dice.within(0..env.nodes), env.now + env.dice.millis(8..4000));
-        let until = until + if fault == Fault::SlowMachine { SLOW_FOR } else { Duration::ZERO };
         if env.dice.chance(0.3) {
             self.backups.insert(host, env.machines[host].disk.image());
         }
@@ -192,21 +294,6 @@ impl Nemesis {
                 env.network.delays.insert(host, env.dice.millis(4..500));
                 return Some(Cure::Hasten(host));
             }
-            Fault::SlowMachine => {
-                let delay = env.dice.millis(60..400);
-                let links = [
-                    SlowLink::Delays(delay),
-                    SlowLink::DelaysBothWays(delay),
-                    SlowLink::Loses(delay / 2),
-                ];
-                env.network.slow_links.insert(host, env.dice.pick(&links));
-                return Some(Cure::SpeedUp(host));
-            }
-            Fault::LoseZone => {
-                let zone = env.zone_around(host);
-                return Some(power_off(world, zone));
-            }
-            Fault::CutOffZone => return Some(Cure::Mend(cut_off_zone(env, host))),
             Fault::Sever => (0..4).for_each(|_| env.network.sever(env.now, &mut env.dice)),
             Fault::BlackHole => env.network.black_hole(host, until),
             Fault::StallLink => stall_link(env, COORDINATOR_PORT, until)?,
@@ -398,9 +485,8 @@ fn crash(world: &mut World, suits: impl Fn(Role) -> bool, at_most: Duration) -> 
     Some(())
 }
 
-fn power_off(world: &mut World, hosts: impl IntoIterator<Item = Host>) -> Cure {
-    let on: Vec<_> =
-        hosts.into_iter().filter(|host| !world.env.network.powered_off.contains(host)).collect();
+fn power_off(world: &mut World, hosts: std::ops::Range<Host>) -> Cure {
+    let on: Vec<_> = hosts.filter(|host| !world.env.network.powered_off.contains(host)).collect();
     on.iter().for_each(|&host| world.power_off(host));
     Cure::Boot(on)
 }
@@ -418,16 +504,6 @@ fn cut(world: &mut World, host: Host, from_all_nodes: bool) -> Cure {
     }
     env.network.cuts.extend(&cuts);
     Cure::Mend(cuts)
-}
-
-/// Cuts a host's zone off from the other nodes and the store. Players can still reach it.
-pub fn cut_off_zone(env: &mut Env, host: Host) -> Vec<(Host, Host)> {
-    let zone = env.zone_around(host);
-    let others = (0..env.nodes).chain([STORE_HOST]).filter(|other| !zone.contains(other));
-    let pairs = others.flat_map(|other| zone.iter().map(move |&host| (host, other)));
-    let cuts: Vec<_> = pairs.flat_map(|(host, other)| [(host, other), (other, host)]).collect();
-    env.network.cuts.extend(&cuts);
-    cuts
 }
 
 fn jump_clock(world: &mut World, node: Host) -> Option<Cure> {
@@ -452,7 +528,6 @@ fn apply(world: &mut World, cure: Cure) {
             }
         }
         Cure::Hasten(host) => drop(env.network.delays.remove(&host)),
-        Cure::SpeedUp(host) => drop(env.network.slow_links.remove(&host)),
         Cure::HealDisk(host) => env.machines[host].disk.heal(),
         Cure::SetClock(host, offset_ms) => env.machines[host].wall_offset_ms = offset_ms,
         Cure::Undrain => env.draining = None,

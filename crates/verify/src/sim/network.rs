@@ -10,14 +10,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidemark_dpr::Time;
-use tidemark_proto::Trust;
+use tidemark_wire::Trust;
 
 use super::dice::Dice;
 
 /// What the real sockets are set to.
 const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(2);
-/// A busy connection seldom waits out more, since later packets show what is missing.
-const MAX_LOSSES_IN_A_ROW: usize = 2;
 pub const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A machine. Nodes come first, then the clients' machines.
@@ -94,32 +92,7 @@ pub struct Network {
     pub powered_off: BTreeSet<Host>,
     /// The most that is added to each packet to or from a host.
     pub delays: BTreeMap<Host, Duration>,
-    pub slow_links: BTreeMap<Host, SlowLink>,
     max_latency_us: u64,
-}
-
-/// What happens to all that a host sends to other hosts.
-#[derive(Clone, Copy, Debug)]
-pub enum SlowLink {
-    Delays(Duration),
-    /// So does what it is sent.
-    DelaysBothWays(Duration),
-    /// A fifth of it is lost, and sent again after this timeout, which doubles.
-    Loses(Duration),
-}
-
-impl SlowLink {
-    fn delay(self, is_outward: bool, dice: &mut Dice) -> Duration {
-        match self {
-            SlowLink::Delays(delay) if is_outward => delay,
-            SlowLink::DelaysBothWays(delay) => delay,
-            SlowLink::Loses(timeout) if is_outward => {
-                let losses = (0..MAX_LOSSES_IN_A_ROW).take_while(|_| dice.chance(0.2)).count();
-                timeout * ((1 << losses) - 1)
-            }
-            _ => Duration::ZERO,
-        }
-    }
 }
 
 impl Network {
@@ -191,13 +164,8 @@ impl Network {
         if let Some(socket) = dice.any(self.open.iter().copied()) {
             let breaks_at = now + dice.micros(100..100_000);
             self.hold(socket, breaks_at + dice.millis(1..1500));
-            self.break_at(socket, breaks_at);
+            self.alarms.push(Reverse((breaks_at, socket, Alarm::Break)));
         }
-    }
-
-    /// Its owner then finds it closed. What it has already sent may still arrive.
-    pub fn break_at(&mut self, socket: Socket, at: Time) {
-        self.alarms.push(Reverse((at, socket, Alarm::Break)));
     }
 
     /// The open sockets that were dialled to a port.
@@ -310,12 +278,6 @@ impl Network {
         for end in [socket, socket.peer()] {
             if let Some(&most) = self.delays.get(&self.ends[end.0].host) {
                 due = due + most * dice.within(1..17) as u32 / 16;
-            }
-        }
-        let [from, to] = [socket, socket.peer()].map(|end| self.ends[end.0].host);
-        for (host, is_outward) in [(from, true), (to, false)] {
-            if let Some(link) = self.slow_links.get(&host).filter(|_| from != to) {
-                due = due + link.delay(is_outward, dice);
             }
         }
         self.alarms.push(Reverse((due.max(now), socket, Alarm::Carry)));

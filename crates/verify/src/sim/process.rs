@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use tidemark_dpr::Time;
-use tidemark_proto::{Action, Event, Frames, Link, Links};
+use tidemark_wire::{Action, Event, Frames, Link, Links};
 
 use super::env::Env;
 use super::network::{Arrival, Me, Socket};
@@ -41,6 +41,10 @@ pub struct Wires {
 }
 
 impl Wires {
+    pub fn has(&self, socket: Socket) -> bool {
+        self.links.contains_key(&socket)
+    }
+
     pub fn events(
         &mut self,
         links: &mut Links,

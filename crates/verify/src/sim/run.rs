@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use tidemark_dpr::probe::reached;
 use tidemark_dpr::{Time, WorldLine};
-use tidemark_gateway::Port;
-use tidemark_proto::{ShardState, Stage, Trust};
+use tidemark_server::gateway::Port;
+use tidemark_server::node::OnCrash;
+use tidemark_wire::Trust;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::Campaign;
 use super::dice::Dice;
 use super::env::{Env, OPERATOR_HOST, PLAYER_HOSTS};
 use super::nemesis::Nemesis;
@@ -16,23 +16,19 @@ use super::players::auditor::Auditor;
 use super::players::native::GameServer;
 use super::players::operator::Operator;
 use super::players::plain::PlainClient;
-use super::players::queues::QueueClient;
 use super::players::redis::RedisClient;
 use super::players::shared::SharedConnection;
-use super::shape::{LONGEST_COMMIT, Shape, Weather};
+use super::shape::{Shape, Weather};
 use super::world::{Role, World};
 use crate::checker::{Tally, check};
-use crate::history::Extras;
 use crate::history::{Fault, SessionKind};
-use crate::queues::{self, Actor};
 
 /// How long the cluster may take over each step, once no fault is left.
-const TIMEOUT: Duration = Duration::from_secs(10);
-/// One seed in this many runs its cluster as a large cluster, and another commits only by its
-/// timers.
-const LARGE_CLUSTER_EVERY: u64 = 4;
-const ZONES_EVERY: u64 = 3;
-const STATES_AGE: Duration = Duration::from_millis(300);
+const PATIENCE: Duration = Duration::from_secs(10);
+/// With no fault, a commit takes less: the longest checkpoint interval, and the slowest disk and store.
+const LONGEST_COMMIT: Duration = Duration::from_millis(500);
+/// One seed in this many runs its cluster as a crowd, and another commits only by its timers.
+const CROWD_EVERY: u64 = 4;
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 /// What the status says of a copy that has been left behind twice running.
 const OUTRUN: &str = "slower than the shard's writes";
@@ -50,17 +46,14 @@ pub struct Summary {
     pub fingerprint: u64,
 }
 
-pub fn run(seed: u64, campaign: Campaign) -> Result<Summary, String> {
-    let Campaign { on_crash, has_chains, has_scripts, has_queues, .. } = campaign;
+pub fn run(seed: u64, on_crash: OnCrash) -> Result<Summary, String> {
     let mut dice = Dice::new(seed);
-    let mut shape = Shape {
-        is_large: seed % LARGE_CLUSTER_EVERY == LARGE_CLUSTER_EVERY - 1,
-        min_checkpoint: Duration::from_secs(if seed % LARGE_CLUSTER_EVERY == 1 { 3600 } else { 0 }),
-        zones: seed.is_multiple_of(ZONES_EVERY).then_some(3),
+    let shape = Shape {
+        is_crowd: seed % CROWD_EVERY == CROWD_EVERY - 1,
+        min_checkpoint: Duration::from_secs(if seed % CROWD_EVERY == 1 { 3600 } else { 0 }),
         on_crash,
         ..Shape::draw(&mut dice)
     };
-    shape.extras = Extras { has_chains, has_scripts, has_queues, ..shape.extras };
     let world = &mut World::new(Env::new(shape, dice));
     found(world);
     if world.env.shape.weather != Weather::Storm || world.env.dice.chance(0.9) {
@@ -94,16 +87,13 @@ pub fn finish(world: &mut World) -> Result<Summary, String> {
         let (what, ended) = ("timeouts shorter than a commit may take".into(), world.env.now);
         world.env.history.faults.push(Fault { what, began: Time(0), ended, may_roll_back: false });
     }
-    await_end_of_chains(world)?;
     audit(world, false)?;
 
     note_fault(world, "the final loss of power");
     (0..world.env.nodes).for_each(|host| world.power_off(host));
     (0..world.env.nodes).for_each(|host| world.boot(host));
     await_health(world)?;
-    await_end_of_chains(world)?;
     audit(world, true)?;
-    audit_queues(world)?;
 
     let report = check(&world.env.history);
     if !report.is_clean() {
@@ -129,9 +119,9 @@ pub fn add_players(world: &mut World) {
             world.spawn(client, |env, _, _| RedisClient::new(env, kind));
         }
     }
-    // With these, one or two shards with the smallest bound on uncommitted bytes have a queue that
-    // is several commits long, however fair it is. So they stay out of such runs if no request may
-    // time out, and yet the timeout is hardly longer than a commit.
+    // With these, one or two shards with the smallest bound on uncommitted bytes have a queue that is
+    // several commits long, however fair it is. So they stay out of such runs if no request may time
+    // out, and yet the timeout is hardly longer than a commit.
     let Shape { op_timeout, settings, .. } = &world.env.shape;
     if (LONGEST_COMMIT..2 * LONGEST_COMMIT).contains(op_timeout) && settings.shards <= 2 {
         return;
@@ -140,13 +130,6 @@ pub fn add_players(world: &mut World) {
     world.spawn(first, |env, _, _| PlainClient::new(env, Port::Fast));
     world.spawn(second, |env, _, _| PlainClient::new(env, Port::Durable));
     world.spawn(first, |env, _, _| SharedConnection::new(env, 3));
-    if world.env.shape.extras.has_queues {
-        let pause_ms = world.env.dice.pick(&[100, 300, 1000]);
-        for actor in Actor::cast(pause_ms) {
-            let client = world.env.dice.pick(&[first, second]);
-            world.spawn(client, |_, _, _| QueueClient::new(actor));
-        }
-    }
 }
 
 fn play_through_faults(world: &mut World) -> Result<(), String> {
@@ -184,24 +167,6 @@ pub fn settle(world: &mut World) -> Result<(), String> {
     wait(world, "every session has settled", World::are_clients_done).map(drop)
 }
 
-/// With no client left, every chain ends, and then leaves nothing behind on any shard.
-fn await_end_of_chains(world: &mut World) -> Result<(), String> {
-    if !world.env.shape.extras.has_chains {
-        return Ok(());
-    }
-    // A status may repeat what a worker said a moment before it was asked for.
-    let since = world.env.now + STATES_AGE;
-    let is_over = |it: &ShardState| it.chains.unfinished == 0 && it.chains.step_receipts == 0;
-    let are_all_over = |world: &World| {
-        world.env.status.as_ref().is_some_and(|(asked, status)| {
-            let mut states = status.shards.iter().map(|shard| shard.state.as_ref());
-            *asked >= since
-                && states.all(|it| it.is_some_and(|it| it.stage == Stage::Serving && is_over(it)))
-        })
-    };
-    wait(world, "every chain has ended and been forgotten", are_all_over).map(drop)
-}
-
 fn finish_faults(world: &mut World, nemesis: &mut Nemesis) {
     while !nemesis.is_over() {
         nemesis.run_for(world, LOOK_EVERY);
@@ -220,24 +185,13 @@ fn audit(world: &mut World, reads: bool) -> Result<(), String> {
     wait(world, "every shard has committed a new write", World::are_clients_done).map(drop)
 }
 
-fn audit_queues(world: &mut World) -> Result<(), String> {
-    if world.env.shape.extras.has_queues {
-        let auditor = Actor::new(queues::Role::Auditor, false, 0, 100);
-        world.spawn((OPERATOR_HOST, Role::Client, Trust::Client), |_, _, _| {
-            QueueClient::new(auditor)
-        });
-        wait(world, "the queues have been read", World::are_clients_done)?;
-    }
-    Ok(())
-}
-
 /// Under load, unless the limits drawn let a copy be outrun and one is. Then the writes pause.
 pub fn await_health(world: &mut World) -> Result<Duration, String> {
     match wait_until_healthy(world) {
         Err(_) if !world.env.is_settling && is_only_outrun(&world.env) => {
             reached("sim: the writes stop for a copy that is outrun");
             settle(world)?;
-            let healed_in = TIMEOUT + wait_until_healthy(world)?;
+            let healed_in = PATIENCE + wait_until_healthy(world)?;
             world.env.is_settling = false;
             add_players(world);
             Ok(healed_in)
@@ -269,12 +223,12 @@ fn wait_until_healthy(world: &mut World) -> Result<Duration, String> {
 fn wait(world: &mut World, what: &str, is_so: impl Fn(&World) -> bool) -> Result<Duration, String> {
     let since = world.env.now;
     while !is_so(world) {
-        if world.env.now - since > TIMEOUT {
+        if world.env.now - since > PATIENCE {
             let shards = world.env.status.iter().flat_map(|(_, status)| &status.shards);
             let problems = shards.filter_map(|it| Some((it.shard, it.problem.as_ref()?)));
             let problems: String =
                 problems.map(|(id, it)| format!("\n    shard {id}: {it}")).collect();
-            return Err(format!("Progress: after {TIMEOUT:?} it is not so that {what}{problems}"));
+            return Err(format!("Progress: after {PATIENCE:?} it is not so that {what}{problems}"));
         }
         world.run_for(LOOK_EVERY);
     }

@@ -2,17 +2,13 @@
 
 use std::time::Duration;
 
-use tidemark_log::{Limits, SharedLogLimits};
-use tidemark_node::OnCrash;
-use tidemark_proto::Settings;
-use tidemark_worker::Tuning;
+use tidemark_log::{Limits, SpoolLimits};
+use tidemark_server::node::OnCrash;
+use tidemark_server::worker::Tuning;
+use tidemark_wire::Settings;
 
 use super::dice::Dice;
 use crate::history::Extras;
-
-/// With no fault, a commit takes less: the longest checkpoint interval, and the slowest disk and
-/// store.
-pub const LONGEST_COMMIT: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Weather {
@@ -29,8 +25,6 @@ pub struct Shape {
     pub weather: Weather,
     /// How many workers each founding node runs.
     pub founders: Vec<u16>,
-    /// Node `i` is in zone `i % zones`.
-    pub zones: Option<usize>,
     pub settings: Settings,
     pub on_crash: OnCrash,
     /// With more than one, their store is shared.
@@ -38,7 +32,7 @@ pub struct Shape {
     pub evict_stalled_after: Option<Duration>,
     pub balance_above: Option<u64>,
     /// Whether it is run as a large cluster is, with level cuts, and relays if it has two nodes.
-    pub is_large: bool,
+    pub is_crowd: bool,
     /// A long one leaves commits to the timers, so that more is uncommitted when a fault comes.
     pub min_checkpoint: Duration,
     /// How long faults go on, and the longest gap between two.
@@ -91,13 +85,12 @@ impl Shape {
         Shape {
             weather,
             founders: (0..nodes).map(|_| dice.pick(&[1, 1, 2])).collect(),
-            zones: None,
             settings,
             on_crash: OnCrash::Rollback,
             coordinators: dice.pick(&[1, nodes.min(3)]),
             evict_stalled_after: Some(evict).filter(|after| !after.is_zero()),
             balance_above: dice.pick(&[None, Some(1), Some(1)]),
-            is_large: false,
+            is_crowd: false,
             min_checkpoint: Duration::ZERO,
             length: dice.millis(1000..8000),
             max_fault_gap_ms: dice.pick(&[100, 400, 1600, 1600]),
@@ -115,9 +108,6 @@ impl Shape {
                 has_expiry: dice.chance(0.5),
                 has_deletions: true,
                 has_transactions: dice.chance(0.5),
-                has_chains: false,
-                has_scripts: false,
-                has_queues: false,
             },
             has_memory_limits: is_storm && dice.chance(0.25),
         }
@@ -141,17 +131,11 @@ pub fn draw_tuning(dice: &mut Dice) -> Tuning {
             snapshot_window_bytes: dice.pick(&[4096, 16_384, usual.log.snapshot_window_bytes]),
             piece_bytes: dice.pick(&[200, usual.log.piece_bytes]),
         },
-        shared_log: SharedLogLimits {
-            direct_bytes: dice.pick(&[
-                0,
-                300,
-                usual.shared_log.direct_bytes,
-                usual.shared_log.direct_bytes,
-            ]),
-            held_bytes: dice.pick(&[2000, usual.shared_log.held_bytes]),
-            file_bytes: dice.pick(&[8192, 40_000, usual.shared_log.file_bytes]),
-            busy_file_bytes: 0,
-            share_bytes: dice.pick(&[4096, usual.shared_log.share_bytes]),
+        spool: SpoolLimits {
+            direct_bytes: dice.pick(&[0, 300, usual.spool.direct_bytes, usual.spool.direct_bytes]),
+            held_bytes: dice.pick(&[2000, usual.spool.held_bytes]),
+            file_bytes: dice.pick(&[8192, 40_000, usual.spool.file_bytes]),
+            share_bytes: dice.pick(&[4096, usual.spool.share_bytes]),
         },
         ..usual
     };
@@ -163,20 +147,9 @@ pub fn draw_tuning(dice: &mut Dice) -> Tuning {
     if is_too_slow || is_left_behind { draw_tuning(dice) } else { tuning }
 }
 
-/// With the smallest bounds a shard takes about one chain for each commit, and the players queue for
-/// several. So those are kept for runs that allow the time, or that excuse every timeout.
-pub fn tune_for_chains(tuning: &mut Tuning, op_timeout: Duration, dice: &mut Dice) {
-    if (LONGEST_COMMIT..2 * LONGEST_COMMIT).contains(&op_timeout) {
-        tuning.max_uncommitted_bytes = tuning.max_uncommitted_bytes.max(16_000);
-    } else if dice.chance(0.2) {
-        tuning.max_unsettled_chains = 4;
-    }
-}
-
 /// Whether an owner with this tuning may outrun a sound copy for as long as the writes go on.
 ///
-/// The small window and the small retention are seven blocks, and a job may take four turns of a
-/// disk.
+/// The small window and the small retention are seven blocks, and a job may take four turns of a disk.
 pub fn may_outrun(tuning: &Tuning, max_disk_us: u64) -> bool {
     (tuning.log.log_window_bytes, tuning.log.retained_bytes) == (8192, 20_000)
         && tuning.checkpoint * 7 < Duration::from_micros(4 * max_disk_us)

@@ -1,11 +1,10 @@
 //! Random campaigns, planted bugs that they must catch, and stories of one fault each.
 
-use std::ops::Range;
 use std::time::Duration;
 
 use tidemark_dpr::{NodeId, Time, WorldLine, probe};
-use tidemark_node::OnCrash;
-use tidemark_proto::{ClusterStatus, Settings};
+use tidemark_server::node::OnCrash;
+use tidemark_wire::{ClusterStatus, Settings};
 
 use super::dice::Dice;
 use super::env::{COORDINATOR_PORT, Env};
@@ -16,50 +15,34 @@ use super::world::{Process, Role, World};
 use super::{Campaign, cores};
 use crate::history::{Event, Fault, Outcome};
 
-/// A test for each planted bug, which random runs must catch. A run stops at the first seed that
-/// shows it. Any change to the servers changes what each seed does, so a bug that shows in fewer than
-/// about one seed of 500 also gets a story in [`rare_bugs`].
+/// A test for each planted bug, which random runs must catch. The rarest shows in about one seed of
+/// 1,100. A run stops at the first that shows it.
 #[cfg(debug_assertions)]
 macro_rules! are_caught {
-    ($on_crash:expr; $($tests:tt)*) => {
-        are_caught! { Campaign { on_crash: $on_crash, ..Campaign::default() } => $($tests)* }
-    };
-    ($sound:expr => $($test:ident: $bug:literal,)*) => {$(
+    ($on_crash:expr; $($test:ident: $bug:literal,)*) => {$(
         #[test]
         fn $test() {
-            catching::assert_caught(concat!(module_path!(), "::", stringify!($test)), $sound, $bug);
+            const MAX_SEEDS: u64 = 10_000;
+            let sound = Campaign { on_crash: $on_crash, ..Campaign::default() };
+            let results = Campaign { bug: Some($bug), ..sound }.run(0..MAX_SEEDS);
+            let (&seed, _) = results.failures.first_key_value().expect("it goes unnoticed");
+            sound.run_one(seed).0.expect("the seed fails without the bug too");
         }
     )*};
 }
 
 mod bad_disks;
-#[cfg(debug_assertions)]
-mod catching;
-mod chains;
 mod compaction;
 mod demand;
 mod dying_workers;
 mod long_jobs;
 mod old_store;
 mod ports;
-mod queues;
-mod rare_bugs;
 mod relays;
 mod repairs;
-mod scripts;
-mod slow_machines;
-mod suspicion;
 mod wrong_disks;
-mod zones;
 
-/// A run allocates at every step, and this is the allocator that `tidemark sim` has.
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
-/// The seeds of the two main campaigns.
-fn many_seeds() -> Range<u64> {
-    0..334 * cores() as u64
-}
+const SEEDS_PER_CORE: u64 = 334;
 
 #[test]
 fn a_seed_replays_its_run_exactly() {
@@ -70,7 +53,7 @@ fn a_seed_replays_its_run_exactly() {
 
 #[test]
 fn every_promise_holds_through_random_faults() {
-    let results = Campaign::default().run(many_seeds());
+    let results = Campaign::default().run(0..SEEDS_PER_CORE * cores() as u64);
     assert!(results.failures.is_empty(), "{results}");
     assert!(results.reached.len() >= 30, "the runs have become too tame\n{results}");
 }
@@ -85,8 +68,8 @@ mod planted {
         a_dropped_dependency_is_caught: "drop a dependency",
         a_skipped_fsync_is_caught: "skip an fsync",
         a_skipped_directory_fsync_is_caught: "skip a directory's fsync",
-        a_skipped_fsync_of_the_shared_log_is_caught: "skip the shared log's fsync",
-        a_shared_log_dropped_before_it_is_filed_is_caught: "drop the shared log before it is filed",
+        a_skipped_fsync_of_the_spool_is_caught: "skip the spool's fsync",
+        a_spool_dropped_before_it_is_filed_is_caught: "drop the spool before it is filed",
         a_cut_announced_before_it_is_durable_is_caught: "announce before the store has it",
         a_session_judged_by_the_current_cut_is_caught: "judge a session by the current cut",
         an_old_world_line_accepted_is_caught: "accept another world-line",
@@ -108,7 +91,7 @@ mod planted {
         work_during_a_flush_is_caught: "work through a flush",
         one_copy_counted_as_two_is_caught: "count one copy as enough",
         a_snapshot_that_ends_before_its_writes_is_caught: "end a snapshot before its writes",
-        a_live_worker_given_up_on_is_caught: "ignore heartbeats",
+        a_live_worker_given_up_on_is_caught: "ignore the lifeline",
         an_expiry_that_is_not_logged_is_caught: "expire a key without logging it",
         a_key_read_past_its_deadline_is_caught: "read a key past its deadline",
         a_transaction_counted_twice_is_caught: "count a transaction twice",
@@ -146,19 +129,6 @@ fn cluster_with(
     coordinators: usize,
     adjust: impl FnOnce(&mut Shape),
 ) -> World {
-    let mut world = idle_cluster(seed, nodes, copies, coordinators, adjust);
-    add_players(&mut world);
-    play(&mut world, 300);
-    world
-}
-
-fn idle_cluster(
-    seed: u64,
-    nodes: usize,
-    copies: usize,
-    coordinators: usize,
-    adjust: impl FnOnce(&mut Shape),
-) -> World {
     let mut dice = Dice::new(seed);
     let settings = Settings {
         shards: 2,
@@ -185,15 +155,11 @@ fn idle_cluster(
     let mut world = World::new(Env::new(shape, dice));
     found(&mut world);
     await_health(&mut world).unwrap();
+    add_players(&mut world);
     let (what, ended) = ("the story".into(), world.env.now);
     world.env.history.faults.push(Fault { what, began: Time(0), ended, may_roll_back: false });
+    play(&mut world, 300);
     world
-}
-
-/// Ends the story's one fault, and checks the whole history.
-fn end(world: &mut World) {
-    world.env.history.faults[0].ended = world.env.now;
-    finish(world).unwrap();
 }
 
 fn play(world: &mut World, millis: u64) {
@@ -253,10 +219,10 @@ fn a_link_to_the_leader_that_stalls_one_way_is_replaced_before_the_lease_lapses(
         assert!(status(world).shards[0].committed > committed, "link {nth}");
         play(world, 150);
         finish(world).unwrap();
-        reached.contains_key("paths: a spare replaces a silent link")
+        reached.contains_key("worker: replaces a silent link to the leader")
     };
-    // Two are the workers' links, and two the supervisors'.
-    assert_eq!((0..4).filter(is_replaced).count(), 4);
+    // The other two are lifelines.
+    assert_eq!((0..4).filter(is_replaced).count(), 2);
 }
 
 #[test]
@@ -350,11 +316,6 @@ fn a_new_leader_waits_out_the_lease_of_a_worker_that_only_the_old_one_could_hear
     let leader = usize::from(status(world).leader.0);
     let standbys = (0..3).filter(|&host| host != leader);
     world.env.network.cuts.extend(standbys.map(|host| (4, host)));
-    // Nor may a relay carry its word to the standbys.
-    let relays = world.processes().filter(|it| it.role == Role::Relay).map(|it| it.me.pid);
-    for relay in relays.collect::<Vec<_>>() {
-        world.pause(relay, world.env.now + Duration::from_millis(6400));
-    }
     play(world, 4000);
     let old = world.processes().find(|it| (it.me.host, it.role) == (leader, Role::Coordinator));
     world.kill(old.unwrap().me.pid, true, Duration::from_secs(3));
@@ -393,7 +354,7 @@ fn one_stalled_disk_costs_one_rollback_however_many_workers_share_it() {
 }
 
 #[test]
-fn a_supervisors_link_that_has_died_in_silence_is_replaced_before_it_is_needed() {
+fn a_lifeline_that_has_died_in_silence_is_replaced_before_it_is_needed() {
     for seed in 0..8 {
         let world = &mut cluster(seed, 3, 1, 1);
         world.env.network.black_hole(1, world.env.now + Duration::from_secs(5));

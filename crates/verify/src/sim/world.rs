@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use tidemark_dpr::probe::reached;
 use tidemark_dpr::{Incarnation, NodeId, Time};
-use tidemark_node::OnCrash;
-use tidemark_proto::{Timing, Trust, WorkerId};
+use tidemark_server::node::OnCrash;
+use tidemark_wire::{Trust, WorkerId};
 
 use super::env::{Env, MAX_GATEWAYS};
 use super::network::{Arrival, Host, KEEPALIVE_INTERVAL, Me, Pid, Socket};
@@ -31,6 +31,7 @@ pub enum Role {
     Gateway,
     Relay,
     Client,
+    /// Only with `--on-crash recover`.
     Supervisor,
 }
 
@@ -126,8 +127,8 @@ impl World {
         let coordinator = (host < env.shape.coordinators).then_some(Role::Coordinator);
         let relay = env.relays().contains(&host).then_some(Role::Relay);
         let gateway = (host < MAX_GATEWAYS).then_some(Role::Gateway);
-        for role in workers.chain(coordinator).chain(gateway).chain(relay).chain([Role::Supervisor])
-        {
+        let supervisor = (env.shape.on_crash == OnCrash::Recover).then_some(Role::Supervisor);
+        for role in workers.chain(coordinator).chain(gateway).chain(relay).chain(supervisor) {
             self.restarts.insert((host, role), env.now + env.dice.millis(1..40));
         }
     }
@@ -142,7 +143,6 @@ impl World {
         let machine = &mut self.env.machines[host];
         machine.dead.clear();
         machine.tails.clear();
-        machine.vouched_until.clear();
         machine.disk.power_loss(self.env.dice.bits());
     }
 
@@ -173,12 +173,6 @@ impl World {
         } else if let Role::Worker(index) = process.role {
             env.machines[host].tails.remove(&index);
         }
-        if let Role::Worker(index) = process.role {
-            let is_replaced = is_seen && env.shape.on_crash == OnCrash::Recover;
-            let until = if is_replaced { env.now + Timing::RECOVERY_TIMEOUT } else { env.now };
-            env.machines[host].vouched_until.insert(index, until);
-            env.machines[host].paused_until.remove(&index);
-        }
         self.restarts.insert((host, process.role), env.now + restart_after);
     }
 
@@ -194,10 +188,8 @@ impl World {
             process.paused_until = until.max(process.paused_until);
         }
         let (process, at) = (self.processes[pid.0].as_mut().unwrap(), self.env.now + STUCK_AFTER);
-        let Role::Worker(index) = process.role else { return };
-        if self.env.shape.on_crash == OnCrash::Rollback {
-            self.env.machines[process.me.host].paused_until.insert(index, process.paused_until);
-        } else if at < until {
+        let is_watched = matches!(process.role, Role::Worker(_));
+        if is_watched && self.env.shape.on_crash == OnCrash::Recover && at < until {
             process.stuck_at.get_or_insert(at);
             self.wake(pid, self.env.now);
         }
@@ -245,7 +237,6 @@ impl World {
         match role {
             Role::Worker(index) => self.spawn((host, role, Trust::Peer), |env, me, incarnation| {
                 let worker = WorkerId { node: NodeId(host as u16), index };
-                env.machines[host].vouched_until.insert(index, Time(u64::MAX));
                 WorkerProcess::new(env, me, worker, incarnation)
             }),
             Role::Coordinator => {

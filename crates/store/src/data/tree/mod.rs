@@ -6,8 +6,8 @@
 
 mod inner;
 mod leaves;
-mod prefetching;
 mod reshape;
+mod scout;
 
 use std::ops::Range;
 
@@ -27,12 +27,8 @@ pub struct Node {
 }
 
 /// A guess at the leaf where an item belongs. It is checked, so any guess is safe.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Lead(u32);
-
-impl Lead {
-    pub const NONE: Lead = Lead(u32::MAX);
-}
 
 pub struct Tree {
     root: Node,

@@ -50,34 +50,25 @@ impl Injector<'_> {
         })
     }
 
+    /// Cuts a node's power, and keeps it dark during `meanwhile`. It says no goodbyes, and loses
+    /// what it had not synced. Without root, its processes are only killed.
     pub(super) fn reboot(
         &mut self,
         node: usize,
         meanwhile: impl FnOnce(&mut Self) -> Result<()>,
     ) -> Result<()> {
-        self.reboot_all(&[node], meanwhile)
-    }
-
-    /// Cuts the nodes' power, and keeps them dark during `meanwhile`. They say no goodbyes, and lose
-    /// what they had not synced. Without root, their processes are only killed.
-    pub(super) fn reboot_all(
-        &mut self,
-        nodes: &[usize],
-        meanwhile: impl FnOnce(&mut Self) -> Result<()>,
-    ) -> Result<()> {
         let began = self.load.now();
-        let (cluster, others) = (&*self.cluster, self.everyone_but(nodes[0]));
-        let ips: Vec<_> = nodes.iter().copied().map(node_ip).collect();
-        let disks = || nodes.iter().flat_map(|&node| cluster.disks_of(node));
+        let (cluster, ip, others) = (&*self.cluster, [node_ip(node)], self.everyone_but(node));
         host::halt(&cluster.supervisor(), Signal::STOP)?;
-        let pids: Vec<_> = nodes.iter().flat_map(|&node| cluster.pids_on(node)).collect();
+        let pids = cluster.pids_on(node);
         host::halt(&pids, Signal::STOP)?;
-        disks().try_for_each(Disk::fail)?;
+        cluster.disks_of(node).try_for_each(Disk::fail)?;
         if let Some(firewall) = &cluster.firewall {
-            firewall.cut_both_ways("dark", &ips, &others)?;
+            firewall.cut("dark", &ip, &others)?;
+            firewall.cut("dark", &others, &ip)?;
         }
         host::halt(&pids, Signal::KILL)?;
-        disks().try_for_each(Disk::remount)?;
+        cluster.disks_of(node).try_for_each(Disk::remount)?;
         let result = meanwhile(self);
         self.cluster.firewall.iter().try_for_each(|firewall| firewall.heal("dark"))?;
         host::signal(&self.cluster.supervisor(), Signal::CONT);

@@ -5,7 +5,6 @@
 //! ruin a disk, begin from a healthy cluster and are given time to show their whole effect.
 
 mod disks;
-mod machines;
 mod mistakes;
 mod network;
 mod processes;
@@ -21,10 +20,9 @@ use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rustix::process::Signal;
 use tidemark_dpr::Time;
-use tidemark_node::OnCrash;
+use tidemark_server::node::OnCrash;
 
 use super::cluster::Cluster;
-use super::delay::Delay;
 use super::host;
 use super::load::Load;
 use crate::history::Fault;
@@ -68,16 +66,6 @@ pub enum FaultKind {
     StallLink,
     /// Drop some of a node's packets
     Flaky,
-    /// Delay a node's packets by 100 or 300 ms until its shards have left. No rollback
-    LateMachine,
-    /// Drop a fifth of what a node sends until its shards have left. No rollback
-    LossyMachine,
-    /// Let a node run for a twentieth of the time until its shards have left. No rollback
-    StarvedMachine,
-    /// A whole zone loses power. One rollback, and every shard serves again
-    LoseZone,
-    /// A whole zone is cut off. One rollback, and every shard serves again
-    CutZone,
     /// Freeze a disk for 3 s. No rollback with two copies
     Stall,
     /// Freeze a disk until its shards are evicted
@@ -123,11 +111,6 @@ impl FaultKind {
             }
             LoseMachine | Wipe | WipeInTurn | Stale | Damage => shape.copies > 1,
             Drain | CrashInDrain => shape.nodes > shape.copies,
-            LateMachine => shape.nodes >= 3 && cluster.firewall.is_some() && Delay::is_possible(),
-            LossyMachine => shape.nodes >= 3 && cluster.firewall.is_some(),
-            StarvedMachine => shape.nodes >= 3,
-            LoseZone => shape.copies > 1 && shape.zones >= Some(3),
-            CutZone => LoseZone.is_possible(cluster) && cluster.firewall.is_some(),
             SwapDisks => shape.nodes > 1,
             Etcd | Quorum => shape.etcd,
             _ => true,
@@ -198,11 +181,6 @@ impl Injector<'_> {
             }
             FaultKind::StallLink => return self.without_rollback(|this| this.stall_links(node)),
             FaultKind::Hold => return self.without_rollback(Self::hold_event_loop),
-            FaultKind::LateMachine | FaultKind::LossyMachine | FaultKind::StarvedMachine => {
-                return self.without_rollback(|this| this.slow_down(kind));
-            }
-            FaultKind::LoseZone => return self.fail_zone(true),
-            FaultKind::CutZone => return self.fail_zone(false),
             FaultKind::WipeInTurn => return self.wipe_in_turn(),
             FaultKind::SwapDisks => self.swap_disks(node)?,
             FaultKind::Clone => return self.without_rollback(Self::run_clone),

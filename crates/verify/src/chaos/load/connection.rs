@@ -7,10 +7,10 @@ use std::time::Duration;
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
-use tidemark_command::Reply;
 use tidemark_dpr::WorldLine;
+use tidemark_store::Reply;
 
-use super::resp::{Redis, TIMEOUT, outcome, session_command, value};
+use super::resp::{PATIENCE, Redis, outcome, session_command};
 use super::{Habit, Shared};
 use crate::history::{Ask, Outcome, SessionKind, SessionLog};
 
@@ -74,7 +74,7 @@ impl Player<'_> {
     fn reset(&mut self) -> bool {
         let sent = self.shared.now();
         let asked = self.redis.send(&[session_command(["RESET"])]);
-        let Ok(reply) = asked.and_then(|()| self.redis.receive(TIMEOUT)) else { return false };
+        let Ok(reply) = asked.and_then(|()| self.redis.receive(PATIENCE)) else { return false };
         let is_ok = reply == Reply::Status("OK".into());
         if !is_ok {
             let error = Outcome::Error(format!("SESSION RESET got {reply:?}").into());
@@ -88,8 +88,7 @@ impl Player<'_> {
             return (Ask::Info, session_command(["INFO"]));
         }
         let workload = &self.shared.workload;
-        let chain = self.shared.draw_chain(rng).filter(|_| rng.random_bool(0.25));
-        let op = chain.unwrap_or_else(|| workload.draw(self.habit.shard(rng, workload.shards())));
+        let op = workload.draw(self.habit.shard(rng, workload.shards()));
         (Ask::Do(op), workload.command(op).0)
     }
 
@@ -98,13 +97,10 @@ impl Player<'_> {
         let sent = self.shared.now();
         let mut is_open = self.redis.send(&commands).is_ok() && !hangs_up;
         for ask in asks {
-            let reply = is_open.then(|| self.redis.receive(TIMEOUT).ok()).flatten();
+            let reply = is_open.then(|| self.redis.receive(PATIENCE).ok()).flatten();
             is_open = reply.is_some();
             let silence = if hangs_up { Outcome::Dropped } else { Outcome::Unknown };
-            let outcome = reply.map_or(silence, |reply| match outcome(ask, &reply) {
-                Outcome::Value(_) => Outcome::Value(value(&self.shared.workload, ask, &reply)),
-                other => other,
-            });
+            let outcome = reply.map_or(silence, |reply| outcome(ask, &reply));
             match (ask, &outcome) {
                 (_, Outcome::Value(_)) => self.issued += 1,
                 (_, Outcome::Progress { committed, .. }) => self.committed = *committed,

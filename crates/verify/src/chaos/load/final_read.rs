@@ -1,6 +1,6 @@
 //! The end of a run: a write to every shard, to show that it commits, and a read of every key.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::{Result, ensure};
 use tidemark_client::{Answer, Call, Completion, Failure, Mode, Reactor};
@@ -11,16 +11,11 @@ use super::{SETTLE_TIMEOUT, Shared};
 use crate::history::{Ask, FinalRead, Key, Outcome, SessionKind, SessionLog, Words};
 
 const KEYS_PER_REQUEST: usize = 64;
-/// Once every shard serves, any chain that takes longer is read half done, and breaks promise 8.
-const TIME_TO_END_CHAINS: Duration = Duration::from_secs(2);
 
 pub fn run(shared: &Shared) -> Result<(Vec<SessionLog>, Vec<FinalRead>)> {
     let mut reader =
         Reader { reactor: shared.target.connect()?, deadline: Instant::now() + SETTLE_TIMEOUT };
     let probes = reader.probe(shared)?;
-    if shared.workload.has_chains() {
-        std::thread::sleep(TIME_TO_END_CHAINS);
-    }
     // An attempt that nobody waits for may still be on its way. If two passes agree, there was a
     // moment between them at which every key had these values.
     let keys = shared.workload.keys();
@@ -56,7 +51,7 @@ impl Reader {
             let now = shared.now();
             for (op, (result, wait)) in ops.into_iter().zip(fates) {
                 let mut log = SessionLog::new(SessionKind::Native);
-                record(workload, &mut log, sent, now, &[op], &result);
+                record(&mut log, sent, now, &[op], &result);
                 if let Some(Ok(_)) = wait {
                     log.record(
                         sent,
@@ -65,7 +60,7 @@ impl Reader {
                         Outcome::Progress { committed: 1, issued: Some(1) },
                     );
                 } else {
-                    wait.inspect(|wait| record(workload, &mut log, sent, now, &[], wait));
+                    wait.inspect(|wait| record(&mut log, sent, now, &[], wait));
                     shards.push(op.shard);
                 }
                 logs.push(log);

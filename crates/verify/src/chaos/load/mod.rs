@@ -4,7 +4,6 @@
 mod connection;
 mod final_read;
 mod native;
-mod queues;
 pub(super) mod resp;
 mod stock;
 mod token;
@@ -13,7 +12,7 @@ use std::net::SocketAddr;
 use std::num::NonZero;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicI64};
-use std::sync::{Arc, Mutex, OnceLock};
+use std::sync::{Arc, OnceLock};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
@@ -21,20 +20,17 @@ use anyhow::{Context, Result};
 use clap::ValueEnum;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use tidemark_client::{Multiplexer, Options, Reactor};
+use tidemark_client::{Options, Reactor, Switchboard};
 use tidemark_dpr::{ShardId, Time};
-use tidemark_proto::Trust;
-use tidemark_runtime::Security;
+use tidemark_wire::Trust;
+use tidemark_wire::net::Security;
 
 use self::stock::Library;
 pub use self::stock::LibraryName;
-use crate::history::{Disconnection, Extras, History, OpId, SessionLog, Workload};
-use crate::queues::{Actor, Ledger, Role};
+use crate::history::{Disconnection, Extras, History, SessionLog, Workload};
 
 /// How long the cluster has, once the load stops, to settle every session. Then again to be read.
 const SETTLE_TIMEOUT: Duration = Duration::from_secs(60);
-
-const CHAIN_SHARE: f64 = 0.2;
 
 /// Where the cluster is.
 #[derive(Clone, Debug)]
@@ -50,28 +46,28 @@ pub struct Target {
 
 impl Target {
     fn options(&self) -> Options {
-        let (seeds, security) = (self.seeds.clone(), self.security.clone());
-        // A firewall could not cut a link through shared memory.
-        Options { seeds, source_ip: None, security, tcp_only: true }
+        Options { seeds: self.seeds.clone(), source_ip: None, security: self.security.clone() }
     }
 
     fn connect<T>(&self) -> Result<Reactor<T>> {
-        with_view(Reactor::new(&self.options())?)
+        self.connect_through(None)
     }
-}
 
-fn with_view<T>(mut reactor: Reactor<T>) -> Result<Reactor<T>> {
-    reactor.wait_for_view(SETTLE_TIMEOUT).context("no worker answered")?;
-    Ok(reactor)
+    fn connect_through<T>(&self, switchboard: Option<&Switchboard>) -> Result<Reactor<T>> {
+        let mut reactor = match switchboard {
+            Some(switchboard) => Reactor::sharing(&self.options(), switchboard)?,
+            None => Reactor::new(&self.options())?,
+        };
+        reactor.wait_for_view(SETTLE_TIMEOUT).context("no worker answered")?;
+        Ok(reactor)
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
 pub struct Mix {
     pub native_clients: usize,
     /// With any, the native clients share their connections.
-    pub io_threads: Option<NonZero<usize>>,
-    /// Whether the native clients go through forwarders.
-    pub is_forwarded: bool,
+    pub couriers: Option<NonZero<usize>>,
     /// In all.
     pub native_sessions: usize,
     /// Half hold tokens, and half are connections. Each has a thread.
@@ -80,9 +76,6 @@ pub struct Mix {
     pub rate: u32,
     /// Native sessions only write, never pause, and go on sending after they are told of a loss.
     pub is_flood: bool,
-    pub has_chains: bool,
-    pub has_scripts: bool,
-    pub has_queues: bool,
 }
 
 /// Starts the libraries that were asked for. If none was, it starts those that it can.
@@ -110,24 +103,18 @@ struct Records {
 /// What the load's threads share.
 struct Shared {
     target: Target,
-    multiplexer: Option<Multiplexer>,
+    switchboard: Option<Switchboard>,
     mix: Mix,
     workload: Workload,
     began: Instant,
     is_stopping: AtomicBool,
     give_up_at: OnceLock<Instant>,
     in_flight: AtomicI64,
-    queues: Mutex<Ledger>,
 }
 
 impl Shared {
     fn now(&self) -> Time {
         Time(0) + self.began.elapsed()
-    }
-
-    /// A chain, if the next operation is to be one.
-    fn draw_chain(&self, rng: &mut SmallRng) -> Option<OpId> {
-        (self.mix.has_chains && rng.random_bool(CHAIN_SHARE)).then(|| self.workload.draw_chain())
     }
 
     fn is_stopping(&self) -> bool {
@@ -180,29 +167,24 @@ impl Load {
     pub fn start(target: Target, mix: Mix, libraries: Vec<Library>, seed: u64) -> Result<Load> {
         let mut reactor = target.connect::<()>()?;
         let settings = reactor.core().view().context("the view was lost")?.settings.clone();
-        let start = |io_threads| Multiplexer::start(Trust::Client, &target.options(), io_threads);
+        let start = |couriers| Switchboard::start(Trust::Client, &target.options(), couriers);
         let shared = Arc::new(Shared {
-            multiplexer: mix.io_threads.map(start).transpose()?,
+            switchboard: mix.couriers.map(start).transpose()?,
             target,
             mix,
-            workload: Workload::new(seed, settings.shards).with(Extras {
-                has_deletions: !mix.is_flood,
-                has_chains: mix.has_chains,
-                has_scripts: mix.has_scripts,
-                ..Extras::default()
-            }),
+            workload: Workload::new(seed, settings.shards)
+                .with(Extras { has_deletions: !mix.is_flood, ..Extras::default() }),
             began: Instant::now(),
             is_stopping: AtomicBool::new(false),
             give_up_at: OnceLock::new(),
             in_flight: AtomicI64::new(0),
-            queues: Mutex::default(),
         });
         let mut seeds = SmallRng::seed_from_u64(seed);
         let spawn = |n: usize| {
             let (shared, rng) = (shared.clone(), SmallRng::from_rng(&mut seeds));
             thread::spawn(move || {
                 let sessions = match n.checked_sub(mix.native_clients) {
-                    None => native::run(&shared, n, rng)?,
+                    None => native::run(&shared, rng)?,
                     Some(n) if n.is_multiple_of(2) => token::run(&shared, rng, None),
                     Some(_) => connection::run(&shared, rng),
                 };
@@ -214,13 +196,6 @@ impl Load {
         for library in libraries {
             let (shared, rng) = (shared.clone(), SmallRng::from_rng(&mut seeds));
             threads.push(thread::spawn(move || stock::run(&shared, &library, rng)));
-        }
-        for actor in Actor::cast(queues::PAUSE_MS).filter(|_| mix.has_queues) {
-            let (shared, rng) = (shared.clone(), SmallRng::from_rng(&mut seeds));
-            threads.push(thread::spawn(move || {
-                queues::run(&shared, actor, rng, || shared.has_given_up());
-                Ok(Records::default())
-            }));
         }
         Ok(Load { shared, max_loss: settings.max_loss, threads })
     }
@@ -252,18 +227,10 @@ impl Load {
             Default::default()
         });
         sessions.extend(probes);
-        if shared.mix.has_queues {
-            let (auditor, began) =
-                (Actor::new(Role::Auditor, true, 0, queues::PAUSE_MS), Instant::now());
-            queues::run(&shared, auditor, SmallRng::seed_from_u64(0), || {
-                began.elapsed() > SETTLE_TIMEOUT
-            });
-        }
         Ok(History {
             sessions,
             disconnections,
             final_reads,
-            queues: shared.queues.into_inner().expect("no client has panicked"),
             ..History::new(shared.workload, self.max_loss)
         })
     }

@@ -10,24 +10,18 @@ use rand::Rng;
 use rand::rngs::SmallRng;
 use smallvec::SmallVec;
 use tidemark_client::{Answer, Call, Completion, Failure, Mode, Reactor};
-use tidemark_command::Reply;
 use tidemark_dpr::{AckError, Session, Time, WorldLine};
+use tidemark_store::Reply;
 
-use super::{Habit, Shared, with_view};
-use crate::history::{Ask, OpId, Outcome, SessionKind, SessionLog, Value, Workload};
+use super::{Habit, Shared};
+use crate::history::{Ask, OpId, Outcome, SessionKind, SessionLog, Value};
 
 const MAX_OPS_PER_REQUEST: usize = 3;
 /// One request in ten has this deadline. The rest wait for as long as it takes.
 const DEADLINE: Duration = Duration::from_secs(1);
 
-/// `place` is its number among the native clients.
-pub fn run(shared: &Shared, place: usize, rng: SmallRng) -> Result<Vec<SessionLog>> {
-    let options = shared.target.options();
-    let reactor = with_view(match &shared.multiplexer {
-        Some(multiplexer) => Reactor::sharing(&options, multiplexer)?,
-        None if shared.mix.is_forwarded => Reactor::forwarded(&options, place)?,
-        None => Reactor::new(&options)?,
-    })?;
+pub fn run(shared: &Shared, rng: SmallRng) -> Result<Vec<SessionLog>> {
+    let reactor = shared.target.connect_through(shared.switchboard.as_ref())?;
     let mut client =
         Client { shared, rng, reactor, players: Vec::new(), due: BinaryHeap::new(), active: 0 };
     for _ in 0..shared.mix.native_sessions.div_ceil(shared.mix.native_clients) {
@@ -49,14 +43,7 @@ pub fn run(shared: &Shared, place: usize, rng: SmallRng) -> Result<Vec<SessionLo
         }
     }
     for player in client.players.iter_mut().filter(|player| player.session.is_none()) {
-        record(
-            &shared.workload,
-            &mut player.log,
-            player.sent,
-            shared.now(),
-            &player.ops,
-            &Err(Failure::InDoubt),
-        );
+        record(&mut player.log, player.sent, shared.now(), &player.ops, &Err(Failure::InDoubt));
     }
     Ok(client.players.into_iter().map(|player| player.log).collect())
 }
@@ -117,8 +104,6 @@ impl Client<'_> {
         let shard = player.habit.shard(rng, workload.shards());
         if is_flood {
             player.ops.push(workload.draw_write(shard));
-        } else if let Some(chain) = shared.draw_chain(rng) {
-            player.ops.push(chain);
         } else {
             player.ops.extend(
                 (0..rng.random_range(1..=MAX_OPS_PER_REQUEST)).map(|_| workload.draw(shard)),
@@ -127,7 +112,7 @@ impl Client<'_> {
         let mut commands = Vec::new();
         player.ops.iter().for_each(|&op| workload.command(op).encode(&mut commands));
         let deadline = (!is_flood && rng.random_bool(0.1)).then(|| now.time + DEADLINE);
-        let (shard, operations) = (workload.first_shard(player.ops[0]), player.ops.len() as u32);
+        let operations = player.ops.len() as u32;
         let call = Call { shard, commands: &commands, operations, mode: Mode::Native, deadline };
         shared.in_flight.fetch_add(1, Relaxed);
         reactor.core().submit(now, session, call, index);
@@ -137,7 +122,7 @@ impl Client<'_> {
         let (shared, player) = (self.shared, &mut self.players[index]);
         let (sent, now, is_wait) = (player.sent, shared.now(), player.ops.is_empty());
         shared.in_flight.fetch_sub(i64::from(!is_wait), Relaxed);
-        record(&shared.workload, &mut player.log, sent, now, &player.ops, &result);
+        record(&mut player.log, sent, now, &player.ops, &result);
         if result.is_ok() {
             player.is_settled = is_wait;
             if is_wait || self.rng.random_bool(0.1) {
@@ -184,7 +169,6 @@ impl Player {
 
 /// Records a request's operations one by one, or the failure of a wait.
 pub fn record(
-    workload: &Workload,
     log: &mut SessionLog,
     sent: Time,
     now: Time,
@@ -195,8 +179,7 @@ pub fn record(
         Ok(answer) => {
             let mut replies = replies(answer);
             for &op in ops {
-                let value =
-                    replies.next().map_or(Value::Garbled, |reply| workload.value(op, &reply));
+                let value = replies.next().map_or(Value::Garbled, |reply| Value::from(&reply));
                 log.record(sent, now, Ask::Do(op), Outcome::Value(value));
             }
             return;

@@ -1,27 +1,25 @@
 //! A blocking Redis connection, written apart from the gateway so that they share no mistake.
 
-use std::collections::VecDeque;
 use std::io::{self, BufRead, BufReader, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::time::Duration;
 
-use tidemark_command::Reply;
 use tidemark_dpr::{Rollback, WorldLine};
+use tidemark_store::Reply;
 
-use crate::history::{Ask, Outcome, Value, Words, Workload};
+use crate::history::{Ask, Outcome};
 
 pub const CONNECT_TIMEOUT: Duration = Duration::from_millis(300);
 /// Longer than any pause that the runner injects and the gateway's own timeout together.
-pub const TIMEOUT: Duration = Duration::from_secs(15);
+pub const PATIENCE: Duration = Duration::from_secs(15);
 
-/// With each unanswered command, how many replies come before its own.
-pub struct Redis(BufReader<TcpStream>, VecDeque<usize>);
+pub struct Redis(BufReader<TcpStream>);
 
 impl Redis {
     pub fn connect(gateway: SocketAddr, password: Option<&str>) -> io::Result<Redis> {
         let stream = TcpStream::connect_timeout(&gateway, CONNECT_TIMEOUT)?;
         stream.set_nodelay(true)?;
-        let mut redis = Redis(BufReader::new(stream), VecDeque::new());
+        let mut redis = Redis(BufReader::new(stream));
         if let Some(password) = password {
             redis.send(&[vec!["AUTH".into(), password.into()]])?;
             redis.receive(CONNECT_TIMEOUT)?;
@@ -37,38 +35,16 @@ impl Redis {
         !is_quiet || stream.set_nonblocking(false).is_err()
     }
 
-    /// A chain is one command here, as [`Words`] has it. What precedes it goes before its `EXEC`.
     pub fn send(&mut self, commands: &[Vec<String>]) -> io::Result<()> {
         let mut bytes = Vec::new();
-        for words in commands {
-            let at = words.iter().position(|word| word == Words::CHAIN).unwrap_or(words.len());
-            let Some(queued) = Words(words[at..].into()).transaction() else {
-                write_command(&mut bytes, words);
-                self.1.push_back(0);
-                continue;
-            };
-            write_command(&mut bytes, &["MULTI".into(), Words::CHAIN.into()]);
-            queued.iter().for_each(|command| write_command(&mut bytes, &command.0));
-            write_command(&mut bytes, &[&words[..at], &["EXEC".into()]].concat());
-            self.1.push_back(1 + queued.len());
-        }
+        commands.iter().for_each(|words| write_command(&mut bytes, words));
         self.0.get_mut().write_all(&bytes)
     }
 
-    /// Returns once there is something to receive, or the connection has closed.
-    pub fn wait(&mut self, timeout: Duration) -> io::Result<()> {
-        self.0.get_ref().set_read_timeout(Some(timeout))?;
-        self.0.fill_buf()?;
-        self.0.get_ref().set_read_timeout(Some(TIMEOUT))
-    }
-
     pub fn receive(&mut self, timeout: Duration) -> io::Result<Reply> {
-        let queued = self.1.pop_front().unwrap_or(0);
-        if self.0.buffer().is_empty() || queued > 0 {
+        if self.0.buffer().is_empty() {
             self.0.get_ref().set_read_timeout(Some(timeout))?;
         }
-        // If one of these is an error, so is the reply to `EXEC`.
-        (0..queued).try_for_each(|_| read_value(&mut self.0, &mut Vec::new()).map(drop))?;
         read_value(&mut self.0, &mut Vec::new())
     }
 }
@@ -89,7 +65,7 @@ pub fn read_value(input: &mut impl BufRead, raw: &mut Vec<u8>) -> io::Result<Rep
         ("+", _) => Reply::Status(rest.into()),
         ("-", _) => Reply::Error(rest.into()),
         (":", Ok(n)) => Reply::Int(n),
-        ("$" | "*", Ok(-1)) | ("_", _) => Reply::Nil,
+        ("$", Ok(-1)) | ("_", _) => Reply::Nil,
         ("$" | "=", Ok(length @ 0..)) => {
             let mut bytes = vec![0; length as usize + 2];
             input.read_exact(&mut bytes)?;
@@ -140,14 +116,6 @@ pub fn outcome(ask: Ask, reply: &Reply) -> Outcome {
         (Ask::Do(_) | Ask::Retry(_) | Ask::Stray(_), _) => Some(Outcome::Value(reply.into())),
     };
     understood.unwrap_or_else(|| Outcome::Error(format!("{reply:?}").into()))
-}
-
-/// What a result is, for the operation that was asked for.
-pub fn value(workload: &Workload, ask: Ask, reply: &Reply) -> Value {
-    match ask {
-        Ask::Do(op) | Ask::Retry(op) | Ask::Stray(op) => workload.value(op, reply),
-        Ask::Info | Ask::Ack(_) => reply.into(),
-    }
 }
 
 fn field(map: &[Reply], name: &str) -> Option<u64> {

@@ -9,10 +9,10 @@ use std::time::{Duration, Instant};
 
 use rand::Rng;
 use rand::rngs::SmallRng;
-use tidemark_command::Reply;
 use tidemark_dpr::{Time, WorldLine};
+use tidemark_store::Reply;
 
-use super::resp::{Redis, TIMEOUT, outcome, session_command, value};
+use super::resp::{PATIENCE, Redis, outcome, session_command};
 use super::stock::Client;
 use super::{Habit, Shared};
 use crate::history::{Ask, Event, OpId, Outcome, SessionKind, SessionLog};
@@ -83,7 +83,7 @@ impl Pool<'_> {
             self.abandoned.push_front(redis);
             self.abandoned.truncate(MAX_OVERDUE);
         }
-        let silence = if timeout < TIMEOUT { Outcome::Dropped } else { Outcome::Unknown };
+        let silence = if timeout < PATIENCE { Outcome::Dropped } else { Outcome::Unknown };
         (sent, reply.map_err(|_| silence))
     }
 
@@ -142,15 +142,14 @@ impl Player<'_, '_> {
 
     fn operate(&mut self, dice: u32) {
         let shared = self.pool.shared;
-        let (rng, workload) = (&mut self.pool.rng, &shared.workload);
-        let chain = if self.pool.stock.is_none() { shared.draw_chain(rng) } else { None };
-        let op = chain.unwrap_or_else(|| workload.draw(self.habit.shard(rng, workload.shards())));
+        let op =
+            shared.workload.draw(self.habit.shard(&mut self.pool.rng, shared.workload.shards()));
         let words = shared.workload.command(op).0;
         let first = self.command(&["DO"], &words);
         let (began, outcome) = match dice {
             // The reply comes, but the application acts as if it had not.
             120 | 121 => {
-                let (event, _) = self.attempt(Ask::Stray(op), first.clone(), TIMEOUT);
+                let (event, _) = self.attempt(Ask::Stray(op), first.clone(), PATIENCE);
                 self.log.record(event.sent, event.replied, Ask::Do(op), Outcome::Dropped);
                 self.log.events.push(event);
                 (None, Outcome::Dropped)
@@ -180,7 +179,7 @@ impl Player<'_, '_> {
     fn send_overdue(&mut self) {
         let index = self.pool.rng.random_range(0..self.overdue.len().max(1));
         if let Some((op, command)) = self.overdue.remove(index) {
-            let (event, _) = self.attempt(Ask::Stray(op), command, TIMEOUT);
+            let (event, _) = self.attempt(Ask::Stray(op), command, PATIENCE);
             self.log.events.push(event);
         }
     }
@@ -201,7 +200,7 @@ impl Player<'_, '_> {
 
     /// Makes a request whose answer counts.
     fn ask(&mut self, ask: Ask, before_token: &[&str], after_token: &[String]) -> Outcome {
-        let timeout = if self.pool.rng.random_bool(0.3) { IMPATIENCE } else { TIMEOUT };
+        let timeout = if self.pool.rng.random_bool(0.3) { IMPATIENCE } else { PATIENCE };
         let (event, token) = self.attempt(ask, self.command(before_token, after_token), timeout);
         if let Some(token) = token {
             self.token = token;
@@ -247,10 +246,7 @@ impl Player<'_, '_> {
             }
             (_, Ok(reply)) => match reply {
                 Reply::Array(pair) if pair.len() == 2 => match &pair[0] {
-                    Reply::Bulk(token) => (
-                        Some(token),
-                        Outcome::Value(value(&self.pool.shared.workload, ask, &pair[1])),
-                    ),
+                    Reply::Bulk(token) => (Some(token), Outcome::Value((&pair[1]).into())),
                     other => (None, Outcome::Error(format!("not a token: {other:?}").into())),
                 },
                 _ => (None, Outcome::Error(format!("no token: {reply:?}").into())),

@@ -7,7 +7,6 @@ pub mod auditor;
 pub mod native;
 pub mod operator;
 pub mod plain;
-pub mod queues;
 pub mod redis;
 pub mod shared;
 
@@ -50,8 +49,6 @@ pub struct Player {
     told: Option<WorldLine>,
     issued: u64,
     committed: u64,
-    /// In a story, the only operations that it sends, and when. The next is last.
-    plan: Option<Vec<(Time, OpId)>>,
 }
 
 impl Player {
@@ -70,7 +67,6 @@ impl Player {
             told: None,
             issued: 0,
             committed: 0,
-            plan: None,
         }
     }
 
@@ -91,13 +87,6 @@ impl Player {
         if env.is_settling {
             return (!self.is_settled()).then_some(Move::Wait(Duration::from_millis(200)));
         }
-        if let Some(plan) = &mut self.plan {
-            let next = plan.pop_if(|(at, _)| *at <= env.now);
-            if next.is_none() {
-                self.rest(env);
-            }
-            return next.map(|(_, op)| Move::Do(vec![op]));
-        }
         Some(match env.dice.within(0..30) {
             0..3 => Move::Info,
             3 => Move::Wait(env.dice.millis(1..200)),
@@ -106,19 +95,13 @@ impl Player {
     }
 
     fn draw(&self, env: &mut Env) -> Vec<OpId> {
-        if self.kind != SessionKind::Connection && env.wants_chain() {
-            return vec![env.history.workload.draw_chain()];
-        }
         let is_run = self.kind != SessionKind::Token && env.dice.chance(0.2);
         let mut shard = env.dice.pick(&self.shards);
         let draw = |_| {
             if self.kind == SessionKind::Connection && env.dice.chance(0.5) {
                 shard = env.dice.pick(&self.shards);
             }
-            match self.kind == SessionKind::Connection && env.wants_chain() {
-                true => env.history.workload.draw_chain(),
-                false => env.history.workload.draw(shard),
-            }
+            env.history.workload.draw(shard)
         };
         (0..if is_run { 3 } else { 1 }).map(draw).collect()
     }
@@ -147,9 +130,6 @@ impl Player {
 
     /// Thinks before its next move, and now and then sleeps through whatever happens.
     pub fn rest(&mut self, env: &mut Env) {
-        if self.plan.is_some() {
-            return self.due = Some(env.now + Duration::from_millis(1));
-        }
         let longest_us = if self.told.is_some() { 10_000 } else { env.shape.max_think_us };
         let think = env.dice.micros(200..longest_us);
         let is_sleepy = !env.is_settling && env.dice.chance(0.008);

@@ -1,8 +1,8 @@
 //! A game server with the native client.
 
 use tidemark_client::{Answer, Call, Completion, Core, Failure, Mode};
-use tidemark_command::Reply;
 use tidemark_dpr::{ClientId, Session, Time};
+use tidemark_store::Reply;
 
 use super::{Move, Player};
 use crate::history::{Ask, Outcome, SessionKind};
@@ -38,15 +38,6 @@ impl GameServer {
         self
     }
 
-    /// One player, who sends these operations and no others, each no sooner than its time.
-    #[cfg(test)]
-    pub fn following(env: &mut Env, plan: Vec<(Time, crate::history::OpId)>) -> GameServer {
-        let mut server = GameServer::new(env, 1);
-        let (player, _) = &mut server.players[0];
-        (player.plan, player.due) = (Some(plan.into_iter().rev().collect()), Some(env.now));
-        server
-    }
-
     fn play(&mut self, env: &mut Env, me: Me, index: usize) {
         let (player, slot) = &mut self.players[index];
         let Some(what) = player.next(env) else { return };
@@ -57,8 +48,7 @@ impl GameServer {
             Move::Do(ref ops) => {
                 let mut commands = Vec::new();
                 ops.iter().for_each(|&op| env.history.workload.command(op).encode(&mut commands));
-                let (shard, operations) =
-                    (env.history.workload.first_shard(ops[0]), ops.len() as u32);
+                let (shard, operations) = (ops[0].shard, ops.len() as u32);
                 let deadline = deadline.filter(|_| index.is_multiple_of(2));
                 let call =
                     Call { shard, commands: &commands, operations, mode: Mode::Native, deadline };

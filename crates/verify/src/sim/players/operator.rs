@@ -3,14 +3,14 @@
 use std::time::Duration;
 
 use tidemark_dpr::{Time, Version};
-use tidemark_proto::{CoordinatorToOperator, Event, Frames, Link, Links, OperatorToCoordinator};
+use tidemark_wire::{Event, Frame, Frames, Link, Links, Message};
 
 use crate::sim::env::Env;
 use crate::sim::network::Me;
 use crate::sim::process::{Inbox, Program, Wires};
 
 const ASK_EVERY: Duration = Duration::from_millis(100);
-const TIMEOUT: Duration = Duration::from_millis(400);
+const PATIENCE: Duration = Duration::from_millis(400);
 
 #[derive(Default)]
 pub struct Operator {
@@ -33,9 +33,8 @@ impl Operator {
     fn hear(&mut self, env: &mut Env, link: Link, bytes: &[u8]) {
         let line = self.lines.iter_mut().flatten().find(|(open, _)| *open == link);
         let Some(asked) = line.and_then(|(_, asked)| asked.take()) else { return };
-        let Some(CoordinatorToOperator::Status(status)) = Frames(bytes).next_message() else {
-            return;
-        };
+        let Some(Ok(Frame::Message(message))) = Frames(bytes).next() else { return };
+        let Message::Status(status) = *message else { return };
 
         let committed: Vec<_> = status.shards.iter().map(|shard| shard.committed).collect();
         let reaches =
@@ -52,14 +51,12 @@ impl Operator {
     }
 
     /// A drain may be refused, so every other question is for the status alone.
-    fn question(env: &mut Env) -> OperatorToCoordinator {
+    fn question(env: &mut Env) -> Message {
         let mut draining = env.status.iter().flat_map(|(_, status)| status.draining.clone());
         match (draining.find(|&node| Some(node) != env.draining), env.draining) {
-            (Some(unwanted), _) => OperatorToCoordinator::SetDraining(unwanted, false),
-            (None, Some(node)) if env.dice.chance(0.5) => {
-                OperatorToCoordinator::SetDraining(node, true)
-            }
-            _ => OperatorToCoordinator::GetStatus,
+            (Some(unwanted), _) => Message::SetDraining(unwanted, false),
+            (None, Some(node)) if env.dice.chance(0.5) => Message::SetDraining(node, true),
+            _ => Message::GetStatus,
         }
     }
 }
@@ -76,7 +73,7 @@ impl Program for Operator {
             self.lines.resize(env.shape.coordinators, None);
             for (line, address) in self.lines.iter_mut().zip(env.coordinators()) {
                 let is_dead = |(link, asked): &mut (Link, Option<Asked>)| {
-                    let is_late = asked.as_ref().is_some_and(|it| env.now - it.at > TIMEOUT);
+                    let is_late = asked.as_ref().is_some_and(|it| env.now - it.at > PATIENCE);
                     is_late || !self.links.is_open(*link)
                 };
                 line.take_if(is_dead).inspect(|&(link, _)| self.links.close(link));

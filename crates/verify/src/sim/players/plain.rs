@@ -1,14 +1,14 @@
 //! A Redis client that pipelines plain commands on the fast or the durable port.
 //!
-//! Now and then it joins two `GET`s or `SET`s for different shards into an `MGET` or `MSET`. They
-//! are recorded as two operations, since such a command is atomic for each slot only.
+//! Now and then it joins two `GET`s or `SET`s for different shards into an `MGET` or `MSET`. They are
+//! recorded as two operations, since such a command is atomic for each slot only.
 
 use std::collections::VecDeque;
 
-use tidemark_command::Reply;
 use tidemark_dpr::probe::reached;
 use tidemark_dpr::{ShardId, Time};
-use tidemark_gateway::Port;
+use tidemark_server::gateway::Port;
+use tidemark_store::Reply;
 
 use super::redis::{GRACE, interpret, is_queueing, parse, render, render_as};
 use crate::history::{Ask, OpId, Outcome, SessionKind, SessionLog};
@@ -32,14 +32,14 @@ pub struct PlainClient {
     /// When it next sends, until the run settles.
     due: Option<Time>,
     /// When it gives up on the oldest command.
-    timeout: Time,
+    patience: Time,
 }
 
 impl PlainClient {
     pub fn new(env: &mut Env, port: Port) -> PlainClient {
         let (socket, log, asked, unjoined) = Default::default();
         let due = Some(env.now + env.dice.millis(1..50));
-        PlainClient { port, socket, log, asked, unjoined, due, timeout: Time(0) }
+        PlainClient { port, socket, log, asked, unjoined, due, patience: Time(0) }
     }
 
     /// Sends only these operations, at once, to the gateway at this address.
@@ -54,7 +54,7 @@ impl PlainClient {
         let mut client = PlainClient { due: None, ..PlainClient::new(env, port) };
         let socket = env.connect(me, to);
         client.begin_log(env, socket);
-        client.timeout = env.now + env.shape.op_timeout + GRACE;
+        client.patience = env.now + env.shape.op_timeout + GRACE;
         let commands = ops.iter().map(|&op| render_as("", &env.history.workload.command(op)));
         env.send(socket, commands.collect::<String>().into());
         client.asked.extend(ops.iter().map(|&op| (env.now, vec![op])));
@@ -70,14 +70,12 @@ impl PlainClient {
             return;
         }
         if self.asked.is_empty() {
-            self.timeout = env.now + env.shape.op_timeout + GRACE;
+            self.patience = env.now + env.shape.op_timeout + GRACE;
         }
         let shards: Vec<_> = ShardId::all(env.shape.settings.shards).collect();
         let (mut bytes, mut shard) = (String::new(), env.dice.pick(&shards));
         for _ in 0..env.dice.pick(&[1, 1, 2, 6]) {
-            let is_chain = env.wants_chain() && env.dice.chance(0.3);
-            let workload = &env.history.workload;
-            let op = if is_chain { workload.draw_chain() } else { workload.draw(shard) };
+            let op = env.history.workload.draw(shard);
             bytes += &self.ask(env, op);
             if env.dice.chance(0.4) {
                 shard = env.dice.pick(&shards);
@@ -138,7 +136,7 @@ impl PlainClient {
             return;
         }
         let (sent, ops) = self.asked.pop_front().expect("it has a front");
-        self.timeout = env.now + env.shape.op_timeout + GRACE;
+        self.patience = env.now + env.shape.op_timeout + GRACE;
         let is_timeout =
             |error: &str| ["TRYAGAIN", "INDOUBT"].iter().any(|it| error.starts_with(it));
         let is_early = env.now - sent < env.shape.op_timeout;
@@ -199,11 +197,11 @@ impl Program for PlainClient {
                 _ => self.hang_up(env),
             }
         }
-        if !self.asked.is_empty() && self.timeout <= env.now {
+        if !self.asked.is_empty() && self.patience <= env.now {
             self.hang_up(env);
         }
         self.play(env, me);
-        let timeout = self.asked.front().map(|_| self.timeout);
-        self.due.into_iter().chain(timeout).min()
+        let patience = self.asked.front().map(|_| self.patience);
+        self.due.into_iter().chain(patience).min()
     }
 }

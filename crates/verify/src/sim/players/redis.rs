@@ -3,17 +3,16 @@
 //! A token player sometimes has an attempt held up in the network, gives up on it, and retries
 //! elsewhere. It keeps listening to the first connection, so that the late reply is checked too.
 //!
-//! Or it repeats the `DO`, as a stock client does unseen. It keeps to the documented limits of
-//! that: it takes `OOM` for doubt, and gives the session up if a rollback takes the repeat's
-//! answer.
+//! Or it repeats the `DO`, as a stock client does unseen. It keeps to the documented limits of that:
+//! it takes `OOM` for doubt, and gives the session up if a rollback takes the repeat's answer.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use tidemark_command::Reply;
 use tidemark_dpr::probe::reached;
 use tidemark_dpr::{Rollback, ShardId, Time, WorldLine};
-use tidemark_gateway::Port;
+use tidemark_server::gateway::Port;
+use tidemark_store::Reply;
 
 use super::{Move, Player};
 use crate::history::{Ask, OpId, Outcome, SessionKind, Words, Workload};
@@ -31,7 +30,7 @@ pub struct RedisClient {
     /// What has been asked on `socket`, oldest first. `None` is `SESSION NEW` or `SESSION RESET`.
     asked: VecDeque<(Time, Option<Ask>)>,
     /// When it stops waiting, and what it then records.
-    timeout: Option<(Time, Outcome)>,
+    patience: Option<(Time, Outcome)>,
     /// Other connections, each with one request whose answer the player does not go by.
     strays: BTreeMap<Socket, (Time, Ask)>,
     /// The `DO` that awaits its answer, if it would be repeated.
@@ -48,7 +47,7 @@ impl RedisClient {
             token: None,
             socket: None,
             asked,
-            timeout: None,
+            patience: None,
             strays,
             repeatable: None,
             repeated: None,
@@ -86,9 +85,9 @@ impl RedisClient {
         self.repeatable = (is_do && env.dice.chance(0.5)).then(|| lines[0].1.clone());
         let socket = self.send(env, me, lines);
 
-        let is_disk_job = self.has_token() && matches!(what, Move::Do(_) | Move::Retry(_));
-        if is_disk_job && !env.is_settling && env.dice.chance(env.shape.impatience) {
-            self.timeout = Some((env.now + env.dice.micros(50..50_000), Outcome::Dropped));
+        let is_errand = self.has_token() && matches!(what, Move::Do(_) | Move::Retry(_));
+        if is_errand && !env.is_settling && env.dice.chance(env.shape.impatience) {
+            self.patience = Some((env.now + env.dice.micros(50..50_000), Outcome::Dropped));
             if env.dice.chance(0.6) {
                 env.network.hold(socket, env.now + env.dice.millis(4..1500));
             }
@@ -119,7 +118,7 @@ impl RedisClient {
             self.asked.push_back((env.now, ask));
         }
         env.send(socket, bytes.into());
-        self.timeout = Some((env.now + env.shape.op_timeout * timeouts + GRACE, Outcome::Unknown));
+        self.patience = Some((env.now + env.shape.op_timeout * timeouts + GRACE, Outcome::Unknown));
         socket
     }
 
@@ -170,14 +169,14 @@ impl RedisClient {
             self.hang_up(env, Outcome::Dropped);
             self.start_over(env);
         } else if self.asked.is_empty() {
-            self.timeout = None;
+            self.patience = None;
             self.player.rest(env);
         }
     }
 
     /// The repeat's answer was lost and nothing before it was, or the token has expired before that
-    /// could be told. So the other attempt may run in its place, and all that can be checked is
-    /// that it does so once at most.
+    /// could be told. So the other attempt may run in its place, and all that can be checked is that
+    /// it does so once at most.
     fn give_up_on_repeat(&mut self, env: &mut Env, op: OpId) {
         let events = &mut env.history.sessions[self.player.log].events;
         let answered = events.iter().rposition(|event| event.ask == Ask::Do(op));
@@ -210,7 +209,7 @@ impl RedisClient {
             }
             _ => env.close(socket),
         }
-        if self.timeout.take().is_some() || !self.asked.is_empty() {
+        if self.patience.take().is_some() || !self.asked.is_empty() {
             self.player.rest(env);
         }
         for (sent, ask) in self.asked.drain(..) {
@@ -248,14 +247,14 @@ impl Program for RedisClient {
                 _ => {}
             }
         }
-        if let Some((_, outcome)) = self.timeout.take_if(|(until, _)| *until <= env.now) {
+        if let Some((_, outcome)) = self.patience.take_if(|(until, _)| *until <= env.now) {
             self.lose_connection(env, me, outcome);
         }
         if self.player.told.is_some() && !was_told {
             self.try_every_door(env, me);
         }
         self.play(env, me);
-        self.player.due.or(self.timeout.as_ref().map(|(until, _)| *until))
+        self.player.due.or(self.patience.as_ref().map(|(until, _)| *until))
     }
 }
 
@@ -328,9 +327,7 @@ pub fn render_ask(workload: &Workload, token: &str, ask: Ask, what: &Move) -> St
 pub fn render_as(prefix: &str, words: &Words) -> String {
     let Some(commands) = words.transaction() else { return render(&format!("{prefix} {words}")) };
     let queued: String = commands.iter().map(|command| render(&command.to_string())).collect();
-    render(if words.is_chain() { "MULTI CHAIN" } else { "MULTI" })
-        + &queued
-        + &render(&format!("{prefix} EXEC"))
+    render("MULTI") + &queued + &render(&format!("{prefix} EXEC"))
 }
 
 pub fn render(line: &str) -> String {

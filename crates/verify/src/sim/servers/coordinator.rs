@@ -1,12 +1,10 @@
 //! A [`Coordinator`], and its thread that waits on the store.
 
-use std::time::Duration;
-
-use tidemark_coordinator::{Coordinator, CoordinatorConfig, StoreReply, StoreRequest};
 use tidemark_dpr::probe::reached;
 use tidemark_dpr::{NodeId, Time};
-use tidemark_membership::LARGE_CLUSTER_WORKERS;
-use tidemark_node::Knobs;
+use tidemark_server::coordinator::{
+    CROWD, Coordinator, CoordinatorConfig, StoreReply, StoreRequest,
+};
 
 use crate::sim::env::{COORDINATOR_PORT, Env, STORE_HOST};
 use crate::sim::network::{Me, address};
@@ -41,10 +39,9 @@ impl CoordinatorProcess {
             latecomers: Vec::new(),
             is_store_shared: env.shape.coordinators > 1,
             balance_above: env.shape.balance_above,
-            slow_above: Some(Duration::from_millis(Knobs::default().slow_above_ms)),
             evict_stalled_after: env.shape.evict_stalled_after,
             min_checkpoint: env.shape.min_checkpoint,
-            large_above: if env.shape.is_large { 0 } else { LARGE_CLUSTER_WORKERS },
+            crowd_above: if env.shape.is_crowd { 0 } else { CROWD },
             entropy: std::array::from_fn(|_| env.dice.bits() as u8),
         };
         env.network.listen(address(me.host, COORDINATOR_PORT), me.pid);

@@ -5,17 +5,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidemark_client::Core;
-use tidemark_command::Reply;
 use tidemark_dpr::{ClientId, Time};
-use tidemark_gateway::{ConnectionId, Gateway, GatewayConfig, Port, Ports, Tag};
+use tidemark_server::gateway::{ConnectionId, Gateway, GatewayConfig, Port, Ports, Tag};
 
 use crate::sim::env::{Env, GATEWAY_PORT};
 use crate::sim::network::{Arrival, Me, Socket, address};
 use crate::sim::players::plain::LONGEST_WAIT_MS;
 use crate::sim::players::redis::parse;
 use crate::sim::process::{Inbox, Program, Wires};
-
-const SUBSCRIBING: [&str; 2] = ["SUBSCRIBE", "PSUBSCRIBE"];
 
 pub struct GatewayProcess {
     gateway: Gateway,
@@ -24,7 +21,7 @@ pub struct GatewayProcess {
     ids: BTreeMap<Socket, ConnectionId>,
     /// By id.
     sockets: Vec<Option<Socket>>,
-    /// Those that it may close: their clients have closed them, or have subscribed.
+    /// Those whose clients have closed them.
     left: BTreeSet<Socket>,
     /// For the connections to the fast and durable ports.
     owed: BTreeMap<Socket, Owed>,
@@ -34,51 +31,25 @@ pub struct GatewayProcess {
 /// one that is paused or cut off, so this is checked at the gateway.
 #[derive(Debug, Default)]
 struct Owed {
-    /// A command counts as arriving when its [own wait](own_wait) ends.
     arrivals: VecDeque<Time>,
     last_reply: Time,
     overdue_since: Option<Time>,
-    /// Such a command may then ask the workers once more, with a timeout of its own.
-    has_another_attempt: bool,
 }
 
 impl Owed {
     /// A gateway that wakes from a pause gives an overdue command a quarter of the timeout more.
     fn is_stuck(&mut self, now: Time, op_timeout: Duration) -> bool {
         let limit = op_timeout + Duration::from_millis(LONGEST_WAIT_MS);
-        let is_overdue =
-            self.arrivals.front().is_some_and(|&came| now > came.max(self.last_reply) + limit);
-        if is_overdue && std::mem::take(&mut self.has_another_attempt) {
-            self.last_reply = now;
-            return false;
-        }
-        self.overdue_since = is_overdue.then(|| self.overdue_since.unwrap_or(now));
+        let is_overdue = |&came: &Time| now > came.max(self.last_reply) + limit;
+        let since = self.overdue_since.unwrap_or(now);
+        self.overdue_since = self.arrivals.front().is_some_and(is_overdue).then_some(since);
         self.overdue_since.is_some_and(|since| now > since + op_timeout / 3)
     }
 }
 
 /// Simulated processes write only whole commands and whole replies.
-fn values_in(mut bytes: &[u8]) -> impl Iterator<Item = Reply> {
-    std::iter::from_fn(move || (!bytes.is_empty()).then(|| parse(&mut bytes)))
-}
-
-/// The words of a command or a published message, if its first is one of these.
-fn words_of<'a>(value: &'a Reply, names: &[&str]) -> Option<&'a [Reply]> {
-    let Reply::Array(words) = value else { return None };
-    let Reply::Bulk(first) = words.first()? else { return None };
-    names.iter().any(|name| name.as_bytes() == &first[..]).then_some(words)
-}
-
-/// How long a command may wait for data, or for silent workers, before its timeout even starts.
-fn own_wait(command: &Reply) -> Option<Duration> {
-    const LONGER_THAN_ANY_RUN: Duration = Duration::from_secs(86_400);
-    /// A listener gives up on a worker after two seconds, and looks twice a second.
-    const LONGEST_CONFIRMATION: Duration = Duration::from_millis(2500);
-    let Some([.., Reply::Bulk(timeout)]) = words_of(command, &["BLMOVE"]) else {
-        return words_of(command, &SUBSCRIBING).map(|_| LONGEST_CONFIRMATION);
-    };
-    let seconds = String::from_utf8_lossy(timeout).parse().expect("a timeout is a number");
-    Some(if seconds == 0.0 { LONGER_THAN_ANY_RUN } else { Duration::from_secs_f64(seconds) })
+fn values_in(mut bytes: &[u8]) -> usize {
+    std::iter::from_fn(|| (!bytes.is_empty()).then(|| parse(&mut bytes))).count()
 }
 
 impl GatewayProcess {
@@ -121,11 +92,8 @@ impl GatewayProcess {
             let unsent = Bytes::copy_from_slice(self.gateway.unsent(id));
             if !unsent.is_empty() {
                 if let Some(owed) = self.owed.get_mut(&socket) {
-                    let is_reply = |it: &Reply| words_of(it, &["message", "pmessage"]).is_none();
-                    for _ in values_in(&unsent).filter(is_reply) {
-                        owed.arrivals.pop_front().expect("a gateway answers only what it is asked");
-                        owed.last_reply = env.now;
-                    }
+                    owed.arrivals.drain(..values_in(&unsent));
+                    owed.last_reply = env.now;
                 }
                 self.gateway.handle_sent(id, unsent.len());
                 env.send(socket, unsent);
@@ -160,12 +128,7 @@ impl Program for GatewayProcess {
                 }
                 (Arrival::Data(bytes), Some(id)) => {
                     if let Some(owed) = self.owed.get_mut(&socket) {
-                        for command in values_in(&bytes) {
-                            let wait = own_wait(&command);
-                            owed.arrivals.push_back(env.now + wait.unwrap_or_default());
-                            owed.has_another_attempt = wait.is_some();
-                            self.left.extend(words_of(&command, &SUBSCRIBING).map(|_| socket));
-                        }
+                        owed.arrivals.extend(std::iter::repeat_n(env.now, values_in(&bytes)));
                     }
                     self.gateway.handle_input(id, &bytes);
                 }

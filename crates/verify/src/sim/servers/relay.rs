@@ -2,7 +2,7 @@
 //! is a process, so that it can also fail alone.
 
 use tidemark_dpr::Time;
-use tidemark_membership::Relay;
+use tidemark_server::relay::Relay;
 
 use crate::sim::env::{Env, RELAY_PORT};
 use crate::sim::network::{Me, address};
@@ -16,7 +16,7 @@ pub struct RelayProcess {
 impl RelayProcess {
     pub fn new(env: &mut Env, me: Me) -> RelayProcess {
         env.network.listen(address(me.host, RELAY_PORT), me.pid);
-        let relay = Relay::new(env.coordinators(), env.timing());
+        let relay = Relay::new(&env.coordinators(), env.shape.settings.lease);
         RelayProcess { relay, wires: Wires::default() }
     }
 }

@@ -1,4 +1,4 @@
-//! A [`Worker`], and the threads that run its disk jobs.
+//! A [`Worker`], its [`Lifeline`], and the threads that run its disk errands.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -6,14 +6,16 @@ use std::time::Duration;
 use tidemark_dpr::probe::reached;
 use tidemark_dpr::{Incarnation, ShardId, Time};
 use tidemark_log::Volume;
-use tidemark_node::OnCrash;
-use tidemark_proto::{Member, Show, Verdict, WorkerId};
-use tidemark_worker::{DiskJob, Disks, Exit, Finished, MarkFile, Worker, WorkerConfig};
+use tidemark_server::node::OnCrash;
+use tidemark_server::worker::{
+    Disks, Errand, Exit, Finished, Lifeline, MarkFile, Worker, WorkerConfig,
+};
+use tidemark_wire::{Member, Show, Verdict, WorkerId};
 
 use crate::sim::env::{Env, worker_address};
 use crate::sim::network::{Arrival, Me, Socket};
 use crate::sim::process::{Inbox, Program, Wires};
-use crate::sim::shape::{Weather, draw_tuning, may_outrun, tune_for_chains};
+use crate::sim::shape::{Weather, draw_tuning, may_outrun};
 use crate::sim::tail::{Countdown, MappedTail, TailBytes};
 
 /// A tail that never overflows, and one that often does.
@@ -29,6 +31,8 @@ pub struct WorkerProcess {
     held_until: Time,
     countdown: Countdown,
     dies_by: Option<Time>,
+    lifeline: Lifeline,
+    lifeline_wires: Wires,
     disks: Disks,
     /// The part of the disks' count of bytes read that has had its time.
     bytes_read: u64,
@@ -37,9 +41,9 @@ pub struct WorkerProcess {
     threads: Vec<(Time, DiskThread)>,
 }
 
-/// A disk job takes effect at one instant, and its results come back at a later one.
+/// An errand takes effect at one instant, and its results come back at a later one.
 enum DiskThread {
-    Starting(DiskJob),
+    Starting(Errand),
     /// It has this many bytes of a load still to read, as far as anyone else can tell.
     Reading(Finished, u64),
     Returning(Finished),
@@ -55,25 +59,28 @@ impl WorkerProcess {
         };
         let dead = machine.dead.iter().filter(|(id, _)| *id == worker);
         let marks = MarkFile::new(Arc::new(machine.disk.clone()), worker.index);
-        let mut config = WorkerConfig {
+        let config = WorkerConfig {
             worker,
             member: Member { address, incarnation },
             node_workers: machine.workers,
-            zone: env.zone_name(me.host),
             dead: dead.map(|&(_, incarnation)| incarnation).collect(),
-            routes: env.topology().routes_from(worker),
-            timing: env.timing(),
+            coordinators: env.coordinators(),
+            relays: env.relays_for(worker),
             on_disk: ShardId::all(env.shape.settings.shards).filter(has_files).collect(),
             disk: Default::default(),
             mark: marks.newest(),
             tuning: (env.shape.retune)(draw_tuning(&mut env.dice)),
         };
-        if env.shape.extras.has_chains {
-            tune_for_chains(&mut config.tuning, env.shape.op_timeout, &mut env.dice);
-        }
         env.may_outrun.insert(config.worker, may_outrun(&config.tuning, env.shape.max_disk_us));
         env.network.listen(address, me.pid);
         let mut process = WorkerProcess {
+            lifeline: Lifeline::new(
+                worker,
+                &config.coordinators,
+                &config.relays,
+                env.shape.settings.lease,
+            ),
+            lifeline_wires: Wires::default(),
             disks: Disks::new(Arc::new(machine.disk.clone()), &config),
             bytes_read: 0,
             marks,
@@ -104,15 +111,25 @@ impl WorkerProcess {
         self.countdown.step().then(|| self.wires.flush(links, env, me)).is_some()
     }
 
+    fn run_lifeline(&mut self, env: &mut Env, me: Me) -> Option<Time> {
+        let (lifeline, wires) = (&mut self.lifeline, &mut self.lifeline_wires);
+        let own: Vec<_> = self.unread.extract_if(.., |(socket, _)| wires.has(*socket)).collect();
+        let events = wires.events(lifeline.links(), own.into_iter());
+        events.iter().for_each(|event| lifeline.handle_event(event));
+        lifeline.tick(env.clock(me).time);
+        wires.flush(lifeline.links(), env, me);
+        env.true_time(me, Some(lifeline.next_deadline()))
+    }
+
     fn run_disks(&mut self, env: &mut Env, me: Me) {
         let stalled_until = env.machines[me.host].disk_stalled_until;
         let due: Vec<_> = self.threads.extract_if(.., |(due, _)| *due <= env.now).collect();
         for (_, thread) in due {
             match thread {
                 _ if env.now < stalled_until => self.threads.push((stalled_until, thread)),
-                DiskThread::Starting(disk_job) => {
+                DiskThread::Starting(errand) => {
                     let (meter, before) = (self.disks.meter(), self.disks.meter().bytes());
-                    let finished = disk_job.run();
+                    let finished = errand.run();
                     self.read_on(env, me, finished, meter.bytes() - before);
                 }
                 DiskThread::Reading(finished, bytes) => self.read_on(env, me, finished, bytes),
@@ -122,8 +139,7 @@ impl WorkerProcess {
                 }
                 DiskThread::Judged(verdict) => self.worker.handle_verdict(verdict),
                 DiskThread::Returning(finished) => {
-                    let took = env.machines[me.host].disk_delay;
-                    for (shard, done) in self.disks.handle_finished(finished, took) {
+                    for (shard, done) in self.disks.handle_finished(finished) {
                         self.worker.handle_disk(env.clock(me), shard, done);
                     }
                 }
@@ -132,8 +148,7 @@ impl WorkerProcess {
         self.worker.handle_bytes_read(self.bytes_read);
     }
 
-    /// Lets a disk job read the next KiB of the `bytes` that it has left, or all if reads are
-    /// quick.
+    /// Lets an errand read the next KiB of the `bytes` that it has left, or all if reads are quick.
     fn read_on(&mut self, env: &mut Env, me: Me, finished: Finished, bytes: u64) {
         let time = env.machines[me.host].read_time_per_kib;
         let step = if time.is_zero() { bytes } else { bytes.min(1024) };
@@ -152,13 +167,13 @@ impl WorkerProcess {
             return;
         }
         if let Some(show) = self.worker.poll_show() {
-            // It is one write and one sync, where a disk job may be many.
+            // It is one write and one sync, where an errand may be many.
             let due = env.now + env.disk_time() / 2 + env.machines[me.host].disk_delay;
             self.threads.push((due, DiskThread::Judging(show)));
         }
-        while let Some(disk_job) = self.disks.poll_disk_job() {
+        while let Some(errand) = self.disks.poll_errand() {
             let due = env.now + env.disk_time() + env.machines[me.host].disk_delay;
-            self.threads.push((due, DiskThread::Starting(disk_job)));
+            self.threads.push((due, DiskThread::Starting(errand)));
         }
     }
 }
@@ -170,13 +185,11 @@ impl Program for WorkerProcess {
             self.countdown.start(0);
             return None;
         }
+        let sign_at = self.run_lifeline(env, me);
         if env.now < self.held_until {
-            return Some(self.dies_by.map_or(self.held_until, |by| by.min(self.held_until)));
+            return sign_at.min(Some(self.held_until));
         }
         let now = env.clock(me);
-        if env.machines[me.host].is_saturated {
-            self.worker.note_saturation(now.time);
-        }
         // At the limit, deletions and expiries keep making a little room.
         let is_full = env.now < env.machines[me.host].memory_full_until && env.dice.chance(0.6);
         self.worker.limit_memory(is_full.then_some(0));
@@ -195,7 +208,11 @@ impl Program for WorkerProcess {
             Some(Exit::Stopped) => {}
         }
         let disks = self.threads.iter().map(|&(due, _)| due);
-        disks.chain(self.dies_by).chain(env.true_time(me, self.worker.next_deadline())).min()
+        disks
+            .chain(sign_at)
+            .chain(self.dies_by)
+            .chain(env.true_time(me, self.worker.next_deadline()))
+            .min()
     }
 
     fn is_done(&self) -> bool {
@@ -218,10 +235,10 @@ impl Program for WorkerProcess {
     fn die(&mut self, env: &mut Env, me: Me) {
         let disk = &env.machines[me.host].disk;
         for (_, thread) in self.threads.drain(..) {
-            let DiskThread::Starting(disk_job) = thread else { continue };
+            let DiskThread::Starting(errand) = thread else { continue };
             reached("disk: killed inside a batch of writes");
             disk.fail_after(env.dice.within(0..10) as u64);
-            disk_job.run();
+            errand.run();
             disk.fail_after(u64::MAX);
         }
     }

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use tidemark_dpr::{NodeId, WorldLine};
-use tidemark_proto::Trust;
-use tidemark_worker::Tuning;
+use tidemark_server::worker::Tuning;
+use tidemark_wire::Trust;
 
 use super::long_jobs::{guards_against, play_until};
 use super::repairs::{black_out, copies_on};
@@ -81,27 +81,6 @@ fn a_full_disk_takes_writes_again_once_space_is_freed() {
 }
 
 #[test]
-fn with_one_copy_a_drain_turns_from_a_node_whose_disk_is_full_to_another() {
-    for seed in 0..4 {
-        let world = &mut cluster_with(seed, 3, 1, 1, |shape| {
-            (shape.settings.shards, shape.roaming) = (6, 6);
-            shape.evict_stalled_after = Some(Duration::from_secs(4));
-        });
-        allow_rollbacks(world);
-        world.env.machines[1].disk.set_full(true);
-        play(world, 7000);
-        world.env.draining = Some(NodeId(2));
-        play(world, 3000);
-        let mut problems = status(world).shards.iter().filter_map(|it| it.problem.as_ref());
-        assert!(problems.any(|it| it.starts_with("about to move to node 1: node 1 failed")));
-        play_until(world, 30, |world| copies_on(world, 2) == 0);
-        world.env.machines[1].disk.heal();
-        world.env.history.faults[0].ended = world.env.now;
-        finish(world).unwrap();
-    }
-}
-
-#[test]
 fn shards_that_are_only_in_memory_over_a_full_disk_are_saved_by_a_drain() {
     for seed in 0..4 {
         let world = &mut with_one_copy(seed);
@@ -113,8 +92,8 @@ fn shards_that_are_only_in_memory_over_a_full_disk_are_saved_by_a_drain() {
 }
 
 /// A worker dies over a full disk. The next one serves its shards, but cannot take their newest
-/// blocks out of the dead one's shared log. Then it dies too.
-fn inherit_a_shared_log_on_a_full_disk(seed: u64) -> Result<(), String> {
+/// blocks out of the dead one's spool. Then it dies too.
+fn inherit_a_spool_on_a_full_disk(seed: u64) -> Result<(), String> {
     let world = &mut cluster_with(seed, 1, 1, 1, |shape| shape.retune = |_| Tuning::default());
     allow_rollbacks(world);
     play(world, 1000);
@@ -130,8 +109,8 @@ fn inherit_a_shared_log_on_a_full_disk(seed: u64) -> Result<(), String> {
 }
 
 #[test]
-fn a_dead_workers_shared_log_is_kept_while_a_shard_that_is_served_still_needs_it() {
-    guards_against("collect a shared log that is still named", inherit_a_shared_log_on_a_full_disk);
+fn a_dead_workers_spool_is_kept_while_a_shard_that_is_served_still_needs_it() {
+    guards_against("collect a spool that is still named", inherit_a_spool_on_a_full_disk);
 }
 
 #[test]

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use tidemark_dpr::probe;
-use tidemark_log::{Limits, SharedLogLimits};
-use tidemark_worker::Tuning;
+use tidemark_log::{Limits, SpoolLimits};
+use tidemark_server::worker::Tuning;
 
 use super::{cluster_with, play};
 use crate::sim::run::finish;
@@ -25,30 +25,7 @@ fn a_log_with_many_effects_is_cut_before_its_size_calls_for_it() {
     assert_eq!(in_all(|drawn| Tuning { min_log_bytes: 0, ..drawn }), 0);
 }
 
-#[test]
-fn with_a_memory_limit_a_copy_that_stalls_is_refilled_and_its_blocks_are_not_kept() {
-    let refills = |seed, retune: fn(Tuning) -> Tuning| {
-        let world = &mut cluster_with(seed, 3, 2, 1, |shape| {
-            (shape.founders, shape.retune) = (vec![1; 3], retune);
-        });
-        let ((), paths) = probe::observe(None, || {
-            world.env.machines[2].disk_delay = Duration::from_secs(4);
-            play(world, 3000);
-            world.env.machines[2].disk_delay = Duration::ZERO;
-            play(world, 5000);
-        });
-        finish(world).unwrap();
-        paths.get("log: a copy is refilled").copied().unwrap_or(0)
-    };
-    let limited = |_| Tuning { buffer_bytes: Some(32 << 10), ..Tuning::default() };
-    for seed in 0..4 {
-        assert!(refills(seed, limited) > 0, "seed {seed}");
-        assert_eq!(refills(seed, |_| Tuning::default()), 0, "seed {seed}");
-    }
-}
-
-/// The third disk falls behind again as soon as it is refilled, so some shard always wants a
-/// refill.
+/// The third disk falls behind again as soon as it is refilled, so some shard always wants a refill.
 #[test]
 fn a_slow_disk_with_no_node_to_spare_fills_neither_itself_nor_the_sound_ones() {
     for seed in 0..4 {
@@ -65,7 +42,7 @@ fn a_slow_disk_with_no_node_to_spare_fills_neither_itself_nor_the_sound_ones() {
                     snapshot_window_bytes: 8192,
                     ..Limits::default()
                 },
-                shared_log: SharedLogLimits { direct_bytes: 0, ..SharedLogLimits::default() },
+                spool: SpoolLimits { direct_bytes: 0, ..SpoolLimits::default() },
                 ..Tuning::default()
             };
         });

@@ -4,10 +4,10 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use tidemark_client::{Call, Completion, Core, Mode};
-use tidemark_command::encode_command;
 use tidemark_dpr::{ClientId, Now, Session, ShardId};
-use tidemark_proto::Trust;
-use tidemark_worker::Tuning;
+use tidemark_server::worker::Tuning;
+use tidemark_store::encode_command;
+use tidemark_wire::Trust;
 
 use super::*;
 use crate::sim::env::PLAYER_HOSTS;
@@ -31,8 +31,7 @@ enum Step {
     Load,
 }
 
-/// One session writes to shard 0 and asks, without a pause. Others write to shard 1, and never
-/// wait.
+/// One session writes to shard 0 and asks, without a pause. Others write to shard 1, and never wait.
 struct Client {
     core: Core<Step>,
     wires: Wires,
@@ -174,7 +173,7 @@ fn versions_stretch_with_the_time_that_a_busy_clusters_disks_take() {
 
 #[test]
 fn a_waiter_hastens_nothing_in_a_large_cluster_or_below_the_shortest_checkpoint() {
-    assert!(measure(Then::Wait, 0, |env| env.shape.is_large = true).versions <= 22);
+    assert!(measure(Then::Wait, 0, |env| env.shape.is_crowd = true).versions <= 22);
     let limited = measure(Then::Wait, 0, |env| env.shape.min_checkpoint = 20 * MS);
     assert!((45..=52).contains(&limited.versions), "{limited:?}");
 }

@@ -1,6 +1,6 @@
 //! With `--on-crash recover`: a worker that dies loses nothing, and on any doubt there is a rollback.
 
-use tidemark_worker::Tuning;
+use tidemark_server::worker::Tuning;
 
 use super::*;
 
@@ -17,7 +17,7 @@ fn kill(world: &mut World, host: Host) {
 }
 
 /// Gives the number of rollbacks.
-fn play_to_end(world: &mut World) -> u64 {
+fn end(world: &mut World) -> u64 {
     play(world, 1000);
     world.env.history.faults[0].ended = world.env.now;
     finish(world).unwrap().rollbacks
@@ -36,14 +36,9 @@ fn kill_with_a_block_unwritten(world: &mut World) -> Host {
 #[test]
 fn every_promise_holds_through_random_faults() {
     let campaign = Campaign { on_crash: OnCrash::Recover, ..Campaign::default() };
-    let results = campaign.run(many_seeds());
+    let results = campaign.run(0..SEEDS_PER_CORE * cores() as u64);
     assert!(results.failures.is_empty(), "{results}");
-    for path in [
-        "tail: a shard is adopted",
-        "tail: a write is torn",
-        "tail: overflows",
-        "log: a copy opens by its last records",
-    ] {
+    for path in ["tail: a shard is adopted", "tail: a write is torn", "tail: overflows"] {
         assert!(results.reached.contains_key(path), "no run reaches `{path}`");
     }
 }
@@ -53,7 +48,7 @@ fn a_kill_at_any_step_loses_nothing() {
     for (steps, (nodes, copies)) in (1..60).zip(SHAPES.into_iter().cycle()) {
         let world = &mut recovering(steps, nodes, copies);
         world.kill_after_steps(worker_on(world, 0), steps);
-        assert_eq!(play_to_end(world), 0);
+        assert_eq!(end(world), 0);
     }
 }
 
@@ -62,7 +57,7 @@ fn killing_every_worker_at_once_loses_nothing() {
     for (seed, (nodes, copies)) in (0..15).zip(SHAPES.into_iter().cycle()) {
         let world = &mut recovering(seed, nodes, copies);
         (0..nodes).for_each(|host| kill(world, host));
-        assert_eq!(play_to_end(world), 0);
+        assert_eq!(end(world), 0);
     }
 }
 
@@ -74,7 +69,7 @@ fn a_successor_that_dies_too_passes_the_tail_on() {
         play_until(world, "tail: a shard is adopted");
         play(world, 2 * delay_ms);
         kill(world, host);
-        assert_eq!(play_to_end(world), 0);
+        assert_eq!(end(world), 0);
     }
 }
 
@@ -83,7 +78,7 @@ fn a_paused_worker_that_is_alone_on_its_machine_is_replaced_with_no_rollback() {
     for seed in 0..6 {
         let world = &mut recovering(seed, 3, 1 + seed as usize % 2);
         world.pause(worker_on(world, 1), world.env.now + Duration::from_secs(60));
-        assert_eq!(play_to_end(world), 0);
+        assert_eq!(end(world), 0);
     }
 }
 
@@ -98,7 +93,7 @@ fn a_machine_lost_during_an_adoption_costs_an_ordinary_rollback() {
         world.power_off(lost);
         play(world, 100 * (delay_ms % 15));
         world.boot(lost);
-        play_to_end(world);
+        end(world);
     }
 }
 
@@ -109,7 +104,7 @@ fn a_damaged_tail_costs_a_rollback() {
         allow_rollbacks(world);
         kill(world, 0);
         world.env.machines[0].tails[&0].damage(seed << 8 | 3);
-        assert_eq!(play_to_end(world), 1);
+        assert_eq!(end(world), 1);
     }
 }
 
@@ -126,7 +121,7 @@ fn a_tail_that_no_disk_takes_costs_a_rollback_even_if_stalled_shards_are_never_e
         world.env.machines[host].disk_stalled_until = world.env.now + Duration::from_secs(5);
         assert!(time_to_rollback(world) < Duration::from_secs(4));
         play(world, 2000);
-        assert_eq!(play_to_end(world), 1);
+        assert_eq!(end(world), 1);
     }
 }
 
@@ -137,6 +132,7 @@ mod planted {
     are_caught! {
         OnCrash::Recover;
         a_reply_before_the_tail_is_published_is_caught: "reply before publishing",
+        a_tail_without_reads_is_caught: "save no reads",
         a_tail_without_receipts_is_caught: "save no receipts",
         a_tail_that_overflowed_and_is_trusted_is_caught: "trust a tail that overflowed",
         a_tail_adopted_without_dependencies_is_caught: "adopt no dependencies",

@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tidemark_dpr::{NodeId, WorldLine, probe};
-use tidemark_log::{Limits, SharedLogLimits};
-use tidemark_proto::Phase;
-use tidemark_worker::Tuning;
+use tidemark_log::{Limits, SpoolLimits};
+use tidemark_server::worker::Tuning;
+use tidemark_wire::Phase;
 
 use super::repairs::black_out;
 use super::{allow_rollbacks, cluster_with, play, status, worker_on};
@@ -33,8 +33,7 @@ pub(super) fn play_until(
     world.env.now - since
 }
 
-/// Returns how long it takes for the cluster to be healthy, by a status that is asked for from now
-/// on.
+/// Returns how long it takes for the cluster to be healthy, by a status that is asked for from now on.
 #[track_caller]
 fn play_until_healthy(world: &mut World, limit_s: u64) -> Duration {
     let since = world.env.now;
@@ -82,18 +81,10 @@ fn finish_quickly(world: &mut World) -> Result<(), String> {
     finish(world).map(drop)
 }
 
-pub(super) fn guards_against(bug: &'static str, story: impl Fn(u64) -> Result<(), String>) {
-    guards_in_seeds(3, bug, story);
-}
-
 /// On each of its seeds, a story must pass as it is, and fail with `bug` planted.
-pub(super) fn guards_in_seeds(
-    seeds: u64,
-    bug: &'static str,
-    story: impl Fn(u64) -> Result<(), String>,
-) {
-    for seed in 0..seeds {
-        probe::observe(None, || story(seed)).0.unwrap_or_else(|why| panic!("seed {seed}: {why}"));
+pub(super) fn guards_against(bug: &'static str, story: impl Fn(u64) -> Result<(), String>) {
+    for seed in 0..3 {
+        probe::observe(None, || story(seed)).0.unwrap();
         let is_caught = || probe::observe(Some(bug), || story(seed)).0.is_err();
         assert!(!cfg!(debug_assertions) || is_caught(), "seed {seed} misses: {bug}");
     }
@@ -101,7 +92,7 @@ pub(super) fn guards_in_seeds(
 
 /// Stops within a millisecond of a path's being taken. It works only under `guards_against`.
 #[track_caller]
-pub(super) fn play_to_path(world: &mut World, path: &str) {
+fn play_to_path(world: &mut World, path: &str) {
     let before = probe::times_reached(path);
     assert!((0..30_000).any(|_| {
         play(world, 1);
@@ -178,9 +169,9 @@ fn a_shard_whose_new_disk_fails_as_it_moves_goes_back_to_the_memory_that_it_left
     guards_against("drop a shard that is out of service", |seed| {
         let world = &mut cluster_with(seed, 2, 1, 1, |shape| {
             (shape.settings.shards, shape.roaming) = (1, 1);
-            // Staged blocks are also in memory, so the new owner might need no disk.
+            // Spooled blocks are also in memory, so the new owner might need no disk.
             shape.retune = |_| Tuning {
-                shared_log: SharedLogLimits { direct_bytes: 0, ..SharedLogLimits::default() },
+                spool: SpoolLimits { direct_bytes: 0, ..SpoolLimits::default() },
                 ..Tuning::default()
             };
         });
@@ -205,7 +196,7 @@ fn a_shard_that_another_worker_of_its_node_cannot_load_goes_back_to_the_memory_t
             shape.balance_above = Some(1);
         });
         world.env.machines[0].disk_delay = Duration::from_millis(20);
-        play_to_path(world, "coordinator: migrates a shard to another worker");
+        play_to_path(world, "coordinator: shifts a shard to another worker");
         world.env.machines[0].disk.wipe();
         play(world, 3000);
         finish_quickly(world)
@@ -235,7 +226,7 @@ fn a_load_that_outlasts_every_timeout_stays_on_its_node_and_so_do_its_copies() {
         assert!(took > Duration::from_secs(300), "{took:?}");
         let after = &status(world).shards[0].placement;
         if (after.owner, &after.copies) != (before.owner, &before.copies)
-            || after.epoch.0 > before.epoch.0 + 2
+            || after.tenure.0 > before.tenure.0 + 2
         {
             return Err(format!("{before:?} became {after:?}"));
         }
@@ -290,13 +281,13 @@ fn a_shard_that_must_wait_for_a_long_refill_keeps_its_owner() {
         world.env.machines[2].disk.wipe();
         world.env.machines[2].disk_delay = Duration::from_millis(250);
         play(world, 2000);
-        let (began, mut epochs) = (world.env.now, BTreeSet::new());
+        let (began, mut tenures) = (world.env.now, BTreeSet::new());
         while status(world).shards[0].placement.phase != Phase::Serving {
-            epochs.insert(status(world).shards[0].placement.epoch);
+            tenures.insert(status(world).shards[0].placement.tenure);
             play(world, 100);
         }
         let took = world.env.now - began;
-        assert!((8..39).contains(&took.as_secs()) && epochs.len() == 1, "{took:?} {epochs:?}");
+        assert!((8..39).contains(&took.as_secs()) && tenures.len() == 1, "{took:?} {tenures:?}");
         world.run_for(Duration::from_secs(40) - took);
         finish_quickly(world).unwrap();
     }
@@ -307,7 +298,7 @@ fn a_drain_waits_for_a_long_refill_and_a_long_load() {
     for (seed, nodes, copies) in [(0, 2, 1), (1, 2, 1), (0, 4, 2), (1, 4, 2)] {
         let world = &mut cluster_with(seed, nodes, copies, 1, one_large_shard);
         play(world, GROW_MS);
-        let before = status(world).shards[0].placement.epoch;
+        let before = status(world).shards[0].placement.tenure;
         for machine in &mut world.env.machines {
             machine.disk_delay = Duration::from_millis(120);
             machine.read_time_per_kib = Duration::from_millis(500);
@@ -316,7 +307,7 @@ fn a_drain_waits_for_a_long_refill_and_a_long_load() {
         let is_drained =
             |world: &World| !status(world).shards[0].placement.copies.contains(&NodeId(0));
         assert!(play_until(world, 600, is_drained) > Duration::from_secs(15));
-        assert_eq!(status(world).shards[0].placement.epoch, before.next());
+        assert_eq!(status(world).shards[0].placement.tenure, before.next());
         finish_quickly(world).unwrap();
     }
 }

@@ -39,6 +39,11 @@ fn commits_on(world: &mut World, host: Host) -> bool {
     committed(world) > before
 }
 
+fn end(world: &mut World) {
+    world.env.history.faults[0].ended = world.env.now;
+    finish(world).unwrap();
+}
+
 #[test]
 fn nothing_is_announced_that_only_the_store_knows() {
     let is_held_back = |bug, nodes| {

@@ -4,10 +4,9 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tidemark_dpr::{NodeId, probe};
-use tidemark_log::Limits;
-use tidemark_node::admin::is_spare_copy;
-use tidemark_proto::CopyState;
-use tidemark_worker::Tuning;
+use tidemark_log::{CopyState, Limits};
+use tidemark_server::admin::is_spare_copy;
+use tidemark_server::worker::Tuning;
 
 use super::{allow_rollbacks, cluster, cluster_with, play, status, worker_on};
 use crate::history::Fault;
@@ -43,8 +42,7 @@ pub(super) fn black_out(world: &mut World) {
     (0..world.env.nodes).for_each(|host| world.boot(host));
 }
 
-/// Each node's files are meddled with in turn, under load, and no scrub or snapshot comes by to
-/// help.
+/// Each node's files are meddled with in turn, under load, and no scrub or snapshot comes by to help.
 fn meddle(seed: u64) -> Result<(), String> {
     let world = &mut cluster_with(seed, 3, 2, 1, |shape| {
         shape.retune = |drawn| Tuning {
@@ -108,8 +106,8 @@ fn a_disk_that_stays_full_or_frozen_loses_its_copies_and_shards_with_no_rollback
     }
 }
 
-/// One node's disk answers every disk job, but `delay_ms` late, so it takes two blocks in that
-/// time. Returns why its copies were said to fail, and how many it kept.
+/// One node's disk answers every errand, but `delay_ms` late, so it takes two blocks in that time.
+/// Returns why its copies were said to fail, and how many it kept.
 fn slow_down(seed: u64, delay_ms: u64) -> (BTreeSet<String>, usize) {
     let world = &mut cluster_with(seed, 4, 2, 3, |shape| {
         shape.max_disk_us = 4000;

@@ -1,0 +1,76 @@
+//! What is asked of a [`Core`](super::Core), and what comes back.
+
+use smallvec::SmallVec;
+use tidemark_dpr::{Edge, Rollback, Session, ShardId, Stamp, Time};
+
+/// A run of operations for one shard, executed together or not at all.
+#[derive(Clone, Copy, Debug)]
+pub struct Call<'a> {
+    pub shard: ShardId,
+    /// One or more encoded commands.
+    pub commands: &'a [u8],
+    /// How many of the session's operation numbers they take.
+    pub operations: u32,
+    pub mode: Mode,
+    /// When to give up. Like every deadline here, it is rounded up to a whole millisecond.
+    pub deadline: Option<Time>,
+}
+
+/// Under whose name the shard keeps a write's receipt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mode {
+    /// This client's. Nobody else can repeat the request.
+    Native,
+    /// Nobody's: the commands only read, and the session does not count them. The answer names the
+    /// version that last changed what they saw, or none if that is known to be committed.
+    Read,
+    /// The session's, so that any gateway can repeat it. The stamp is the token's.
+    Token { stamp: Stamp },
+    /// As `Token`, for a request that someone may have sent before. It completes only once it is
+    /// committed.
+    Retry { stamp: Stamp },
+}
+
+#[derive(Debug)]
+pub struct Completion<T> {
+    pub session: Session,
+    pub tag: T,
+    pub result: Result<Answer, Failure>,
+}
+
+/// A copy, since sharing the read buffer would cost two atomic operations, and those wait for every
+/// cache miss before them.
+pub type Replies = SmallVec<[u8; 24]>;
+
+/// Empty for a wait or a confirmation.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Answer {
+    /// Where the operations ran.
+    pub at: Option<Edge>,
+    /// One encoded reply for each command.
+    pub replies: Replies,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Failure {
+    /// The session lost operations, and must acknowledge that. This request has no effect.
+    #[error(transparent)]
+    Lost(Rollback),
+    /// The session slept through a rollback that the cluster has since forgotten.
+    #[error("the session has been idle for too long to know what it kept; start a new one")]
+    Expired,
+    /// The deadline passed. The request never ran and never will, or the wait was not over.
+    #[error("the cluster could not serve it in time; it did not run")]
+    NotRun,
+    /// The deadline passed, and the request may have run or may yet. A token session can go on by
+    /// way of [`Mode::Retry`]. A native one must not be used again.
+    #[error("the cluster did not answer in time; it may or may not have run")]
+    InDoubt,
+    #[error("the shard is at its memory limit; it did not run")]
+    OutOfMemory,
+    /// This attempt did not run. For a token, it says nothing of any other.
+    #[error("the session has moved past this request, or its token is too old")]
+    Stale,
+    #[error("{0}")]
+    Invalid(String),
+}

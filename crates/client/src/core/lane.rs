@@ -1,0 +1,193 @@
+//! One shard's requests: the slots that they are sent in, and the queue for those slots.
+//!
+//! A lane is open until its shard says `Busy` or its link breaks. Then it pauses, and *probes* with
+//! one request at a time until one is served, so a struggling shard is not buried in repeats. News
+//! of a commit ends a pause that `Busy` caused. A refused request keeps its place in the queue.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidemark_dpr::{MAX_SLOTS, Tenure, Time};
+
+use super::lists::{Chains, List};
+use super::peers::PeerId;
+use super::table::{Key, Ticket};
+
+const FIRST_PAUSE: Duration = Duration::from_millis(2);
+const LONGEST_PAUSE: Duration = Duration::from_millis(20);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Route {
+    pub tenure: Tenure,
+    pub peer: PeerId,
+}
+
+#[derive(Default)]
+pub struct Lane {
+    pub route: Option<Route>,
+    pub in_flight: u16,
+    pub paused_until: Option<Time>,
+    is_probing: bool,
+    /// How many pauses `Busy` has caused in a row.
+    refusals: u32,
+    serial: u64,
+    slots: Vec<Option<Key>>,
+    /// Reused newest first, so that few slots, and so few receipts, are ever in use.
+    free: Vec<u16>,
+    /// Requests that hold a slot and are to be sent again, by serial, which is to say oldest first.
+    returned: BTreeMap<u64, Key>,
+    /// Requests without a slot, oldest first.
+    waiting: List,
+    turns: Turns,
+}
+
+/// Which request probes next.
+#[derive(Default)]
+struct Turns {
+    follows_commit: bool,
+    was_oldest: bool,
+    /// Requests with a slot and without one alternate.
+    is_for_new: bool,
+    /// Those with a slot go round, and this one went last.
+    serial: u64,
+}
+
+impl Lane {
+    #[inline]
+    fn is_open(&self) -> bool {
+        self.route.is_some()
+            && self.paused_until.is_none()
+            && (!self.is_probing || self.in_flight == 0)
+    }
+
+    #[inline]
+    fn has_room(&self) -> bool {
+        !self.free.is_empty() || self.slots.len() < MAX_SLOTS
+    }
+
+    #[inline]
+    pub fn admits(&self, has_ticket: bool) -> bool {
+        self.is_open() && (has_ticket || self.has_room())
+    }
+
+    #[inline]
+    pub fn push(&mut self, chains: &mut Chains, key: Key, ticket: Option<Ticket>) {
+        match ticket {
+            Some(ticket) => _ = self.returned.insert(ticket.serial, key),
+            None => chains.push(&mut self.waiting, key),
+        }
+    }
+
+    pub fn remove(&mut self, chains: &mut Chains, key: Key, ticket: Option<Ticket>) {
+        match ticket {
+            Some(ticket) => _ = self.returned.remove(&ticket.serial),
+            None => chains.remove(&mut self.waiting, key),
+        }
+    }
+
+    /// Takes all that waits, oldest first.
+    pub fn take_all(&mut self, chains: &mut Chains) -> Vec<Key> {
+        let returned = std::mem::take(&mut self.returned).into_values();
+        returned.chain(std::iter::from_fn(|| chains.pop(&mut self.waiting))).collect()
+    }
+
+    /// Takes the next request that the lane would admit.
+    #[inline]
+    pub fn pop_ready(&mut self, chains: &mut Chains) -> Option<Key> {
+        let has_new = !self.waiting.is_empty() && self.has_room();
+        if (!has_new && self.returned.is_empty()) || !self.is_open() {
+            return None;
+        }
+        if self.is_probing && self.refusals > 0 {
+            return self.pop_probe(chains, has_new);
+        }
+        self.pop_oldest(chains)
+    }
+
+    #[inline]
+    fn pop_oldest(&mut self, chains: &mut Chains) -> Option<Key> {
+        self.returned.pop_first().map(|(_, key)| key).or_else(|| chains.pop(&mut self.waiting))
+    }
+
+    /// The room that a commit makes goes to the oldest request. Every other probe is another's turn,
+    /// since a refusal may be for one request alone: a write that is refused for want of memory must
+    /// not keep out the delete that would make room for it.
+    #[cold]
+    fn pop_probe(&mut self, chains: &mut Chains, has_new: bool) -> Option<Key> {
+        let Turns { follows_commit, was_oldest, is_for_new, serial } = &mut self.turns;
+        *was_oldest = std::mem::take(follows_commit) && !*was_oldest;
+        if *was_oldest {
+            return self.pop_oldest(chains);
+        }
+        let is_for_new = std::mem::replace(is_for_new, !*is_for_new);
+        let next = self.returned.range(*serial + 1..).chain(&self.returned).next();
+        match next.filter(|_| !(has_new && is_for_new)) {
+            Some((&next, _)) => {
+                *serial = next;
+                self.returned.remove(&next)
+            }
+            None => chains.pop(&mut self.waiting),
+        }
+    }
+
+    /// A commit may have made room.
+    pub fn note_commit(&mut self) {
+        self.turns.follows_commit = true;
+    }
+
+    #[inline]
+    pub fn take_ticket(&mut self, key: Key) -> Ticket {
+        let slot = self.free.pop().unwrap_or_else(|| {
+            self.slots.push(None);
+            self.slots.len() as u16 - 1
+        });
+        self.slots[usize::from(slot)] = Some(key);
+        self.serial += 1;
+        Ticket { slot, serial: self.serial }
+    }
+
+    #[inline]
+    pub fn give_back(&mut self, ticket: Ticket) {
+        self.slots[usize::from(ticket.slot)] = None;
+        self.free.push(ticket.slot);
+    }
+
+    #[inline]
+    pub fn holder(&self, slot: u16) -> Option<Key> {
+        *self.slots.get(usize::from(slot))?
+    }
+
+    pub fn slots(&self) -> std::ops::Range<u16> {
+        0..self.slots.len() as u16
+    }
+
+    /// The shard said `Busy`. Returns how long to pause, unless the lane is paused already.
+    pub fn refused(&mut self) -> Option<Duration> {
+        self.paused_until.is_none().then(|| {
+            let pause = FIRST_PAUSE * (1 << self.refusals.min(8));
+            self.refusals = self.refusals.wrapping_add(1);
+            pause.min(LONGEST_PAUSE)
+        })
+    }
+
+    pub fn was_refused(&self) -> bool {
+        self.refusals > 0
+    }
+
+    /// The shard answered. During a pause that is old news, from before the refusal.
+    #[inline]
+    pub fn served(&mut self) {
+        if self.is_probing && self.paused_until.is_none() {
+            self.reopen();
+        }
+    }
+
+    pub fn pause(&mut self, until: Time) {
+        (self.paused_until, self.is_probing) = (Some(until), true);
+    }
+
+    pub fn reopen(&mut self) {
+        (self.paused_until, self.is_probing, self.refusals) = (None, false, 0);
+        self.turns = Turns::default();
+    }
+}

@@ -1,0 +1,480 @@
+//! The client as a state machine: sessions go in with a request, and come out with its result.
+//!
+//! A session that has been handed in is always in one of three places:
+//!
+//! - *in flight* on a link, in one of its shard's slots;
+//! - *in a lane*, waiting for its shard to have room, a route, or an end to being busy;
+//! - *parked* until the view changes or its turn comes, with all that wait for the same thing.
+//!
+//! `advance` is the one function that chooses among them. Every event that could change its choice
+//! takes the sessions concerned out of their places and calls it again.
+
+mod call;
+mod lane;
+mod lists;
+mod meter;
+mod peers;
+mod requests;
+mod subscription;
+mod table;
+
+use std::collections::{BTreeSet, VecDeque};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use tidemark_dpr::cache::prefetch_bytes;
+use tidemark_dpr::{ClientId, Now, Session, SessionId, ShardId, Stamp, Time};
+use tidemark_wire::{
+    Event, Frame, Frames, Link, Links, MAX_REQUEST_BYTES, Message, Release, RestoreId, View,
+};
+
+pub use call::{Answer, Call, Completion, Failure, Mode, Replies};
+use lane::{Lane, Route};
+use lists::{Chains, Groups};
+use meter::Meter;
+use peers::Peers;
+use subscription::{News, Subscription};
+use table::{Goal, Key, Kind, Pending, Place, Run, Table, Until};
+
+/// Deadlines are rounded up to this, so that a stream of requests shares a few timers.
+const DEADLINE_GRAIN_NS: u64 = 1_000_000;
+/// A table of up to this many entries stays in the processor's cache.
+const CACHED_ENTRIES: usize = 512;
+const LOOKAHEAD: usize = 8;
+
+/// `T` is the caller's tag, handed back with each result. The core holds one entry for each session
+/// handed in and not yet polled out, so the caller's number of sessions bounds every queue here.
+pub struct Core<T> {
+    client_id: ClientId,
+    sessions_made: u128,
+    links: Links,
+    subscription: Subscription,
+    peers: Peers,
+    table: Table<T>,
+    /// By shard. Empty until there is a view.
+    lanes: Vec<Lane>,
+    lane_chains: Chains,
+    pauses: BTreeSet<(Time, ShardId)>,
+    parked: Groups<Until>,
+    /// When the oldest deferred request of each shard is next sent again.
+    turn_at: Option<Time>,
+    deadlines: Groups<Time>,
+    /// A session stays in the table until it is polled, which spares it one move.
+    completions: VecDeque<(Key, Result<Answer, Failure>)>,
+    /// `None` unless requests in doubt outlast their deadlines.
+    overdue: Option<VecDeque<Key>>,
+    /// How old a session's oldest uncommitted reply may be when it sends again.
+    max_exposure: Duration,
+    latest: Time,
+    refusal: Option<String>,
+    meter: Meter,
+}
+
+impl<T> Core<T> {
+    /// `client_id` must be random, and never used again: it names this client's receipts.
+    /// `seeds` are workers to learn the view from, in order of preference.
+    pub fn new(client_id: ClientId, seeds: Vec<SocketAddr>) -> Core<T> {
+        Core {
+            client_id,
+            sessions_made: 0,
+            links: Links::default(),
+            subscription: Subscription::new(seeds),
+            peers: Peers::new(client_id),
+            table: Table::new(),
+            lanes: Vec::new(),
+            lane_chains: Chains::default(),
+            pauses: BTreeSet::new(),
+            parked: Groups::new(),
+            turn_at: None,
+            deadlines: Groups::new(),
+            completions: VecDeque::new(),
+            overdue: None,
+            max_exposure: Duration::ZERO,
+            latest: Time(0),
+            refusal: None,
+            meter: Meter::default(),
+        }
+    }
+
+    /// Makes this the client of one restore. It must not have sent a request yet.
+    pub fn restore_as(&mut self, id: RestoreId) {
+        self.peers.restore = Some(id);
+    }
+
+    /// From now on a request that may have run does not fail at its deadline, which would end a
+    /// native session. It goes on, and [`poll_overdue`](Self::poll_overdue) says that it is late.
+    pub fn outlast_deadlines_when_in_doubt(&mut self) {
+        self.overdue.get_or_insert_default();
+    }
+
+    pub fn has_overdue(&self) -> bool {
+        self.overdue.as_ref().is_some_and(|overdue| !overdue.is_empty())
+    }
+
+    /// All of these must be taken before any completion is.
+    pub fn poll_overdue(&mut self) -> Option<&T> {
+        self.overdue.as_mut()?.pop_front().map(|key| &self.table[key].tag)
+    }
+
+    pub fn links(&mut self) -> &mut Links {
+        &mut self.links
+    }
+
+    /// Whether requests go on carried links from now on, or on links of this client's own.
+    #[inline]
+    pub fn carry_requests(&mut self, is_so: bool) {
+        self.peers.carry(is_so, &mut self.links);
+    }
+
+    /// It may be stale, but never goes back.
+    #[inline]
+    pub fn view(&self) -> Option<&View> {
+        self.subscription.view.as_ref()
+    }
+
+    /// Why a worker last refused this client, or was not believed.
+    pub fn refusal(&self) -> Option<&str> {
+        self.refusal.as_deref()
+    }
+
+    /// How many sessions have been handed in and have no result yet.
+    pub fn pending(&self) -> usize {
+        self.table.len() - self.completions.len()
+    }
+
+    /// How many of those wait for a worker's reply, rather than for a commit or other news.
+    pub fn awaiting_replies(&self) -> usize {
+        self.pending() - self.parked.members()
+    }
+
+    /// The size of all the commands that have been handed in and not yet polled out.
+    #[inline]
+    pub fn request_bytes(&self) -> usize {
+        self.table.command_bytes()
+    }
+
+    /// Sets memory aside for this many sessions to be handed in at once. Otherwise it is found as a
+    /// backlog grows, which is when the thread can least afford to wait for it.
+    pub fn reserve(&mut self, sessions: usize) {
+        self.table.reserve(sessions);
+        self.lane_chains.reserve(sessions);
+    }
+
+    pub fn new_session(&mut self) -> Session {
+        // The client's id is random, and a large odd stride from it never repeats.
+        const STRIDE: u128 = 0x9e37_79b9_7f4a_7c15_f39c_c060_5ced_c835;
+        self.sessions_made += 1;
+        let offset = self.sessions_made.wrapping_mul(STRIDE);
+        Session::new(SessionId(self.client_id.0.wrapping_add(offset)))
+    }
+
+    /// Runs `call` as the session's next operations, once, however often it has to be sent.
+    #[inline]
+    pub fn submit(&mut self, now: Now, session: Session, call: Call<'_>, tag: T) {
+        let Call { shard, commands, operations, mode, deadline } = call;
+        if commands.len() > MAX_REQUEST_BYTES {
+            let why = format!("ERR a request may take at most {MAX_REQUEST_BYTES} bytes");
+            let key = self.admit(now.time, session, Goal::Decide, &[], None, tag);
+            return self.completions.push_back((key, Err(Failure::Invalid(why))));
+        }
+        let (kind, stamp) = match mode {
+            Mode::Native | Mode::Read => (Kind::Native, Stamp::default()),
+            Mode::Token { stamp } => (Kind::Token, stamp),
+            Mode::Retry { stamp } => (Kind::Retry, stamp),
+        };
+        // A retry's reply waits for its commit, so it would say nothing about replies.
+        let is_timed = kind != Kind::Retry && self.meter.picks();
+        let (ticket, unanswered_in, held) = (None, None, None);
+        let asks_last_change = mode == Mode::Read;
+        let run = Run {
+            shard,
+            operations,
+            kind,
+            asks_last_change,
+            is_timed,
+            waits_since: None,
+            was_deferred: false,
+            stamp,
+            ticket,
+            unanswered_in,
+            held,
+        };
+        let key = self.admit(now.time, session, Goal::Run(run), commands, deadline, tag);
+        if is_timed {
+            self.meter.start(now.time, key);
+        }
+        self.advance(now.time, key);
+    }
+
+    /// Completes once every operation of the session is committed, or it has lost some.
+    pub fn wait_committed(&mut self, now: Now, session: Session, deadline: Option<Time>, tag: T) {
+        let key = self.admit(now.time, session, Goal::Commit, &[], deadline, tag);
+        self.advance(now.time, key);
+    }
+
+    /// Completes once the view has all that anyone had been told when this was called, and the
+    /// session has caught up with it. A session that has lost operations fails with `Lost`.
+    pub fn confirm(&mut self, now: Now, session: Session, deadline: Option<Time>, tag: T) {
+        let key = self.admit(now.time, session, Goal::Decide, &[], deadline, tag);
+        let number = self.subscription.ask(&mut self.links);
+        self.park(key, Until::Confirmed(number));
+    }
+
+    /// Tells a shard that it may drop a token session's receipt. It is only a hint, and may be lost.
+    pub fn release(&mut self, release: Release) {
+        let is_current = self.view().is_some_and(|v| v.frontier.worldline <= release.worldline);
+        let route = self.lanes.get(release.shard.index()).and_then(|lane| lane.route);
+        if let Some(route) = route.filter(|_| is_current) {
+            self.peers.release(self.latest, route.peer, release, &mut self.links);
+        }
+    }
+
+    #[inline]
+    pub fn poll_completion(&mut self) -> Option<Completion<T>> {
+        let (key, result) = self.completions.pop_front()?;
+        if let Some(&(ahead, _)) = self.completions.get(2 * LOOKAHEAD) {
+            self.table.prefetch(ahead);
+        }
+        let Pending { session, tag, .. } = self.table.remove(key);
+        Some(Completion { session, tag, result })
+    }
+
+    /// The tag of the completion that is `ahead` places from the front, so that a caller with more
+    /// state than fits in cache can start to fetch it.
+    #[inline]
+    pub fn peek_tag(&self, ahead: usize) -> Option<&T> {
+        self.completions.get(ahead).map(|&(key, _)| &self.table[key].tag)
+    }
+
+    pub fn has_completions(&self) -> bool {
+        !self.completions.is_empty()
+    }
+
+    /// When [`tick`](Self::tick) next has work. It may have passed already.
+    pub fn next_deadline(&self) -> Option<Time> {
+        let deadline = self.deadlines.first().map(|(deadline, _)| deadline);
+        let pause = self.pauses.first().map(|&(until, _)| until);
+        let links = [self.subscription.next_deadline(), self.peers.next_deadline()];
+        [deadline, pause, self.turn_at].into_iter().chain(links).flatten().min()
+    }
+
+    pub fn tick(&mut self, now: Now) {
+        let now = now.time;
+        self.latest = now;
+        // Lanes move only once all that is overdue has gone, so none of that is sent.
+        let mut freed = Vec::new();
+        while let Some((_, key)) = self.deadlines.first().filter(|&(due, _)| due <= now) {
+            freed.extend(self.expire(now, key));
+        }
+        while let Some(&(_, shard)) = self.pauses.first().filter(|&&(until, _)| until <= now) {
+            self.end_pause(shard);
+            freed.push(shard);
+        }
+        freed.into_iter().for_each(|shard| self.pump(now, shard));
+        if self.turn_at.take_if(|at| *at <= now).is_some() {
+            self.give_turns(now);
+        }
+        if self.subscription.is_due(now) {
+            self.subscription.switch(now, &self.peers.hello(), &mut self.links);
+        }
+        self.peers.tick(now, &mut self.links);
+    }
+
+    pub fn handle_event(&mut self, now: Now, event: Event) {
+        self.latest = now.time;
+        match event {
+            Event::Received(link, bytes) => self.handle_received(now, link, &bytes),
+            Event::Closed(link) => self.lose(now.time, link),
+            Event::Accepted(link, _) => self.links.close(link),
+        }
+    }
+
+    /// [`Event::Received`], for a driver that only lends the bytes.
+    pub fn handle_received(&mut self, now: Now, link: Link, bytes: &[u8]) {
+        self.latest = now.time;
+        let handled = if self.subscription.is_on(link) {
+            self.handle_feed(now.time, bytes)
+        } else {
+            self.handle_replies(now.time, link, bytes)
+        };
+        if let Err(why) = handled {
+            if self.refusal.as_ref() != Some(&why) {
+                tracing::warn!("leaving a worker: {why}");
+            }
+            self.refusal = Some(why);
+            self.lose(now.time, link);
+        }
+    }
+
+    #[inline(always)]
+    fn admit(
+        &mut self,
+        now: Time,
+        session: Session,
+        goal: Goal,
+        commands: &[u8],
+        deadline: Option<Time>,
+        tag: T,
+    ) -> Key {
+        let round_up = |due: Time| due.0.checked_next_multiple_of(DEADLINE_GRAIN_NS).map(Time);
+        let deadline = deadline.and_then(|due| if due <= now { Some(due) } else { round_up(due) });
+        let pending = Pending { session, tag, deadline, place: Place::Nowhere, goal };
+        let key = self.table.insert(pending, commands);
+        if let Some(deadline) = deadline {
+            self.deadlines.insert(deadline, key);
+        }
+        key
+    }
+
+    fn handle_replies(&mut self, now: Time, link: Link, bytes: &[u8]) -> Result<(), String> {
+        let Some(peer) = self.peers.at(link) else { return Ok(()) };
+        // In a backlog, entries leave the cache before their replies come. Without looking ahead,
+        // falling behind would make each reply dearer, and the client would never catch up.
+        let mut ahead = Frames(if self.table.len() > CACHED_ENTRIES { bytes } else { &[] });
+        ahead.by_ref().take(LOOKAHEAD).for_each(|frame| self.prefetch_for(frame.ok()));
+        let mut replies = 0;
+        for frame in Frames(bytes) {
+            self.prefetch_for(ahead.next().and_then(Result::ok));
+            match frame.map_err(|error| error.to_string())? {
+                Frame::Reply(reply) => {
+                    replies += 1;
+                    // A courier wrote these bytes on another core, and each frame leads to the next.
+                    prefetch_bytes(reply.body.as_ptr().wrapping_add(512), 128);
+                    self.handle_reply(now, link, &reply);
+                }
+                Frame::Message(message) => check_not_refused(*message)?,
+                Frame::Request(_) => {}
+            }
+        }
+        self.links.note_replies(link, replies);
+        self.peers.answered(peer);
+        Ok(())
+    }
+
+    #[inline]
+    fn prefetch_for(&self, frame: Option<Frame>) {
+        if let Some(Frame::Reply(reply)) = frame
+            && let Some(key) =
+                self.lanes.get(reply.shard.index()).and_then(|lane| lane.holder(reply.slot))
+        {
+            self.table.prefetch(key);
+        }
+    }
+
+    fn handle_feed(&mut self, now: Time, bytes: &[u8]) -> Result<(), String> {
+        for frame in Frames(bytes) {
+            let Frame::Message(message) = frame.map_err(|error| error.to_string())? else {
+                continue;
+            };
+            match *message {
+                Message::Feed(feed) => {
+                    let news = self.subscription.follow(feed)?;
+                    self.handle_news(now, news);
+                }
+                Message::Confirmed(number) => {
+                    // The worker has just heard from a coordinator, so it can pass these on.
+                    if let Some(readings) = self.meter.poll_report(now) {
+                        self.subscription.send(&Message::Readings(readings), &mut self.links);
+                    }
+                    if self.subscription.confirm(now, number) {
+                        let answered = self.parked.take_from(Until::Confirmed(0), |until| {
+                            until <= Until::Confirmed(number)
+                        });
+                        answered.into_iter().for_each(|key| self.advance(now, key));
+                    }
+                }
+                other => check_not_refused(other)?,
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_news(&mut self, now: Time, news: News) {
+        self.meter.follow(now, &self.subscription.view.as_ref().expect("news is of it").frontier);
+        if news.has_layout || news.has_worldline {
+            self.reroute(now, news.has_worldline);
+        }
+        self.probe_refused_lanes(now);
+        let cut = &self.subscription.view.as_ref().expect("news is of a view").frontier.cut;
+        let woken = self.parked.take_from(Until::Decided, |until| match until {
+            Until::Decided => news.has_worldline || news.has_fence,
+            Until::Committed(shard, version) => news.has_worldline || cut.covers(shard, version),
+            Until::Confirmed(_) => false,
+            Until::Turn(_) => news.has_worldline,
+        });
+        woken.into_iter().for_each(|key| self.advance(now, key));
+    }
+
+    /// A commit is what makes room in a shard. A lane that sat out its pause instead would find,
+    /// commit after commit, that other clients had already filled it.
+    fn probe_refused_lanes(&mut self, now: Time) {
+        let paused = self.pauses.iter().map(|&(_, shard)| shard);
+        let refused: Vec<_> = paused.filter(|it| self.lanes[it.index()].was_refused()).collect();
+        for shard in refused {
+            self.lanes[shard.index()].note_commit();
+            self.end_pause(shard);
+            self.pump(now, shard);
+        }
+    }
+
+    /// Points every lane at its shard's worker, and ends every pause.
+    fn reroute(&mut self, now: Time, is_new_worldline: bool) {
+        let view = self.subscription.view.as_ref().expect("routes come from a view");
+        self.peers.join(view.cluster);
+        self.max_exposure = view.settings.max_loss * 9 / 10;
+        let mut route_of = |shard: ShardId| {
+            let peer = self.peers.meet(view.layout.route(shard)?);
+            Some(Route { tenure: view.layout.shards[shard.index()].tenure, peer })
+        };
+        let shards = ShardId::all(view.layout.shards.len());
+        let routes: Vec<_> = shards.map(|shard| (shard, route_of(shard))).collect();
+        let peers = routes.iter().filter_map(|(_, route)| route.map(|route| route.peer));
+        self.peers.keep_only(&peers.collect(), &mut self.links);
+        self.lanes.resize_with(routes.len(), Lane::default);
+        self.pauses.clear();
+        for (shard, route) in routes {
+            let lane = &mut self.lanes[shard.index()];
+            lane.reopen();
+            if std::mem::replace(&mut lane.route, route) != route || is_new_worldline {
+                self.recall(shard);
+            }
+            if is_new_worldline {
+                self.reconsider(now, shard);
+            }
+            self.pump(now, shard);
+        }
+    }
+
+    fn lose(&mut self, now: Time, link: Link) {
+        if self.subscription.is_on(link) {
+            return self.subscription.abandon(now, &mut self.links);
+        }
+        let Some(peer) = self.peers.at(link) else { return };
+        let until = now + self.peers.disconnect(peer, &mut self.links);
+        for shard in ShardId::all(self.lanes.len()) {
+            if self.lanes[shard.index()].route.is_some_and(|route| route.peer == peer) {
+                self.recall(shard);
+                self.pause(shard, until);
+            }
+        }
+    }
+
+    fn pause(&mut self, shard: ShardId, until: Time) {
+        self.end_pause(shard);
+        self.lanes[shard.index()].pause(until);
+        self.pauses.insert((until, shard));
+    }
+
+    fn end_pause(&mut self, shard: ShardId) {
+        if let Some(until) = self.lanes[shard.index()].paused_until.take() {
+            self.pauses.remove(&(until, shard));
+        }
+    }
+}
+
+fn check_not_refused(message: Message) -> Result<(), String> {
+    match message {
+        Message::Refused(why) => Err(format!("it refused this client: {why}")),
+        _ => Ok(()),
+    }
+}

@@ -1,0 +1,359 @@
+//! A request's life: whether it may be sent, what its reply means, and what silence means.
+//!
+//! A request is *doubtful* once any attempt at it has gone unanswered. From then on only a reply
+//! that says it ran, or a rollback that says it is lost, settles it. It is never called "not run".
+
+use std::time::Duration;
+
+use tidemark_dpr::probe::{planted, reached};
+use tidemark_dpr::{Attempt, Edge, LARGE_REPLIES_BYTES, ShardId, Standing, Time, Version};
+use tidemark_wire::{Link, Message, Outcome, Reply, Request, TokenClaim};
+
+use super::table::{Goal, Held, Key, Kind, Pending, Place, Ticket, Until};
+use super::{Answer, Core, Failure, Replies};
+
+/// A refused request is not sent again this close to its deadline. It is known not to have run, and
+/// one more attempt, still in flight at the deadline, would only put it in doubt.
+const LAST_CALL: Duration = Duration::from_millis(20);
+/// How often a shard is offered one of the requests that it has deferred.
+const TURN_EVERY: Duration = Duration::from_millis(10);
+
+impl<T> Core<T> {
+    /// Takes an entry that is in no queue as far as it can go: out, into flight, or to wait.
+    #[inline]
+    pub(super) fn advance(&mut self, now: Time, key: Key) {
+        let Some(view) = &self.subscription.view else { return self.park(key, Until::Decided) };
+        let Pending { session, goal, deadline, .. } = &mut self.table[key];
+        if matches!(goal, Goal::Run(run) if run.held.is_some()) {
+            return self.advance_held(now, key);
+        }
+        match session.catch_up(&view.frontier) {
+            Standing::Current => {}
+            Standing::Undecided => {
+                reached("client: a session waits for a newer view or the fence");
+                return self.park(key, Until::Decided);
+            }
+            Standing::Lost(rollback) => {
+                if rollback.worldline < view.frontier.worldline {
+                    reached("client: a session sleeps through several rollbacks");
+                }
+                return self.complete(key, Err(Failure::Lost(rollback)));
+            }
+            Standing::Expired => {
+                // `Expired` says that it did not run. The answer to a retry says no such thing.
+                let may_have_run =
+                    matches!(goal, Goal::Run(run) if run.is_doubtful() && run.kind != Kind::Retry);
+                let failure = if may_have_run { Failure::InDoubt } else { Failure::Expired };
+                return self.complete(key, Err(failure));
+            }
+        }
+        let run = match (goal, session.after()) {
+            (Goal::Run(run), _) => run,
+            (Goal::Commit, Some(newest)) => return self.await_commit(now, key, newest),
+            (Goal::Commit | Goal::Decide, _) => return self.complete(key, Ok(Answer::default())),
+        };
+        let Some(lane) = self.lanes.get_mut(run.shard.index()) else {
+            let why = format!("ERR the cluster has no shard {}", run.shard);
+            return self.complete(key, Err(Failure::Invalid(why)));
+        };
+        if run.kind == Kind::Native && !run.is_doubtful() {
+            run.stamp = view.frontier.stamp();
+        }
+        // An attempt that may have run in this world-line has already taken the risk.
+        let is_at_risk = run.unanswered_in == Some(session.worldline());
+        if !is_at_risk && !session.may_send(now, self.max_exposure) {
+            reached("client: holds a session back");
+            let (_, oldest, _) = session.spans(now).next().expect("something holds it back");
+            return self.park(key, committed(oldest));
+        }
+        let has_ticket = run.ticket.is_some();
+        let was_refused = has_ticket || run.was_deferred;
+        if was_refused && !run.is_doubtful() && deadline.is_some_and(|due| due - now < LAST_CALL) {
+            return self.park(key, Until::Decided);
+        }
+        if lane.admits(has_ticket) {
+            return self.send(now, key);
+        }
+        run.waits_since.get_or_insert(self.subscription.cut_bits(run.shard));
+        lane.push(&mut self.lane_chains, key, run.ticket);
+        self.table[key].place = Place::InLane;
+    }
+
+    /// A retry's answer counts if its own world-line commits it. Otherwise the retry starts again,
+    /// from a session that never heard of that answer.
+    #[cold]
+    fn advance_held(&mut self, now: Time, key: Key) {
+        let frontier = &self.subscription.view.as_ref().expect("it has been sent").frontier;
+        let pending = &mut self.table[key];
+        let held = pending.run().held.take().expect("the caller checked");
+        let at = held.at;
+        if frontier.cut_of(held.worldline).is_some_and(|cut| cut.covers(at.shard, at.version))
+            || planted("answer a retry before it commits")
+        {
+            let operations = pending.run().operations.into();
+            pending.session.record(at, operations, now);
+            pending.session.catch_up(frontier);
+            self.complete(key, Ok(Answer { at: Some(at), replies: held.replies }));
+        } else if held.worldline == frontier.worldline {
+            pending.run().held = Some(held);
+            self.await_commit(now, key, at);
+        } else {
+            reached("client: a retry's answer is rolled back, and it starts again");
+            self.advance(now, key);
+        }
+    }
+
+    /// Parks an entry whose caller waits for `edge` to commit, and asks the cluster to hurry.
+    fn await_commit(&mut self, now: Time, key: Key, edge: Edge) {
+        if self.table[key].deadline.is_none_or(|due| due > now) {
+            self.subscription.await_version(edge.version, &mut self.links);
+        }
+        self.park(key, committed(edge));
+    }
+
+    #[inline]
+    fn send(&mut self, now: Time, key: Key) {
+        let (pending, commands) = self.table.with_commands(key);
+        let Pending { session, goal: Goal::Run(run), place, .. } = pending else {
+            unreachable!("only requests are sent")
+        };
+        let lane = &mut self.lanes[run.shard.index()];
+        let attempt = match run.kind {
+            Kind::Retry => Attempt::Retry,
+            _ if run.is_doubtful() => Attempt::Again,
+            _ => Attempt::First,
+        };
+        let is_native = run.kind == Kind::Native;
+        let Ticket { slot, serial } = *run.ticket.get_or_insert_with(|| {
+            assert!(!is_native || attempt == Attempt::First, "a new serial would run it twice");
+            lane.take_ticket(key)
+        });
+        let claim = TokenClaim { session: session.id(), number: session.issued() + 1 };
+        let waited = |since| self.subscription.cut_bits(run.shard).wrapping_sub(since);
+        let waited = run.waits_since.map_or(0, waited).min(Request::MAX_VERSIONS_WAITED.into());
+        let request = Request {
+            worldline: session.worldline(),
+            shard: run.shard,
+            slot,
+            serial,
+            after: session.after(),
+            stamp: run.stamp,
+            attempt,
+            asks_last_change: run.asks_last_change,
+            versions_waited: waited as u8,
+            token: (!is_native).then_some(claim),
+            commands,
+        };
+        let route = lane.route.expect("the lane admitted it");
+        let link = self.peers.link(now, route.peer, &mut self.links);
+        request.encode(self.links.request(link));
+        lane.in_flight += 1;
+        *place = Place::InFlight(link, request.worldline);
+    }
+
+    #[inline]
+    pub(super) fn handle_reply(&mut self, now: Time, link: Link, reply: &Reply) {
+        let Reply { worldline, shard, slot, serial, outcome, body } = *reply;
+        let Some(lane) = self.lanes.get_mut(shard.index()) else { return };
+        let Some(key) = lane.holder(slot) else { return };
+        let Pending { session, goal: Goal::Run(run), place, .. } = &mut self.table[key] else {
+            unreachable!("only requests hold slots")
+        };
+        if *place != Place::InFlight(link, worldline) || run.ticket != Some(Ticket { slot, serial })
+        {
+            return;
+        }
+        lane.in_flight -= 1;
+        // A full shard says nothing of an earlier attempt, which may have run or may yet.
+        let is_full =
+            outcome == Outcome::OutOfMemory && !planted("believe OOM of a doubtful request");
+        // A client that has slept for long stamps a request by an old view, until it has a new one.
+        let is_behind = outcome == Outcome::Stale && run.kind == Kind::Native && !run.is_doubtful();
+        let waits_alone = outcome == Outcome::Deferred || (is_full && run.is_doubtful());
+        // A receipt in a slot's name can be found only through that slot.
+        if waits_alone && !(run.kind == Kind::Native && run.is_doubtful()) {
+            return self.defer(now, shard, key);
+        }
+        if outcome == Outcome::Busy || waits_alone || is_behind {
+            *place = Place::InLane;
+            run.waits_since.get_or_insert(self.subscription.cut_bits(shard));
+            lane.push(&mut self.lane_chains, key, run.ticket);
+            if let Some(pause) = lane.refused() {
+                self.pause(shard, now + pause);
+            }
+            return;
+        }
+        lane.served();
+        let was_deferred = run.was_deferred;
+        match outcome {
+            Outcome::Ran(version) if run.kind == Kind::Retry => {
+                let (at, replies) = (Edge { shard, version }, Replies::from_slice(body));
+                run.held = Some(Box::new(Held { worldline, at, replies }));
+                self.advance_held(now, key);
+            }
+            Outcome::Ran(version) if run.asks_last_change => {
+                let at = (version != Version(0)).then_some(Edge { shard, version });
+                self.complete(key, Ok(Answer { at, replies: Replies::from_slice(body) }));
+            }
+            Outcome::Ran(version) => {
+                let at = Edge { shard, version };
+                session.record(at, run.operations.into(), now);
+                self.meter.count(at, run.operations);
+                if body.len() >= LARGE_REPLIES_BYTES && run.kind == Kind::Native {
+                    self.links.send(link, &Message::Received { shard, slot, serial });
+                }
+                self.complete(key, Ok(Answer { at: Some(at), replies: Replies::from_slice(body) }));
+            }
+            Outcome::Stale if run.kind == Kind::Native => self.complete(key, Err(Failure::InDoubt)),
+            Outcome::Stale => self.complete(key, Err(Failure::Stale)),
+            Outcome::OutOfMemory => self.complete(key, Err(Failure::OutOfMemory)),
+            // Every attempt carries the same commands, so none of them can have run.
+            Outcome::Invalid => {
+                self.complete(key, Err(Failure::Invalid(String::from_utf8_lossy(body).into())));
+            }
+            Outcome::Busy | Outcome::Deferred => unreachable!("it waits to be sent again"),
+        }
+        self.pump(now, shard);
+        if was_deferred {
+            // Two for one, so that a queue drains quickly once the worker has time.
+            (0..2).for_each(|_| self.give_turn(now, Until::Turn(shard)));
+        }
+    }
+
+    /// A request that the shard cannot take, though it serves others, waits outside its lane. So no
+    /// crowd of long requests, or of retries at the memory limit, holds up the rest.
+    #[cold]
+    fn defer(&mut self, now: Time, shard: ShardId, key: Key) {
+        self.table[key].run().was_deferred = true;
+        self.park(key, Until::Turn(shard));
+        self.turn_at.get_or_insert(now + TURN_EVERY);
+        self.lanes[shard.index()].served();
+        self.pump(now, shard);
+    }
+
+    #[cold]
+    pub(super) fn give_turns(&mut self, now: Time) {
+        let queues: Vec<_> = self.parked.groups_from(Until::Turn(ShardId(0))).collect();
+        self.turn_at = (!queues.is_empty()).then(|| now + TURN_EVERY);
+        queues.into_iter().for_each(|queue| self.give_turn(now, queue));
+    }
+
+    #[cold]
+    fn give_turn(&mut self, now: Time, queue: Until) {
+        if let Some(key) = self.parked.pop(queue) {
+            self.advance(now, key);
+        }
+    }
+
+    /// Sends what the lane now has room for.
+    #[inline]
+    pub(super) fn pump(&mut self, now: Time, shard: ShardId) {
+        while let Some(key) = self.lanes[shard.index()].pop_ready(&mut self.lane_chains) {
+            self.advance(now, key);
+        }
+    }
+
+    /// Gives up on the replies to all that is in flight to a shard.
+    pub(super) fn recall(&mut self, shard: ShardId) {
+        let lane = &mut self.lanes[shard.index()];
+        for slot in lane.slots() {
+            let Some(key) = lane.holder(slot) else { continue };
+            let pending = &mut self.table[key];
+            if let Place::InFlight(_, worldline) = pending.place {
+                pending.run().unanswered_in = Some(worldline);
+                pending.place = Place::InLane;
+                lane.push(&mut self.lane_chains, key, pending.run().ticket);
+            }
+        }
+        lane.in_flight = 0;
+    }
+
+    /// Looks again at all that waits in a lane, so that a session hears of its loss even while
+    /// the shard that it wants is down.
+    pub(super) fn reconsider(&mut self, now: Time, shard: ShardId) {
+        for key in self.lanes[shard.index()].take_all(&mut self.lane_chains) {
+            self.advance(now, key);
+        }
+    }
+
+    /// A parked request gives up its slot, so that it holds nobody else back. It has no more use
+    /// for it: either no attempt has run, or its receipt is in its session's name, or its session
+    /// has lost operations and only waits to be told.
+    #[inline(never)]
+    pub(super) fn park(&mut self, key: Key, until: Until) {
+        let pending = &mut self.table[key];
+        if let Goal::Run(run) = &mut pending.goal
+            && let Some(ticket) = run.ticket.take()
+        {
+            self.lanes[run.shard.index()].give_back(ticket);
+        }
+        pending.place = Place::Parked(until);
+        self.parked.insert(until, key);
+    }
+
+    /// Fails an entry whose deadline has passed. Returns the lane that may now have room.
+    pub(super) fn expire(&mut self, now: Time, key: Key) -> Option<ShardId> {
+        let Pending { goal, place, deadline, .. } = &mut self.table[key];
+        if let (Some(overdue), Goal::Run(run)) = (&mut self.overdue, goal)
+            && (run.is_doubtful() || matches!(place, Place::InFlight(..)))
+        {
+            self.deadlines.remove(deadline.take().expect("it has just passed"), key);
+            overdue.push_back(key);
+            return None;
+        }
+        if let (&mut Pending { place: Place::InFlight(link, _), .. }, commands) =
+            self.table.with_commands(key)
+            && self.peers.forsake(link, commands.len())
+        {
+            self.lose(now, link);
+        }
+        let pending = &mut self.table[key];
+        let place = pending.place;
+        let mut shard = None;
+        match place {
+            Place::Parked(until) => self.parked.remove(until, key),
+            Place::InLane => {
+                let run = pending.run();
+                let lane = &mut self.lanes[shard.insert(run.shard).index()];
+                lane.remove(&mut self.lane_chains, key, run.ticket);
+            }
+            Place::InFlight(..) => {
+                self.lanes[shard.insert(pending.run().shard).index()].in_flight -= 1;
+            }
+            Place::Nowhere => unreachable!("every entry is placed before control returns"),
+        }
+        let failure = match (&pending.goal, &self.subscription.view) {
+            (Goal::Run(run), _) if run.is_doubtful() || matches!(place, Place::InFlight(..)) => {
+                Failure::InDoubt
+            }
+            (Goal::Commit, Some(view)) => {
+                pending.session.catch_up(&view.frontier);
+                Failure::NotRun
+            }
+            _ => Failure::NotRun,
+        };
+        self.complete(key, Err(failure));
+        shard
+    }
+
+    #[inline]
+    fn complete(&mut self, key: Key, result: Result<Answer, Failure>) {
+        let Pending { deadline, goal, .. } = &self.table[key];
+        if let Some(deadline) = *deadline {
+            self.deadlines.remove(deadline, key);
+        }
+        if let Goal::Run(run) = goal {
+            if let Some(ticket) = run.ticket {
+                self.lanes[run.shard.index()].give_back(ticket);
+            }
+            if run.is_timed {
+                self.meter.finish(self.latest, key, result.as_ref().ok().and_then(|it| it.at));
+            }
+        }
+        self.completions.push_back((key, result));
+    }
+}
+
+fn committed(edge: Edge) -> Until {
+    Until::Committed(edge.shard, edge.version)
+}

@@ -1,0 +1,180 @@
+//! The client's copy of the view, fed by one worker at a time.
+//!
+//! The feed has a link to itself. So it never queues behind replies, and leaving a worker that has
+//! lost touch with the coordinator puts no request in doubt.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use tidemark_dpr::{ShardId, Time, Version, WorldLine};
+use tidemark_wire::{Feed, Link, Links, Message, View};
+
+use super::peers::reconnect_delay;
+
+/// A feed that has not been confirmed for this long is given up.
+const MAX_SILENCE: Duration = Duration::from_millis(400);
+/// A new feed is given this many times as long at most, once every worker has been too slow.
+const MAX_PATIENCE: u32 = 3;
+
+/// What a feed item changed, beyond the cut.
+#[derive(Clone, Copy, Default)]
+pub struct News {
+    pub has_layout: bool,
+    pub has_worldline: bool,
+    pub has_fence: bool,
+}
+
+struct Source {
+    link: Link,
+    /// Steps and confirmations mean nothing without the whole view that they follow.
+    has_whole: bool,
+}
+
+#[derive(Default)]
+pub struct Subscription {
+    pub view: Option<View>,
+    seeds: Vec<SocketAddr>,
+    source: Option<Source>,
+    /// When to give up the source, or if there is none, to find one.
+    due: Time,
+    latest: Option<SocketAddr>,
+    /// Workers tried in this round. A round begins when a feed is live, or all have been tried.
+    tried: BTreeSet<SocketAddr>,
+    failed_rounds: u32,
+    failures: u32,
+    asked: u64,
+    confirmed: u64,
+    /// The newest version that a session has waited for.
+    awaited: Option<(WorldLine, Version)>,
+}
+
+impl Subscription {
+    pub fn new(seeds: Vec<SocketAddr>) -> Subscription {
+        Subscription { seeds, ..Subscription::default() }
+    }
+
+    #[inline]
+    pub fn is_on(&self, link: Link) -> bool {
+        self.source.as_ref().is_some_and(|source| source.link == link)
+    }
+
+    /// The low bits of a shard's committed version, which are enough to tell how far it has moved.
+    pub fn cut_bits(&self, shard: ShardId) -> u16 {
+        self.view.as_ref().map_or(0, |view| view.frontier.cut[shard].0 as u16)
+    }
+
+    pub fn next_deadline(&self) -> Option<Time> {
+        (!self.seeds.is_empty()).then_some(self.due)
+    }
+
+    #[inline]
+    pub fn is_due(&self, now: Time) -> bool {
+        self.due <= now
+    }
+
+    /// Moves on to the next worker.
+    pub fn switch(&mut self, now: Time, hello: &Message, links: &mut Links) {
+        let was_silent = self.source.take().map(|source| links.close(source.link)).is_some();
+        let Some(address) = self.choose(was_silent) else { return };
+        let link = links.connect(address);
+        links.send(link, hello);
+        links.send(link, &Message::Subscribe);
+        if self.asked > self.confirmed {
+            links.send(link, &Message::Confirm(self.asked));
+        }
+        if let Some((worldline, version)) = self.awaited {
+            links.send(link, &Message::Awaited(worldline, version));
+        }
+        self.tried.insert(address);
+        (self.source, self.latest) = (Some(Source { link, has_whole: false }), Some(address));
+        self.due = now + MAX_SILENCE * (self.failed_rounds + 1).min(MAX_PATIENCE);
+    }
+
+    /// Seeds first, then members. Silence is often a whole machine's, so after it another machine
+    /// is preferred.
+    fn choose(&mut self, was_silent: bool) -> Option<SocketAddr> {
+        let members = self.view.iter().flat_map(|view| view.layout.members());
+        let all: Vec<_> =
+            self.seeds.iter().copied().chain(members.map(|(_, member)| member.address)).collect();
+        if all.iter().all(|address| self.tried.contains(address)) {
+            self.tried.clear();
+            self.failed_rounds = (self.failed_rounds + 1).min(MAX_PATIENCE);
+        }
+        let suspect = self.latest.filter(|_| was_silent).map(|address| address.ip());
+        let untried = all.into_iter().filter(|address| !self.tried.contains(address));
+        untried.min_by_key(|address| Some(address.ip()) == suspect)
+    }
+
+    /// The source's link broke, or it is not to be believed.
+    pub fn abandon(&mut self, now: Time, links: &mut Links) {
+        if let Some(source) = self.source.take() {
+            links.close(source.link);
+            self.due = now + reconnect_delay(self.failures);
+            self.failures = self.failures.saturating_add(1);
+        }
+    }
+
+    /// Asks whether the view is up to date. Returns the number that will answer.
+    pub fn ask(&mut self, links: &mut Links) -> u64 {
+        self.asked += 1;
+        self.send(&Message::Confirm(self.asked), links);
+        self.asked
+    }
+
+    /// Says that a session waits for a version of the view's world-line, once for each version.
+    pub fn await_version(&mut self, version: Version, links: &mut Links) {
+        let worldline = self.view.as_ref().expect("a wait is judged by a view").frontier.worldline;
+        if self.awaited < Some((worldline, version)) {
+            self.awaited = Some((worldline, version));
+            self.send(&Message::Awaited(worldline, version), links);
+        }
+    }
+
+    /// To the source, if there is one.
+    pub fn send(&self, message: &Message, links: &mut Links) {
+        if let Some(source) = &self.source {
+            links.send(source.link, message);
+        }
+    }
+
+    /// Takes the source's `Confirmed`. Returns whether it answers anything new.
+    pub fn confirm(&mut self, now: Time, number: u64) -> bool {
+        if !self.source.as_ref().is_some_and(|source| source.has_whole) || number > self.asked {
+            return false;
+        }
+        (self.due, self.failures, self.failed_rounds) = (now + MAX_SILENCE, 0, 0);
+        self.tried.retain(|&address| Some(address) == self.latest);
+        let is_new = number > self.confirmed;
+        self.confirmed = self.confirmed.max(number);
+        is_new
+    }
+
+    /// Takes an item of the source's feed, or says why the source is not to be believed.
+    pub fn follow(&mut self, feed: Feed) -> Result<News, &'static str> {
+        let source = self.source.as_mut().expect("the item came from it");
+        let has_layout = match (&feed, &self.view) {
+            (Feed::Whole(whole), Some(view)) if whole.cluster != view.cluster => {
+                return Err("it belongs to a different cluster than the one first met");
+            }
+            (Feed::Whole(whole), view) => {
+                view.as_ref().is_none_or(|view| whole.revision > view.revision)
+            }
+            (Feed::Step(step), _) if source.has_whole => step.changes_layout(),
+            (Feed::Step(_), _) => return Err("its feed did not begin with a whole view"),
+        };
+        source.has_whole = true;
+        let before = self.view.as_ref().map(|view| (view.frontier.worldline, view.frontier.fenced));
+        match (&mut self.view, feed) {
+            (Some(view), feed) => view.follow(&feed),
+            (None, Feed::Whole(whole)) => self.view = Some(*whole),
+            (None, Feed::Step(_)) => unreachable!("a step follows a whole view"),
+        }
+        let after = &self.view.as_ref().expect("it was just fed").frontier;
+        Ok(News {
+            has_layout,
+            has_worldline: before.is_none_or(|(worldline, _)| worldline != after.worldline),
+            has_fence: before.is_none_or(|(_, fenced)| fenced != after.fenced),
+        })
+    }
+}

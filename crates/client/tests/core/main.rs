@@ -1,0 +1,10 @@
+//! The core's rules, each as a short story against scripted workers.
+
+#[path = "../common/mod.rs"]
+mod common;
+mod doubt;
+mod feed;
+mod lanes;
+mod readings;
+mod rollback;
+mod script;

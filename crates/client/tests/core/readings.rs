@@ -1,0 +1,55 @@
+//! What the client tells its worker about its own requests.
+
+use tidemark_client::Mode;
+use tidemark_wire::{Message, Outcome, Readings};
+
+use crate::script::{Script, ran};
+
+fn reported(script: &mut Script) -> Readings {
+    script.pass(500);
+    script.drain();
+    let mut sum = Readings::default();
+    for (_, message) in script.messages.drain(..) {
+        if let Message::Readings(readings) = message {
+            sum.add(&readings);
+        }
+    }
+    sum
+}
+
+#[test]
+fn a_reply_is_timed_through_being_held_back_and_a_commit_from_the_reply() {
+    let mut script = Script::new();
+    script.start(0, Mode::Native, None);
+    let first = script.one_sent();
+    script.answer(first, Outcome::Busy);
+    script.pass(30);
+    let second = script.one_sent();
+    script.answer(second, ran(4));
+    script.pass(20);
+    script.commit([3, 9, 9]);
+    script.pass(50);
+    script.commit([4, 9, 9]);
+    let Readings { reply, commit, .. } = reported(&mut script);
+    assert_eq!((reply.count(), reply.sum_us), (1, 30_000));
+    assert_eq!((commit.count(), commit.sum_us), (1, 70_000));
+}
+
+#[test]
+fn a_busy_clients_few_samples_stand_for_all_its_requests() {
+    let mut script = Script::new();
+    (0..20_000).for_each(|_| drop(script.session_after(&[(0, 3)])));
+    let count = reported(&mut script).reply.count();
+    assert!(count != 20_000 && count.abs_diff(20_000) < 1000, "{count}");
+}
+
+#[test]
+fn every_answer_beyond_a_rollbacks_cut_is_counted_once_though_no_session_asks() {
+    let mut script = Script::new();
+    script.session_after(&[(0, 3), (0, 4), (1, 4), (0, 5), (2, 5), (2, 5)]);
+    script.session_after(&[(1, 3), (1, 4)]);
+    script.roll_back([3, 4, 4]);
+    assert_eq!(reported(&mut script).lost_operations, 4);
+    script.roll_back([3, 4, 4]);
+    assert_eq!(reported(&mut script).lost_operations, 0);
+}

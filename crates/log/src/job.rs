@@ -1,0 +1,265 @@
+//! What an owner and a copy say to each other.
+//!
+//! They talk in **streams**. A stream opens by agreeing on a position, and then carries one
+//! unbroken chain of blocks, with snapshots woven in. Anything unusual (a lost link, a failed
+//! write, a rollback, a copy left behind) ends the stream and opens another, so there is one
+//! recovery path and it runs all the time.
+
+use std::slice;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidemark_dpr::{Position, Tenure};
+use xxhash_rust::xxh3::{Xxh3Default, xxh3_64, xxh3_64_with_seed};
+
+/// Names a stream. Later streams compare greater.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct StreamId {
+    pub tenure: Tenure,
+    pub number: u64,
+}
+
+/// An owner's request to one copy. Deliver a copy's jobs in order.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Job {
+    pub(crate) stream: StreamId,
+    /// Counts from 1 within the stream. `Open` and `Probe` repeat the last number used.
+    pub(crate) sequence: u64,
+    pub(crate) work: Work,
+    /// Covers all but the payload's bytes. An ack only gives a number, so a job garbled into a
+    /// different valid one would be acknowledged as the original.
+    check: u64,
+}
+
+impl Job {
+    pub(crate) fn new(stream: StreamId, sequence: u64, work: Work) -> Self {
+        let job = Self { stream, sequence, work, check: 0 };
+        Self { check: job.expected_check(), ..job }
+    }
+
+    pub(crate) fn is_garbled(&self) -> bool {
+        self.check != self.expected_check()
+    }
+
+    fn expected_check(&self) -> u64 {
+        let (kind, positions, hash) = match &self.work {
+            Work::Open { offers } => (0, &offers[..], 0),
+            Work::Probe => (1, &[][..], 0),
+            Work::Block { prev, payload } => (2, slice::from_ref(prev), payload.hash),
+            Work::BeginSnapshot { begin } => (3, slice::from_ref(begin), 0),
+            Work::Chunk(payload) => (4, &[][..], payload.hash),
+            Work::EndSnapshot { end } => (5, slice::from_ref(end), 0),
+            Work::Prune { committed } => (6, slice::from_ref(committed), 0),
+            Work::Piece(bytes) => (7, &[][..], bytes.len() as u64),
+            Work::Scrub { bytes } => (8, &[][..], *bytes),
+            Work::Resume { from } => (9, slice::from_ref(from), 0),
+        };
+        let words = [self.stream.tenure.0.into(), self.stream.number, self.sequence, kind, hash];
+        let positions = positions.iter().flat_map(|position| [position.offset, position.checksum]);
+        let words = words.into_iter().chain(positions);
+        words.fold(0, |check, word| xxh3_64_with_seed(&word.to_le_bytes(), check))
+    }
+
+    /// The size of the payload that the job carries, if any.
+    pub fn bytes(&self) -> usize {
+        self.work.bytes()
+    }
+
+    /// Whether it opens a stream, for which a copy may have to read all its files.
+    pub fn is_open(&self) -> bool {
+        matches!(self.work, Work::Open { .. })
+    }
+
+    /// An interim answer to a job that [opens a stream](Self::is_open). It gives a count that grows
+    /// while the copy's disk reads, so that the owner can tell a long read from a stuck one.
+    pub fn interim_ack(&self, bytes_read: u64) -> Option<Ack> {
+        self.is_open().then_some(Ack { stream: self.stream, reply: Reply::Reading { bytes_read } })
+    }
+
+    /// Whether a commit may be waiting for it.
+    pub fn is_block(&self) -> bool {
+        matches!(self.work, Work::Block { .. })
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Work {
+    /// Asks for the highest of these positions that the copy can recover.
+    Open {
+        offers: Vec<Position>,
+    },
+    /// Asks a copy whether it has had every job, and still has its files.
+    Probe,
+    Block {
+        prev: Position,
+        payload: Payload,
+    },
+    BeginSnapshot {
+        begin: Position,
+    },
+    Chunk(Payload),
+    EndSnapshot {
+        end: Position,
+    },
+    /// Nothing earlier than `committed` will be asked for again.
+    Prune {
+        committed: Position,
+    },
+    /// The front of a payload that is too large to send at once. The block or chunk that follows
+    /// the pieces has the rest of the bytes, and the hash of them all.
+    Piece(Bytes),
+    /// Asks the copy to read about this much more of its files back.
+    Scrub {
+        bytes: u64,
+    },
+    /// Tells a copy that found nothing to take the blocks after `from` all the same. They continue
+    /// files that it can no longer rely on, and a snapshot will follow.
+    Resume {
+        from: Position,
+    },
+}
+
+impl Work {
+    pub fn bytes(&self) -> usize {
+        match self {
+            Work::Block { payload, .. } | Work::Chunk(payload) => payload.bytes.len(),
+            Work::Piece(bytes) => bytes.len(),
+            _ => 0,
+        }
+    }
+
+    pub fn payload_mut(&mut self) -> Option<&mut Payload> {
+        match self {
+            Work::Block { payload, .. } | Work::Chunk(payload) => Some(payload),
+            _ => None,
+        }
+    }
+}
+
+/// The last blocks before a position, oldest first, for a new owner to give to copies that lack them.
+#[derive(Default)]
+pub struct Recent {
+    pub(crate) base: Position,
+    pub(crate) blocks: Vec<Vec<u8>>,
+}
+
+/// Bytes with the hash that the owner took of them. It goes with them to the disk and back.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Payload {
+    pub hash: u64,
+    pub bytes: Bytes,
+}
+
+impl Payload {
+    pub fn new(bytes: impl Into<Bytes>) -> Self {
+        let bytes = bytes.into();
+        Self { hash: xxh3_64(&bytes), bytes }
+    }
+
+    pub fn is_intact(&self) -> bool {
+        xxh3_64(&self.bytes) == self.hash
+    }
+
+    pub fn len(&self) -> u64 {
+        self.bytes.len() as u64
+    }
+}
+
+/// Hashes a block or a chunk while it grows. Its newest bytes are in the cache then, whereas at a
+/// seal the event loop would have to stop and fetch them all again.
+#[derive(Default)]
+pub struct RunningHash {
+    state: Xxh3Default,
+    bytes: usize,
+}
+
+impl RunningHash {
+    const STEP_BYTES: usize = 4 << 10;
+
+    /// `so_far` must begin with whatever was given before.
+    #[inline]
+    pub fn follow(&mut self, so_far: &[u8]) {
+        if so_far.len() >= self.bytes + Self::STEP_BYTES {
+            self.state.update(&so_far[self.bytes..]);
+            self.bytes = so_far.len();
+        }
+    }
+
+    /// Also starts again, for the next.
+    pub fn finish(&mut self, whole: Vec<u8>) -> Hashed {
+        if self.bytes == 0 {
+            return whole.into();
+        }
+        let RunningHash { mut state, bytes } = std::mem::take(self);
+        state.update(&whole[bytes..]);
+        Hashed { hash: state.digest(), bytes: whole }
+    }
+}
+
+/// A block or a chunk, ready for a [`Writer`](crate::Writer).
+pub struct Hashed {
+    pub(crate) hash: u64,
+    pub(crate) bytes: Vec<u8>,
+}
+
+impl Hashed {
+    pub fn bytes(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+impl<T: Into<Vec<u8>>> From<T> for Hashed {
+    fn from(bytes: T) -> Hashed {
+        let bytes = bytes.into();
+        Hashed { hash: xxh3_64(&bytes), bytes }
+    }
+}
+
+impl From<Hashed> for Payload {
+    fn from(Hashed { hash, bytes }: Hashed) -> Payload {
+        Payload { hash, bytes: bytes.into() }
+    }
+}
+
+impl std::fmt::Debug for Payload {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{} bytes #{:016x}", self.bytes.len(), self.hash)
+    }
+}
+
+/// A copy's answer to the jobs of one stream.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ack {
+    pub(crate) stream: StreamId,
+    pub(crate) reply: Reply,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Reply {
+    /// Every job up to `sequence` is done, and its blocks and ended snapshots are synced.
+    /// `found` is the answer to `Open`. Every ack repeats it, so that an owner notices if a
+    /// repeated `Open` was answered again from a different disk.
+    Done {
+        sequence: u64,
+        found: Option<Reach>,
+        /// Why its disk would not take new blocks, as of the last `Open` or `Probe`.
+        unwritable: Option<String>,
+    },
+    /// See [`Job::interim_ack`].
+    Reading { bytes_read: u64 },
+    /// The copy does not know this stream, or has missed a job of it.
+    Reopen,
+    /// Something else has changed the copy's files. What they hold will show when it reopens.
+    Changed,
+    /// A write failed or was refused. What the copy held before, it still holds.
+    Failed(String),
+    /// The copy's files cannot be read back, so it may have lost what it held.
+    Damaged(String),
+}
+
+/// A copy can recover every position on the chain from `floor` to `tip`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Reach {
+    pub floor: Position,
+    pub tip: Position,
+}

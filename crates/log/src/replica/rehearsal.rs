@@ -1,0 +1,36 @@
+//! Loading a copy ahead of time, while another process still writes to it.
+//!
+//! A rehearsal changes nothing on the disk, and what it loads is committed, so it is an ancestor of
+//! any position that is later asked for. The real load then needs only the blocks in between.
+
+use tidemark_dpr::Position;
+
+use super::loading::Apply;
+use super::{LoadError, Replica};
+use crate::format::Footprint;
+
+impl Replica {
+    /// Like [`load`](Self::load), but it only reads. It fails if a file is pruned under it.
+    pub fn rehearse(&mut self, committed: Position, apply: Apply<'_>) -> Result<(), LoadError> {
+        self.let_go();
+        self.directory.read_to(committed, apply).map(drop)
+    }
+
+    /// Finishes the load that a rehearsal began, once the other process has let go. It gives
+    /// `apply` the blocks after `rehearsed`. If it fails, an ordinary load may still work.
+    pub fn load_after(
+        &mut self,
+        rehearsed: Position,
+        target: Position,
+        apply: Apply<'_>,
+    ) -> Result<Footprint, LoadError> {
+        self.directory.load_after(rehearsed, target, apply).inspect_err(|_| self.let_go())
+    }
+
+    /// Closes the files and forgets what they hold, so that another process may take them over.
+    pub fn let_go(&mut self) {
+        self.close();
+        self.leave_spool();
+        self.directory.let_go();
+    }
+}

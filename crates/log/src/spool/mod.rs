@@ -1,0 +1,153 @@
+//! The spool: one log for all the shards of a worker, so that one sync serves them all.
+//!
+//! A small block is acknowledged once it is synced in the spool. Its replica keeps it in memory, and
+//! later **files** it in the shard's own segment with many others. A spool file goes once every
+//! block in it has been filed.
+//!
+//! Before a shard's first block is spooled, its directory durably gets an empty **marker** file that
+//! names the spool. Whoever finds a marker reads that spool as one more segment, and removes the
+//! marker after filing what it found. So nothing is replayed at start-up, no process writes to
+//! another's shards, and it does not matter which worker gets the shard next, or whether the spool's
+//! owner is dead or only paused. A dead process's spool goes when no marker names it.
+
+mod names;
+mod shelf;
+
+use std::collections::BTreeMap;
+use std::io;
+
+use tidemark_dpr::probe::{planted, reached};
+
+pub use self::names::SpoolId;
+pub(crate) use self::shelf::Spooled;
+use self::shelf::Written;
+pub use self::shelf::{Shelf, Tidying};
+use crate::format::{Kind, Record};
+use crate::job::{Ack, Job, Payload};
+use crate::replica::{Appender, Replica};
+
+/// What goes through the spool, and for how long. Every sync of a segment carries at least the
+/// least of these sizes on average, so their number follows the bytes written and not the shards.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SpoolLimits {
+    /// A shard's batch of this size is worth a sync of its own, and is not written twice.
+    pub direct_bytes: u64,
+    /// A shard files its blocks once it holds this much.
+    pub held_bytes: u64,
+    /// A spool file this large is followed by a new one.
+    pub file_bytes: u64,
+    /// The spool may take this much for each shard, and two files, before its oldest blocks are
+    /// filed. At twice that it takes no more.
+    pub share_bytes: u64,
+}
+
+impl Default for SpoolLimits {
+    fn default() -> Self {
+        Self {
+            direct_bytes: 32 << 10,
+            held_bytes: 256 << 10,
+            file_bytes: 2 << 20,
+            share_bytes: 64 << 10,
+        }
+    }
+}
+
+/// The writing end of this process's spool.
+pub struct Spool {
+    shelf: Shelf,
+    file: Option<Appender>,
+    /// The files that may still be needed, by number.
+    files: BTreeMap<u64, Written>,
+    last_number: u64,
+}
+
+impl Spool {
+    /// Does no I/O.
+    pub fn new(shelf: Shelf) -> Self {
+        Self { shelf, file: None, files: BTreeMap::new(), last_number: 0 }
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.files.values().map(|file| file.synced_bytes).sum()
+    }
+
+    /// Does for each replica what [`Replica::run`] would, with one write and one sync for all.
+    /// Each must have said that it [can spool](Replica::can_spool) its jobs.
+    pub fn run(&mut self, batches: Vec<(&mut Replica, Vec<Job>)>) -> Vec<Vec<Ack>> {
+        let mut records = Vec::new();
+        let mut staged = Vec::with_capacity(batches.len());
+        for (replica, jobs) in batches {
+            let acks = replica.stage(jobs);
+            let kind = Kind::Spooled(replica.shard());
+            let blocks = replica.staged().iter();
+            records.extend(blocks.map(|(block, bytes)| (Record { kind, ..*block }, bytes.clone())));
+            staged.push((replica, acks));
+        }
+        let written = if records.is_empty() { Ok(self.last_number) } else { self.append(&records) };
+        let written = written.map_err(|error| {
+            let path = self.shelf.fs().location();
+            format!("cannot write to {path}: {error}; free some space or replace the disk")
+        });
+        staged.into_iter().map(|(replica, acks)| replica.settle(&written, acks)).collect()
+    }
+
+    /// Lets go of the files before `oldest_needed`, which is the least of all the replicas'
+    /// [pins](Replica::pin). Says whether there were any. The next tidying deletes them.
+    pub fn release(&mut self, oldest_needed: Option<u64>) -> bool {
+        let open = self.file.as_ref().map(|file| file.name.number);
+        let oldest_needed = oldest_needed.filter(|_| !planted("drop the spool before it is filed"));
+        let first = oldest_needed.or(open).unwrap_or(u64::MAX);
+        let before = self.files.len();
+        self.files.retain(|&number, _| number >= first);
+        self.files.len() < before
+    }
+
+    /// Makes the next write begin a new file.
+    pub fn end_file(&mut self) {
+        self.file = None;
+    }
+
+    /// Work for another thread, which may run while the spool is being written.
+    pub fn tidying(&self) -> Tidying {
+        let open = self.file.as_ref().map(|file| file.name.number);
+        Tidying {
+            shelf: self.shelf.clone(),
+            needed: self.files.clone(),
+            open,
+            last: self.last_number,
+        }
+    }
+
+    /// Returns the number of the file. After a failure that file is never written again.
+    fn append(&mut self, records: &[(Record, Payload)]) -> io::Result<u64> {
+        let mut file = match self.file.take() {
+            Some(file) if file.size < self.shelf.limits.file_bytes => file,
+            _ => self.create()?,
+        };
+        let (number, is_new) = (file.name.number, file.size == 0);
+        let written = file.append(records).and_then(|_| {
+            if !planted("skip the spool's fsync") {
+                file.sync()?;
+            }
+            if is_new { self.shelf.fs().sync_dir() } else { Ok(()) }
+        });
+        if written.is_ok() {
+            reached("spool: blocks share a sync");
+            self.files.insert(number, Written { synced_bytes: file.size, stamp: file.stamp() });
+            self.file = Some(file);
+        } else if let Some(before) = self.files.get_mut(&number) {
+            before.stamp = file.stamp();
+        } else if is_new && self.shelf.fs().remove(&self.shelf.id.file(number)).is_err() {
+            // Retries on a full disk should leave no trail. What does stay may be found, and pinned.
+            self.files.insert(number, Written::default());
+        }
+        written.map(|()| number)
+    }
+
+    fn create(&mut self) -> io::Result<Appender> {
+        self.last_number += 1;
+        let (id, number) = (self.shelf.id, self.last_number);
+        let (identity, name) = id.salted(number);
+        Ok(Appender::new(self.shelf.fs().create(&id.file(number))?, identity, name))
+    }
+}

@@ -1,0 +1,170 @@
+//! The directory that holds all of a node's spools: reading them, and deleting what is done with.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::{self, ErrorKind};
+use std::sync::{Arc, Mutex};
+
+use tidemark_dpr::ShardId;
+use tidemark_dpr::probe::{planted, reached};
+
+use super::{SpoolId, SpoolLimits};
+use crate::format::{Kind, Record, Records, Salt};
+use crate::fs::{Fs, Stamp, Stat, Volume, is_media_error};
+use crate::job::Payload;
+
+const DIR: &str = "spool";
+
+/// One worker's handle to its node's spools. Clones share what has been read.
+#[derive(Clone)]
+pub struct Shelf {
+    volume: Arc<dyn Volume>,
+    /// This process's own.
+    pub(crate) id: SpoolId,
+    pub(crate) limits: SpoolLimits,
+    /// After a crash every shard wants the same spool, and it is read once for them all.
+    cache: Arc<Mutex<BTreeMap<(SpoolId, u64), Contents>>>,
+}
+
+struct Contents {
+    stat: Stat,
+    blocks: BTreeMap<ShardId, Vec<Spooled>>,
+}
+
+pub(crate) type Spooled = (Record, Payload);
+
+impl Shelf {
+    pub fn new(volume: Arc<dyn Volume>, id: SpoolId, limits: SpoolLimits) -> Self {
+        Self { volume, id, limits, cache: Arc::default() }
+    }
+
+    pub(super) fn fs(&self) -> Box<dyn Fs> {
+        self.volume.dir(DIR)
+    }
+
+    /// A shard's intact and durable blocks in a spool, from the file numbered `first` on. A
+    /// file with a bad sector is left out, and its error is given with the rest.
+    pub(crate) fn read(
+        &self,
+        id: SpoolId,
+        first: u64,
+        shard: ShardId,
+    ) -> io::Result<(Vec<Spooled>, Option<io::Error>)> {
+        let mut cache = self.cache.lock().expect("no thread panics while it reads a spool");
+        let (mut found, mut bad_sector) = (Vec::new(), None);
+        for (&file, &stat) in self.list()?.range((id, first)..=(id, u64::MAX)) {
+            if cache.get(&file).is_none_or(|contents| contents.stat != stat) {
+                match self.survey(file) {
+                    Ok(blocks) => cache.insert(file, Contents { stat, blocks }),
+                    // Its owner is alive, and has filed all of it.
+                    Err(error) if error.kind() == ErrorKind::NotFound => continue,
+                    Err(error) if is_media_error(&error) => {
+                        bad_sector = Some(error);
+                        continue;
+                    }
+                    Err(error) => return Err(error),
+                };
+            }
+            found.extend(cache[&file].blocks.get(&shard).into_iter().flatten().cloned());
+        }
+        Ok((found, bad_sector))
+    }
+
+    fn survey(&self, (id, number): (SpoolId, u64)) -> io::Result<BTreeMap<ShardId, Vec<Spooled>>> {
+        let (mut fs, (identity, name)) = (self.fs(), id.salted(number));
+        let file = fs.open(&id.file(number))?;
+        // Its maker may have been killed before it synced the name.
+        fs.sync_dir()?;
+        let mut records = Records::new(file, Salt::new(identity, name), u64::MAX);
+        let mut blocks = BTreeMap::<_, Vec<_>>::new();
+        while let Some((_, record)) = records.next()? {
+            if let Kind::Spooled(shard) = record.kind
+                && record.position.offset.checked_add(record.len) > Some(record.position.offset)
+            {
+                let payload =
+                    Payload { hash: record.hash, bytes: records.payload().to_vec().into() };
+                blocks
+                    .entry(shard)
+                    .or_default()
+                    .push((Record { kind: Kind::Block, ..record }, payload));
+            }
+        }
+        Ok(blocks)
+    }
+
+    fn list(&self) -> io::Result<BTreeMap<(SpoolId, u64), Stat>> {
+        let files = self.fs().list()?.into_iter();
+        Ok(files.filter_map(|(name, stat)| Some((SpoolId::parse_file(&name)?, stat))).collect())
+    }
+}
+
+/// One of this process's spool files, as it was left.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Written {
+    pub synced_bytes: u64,
+    pub stamp: Option<Stamp>,
+}
+
+/// A spool's files as they were at one moment. A crash may bring back what is deleted, harmlessly.
+pub struct Tidying {
+    pub(super) shelf: Shelf,
+    /// The files that must still be there.
+    pub(super) needed: BTreeMap<u64, Written>,
+    /// The one that may have been written since.
+    pub(super) open: Option<u64>,
+    pub(super) last: u64,
+}
+
+impl Tidying {
+    /// Deletes this process's released files, and says whether the others are as they were left.
+    /// If not, every spooled block must be filed from memory.
+    pub fn tidy_own(&self) -> io::Result<bool> {
+        let (id, files) = (self.shelf.id, self.shelf.list()?);
+        for (&(_, number), _) in files.range((id, 0)..=(id, self.last)) {
+            if !self.needed.contains_key(&number) {
+                reached("spool: a file is deleted");
+                self.shelf.fs().remove(&id.file(number))?;
+            }
+        }
+        Ok(self.needed.iter().all(|(&number, written)| {
+            files.get(&(id, number)).is_some_and(|found| {
+                let is_same = |stamp: Stamp| match self.open == Some(number) {
+                    true => stamp.inode == found.stamp.inode,
+                    false => stamp == found.stamp,
+                };
+                found.size >= written.synced_bytes && written.stamp.is_none_or(is_same)
+            })
+        }))
+    }
+
+    /// Frees the memory of the spools that have been read, unless one is being read now.
+    pub fn drop_cache(&self) {
+        if let Ok(mut cache) = self.shelf.cache.try_lock() {
+            cache.clear();
+        }
+    }
+
+    /// Deletes the spools of dead processes that no shard's marker names.
+    ///
+    /// One run of one node has the disk, so any other process with this worker's index is dead. So is
+    /// one whose index the node no longer has, which is left to worker 0.
+    pub fn collect(&self, node_workers: u16, shards: usize) -> io::Result<()> {
+        let (me, files) = (self.shelf.id, self.shelf.list()?);
+        let heir = |id: SpoolId| if id.worker < node_workers { id.worker } else { 0 };
+        let is_dead = |&id: &SpoolId| id != me && id.cluster == me.cluster && heir(id) == me.worker;
+        let mut unwanted: BTreeSet<_> = files.keys().map(|&(id, _)| id).filter(is_dead).collect();
+        for shard in ShardId::all(shards) {
+            if unwanted.is_empty() || planted("collect a spool that is still named") {
+                break;
+            }
+            let names = self.shelf.volume.shard(shard).list()?;
+            for id in names.iter().filter_map(|(name, _)| SpoolId::parse_marker(name)) {
+                unwanted.remove(&id);
+            }
+        }
+        for &(id, number) in files.keys().filter(|(id, _)| unwanted.contains(id)) {
+            reached("spool: a dead worker's is collected");
+            self.shelf.fs().remove(&id.file(number))?;
+        }
+        Ok(())
+    }
+}

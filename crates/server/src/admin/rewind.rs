@@ -1,0 +1,141 @@
+//! The work of `tidemark rewind`: finding out what going back to an old store would lose, and whether
+//! the logs allow it. It reads the disks of whichever nodes are on this machine.
+
+use std::collections::BTreeMap;
+use std::net::{TcpStream, UdpSocket};
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidemark_dpr::{Incarnation, NodeId, Position, ShardId, WorldLine};
+use tidemark_log::{Replica, Shelf, SpoolId, SpoolLimits, Volume};
+use tidemark_wire::Mark;
+use tidemark_wire::net::Clock;
+
+use crate::coordinator::embedded::EmbeddedStore;
+use crate::coordinator::{CoordinatorStore, Rewind, StoreReply, StoreRequest};
+use crate::data_dir::{DataDir, DataDirError};
+use crate::node::{self, Cluster, Machine, Role};
+use crate::worker::MarkFile;
+
+const CALL_TIMEOUT: Duration = Duration::from_millis(200);
+
+#[derive(Debug, thiserror::Error)]
+pub enum RewindError {
+    #[error("node {0} is running; stop every node first")]
+    Running(NodeId),
+    #[error("run this on a machine that has a coordinator")]
+    Elsewhere,
+    #[error("there is no store to go back to; put a copy of it in place first")]
+    NoStore,
+    #[error("cannot use the coordinator's store: {0}")]
+    Store(String),
+    #[error(
+        "the logs no longer reach back to this store, so nothing has been changed. Put a newer store \
+         in its place, or restore a backup to a new cluster. {0}"
+    )]
+    OutOfReach(String),
+}
+
+/// A rewind that has been found possible, as far as this machine can tell.
+pub struct Plan {
+    /// The last change that is kept, and its world-line.
+    pub kept: (Mark, WorldLine),
+    /// The newest change that a node on this machine has seen.
+    pub seen: Option<Mark>,
+    /// The shards whose logs could not be checked, since they are on other machines.
+    pub unchecked: Vec<ShardId>,
+    nodes: Vec<NodeId>,
+    rewind: Rewind,
+    store: Box<dyn CoordinatorStore>,
+}
+
+impl Plan {
+    /// Reads every log that it can find. It changes nothing that they or the store hold.
+    pub fn make(cluster: &Cluster) -> Result<Plan, RewindError> {
+        let is_running = |machine: &Machine| {
+            TcpStream::connect_timeout(&machine.address(Role::Supervisor), CALL_TIMEOUT).is_ok()
+        };
+        if let Some((&node, _)) = cluster.machines.iter().find(|(_, it)| is_running(it)) {
+            return Err(RewindError::Running(node));
+        }
+        let mut store = open_store(cluster)?;
+        let rewind = match store.call(StoreRequest::Read) {
+            StoreReply::Contents(found) if found.entries.is_empty() => Err(RewindError::NoStore),
+            StoreReply::Contents(found) => Rewind::of(found).map_err(RewindError::Store),
+            other => Err(failure(other)),
+        }?;
+        let mark = rewind.mark();
+        let here = cluster.machines.iter().filter(|(_, it)| is_here(it) && it.data_dir.is_dir());
+        // Every machine may listen on all its addresses, and have its disk at the same path.
+        let is_its_own = |dir: &DataDir| !matches!(dir.root(), Err(DataDirError::OtherNode { .. }));
+        let dirs = here.map(|(&node, _)| (node, cluster.data_dir(node)));
+        let disks: BTreeMap<NodeId, Arc<dyn Volume>> = dirs
+            .filter(|(_, dir)| is_its_own(dir))
+            .map(|(node, dir)| (node, Arc::new(dir) as _))
+            .collect();
+        let marks = disks.values().filter_map(|disk| MarkFile::new(disk.clone(), 0).newest());
+        let seen = marks.filter(|it| it.cluster == mark.cluster).max_by_key(Mark::age_order);
+        let nodes: Vec<NodeId> = cluster.config.nodes.iter().map(|node| node.id).collect();
+        let unchecked = check_logs(&rewind, &disks, &nodes)?;
+        Ok(Plan { kept: (mark, rewind.worldline()), seen, unchecked, nodes, rewind, store })
+    }
+
+    pub fn carry_out(mut self) -> Result<(), RewindError> {
+        let now = Clock::new().now().wall;
+        let swap = self.rewind.into_swap(self.seen, &self.nodes, now, rand::random());
+        match self.store.call(StoreRequest::Swap(swap)) {
+            StoreReply::Swapped => Ok(()),
+            other => Err(failure(other)),
+        }
+    }
+}
+
+fn is_here(machine: &Machine) -> bool {
+    // A node that listens on every address may be reached at a router's.
+    machine.listen_ip.is_unspecified() || UdpSocket::bind((machine.listen_ip, 0)).is_ok()
+}
+
+fn open_store(cluster: &Cluster) -> Result<Box<dyn CoordinatorStore>, RewindError> {
+    let mut machines = cluster.machines.values();
+    let machine =
+        machines.find(|it| it.runs_coordinator && is_here(it)).ok_or(RewindError::Elsewhere)?;
+    if cluster.config.etcd.is_empty() && !EmbeddedStore::exists_in(&machine.store_dir()) {
+        return Err(RewindError::NoStore);
+    }
+    node::open_store(cluster, machine).map_err(|error| RewindError::Store(error.to_string()))
+}
+
+fn failure(reply: StoreReply) -> RewindError {
+    RewindError::Store(match reply {
+        StoreReply::Failed(reason) => reason,
+        _ => "a coordinator has just written to it; stop every node first".to_owned(),
+    })
+}
+
+/// Fails if some shard can be loaded nowhere. Returns those that other machines may be able to load.
+fn check_logs(
+    rewind: &Rewind,
+    disks: &BTreeMap<NodeId, Arc<dyn Volume>>,
+    nodes: &[NodeId],
+) -> Result<Vec<ShardId>, RewindError> {
+    let cluster = rewind.mark().cluster;
+    let reader = SpoolId { cluster, worker: 0, incarnation: Incarnation(0) };
+    let shelf = |disk: &Arc<dyn Volume>| Shelf::new(disk.clone(), reader, SpoolLimits::default());
+    let shelves: BTreeMap<_, _> = disks.iter().map(|(node, disk)| (node, shelf(disk))).collect();
+    let read = |node: &NodeId, shard: ShardId, position: Position| {
+        let replica = Replica::new(disks[node].shard(shard), cluster, shard);
+        replica.with_shelf(shelves[node].clone()).rehearse(position, &mut |_| Ok(()))
+    };
+    let mut unchecked = Vec::new();
+    for (shard, position, copies) in rewind.shards() {
+        let mut why = format!("shard {shard}: none of its nodes is in the config");
+        let mut here = copies.iter().filter(|node| disks.contains_key(node));
+        if here.any(|node| read(node, shard, position).map_err(|it| why = it.to_string()).is_ok()) {
+            continue;
+        } else if !copies.iter().any(|node| nodes.contains(node) && !disks.contains_key(node)) {
+            return Err(RewindError::OutOfReach(why));
+        }
+        unchecked.push(shard);
+    }
+    Ok(unchecked)
+}

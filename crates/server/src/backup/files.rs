@@ -1,0 +1,230 @@
+//! A backup on disk: a file for each shard, and a manifest that is written last.
+//!
+//! A shard's file is records of `version u64 | length u64 | effects`, little-endian, in the order in
+//! which they arrived. Version 0 marks a chunk of the snapshot. The manifest has each file's
+//! checksum, and the cut: records after it are in the file but not in the backup.
+
+use std::fs::{self, File};
+use std::io::{self, BufRead, BufReader, Read, Write};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+use tidemark_dpr::{ShardId, Version};
+use tidemark_log::{DiskFs, Fs};
+use tidemark_store::{Loader, Store, check_effects};
+use xxhash_rust::xxh3::{Xxh3, xxh3_64};
+
+use super::BackupError;
+
+const FORMAT: u32 = 1;
+const MANIFEST: &str = "manifest.json";
+pub(super) const CHUNK: Version = Version(0);
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Manifest {
+    format: u32,
+    /// When the cut was chosen.
+    pub taken_at: String,
+    pub shards: Vec<Entry>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Entry {
+    /// Where the cut passes through this shard.
+    pub version: Version,
+    pub bytes: u64,
+    /// Of the file, and of `version`.
+    checksum: u64,
+}
+
+fn shard_path(dir: &Path, shard: ShardId) -> PathBuf {
+    dir.join(format!("shard-{shard}"))
+}
+
+/// A backup holds every key, so only its owner may read it.
+fn create(path: &Path) -> io::Result<File> {
+    File::options().write(true).create(true).truncate(true).mode(0o600).open(path)
+}
+
+fn checksum(file: &Xxh3, version: Version) -> u64 {
+    file.digest() ^ xxh3_64(&version.0.to_le_bytes())
+}
+
+pub(super) fn make_empty_directory(dir: &Path) -> Result<(), BackupError> {
+    let made = fs::DirBuilder::new().recursive(true).mode(0o700).create(dir);
+    let mut entries = made.and_then(|()| fs::read_dir(dir)).map_err(BackupError::file(dir))?;
+    entries.next().map_or(Ok(()), |_| Err(BackupError::DirectoryInUse(dir.into())))
+}
+
+/// Of two backups that both found it empty, only one can make the first file.
+pub(super) fn claim_directory(dir: &Path) -> Result<(), BackupError> {
+    let first = shard_path(dir, ShardId(0));
+    let made = File::options().write(true).create_new(true).mode(0o600).open(&first);
+    made.map(drop).map_err(|error| match error.kind() {
+        io::ErrorKind::AlreadyExists => BackupError::DirectoryInUse(dir.into()),
+        _ => BackupError::file(&first)(error),
+    })
+}
+
+pub(super) struct ShardFile {
+    path: PathBuf,
+    file: File,
+    hash: Xxh3,
+    bytes: u64,
+}
+
+impl ShardFile {
+    pub fn create(dir: &Path, shard: ShardId) -> Result<ShardFile, BackupError> {
+        let path = shard_path(dir, shard);
+        let file = create(&path).map_err(BackupError::file(&path))?;
+        Ok(ShardFile { path, file, hash: Xxh3::new(), bytes: 0 })
+    }
+
+    pub fn append(&mut self, version: Version, effects: &[u8]) -> Result<(), BackupError> {
+        let head = [version.0, effects.len() as u64].map(u64::to_le_bytes);
+        for part in [head.as_flattened(), effects] {
+            self.file.write_all(part).map_err(BackupError::file(&self.path))?;
+            self.hash.update(part);
+            self.bytes += part.len() as u64;
+        }
+        Ok(())
+    }
+
+    pub fn finish(self, version: Version) -> Result<Entry, BackupError> {
+        self.file.sync_all().map_err(BackupError::file(&self.path))?;
+        Ok(Entry { version, bytes: self.bytes, checksum: checksum(&self.hash, version) })
+    }
+}
+
+impl Manifest {
+    /// Makes the backup count. Every file must have been finished.
+    pub(super) fn write(
+        dir: &Path,
+        taken_at: String,
+        shards: Vec<Entry>,
+    ) -> Result<Manifest, BackupError> {
+        let manifest = Manifest { format: FORMAT, taken_at, shards };
+        let (draft, path) = (dir.join("manifest.new"), dir.join(MANIFEST));
+        let write = || {
+            let mut file = create(&draft)?;
+            file.write_all(&serde_json::to_vec_pretty(&manifest)?)?;
+            file.sync_all()?;
+            File::open(dir)?.sync_all()?;
+            fs::rename(&draft, &path)?;
+            DiskFs::new(dir.into()).sync_dir()
+        };
+        write().map_err(BackupError::file(&path))?;
+        Ok(manifest)
+    }
+
+    /// Reads the manifest, and checks every byte of every file against it, and that every effect
+    /// is one that a store will take.
+    pub fn verify(dir: &Path) -> Result<Manifest, BackupError> {
+        let path = dir.join(MANIFEST);
+        let text = fs::read(&path).map_err(|error| match error.kind() {
+            io::ErrorKind::NotFound if dir.is_dir() => BackupError::Unfinished(dir.into()),
+            _ => BackupError::file(&path)(error),
+        })?;
+        let manifest: Manifest =
+            serde_json::from_slice(&text).map_err(|error| BackupError::damaged(&path, error))?;
+        if manifest.format != FORMAT {
+            let why = format!("its format is {}, and this version reads {FORMAT}", manifest.format);
+            return Err(BackupError::damaged(&path, why));
+        }
+        if shard_path(dir, ShardId(manifest.shards.len() as u16)).exists() {
+            return Err(BackupError::damaged(&path, "it leaves out a shard"));
+        }
+        for shard in ShardId::all(manifest.shards.len()) {
+            manifest.read(dir, shard, |_, effects| {
+                check_effects(effects).map(drop).map_err(|error| error.to_string())
+            })?;
+        }
+        Ok(manifest)
+    }
+
+    /// One shard as it was at the cut.
+    pub(super) fn load(&self, dir: &Path, shard: ShardId) -> Result<Store, BackupError> {
+        let (mut loader, cut) = (Loader::new(rand::random()), self.shards[shard.index()].version);
+        for wanted in [CHUNK..=CHUNK, CHUNK.next()..=cut] {
+            self.read(dir, shard, |version, effects| {
+                if wanted.contains(&version) {
+                    loader.apply(effects).map_err(|error| error.to_string())?;
+                }
+                Ok(())
+            })?;
+        }
+        Ok(loader.finish())
+    }
+
+    /// Gives `take` each record. The checksum is known to be right only if it returns `Ok`.
+    fn read(
+        &self,
+        dir: &Path,
+        shard: ShardId,
+        mut take: impl FnMut(Version, &[u8]) -> Result<(), String>,
+    ) -> Result<(), BackupError> {
+        let (path, entry) = (shard_path(dir, shard), &self.shards[shard.index()]);
+        let failed = |error: io::Error| match error.kind() {
+            io::ErrorKind::UnexpectedEof => BackupError::damaged(&path, "it is cut short"),
+            _ => BackupError::file(&path)(error),
+        };
+        let mut file = BufReader::new(File::open(&path).map_err(failed)?);
+        let (mut hash, mut head, mut effects) = (Xxh3::new(), [[0; 8]; 2], Vec::new());
+        while !file.fill_buf().map_err(failed)?.is_empty() {
+            file.read_exact(head.as_flattened_mut()).map_err(failed)?;
+            let [version, length] = head.map(u64::from_le_bytes);
+            effects.clear();
+            file.by_ref().take(length).read_to_end(&mut effects).map_err(failed)?;
+            hash.update(head.as_flattened());
+            hash.update(&effects);
+            take(Version(version), &effects).map_err(|why| BackupError::damaged(&path, why))?;
+        }
+        match checksum(&hash, entry.version) == entry.checksum {
+            true => Ok(()),
+            false => Err(BackupError::damaged(&path, "its checksum is wrong")),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_dpr::WallTime;
+    use tidemark_store::{Changes, Command, encode_command};
+
+    use super::*;
+
+    fn set(store: &mut Store, value: &[u8]) -> Vec<u8> {
+        let (mut command, mut changes) = (Vec::new(), Changes::default());
+        encode_command(&mut command, &[b"SET", b"key", value]);
+        let (command, _) = Command::parse(&command).unwrap();
+        store.execute(command, WallTime(0), &mut changes, &mut Vec::new());
+        changes.seal().0
+    }
+
+    #[test]
+    fn chunks_load_before_blocks_and_nothing_after_the_cut_loads() {
+        let (dir, shard, mut store) = (tempfile::tempdir().unwrap(), ShardId(0), Store::new(1));
+        let (chunk, inside) = (set(&mut store, b"old"), set(&mut store, b"at the cut"));
+        let (expected, beyond) = (store.digest(), set(&mut store, b"never committed"));
+        let mut file = ShardFile::create(dir.path(), shard).unwrap();
+        for (version, effects) in [(Version(7), inside), (CHUNK, chunk), (Version(8), beyond)] {
+            file.append(version, &effects).unwrap();
+        }
+        Manifest::write(dir.path(), String::new(), vec![file.finish(Version(7)).unwrap()]).unwrap();
+
+        let mut manifest = Manifest::verify(dir.path()).unwrap();
+        assert_eq!(manifest.load(dir.path(), shard).unwrap().digest(), expected);
+        manifest.shards[0].version = Version(8);
+        assert!(manifest.load(dir.path(), shard).is_err(), "the checksum covers the cut");
+    }
+
+    #[test]
+    fn a_check_refuses_effects_that_would_not_load_although_their_checksum_is_right() {
+        let (dir, effects) = (tempfile::tempdir().unwrap(), set(&mut Store::new(1), b"value"));
+        let mut file = ShardFile::create(dir.path(), ShardId(0)).unwrap();
+        file.append(CHUNK, &effects[..effects.len() - 1]).unwrap();
+        Manifest::write(dir.path(), String::new(), vec![file.finish(Version(1)).unwrap()]).unwrap();
+        assert!(matches!(Manifest::verify(dir.path()), Err(BackupError::Damaged { .. })));
+    }
+}

@@ -1,0 +1,61 @@
+//! Backups: one committed cut of a running cluster, in a directory.
+//!
+//! [`take()`] asks each shard's owner for a fuzzy snapshot, and for every version that it seals from
+//! then on. Once all snapshots have ended, any announced cut at or past their ends will do: the
+//! chunks and the versions up to that cut give exactly its state, and a cut has no orphans.
+//!
+//! [`restore()`] rebuilds each shard in its own memory and sends each key, as effects, to the shard
+//! that is to hold it. So the new cluster may have any number of shards, nodes and copies. It is
+//! closed to everyone else from before the first write until after the last is committed.
+
+mod files;
+mod restore;
+mod take;
+mod target;
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+pub use self::files::Manifest;
+pub use self::restore::restore;
+pub use self::take::take;
+
+#[derive(Debug, thiserror::Error)]
+pub enum BackupError {
+    #[error("cannot use {path}: {error}")]
+    File { path: PathBuf, error: io::Error },
+    #[error("{0} is not empty; choose a new directory")]
+    DirectoryInUse(PathBuf),
+    #[error("{0} has no manifest, so it is not a finished backup")]
+    Unfinished(PathBuf),
+    #[error("{path} is damaged: {why}; use another backup")]
+    Damaged { path: PathBuf, why: String },
+    #[error("the cluster is not serving: {0}; see `tidemark status`")]
+    NotServing(String),
+    #[error("the backup was interrupted: {0}")]
+    Interrupted(String),
+    #[error("the cluster already has keys; restore into a new one, or empty it with FLUSHALL")]
+    ClusterInUse,
+    #[error("the restore stopped part way: {0}. Run it again; no client sees part of a backup")]
+    Partial(String),
+    #[error("the cluster holds an unfinished restore, so it has no cut worth keeping")]
+    Restoring,
+    #[error(transparent)]
+    Connect(#[from] tidemark_client::ConnectError),
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+impl BackupError {
+    fn file(path: &Path) -> impl FnOnce(io::Error) -> BackupError {
+        move |error| BackupError::File { path: path.into(), error }
+    }
+
+    fn partial(why: impl ToString) -> BackupError {
+        BackupError::Partial(why.to_string())
+    }
+
+    fn damaged(path: &Path, why: impl ToString) -> BackupError {
+        BackupError::Damaged { path: path.into(), why: why.to_string() }
+    }
+}

@@ -1,0 +1,72 @@
+//! What an operator asks of the leader: its status, a drain, and the steps of a restore.
+
+use tidemark_dpr::{NodeId, Time};
+use tidemark_wire::{Change, Link, Links, Message, Node, Restore, RestoreId, RestoreStep};
+
+use super::{BEAT_PATIENCE, Leader};
+
+/// Why an order is not carried out. The operator is sent these words.
+#[derive(Debug, thiserror::Error)]
+pub enum OrderError {
+    #[error("there is no node {0}")]
+    NoSuchNode(NodeId),
+    #[error("node {0} is the last that could take shards; add another first")]
+    LastNode(NodeId),
+    #[error("another restore has taken this one's place")]
+    RestoreReplaced,
+}
+
+impl Leader {
+    /// A deposed leader would show an old cut, so one that could be deposed answers after a swap.
+    pub fn handle_get_status(&mut self, now: Time, link: Link, links: &mut Links) {
+        if self.config.is_store_shared {
+            self.next.askers.insert(link);
+            self.write_within(now, BEAT_PATIENCE);
+        } else {
+            links.send(link, &Message::Status(Box::new(self.status(now))));
+        }
+    }
+
+    pub fn handle_get_health(&mut self, now: Time, link: Link, node: NodeId) {
+        self.health_askers.add(link, node);
+        self.write_for_health_askers(now);
+    }
+
+    pub(super) fn write_for_health_askers(&mut self, now: Time) {
+        if let Some(turn) = self.health_askers.next_turn() {
+            self.write_within(now, turn - now);
+        }
+    }
+
+    pub fn set_draining(&mut self, id: NodeId, is_draining: bool) -> Result<(), OrderError> {
+        let nodes = &self.view.layout.nodes;
+        let node = nodes.get(&id).ok_or(OrderError::NoSuchNode(id))?;
+        if is_draining && nodes.iter().all(|(&other, node)| other == id || node.is_draining) {
+            return Err(OrderError::LastNode(id));
+        }
+        if node.is_draining != is_draining {
+            self.decide(Change::Node(id, Node { is_draining, ..node.clone() }));
+        }
+        Ok(())
+    }
+
+    /// Any step may be repeated. The newest restore to close the cluster has it.
+    pub fn restore(&mut self, id: RestoreId, step: RestoreStep) -> Result<(), OrderError> {
+        let current = self.view.restore;
+        let next = match step {
+            RestoreStep::Close => {
+                Some(Restore { id, is_filling: current.is_some_and(|it| it.is_filling) })
+            }
+            RestoreStep::Open if current.is_none() => None,
+            _ if current.is_none_or(|it| it.id != id) => {
+                return Err(OrderError::RestoreReplaced);
+            }
+            RestoreStep::Fill => Some(Restore { id, is_filling: true }),
+            RestoreStep::Open => None,
+        };
+        if next != current {
+            self.decide(Change::Restore(next));
+        }
+        Ok(())
+    }
+}

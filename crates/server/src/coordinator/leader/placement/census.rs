@@ -1,0 +1,95 @@
+//! How much each node holds, and whether it should be given more. It is taken afresh for each review.
+
+use std::time::Duration;
+
+use tidemark_dpr::{NodeId, Time};
+use tidemark_wire::WorkerId;
+
+use super::Leader;
+
+/// How long a node may be away before its copies are rebuilt elsewhere.
+pub(super) const REBUILD_AFTER: Duration = Duration::from_secs(5);
+/// A worker that keeps failing waits this many times longer for shards that have a good home.
+const MOVE_PENALTY_TIMES: u32 = 4;
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct Tally {
+    /// Counting moves under way as done.
+    pub owned: usize,
+    pub copies: usize,
+    pub incoming: usize,
+    /// All its workers are up, and it is neither draining nor flapping.
+    pub is_willing: bool,
+    /// It is draining, or has been away for long.
+    pub is_going: bool,
+    /// Its disk has lately failed a copy, and no drain has to make do with it.
+    pub is_shunned: bool,
+}
+
+/// By node id.
+pub(super) struct Census(Vec<Tally>);
+
+impl Census {
+    pub fn get(&self, node: NodeId) -> Tally {
+        self.0[usize::from(node.0)]
+    }
+
+    /// Counts a shard as owned by `to`, and no longer by `from`.
+    pub fn transfer(&mut self, from: NodeId, to: NodeId) {
+        self.of(from).owned -= 1;
+        self.of(to).owned += 1;
+    }
+
+    pub fn of(&mut self, node: NodeId) -> &mut Tally {
+        &mut self.0[usize::from(node.0)]
+    }
+
+    pub fn willing(&self) -> impl Iterator<Item = (NodeId, Tally)> + '_ {
+        (0..=u16::MAX).map(NodeId).zip(self.0.iter().copied()).filter(|(_, tally)| tally.is_willing)
+    }
+
+    /// The nodes that shards may move to.
+    pub fn takers(&self) -> impl Iterator<Item = (NodeId, Tally)> + '_ {
+        self.willing().filter(|(_, tally)| !tally.is_shunned)
+    }
+}
+
+impl Leader {
+    pub(super) fn census(&self, now: Time) -> Census {
+        let layout = &self.view.layout;
+        let ids = layout.nodes.last_key_value().map_or(0, |(last, _)| usize::from(last.0) + 1);
+        let mut census = Census(vec![Tally::default(); ids]);
+        for placement in &layout.shards {
+            census.of(placement.owner).owned += 1;
+            placement.copies.iter().for_each(|&node| census.of(node).copies += 1);
+        }
+        // Evening out can wait for a node to prove itself. An operator should not have to.
+        let is_draining = (layout.nodes.iter())
+            .any(|(&node, record)| record.is_draining && census.get(node).copies > 0);
+        let penalty_times = if is_draining { 1 } else { MOVE_PENALTY_TIMES };
+        for (&node, record) in &layout.nodes {
+            let mut workers =
+                (0..record.workers.len() as u16).map(|index| WorkerId { node, index });
+            let tally = census.of(node);
+            tally.is_going = record.is_draining
+                || workers
+                    .clone()
+                    .any(|worker| self.roster.silent_for(now, worker) > REBUILD_AFTER);
+            tally.is_willing = !record.is_draining
+                && workers.all(|worker| {
+                    self.roster.is_up(now, layout, worker)
+                        && self.roster.has_sat_out(now, worker, penalty_times)
+                });
+        }
+        if !is_draining || census.willing().any(|(node, _)| !self.ailments.is_shunned(now, node)) {
+            for &node in layout.nodes.keys() {
+                census.of(node).is_shunned = self.ailments.is_shunned(now, node);
+            }
+        }
+        for (&shard, &to) in &self.plans.moves {
+            census.transfer(self.placement(shard).owner, to);
+            census.of(to).incoming += 1;
+        }
+        census
+    }
+}

@@ -1,0 +1,104 @@
+//! Moving a shard that serves to another node, with no rollback: to empty a node that drains, to
+//! even the nodes out, or to get away from a bad disk.
+
+use std::time::Duration;
+
+use tidemark_dpr::probe::reached;
+use tidemark_dpr::{NodeId, ShardId, Time};
+use tidemark_wire::Phase;
+
+use super::Leader;
+use super::census::Census;
+
+/// How long a shard may refuse requests while it waits to be handed over.
+const LEAVE_PATIENCE: Duration = Duration::from_secs(2);
+const MAX_MOVES_TO_A_NODE: usize = 4;
+
+impl Leader {
+    /// Empties draining nodes, and evens out the rest.
+    pub(super) fn plan_moves(&mut self, census: &mut Census) {
+        let layout = &self.view.layout;
+        loop {
+            let takers = census.takers().filter(|(_, tally)| tally.incoming < MAX_MOVES_TO_A_NODE);
+            let Some((to, emptiest)) = takers.min_by_key(|(_, tally)| tally.owned) else { return };
+            if census.takers().any(|(_, tally)| tally.owned < emptiest.owned) {
+                return;
+            }
+            let is_draining = |node: NodeId| layout.nodes[&node].is_draining;
+            let has_surplus = |node: NodeId| {
+                let tally = census.get(node);
+                (tally.is_willing && tally.owned > emptiest.owned + 1)
+                    || (tally.owned > 0 && is_draining(node))
+            };
+            if !layout.nodes.keys().any(|&node| has_surplus(node)) {
+                return;
+            }
+            let is_movable = |shard: &ShardId| {
+                let placement = self.placement(*shard);
+                placement.phase == Phase::Serving
+                    && placement.retiring.is_none()
+                    && placement.heir.is_none()
+                    && has_surplus(placement.owner)
+                    && !self.plans.moves.contains_key(shard)
+            };
+            // Best of all is a shard going back to the node that it was founded on.
+            let merit = |shard: &ShardId| {
+                let placement = self.placement(*shard);
+                let is_home =
+                    shard.index() * layout.founders / layout.shards.len() == usize::from(to.0);
+                let owned = census.get(placement.owner).owned;
+                (is_draining(placement.owner), is_home, placement.copies.contains(&to), owned)
+            };
+            let Some(shard) =
+                ShardId::all(layout.shards.len()).filter(is_movable).max_by_key(merit)
+            else {
+                return;
+            };
+            self.plans.moves.insert(shard, to);
+            census.transfer(layout.shards[shard.index()].owner, to);
+            census.of(to).incoming += 1;
+        }
+    }
+
+    /// A move: make the next owner a copy, wait for it to catch up, and ask the owner to leave.
+    pub(super) fn review_move(&mut self, now: Time, shard: ShardId, census: &mut Census) {
+        let placement = self.placement(shard);
+        if let Phase::Leaving { to } = placement.phase {
+            let since = *self.plans.leaving_since.entry(shard).or_insert(now);
+            if !census.of(to).is_willing || now - since > LEAVE_PATIENCE {
+                reached("coordinator: calls off a move");
+                self.plans.moves.remove(&shard);
+                self.plans.leaving_since.remove(&shard);
+                self.update(shard, |it| (it.phase, it.heir) = (Phase::Serving, None));
+            }
+            return;
+        }
+        let Some(to) = self.plans.move_of(shard) else { return self.plan_escape(shard, census) };
+        if !census.of(to).is_willing || census.of(to).is_shunned {
+            self.plans.moves.remove(&shard);
+        } else if !placement.copies.contains(&to) {
+            self.update(shard, |placement| placement.copies.push(to));
+        } else if self.vouched_state(shard, to).is_some_and(|state| state.holders.contains(&to)) {
+            self.update(shard, |placement| placement.phase = Phase::Leaving { to });
+        }
+    }
+
+    /// An owner's own copy cannot be removed. So once a condemned one has its replacement, the
+    /// shard moves to one of the others.
+    fn plan_escape(&mut self, shard: ShardId, census: &mut Census) {
+        let placement = self.placement(shard);
+        if !self.ailments.is_condemned(shard, placement.owner) || placement.retiring.is_some() {
+            return;
+        }
+        let is_sound =
+            |node| placement.copies.contains(&node) && !self.ailments.is_condemned(shard, node);
+        let sound = || census.takers().filter(|&(node, _)| is_sound(node));
+        if sound().count() >= self.view.settings.full_copies()
+            && let Some((to, _)) = sound().min_by_key(|(_, tally)| tally.owned)
+        {
+            reached("coordinator: moves a shard off a bad disk");
+            census.transfer(placement.owner, to);
+            self.plans.moves.insert(shard, to);
+        }
+    }
+}

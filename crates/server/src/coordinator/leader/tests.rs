@@ -1,0 +1,377 @@
+//! One leader of 1,000 workers and 8,192 shards, judged by the bytes that it sends.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tidemark_dpr::{Cut, Deps, Incarnation, NodeId, Now, Position, Report, ShardId, Version};
+use tidemark_wire::{
+    Bundle, Event, Feed, Frame, Frames, Join, Link, Links, Member, Message, Phase, Pulse, Settings,
+    ShardReport, ShardState, Show, Stage, Strand, Strands, Verdict, View, WorkerId,
+};
+
+use super::{Leader, Vigil};
+use crate::coordinator::CoordinatorConfig;
+use crate::coordinator::record::Record;
+
+const WORKERS: u16 = 1000;
+const SHARDS: usize = 8192;
+const TURN: Duration = Duration::from_millis(100);
+
+struct Rig {
+    leader: Leader,
+    links: Links,
+    strands: Strands,
+    workers: Vec<(Link, WorkerId)>,
+    /// Nodes that accept no mark.
+    frozen: Vec<NodeId>,
+    now: Now,
+}
+
+impl Rig {
+    fn founded() -> Rig {
+        let second = Duration::from_secs(1);
+        let config = CoordinatorConfig {
+            node: NodeId(0),
+            rank: 0,
+            site: Default::default(),
+            colleagues: Vec::new(),
+            settings: Settings {
+                shards: SHARDS,
+                copies: 2,
+                max_loss: second,
+                session_ttl: second,
+                lease: second,
+            },
+            founders: vec![1; WORKERS.into()],
+            latecomers: Vec::new(),
+            is_store_shared: true,
+            evict_stalled_after: None,
+            balance_above: None,
+            min_checkpoint: Duration::ZERO,
+            crowd_above: crate::coordinator::CROWD,
+            entropy: [1; 32],
+        };
+        Rig::leading(config.clone(), Record::found(&config))
+    }
+
+    fn leading(config: CoordinatorConfig, record: Record) -> Rig {
+        let (mut links, now) = (Links::default(), Now::default());
+        let vigil = Vigil { began: now.time, leases_asked_by: now.time };
+        let mut leader = Leader::new(config, record, vigil, now);
+        let join = |node: u16| {
+            let (link, worker) = (links.accept(), WorkerId { node: NodeId(node), index: 0 });
+            let address = ([10, 0, 0, 1], node).into();
+            let member = Member { address, incarnation: Incarnation(u64::MAX - u64::from(node)) };
+            let join = Join {
+                worker,
+                member,
+                node_workers: 1,
+                dead: vec![],
+                is_blank: true,
+                disk: Default::default(),
+                seen: None,
+                mark: None,
+                tails: vec![],
+            };
+            leader.handle_join(now.time, link, join, &mut links);
+            (link, worker)
+        };
+        let workers = (0..WORKERS).map(join).collect();
+        Rig { leader, links, strands: Strands::default(), workers, frozen: Vec::new(), now }
+    }
+
+    /// Every worker joins again, through one of 32 relays.
+    fn take_relays(&mut self) {
+        let relays: Vec<Link> = (0..32).map(|_| self.links.accept()).collect();
+        for (nth, (link, worker)) in self.workers.iter_mut().enumerate() {
+            let mut bundle = Bundle::default();
+            bundle.opened.push(Strand(nth as u64));
+            let events = self.strands.receive(relays[nth % 32], &bundle, &mut self.links);
+            let [Event::Accepted(strand, _)] = events[..] else { panic!("it did not open") };
+            let join = self.leader.roster.workers[worker].join.clone().unwrap();
+            self.leader.handle_join(self.now.time, strand, join, &mut self.links);
+            *link = strand;
+        }
+    }
+
+    /// Every worker says that it has whatever it was given. Returns all that is then sent.
+    fn turn(&mut self) -> BTreeMap<Link, Vec<u8>> {
+        self.now.time = self.now.time + TURN;
+        let mut pulses = vec![Pulse::default(); self.workers.len()];
+        for (shard, at) in ShardId::all(SHARDS).zip(&self.leader.announced.layout.shards) {
+            let stage = if at.phase == Phase::Serving { Stage::Serving } else { Stage::Loaded };
+            let state = ShardState { shard, tenure: at.tenure, stage, ..ShardState::default() };
+            pulses[usize::from(at.owner.0)].states.push(state);
+        }
+        for (&(link, worker), pulse) in self.workers.iter().zip(pulses) {
+            self.leader.handle_pulse(self.now.time, link, worker, pulse, &mut self.links);
+        }
+        let signs = self.workers.iter().map(|&(_, worker)| (worker, self.now.time)).collect();
+        self.leader.tick(self.now, &signs, &mut self.links);
+        self.swap();
+        self.sent()
+    }
+
+    /// For `ms` milliseconds, each worker persists a version every 50, `lag` ms after it ends.
+    /// Returns the cuts that were announced, and the bytes that were sent.
+    fn report_for(&mut self, ms: u64, lag: impl Fn(WorkerId) -> u64) -> (Vec<Cut>, usize) {
+        let mut owned = vec![Vec::new(); self.workers.len()];
+        for (shard, at) in ShardId::all(SHARDS).zip(&self.leader.announced.layout.shards) {
+            owned[usize::from(at.owner.0)].push((shard, at.tenure));
+        }
+        let (mut cuts, mut bytes) = (vec![self.leader.announced.frontier.cut.clone()], 0);
+        for at in (0..ms).step_by(5) {
+            self.now.time = self.now.time + Duration::from_millis(5);
+            for (&(link, worker), shards) in self.workers.iter().zip(&owned) {
+                let through = Version(at.saturating_sub(lag(worker)) / 50);
+                let after = self.leader.finder.persisted(shards[0].0);
+                if through > after {
+                    let (deps, position) =
+                        (Deps::default(), Position { offset: through.0, checksum: 0 });
+                    let report = Report { after, through, needs: through, deps, position };
+                    let of =
+                        |&(shard, tenure)| ShardReport { shard, tenure, report: report.clone() };
+                    let (worldline, highest) =
+                        (self.leader.view.frontier.worldline, through.next());
+                    let reports = shards.iter().map(of).collect();
+                    let pulse = Pulse { worldline, highest, reports, ..Pulse::default() };
+                    self.leader.handle_pulse(self.now.time, link, worker, pulse, &mut self.links);
+                }
+            }
+            self.swap();
+            cuts.push(self.leader.announced.frontier.cut.clone());
+            bytes += self.sent().values().map(Vec::len).sum::<usize>();
+        }
+        cuts.dedup();
+        (cuts, bytes)
+    }
+
+    /// The store takes the next swap, if one is due, and the witnesses accept its mark.
+    fn swap(&mut self) {
+        let now = self.now.time;
+        if self.leader.poll_swap(now).is_none() {
+            return;
+        }
+        let marking = self.leader.writing.as_ref().and_then(|(_, batch)| batch.marking.clone());
+        self.leader.handle_swapped(now, &mut self.links);
+        let Some(marking) = marking else { return };
+        let show = Show { mark: marking.mark, may_be_first: true, sent: now };
+        for node in marking.audience().filter(|node| !self.frozen.contains(node)) {
+            let from = (node, self.workers[usize::from(node.0)].0);
+            self.leader.handle_verdict(now, from, show, Verdict::Accepted, &mut self.links);
+        }
+    }
+
+    fn sent(&mut self) -> BTreeMap<Link, Vec<u8>> {
+        self.strands.send(&mut self.links);
+        let next = || self.links.poll_output().map(|(link, out)| (link, std::mem::take(out)));
+        std::iter::from_fn(next).collect()
+    }
+
+    fn serving(&self) -> usize {
+        let shards = &self.leader.announced.layout.shards;
+        shards.iter().filter(|at| at.phase == Phase::Serving).count()
+    }
+}
+
+fn messages(bytes: &[u8]) -> impl Iterator<Item = Message> {
+    Frames(bytes).map(|frame| match frame {
+        Ok(Frame::Message(message)) => *message,
+        other => panic!("a coordinator sends only messages, not {other:?}"),
+    })
+}
+
+#[test]
+fn a_cold_start_sends_at_most_ten_megabytes_in_a_tenth_of_a_second() {
+    let mut rig = Rig::founded();
+    for _ in 0..150 {
+        let bytes: usize = rig.turn().values().map(Vec::len).sum();
+        assert!(bytes < 10_000_000, "{bytes} bytes, with {} shards serving", rig.serving());
+    }
+    assert_eq!(rig.serving(), SHARDS);
+}
+
+#[test]
+fn a_new_leader_needs_under_a_hundred_bytes_for_a_worker_that_has_the_layout() {
+    let mut old = Rig::founded();
+    old.turn();
+    let (known, mut record) = (old.leader.announced.clone(), Record::found(&old.leader.config));
+    record.view = known.clone();
+    record.view.revision.0 += 7;
+    record.view.frontier.cut = std::iter::repeat_n(Version(9), SHARDS).collect();
+    let stored = record.view.clone();
+
+    let sent = Rig::leading(old.leader.config.clone(), record).sent();
+    assert_eq!(sent.len(), usize::from(WORKERS));
+    assert!(sent.values().all(|bytes| bytes.len() < 100));
+    let fill_in = |view: &View| {
+        messages(sent.values().next().unwrap()).find_map(|message| match message {
+            Message::Outline(outline) => view.fill_in(outline),
+            _ => None,
+        })
+    };
+    assert!(fill_in(&known) == Some(stored));
+    let mut behind = known;
+    behind.layout.shards[SHARDS - 1].phase = Phase::Serving;
+    assert!(fill_in(&behind).is_none());
+}
+
+#[test]
+fn workers_that_all_ask_for_the_whole_view_get_it_a_few_at_a_time() {
+    let mut rig = Rig::founded();
+    rig.workers.iter().for_each(|&(link, _)| rig.leader.handle_get_view(link, &mut rig.links));
+    let is_whole = |message| matches!(message, Message::Feed(Feed::Whole(_)));
+    let mut served = 0;
+    for _ in 0..60 {
+        let sent = rig.turn();
+        // The first turn also carries what was sent before it began.
+        assert!(sent.values().map(Vec::len).sum::<usize>() < 18_000_000);
+        served += sent.values().filter(|bytes| messages(bytes).any(is_whole)).count();
+    }
+    assert_eq!(served, usize::from(WORKERS));
+}
+
+#[test]
+fn workers_behind_relays_all_get_the_whole_view_at_once_from_one_copy_for_each_relay() {
+    let mut rig = Rig::founded();
+    (0..150).for_each(|_| drop(rig.turn()));
+    rig.take_relays();
+    rig.workers.iter().for_each(|&(link, _)| rig.leader.handle_get_view(link, &mut rig.links));
+    let sent = rig.turn();
+    assert!(sent.len() == 32 && sent.values().map(Vec::len).sum::<usize>() < 8_000_000);
+    let views_in = |message| match message {
+        Message::Bundle(bundle) => bundle.deliveries().filter(|it| it.1.len() > SHARDS).count(),
+        other => panic!("{other:?} is not a bundle"),
+    };
+    let views = sent.values().flat_map(|bytes| messages(bytes)).map(views_in);
+    assert_eq!(views.sum::<usize>(), usize::from(WORKERS));
+}
+
+#[test]
+fn a_supervisor_hears_of_the_last_shard_to_serve_in_a_few_kilobytes() {
+    let mut rig = Rig::founded();
+    (0..20).for_each(|_| drop(rig.turn()));
+    loop {
+        let asker = rig.links.accept();
+        rig.leader.handle_get_health(rig.now.time, asker, NodeId(3));
+        let bytes = (0..3).find_map(|_| rig.turn().remove(&asker)).expect("it has had its turn");
+        assert!(bytes.len() < 4000, "{} bytes", bytes.len());
+        let Some(Message::Status(status)) = messages(&bytes).next() else { panic!("no status") };
+        assert!(status.workers.iter().map(|it| it.worker.node).eq([NodeId(3)]));
+        if status.shards.iter().all(|shard| shard.serves()) {
+            return assert_eq!(rig.serving(), SHARDS);
+        }
+    }
+}
+
+#[test]
+fn only_workers_that_have_not_reached_the_highest_version_are_told_of_it() {
+    let mut rig = Rig::founded();
+    (0..150).for_each(|_| drop(rig.turn()));
+    let (worldline, highest) = (rig.leader.view.frontier.worldline, rig.leader.highest.next());
+    for &(link, worker) in &rig.workers[2..] {
+        let pulse = Pulse { worldline, highest, ..Pulse::default() };
+        rig.leader.handle_pulse(rig.now.time, link, worker, pulse, &mut rig.links);
+    }
+    let is_news = |message| matches!(message, Message::Highest(_, version) if version == highest);
+    let told = rig.turn().into_iter().filter(|(_, bytes)| messages(bytes).any(is_news));
+    assert!(told.map(|(link, _)| link).eq(rig.workers[..2].iter().map(|&(link, _)| link)));
+}
+
+fn spread_over_120_ms(worker: WorkerId) -> u64 {
+    u64::from(worker.node.0) * 37 % 120
+}
+
+#[test]
+fn reports_that_are_spread_over_several_versions_still_make_level_cuts() {
+    let mut rig = Rig::founded();
+    (0..150).for_each(|_| drop(rig.turn()));
+    let (cuts, bytes) = rig.report_for(2000, spread_over_120_ms);
+    assert!(cuts.iter().all(|cut| cut.runs() == 1));
+    assert!(cuts.last().unwrap().highest() >= Version(36));
+    assert!(bytes < 2_000_000, "{bytes} bytes");
+}
+
+#[test]
+fn a_crowd_commits_around_a_stalled_worker_within_twenty_megabytes_a_second() {
+    let mut rig = Rig::founded();
+    (0..150).for_each(|_| drop(rig.turn()));
+    let lag = |it: WorkerId| if it.node == NodeId(7) { u64::MAX } else { spread_over_120_ms(it) };
+    let (cuts, bytes) = rig.report_for(4000, lag);
+    let committed = cuts.last().unwrap().versions().iter().filter(|&&it| it >= Version(60));
+    let stalled = rig.leader.view.layout.shards.iter().filter(|at| at.owner == NodeId(7));
+    assert_eq!(committed.count(), SHARDS - stalled.count());
+    assert!(bytes < 90_000_000, "{bytes} bytes");
+}
+
+#[test]
+fn with_relays_a_stalled_worker_does_not_make_the_others_cuts_rarer() {
+    let mut rig = Rig::founded();
+    (0..150).for_each(|_| drop(rig.turn()));
+    rig.take_relays();
+    rig.turn();
+    let lag = |it: WorkerId| if it.node == NodeId(7) { u64::MAX } else { spread_over_120_ms(it) };
+    let (cuts, bytes) = rig.report_for(4000, lag);
+    assert!(cuts.len() > 70 && bytes < 20_000_000, "{} cuts in {bytes} bytes", cuts.len());
+}
+
+#[test]
+fn a_version_commits_once_the_shard_that_it_waits_for_leaves_service() {
+    let mut rig = Rig::founded();
+    while rig.serving() < SHARDS {
+        rig.turn();
+    }
+    rig.leader.config.crowd_above = usize::MAX;
+    let (waiting, idle) = (ShardId(0), ShardId(1));
+    let (after, tenure) = (Version(0), rig.leader.placement(waiting).tenure);
+    let (through, position) = (after.next(), Position { offset: 1, checksum: 0 });
+    let report =
+        Report { after, through, needs: through, deps: [idle].into_iter().collect(), position };
+    let reports = vec![ShardReport { shard: waiting, tenure, report }];
+    let pulse =
+        Pulse { worldline: rig.leader.view.frontier.worldline, reports, ..Pulse::default() };
+    let (link, worker) = rig.workers[0];
+    rig.leader.handle_pulse(rig.now.time, link, worker, pulse, &mut rig.links);
+    rig.turn();
+    assert_eq!(rig.leader.announced.frontier.cut[waiting], after);
+
+    // As when every worker is stopping, so that no other report will ever come.
+    rig.leader.assign(rig.now.time, idle, NodeId(0));
+    rig.now.time = rig.now.time + TURN;
+    rig.leader.poll_swap(rig.now.time);
+    assert_eq!(rig.leader.view.frontier.cut[waiting], through);
+}
+
+#[test]
+fn a_crowd_has_nine_witnesses_and_replaces_four_whose_disks_freeze_at_once() {
+    let mut rig = Rig::founded();
+    (0..150).for_each(|_| drop(rig.turn()));
+    // Returns the nodes that were shown a mark. All but the frozen accept it.
+    let turn = |rig: &mut Rig| {
+        let (sent, mut shown) = (rig.turn(), Vec::new());
+        for (link, worker) in rig.workers.clone() {
+            for message in sent.get(&link).into_iter().flat_map(|bytes| messages(bytes)) {
+                let Message::Show(show) = message else { continue };
+                shown.push(worker.node);
+                if !rig.frozen.contains(&worker.node) {
+                    let (now, from) = (rig.now.time, (worker.node, link));
+                    rig.leader.handle_verdict(now, from, show, Verdict::Accepted, &mut rig.links);
+                }
+            }
+        }
+        shown
+    };
+    let shown_for = |rig: &mut Rig, turns: usize| -> BTreeSet<NodeId> {
+        (0..turns).flat_map(|_| turn(rig)).collect()
+    };
+    shown_for(&mut rig, 10);
+    let witnesses = Vec::from_iter(shown_for(&mut rig, 5));
+    assert_eq!(witnesses.len(), 9);
+    assert!(witnesses.windows(2).all(|pair| pair[1].0 - pair[0].0 > 40), "{witnesses:?}");
+
+    rig.frozen = witnesses[..4].to_vec();
+    shown_for(&mut rig, 30);
+    let now_witnesses = rig.leader.marks.next(rig.now.time, Version(0)).witnesses;
+    assert!(now_witnesses.len() == 9 && rig.frozen.iter().all(|it| !now_witnesses.contains(it)));
+    assert!(!rig.leader.marks.needs_change() && !rig.leader.marks.is_holding());
+}

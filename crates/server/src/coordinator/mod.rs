@@ -1,0 +1,406 @@
+//! The coordinator finds the cut, notices failures, orders rollbacks and places shards.
+//!
+//! [`Coordinator`] is a state machine, and is either a standby or the leader. It becomes the leader
+//! by a swap in the store, and stays so until a swap fails. Nothing is announced before the store
+//! has it, so a leader can be dropped at any moment: workers resend whatever the next one lacks.
+//! [`run()`] drives it with real sockets and a real store.
+//!
+//! `standby` and `leader` are the two roles, `store` is where they write, and `record` is what.
+//! `witnesses` keep a store that has gone back from being used, and `site` and `wrong_disk` keep
+//! out clones and other nodes' disks.
+
+mod colleagues;
+mod leader;
+mod record;
+mod rewind;
+mod run;
+mod site;
+mod standby;
+mod store;
+mod witnesses;
+mod wrong_disk;
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use tidemark_dpr::probe::{planted, reached};
+use tidemark_dpr::{NodeId, Now, Time};
+use tidemark_wire::{
+    Bundle, Event, Frame, Frames, Join, Link, Links, Message, Settings, Show, Strands, Trust,
+    Verdict,
+};
+
+use self::colleagues::Colleagues;
+use self::leader::{Leader, SignsOfLife};
+pub use self::rewind::Rewind;
+pub use self::run::{CoordinatorError, CoordinatorOptions, run};
+pub use self::site::Site;
+use self::standby::{Progress, Setbacks, Standby};
+pub use self::store::{Contents, CoordinatorStore, StoreReply, StoreRequest, Swap, embedded, etcd};
+
+/// A leader that hears from few nodes gives way to a standby, but no more often than this. If the
+/// next one hears no better, the nodes really are down.
+const ABDICATE_AT_MOST_EVERY: Duration = Duration::from_secs(30);
+/// How long a leader that has resigned stays, for its last messages to leave.
+const RESIGNED_LINGER: Duration = Duration::from_millis(50);
+/// With more workers than this, a cluster is a *crowd*, unless it is told to be one sooner.
+pub const CROWD: usize = 128;
+
+#[derive(Clone, Debug)]
+pub struct CoordinatorConfig {
+    pub node: NodeId,
+    /// Its place among the coordinators. Standbys take over in this order.
+    pub rank: usize,
+    /// Where the other coordinators listen.
+    pub colleagues: Vec<SocketAddr>,
+    pub site: Site,
+    pub settings: Settings,
+    /// How many workers each founding node runs, from node 0.
+    pub founders: Vec<u16>,
+    /// The other nodes in the config. Any of them might hold the data of an earlier cluster.
+    pub latecomers: Vec<NodeId>,
+    /// Whether other coordinators can reach the store.
+    pub is_store_shared: bool,
+    /// How long a shard's disks may stall before it is taken out of service, at the price of a
+    /// rollback. Until then, and for ever if `None`, requests wait at the bounds.
+    pub evict_stalled_after: Option<Duration>,
+    /// The effort a second above which a worker's shards may be shifted to others on its node.
+    pub balance_above: Option<u64>,
+    /// A waiting session ends no version that has been open for less than this.
+    pub min_checkpoint: Duration,
+    /// With more workers than this, cuts are rationed, and a standby learns from a needless takeover.
+    pub crowd_above: usize,
+    /// Secret and random. It names this process, and any cluster that it founds.
+    pub entropy: [u8; 32],
+}
+
+enum Role {
+    Standby(Box<Standby>),
+    Leader(Box<Leader>),
+}
+
+pub struct Coordinator {
+    config: CoordinatorConfig,
+    links: Links,
+    /// Every accepted link, with its `Join` if it is a worker's.
+    visitors: BTreeMap<Link, Option<Join>>,
+    /// Those of them that relays carry.
+    strands: Strands,
+    signs: SignsOfLife,
+    colleagues: Colleagues,
+    role: Role,
+    request: Option<StoreRequest>,
+    /// Whether the store has a request of ours. It is given one at a time.
+    is_store_busy: bool,
+    /// What the store holds, while this coordinator leads. A store that loses it is written again.
+    written: Option<Contents>,
+    /// The leader's swap that is on its way there.
+    writing: Option<Swap>,
+    may_abdicate_at: Time,
+    setbacks: Setbacks,
+    refusal: Option<String>,
+    is_stopping: bool,
+    /// Set once it is stopping and does not lead.
+    exit_at: Option<Time>,
+}
+
+impl Coordinator {
+    pub fn new(config: CoordinatorConfig, now: Now) -> Coordinator {
+        Coordinator {
+            colleagues: Colleagues::new(&config.colleagues),
+            config,
+            links: Links::default(),
+            visitors: BTreeMap::new(),
+            strands: Strands::default(),
+            signs: SignsOfLife::new(),
+            role: Role::Standby(Box::new(Standby::new(now.time, None))),
+            request: None,
+            is_store_busy: false,
+            written: None,
+            writing: None,
+            may_abdicate_at: now.time,
+            setbacks: Setbacks::default(),
+            refusal: None,
+            is_stopping: false,
+            exit_at: None,
+        }
+    }
+
+    pub fn links(&mut self) -> &mut Links {
+        &mut self.links
+    }
+
+    /// Why it will never lead, if it has found that it must not.
+    pub fn refusal(&self) -> Option<&str> {
+        self.refusal.as_deref()
+    }
+
+    /// A leader first commits all that has been answered.
+    pub fn stop(&mut self, now: Now) {
+        self.is_stopping = true;
+        if let Role::Leader(leader) = &mut self.role {
+            leader.resign(now.time);
+        }
+    }
+
+    pub fn has_stopped(&self, now: Now) -> bool {
+        self.exit_at.is_some_and(|at| now.time >= at)
+    }
+
+    fn review_stop(&mut self, now: Time) {
+        let Role::Leader(leader) = &mut self.role else { return self.exit_at = Some(now) };
+        if let Some(revision) = leader.has_resigned(now) {
+            reached("coordinator: resigns");
+            self.colleagues.tell(now, &Message::Resigned(revision), &mut self.links);
+            self.exit_at = Some(now + RESIGNED_LINGER);
+        }
+    }
+
+    pub fn handle_event(&mut self, now: Now, event: Event) {
+        match event {
+            Event::Accepted(link, Trust::Peer) => drop(self.visitors.insert(link, None)),
+            Event::Accepted(link, Trust::Client) | Event::Closed(link) => self.close(link),
+            Event::Received(link, bytes) => {
+                for frame in Frames(&bytes) {
+                    match frame {
+                        _ if !self.visitors.contains_key(&link) => return,
+                        Ok(Frame::Message(message)) => match *message {
+                            Message::Bundle(bundle) => self.handle_bundle(now, link, &bundle),
+                            message => self.handle_message(now.time, link, message),
+                        },
+                        _ => self.close(link),
+                    }
+                }
+            }
+        }
+    }
+
+    fn handle_bundle(&mut self, now: Now, relay: Link, bundle: &Bundle) {
+        if self.links.is_carried(relay) {
+            return self.close(relay);
+        }
+        for event in self.strands.receive(relay, bundle, &mut self.links) {
+            self.handle_event(now, event);
+        }
+    }
+
+    pub fn handle_store(&mut self, now: Now, reply: StoreReply) {
+        self.is_store_busy = false;
+        if let (Some(swap), Some(written), StoreReply::Swapped) =
+            (self.writing.take(), &mut self.written, &reply)
+        {
+            written.call(StoreRequest::Swap(swap));
+        }
+        match (&mut self.role, reply) {
+            (Role::Leader(_), StoreReply::Swapped)
+                if planted("announce before the store has it") => {}
+            (Role::Leader(leader), StoreReply::Swapped) => {
+                leader.handle_swapped(now.time, &mut self.links);
+            }
+            (Role::Leader(_), StoreReply::Failed(reason)) => self.step_down(now.time, &reason),
+            (Role::Leader(_), _) => {
+                reached("coordinator: two lead at once");
+                self.step_down(
+                    now.time,
+                    "another coordinator has taken over, or the store has gone back",
+                );
+            }
+            (Role::Standby(standby), reply) => {
+                match standby.handle_store(now, &self.config, self.setbacks, reply) {
+                    Progress::None => {}
+                    Progress::Refuse(reason) => self.refusal = Some(reason),
+                    Progress::Lead(record, written, vigil) => {
+                        self.written = Some(written);
+                        reached("coordinator: takes the lead");
+                        tracing::info!(revision = record.view.revision.0, "leading");
+                        let leader = Leader::new(self.config.clone(), *record, vigil, now);
+                        self.role = Role::Leader(Box::new(leader));
+                        for (link, join) in self.visitors.clone() {
+                            join.into_iter().for_each(|join| self.welcome(now.time, link, join));
+                        }
+                    }
+                }
+            }
+        }
+    }
+
+    /// Does whatever is due. Call it after each batch of events.
+    pub fn tick(&mut self, now: Now) {
+        if self.is_stopping && self.exit_at.is_none() {
+            self.review_stop(now.time);
+        }
+        let may_ask = !self.is_store_busy && self.refusal.is_none();
+        let request = match &mut self.role {
+            _ if self.exit_at.is_some() => None,
+            Role::Standby(standby) if may_ask => {
+                standby.poll_store(now.time, self.visitors.values().flatten())
+            }
+            Role::Standby(_) => None,
+            Role::Leader(leader)
+                if leader.is_isolated(now.time) && now.time >= self.may_abdicate_at =>
+            {
+                reached("coordinator: abdicates");
+                self.may_abdicate_at = now.time + ABDICATE_AT_MOST_EVERY;
+                self.step_down(now.time, "it hears from under half the nodes");
+                if let Role::Standby(standby) = &mut self.role {
+                    standby.stand_aside();
+                }
+                None
+            }
+            Role::Leader(leader) => {
+                leader.tick(now, &self.signs, &mut self.links);
+                let swap = may_ask.then(|| leader.poll_swap(now.time)).flatten();
+                if swap.is_some() && planted("announce before the store has it") {
+                    leader.handle_swapped(now.time, &mut self.links);
+                }
+                self.writing = swap.clone().or(self.writing.take());
+                swap.map(StoreRequest::Swap)
+            }
+        };
+        if let Role::Standby(standby) = &mut self.role {
+            standby.turn_away_wrong_disks(&mut self.visitors, &mut self.links);
+            standby.show_mark(now.time, &self.visitors, &mut self.links);
+        }
+        if request.is_some() {
+            (self.request, self.is_store_busy) = (request, true);
+        }
+        self.strands.send(&mut self.links);
+    }
+
+    pub fn next_deadline(&self) -> Option<Time> {
+        match &self.role {
+            _ if self.exit_at.is_some() => self.exit_at,
+            Role::Standby(_) if self.is_store_busy || self.refusal.is_some() => None,
+            Role::Standby(standby) => Some(standby.next_deadline()),
+            Role::Leader(leader) => Some(leader.next_deadline(self.is_store_busy)),
+        }
+    }
+
+    /// The next request for the store. There is no other until its reply has been handled.
+    pub fn poll_store(&mut self) -> Option<StoreRequest> {
+        self.request.take()
+    }
+
+    fn handle_message(&mut self, now: Time, link: Link, message: Message) {
+        match (message, &mut self.role) {
+            (Message::Alive(_), _) if planted("ignore the lifeline") => {}
+            (Message::Alive(worker), _) => drop(self.signs.insert(worker, now)),
+            (echo @ Message::Echo(_), _) => self.links.send(link, &echo),
+            (Message::Join(join), _) => {
+                let worker = join.worker;
+                self.visitors.insert(link, Some(join.clone()));
+                self.welcome(now, link, join);
+                if self.visitors.get(&link).is_some_and(Option::is_some) {
+                    self.signs.insert(worker, now);
+                }
+            }
+            (Message::Pulse(pulse), Role::Leader(leader)) => {
+                if let Some(Some(join)) = self.visitors.get(&link) {
+                    self.signs.insert(join.worker, now);
+                    leader.handle_pulse(now, link, join.worker, pulse, &mut self.links);
+                }
+            }
+            (Message::AskToDelete(asked), Role::Leader(leader)) => {
+                if let Some(Some(join)) = self.visitors.get(&link) {
+                    let allowed = leader.allow_deletions(now, join, asked);
+                    self.links.send(link, &Message::MayDelete(allowed));
+                }
+            }
+            (Message::Verdict(show, verdict), _) => self.handle_verdict(now, link, show, verdict),
+            (Message::Detour(detour), Role::Standby(_)) => {
+                self.colleagues.tell(now, &Message::Detoured(detour), &mut self.links);
+            }
+            (Message::Detoured(_), Role::Standby(_)) | (Message::Resigned(_), Role::Leader(_)) => {}
+            (Message::Resigned(last), Role::Standby(standby)) => standby.handle_resigned(now, last),
+            (Message::Detour(detour) | Message::Detoured(detour), Role::Leader(leader)) => {
+                leader.handle_detour(now, detour);
+            }
+            (Message::GetView, Role::Leader(leader)) => {
+                leader.handle_get_view(link, &mut self.links);
+            }
+            (Message::GetHealth(node), Role::Leader(leader)) => {
+                leader.handle_get_health(now, link, node);
+            }
+            (Message::GetStatus, Role::Leader(leader)) => {
+                leader.handle_get_status(now, link, &mut self.links);
+            }
+            (Message::SetDraining(node, is_draining), Role::Leader(leader)) => {
+                match leader.set_draining(node, is_draining) {
+                    Ok(()) => leader.handle_get_status(now, link, &mut self.links),
+                    Err(error) => self.links.send(link, &Message::Refused(error.to_string())),
+                }
+            }
+            (Message::Restore(id, step), Role::Leader(leader)) => match leader.restore(id, step) {
+                Ok(()) => leader.handle_get_status(now, link, &mut self.links),
+                Err(error) => self.links.send(link, &Message::Refused(error.to_string())),
+            },
+            (
+                Message::GetStatus
+                | Message::GetHealth(_)
+                | Message::SetDraining(..)
+                | Message::Restore(..),
+                Role::Standby(standby),
+            ) => {
+                self.links.send(link, &Message::Refused(standby.excuse().to_owned()));
+            }
+            _ => self.close(link),
+        }
+    }
+
+    fn handle_verdict(&mut self, now: Time, link: Link, show: Show, verdict: Verdict) {
+        let Some(Some(join)) = self.visitors.get(&link) else { return };
+        let from = (join.worker.node, link);
+        if let (Role::Leader(leader), Verdict::Holds(mark)) = (&self.role, &verdict)
+            && leader.is_refuted_by(mark)
+        {
+            self.step_down(now, "a witness has a mark that this coordinator never wrote");
+        }
+        match &mut self.role {
+            Role::Leader(leader) => {
+                leader.handle_verdict(now, from, show, verdict, &mut self.links)
+            }
+            Role::Standby(standby) => standby.handle_verdict(now, from, show, verdict),
+        }
+    }
+
+    fn welcome(&mut self, now: Time, link: Link, join: Join) {
+        let leader = match &mut self.role {
+            Role::Leader(leader) => leader,
+            Role::Standby(standby) => return standby.handle_join(join.worker.node),
+        };
+        if let Some(reason) = leader.refusal(now, &join) {
+            self.visitors.insert(link, None);
+            self.links.send(link, &Message::Refused(reason));
+        } else if leader.is_behind(&join) {
+            self.step_down(now, "a worker has heard from a newer coordinator");
+            // Kept as evidence, in case it is the store that has gone back.
+            if let Role::Standby(standby) = &mut self.role {
+                standby.note(&join);
+            }
+        } else if let Some(replaced) = leader.handle_join(now, link, join, &mut self.links) {
+            self.close(replaced);
+        }
+    }
+
+    fn step_down(&mut self, now: Time, reason: &str) {
+        tracing::warn!("no longer leading: {reason}");
+        if matches!(&self.role, Role::Leader(leader) if leader.is_crowd()) {
+            self.setbacks.note(now);
+        }
+        self.role = Role::Standby(Box::new(Standby::new(now, self.written.take())));
+        // Workers join again, and so start afresh with whoever leads next.
+        std::mem::take(&mut self.visitors).into_keys().for_each(|link| self.links.close(link));
+    }
+
+    fn close(&mut self, link: Link) {
+        self.links.close(link);
+        if let (Some(Some(join)), Role::Leader(leader)) =
+            (self.visitors.remove(&link), &mut self.role)
+        {
+            leader.handle_closed(link, join.worker);
+        }
+        let carried: Vec<Link> = self.strands.of(link).collect();
+        carried.into_iter().for_each(|link| self.close(link));
+    }
+}

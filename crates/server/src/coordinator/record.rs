@@ -1,0 +1,200 @@
+//! What the coordinator keeps in its store, split by how often each part changes.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tidemark_dpr::{ClusterId, Cut, Frontier, NodeId, Position, ShardId, WorldLine};
+use tidemark_wire::{
+    Change, Copies, Layout, Node, Phase, Placement, Revision, Settings, TokenKey, View,
+};
+
+use super::witnesses::Marking;
+use super::{Contents, CoordinatorConfig, Swap};
+
+/// It is also raised when the nodes' files change, so that an older release stops before it reads them.
+const FORMAT: u32 = 3;
+const OLDEST_FORMAT: u32 = 2;
+const HEAD: &str = "head";
+const CUT: &str = "cut";
+const LAYOUT: &str = "layout";
+/// A store from before there were marks may lack these two.
+const RESTORE: &str = "restore";
+const MARK: &str = "mark";
+const RECOVERY_PREFIX: &str = "recovery/";
+
+/// One run of one coordinator.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct CoordinatorId(u128);
+
+#[derive(Serialize, Deserialize)]
+struct Head {
+    format: u32,
+    cluster: ClusterId,
+    token_key: TokenKey,
+    settings: Settings,
+    worldline: WorldLine,
+    fenced: WorldLine,
+    leader: CoordinatorId,
+}
+
+pub(super) struct Record {
+    pub view: View,
+    /// Where each shard's log ends at the cut. It is how an old or damaged disk is recognised.
+    pub positions: Vec<Position>,
+    /// The process that wrote last.
+    pub leader: CoordinatorId,
+    pub marking: Marking,
+}
+
+impl CoordinatorConfig {
+    fn derive(&self, purpose: &str) -> [u8; 32] {
+        blake3::derive_key(purpose, &self.entropy)
+    }
+
+    fn derive_id(&self, purpose: &str) -> u128 {
+        u128::from_le_bytes(*self.derive(purpose).first_chunk().expect("a key is longer"))
+    }
+
+    pub(super) fn token_key(&self) -> TokenKey {
+        TokenKey(self.derive("tidemark token key"))
+    }
+
+    pub(super) fn mark_seed(&self) -> u64 {
+        self.derive_id("tidemark mark ids") as u64
+    }
+
+    pub(super) fn process_id(&self) -> CoordinatorId {
+        CoordinatorId(self.derive_id("tidemark coordinator id"))
+    }
+}
+
+impl Record {
+    /// A new cluster. Each founder gets a run of shards, whose copies are spread over the others.
+    pub fn found(config: &CoordinatorConfig) -> Record {
+        let (shards, founders) = (config.settings.shards, config.founders.len());
+        let place = |shard: ShardId| {
+            let owner = shard.index() * founders.min(shards) / shards;
+            let others =
+                (0..founders - 1).map(|step| owner + 1 + (shard.index() + step) % (founders - 1));
+            let nodes = std::iter::once(owner).chain(others).take(config.settings.full_copies());
+            let copies: Copies = nodes.map(|node| NodeId((node % founders) as u16)).collect();
+            Placement::new(copies, Phase::Loading(Position::default()))
+        };
+        let node =
+            |&workers: &u16| Node { workers: vec![None; workers.into()], is_draining: false };
+        let nodes = (0..).map(NodeId).zip(config.founders.iter().map(node)).collect();
+        let view = View {
+            revision: Revision::default(),
+            cluster: ClusterId(config.derive_id("tidemark cluster id")),
+            token_key: config.token_key(),
+            settings: config.settings.clone(),
+            layout: Layout { founders, nodes, shards: ShardId::all(shards).map(place).collect() },
+            frontier: Frontier::new(shards),
+            restore: None,
+        };
+        let (positions, marking) = (vec![Position::default(); shards], Marking::first(&view));
+        Record { view, positions, leader: config.process_id(), marking }
+    }
+
+    pub fn decode(contents: &Contents) -> Result<Record, String> {
+        let format: u32 = read(contents, HEAD)?;
+        if !(OLDEST_FORMAT..=FORMAT).contains(&format) {
+            return Err(format!(
+                "its format is {format}, and this version reads {OLDEST_FORMAT} to {FORMAT}"
+            ));
+        }
+        let Head { cluster, token_key, settings, worldline, fenced, leader, .. } =
+            read(contents, HEAD)?;
+        let (cut, positions): (Cut, Vec<Position>) = read(contents, CUT)?;
+        let layout: Layout = read(contents, LAYOUT)?;
+        if [cut.shards(), positions.len(), layout.shards.len()] != [settings.shards; 3] {
+            return Err("its parts disagree about the number of shards".to_owned());
+        }
+        let mut frontier = Frontier { worldline, cut, recoveries: Default::default(), fenced };
+        for name in contents.entries.keys() {
+            if let Some(Ok(ended)) = name.strip_prefix(RECOVERY_PREFIX).map(str::parse) {
+                frontier.recoveries.insert(WorldLine(ended), Arc::new(read(contents, name)?));
+            }
+        }
+        let has_restore = contents.entries.contains_key(RESTORE);
+        let restore = if has_restore { read(contents, RESTORE)? } else { None };
+        let revision = contents.revision;
+        let view = View { revision, cluster, token_key, settings, layout, frontier, restore };
+        let has_mark = contents.entries.contains_key(MARK);
+        let marking = if has_mark { read(contents, MARK)? } else { Marking::first(&view) };
+        Ok(Record { view, positions, leader, marking })
+    }
+
+    /// The swap that puts this record, at its own revision, in the place of `found`.
+    pub fn replace(&self, found: &Contents) -> Swap {
+        let Record { view, positions, leader, marking } = self;
+        let mut entries = BTreeMap::from([
+            head(view, *leader),
+            entry(CUT, &(&view.frontier.cut, positions)),
+            entry(LAYOUT, &view.layout),
+            entry(RESTORE, &view.restore),
+            entry(MARK, marking),
+        ]);
+        let recoveries = view.frontier.recoveries.iter();
+        entries.extend(recoveries.map(|(ended, it)| entry(&recovery_name(ended), it)));
+        let is_stale = |name: &&String| {
+            name.starts_with(RECOVERY_PREFIX) && !entries.contains_key(name.as_str())
+        };
+        let deletes = found.entries.keys().filter(is_stale).cloned().collect();
+        entries.retain(|name, value| found.entries.get(name) != Some(value));
+        let puts = entries.into_iter().collect();
+        Swap { expected: found.revision, next: view.revision, puts, deletes }
+    }
+}
+
+/// Fills `swap` with the parts of the record that `changes` touched. `view` has had them applied.
+pub(super) fn write(
+    swap: &mut Swap,
+    view: &View,
+    positions: &[Position],
+    leader: CoordinatorId,
+    marking: &Marking,
+    changes: &[Change],
+) {
+    swap.puts.extend([head(view, leader), entry(MARK, marking)]);
+    if changes.iter().any(|change| matches!(change, Change::Cut(_))) {
+        swap.puts.push(entry(CUT, &(&view.frontier.cut, positions)));
+    }
+    if changes.iter().any(|change| matches!(change, Change::Node(..) | Change::Shard(..))) {
+        swap.puts.push(entry(LAYOUT, &view.layout));
+    }
+    if changes.iter().any(|change| matches!(change, Change::Restore(_))) {
+        swap.puts.push(entry(RESTORE, &view.restore));
+    }
+    for change in changes {
+        match change {
+            Change::RolledBack(ended, recovery) => {
+                swap.puts.push(entry(&recovery_name(ended), recovery))
+            }
+            Change::Forget(ended) => swap.deletes.push(recovery_name(ended)),
+            Change::Cut(_) | Change::Node(..) | Change::Shard(..) | Change::Restore(_) => {}
+        }
+    }
+}
+
+fn recovery_name(ended: &WorldLine) -> String {
+    format!("{RECOVERY_PREFIX}{ended}")
+}
+
+fn head(view: &View, leader: CoordinatorId) -> (String, Vec<u8>) {
+    let Frontier { worldline, fenced, .. } = view.frontier;
+    let (cluster, token_key, settings) =
+        (view.cluster, view.token_key.clone(), view.settings.clone());
+    entry(HEAD, &Head { format: FORMAT, cluster, token_key, settings, worldline, fenced, leader })
+}
+
+fn entry(name: &str, value: &impl Serialize) -> (String, Vec<u8>) {
+    (name.to_owned(), postcard::to_stdvec(value).expect("a vector takes any write"))
+}
+
+fn read<T: DeserializeOwned>(contents: &Contents, name: &str) -> Result<T, String> {
+    let bytes = contents.entries.get(name).ok_or_else(|| format!("`{name}` is missing"))?;
+    postcard::from_bytes(bytes).map_err(|error| format!("`{name}` is unreadable: {error}"))
+}

@@ -1,0 +1,81 @@
+//! Making an old copy of the store the newest, when the one that came after it is lost.
+//!
+//! Nobody knows all that the lost history used, so the record leaps past it: its mark, its revision,
+//! its world-line and every tenure. They leap together. So if the witnesses accept the new mark, they
+//! have seen no earlier rewind that could have used the same numbers.
+
+use tidemark_dpr::{NodeId, Position, ShardId, WallTime, WorldLine};
+use tidemark_wire::{Copies, Mark, Phase, TokenKey};
+
+use super::record::Record;
+use super::witnesses::{MAX_WITNESSES, Marking, Nodes, in_turn};
+use super::{Contents, Swap};
+
+/// More changes than a cluster makes in a century, and more rollbacks or loads of one shard than can
+/// have come since any copy whose logs still exist.
+const LEAP_CHANGES: u64 = 1 << 42;
+const LEAP_TURNS: u32 = 1_000_000;
+
+pub struct Rewind {
+    found: Contents,
+    record: Record,
+}
+
+impl Rewind {
+    pub fn of(found: Contents) -> Result<Rewind, String> {
+        Ok(Rewind { record: Record::decode(&found)?, found })
+    }
+
+    /// Of the last change that is kept.
+    pub fn mark(&self) -> Mark {
+        self.record.marking.mark
+    }
+
+    pub fn worldline(&self) -> WorldLine {
+        self.record.view.frontier.worldline
+    }
+
+    /// What each shard goes back to, and which nodes kept its log then.
+    pub fn shards(&self) -> impl Iterator<Item = (ShardId, Position, &Copies)> {
+        let (placements, positions) = (&self.record.view.layout.shards, &self.record.positions);
+        let shards = ShardId::all(placements.len()).zip(positions).zip(placements);
+        shards.map(|((shard, position), placement)| (shard, *position, &placement.copies))
+    }
+
+    /// The swap that does it. `seen` is the newest mark that any node is known to have, and `nodes` are
+    /// those that still exist. `entropy` must be secret and random.
+    pub fn into_swap(
+        self,
+        seen: Option<Mark>,
+        nodes: &[NodeId],
+        now: WallTime,
+        entropy: [u8; 32],
+    ) -> Swap {
+        let Rewind { found, mut record } = self;
+        let (mark, view) = (record.marking.mark, &mut record.view);
+        let leaps = 1 + seen
+            .map_or(0, |it| (it.count / LEAP_CHANGES).saturating_sub(mark.count / LEAP_CHANGES));
+        let turns = LEAP_TURNS * leaps as u32;
+        view.revision.0 += LEAP_CHANGES * leaps;
+        view.frontier.worldline.0 += turns;
+        // A token may say that a lost write is committed, so none is accepted again.
+        view.token_key = TokenKey(blake3::derive_key("tidemark token key", &entropy));
+        view.frontier.recoveries.clear();
+        for (placement, &position) in view.layout.shards.iter_mut().zip(&record.positions) {
+            placement.tenure.0 += turns;
+            (placement.phase, placement.heir) = (Phase::Loading(position), None);
+        }
+
+        let is_draining =
+            |node: &NodeId| view.layout.nodes.get(node).is_none_or(|it| it.is_draining);
+        let mut nodes = in_turn(nodes.iter().copied());
+        nodes.sort_by_key(is_draining);
+        let witnesses = nodes.into_iter().take(MAX_WITNESSES).collect();
+        let id = blake3::derive_key("tidemark mark ids", &entropy);
+        let id = u64::from_le_bytes(*id.first_chunk().expect("a key is longer"));
+        let count = (mark.count / LEAP_CHANGES + leaps) * LEAP_CHANGES;
+        let mark = Mark { count, id, at: now, ..mark };
+        record.marking = Marking { mark, witnesses, former: Nodes::new(), unmarked: Nodes::new() };
+        record.replace(&found)
+    }
+}

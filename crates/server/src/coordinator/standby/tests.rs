@@ -1,0 +1,49 @@
+use tidemark_dpr::Incarnation;
+use tidemark_wire::{DiskOrigin, Member, Settings, WorkerId};
+
+use super::*;
+
+/// Whether a coordinator refuses its store, if a disk with a later mark has joined before it reads it.
+fn is_refused(is_copy: bool) -> bool {
+    let second = Duration::from_secs(1);
+    let settings =
+        Settings { shards: 1, copies: 1, max_loss: second, session_ttl: second, lease: second };
+    let config = CoordinatorConfig {
+        node: NodeId(0),
+        rank: 0,
+        site: Default::default(),
+        colleagues: Vec::new(),
+        settings,
+        founders: vec![1],
+        latecomers: Vec::new(),
+        is_store_shared: false,
+        evict_stalled_after: None,
+        balance_above: None,
+        min_checkpoint: Duration::ZERO,
+        crowd_above: crate::coordinator::CROWD,
+        entropy: [1; 32],
+    };
+    let (mut record, mut store) = (Record::found(&config), Contents::default());
+    record.view.revision = Revision(1);
+    store.call(StoreRequest::Swap(record.replace(&store)));
+    let join = Join {
+        worker: WorkerId { node: NodeId(0), index: 0 },
+        member: Member { address: ([10, 0, 0, 1], 1).into(), incarnation: Incarnation(1) },
+        node_workers: 1,
+        dead: Vec::new(),
+        tails: Default::default(),
+        is_blank: false,
+        disk: DiskOrigin { is_copy, ..DiskOrigin::default() },
+        seen: None,
+        mark: Some(Mark { count: 9, ..record.marking.mark }),
+    };
+    let (now, mut standby) = (Now::default(), Standby::new(Time::default(), None));
+    let reply = store.call(standby.poll_store(now.time, [&join].into_iter()).unwrap());
+    matches!(standby.handle_store(now, &config, Setbacks::default(), reply), Progress::Refuse(_))
+}
+
+#[test]
+fn the_mark_on_a_copied_disk_is_not_held_against_the_store_before_that_disk_has_been_judged() {
+    assert!(is_refused(false));
+    assert!(!is_refused(true));
+}

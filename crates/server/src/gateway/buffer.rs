@@ -1,0 +1,40 @@
+//! Bytes that are appended at one end and taken from the other.
+
+/// What an empty buffer keeps allocated, so that ordinary commands and replies allocate nothing.
+const KEPT_BYTES: usize = 16 << 10;
+
+#[derive(Debug, Default)]
+pub struct Buffer {
+    bytes: Vec<u8>,
+    taken: usize,
+}
+
+impl Buffer {
+    /// What has not been taken.
+    #[inline]
+    pub fn bytes(&self) -> &[u8] {
+        &self.bytes[self.taken..]
+    }
+
+    /// Only to append to.
+    #[inline]
+    pub fn tail(&mut self) -> &mut Vec<u8> {
+        &mut self.bytes
+    }
+
+    /// The rest moves down only once it is the smaller part, so each byte moves once on average.
+    #[inline]
+    pub fn take(&mut self, count: usize) {
+        self.taken += count;
+        let left = self.bytes.len() - self.taken;
+        if left == 0 || self.taken > left.max(KEPT_BYTES) {
+            self.bytes.drain(..std::mem::take(&mut self.taken));
+            self.bytes.shrink_to(KEPT_BYTES.max(2 * left));
+        }
+    }
+
+    #[inline]
+    pub fn held_bytes(&self) -> usize {
+        self.bytes.capacity()
+    }
+}

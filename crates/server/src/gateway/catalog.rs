@@ -1,0 +1,279 @@
+//! The commands that the gateway knows itself, and how it describes them and the cluster to tools.
+
+use std::fmt::Write;
+
+use tidemark_store::reply::Item;
+use tidemark_store::{Spec, commands};
+
+use super::conversation::{Keyword, Turn};
+use super::refusal::Refusal;
+use super::resp::Writer;
+
+/// The release whose replies we give. Libraries choose their dialect by it.
+pub const REDIS_VERSION: &str = "7.0.0";
+
+/// A command that is not simply passed to a shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verb {
+    Session,
+    Multi,
+    Exec,
+    Discard,
+    WaitAof,
+    Ping,
+    Echo,
+    Time,
+    Hello,
+    Auth,
+    Select,
+    Quit,
+    Reset,
+    Client,
+    Command,
+    Info,
+    Config,
+    Cluster,
+    Tidemark,
+    Http,
+    Unsupported(Feature),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Feature {
+    Watch,
+    Blocking,
+    Scripts,
+    Streams,
+    PubSub,
+    Wait,
+}
+
+impl Verb {
+    /// Every data command passes through here, so it is a `match` and not a search.
+    #[inline]
+    pub fn named(name: &[u8]) -> Option<Verb> {
+        Some(match Keyword::of(name).bytes() {
+            b"SESSION" => Verb::Session,
+            b"MULTI" => Verb::Multi,
+            b"EXEC" => Verb::Exec,
+            b"DISCARD" => Verb::Discard,
+            b"WAITAOF" => Verb::WaitAof,
+            b"PING" => Verb::Ping,
+            b"ECHO" => Verb::Echo,
+            b"TIME" => Verb::Time,
+            b"HELLO" => Verb::Hello,
+            b"AUTH" => Verb::Auth,
+            b"SELECT" => Verb::Select,
+            b"QUIT" => Verb::Quit,
+            b"RESET" => Verb::Reset,
+            b"CLIENT" => Verb::Client,
+            b"COMMAND" => Verb::Command,
+            b"INFO" => Verb::Info,
+            b"CONFIG" => Verb::Config,
+            b"CLUSTER" => Verb::Cluster,
+            b"TIDEMARK" => Verb::Tidemark,
+            b"POST" | b"HOST:" => Verb::Http,
+            other => Verb::Unsupported(Feature::of(other)?),
+        })
+    }
+
+    pub fn admits_strangers(self) -> bool {
+        matches!(self, Verb::Auth | Verb::Hello | Verb::Quit | Verb::Reset | Verb::Http)
+    }
+}
+
+impl Feature {
+    #[inline]
+    fn of(name: &[u8]) -> Option<Feature> {
+        Some(match name {
+            b"WATCH" | b"UNWATCH" => Feature::Watch,
+            b"WAIT" => Feature::Wait,
+            b"BLPOP" | b"BRPOP" | b"BRPOPLPUSH" | b"BLMOVE" | b"BLMPOP" | b"BZPOPMIN"
+            | b"BZPOPMAX" | b"BZMPOP" => Feature::Blocking,
+            b"EVAL" | b"EVALSHA" | b"EVAL_RO" | b"EVALSHA_RO" | b"SCRIPT" | b"FUNCTION"
+            | b"FCALL" | b"FCALL_RO" => Feature::Scripts,
+            b"XADD" | b"XREAD" | b"XREADGROUP" | b"XRANGE" | b"XREVRANGE" | b"XLEN" | b"XDEL"
+            | b"XTRIM" | b"XACK" | b"XGROUP" | b"XINFO" | b"XPENDING" | b"XCLAIM"
+            | b"XAUTOCLAIM" | b"XSETID" => Feature::Streams,
+            b"SUBSCRIBE" | b"PSUBSCRIBE" | b"SSUBSCRIBE" | b"UNSUBSCRIBE" | b"PUNSUBSCRIBE"
+            | b"SUNSUBSCRIBE" | b"PUBLISH" | b"SPUBLISH" | b"PUBSUB" => Feature::PubSub,
+            _ => return None,
+        })
+    }
+
+    pub fn refusal(self, name: &[u8]) -> Refusal {
+        let advice = match self {
+            Feature::Watch => "use SET with IFEQ, DEBIT or HDEBIT",
+            Feature::Blocking => "Tidemark has no blocking commands; poll instead",
+            Feature::Scripts => "Tidemark has no scripts; use MULTI, SET with IFEQ, or DEBIT",
+            Feature::Streams => "Tidemark has no streams",
+            Feature::PubSub => "Tidemark has no pub/sub",
+            Feature::Wait => "use SESSION WAIT to wait for commit",
+        };
+        let name = name.to_ascii_lowercase();
+        Refusal::Other(format!("'{}' is not supported: {advice}", name.escape_ascii()))
+    }
+}
+
+/// Name, arity and summary, as `COMMAND` gives them.
+const OWN: &[(&str, i32, &str)] = &[
+    ("session", -2, "Runs a command in a session, or asks what the session has committed"),
+    ("multi", 1, "Starts a transaction on one slot"),
+    ("exec", 1, "Runs the transaction as one operation"),
+    ("discard", 1, "Drops the transaction"),
+    ("waitaof", 4, "On the fast and durable ports, waits for this connection's writes to commit"),
+    ("ping", -1, "Checks that the gateway answers"),
+    ("echo", 2, "Returns its argument"),
+    ("time", 1, "Returns the gateway's clock"),
+    ("hello", -1, "Chooses the protocol's version"),
+    ("auth", -2, "Gives the password"),
+    ("select", 2, "Chooses database 0, the only one"),
+    ("quit", -1, "Closes the connection"),
+    ("reset", 1, "Resets everything about the connection but its session"),
+    ("client", -2, "Names or describes this connection"),
+    ("command", -1, "Describes the commands"),
+    ("info", -1, "Describes the gateway and the cluster"),
+    ("config", -2, "Reads settings"),
+    ("cluster", -2, "Gives a key's slot"),
+    ("tidemark", -2, "Lists the workers, for native clients"),
+];
+
+/// The table's spelling of one of the gateway's own commands.
+pub fn name_of(given: &[u8]) -> &'static str {
+    Entry::named(given).map_or("unknown", |entry| entry.name)
+}
+
+#[derive(Clone, Copy)]
+struct Entry {
+    name: &'static str,
+    arity: i32,
+    summary: &'static str,
+    spec: Option<&'static Spec>,
+}
+
+impl Entry {
+    fn all() -> impl Iterator<Item = Entry> {
+        let own =
+            OWN.iter().map(|&(name, arity, summary)| Entry { name, arity, summary, spec: None });
+        let data = commands().filter(|spec| Verb::named(spec.name.as_bytes()).is_none());
+        own.chain(data.map(|spec| {
+            let Spec { name, arity, summary, .. } = *spec;
+            Entry { name, arity, summary, spec: Some(spec) }
+        }))
+    }
+
+    fn named(name: &[u8]) -> Option<Entry> {
+        Entry::all().find(|entry| name.eq_ignore_ascii_case(entry.name.as_bytes()))
+    }
+
+    fn write_info(self, reply: &mut Writer) {
+        let flags = self.spec.map_or(&["fast"][..], Spec::flags);
+        let (first, last, step) = self.spec.map_or((0, 0, 0), Spec::key_positions);
+        reply.array(10).bulk(self.name).int(self.arity).item(Item::Set(flags.len()));
+        for flag in flags {
+            reply.status(flag);
+        }
+        reply.int(first).int(last).int(step);
+        // No access categories, tips, key specifications or subcommands.
+        reply.item(Item::Set(0)).item(Item::Set(0)).array(0).array(0);
+    }
+
+    fn write_docs(self, reply: &mut Writer) {
+        let group = if self.spec.is_some() { "generic" } else { "connection" };
+        reply.bulk(self.name).map(2).bulk("summary").bulk(self.summary).bulk("group").bulk(group);
+    }
+}
+
+pub fn command(reply: &mut Writer, args: &[&[u8]]) -> Result<(), Refusal> {
+    let (subcommand, names) = args.split_first().map_or((&b"INFO"[..], args), |(s, n)| (s, n));
+    if names.len() > Entry::all().count() {
+        return Err(Refusal::other("more names than there are commands"));
+    }
+    let entries: Vec<_> = match names {
+        [] => Entry::all().map(Some).collect(),
+        _ => names.iter().map(|name| Entry::named(name)).collect(),
+    };
+    match (Keyword::of(subcommand).bytes(), names) {
+        (b"COUNT", []) => _ = reply.int(entries.len()),
+        (b"LIST", []) => {
+            reply.array(entries.len());
+            entries.iter().flatten().for_each(|entry| _ = reply.bulk(entry.name));
+        }
+        (b"INFO", _) => {
+            reply.array(entries.len());
+            for entry in entries {
+                match entry {
+                    Some(entry) => entry.write_info(reply),
+                    None => _ = reply.item(Item::Nil),
+                }
+            }
+        }
+        (b"DOCS", _) => {
+            reply.map(entries.iter().flatten().count());
+            entries.iter().flatten().for_each(|entry| entry.write_docs(reply));
+        }
+        _ => return Err(Refusal::subcommand("COMMAND", subcommand)),
+    }
+    Ok(())
+}
+
+pub fn info(reply: &mut Writer, turn: &Turn, wanted: &[&[u8]]) {
+    let server = format!(
+        "redis_version:{REDIS_VERSION}\r\nredis_mode:standalone\r\ntidemark_version:{}",
+        env!("CARGO_PKG_VERSION")
+    );
+    let tidemark = turn.core.view().map_or("has_view:0".to_owned(), |view| {
+        let (settings, frontier) = (&view.settings, &view.frontier);
+        format!(
+            "has_view:1\r\nworldline:{}\r\nshards:{}\r\ncopies:{}\r\nnodes:{}\r\nworkers:{}",
+            frontier.worldline,
+            settings.shards,
+            settings.copies,
+            view.layout.nodes.len(),
+            view.layout.members().count(),
+        )
+    });
+    let sections = [
+        ("Server", server.as_str()),
+        ("Persistence", "loading:0"),
+        ("Replication", "role:master\r\nconnected_slaves:0"),
+        ("Cluster", "cluster_enabled:0"),
+        ("Tidemark", tidemark.as_str()),
+    ];
+    let is_asked = |name: &str| wanted.iter().any(|arg| arg.eq_ignore_ascii_case(name.as_bytes()));
+    let wants_all = wanted.is_empty() || ["all", "default", "everything"].into_iter().any(is_asked);
+    let mut text = String::new();
+    for (name, lines) in sections.into_iter().filter(|(name, _)| wants_all || is_asked(name)) {
+        let gap = if text.is_empty() { "" } else { "\r\n" };
+        write!(text, "{gap}# {name}\r\n{lines}\r\n").expect("a String takes every write");
+    }
+    reply.text(&text);
+}
+
+/// A pattern is a whole name, or the start of one and a `*`.
+pub fn config(reply: &mut Writer, turn: &Turn, patterns: &[&[u8]]) {
+    let mut settings = vec![
+        ("save", String::new()),
+        ("appendonly", "yes".to_owned()),
+        ("databases", "1".to_owned()),
+        ("maxmemory-policy", "noeviction".to_owned()),
+        ("timeout", "0".to_owned()),
+        ("port", turn.config.ports.session.to_string()),
+        ("fast-port", turn.config.ports.fast.to_string()),
+        ("durable-port", turn.config.ports.durable.to_string()),
+        ("op-timeout-ms", turn.config.op_timeout.as_millis().to_string()),
+    ];
+    if let Some(view) = turn.core.view() {
+        settings.push(("max-loss-ms", view.settings.max_loss.as_millis().to_string()));
+        settings.push(("session-ttl", view.settings.session_ttl.as_secs().to_string()));
+    }
+    let matches = |name: &[u8], pattern: &[u8]| match pattern.strip_suffix(b"*") {
+        Some(start) => name.get(..start.len()).is_some_and(|name| name.eq_ignore_ascii_case(start)),
+        None => name.eq_ignore_ascii_case(pattern),
+    };
+    settings.retain(|(name, _)| patterns.iter().any(|pattern| matches(name.as_bytes(), pattern)));
+    reply.map(settings.len());
+    for (name, value) in settings {
+        reply.bulk(name).bulk(value);
+    }
+}

@@ -1,0 +1,411 @@
+//! What one connection has said so far, and who handles the next thing that it says.
+//!
+//! The handlers are in `data`, `sweep`, `session`, `plain`, `local` and `catalog`. Each writes a
+//! reply, or returns a [`Refusal`], or hands a request to the client and notes what is [`Pending`].
+
+use std::fmt::Display;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use tidemark_client::{Answer, Core, Failure};
+use tidemark_dpr::{Now, Session, Time};
+use tidemark_store::reply::{Malformed, Reader};
+use tidemark_wire::View;
+
+use super::buffer::Buffer;
+use super::catalog::Verb;
+use super::data::{Run, SentRun, Transaction};
+use super::limits::{MAX_BACKLOG_BYTES, MAX_HELD_REPLY_BYTES, Room};
+use super::outbox::{Outbox, PlaceId, Running, SpareBuffers};
+use super::plain::{BatchId, Pipeline};
+use super::refusal::{Halt, Refusal};
+use super::resp::{Limits, Protocol, Writer};
+use super::session::{Errand, Inquiry};
+use super::sweep::Sweep;
+use super::{ConnectionId, GatewayConfig, Port, Ports};
+
+/// How long a connection may hold its place without giving the password.
+const AUTH_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// What the gateway's client hands back with each result.
+#[derive(Clone, Copy, Debug)]
+pub struct Tag {
+    pub(super) connection: ConnectionId,
+    pub(super) purpose: Purpose,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Purpose {
+    /// A session's command.
+    Place(PlaceId),
+    /// Plain commands.
+    Batch(BatchId),
+    /// A commit that a plain command waits for.
+    Watch,
+}
+
+/// What a connection borrows from the gateway while it runs.
+pub struct Turn<'a> {
+    pub now: Now,
+    /// When the current command's time is up.
+    pub deadline: Time,
+    pub id: ConnectionId,
+    pub core: &'a mut Core<Tag>,
+    pub config: &'a GatewayConfig,
+    /// Where the next request's commands are encoded.
+    pub scratch: &'a mut Vec<u8>,
+    pub spare: &'a mut SpareBuffers,
+    pub room: Room,
+}
+
+impl Turn<'_> {
+    #[inline]
+    pub fn tag(&self, purpose: Purpose) -> Tag {
+        Tag { connection: self.id, purpose }
+    }
+
+    #[inline]
+    pub fn view(&self) -> &View {
+        self.core.view().expect("a command that needs a view waits for one")
+    }
+
+    /// What becomes of a command that needs a view, if the gateway has never had one.
+    #[inline]
+    pub fn without_view(&self, too_late: Refusal) -> Option<Result<Step, Refusal>> {
+        let outcome =
+            || if self.now.time < self.deadline { Ok(Step::NeedsView) } else { Err(too_late) };
+        self.core.view().is_none().then(outcome)
+    }
+}
+
+/// How far a command got.
+pub enum Step {
+    /// It is answered or pending.
+    Taken,
+    /// It begins a run, which the commands behind it may join.
+    Run(Run),
+    /// Nothing was done. Offer it again when there is a view, or its time is up.
+    NeedsView,
+    /// Nothing was done. Offer it again when an earlier command has been answered.
+    Later,
+}
+
+/// What to do when a session's request completes.
+pub enum Pending {
+    Run(SentRun),
+    Sweep(Box<Sweep>),
+    Errand(Errand),
+    Inquiry(Inquiry),
+}
+
+impl Pending {
+    #[inline]
+    pub fn held_bytes(&self) -> usize {
+        match self {
+            Pending::Run(run) => run.held_bytes(),
+            Pending::Sweep(sweep) => sweep.held_bytes(),
+            Pending::Errand(errand) => errand.held_bytes(),
+            Pending::Inquiry(_) => 0,
+        }
+    }
+}
+
+pub struct Conversation {
+    pub port: Port,
+    pub ports: Ports,
+    pub output: Buffer,
+    pub protocol: Protocol,
+    /// The connection's own session, unless the client has it.
+    pub session: Option<Session>,
+    /// Set once one of that session's data commands has failed, until `SESSION RESET`.
+    pub halt: Option<Halt>,
+    /// What is unanswered. One or the other is empty.
+    pub outbox: Outbox,
+    pub plain: Pipeline,
+    /// The place of the command whose request has just completed. Otherwise, it is a new command.
+    resumed: Option<PlaceId>,
+    /// The current command's reply, if it must wait for earlier ones.
+    draft: Vec<u8>,
+    pub transaction: Option<Box<Transaction>>,
+    /// How many commands the next run may hold.
+    pub run_limit: u32,
+    /// Set until the password is given.
+    pub stranger_until: Option<Time>,
+    /// No further command will run.
+    pub is_over: bool,
+    /// Nothing more may be sent either, so the connection must be abandoned.
+    pub is_broken: bool,
+    pub client_id: u64,
+    pub client_name: Option<String>,
+    pub peer: SocketAddr,
+}
+
+impl Conversation {
+    pub fn new(
+        session: Session,
+        client_id: u64,
+        peer: SocketAddr,
+        port: Port,
+        ports: Ports,
+    ) -> Self {
+        Conversation {
+            port,
+            ports,
+            output: Buffer::default(),
+            protocol: Protocol::Resp2,
+            session: Some(session),
+            halt: None,
+            outbox: Outbox::default(),
+            plain: Pipeline::new(port == Port::Durable),
+            resumed: None,
+            draft: Vec::new(),
+            transaction: None,
+            run_limit: 1,
+            stranger_until: None,
+            is_over: false,
+            is_broken: false,
+            client_id,
+            client_name: None,
+            peer,
+        }
+    }
+
+    pub fn require_password(&mut self, config: &GatewayConfig, now: Time) {
+        self.stranger_until = config.password.is_some().then(|| now + AUTH_TIMEOUT);
+    }
+
+    #[inline]
+    pub fn is_stranger(&self) -> bool {
+        self.stranger_until.is_some()
+    }
+
+    /// Nothing starts while the connection's own session has a request in flight.
+    #[inline]
+    pub fn takes_commands(&self, turn: &Turn) -> bool {
+        let has_room = self.outbox.has_room(turn.room) && self.plain.has_room(turn.room);
+        has_room && self.session.is_some() && !self.is_over
+    }
+
+    #[inline]
+    pub fn is_idle(&self) -> bool {
+        self.outbox.is_empty() && self.plain.is_empty()
+    }
+
+    /// How many completions the client still owes it.
+    #[inline]
+    pub fn requests(&self) -> usize {
+        self.outbox.running() + self.plain.requests()
+    }
+
+    /// Call [`file_reply`](Self::file_reply) after this, or after any other way to a new reply.
+    #[inline]
+    pub fn execute(&mut self, turn: &mut Turn, args: &[&[u8]]) -> Step {
+        let Some((name, rest)) = args.split_first() else { return Step::Taken };
+        let outcome = match Verb::named(name) {
+            verb if self.is_stranger() && !verb.is_some_and(Verb::admits_strangers) => {
+                Err(Refusal::NoAuth)
+            }
+            verb if self.transaction.is_some() => self.in_transaction(turn, verb, args),
+            None if self.port == Port::Session => self.start_data(turn, args),
+            None => self.start_plain(turn, args),
+            Some(Verb::Session) => self.session_command(turn, rest),
+            Some(verb) => self.local_command(turn, verb, args),
+        };
+        outcome.unwrap_or_else(|refusal| self.refuse(refusal))
+    }
+
+    pub fn refuse_large(&mut self) -> Step {
+        let (mib, args) = (Limits::TRUSTED.bytes >> 20, Limits::TRUSTED.args);
+        let why = format!("a command may have at most {mib} MiB and {args} arguments; split it");
+        self.refuse(Refusal::Other(why))
+    }
+
+    fn refuse(&mut self, refusal: Refusal) -> Step {
+        if let Some(transaction) = &mut self.transaction {
+            transaction.spoil();
+        }
+        self.reply().error(refusal);
+        Step::Taken
+    }
+
+    #[inline]
+    pub fn complete(
+        &mut self,
+        turn: &mut Turn,
+        purpose: Purpose,
+        session: Session,
+        result: Result<Answer, Failure>,
+    ) {
+        match purpose {
+            Purpose::Place(place) => self.resume(turn, place, session, result),
+            Purpose::Batch(batch) => self.plain.complete(turn, batch, session.worldline(), result),
+            Purpose::Watch => self.plain.end_watch(),
+        }
+    }
+
+    #[inline]
+    fn resume(
+        &mut self,
+        turn: &mut Turn,
+        place: PlaceId,
+        session: Session,
+        result: Result<Answer, Failure>,
+    ) {
+        let reply_bytes = result.as_ref().map_or(0, |answer| answer.replies.len());
+        let running = self.outbox.resume(place, reply_bytes);
+        let unsent_bytes = self.output.bytes().len();
+        let is_wanted = self.outbox.is_first(place) && unsent_bytes < MAX_BACKLOG_BYTES;
+        let has_room = unsent_bytes + self.outbox.bytes() + reply_bytes <= MAX_HELD_REPLY_BYTES;
+        if !(has_room || is_wanted || result.is_err())
+            && matches!(&running.pending, Pending::Errand(errand) if errand.can_be_repeated())
+        {
+            return self.outbox.defer(place, running);
+        }
+        self.proceed(turn, place, running, |this, turn, pending| match pending {
+            Pending::Run(run) => this.finish_run(turn, session, run, result),
+            Pending::Sweep(sweep) => this.continue_sweep(turn, session, sweep, result),
+            Pending::Errand(errand) => this.finish_errand(turn, session, errand, result),
+            Pending::Inquiry(inquiry) => this.resume_inquiry(turn, session, inquiry, result),
+        });
+    }
+
+    /// Runs a token's read again, if its reply was dropped and its turn has come. Returns whether
+    /// there was one.
+    #[inline]
+    pub fn repeat_deferred(&mut self, turn: &mut Turn) -> bool {
+        let Some((place, running)) = self.outbox.take_deferred() else { return false };
+        self.proceed(turn, place, running, |this, turn, pending| match pending {
+            Pending::Errand(errand) => this.repeat_errand(turn, errand),
+            _ => unreachable!("nothing else is deferred"),
+        });
+        true
+    }
+
+    /// Takes a command that has a place one step further.
+    #[inline]
+    fn proceed(
+        &mut self,
+        turn: &mut Turn,
+        place: PlaceId,
+        Running { pending, protocol, .. }: Running,
+        step: impl FnOnce(&mut Self, &mut Turn, Pending),
+    ) {
+        let latest_protocol = std::mem::replace(&mut self.protocol, protocol);
+        self.resumed = Some(place);
+        step(self, turn, pending);
+        self.file_reply(turn);
+        (self.protocol, self.resumed) = (latest_protocol, None);
+        self.outbox.drain(self.output.tail(), turn.spare);
+    }
+
+    #[inline]
+    fn place(&self) -> PlaceId {
+        self.resumed.unwrap_or_else(|| self.outbox.back())
+    }
+
+    /// Notes that the current command waits for a request of `session`, and gives that its tag.
+    #[inline]
+    pub fn suspend(&mut self, turn: &Turn, session: &Session, pending: Pending) -> Tag {
+        let (place, protocol) = (self.place(), self.protocol);
+        self.outbox.suspend(place, Running { pending, session: session.id(), protocol });
+        turn.tag(Purpose::Place(place))
+    }
+
+    /// Writes the current command's reply.
+    #[inline]
+    pub fn reply(&mut self) -> Writer<'_> {
+        let is_first = self.outbox.is_first(self.place()) && self.plain.is_empty();
+        Writer::new(if is_first { self.output.tail() } else { &mut self.draft }, self.protocol)
+    }
+
+    /// Puts the current command's reply in line, if it could not be sent at once.
+    #[inline]
+    pub fn file_reply(&mut self, turn: &mut Turn) {
+        if self.draft.is_empty() {
+            return;
+        }
+        let reply = std::mem::replace(&mut self.draft, turn.spare.take());
+        if self.plain.is_empty() {
+            self.outbox.answer(self.place(), reply);
+        } else {
+            self.plain.push_answered(&reply);
+            turn.spare.give(reply);
+        }
+    }
+
+    /// Answers what plain commands it can, and returns whether there were any.
+    #[inline]
+    pub fn answer_plain(&mut self, turn: &mut Turn) -> bool {
+        self.plain.answer(turn, &mut self.output).unwrap_or_else(|error| {
+            self.break_off(error);
+            false
+        })
+    }
+
+    /// Passes on `count` replies from a shard.
+    #[inline]
+    pub fn relay(&mut self, replies: &[u8], count: u32) {
+        let (mut replies, mut writer) = (Reader::new(replies), self.reply());
+        if let Err(error) = (0..count).try_for_each(|_| writer.value(&mut replies)) {
+            self.break_off(error);
+        }
+    }
+
+    /// Half a reply may have been written, and no error can follow that. Only a broken worker does
+    /// this.
+    #[cold]
+    fn break_off(&mut self, error: Malformed) {
+        tracing::error!(%error, "dropped a client; is a worker another version of Tidemark?");
+        (self.is_over, self.is_broken) = (true, true);
+    }
+
+    #[inline]
+    pub fn take_session(&mut self) -> Session {
+        self.session.take().expect("a command starts only when no request is in flight")
+    }
+
+    /// Makes `error` the last thing that the connection hears.
+    pub fn end_with(&mut self, error: impl Display) {
+        self.reply().error(error);
+        self.is_over = true;
+    }
+
+    /// Ends without a word, and frees all that it holds. Its requests must not be completed.
+    pub fn abandon(&mut self) {
+        (self.output, self.draft, self.transaction, self.stranger_until) = Default::default();
+        (self.outbox, self.plain) = (Outbox::default(), Pipeline::new(false));
+        self.is_over = true;
+    }
+
+    #[inline]
+    pub fn held_bytes(&self) -> usize {
+        let queued = self.transaction.as_ref().map_or(0, |transaction| transaction.held_bytes());
+        self.output.held_bytes() + self.outbox.held_bytes() + self.plain.held_bytes() + queued
+    }
+}
+
+/// A word of a command in upper case, to match on. One too long to be a keyword is empty.
+pub struct Keyword {
+    bytes: [u8; 16],
+    length: usize,
+}
+
+impl Keyword {
+    #[inline]
+    pub fn of(word: &[u8]) -> Keyword {
+        let mut bytes = [0; 16];
+        let length = if word.len() <= bytes.len() { word.len() } else { 0 };
+        bytes.iter_mut().zip(word).for_each(|(upper, byte)| *upper = byte.to_ascii_uppercase());
+        Keyword { bytes, length }
+    }
+
+    #[inline]
+    pub fn bytes(&self) -> &[u8] {
+        &self.bytes[..self.length]
+    }
+}
+
+pub fn integer<N: std::str::FromStr>(arg: &[u8]) -> Result<N, Refusal> {
+    let number = str::from_utf8(arg).ok().and_then(|text| text.parse().ok());
+    number.ok_or_else(|| Refusal::other("value is not an integer or out of range"))
+}

@@ -1,0 +1,390 @@
+//! The `SESSION` commands.
+//!
+//! `DO` and `RETRY` are *errands*: a token's session is unpacked, lent to the client for one
+//! request, and packed again. `INFO`, `WAIT` and `ACK` are *inquiries*, answered from the view.
+//!
+//! A view may lag another gateway's, and a token may have been there. So "all of it is committed"
+//! can be said from any view, but "only this much" needs one that was confirmed after the question
+//! came. A connection's own session has met no other gateway, and this one's view never goes back.
+
+use std::time::Duration;
+
+use tidemark_client::{Answer, Call, Failure, Mode};
+use tidemark_dpr::probe::planted;
+use tidemark_dpr::{AckError, Session, ShardId, Standing, Time, WorldLine};
+use tidemark_store::Command;
+use tidemark_wire::{Release, Token};
+
+use super::catalog::Verb;
+use super::conversation::{Conversation, Keyword, Pending, Step, Turn, integer};
+use super::data::{encode, shard_for};
+use super::deadlines::with_grace;
+use super::plain::Wait;
+use super::port::Port;
+use super::refusal::Refusal;
+use super::resp::Writer;
+
+/// How long past its limit a `WAIT` may spend on confirming its figure.
+const WAIT_GRACE: Duration = Duration::from_secs(1);
+
+pub struct Errand {
+    is_retry: bool,
+    /// Where it leaves a receipt, if it is a write.
+    writes: Option<ShardId>,
+    /// The client keeps the command until it is answered.
+    command_bytes: usize,
+    /// For a read that may have to run again: its token's text, a space, and its command.
+    copy: Vec<u8>,
+}
+
+impl Errand {
+    #[inline]
+    pub fn held_bytes(&self) -> usize {
+        self.command_bytes + self.copy.capacity()
+    }
+
+    pub fn can_be_repeated(&self) -> bool {
+        !self.copy.is_empty()
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct Inquiry {
+    question: Question,
+    holder: Holder,
+    stage: Stage,
+}
+
+#[derive(Clone, Copy)]
+enum Question {
+    Info,
+    Wait { until: Time },
+    Ack(WorldLine),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Holder {
+    Connection,
+    Token { receipt: Option<(ShardId, u64)> },
+}
+
+/// What has been tried so far. It only moves forward, so an inquiry always ends.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Stage {
+    Asked,
+    Waited,
+    Confirmed,
+    Unconfirmable,
+}
+
+enum Verdict {
+    Answer,
+    Wait { until: Time },
+    Confirm,
+    Refuse(Failure),
+    NotRolledBack(WorldLine),
+}
+
+impl Inquiry {
+    fn judge(self, session: &mut Session, turn: &Turn) -> Verdict {
+        let frontier = &turn.view().frontier;
+        let is_confirmed = self.stage == Stage::Confirmed;
+        if let Question::Ack(worldline) = self.question {
+            return match session.acknowledge(worldline, frontier) {
+                Ok(()) => Verdict::Answer,
+                Err(AckError::Expired) => Verdict::Refuse(Failure::Expired),
+                Err(AckError::Undecided) => Verdict::Confirm,
+                Err(_) if worldline > frontier.worldline && !is_confirmed => Verdict::Confirm,
+                Err(AckError::WrongWorldLine(_)) => Verdict::NotRolledBack(worldline),
+            };
+        }
+        let is_sure = is_confirmed
+            || self.holder == Holder::Connection
+            || planted("answer INFO from a stale view");
+        match (session.catch_up(frontier), self.question) {
+            (Standing::Lost(rollback), _) => Verdict::Refuse(Failure::Lost(rollback)),
+            (Standing::Expired, _) => Verdict::Refuse(Failure::Expired),
+            (Standing::Current, _) if session.committed() == session.issued() => Verdict::Answer,
+            (_, Question::Wait { until })
+                if self.stage == Stage::Asked && turn.now.time < until =>
+            {
+                Verdict::Wait { until }
+            }
+            (Standing::Current, _) if is_sure => Verdict::Answer,
+            (Standing::Current | Standing::Undecided, _) => Verdict::Confirm,
+        }
+    }
+}
+
+impl Conversation {
+    pub fn session_command(&mut self, turn: &mut Turn, args: &[&[u8]]) -> Result<Step, Refusal> {
+        let [subcommand, args @ ..] = args else { return Err(Refusal::arity("session")) };
+        let (question, token) = match (Keyword::of(subcommand).bytes(), args) {
+            (b"DO", [token, _, ..]) => return self.start_errand(turn, false, token, &args[1..]),
+            (b"RETRY", [token, _, ..]) => return self.start_errand(turn, true, token, &args[1..]),
+            (b"NEW", []) => return self.new_token(turn),
+            (b"WAIT", [limit]) if self.port != Port::Session => {
+                let wait = Wait::of_session(Duration::from_millis(integer(limit)?));
+                return self.start_wait(turn, wait);
+            }
+            (b"INFO" | b"RESET", []) | (b"ACK", [_]) if self.port != Port::Session => {
+                return Err(Refusal::NoSession(self.ports));
+            }
+            (b"RESET", []) => {
+                (self.session, self.halt) = (Some(turn.core.new_session()), None);
+                self.reply().ok();
+                return Ok(Step::Taken);
+            }
+            (b"INFO", [] | [_]) => (Question::Info, args.first()),
+            (b"WAIT", [limit] | [limit, _]) => {
+                let until = turn.now.time + Duration::from_millis(integer(limit)?);
+                (Question::Wait { until }, args.get(1))
+            }
+            (b"ACK", [worldline] | [worldline, _]) => {
+                (Question::Ack(WorldLine(integer(worldline)?)), args.get(1))
+            }
+            (b"DO", _) => return Err(Refusal::arity("session|do")),
+            (b"RETRY", _) => return Err(Refusal::arity("session|retry")),
+            (b"NEW", _) => return Err(Refusal::arity("session|new")),
+            (b"RESET", _) => return Err(Refusal::arity("session|reset")),
+            (b"INFO", _) => return Err(Refusal::arity("session|info")),
+            (b"WAIT", _) => return Err(Refusal::arity("session|wait")),
+            (b"ACK", _) => return Err(Refusal::arity("session|ack")),
+            _ => return Err(Refusal::subcommand("SESSION", subcommand)),
+        };
+        if !self.plain.is_empty() || (token.is_none() && !self.outbox.is_empty()) {
+            return Ok(Step::Later);
+        }
+        if let (Question::Wait { .. }, None) = (question, token)
+            && let Some(refusal) = self.refusal_if_halted(turn)
+        {
+            return Err(refusal);
+        }
+        if let Some(outcome) = turn.without_view(Refusal::CannotKnow) {
+            return outcome;
+        }
+        let (session, holder) = match token.map(|text| decode(turn, text)).transpose()? {
+            Some(Token { session, receipt, .. }) => (session, Holder::Token { receipt }),
+            None => (self.take_session(), Holder::Connection),
+        };
+        if self.outbox.is_running(session.id()) {
+            return Ok(Step::Later);
+        }
+        self.pursue(turn, session, Inquiry { question, holder, stage: Stage::Asked });
+        Ok(Step::Taken)
+    }
+
+    /// `SESSION DO token EXEC` ends a transaction, and runs it in the token's session.
+    pub fn session_in_transaction(
+        &mut self,
+        turn: &mut Turn,
+        args: &[&[u8]],
+    ) -> Result<Step, Refusal> {
+        match args {
+            [subcommand, _, exec]
+                if matches!(Keyword::of(subcommand).bytes(), b"DO" | b"RETRY")
+                    && Verb::named(exec) == Some(Verb::Exec) =>
+            {
+                self.session_command(turn, args)
+            }
+            _ => Err(Refusal::other("Command not allowed inside a transaction")),
+        }
+    }
+
+    fn new_token(&mut self, turn: &mut Turn) -> Result<Step, Refusal> {
+        if let Some(outcome) = turn.without_view(Refusal::CannotKnow) {
+            return outcome;
+        }
+        let mut session = turn.core.new_session();
+        write_token(turn, &mut session, None, &mut self.reply());
+        Ok(Step::Taken)
+    }
+
+    fn start_errand(
+        &mut self,
+        turn: &mut Turn,
+        is_retry: bool,
+        text: &[u8],
+        args: &[&[u8]],
+    ) -> Result<Step, Refusal> {
+        if let Some(outcome) = turn.without_view(Refusal::InDoubt) {
+            // A refusal ends the transaction too, or the connection's next user would be inside it.
+            self.transaction.take_if(|_| outcome.is_err());
+            return outcome;
+        }
+        let token = decode(turn, text);
+        let is_busy = |token: &Token| self.outbox.is_running(token.session.id());
+        if !self.plain.is_empty() || token.as_ref().is_ok_and(is_busy) {
+            return Ok(Step::Later);
+        }
+        let transaction = self.transaction.take();
+        let token = token?;
+        turn.scratch.clear();
+        let command = match (transaction, Verb::named(args[0])) {
+            (Some(transaction), _) => transaction.encode(turn.scratch)?,
+            (None, None | Some(Verb::Ping | Verb::Echo)) => encode(turn.scratch, args)?,
+            (None, Some(Verb::Unsupported(feature))) => return Err(feature.refusal(args[0])),
+            (None, Some(_)) => return Err(Refusal::other("a session runs only data commands")),
+        };
+        let (route, is_write) = (command.route()?, command.is_write());
+        let cluster_wide = || Refusal::other("a cluster-wide command cannot be run with a token");
+        let shard = shard_for(route, turn.view()).ok_or_else(cluster_wide)?;
+        let mut copy = Vec::new();
+        if !is_write && !self.outbox.is_empty() {
+            copy = turn.spare.take();
+            [text, b" ", turn.scratch].iter().for_each(|part| copy.extend_from_slice(part));
+        }
+        let (writes, command_bytes) = (is_write.then_some(shard), turn.scratch.len());
+        self.submit_errand(turn, token, shard, Errand { is_retry, writes, command_bytes, copy });
+        Ok(Step::Taken)
+    }
+
+    /// The token is the same, so the read whose reply was dropped takes no number.
+    #[cold]
+    pub fn repeat_errand(&mut self, turn: &mut Turn, mut errand: Errand) {
+        let copy = std::mem::take(&mut errand.copy);
+        let mut halves = copy.splitn(2, |&byte| byte == b' ');
+        let (text, command) = halves.next().zip(halves.next()).expect("it can be repeated");
+        let route = Command::parse(command).ok().and_then(|(command, _)| command.route().ok());
+        let shard = route.and_then(|route| shard_for(route, turn.view())).expect("it has run");
+        command.clone_into(turn.scratch);
+        match decode(turn, text) {
+            Ok(token) => self.submit_errand(turn, token, shard, errand),
+            Err(refusal) => _ = self.reply().error(refusal),
+        }
+    }
+
+    /// The command is in the turn's scratch.
+    #[inline]
+    fn submit_errand(&mut self, turn: &mut Turn, token: Token, shard: ShardId, errand: Errand) {
+        let Token { mut session, stamp, receipt } = token;
+        // A write to the same shard replaces the old receipt anyway.
+        if let Some((shard, number)) = receipt.filter(|&(shard, _)| Some(shard) != errand.writes)
+            && session.catch_up(&turn.view().frontier) == Standing::Current
+        {
+            let (worldline, session) = (session.worldline(), session.id());
+            turn.core.release(Release { worldline, shard, session, number });
+        }
+        let mode = if errand.is_retry { Mode::Retry { stamp } } else { Mode::Token { stamp } };
+        let (commands, deadline) = (&turn.scratch[..], Some(turn.deadline));
+        let call = Call { shard, commands, operations: 1, mode, deadline };
+        let tag = self.suspend(turn, &session, Pending::Errand(errand));
+        turn.core.submit(turn.now, session, call, tag);
+    }
+
+    pub fn finish_errand(
+        &mut self,
+        turn: &mut Turn,
+        mut session: Session,
+        errand: Errand,
+        result: Result<Answer, Failure>,
+    ) {
+        turn.spare.give(errand.copy);
+        match result {
+            Ok(answer) => {
+                let receipt = errand.writes.map(|shard| (shard, session.issued()));
+                write_token(turn, &mut session, receipt, self.reply().array(2));
+                self.relay(&answer.replies, 1);
+            }
+            Err(failure) => {
+                let refusal = match (errand.is_retry, errand.writes) {
+                    (true, _) => Refusal::of_retry,
+                    (false, Some(_)) => Refusal::of_token_write,
+                    (false, None) => Refusal::of_token,
+                };
+                self.reply().error(refusal(failure));
+            }
+        }
+    }
+
+    /// However the wait or the confirmation ended, the view now shows why.
+    pub fn resume_inquiry(
+        &mut self,
+        turn: &mut Turn,
+        session: Session,
+        mut inquiry: Inquiry,
+        result: Result<Answer, Failure>,
+    ) {
+        if inquiry.stage == Stage::Confirmed && result == Err(Failure::NotRun) {
+            inquiry.stage = Stage::Unconfirmable;
+        }
+        self.pursue(turn, session, inquiry);
+    }
+
+    fn pursue(&mut self, turn: &mut Turn, mut session: Session, inquiry: Inquiry) {
+        let is_own = inquiry.holder == Holder::Connection;
+        let outcome = match inquiry.judge(&mut session, turn) {
+            Verdict::Wait { until } => {
+                let inquiry = Inquiry { stage: Stage::Waited, ..inquiry };
+                let tag = self.suspend(turn, &session, Pending::Inquiry(inquiry));
+                return turn.core.wait_committed(turn.now, session, Some(until), tag);
+            }
+            Verdict::Confirm if inquiry.stage < Stage::Confirmed => {
+                let deadline = match inquiry.question {
+                    Question::Wait { until } => {
+                        // A gateway that was paused during the wait does not start its timeout afresh.
+                        let (now, timeout) = (turn.now.time, turn.config.op_timeout);
+                        let due = with_grace(until + timeout + timeout / 4, now, timeout);
+                        turn.deadline.min(now + WAIT_GRACE).min(due)
+                    }
+                    _ => turn.deadline,
+                };
+                let inquiry = Inquiry { stage: Stage::Confirmed, ..inquiry };
+                let tag = self.suspend(turn, &session, Pending::Inquiry(inquiry));
+                return turn.core.confirm(turn.now, session, Some(deadline), tag);
+            }
+            Verdict::Answer => Ok(()),
+            Verdict::Confirm => Err(Refusal::CannotKnow),
+            Verdict::Refuse(failure) if is_own => Err(Refusal::of_connection(failure)),
+            Verdict::Refuse(failure) => Err(Refusal::of_token(failure)),
+            Verdict::NotRolledBack(worldline) => {
+                Err(Refusal::other(AckError::WrongWorldLine(worldline).to_string()))
+            }
+        };
+        match outcome {
+            Ok(()) => self.answer(turn, &session, inquiry),
+            Err(refusal) => _ = self.reply().error(refusal),
+        }
+        if is_own {
+            self.session = Some(session);
+        }
+    }
+
+    fn answer(&mut self, turn: &Turn, session: &Session, inquiry: Inquiry) {
+        let mut reply = self.reply();
+        match (inquiry.question, inquiry.holder) {
+            (Question::Info, _) => {
+                reply.map(3).bulk("worldline").int(session.worldline().0);
+                reply.bulk("issued").int(session.issued());
+                reply.bulk("committed").int(session.committed())
+            }
+            (Question::Wait { .. }, _) => reply.int(session.committed()),
+            (Question::Ack(_), Holder::Connection) => reply.ok(),
+            (Question::Ack(_), Holder::Token { receipt }) => {
+                // A lost write's receipt was undone with it, and its number will be used again.
+                let receipt = receipt.filter(|&(_, number)| number <= session.issued());
+                write_token(turn, &mut session.clone(), receipt, &mut reply);
+                &mut reply
+            }
+        };
+    }
+}
+
+#[inline]
+fn decode(turn: &Turn, text: &[u8]) -> Result<Token, Refusal> {
+    let view = turn.view();
+    Ok(Token::decode(text, &view.token_key, view.settings.session_ttl, turn.now)?)
+}
+
+/// Catching up first keeps the token short, and carries what this gateway knows to the next.
+fn write_token(
+    turn: &Turn,
+    session: &mut Session,
+    receipt: Option<(ShardId, u64)>,
+    out: &mut Writer,
+) {
+    let view = turn.view();
+    session.catch_up(&view.frontier);
+    let (stamp, key) = (view.frontier.stamp(), &view.token_key);
+    Token::encode_for(session, receipt, stamp, key, turn.now, |text| _ = out.bulk(text));
+}

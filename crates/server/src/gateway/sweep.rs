@@ -1,0 +1,162 @@
+//! Commands about the whole keyspace. They see no single moment, and are not atomic.
+//!
+//! On the session port they visit shards one after another, and each visit is an operation of the
+//! connection's session. As plain commands they go to every shard at once.
+
+use tidemark_client::{Answer, Call, Failure, Mode};
+use tidemark_dpr::{Session, ShardId, Time};
+use tidemark_store::encode_command;
+use tidemark_store::reply::{Item, Malformed, Reader};
+
+use super::conversation::{Conversation, Keyword, Pending, Step, Turn, integer};
+use super::deadlines::with_grace;
+use super::refusal::Refusal;
+
+/// A `SCAN` cursor is a shard's own cursor, with the shard above it.
+const SHARD_CURSOR_BITS: u32 = 48;
+
+pub struct Sweep {
+    goal: Goal,
+    command: Vec<u8>,
+    first: usize,
+    visited: usize,
+    shards: usize,
+    /// For all of its visits together.
+    due: Time,
+}
+
+enum Goal {
+    Size(i64),
+    Flush,
+    Keys { count: usize, encoded: Vec<u8> },
+    RandomKey,
+    Scan,
+}
+
+impl Sweep {
+    /// The command is already encoded in the turn's scratch.
+    pub fn plan(turn: &Turn, args: &[&[u8]]) -> Result<Sweep, Refusal> {
+        let shards = turn.view().settings.shards;
+        let mut command = turn.scratch.clone();
+        let (goal, first) = match Keyword::of(args[0]).bytes() {
+            b"DBSIZE" => (Goal::Size(0), 0),
+            b"FLUSHALL" | b"FLUSHDB" => (Goal::Flush, 0),
+            b"KEYS" => (Goal::Keys { count: 0, encoded: Vec::new() }, 0),
+            b"RANDOMKEY" => {
+                let scattered = turn.now.time.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
+                (Goal::RandomKey, scattered as usize % shards)
+            }
+            b"SCAN" => {
+                let split =
+                    |cursor: u64| (cursor >> SHARD_CURSOR_BITS, cursor % (1 << SHARD_CURSOR_BITS));
+                let cursor = integer(args[1]).ok().map(split);
+                let cursor = cursor.filter(|&(shard, _)| shard < shards as u64);
+                let (shard, within) = cursor.ok_or_else(|| Refusal::other("invalid cursor"))?;
+                let within = within.to_string();
+                command.clear();
+                encode_command(&mut command, &[&[args[0], within.as_bytes()], &args[2..]].concat());
+                (Goal::Scan, shard as usize)
+            }
+            _ => return Err(Refusal::other("this command is only for native clients")),
+        };
+        Ok(Sweep { goal, command, first, visited: 0, shards, due: turn.deadline })
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        match &self.goal {
+            Goal::Keys { encoded, .. } => self.command.capacity() + encoded.capacity(),
+            _ => self.command.capacity(),
+        }
+    }
+
+    pub fn command(&self) -> &[u8] {
+        &self.command
+    }
+
+    /// Those that it has yet to visit, in order.
+    pub fn shards(&self) -> impl Iterator<Item = ShardId> {
+        let visits = if let Goal::Scan = self.goal { 1 } else { self.shards };
+        (self.visited..visits).map(|visit| ShardId(((self.first + visit) % self.shards) as u16))
+    }
+
+    /// Takes one shard's reply, and gives the whole command's once that is known.
+    pub fn absorb(&mut self, reply: &[u8]) -> Result<Option<Vec<u8>>, Malformed> {
+        self.visited += 1;
+        let is_last = self.visited == self.shards;
+        let (mut reader, mut whole) = (Reader::new(reply), Vec::new());
+        match (&mut self.goal, reader.next()?) {
+            (_, Item::Error(_)) | (Goal::RandomKey, Item::Bulk(_)) => {
+                return Ok(Some(reply.to_vec()));
+            }
+            (Goal::Flush | Goal::RandomKey, item) => item.encode(&mut whole),
+            (Goal::Size(total), Item::Int(size)) => {
+                *total = total.saturating_add(size);
+                Item::Int(*total).encode(&mut whole);
+            }
+            (Goal::Keys { count, encoded }, Item::Array(more)) => {
+                *count += more;
+                encoded.extend_from_slice(reader.rest());
+                if is_last {
+                    Item::Array(*count).encode(&mut whole);
+                    whole.append(encoded);
+                }
+            }
+            (Goal::Scan, Item::Array(2)) => {
+                let Item::Bulk(cursor) = reader.next()? else { return Err(Malformed) };
+                let cursor = self.next_cursor(integer(cursor).map_err(|_| Malformed)?)?;
+                Item::Array(2).encode(&mut whole);
+                Item::Bulk(cursor.to_string().as_bytes()).encode(&mut whole);
+                whole.extend_from_slice(reader.rest());
+                return Ok(Some(whole));
+            }
+            _ => return Err(Malformed),
+        }
+        Ok(is_last.then_some(whole))
+    }
+
+    fn next_cursor(&self, within: u64) -> Result<u64, Malformed> {
+        if within >> SHARD_CURSOR_BITS != 0 {
+            return Err(Malformed);
+        }
+        let shard = if within == 0 { (self.first + 1) % self.shards } else { self.first };
+        Ok((shard as u64) << SHARD_CURSOR_BITS | within)
+    }
+}
+
+impl Conversation {
+    pub fn start_sweep(&mut self, turn: &mut Turn, args: &[&[u8]]) -> Result<Step, Refusal> {
+        let sweep = Box::new(Sweep::plan(turn, args)?);
+        let session = self.take_session();
+        self.visit(turn, session, sweep);
+        Ok(Step::Taken)
+    }
+
+    pub fn continue_sweep(
+        &mut self,
+        turn: &mut Turn,
+        session: Session,
+        mut sweep: Box<Sweep>,
+        result: Result<Answer, Failure>,
+    ) {
+        let has_written = sweep.visited > 0 && matches!(sweep.goal, Goal::Flush);
+        match result.map(|answer| sweep.absorb(&answer.replies)) {
+            Ok(Ok(None)) => return self.visit(turn, session, sweep),
+            Ok(Ok(Some(whole))) => self.relay(&whole, 1),
+            Ok(Err(Malformed)) => self.fail_data(Failure::InDoubt, 1),
+            // `TRYAGAIN` would say that nothing was done.
+            Err(Failure::NotRun) if has_written => self.fail_data(Failure::InDoubt, 1),
+            Err(failure) => self.fail_data(failure, 1),
+        }
+        self.session = Some(session);
+    }
+
+    fn visit(&mut self, turn: &mut Turn, session: Session, sweep: Box<Sweep>) {
+        let shard = sweep.shards().next().expect("its reply is not yet known");
+        let deadline = Some(with_grace(sweep.due, turn.now.time, turn.config.op_timeout));
+        turn.scratch.clone_from(&sweep.command);
+        let tag = self.suspend(turn, &session, Pending::Sweep(sweep));
+        let commands = &turn.scratch[..];
+        let call = Call { shard, commands, operations: 1, mode: Mode::Native, deadline };
+        turn.core.submit(turn.now, session, call, tag);
+    }
+}

@@ -1,0 +1,150 @@
+//! A node: one machine's processes, and the supervisor that keeps them running.
+//!
+//! [`run`] supervises one node of a cluster that a [`Config`] describes. [`local::up`] writes such
+//! a config for several nodes on loopback addresses, and gives them all to the same supervisor.
+//!
+//! A node's data directory may be frozen, full or wiped at any moment. The supervisor checks whose
+//! it is before it starts anything, and from then on only workers touch it.
+
+mod announce;
+mod child;
+mod cluster;
+mod config;
+mod disks;
+pub mod local;
+mod monitor;
+mod processes;
+mod scribe;
+mod supervisor;
+
+use std::net::{SocketAddr, TcpListener};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+use std::{fmt, io};
+
+pub(crate) use child::open_store;
+pub use child::{serve, spawn_coordinator};
+pub use cluster::{Cluster, Machine};
+pub use config::{Config, DEFAULT_PORT, EtcdTlsPaths, Knobs, NodeConfig, OnCrash, TlsPaths};
+pub use processes::{Process, ProcessList, State};
+use serde::{Deserialize, Serialize};
+use tidemark_dpr::NodeId;
+use tidemark_wire::net::Tls;
+
+use self::scribe::Scribe;
+use crate::coordinator::etcd::EtcdError;
+use crate::data_dir::DataDirError;
+
+/// A process that was just killed lets go of its lock a moment before its sockets.
+const PORT_PATIENCE: Duration = Duration::from_millis(300);
+
+#[derive(Debug, thiserror::Error)]
+pub enum NodeError {
+    #[error("{0}")]
+    Invalid(String),
+    #[error("cannot {action} {path}: {error}")]
+    File { action: &'static str, path: PathBuf, error: io::Error },
+    #[error("cannot resolve `{host}`: {error}")]
+    Resolve { host: String, error: io::Error },
+    #[error("{address} is already in use; stop what listens there, or choose another port")]
+    PortInUse { address: SocketAddr },
+    #[error("cannot listen on {address}: {error}")]
+    Listen { address: SocketAddr, error: io::Error },
+    #[error("{dir} is already in use by {by}; stop that first, or choose another directory")]
+    DirInUse { dir: PathBuf, by: String },
+    #[error(
+        "the coordinator's store in {store} is missing, but {data} holds data. Only the store \
+         knows what is committed: put it back, or delete the data too to start a new cluster"
+    )]
+    MissingStore { store: PathBuf, data: PathBuf },
+    #[error("the coordinator would not start: {0}")]
+    Refused(String),
+    #[error(transparent)]
+    DataDir(#[from] DataDirError),
+    #[error(transparent)]
+    Etcd(#[from] EtcdError),
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+impl NodeError {
+    fn file(action: &'static str, path: &Path) -> impl FnOnce(io::Error) -> NodeError {
+        move |error| NodeError::File { action, path: path.into(), error }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Role {
+    Supervisor,
+    Coordinator,
+    Worker(u16),
+    Gateway,
+}
+
+impl Role {
+    pub fn name(self) -> &'static str {
+        match self {
+            Role::Supervisor => "supervisor",
+            Role::Coordinator => "coordinator",
+            Role::Worker(_) => "worker",
+            Role::Gateway => "gateway",
+        }
+    }
+}
+
+impl fmt::Display for Role {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Role::Worker(index) => write!(f, "worker-{index}"),
+            _ => f.write_str(self.name()),
+        }
+    }
+}
+
+/// Runs one node's processes until SIGINT or SIGTERM. They all log to standard error.
+pub fn run(mut cluster: Cluster, node: NodeId) -> Result<(), NodeError> {
+    let list = ProcessList::claim(&cluster.machine(node)?.dir, &format!("node-{node}"))?;
+    preflight(&mut cluster, &[node])?;
+    supervisor::supervise(cluster, &[node], list, Scribe::to_stderr())
+}
+
+/// Finds what would stop a process from starting, while there is still one place to say it.
+fn preflight(cluster: &mut Cluster, nodes: &[NodeId]) -> Result<(), NodeError> {
+    let Config { tls, etcd_tls, peer_secret_file, password_file, .. } = &cluster.config;
+    let keys = tls.iter().map(|tls| &tls.key).chain(etcd_tls.iter().flat_map(|tls| &tls.key));
+    for path in keys.chain(peer_secret_file).chain(password_file) {
+        if path.metadata().is_ok_and(|file| file.mode() & 0o004 != 0) {
+            tracing::warn!("any user may read the secret in {}; `chmod o-r` it", path.display());
+        }
+    }
+    let own = tls.iter().flat_map(|tls| [&tls.ca, &tls.cert, &tls.key]);
+    let etcds = etcd_tls.iter().flat_map(|tls| tls.cert.iter().chain(&tls.key).chain([&tls.ca]));
+    for path in own.chain(etcds) {
+        std::fs::File::open(path).map_err(NodeError::file("read", path))?;
+    }
+    if let Some(files) = &cluster.security().tls {
+        Tls::server(files).and(Tls::client(files))?;
+    }
+    for &node in nodes {
+        let roles = cluster.machine(node)?.roles().chain([Role::Supervisor]);
+        roles.flat_map(|role| cluster.listeners(node, role)).try_for_each(check_port)?;
+    }
+    disks::check(cluster, nodes)
+}
+
+fn check_port(address: SocketAddr) -> Result<(), NodeError> {
+    let start = Instant::now();
+    loop {
+        match TcpListener::bind(address) {
+            Ok(_) => return Ok(()),
+            Err(error) if error.kind() != io::ErrorKind::AddrInUse => {
+                return Err(NodeError::Listen { address, error });
+            }
+            Err(_) if start.elapsed() > PORT_PATIENCE => {
+                return Err(NodeError::PortInUse { address });
+            }
+            Err(_) => std::thread::sleep(Duration::from_millis(10)),
+        }
+    }
+}

@@ -1,0 +1,390 @@
+//! Starts processes, starts them again when they die or hang, and stops them in order.
+//!
+//! A signal wakes it, so it hears of a death as soon as the kernel does. It tells each
+//! new worker which earlier ones it saw exit, and the coordinator need not wait out their leases.
+//! With `--on-crash recover` it holds each worker's tail from one process to the next, tells the
+//! coordinators that its machine lives, and is quick to kill a worker that is stuck.
+//! Its thread touches no disk and writes to no pipe.
+
+use std::collections::VecDeque;
+use std::fs::File;
+use std::os::unix::process::ExitStatusExt;
+use std::process::{Child, ExitStatus, Stdio};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc::{Receiver, sync_channel};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use rustix::process::{Pid, Signal, kill_process};
+use signal_hook::consts::{SIGCHLD, SIGINT, SIGKILL, SIGTERM};
+use signal_hook::iterator::Signals;
+use tidemark_dpr::{Incarnation, NodeId};
+use tidemark_wire::WorkerId;
+
+use super::{
+    Cluster, NodeError, OnCrash, Process, ProcessList, Role, Scribe, State, announce, child,
+    monitor,
+};
+use crate::relay;
+use crate::watchdog::{Watchdog, is_held_after_its_end};
+use crate::worker::{Lifeline, SharedMemory};
+
+const MAX_QUEUED_SIGNALS: usize = 16;
+/// A worker may die again before the coordinator has heard of its predecessor.
+const MAX_REMEMBERED_DEAD: usize = 16;
+
+const MAX_EXIT_REASON_CHARS: usize = 500;
+/// A process that fails by itself twice in a row waits this long, and then ever twice as long.
+const FIRST_BACKOFF: Duration = Duration::from_millis(100);
+const MAX_BACKOFF: Duration = Duration::from_secs(3);
+/// One that ran for this long starts with a clean record.
+const STEADY_AFTER: Duration = Duration::from_secs(10);
+/// A worker whose event loop stands still for this many leases is killed. The coordinator has given
+/// up on it by then, so this costs no rollback of its own. One that has the only copy of a shard is spared.
+const LEASES_FOR_A_HUNG_WORKER: u32 = 17;
+/// A worker that fails by itself this many times in a row gets an empty tail, in case its own is the cause.
+const FAILURES_FOR_A_BAD_TAIL: u32 = 3;
+
+/// Gateways go first, so that no new work comes; coordinators last, since the workers' last
+/// versions need one to commit. Each kind has this long before it is killed. A worker may be saving
+/// a shard that no disk holds, so for it only the time without progress counts.
+const STOP_ORDER: [(&str, Duration); 3] = [
+    ("gateway", Duration::from_secs(2)),
+    ("worker", Duration::from_secs(6)),
+    ("coordinator", Duration::from_secs(4)),
+];
+/// A process that is inside a frozen filesystem outlives even SIGKILL.
+const KILL_PATIENCE: Duration = Duration::from_secs(2);
+
+struct Running {
+    child: Child,
+    since: Instant,
+    last_words: JoinHandle<String>,
+    /// Only workers have one.
+    watchdog: Option<Watchdog>,
+    was_killed_as_hung: bool,
+}
+
+/// A worker that dies during a clean stop gets one successor, which commits its tail.
+#[derive(Default, PartialEq, Eq)]
+enum LastSuccessor {
+    #[default]
+    None,
+    Allowed,
+    /// It is told to stop once its event loop turns. Any sooner, the signal might kill it.
+    Starting,
+}
+
+/// One role on one node, and whichever process fills it.
+struct Post {
+    node: NodeId,
+    process: Process,
+    running: Option<Running>,
+    /// `None` once it is being stopped for good.
+    start_at: Option<Instant>,
+    /// How many times in a row it has ended by itself.
+    failures: u32,
+    dead: VecDeque<Incarnation>,
+    /// The memory that a worker's processes hand on. Each starts only once the last has ended.
+    tail: Option<File>,
+    last_successor: LastSuccessor,
+    /// Workers that have ended while a debugger held them.
+    unreaped: Vec<Child>,
+}
+
+struct Supervisor {
+    cluster: Arc<Cluster>,
+    me: Process,
+    posts: Vec<Post>,
+    list: ProcessList,
+    scribe: Scribe,
+    signals: Receiver<i32>,
+    is_told_to_stop: bool,
+}
+
+/// Call it on the main thread: a child is killed when the *thread* that started it ends.
+pub fn supervise(
+    cluster: Cluster,
+    nodes: &[NodeId],
+    list: ProcessList,
+    scribe: Scribe,
+) -> Result<(), NodeError> {
+    let (cluster, signals) = (Arc::new(cluster), listen_for_signals()?);
+    let address = cluster.machines[&nodes[0]].address(Role::Supervisor);
+    let mut me = Process::new(Role::Supervisor, (!cluster.is_local).then_some(nodes[0]), address);
+    me.runs_as(std::process::id());
+    let mut posts = Vec::new();
+    for (&node, machine) in nodes.iter().map(|node| (node, &cluster.machines[node])) {
+        posts.extend(machine.roles().map(|role| Post::new(node, role, machine.address(role))));
+    }
+    if cluster.config.tuning.on_crash == OnCrash::Recover {
+        nodes.iter().try_for_each(|&node| vouch_for(&cluster, node))?;
+    }
+    monitor::start(&cluster, nodes, &list)?;
+    let is_ready = announce::when_ready(cluster.clone(), nodes.into(), list.clone())?;
+    let mut supervisor =
+        Supervisor { cluster, me, posts, list, scribe, signals, is_told_to_stop: false };
+    let outcome = supervisor.run(&is_ready);
+    supervisor.stop(outcome.is_ok());
+    outcome
+}
+
+/// Tells the coordinators that the machine lives, so that they wait for a worker to be replaced.
+fn vouch_for(cluster: &Cluster, node: NodeId) -> std::io::Result<()> {
+    let (me, lease) = (WorkerId::supervisor(node), cluster.config.settings().lease);
+    Lifeline::new(me, &cluster.coordinators(), &relay::order_for(me, cluster.relays()), lease)
+        .spawn(cluster.machines[&node].source_ip(), &cluster.security())
+}
+
+fn listen_for_signals() -> std::io::Result<Receiver<i32>> {
+    let mut signals = Signals::new([SIGCHLD, SIGINT, SIGTERM])?;
+    let (sender, receiver) = sync_channel(MAX_QUEUED_SIGNALS);
+    let forward = move || signals.forever().try_for_each(|signal| sender.send(signal));
+    thread::Builder::new().name("signals".into()).spawn(forward)?;
+    Ok(receiver)
+}
+
+impl Supervisor {
+    fn run(&mut self, is_ready: &AtomicBool) -> Result<(), NodeError> {
+        while !self.is_told_to_stop {
+            self.tend();
+            // A real node keeps its workers going for other coordinators. Here there are none.
+            if self.cluster.is_local
+                && !is_ready.load(Ordering::Relaxed)
+                && let Some(post) = self.posts.iter().find(|post| post.is_failed_coordinator())
+            {
+                return Err(NodeError::Refused(post.process.last_exit.clone().unwrap_or_default()));
+            }
+            self.sleep(Instant::now() + Duration::from_secs(3600));
+        }
+        Ok(())
+    }
+
+    /// Buries the dead, and starts whatever is due.
+    fn tend(&mut self) {
+        let hung_after = self.cluster.config.settings().lease * LEASES_FOR_A_HUNG_WORKER;
+        for post in &mut self.posts {
+            post.kill_if_hung(hung_after);
+            post.reap();
+            post.stop_last_successor();
+            if post.due().is_some_and(|due| due <= Instant::now()) {
+                post.start(&self.cluster, &self.scribe);
+            }
+        }
+        let children = self.posts.iter().map(|post| post.process.clone());
+        self.list.publish([self.me.clone()].into_iter().chain(children).collect());
+    }
+
+    fn sleep(&mut self, until: Instant) {
+        let checks = self.posts.iter().filter_map(Post::watchdog).map(Watchdog::next_deadline);
+        let until = self.posts.iter().filter_map(Post::due).chain(checks).fold(until, Instant::min);
+        let signal = self.signals.recv_timeout(until.saturating_duration_since(Instant::now()));
+        self.is_told_to_stop |= matches!(signal, Ok(SIGINT | SIGTERM));
+    }
+
+    fn stop(&mut self, is_orderly: bool) {
+        if is_orderly {
+            tracing::info!("stopping: committing what has been answered");
+            self.posts.iter().for_each(|post| post.signal(Signal::CONT));
+            for (kind, patience) in STOP_ORDER {
+                let is_of_kind = |post: &Post| post.process.role.name() == kind;
+                if !self.end(is_of_kind, Signal::TERM, patience) {
+                    tracing::warn!("a {kind} did not stop within {patience:?}, and is killed");
+                    self.end(is_of_kind, Signal::KILL, Duration::ZERO);
+                }
+            }
+        }
+        if !self.end(|_| true, Signal::KILL, KILL_PATIENCE) {
+            tracing::warn!("a process is stuck in a disk; it will die when that disk responds");
+        }
+    }
+
+    /// Returns whether they all ended in time. The others are looked after meanwhile.
+    fn end(&mut self, which: impl Fn(&Post) -> bool, signal: Signal, patience: Duration) -> bool {
+        for post in self.posts.iter_mut().filter(|post| which(post)) {
+            post.stop(signal);
+            if signal == Signal::TERM && post.tail.is_some() {
+                post.last_successor = LastSuccessor::Allowed;
+            }
+        }
+        let (mut deadline, mut has_warned) = (Instant::now() + patience, false);
+        loop {
+            self.tend();
+            let left = || self.posts.iter().filter(|post| which(post) && post.running.is_some());
+            if left().next().is_none() {
+                return true;
+            }
+            if Instant::now() >= deadline {
+                let is_at_work =
+                    |it: &Watchdog| it.silent_for() < patience / 2 || it.has_only_copy();
+                let is_forced = signal == Signal::KILL || (has_warned && self.is_told_to_stop);
+                if is_forced || !left().filter_map(Post::watchdog).any(is_at_work) {
+                    return false;
+                }
+                if !std::mem::replace(&mut has_warned, true) {
+                    tracing::warn!("a worker is still saving shards; signal again to kill it");
+                    self.is_told_to_stop = false;
+                }
+                deadline = Instant::now() + Duration::from_secs(1);
+            }
+            self.sleep(deadline);
+        }
+    }
+}
+
+impl Post {
+    fn new(node: NodeId, role: Role, address: std::net::SocketAddr) -> Post {
+        let process = Process::new(role, Some(node), address);
+        let start_at = Some(Instant::now());
+        let (running, failures, dead, tail, last_successor, unreaped) = Default::default();
+        Post { node, process, running, start_at, failures, dead, tail, last_successor, unreaped }
+    }
+
+    fn due(&self) -> Option<Instant> {
+        self.start_at.filter(|_| self.running.is_none())
+    }
+
+    fn watchdog(&self) -> Option<&Watchdog> {
+        self.running.as_ref()?.watchdog.as_ref()
+    }
+
+    fn kill_if_hung(&mut self, hung_after: Duration) {
+        let Some(Running { child, watchdog: Some(watchdog), was_killed_as_hung, .. }) =
+            &mut self.running
+        else {
+            return;
+        };
+        watchdog.tick(Instant::now(), child.id());
+        // Killing it loses nothing, as long as a successor will be started.
+        let is_replaceable = self.tail.is_some() && self.start_at.is_some();
+        let is_hung =
+            watchdog.silent_for() >= hung_after || (is_replaceable && watchdog.is_stuck());
+        if is_hung && !watchdog.has_only_copy() {
+            *was_killed_as_hung = true;
+            self.signal(Signal::KILL);
+        }
+    }
+
+    fn stop(&mut self, signal: Signal) {
+        (self.start_at, self.last_successor) = (None, LastSuccessor::None);
+        self.signal(signal);
+    }
+
+    fn stop_last_successor(&mut self) {
+        if self.last_successor == LastSuccessor::Starting
+            && self.watchdog().is_some_and(Watchdog::has_started)
+        {
+            self.stop(Signal::TERM);
+        }
+    }
+
+    fn is_failed_coordinator(&self) -> bool {
+        self.process.role == Role::Coordinator && self.failures > 0
+    }
+
+    fn signal(&self, signal: Signal) {
+        if let Some(running) = &self.running {
+            // The pid is ours until it is reaped, so this cannot miss or hit another.
+            let _ = kill_process(Pid::from_child(&running.child), signal);
+        }
+    }
+
+    fn start(&mut self, cluster: &Cluster, scribe: &Scribe) {
+        self.process.incarnation = Incarnation(rand::random());
+        let orders = child::Orders {
+            supervisor: std::process::id(),
+            node: self.node,
+            role: self.process.role,
+            incarnation: self.process.incarnation,
+            dead: self.dead.iter().copied().collect(),
+        };
+        let is_worker = matches!(orders.role, Role::Worker(_));
+        if is_worker
+            && cluster.config.tuning.on_crash == OnCrash::Recover
+            && (self.tail.is_none() || self.failures >= FAILURES_FOR_A_BAD_TAIL)
+        {
+            let name = self.process.name();
+            let warn = |error: &_| tracing::warn!("{name}'s death would cost a rollback: {error}");
+            self.tail = SharedMemory::create_file().inspect_err(warn).ok();
+        }
+        let started = std::io::pipe().and_then(|(output, stderr)| {
+            let last_words = scribe.follow(self.process.name(), output)?;
+            let (watchdog, stdout) = is_worker.then(Watchdog::new).transpose()?.unzip();
+            let child = child::spawn(
+                cluster,
+                &orders,
+                self.tail.as_ref(),
+                stdout.unwrap_or(Stdio::null()),
+                stderr,
+            )?;
+            let since = Instant::now();
+            Ok(Running { child, since, last_words, watchdog, was_killed_as_hung: false })
+        });
+        match started {
+            Ok(running) => {
+                self.process.runs_as(running.child.id());
+                self.running = Some(running);
+            }
+            Err(error) => self.start_again(format!("it could not be started: {error}"), true),
+        }
+    }
+
+    fn reap(&mut self) {
+        self.unreaped.retain_mut(|child| matches!(child.try_wait(), Ok(None)));
+        let Some(Running { child, watchdog, .. }) = &mut self.running else { return };
+        let reaped = child.try_wait().ok().flatten();
+        let is_held = || {
+            watchdog
+                .as_ref()
+                .is_some_and(|it| !it.silent_for().is_zero() && is_held_after_its_end(child.id()))
+        };
+        let Some(status) = reaped.or_else(|| is_held().then(|| ExitStatus::from_raw(SIGKILL)))
+        else {
+            return;
+        };
+        let Running { child, since, last_words, was_killed_as_hung, .. } =
+            self.running.take().expect("it was running");
+        self.unreaped.extend(reaped.is_none().then_some(child));
+        self.process.state = State::Gone;
+        self.dead.push_front(self.process.incarnation);
+        self.dead.truncate(MAX_REMEMBERED_DEAD);
+        if since.elapsed() > STEADY_AFTER {
+            self.failures = 0;
+        }
+        if self.last_successor == LastSuccessor::Allowed && !status.success() {
+            self.last_successor = LastSuccessor::Starting;
+        } else if self.start_at.is_none() {
+            return;
+        }
+        if was_killed_as_hung {
+            return self.start_again("it hung or stayed paused, and was killed".into(), false);
+        }
+        if was_ended_from_outside(status) {
+            return self.start_again(format!("it was ended ({status})"), false);
+        }
+        let last_words = last_words.join().unwrap_or_default();
+        let why = last_words.strip_prefix("error: ").map(str::to_owned);
+        self.start_again(why.unwrap_or(format!("it failed ({status}) {last_words}")), true);
+    }
+
+    fn start_again(&mut self, why: String, is_own_fault: bool) {
+        self.failures = if is_own_fault { self.failures + 1 } else { 0 };
+        let backoff = backoff(self.failures);
+        let when = if backoff.is_zero() { "at once".into() } else { format!("in {backoff:?}") };
+        tracing::warn!("{} is gone, and starts again {when}: {why}", self.process.name());
+        self.start_at = Some(Instant::now() + backoff);
+        self.process.restarts += 1;
+        self.process.last_exit = Some(why.chars().take(MAX_EXIT_REASON_CHARS).collect());
+    }
+}
+
+/// A child exits with success only when it is told to stop.
+fn was_ended_from_outside(status: ExitStatus) -> bool {
+    status.success() || matches!(status.signal(), Some(SIGKILL | SIGTERM | SIGINT))
+}
+
+fn backoff(failures: u32) -> Duration {
+    let doubled = |times| FIRST_BACKOFF.saturating_mul(2u32.saturating_pow(times));
+    failures.checked_sub(2).map_or(Duration::ZERO, doubled).min(MAX_BACKOFF)
+}

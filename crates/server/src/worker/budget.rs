@@ -1,0 +1,124 @@
+//! How much the next request may take of the worker's thread and of its memory.
+//!
+//! The store bounds one request. But a turn of the event loop may bring any number of them, and
+//! until it ends the worker renews no lease, seals nothing and sends no reply. So once a turn has
+//! spent a while on *long* requests, any other long one is undone and `Deferred`, while short
+//! ones still run. That goes on for a quarter as long as the long ones took, which leaves time for
+//! the round trips of a commit. Long writes are also deferred while much is uncommitted.
+
+use std::time::Duration;
+
+use tidemark_dpr::Time;
+use tidemark_store::{Limits, MAX_WORK};
+use tidemark_wire::MAX_FRAME_BYTES;
+
+/// A request that takes more work than this is long. A unit of work is about a nanosecond.
+const SHORT_WORK: usize = 200_000;
+/// No long request starts in a turn that has spent this much on them.
+const LONG_WORK_PER_TURN: usize = 80_000_000;
+/// Nothing at all starts in a turn that has spent this much on short ones.
+const SHORT_WORK_PER_TURN: usize = 50_000_000;
+/// For one request. They must fit in a frame, and are kept as a receipt.
+const MAX_REPLY_BYTES: usize = MAX_FRAME_BYTES / 4;
+/// As in Redis, the write that crosses the memory limit is taken, but only if it ends this near.
+const MEMORY_SLACK_BYTES: usize = 2 << 20;
+/// Long writes may leave as much uncommitted as this many full shards, however many there are.
+const BACKLOG_SHARDS: usize = 4;
+
+#[derive(Default)]
+pub(super) struct Budget {
+    /// In this turn.
+    long_work: usize,
+    short_work: usize,
+    /// No long request starts before this.
+    long_from: Time,
+    allows_long: bool,
+    /// How far below its memory limit the worker was when last weighed, if it has one.
+    free_bytes: Option<isize>,
+    /// Work since then. It is also about the most that memory can have grown.
+    unweighed_work: usize,
+    /// Whether the shards together have too much uncommitted to take a long write.
+    is_backlogged: bool,
+    /// Whether that is so, or any shard's bound is raised. It must then be looked at every turn.
+    is_watching: bool,
+}
+
+impl Budget {
+    pub fn begin_turn(&mut self, now: Time) {
+        if self.long_work >= LONG_WORK_PER_TURN {
+            self.long_from = now + Duration::from_nanos(self.long_work as u64 / 4);
+        }
+        (self.long_work, self.short_work, self.allows_long) = (0, 0, now >= self.long_from);
+    }
+
+    pub fn weigh(&mut self, max_bytes: Option<usize>, used_bytes: impl FnOnce() -> usize) {
+        let signed = |bytes| isize::try_from(bytes).unwrap_or(isize::MAX);
+        self.free_bytes = max_bytes.map(|most| signed(most) - signed(used_bytes()));
+        self.unweighed_work = 0;
+    }
+
+    #[inline]
+    pub fn needs_weighing(&self) -> bool {
+        self.unweighed_work > SHORT_WORK
+    }
+
+    #[inline]
+    pub fn needs_backlog(&self) -> bool {
+        self.is_watching || self.needs_weighing()
+    }
+
+    pub fn note_backlog(&mut self, bytes: usize, shard_bound: usize, is_any_raised: bool) {
+        self.is_backlogged = bytes / BACKLOG_SHARDS >= shard_bound;
+        self.is_watching = self.is_backlogged || is_any_raised;
+    }
+
+    #[inline]
+    pub fn is_backlogged(&self) -> bool {
+        self.is_backlogged
+    }
+
+    /// Whether a request with this many bytes of commands is long even to check.
+    #[inline]
+    pub fn is_long_to_read(bytes: usize) -> bool {
+        bytes > SHORT_WORK
+    }
+
+    #[inline]
+    pub fn allows_long(&self) -> bool {
+        self.allows_long
+    }
+
+    #[inline]
+    pub fn allows_any(&self) -> bool {
+        self.short_work < SHORT_WORK_PER_TURN
+    }
+
+    /// Whether commands that may grow the data are refused outright.
+    #[inline]
+    pub fn is_out_of_memory(&self) -> bool {
+        self.free_bytes.is_some_and(|free| free < 0)
+    }
+
+    /// For a request to a store that holds `store_bytes`.
+    #[inline]
+    pub fn limits(&self, may_be_long: bool, store_bytes: impl FnOnce() -> usize) -> Limits {
+        let ceiling = |free| (store_bytes() + MEMORY_SLACK_BYTES).saturating_add_signed(free);
+        Limits {
+            work: if may_be_long { MAX_WORK } else { SHORT_WORK },
+            memory_bytes: self.free_bytes.map_or(usize::MAX, ceiling),
+            // A reply is paid for only once it is written.
+            reply_bytes: if may_be_long { MAX_REPLY_BYTES } else { SHORT_WORK },
+        }
+    }
+
+    #[inline]
+    pub fn spend(&mut self, work: usize) {
+        self.unweighed_work += work;
+        if work <= SHORT_WORK || !self.allows_long {
+            self.short_work += work;
+        } else {
+            self.long_work += work;
+            self.allows_long = self.long_work < LONG_WORK_PER_TURN;
+        }
+    }
+}

@@ -1,0 +1,353 @@
+//! Snapshots, taken from memory a few microseconds at a time, one shard after another.
+//!
+//! The trigger is the size of all this worker's files together, and the shard chosen is the one
+//! with the most to gain. That spreads the shards evenly through the cycle, so each log can grow
+//! to twice the average before it is cut, and snapshots cost half of what they otherwise would.
+//!
+//! A node's workers share a disk, and under one load they would all write snapshots and delete files
+//! at the same moments (journal 59). So each has its own trigger, and a snapshot goes little faster
+//! than it must.
+
+use std::time::Duration;
+
+use tidemark_dpr::probe::{planted, reached};
+use tidemark_dpr::{ReceiptsCursor, ShardId, Tenure, Time, Version};
+use tidemark_log::{RunningHash, SnapshotPhase};
+use tidemark_store::SnapshotCursor;
+
+use crate::worker::payload::pack;
+use crate::worker::shard::Shard;
+use crate::worker::{Tuning, Worker};
+
+/// Compaction starts by the time that the files are this many times the size of the live data.
+const MAX_AMPLIFICATION: f64 = 2.5;
+/// The most by which a worker's [`trigger`] is lower than that.
+const MAX_STAGGER: f64 = 0.3;
+/// The most that is spent to spare a load one effect, so a large shard keeps a longer log.
+const SNAPSHOT_BYTES_AN_EFFECT: f64 = 32.0;
+/// A snapshot is read at this pace, plus a [share](share_of_growth) of that of the worker's logs.
+const BYTES_PER_S: u64 = 8 << 20;
+/// The same when it also crosses the network twice, where replies and blocks queue behind it.
+const COPIED_BYTES_PER_S: u64 = 2 << 20;
+/// A snapshot should free this many times what is logged while it is being read.
+const HEADWAY: f64 = 1.5;
+/// Growth of the logs is worked off over about this long, not in one burst after each seal.
+const WORK_OFF_S: f64 = 0.25;
+/// The pace while a copy is missing.
+const REFILL_BYTES_PER_S: u64 = 512 << 20;
+/// The most steps taken between two batches of requests, however far behind the snapshot is.
+const MAX_STEPS: u64 = 8;
+/// But a long batch may be followed by a step for each this much of its time, or a worker whose
+/// batches are all long would log many times its data before a snapshot ended.
+const BATCH_TIME_A_STEP: Duration = Duration::from_micros(200);
+const BLOCKED_RETRY: Duration = Duration::from_millis(1);
+
+#[derive(Default)]
+pub(in crate::worker) struct Compactor {
+    current: Option<Snapshot>,
+    /// Whether the last snapshot to begin was only a refill.
+    was_refill: bool,
+}
+
+struct Snapshot {
+    shard: ShardId,
+    tenure: Tenure,
+    keys: SnapshotCursor,
+    /// Set once the keys are done.
+    receipts: Option<ReceiptsCursor>,
+    chunk: Vec<u8>,
+    hash: RunningHash,
+    /// Set once all has been read: the version that was open then.
+    read_in: Option<Version>,
+    pace: Pace,
+}
+
+struct Pace {
+    bytes_per_s: u64,
+    /// How much is read for each byte that is logged.
+    share: f64,
+    stepped_at: Time,
+    step_at: Time,
+    /// How much of the sum of the worker's log offsets has been worked off.
+    logged: u64,
+}
+
+impl Compactor {
+    pub fn next_deadline(&self) -> Option<Time> {
+        self.current.as_ref().map(|snapshot| snapshot.pace.step_at)
+    }
+
+    /// The shard whose snapshot is being taken.
+    pub fn shard(&self) -> Option<ShardId> {
+        self.current.as_ref().map(|snapshot| snapshot.shard)
+    }
+
+    /// What it has read may have been undone.
+    pub fn abandon(&mut self) {
+        if self.current.take().is_some() {
+            reached("worker: a rollback interrupts a snapshot");
+        }
+    }
+}
+
+impl Pace {
+    /// How many steps are due, now that the logs have reached `logged`.
+    fn take_steps(&mut self, now: Time, logged: u64, step_bytes: usize) -> u64 {
+        let growth_per_s = logged.saturating_sub(self.logged) as f64 / WORK_OFF_S;
+        let step_s = step_bytes as f64 / (self.bytes_per_s as f64 + self.share * growth_per_s);
+        let elapsed = now - self.stepped_at;
+        let most = MAX_STEPS.max(elapsed.div_duration_f64(BATCH_TIME_A_STEP) as u64);
+        let steps = ((elapsed.as_secs_f64() / step_s) as u64).clamp(1, most);
+        self.logged = logged.min(self.logged + (steps as f64 * step_s * growth_per_s) as u64);
+        (self.stepped_at, self.step_at) = (now, now + Duration::from_secs_f64(step_s));
+        steps
+    }
+}
+
+impl Snapshot {
+    /// Reads a little more. Returns whether that was the end.
+    fn step(&mut self, shard: &mut Shard, tuning: &Tuning, now: Time) -> bool {
+        let budget = tuning.snapshot_step_bytes;
+        let (chunk, is_done) = if let Some(cursor) = &mut self.receipts {
+            pack(Vec::new(), |out| shard.receipts.snapshot_step(cursor, out, budget))
+        } else {
+            if self.chunk.is_empty() {
+                self.chunk.reserve(tuning.snapshot_chunk_bytes + 2 * budget);
+            }
+            if shard.store.snapshot_step(&mut self.keys, &mut self.chunk, budget) {
+                self.receipts = Some(ReceiptsCursor::default());
+            } else if self.chunk.len() < tuning.snapshot_chunk_bytes {
+                self.hash.follow(&self.chunk);
+                return false;
+            }
+            pack(std::mem::take(&mut self.chunk), |_| false)
+        };
+        if !chunk.is_empty() {
+            shard.writer.snapshot_chunk(self.hash.finish(chunk), now);
+        }
+        is_done
+    }
+}
+
+impl Worker {
+    /// Begins a snapshot if a copy needs one, or if the logs have grown long.
+    pub(in crate::worker) fn plan_compaction(&mut self, now: Time) {
+        let is_refill_wanted = self.shards_with_data().any(|shard| shard.writer.needs_refill());
+        let bytes_per_s = match &self.view {
+            _ if is_refill_wanted => REFILL_BYTES_PER_S,
+            Some(view) if view.settings.copies > 1 => COPIED_BYTES_PER_S,
+            _ => BYTES_PER_S,
+        };
+        if let Some(snapshot) = &mut self.compactor.current {
+            snapshot.pace.bytes_per_s = snapshot.pace.bytes_per_s.max(bytes_per_s);
+            return;
+        }
+        let Some((id, is_refill)) = self.next_snapshot() else { return };
+        let logged = self.logged_bytes();
+        let shard = self.shards.get_mut(id).expect("it has just been chosen");
+        let (share, step_at) = (share_of_growth(files_and_live_bytes(shard)), now + BLOCKED_RETRY);
+        match is_refill {
+            true => shard.writer.begin_snapshot(now),
+            false => shard.writer.begin_snapshot_for_all(now),
+        }
+        self.compactor.was_refill = is_refill;
+        self.compactor.current = Some(Snapshot {
+            shard: shard.id,
+            tenure: shard.tenure,
+            keys: SnapshotCursor::default(),
+            receipts: None,
+            chunk: Vec::new(),
+            hash: RunningHash::default(),
+            read_in: None,
+            pace: Pace { bytes_per_s, share, stepped_at: now, step_at, logged },
+        });
+    }
+
+    fn shards_with_data(&self) -> impl Iterator<Item = &Shard> + Clone {
+        self.shards
+            .iter()
+            .filter(|it| it.adoption.is_none() || planted("snapshot an adopted shard"))
+    }
+
+    /// The shard to take a snapshot of, and whether that is only to refill its copies.
+    ///
+    /// A disk that is too slow or too full wants refills for ever, and they shorten no log. So they
+    /// take turns with compaction, unless a shard cannot serve or commit for want of one.
+    fn next_snapshot(&self) -> Option<(ShardId, bool)> {
+        let idle =
+            self.shards_with_data().filter(|s| s.writer.snapshot_phase() == SnapshotPhase::Idle);
+        let can_wait = |shard: &Shard| {
+            shard.is_in_service() && shard.writer.is_persisted(shard.writer.committed())
+        };
+        let refills = idle.clone().filter(|shard| shard.writer.needs_refill());
+        let refill = refills.min_by_key(|shard| (shard.is_in_service(), can_wait(shard)));
+        let may_compact = refill.is_none_or(|shard| self.compactor.was_refill && can_wait(shard));
+        let overgrown = may_compact.then(|| self.overgrown(idle)).flatten();
+        overgrown.map(|shard| (shard.id, false)).or(refill.map(|shard| (shard.id, true)))
+    }
+
+    /// The one of `idle` whose log should be cut now, if any.
+    fn overgrown<'a>(&self, idle: impl Iterator<Item = &'a Shard> + Clone) -> Option<&'a Shard> {
+        let sizes = self.shards.iter().map(files_and_live_bytes);
+        let (files, live) = sizes.fold((0.0, 0.0), |sum, size| (sum.0 + size.0, sum.1 + size.1));
+        let mut logged = idle.filter(|it| it.is_serving() && it.writer.footprint().log_bytes > 0);
+        let worthwhile = logged.clone().filter(|shard| {
+            let (files, live) = files_and_live_bytes(shard);
+            files - live > self.config.tuning.min_log_bytes as f64
+        });
+        let gain = |shard: &Shard| {
+            let (files, live) = files_and_live_bytes(shard);
+            files / (live + 1.0)
+        };
+        let trigger = trigger(self.config.worker.index, self.config.node_workers);
+        let best = worthwhile.max_by(|a, b| gain(a).total_cmp(&gain(b)));
+        let best = best.filter(|_| files > live * trigger);
+        // However short it is: a few bytes of log can pad a string with megabytes of zeros.
+        let slow = logged.find(|shard| is_slow_to_load(shard, &self.config.tuning));
+        let chosen = slow.or(best);
+        if chosen.is_some() && best.is_none() {
+            reached("worker: cuts a log only for its effects");
+        }
+        chosen
+    }
+
+    /// Takes the steps that are due.
+    pub(in crate::worker) fn compact(&mut self, now: Time) {
+        let Some(mut snapshot) = self.compactor.current.take_if(|s| s.pace.step_at <= now) else {
+            return;
+        };
+        let (logged, tuning) = (self.logged_bytes(), &self.config.tuning);
+        let Some(shard) =
+            self.shards.get_mut(snapshot.shard).filter(|s| s.tenure == snapshot.tenure)
+        else {
+            return;
+        };
+        let steps = snapshot.pace.take_steps(now, logged, tuning.snapshot_step_bytes);
+        for _ in 0..steps {
+            match (shard.writer.snapshot_phase(), snapshot.read_in) {
+                (SnapshotPhase::Idle | SnapshotPhase::Finishing, _) => return,
+                // The snapshot may show writes of the open version, so it must end after them.
+                (_, Some(version))
+                    if shard.versions.open() > version
+                        || !shard.versions.is_used()
+                        || planted("end a snapshot before its writes") =>
+                {
+                    shard.writer.end_snapshot(now);
+                    (self.tend_at, self.chores_at) = (now, now);
+                    return;
+                }
+                // Every shard in the cluster follows a seal, so only a missing copy is worth one.
+                (_, Some(_)) if snapshot.pace.bytes_per_s == REFILL_BYTES_PER_S => {
+                    shard.seal(now);
+                    (self.highest, self.tend_at) = (self.highest.max(shard.versions.open()), now);
+                }
+                (SnapshotPhase::Blocked, _) | (_, Some(_)) => {
+                    snapshot.pace.step_at = now + BLOCKED_RETRY;
+                    break;
+                }
+                (SnapshotPhase::WantsChunk, None) => {
+                    snapshot.read_in =
+                        snapshot.step(shard, tuning, now).then(|| shard.versions.open());
+                    if snapshot.chunk.is_empty() {
+                        self.tend_at = now;
+                    }
+                }
+            }
+        }
+        self.compactor.current = Some(snapshot);
+    }
+
+    fn logged_bytes(&self) -> u64 {
+        self.shards.iter().map(|shard| shard.writer.tip().offset).sum()
+    }
+}
+
+/// A load takes its time by the effect, and a busy leaderboard logs many in few bytes.
+fn is_slow_to_load(shard: &Shard, tuning: &Tuning) -> bool {
+    let (effects, (_, live)) = (shard.effects_in_log(), files_and_live_bytes(shard));
+    effects > tuning.max_log_effects as f64 && effects * SNAPSHOT_BYTES_AN_EFFECT > live
+}
+
+/// The last snapshot tells the size of the live data, unless much has been deleted since.
+fn files_and_live_bytes(shard: &Shard) -> (f64, f64) {
+    let footprint = shard.writer.footprint();
+    let live = footprint.snapshot_bytes.min(shard.memory_bytes() as u64);
+    ((footprint.snapshot_bytes + footprint.log_bytes) as f64, live as f64)
+}
+
+/// The amplification at which a worker starts a snapshot. Each of a node's has its own, and so its
+/// own period, and they drift apart.
+fn trigger(index: u16, node_workers: u16) -> f64 {
+    MAX_AMPLIFICATION - MAX_STAGGER * f64::from(index) / f64::from(node_workers.max(1))
+}
+
+/// The more that a snapshot will free, the slower it may be. But the data may have grown since it
+/// was last measured, so the share is never under a half.
+fn share_of_growth((files, live): (f64, f64)) -> f64 {
+    (HEADWAY * live / (files - live).max(1.0)).clamp(0.5, 1.0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn most_workers_under_one_load_never_compact_together() {
+        const WORKERS: u16 = 14;
+        const TICKS: usize = 20_000;
+        // Every shard has one unit of live data, and logs as much in a thousand ticks.
+        let mut logs = [[0.0_f64; 9]; WORKERS as usize];
+        let mut snapshots_at = vec![0; TICKS];
+        for snapshots in &mut snapshots_at {
+            for (index, logs) in (0..).zip(&mut logs) {
+                logs.iter_mut().for_each(|log| *log += 0.001);
+                let amplification = 1.0 + logs.iter().sum::<f64>() / logs.len() as f64;
+                if amplification > trigger(index, WORKERS) {
+                    *logs.iter_mut().max_by(|a, b| a.total_cmp(b)).unwrap() = 0.0;
+                    *snapshots += 1;
+                }
+            }
+        }
+        let most = snapshots_at[TICKS / 2..].windows(20).map(|it| it.iter().sum::<u16>()).max();
+        assert!((1..WORKERS / 2).contains(&most.unwrap()), "{most:?} at about the same time");
+    }
+
+    #[test]
+    fn a_snapshot_frees_more_than_is_logged_meanwhile() {
+        for amplification in [MAX_AMPLIFICATION, 3.0, 4.0, 100.0] {
+            let (files, live) = (amplification * 1e9, 1e9);
+            assert!(files - live >= HEADWAY * live / share_of_growth((files, live)));
+        }
+        assert_eq!(share_of_growth((4e9, 1e9)), 0.5, "the usual case with many shards");
+    }
+
+    #[test]
+    fn a_snapshot_keeps_up_with_the_logs_although_every_batch_is_long() {
+        let (step_bytes, batch, logged_a_batch) = (16 << 10, Duration::from_millis(50), 4 << 20);
+        let (bytes_per_s, zero) = (COPIED_BYTES_PER_S, Time(0));
+        let mut pace = Pace { bytes_per_s, share: 0.5, stepped_at: zero, step_at: zero, logged: 0 };
+        let steps =
+            |n| pace.take_steps(zero + batch * n, logged_a_batch * u64::from(n), step_bytes);
+        let read = (1..=200).map(steps).sum::<u64>() * step_bytes as u64;
+        assert!(read >= 90 * logged_a_batch, "{read} bytes");
+    }
+
+    #[test]
+    fn a_snapshot_keeps_up_with_the_logs_and_never_runs_far_ahead_of_them() {
+        const STEP_BYTES: usize = 16 << 10;
+        for (growth_per_s, share) in [(0, 1.0), (8 << 20, 1.0), (200 << 20, 1.0), (200 << 20, 0.5)]
+        {
+            let (bytes_per_s, zero) = (COPIED_BYTES_PER_S, Time(0));
+            let mut pace = Pace { bytes_per_s, share, stepped_at: zero, step_at: zero, logged: 0 };
+            let mut read_in_each_10_ms = [0; 1000];
+            while let ms @ ..10_000 = (pace.step_at - zero).as_millis() as u64 {
+                let steps = pace.take_steps(pace.step_at, ms / 50 * growth_per_s / 20, STEP_BYTES);
+                read_in_each_10_ms[ms as usize / 10] += steps * STEP_BYTES as u64;
+            }
+            let due_per_s = bytes_per_s + (share * growth_per_s as f64) as u64;
+            assert!(read_in_each_10_ms.iter().sum::<u64>() >= 9 * due_per_s);
+            let most = read_in_each_10_ms.into_iter().max().unwrap();
+            assert!(most * 100 <= 2 * due_per_s, "{most} bytes in 10 ms");
+        }
+    }
+}

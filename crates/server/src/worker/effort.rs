@@ -1,0 +1,53 @@
+//! How much of its worker's thread a shard takes, by which the leader decides what to shift.
+//!
+//! It is counted and not timed, because a time would also measure the machine's other tenants, and
+//! shards would be moved for their sake.
+
+use std::time::Duration;
+
+use tidemark_dpr::Time;
+
+/// Efforts are averaged over about this long, so that a passing burst moves nothing.
+const EFFORT_SPAN: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct Effort {
+    /// Since `since`. A unit is about a cache miss.
+    units: u64,
+    since: Option<Time>,
+    observed: Duration,
+    per_s: f64,
+}
+
+impl Effort {
+    const OF_A_REQUEST: u64 = 3;
+    const BYTES_A_UNIT: usize = 256;
+
+    /// Counts a request that waited for `prefetches` and moved `bytes`.
+    #[inline]
+    pub fn add(&mut self, prefetches: u8, bytes: usize) {
+        // The later stages are of sorted sets, which also have more to do once they run.
+        let waits = u64::from(prefetches) * 3 / 2;
+        self.units += Self::OF_A_REQUEST + waits + (bytes / Self::BYTES_A_UNIT) as u64;
+    }
+
+    /// Counts the later commands of a request, which have to wait for their own misses.
+    #[inline]
+    pub fn add_unprefetched(&mut self, commands: u32) {
+        self.units += 2 * Self::OF_A_REQUEST * u64::from(commands);
+    }
+
+    /// Brings the average up to date. Time out of service does not count.
+    pub fn review(&mut self, now: Time, is_serving: bool) {
+        let since = std::mem::replace(&mut self.since, is_serving.then_some(now));
+        let units = std::mem::take(&mut self.units) as f64;
+        if let Some(span) = since.map(|since| now - since).filter(|span| !span.is_zero()) {
+            self.observed = (self.observed + span).min(EFFORT_SPAN).max(span);
+            self.per_s += (units - self.per_s * span.as_secs_f64()) / self.observed.as_secs_f64();
+        }
+    }
+
+    pub fn per_s(&self) -> Option<u64> {
+        (self.observed >= EFFORT_SPAN / 2).then_some(self.per_s as u64)
+    }
+}

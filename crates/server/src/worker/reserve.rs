@@ -1,0 +1,46 @@
+//! Sharing a full shard's room fairly among clients.
+//!
+//! A worker queues nothing, so the room that a commit makes goes to whoever hears of it first. A
+//! client that is a little further away could lose that race every time. So once a request has lost
+//! it, most of the bound is kept for the requests that have waited longest, for a moment after the
+//! next commit. What they leave then goes to anyone.
+
+use std::time::Duration;
+
+use tidemark_dpr::Time;
+
+/// Longer than a refused client pauses.
+const KEPT_FOR: Duration = Duration::from_millis(25);
+/// Newer requests may fill one part in this many, so a shard that is not overloaded refuses none.
+const OPEN_SHARE_DIVISOR: usize = 4;
+
+#[derive(Default)]
+pub(super) struct Reserve {
+    /// The most versions that a request refused since the last commit had waited.
+    longest_refused: u8,
+    /// The versions that a request must have waited to use the reserve. With 0 there is none.
+    min_waited: u8,
+    /// Counted from the first newer request after the commit.
+    until: Option<Time>,
+}
+
+impl Reserve {
+    /// The part of a bound that a request may fill.
+    #[inline]
+    pub fn limit_for(&mut self, now: Time, versions_waited: u8, max_bytes: usize) -> usize {
+        let is_kept =
+            versions_waited < self.min_waited && now < *self.until.get_or_insert(now + KEPT_FOR);
+        if is_kept { max_bytes / OPEN_SHARE_DIVISOR } else { max_bytes }
+    }
+
+    pub fn note_refusal(&mut self, versions_waited: u8) {
+        self.longest_refused = self.longest_refused.max(versions_waited);
+    }
+
+    /// By now all that was refused has waited one version more. The older half of it qualifies.
+    pub fn note_commit(&mut self) {
+        let longest = std::mem::take(&mut self.longest_refused);
+        self.until = None;
+        self.min_waited = if longest == 0 { 0 } else { longest / 2 + 2 };
+    }
+}

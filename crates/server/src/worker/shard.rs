@@ -1,0 +1,662 @@
+//! A loaded shard: its data, and the versions, receipts and log that make the data recoverable.
+
+use std::time::Duration;
+
+use tidemark_dpr::probe::planted;
+use tidemark_dpr::{
+    Attempt, Caller, Checkpoint, Claim, ClientId, Edge, NodeId, Now, Position, Receipts,
+    ReceiptsUndo, ShardId, Sweep, Tenure, Time, Verdict, Version, Versions, WallTime,
+};
+use tidemark_log::{CopyState, Footprint, RunningHash, Writer};
+use tidemark_store::command::Keys;
+use tidemark_store::{Changes, Execution, Refusal, Reply, Store, Undo};
+use tidemark_wire::{Outcome, Request, Revision, ShardState, Stage};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::adoption::Adoption;
+use super::budget::Budget;
+use super::disk::Recovered;
+use super::effort::Effort;
+use super::import::{Import, Piece};
+use super::payload::pack;
+use super::requests::Run;
+use super::reserve::Reserve;
+use super::tail::{Base, SavedVersion, ShardTail};
+use super::taps::Tap;
+
+const RUN_TOO_LARGE: &str =
+    "ERR too much for one request, so none of it ran; send fewer commands at once";
+/// However little data a shard has, its receipts may take this much while memory is short.
+const MIN_RECEIPT_ROOM_BYTES: usize = 1 << 20;
+/// Behind a large write, short ones may add this fraction of the bound on uncommitted bytes.
+const SHORT_SHARE_DIVISOR: usize = 8;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Duty {
+    /// In memory, but too few copies are ready for anything new to be persisted.
+    AwaitingCopies,
+    /// Waiting for the coordinator to record that it is in service.
+    Loaded,
+    Serving,
+    /// Taking no requests, until the next owner holds everything and it is all committed.
+    Leaving {
+        to: NodeId,
+    },
+    /// Leaving for another worker of this node, and waiting for the disk to close the files. It
+    /// asked under the view of this revision.
+    Vacating(Revision),
+    /// Its owner has died, and it has only the versions that were not committed, until they are.
+    Adopted,
+    /// It will never run another operation in this tenure.
+    Released,
+    /// Released, and this process will not touch its files again in this tenure.
+    Vacated,
+}
+
+/// A copy that has stopped counting, and the last position that it may have vouched for.
+#[derive(Clone, Copy)]
+pub(super) struct Retiring {
+    pub node: NodeId,
+    pub vouched: Position,
+}
+
+/// How to take one sealed version back, and how many operations would go with it.
+#[derive(Default)]
+pub(super) struct VersionUndo {
+    store: Undo,
+    receipts: ReceiptsUndo,
+    operations: u64,
+}
+
+pub(super) type OpenVersion<'a> = (Version, &'a [u8]);
+
+pub(super) struct Shard {
+    pub id: ShardId,
+    pub tenure: Tenure,
+    pub duty: Duty,
+    /// Whether it holds requests back, because too many of its copies' nodes have been stopped.
+    pub is_paused: bool,
+    pub store: Store,
+    pub receipts: Receipts,
+    pub versions: Versions<VersionUndo>,
+    pub writer: Writer,
+    /// False while its disks take no writes. It then serves only reads.
+    pub is_writable: bool,
+    /// The end of the log as last reported, and when it last moved.
+    pub reported: (Position, Time),
+    pub retiring: Option<Retiring>,
+    pub tap: Option<Tap>,
+    pub import: Option<Import>,
+    pub effort: Effort,
+    reserve: Reserve,
+    /// Set if the worker keeps a tail.
+    pub tail: Option<ShardTail>,
+    /// Set if it comes from a dead worker's tail. Its store and receipts are then empty.
+    pub adoption: Option<Adoption>,
+    /// What the open version has done to the store.
+    changes: Changes,
+    hash: RunningHash,
+    /// Set while one large write has taken it far past its bound on uncommitted bytes. Short
+    /// requests may go on up to this, or a client of large writes would keep them out for ever.
+    raised_bound: Option<usize>,
+    /// The replies that the open version has put in receipts, which are logged too.
+    receipt_bytes: usize,
+    /// All that has been logged in this tenure.
+    logged_effects: u64,
+    pub logged_bytes: u64,
+    operations: u64,
+    sealed_operations: u64,
+    undone_operations: u64,
+}
+
+impl Shard {
+    pub fn new(
+        id: ShardId,
+        tenure: Tenure,
+        (store, receipts): (Store, Receipts),
+        versions: Versions<VersionUndo>,
+        writer: Writer,
+    ) -> Shard {
+        let (duty, changes) = (Duty::AwaitingCopies, Changes::default());
+        Shard {
+            id,
+            tenure,
+            duty,
+            is_paused: false,
+            store,
+            receipts,
+            versions,
+            is_writable: true,
+            reported: (writer.committed(), Time::default()),
+            writer,
+            retiring: None,
+            tap: None,
+            import: None,
+            effort: Effort::default(),
+            reserve: Reserve::default(),
+            tail: None,
+            adoption: None,
+            changes,
+            hash: RunningHash::default(),
+            raised_bound: None,
+            receipt_bytes: 0,
+            logged_effects: 0,
+            logged_bytes: 0,
+            operations: 0,
+            sealed_operations: 0,
+            undone_operations: 0,
+        }
+    }
+
+    /// A shard with a dead process's versions and no data, unless its blocks are not the ones that
+    /// were sealed. `cluster` is the number of shards and of copies.
+    ///
+    /// A tail holds no dependencies, so each version is taken to depend on every shard.
+    pub fn adopt(
+        base: Base,
+        saved: Vec<SavedVersion>,
+        tail: ShardTail,
+        (shards, copies): (usize, usize),
+        generation: u32,
+        now: Time,
+    ) -> Option<Shard> {
+        let mut versions = Versions::new(base.shard, shards, base.version, base.position);
+        let mut writer = Writer::new(base.tenure, base.position, Footprint::default(), copies)
+            .with_generation(generation);
+        for SavedVersion { version, block, end } in saved {
+            let (bytes, position) = (block.len(), writer.append(block.into()));
+            end.is_none_or(|end| end == position).then_some(())?;
+            versions.advance_to(version, now, || unreachable!("the version before it is sealed"));
+            versions.record(None, now);
+            for shard in ShardId::all(shards).filter(|_| !planted("adopt no dependencies")) {
+                versions.record(Some(Edge { shard, version }), now);
+            }
+            let undo = VersionUndo::default();
+            versions.advance_to(version.next(), now, || Checkpoint { position, bytes, undo });
+        }
+        let adoption = Some(Adoption { has_blocks: writer.tip() != base.position, copies });
+        let empty = (Store::new(0), Receipts::default());
+        let shard = Shard::new(base.shard, base.tenure, empty, versions, writer);
+        Some(Shard { duty: Duty::Adopted, tail: Some(tail), adoption, ..shard })
+    }
+
+    /// With its part of the tail, the open version and its effects so far, if it holds an operation.
+    #[inline]
+    pub fn tail_and_open_version(&mut self) -> Option<(&mut ShardTail, Option<OpenVersion<'_>>)> {
+        let open = self.versions.is_used().then(|| (self.versions.open(), self.changes.redo()));
+        Some((self.tail.as_mut()?, open))
+    }
+
+    pub fn is_serving(&self) -> bool {
+        self.duty == Duty::Serving
+    }
+
+    /// Whether it may make changes of its own accord, such as deleting keys that have expired.
+    pub fn may_log(&self) -> bool {
+        self.is_serving() && self.is_writable
+    }
+
+    /// Whether the cut waits for this shard's reports.
+    pub fn is_in_service(&self) -> bool {
+        matches!(
+            self.duty,
+            Duty::Serving | Duty::Leaving { .. } | Duty::Vacating(_) | Duty::Adopted
+        )
+    }
+
+    pub fn may_use_files(&self) -> bool {
+        !matches!(self.duty, Duty::Vacating(_) | Duty::Vacated)
+    }
+
+    pub fn is_loaded_only(&self) -> bool {
+        matches!(self.duty, Duty::AwaitingCopies | Duty::Loaded)
+    }
+
+    /// Whether it can be left alone for a while.
+    pub fn is_quiet(&self, now: WallTime, span: Duration) -> bool {
+        self.is_serving()
+            && self.versions.oldest_uncommitted().is_none()
+            && self.store.next_expiry().is_none_or(|at| at.0 > now.0 + span.as_millis() as u64)
+            && self.writer.copies().all(|copy| copy.state == CopyState::Current)
+    }
+
+    /// Like `has_room`, but with regard to the requests that have waited longer than this one.
+    #[inline]
+    pub fn admits(&mut self, now: Time, waited: u8, max_age: Duration, max_bytes: usize) -> bool {
+        let max_bytes = self.reserve.limit_for(now, waited, max_bytes);
+        let has_room = self.has_room(now, max_age, max_bytes);
+        if !has_room {
+            self.reserve.note_refusal(waited);
+        }
+        has_room
+    }
+
+    /// Whether more may be put at risk. At a bound, requests wait for the cut to advance.
+    #[inline]
+    pub fn has_room(&self, now: Time, max_age: Duration, max_bytes: usize) -> bool {
+        self.versions.oldest_uncommitted().is_none_or(|oldest| now < oldest + max_age)
+            && self.uncommitted_bytes() < self.raised_bound.unwrap_or(max_bytes)
+    }
+
+    /// Raises the bound or puts it back, and returns whether it is raised.
+    pub fn review_bound(&mut self, max_bytes: usize) -> bool {
+        let bytes = self.uncommitted_bytes();
+        self.raised_bound.take_if(|_| bytes < max_bytes);
+        if Budget::is_long_to_read(bytes.saturating_sub(max_bytes)) {
+            self.raised_bound.get_or_insert(bytes + max_bytes / SHORT_SHARE_DIVISOR);
+        }
+        self.raised_bound.is_some()
+    }
+
+    pub fn unpersisted_bytes(&self) -> u64 {
+        self.writer.tip().offset.saturating_sub(self.reported.0.offset)
+    }
+
+    #[inline]
+    pub fn uncommitted_bytes(&self) -> usize {
+        let receipts = self.receipt_bytes + self.receipts.undo_bytes();
+        self.versions.sealed_bytes() + self.changes.bytes() + receipts
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.store.memory_bytes() + self.receipts.memory_bytes()
+    }
+
+    /// Whether a new write must be refused while memory is short. One that cannot grow the data
+    /// still leaves a receipt, and tokens could leave those without end. A slot is reused, so a
+    /// session without a token can always delete.
+    #[cold]
+    fn needs_memory(&self, request: &Request, run: &Run) -> bool {
+        let room = self.store.memory_bytes().max(MIN_RECEIPT_ROOM_BYTES);
+        run.may_grow
+            || (run.is_write && request.token.is_some() && self.receipts.memory_bytes() > room)
+    }
+
+    /// About how many effects a load would replay after the snapshot.
+    pub fn effects_in_log(&self) -> f64 {
+        let density = self.logged_effects as f64 / self.logged_bytes.max(1) as f64;
+        self.writer.footprint().log_bytes as f64 * density
+    }
+
+    /// Runs a request in the open version, unless it has run before, and appends the replies.
+    #[inline]
+    pub fn execute(
+        &mut self,
+        now: Now,
+        client: ClientId,
+        request: &Request,
+        run: &Run,
+        budget: &mut Budget,
+        out: &mut Vec<u8>,
+    ) -> Outcome {
+        if let Some(after) = request.after {
+            self.advance_to(after.version, now.time);
+        }
+        let open = self.versions.open();
+        let claim = run.is_write.then(|| claim_of(client, request));
+        match claim.map_or(Verdict::New, |claim| self.receipts.check(&claim, open)) {
+            Verdict::New => {
+                if budget.is_out_of_memory() && self.needs_memory(request, run) {
+                    return self.not_run(now.time, claim, Outcome::OutOfMemory);
+                }
+            }
+            Verdict::Stale => return Outcome::Stale,
+            Verdict::Repeat { version, replies } => {
+                out.extend_from_slice(replies);
+                budget.spend(replies.len());
+                // The receipt has been pinned, and that must be logged.
+                self.versions.record(request.after, now.time);
+                if let Some((tail, claim)) = self.tail.as_mut().zip(claim) {
+                    self.receipts.note_pin(&claim, &mut tail.receipts);
+                }
+                return Outcome::Ran(version);
+            }
+        }
+        let start = out.len();
+        if run.is_import {
+            self.import(request, out);
+        } else {
+            let is_backlogged = budget.is_backlogged() || self.raised_bound.is_some();
+            let is_final = budget.allows_long() && !(is_backlogged && run.is_write);
+            let limits = budget.limits(is_final, || self.store.memory_bytes());
+            let Execution { work, refusal } =
+                self.store.execute_within(run.commands(), now.wall, &mut self.changes, out, limits);
+            budget.spend(work);
+            if let Some(outcome) = refusal.and_then(|it| refuse(it, is_final, request, run, out)) {
+                return self.not_run(now.time, claim, outcome);
+            }
+        }
+        self.versions.record(request.after, now.time);
+        self.operations += u64::from(run.count);
+        self.effort.add_unprefetched(run.count - 1);
+        let is_failure = || matches!(Reply::decode(&out[start..]), Ok((Reply::Error(_), _)));
+        if let Some(claim) =
+            claim.filter(|_| !(planted("keep no receipt of a failure") && is_failure()))
+        {
+            self.receipts.record(&claim, open, &out[start..]);
+            if let Some(tail) = self.tail.as_mut().filter(|_| !planted("save no receipts")) {
+                self.receipts.note_record(&claim, &out[start..], &mut tail.receipts);
+            }
+            self.receipt_bytes += out.len() - start;
+            self.hash.follow(self.changes.redo());
+        }
+        Outcome::Ran(open)
+    }
+
+    /// A request that is refused still lets its session's last receipt go.
+    #[cold]
+    fn not_run(&mut self, now: Time, claim: Option<Claim>, outcome: Outcome) -> Outcome {
+        claim.inspect(|claim| self.receipts.release_before(claim));
+        self.note_changes(now);
+        outcome
+    }
+
+    /// The newest uncommitted version that changed a key of these commands, or else version 0.
+    #[inline(never)]
+    pub fn last_change(&mut self, run: &Run) -> Version {
+        let mut newest = Version(0);
+        for command in run.commands() {
+            if command.spec().keys == Keys::Shard || self.changes.has_changed(command) {
+                return self.versions.open();
+            }
+            let mut sealed = self.versions.undos().filter(|_| !planted("overlook a sealed change"));
+            let changed = |(version, undo): (Version, &mut VersionUndo)| {
+                undo.store.has_changed(command).then_some(version)
+            };
+            newest = newest.max(sealed.find_map(changed).unwrap_or_default());
+        }
+        newest
+    }
+
+    #[cold]
+    fn import(&mut self, request: &Request, out: &mut Vec<u8>) {
+        let piece = Piece::decode(request.commands).expect("it has been checked");
+        let import = self.import.get_or_insert_default();
+        import.take(piece, &mut self.store, &mut self.changes).encode(out);
+    }
+
+    /// Prepares for a read on a shard that can log nothing. Give the result to `end_unlogged`.
+    #[cold]
+    pub fn begin_unlogged(&mut self, now: Time, request: &Request) -> Box<Changes> {
+        // First, so that no version is sealed while its changes are set aside.
+        request.after.into_iter().for_each(|after| self.advance_to(after.version, now));
+        Box::new(std::mem::take(&mut self.changes))
+    }
+
+    /// Says whether the read changed nothing. One that did, as by finding a key past its deadline,
+    /// is taken back, and must wait until the shard can log again.
+    #[cold]
+    pub fn end_unlogged(&mut self, earlier: Changes) -> bool {
+        let (redo, undo) = std::mem::replace(&mut self.changes, earlier).seal();
+        self.store.undo(undo);
+        redo.is_empty()
+    }
+
+    /// Deletes up to `count` expired keys and receipts, as logged writes. Says if more may be due.
+    pub fn expire(&mut self, now: Now, sweep: Sweep, count: usize) -> bool {
+        let has_more = self.store.expire(now.wall, &mut self.changes, count)
+            | self.receipts.sweep(sweep, count);
+        self.note_changes(now.time);
+        has_more
+    }
+
+    /// Makes sure that changes made outside any request are sealed on time.
+    pub fn note_changes(&mut self, now: Time) {
+        if self.changes.redo_len() > 0 || self.receipts.is_changed() {
+            self.versions.record(None, now);
+        }
+    }
+
+    /// Seals the open version if `floor` is ahead of it. The block is only queued for the disks.
+    #[inline]
+    pub fn advance_to(&mut self, floor: Version, now: Time) {
+        let Shard { versions, changes, receipts, writer, operations, sealed_operations, .. } = self;
+        let open = versions.open();
+        versions.advance_to(floor, now, || {
+            self.logged_effects += changes.effects();
+            let (effects, undo) = changes.seal();
+            self.tap.iter_mut().for_each(|tap| tap.note_sealed(open, &effects));
+            let (block, receipts_undo) = pack(effects, |out| receipts.seal(out));
+            self.receipt_bytes = 0;
+            self.logged_bytes += block.len() as u64;
+            let bytes = block.len() + undo.bytes() + receipts_undo.bytes();
+            let count = *operations - std::mem::replace(sealed_operations, *operations);
+            let block = self.hash.finish(block);
+            if let Some(tail) = &mut self.tail {
+                tail.note_seal(self.id, open, writer.end_with(&block), block.bytes());
+            }
+            Checkpoint {
+                position: writer.append(block),
+                bytes,
+                undo: VersionUndo { store: undo, receipts: receipts_undo, operations: count },
+            }
+        });
+    }
+
+    /// Seals the open version now if it holds anything.
+    pub fn seal(&mut self, now: Time) {
+        if self.versions.is_used() {
+            self.advance_to(self.versions.open().next(), now);
+        }
+    }
+
+    pub fn commit(&mut self, version: Version, garbage: &mut Vec<Box<dyn Send>>) {
+        let held_bytes = self.versions.sealed_bytes();
+        self.versions.commit(version, |undo| {
+            if undo.store.is_heavy() {
+                garbage.push(Box::new(undo.store));
+            }
+        });
+        if self.versions.sealed_bytes() < held_bytes {
+            self.reserve.note_commit();
+        }
+        self.writer.commit(self.versions.committed_position());
+    }
+
+    /// Returns to `version`, in time proportional to what is undone.
+    pub fn roll_back(&mut self, version: Version, now: Time, garbage: &mut Vec<Box<dyn Send>>) {
+        self.tap = None;
+        self.seal(now);
+        self.commit(version, garbage);
+        self.versions.roll_back(|undo| {
+            self.undone_operations += undo.operations;
+            self.store.undo(undo.store);
+            if !planted("keep receipts through a rollback") {
+                self.receipts.undo(undo.receipts);
+            }
+        });
+        let committed = self.versions.committed_position();
+        self.writer.roll_back(committed);
+        self.tail.iter_mut().for_each(|tail| *tail = ShardTail::default());
+        if let Some(retiring) = &mut self.retiring {
+            retiring.vouched = committed;
+        }
+    }
+
+    /// Returns to `version`, which is committed, and gives what a load of it would.
+    pub fn into_recovered(
+        mut self,
+        version: Version,
+        recent_bytes: u64,
+        now: Time,
+        garbage: &mut Vec<Box<dyn Send>>,
+    ) -> Box<Recovered> {
+        self.roll_back(version, now, garbage);
+        let Shard { store, receipts, writer, .. } = self;
+        let (footprint, is_only_in_memory) = (writer.footprint(), writer.is_only_in_memory());
+        let recent = writer.into_recent(recent_bytes);
+        Box::new(Recovered { store, receipts, footprint, recent, is_only_in_memory })
+    }
+
+    pub fn state(&self, now: Time, full_copies: usize) -> ShardState {
+        let committed = self.versions.committed_position();
+        let copies: Vec<_> = self.writer.copies().collect();
+        // Nothing is to be moved or retired on the word of a shard that is about to be loaded again.
+        let nodes = copies.iter().map(|copy| copy.node).filter(|_| self.adoption.is_none());
+        let holders: Vec<_> = nodes.filter(|&node| self.writer.holds(node, committed)).collect();
+        let is_covered = |copy: &Retiring| {
+            copy.vouched.offset <= committed.offset && holders.len() >= full_copies
+        };
+        let footprint = self.writer.footprint();
+        ShardState {
+            shard: self.id,
+            tenure: self.tenure,
+            stage: match self.duty {
+                Duty::AwaitingCopies => Stage::Loading,
+                Duty::Loaded => Stage::Loaded,
+                Duty::Serving | Duty::Leaving { .. } | Duty::Vacating(_) => Stage::Serving,
+                Duty::Adopted => self.adoption.map_or(Stage::Adopted, |it| it.stage(self, now)),
+                Duty::Vacated => Stage::Vacated,
+                Duty::Released => Stage::Released,
+            },
+            version: self.versions.open(),
+            uncommitted_bytes: self.uncommitted_bytes() as u64,
+            stalled_for: now
+                - self.versions.oldest_unpersisted().unwrap_or(now).max(self.reported.1),
+            retired: self.retiring.filter(is_covered).map(|copy| copy.node),
+            is_read_only: !self.is_writable,
+            copies,
+            holders,
+            keys: self.store.len() as u64,
+            memory_bytes: self.memory_bytes() as u64,
+            receipt_bytes: self.receipts.memory_bytes() as u64,
+            disk_bytes: footprint.snapshot_bytes + footprint.log_bytes,
+            operations: self.operations,
+            undone_operations: self.undone_operations,
+            effort_per_s: self.effort.per_s(),
+            is_tapped: self.tap.is_some(),
+        }
+    }
+}
+
+/// Answers a request that the store has undone. `is_final` says that it had all the time that any
+/// request can have. With no outcome, the refusal is each command's own error: it takes a number
+/// and leaves a receipt, so that every other attempt at the request gets the same answer.
+#[cold]
+fn refuse(
+    refusal: Refusal,
+    is_final: bool,
+    request: &Request,
+    run: &Run,
+    out: &mut Vec<u8>,
+) -> Option<Outcome> {
+    let is_only_attempt = request.attempt == Attempt::First || !run.is_write;
+    match refusal {
+        Refusal::Work | Refusal::Reply if !is_final => return Some(Outcome::Deferred),
+        // A retry is owed a result, and might otherwise wait for ever for room.
+        Refusal::Memory if request.attempt != Attempt::Retry => return Some(Outcome::OutOfMemory),
+        // Each of them may be fine alone.
+        _ if run.count > 1 && is_only_attempt => {
+            out.extend_from_slice(RUN_TOO_LARGE.as_bytes());
+            return Some(Outcome::Invalid);
+        }
+        _ => {}
+    }
+    let error =
+        Reply::Error(if run.count > 1 { RUN_TOO_LARGE.into() } else { refusal.to_string() });
+    (0..run.count).for_each(|_| error.encode(out));
+    None
+}
+
+#[inline]
+fn claim_of(client: ClientId, request: &Request) -> Claim {
+    let Request { stamp, attempt, .. } = *request;
+    let (caller, number, fingerprint) = match request.token {
+        None => (Caller::Slot(client, request.slot), request.serial, 0),
+        Some(token) => {
+            (Caller::Session(token.session), token.number, xxh3_64(request.commands) as u32)
+        }
+    };
+    Claim { caller, number, fingerprint, stamp, attempt }
+}
+
+/// This worker's loaded shards: quick to look up by id, and to walk however large the cluster is.
+#[derive(Default)]
+pub(super) struct Shards {
+    loaded: Vec<Shard>,
+    /// By shard id, its place in `loaded`.
+    places: Vec<Option<u16>>,
+    /// A bit for each place, modulo 64, that may have changed since the tail was last published.
+    touched: u64,
+    /// Whether, since then, shards have come, gone, or learned a cut.
+    has_moved_on: bool,
+}
+
+impl Shards {
+    #[inline]
+    pub fn get(&self, id: ShardId) -> Option<&Shard> {
+        Some(&self.loaded[self.place(id)?])
+    }
+
+    #[inline]
+    pub fn get_mut(&mut self, id: ShardId) -> Option<&mut Shard> {
+        let place = self.place(id)?;
+        self.touched |= 1 << (place % 64);
+        Some(&mut self.loaded[place])
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Shard> + Clone {
+        self.loaded.iter()
+    }
+
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Shard> {
+        self.touched = u64::MAX;
+        self.loaded.iter_mut()
+    }
+
+    pub fn note_moved_on(&mut self) {
+        (self.has_moved_on, self.touched) = (true, u64::MAX);
+    }
+
+    pub fn take_has_moved_on(&mut self) -> bool {
+        std::mem::take(&mut self.has_moved_on)
+    }
+
+    #[inline]
+    pub fn is_touched(&self) -> bool {
+        self.touched != 0
+    }
+
+    /// Visits every shard that may have changed since the last call.
+    #[inline]
+    pub fn take_touched<E>(
+        &mut self,
+        mut visit: impl FnMut(&mut Shard) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let mut bits = std::mem::take(&mut self.touched);
+        while bits != 0 && (bits.trailing_zeros() as usize) < self.loaded.len() {
+            let first = bits.trailing_zeros() as usize;
+            self.loaded[first..].iter_mut().step_by(64).try_for_each(&mut visit)?;
+            bits &= bits - 1;
+        }
+        Ok(())
+    }
+
+    /// For the tail's own bookkeeping, which is no change to be saved.
+    pub fn for_each_untouched(&mut self, visit: impl FnMut(&mut Shard)) {
+        self.loaded.iter_mut().for_each(visit);
+    }
+
+    pub fn insert(&mut self, shard: Shard) {
+        assert!(self.place(shard.id).is_none(), "a shard is loaded once");
+        self.places.resize(self.places.len().max(shard.id.index() + 1), None);
+        self.places[shard.id.index()] = Some(self.loaded.len() as u16);
+        self.loaded.push(shard);
+        self.note_moved_on();
+    }
+
+    pub fn remove(&mut self, id: ShardId) -> Option<Shard> {
+        let place = self.places.get_mut(id.index())?.take()?;
+        let shard = self.loaded.swap_remove(place.into());
+        self.note_moved_on();
+        if let Some(moved) = self.loaded.get(usize::from(place)) {
+            self.places[moved.id.index()] = Some(place);
+        }
+        Some(shard)
+    }
+
+    #[inline]
+    fn place(&self, id: ShardId) -> Option<usize> {
+        Some(usize::from((*self.places.get(id.index())?)?))
+    }
+}

@@ -1,0 +1,77 @@
+//! Passing the coordinator's feed on to clients, and confirming that it is up to date.
+//!
+//! The key that gateways sign tokens with is in the view, and goes no further than peers.
+
+use std::collections::BTreeMap;
+
+use tidemark_wire::{Beat, Feed, Link, Links, Message, Readings, Trust, View};
+
+/// A question that has waited this many beats is dropped. Its client has gone elsewhere by then.
+const MAX_BEATS_WAITED: u64 = 100;
+
+#[derive(Default)]
+pub(super) struct Subscribers {
+    links: BTreeMap<Link, Trust>,
+    /// What they have measured, until the coordinator is next told.
+    pub readings: Readings,
+    /// The newest `Confirm` of each link, by the beat whose grant will answer it.
+    confirms: BTreeMap<(u64, Link), u64>,
+}
+
+impl Subscribers {
+    /// Without a view yet, the subscriber's feed starts when the worker's own does.
+    pub fn add(&mut self, link: Link, trust: Trust, view: Option<&View>, links: &mut Links) {
+        // A few bytes must not be able to ask for a whole view again and again.
+        if let (None, Some(view)) = (self.links.insert(link, trust), view) {
+            links.send(link, &whole(view, trust));
+        }
+    }
+
+    pub fn remove(&mut self, link: Link) {
+        if self.links.remove(&link).is_some() {
+            self.confirms.retain(|&(_, asker), _| asker != link);
+        }
+    }
+
+    pub fn relay(&self, feed: Feed, links: &mut Links) {
+        let Feed::Whole(view) = feed else {
+            return links.broadcast(self.links.keys().copied(), &Message::Feed(feed));
+        };
+        for trust in [Trust::Peer, Trust::Client] {
+            let trusted = self.links.iter().filter(|(_, theirs)| **theirs == trust);
+            links.broadcast(trusted.map(|(&link, _)| link), &whole(&view, trust));
+        }
+    }
+
+    /// `beat` must not have been sent yet.
+    pub fn await_grant(&mut self, link: Link, number: u64, beat: u64) {
+        if self.links.contains_key(&link) {
+            self.confirms.insert((beat, link), number);
+        }
+        while let Some(oldest) = self.confirms.first_entry()
+            && oldest.key().0 + MAX_BEATS_WAITED < beat
+        {
+            oldest.remove();
+        }
+    }
+
+    pub fn handle_grant(&mut self, beat: Beat, is_keepalive_due: bool, links: &mut Links) {
+        while let Some(oldest) = self.confirms.first_entry()
+            && oldest.key().0 <= beat.number
+        {
+            let ((_, link), number) = oldest.remove_entry();
+            links.send(link, &Message::Confirmed(number));
+        }
+        if is_keepalive_due {
+            links.broadcast(self.links.keys().copied(), &Message::Confirmed(0));
+        }
+    }
+}
+
+fn whole(view: &View, trust: Trust) -> Message {
+    let token_key = match trust {
+        Trust::Peer => view.token_key.clone(),
+        Trust::Client => view.token_key.for_clients(),
+    };
+    Message::Feed(Feed::Whole(Box::new(View { token_key, ..view.clone() })))
+}

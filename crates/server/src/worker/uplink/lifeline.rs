@@ -1,0 +1,168 @@
+//! A second way to tell the coordinators that a worker lives.
+//!
+//! A worker's own word needs its event loop and one connection, and either can be held up with
+//! nothing broken. The lifeline has a thread and connections of its own, and so falls silent only
+//! if the whole process is dead, stopped or cut off. It earns no lease, and safety never rests on
+//! it: it only persuades the leader to wait. Standbys hear it too, so that one which takes over
+//! already knows who is gone.
+//!
+//! Its own links can die with no word to this end, so it asks for echoes, and puts a spare beside a
+//! link that brings none. In a large cluster it speaks through two relays at once instead, so that
+//! losing one silences nobody. While neither answers, it goes straight to the coordinators as well.
+
+use std::net::{IpAddr, SocketAddr};
+use std::time::Duration;
+use std::{io, thread};
+
+use tidemark_dpr::Time;
+use tidemark_dpr::probe::reached;
+use tidemark_wire::net::{Clock, Hub, Security};
+use tidemark_wire::{Event, Link, Links, Message, Trust, WorkerId};
+
+const SIGNS_PER_LEASE: u32 = 4;
+const RELAYS: usize = 2;
+/// Links that pass the relays over are kept this long, in case they are needed again.
+const KEEP_UNUSED_FOR: Duration = Duration::from_secs(10);
+
+/// A coordinator or a relay.
+struct Hearer {
+    address: SocketAddr,
+    link: Option<Link>,
+    /// The first is kept too, until either answers: it may only be slow, and a new one slower.
+    spare: Option<Link>,
+    echoes_owed: u64,
+}
+
+impl Hearer {
+    fn new(&address: &SocketAddr) -> Hearer {
+        Hearer { address, link: None, spare: None, echoes_owed: 0 }
+    }
+
+    fn tell(&mut self, message: &Message, links: &mut Links) {
+        self.link.get_or_insert_with(|| links.connect(self.address));
+        links.broadcast(self.link.into_iter().chain(self.spare), message);
+    }
+
+    fn ask_for_echo(&mut self, now: Time, links: &mut Links) {
+        // Ever more seldom: a stalled coordinator will have to work through every attempt.
+        if self.echoes_owed.is_power_of_two() && self.link.is_some() {
+            self.spare.get_or_insert_with(|| {
+                reached("lifeline: doubts a silent link");
+                links.connect(self.address)
+            });
+        }
+        self.echoes_owed += 1;
+        self.tell(&Message::Echo(now), links);
+    }
+
+    /// Returns whether it has answered.
+    fn handle_event(&mut self, event: &Event, links: &mut Links) -> bool {
+        let (&Event::Received(link, _) | &Event::Closed(link)) = event else { return false };
+        let other = match Some(link) {
+            it if it == self.link => self.spare.take(),
+            it if it == self.spare => self.spare.take().and(self.link),
+            _ => return false,
+        };
+        let has_answered = matches!(event, Event::Received(..));
+        if has_answered {
+            other.into_iter().for_each(|other| links.close(other));
+            (self.link, self.echoes_owed) = (Some(link), 0);
+        } else {
+            self.link = other;
+        }
+        has_answered
+    }
+}
+
+pub struct Lifeline {
+    worker: WorkerId,
+    links: Links,
+    coordinators: Vec<Hearer>,
+    relays: Vec<Hearer>,
+    /// Whether a relay has answered since the last sign.
+    is_relayed: bool,
+    unrelayed_at: Time,
+    interval: Duration,
+    sign_at: Time,
+}
+
+impl Lifeline {
+    pub fn new(
+        worker: WorkerId,
+        coordinators: &[SocketAddr],
+        relays: &[SocketAddr],
+        lease: Duration,
+    ) -> Lifeline {
+        Lifeline {
+            worker,
+            links: Links::default(),
+            coordinators: coordinators.iter().map(Hearer::new).collect(),
+            relays: relays.iter().take(RELAYS).map(Hearer::new).collect(),
+            is_relayed: !relays.is_empty(),
+            unrelayed_at: Time::default(),
+            interval: lease / SIGNS_PER_LEASE,
+            sign_at: Time::default(),
+        }
+    }
+
+    pub fn links(&mut self) -> &mut Links {
+        &mut self.links
+    }
+
+    pub fn handle_event(&mut self, event: &Event) {
+        for coordinator in &mut self.coordinators {
+            coordinator.handle_event(event, &mut self.links);
+        }
+        for relay in &mut self.relays {
+            self.is_relayed |= relay.handle_event(event, &mut self.links);
+        }
+    }
+
+    pub fn tick(&mut self, now: Time) {
+        if now < self.sign_at {
+            return;
+        }
+        self.sign_at = now + self.interval;
+        let (sign, links) = (Message::Alive(self.worker), &mut self.links);
+        self.relays.iter_mut().for_each(|relay| relay.tell(&sign, links));
+        if !std::mem::take(&mut self.is_relayed) {
+            if self.relays.is_empty() {
+                self.coordinators.iter_mut().for_each(|it| it.ask_for_echo(now, links));
+            } else {
+                reached("lifeline: passes over relays that do not answer");
+            }
+            self.unrelayed_at = now;
+            self.coordinators.iter_mut().for_each(|it| it.tell(&sign, links));
+        } else if now - self.unrelayed_at > KEEP_UNUSED_FOR {
+            let unused = self.coordinators.iter_mut().filter_map(|it| it.link.take());
+            unused.for_each(|link| links.close(link));
+        }
+    }
+
+    pub fn next_deadline(&self) -> Time {
+        self.sign_at
+    }
+
+    /// Runs it on a thread of its own, for as long as the process lives. That thread mostly
+    /// sleeps, so a crowded machine's scheduler serves it long before a busy event loop.
+    pub(crate) fn spawn(
+        mut self,
+        source_ip: Option<IpAddr>,
+        security: &Security,
+    ) -> io::Result<()> {
+        let mut hub = Hub::new(source_ip, security, Trust::Peer)?;
+        let (clock, mut events) = (Clock::new(), Vec::new());
+        let run = move || loop {
+            let now = clock.now().time;
+            self.tick(now);
+            hub.flush(&mut self.links);
+            if let Err(error) = hub.poll(&mut self.links, Some(self.sign_at - now), &mut events) {
+                return tracing::error!(
+                    "only the event loop now shows that this worker lives: {error}"
+                );
+            }
+            events.drain(..).for_each(|event| self.handle_event(&event));
+        };
+        thread::Builder::new().name("lifeline".to_owned()).spawn(run).map(drop)
+    }
+}

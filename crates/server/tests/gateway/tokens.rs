@@ -1,0 +1,192 @@
+//! Token sessions at a gateway whose view may be behind.
+
+use tidemark_dpr::{ShardId, WorldLine};
+use tidemark_server::gateway::ConnectionId;
+use tidemark_store::Reply;
+use tidemark_wire::Outcome;
+
+use crate::assert_starts;
+use crate::rig::{OP_TIMEOUT_MS, Rig};
+
+/// A token whose one write the gateway does not know to be committed.
+fn after_one_write() -> (Rig, ConnectionId, String) {
+    let mut rig = Rig::new();
+    let id = rig.connect();
+    let token = rig.new_token(id);
+    let token = rig.run(id, &token, "INCR {a}");
+    (rig, id, token)
+}
+
+#[test]
+fn a_stale_view_never_gives_a_tokens_commit_point() {
+    for question in ["INFO", "WAIT 0"] {
+        let (mut rig, id, token) = after_one_write();
+        rig.commit();
+        assert_eq!(rig.say(id, &format!("SESSION {question} {token}")), "");
+        rig.confirm();
+        assert!(rig.hear(id).ends_with(":1"));
+        let unconfirmed = rig.say(id, &format!("SESSION {question} {token}"));
+        assert!(unconfirmed.ends_with(":1"), "what is all committed needs no confirming");
+    }
+}
+
+#[test]
+fn a_gateway_that_cannot_confirm_says_so_and_stays_open() {
+    for question in ["INFO", "WAIT 10", "ACK 2"] {
+        let (mut rig, id, token) = after_one_write();
+        rig.say(id, &format!("SESSION {question} {token}"));
+        rig.pass_ms(10);
+        rig.pass_ms(OP_TIMEOUT_MS);
+        assert_starts(rig.hear(id), "-TRYAGAIN");
+        assert_eq!(rig.say(id, "PING"), "+PONG");
+    }
+}
+
+#[test]
+fn a_wait_ends_at_commit_or_at_its_limit_with_a_confirmed_figure() {
+    let (mut rig, id, token) = after_one_write();
+    rig.say(id, &format!("SESSION WAIT 100 {token}; SESSION WAIT 100 {token}"));
+    rig.confirm();
+    rig.pass_ms(100);
+    assert_eq!(rig.hear(id), "");
+    rig.confirm();
+    assert_eq!(rig.hear(id), ":0");
+    rig.commit();
+    rig.publish();
+    assert_eq!(rig.hear(id), ":1");
+}
+
+#[test]
+fn a_wait_that_outlasts_a_pause_of_its_gateway_gets_a_quarter_of_the_timeout_to_confirm() {
+    let (mut rig, id, token) = after_one_write();
+    rig.say(id, &format!("SESSION WAIT 100 {token}"));
+    rig.pass_ms(2 * OP_TIMEOUT_MS);
+    assert_eq!(rig.hear(id), "");
+    rig.pass_ms(OP_TIMEOUT_MS / 4);
+    assert_starts(rig.hear(id), "-TRYAGAIN");
+}
+
+#[test]
+fn an_ack_from_ahead_of_the_view_is_confirmed_before_it_is_judged() {
+    let (mut rig, id, token) = after_one_write();
+    rig.roll_back();
+    assert_eq!(rig.say(id, &format!("SESSION ACK 2 {token}")), "");
+    rig.confirm();
+    assert_starts(rig.hear(id), "$");
+    assert_eq!(rig.say(id, &format!("SESSION ACK 3 {token}")), "");
+    rig.confirm();
+    assert_starts(rig.hear(id), "-ERR this session was not rolled back to world-line 3");
+}
+
+#[test]
+fn an_ack_may_be_repeated_and_outlives_later_rollbacks_without_accepting_them() {
+    let (mut rig, id, old) = after_one_write();
+    rig.roll_back();
+    rig.publish();
+    let ack = |rig: &mut Rig, token: &str| {
+        rig.say(id, &format!("SESSION ACK 2 {token}")).split(' ').nth(1).unwrap().to_owned()
+    };
+    let new = ack(&mut rig, &old);
+    let used = rig.run(id, &new, "INCR {a}");
+    rig.roll_back();
+    rig.publish();
+    for token in [ack(&mut rig, &old), ack(&mut rig, &new)] {
+        let info = rig.say(id, &format!("SESSION INFO {token}"));
+        assert_eq!(info, "*6 $9 worldline :3 $6 issued :0 $9 committed :0");
+    }
+    let used = ack(&mut rig, &used);
+    let info = rig.say(id, &format!("SESSION INFO {used}"));
+    assert_starts(info, "-ROLLBACK worldline=3 kept=0 issued=1 ");
+}
+
+#[test]
+fn a_retry_is_never_told_that_it_did_not_run() {
+    let (mut rig, id, token) = after_one_write();
+    let retry = format!("SESSION RETRY {token} INCR {{a}}");
+    rig.say(id, &retry);
+    rig.respond(Outcome::OutOfMemory, &Reply::Nil);
+    rig.stop_serving();
+    rig.pass_ms(OP_TIMEOUT_MS);
+    assert_starts(rig.hear(id), "-INDOUBT");
+    rig.say(id, &retry);
+    rig.pass_ms(OP_TIMEOUT_MS);
+    assert_starts(rig.hear(id), "-INDOUBT");
+
+    let mut blind = Rig::without_view(None);
+    let id = blind.connect();
+    blind.say(id, &format!("{retry}; SESSION DO {token} INCR {{a}}; SESSION NEW"));
+    blind.pass_ms(OP_TIMEOUT_MS);
+    assert_eq!(blind.hear_codes(id), "-INDOUBT -INDOUBT -TRYAGAIN");
+}
+
+#[test]
+fn a_write_that_may_be_an_unseen_repeat_is_never_told_that_it_did_not_run() {
+    for (command, error) in [("INCR {a}", "-INDOUBT"), ("GET {a}", "-TRYAGAIN")] {
+        let (mut rig, id, token) = after_one_write();
+        rig.stop_serving();
+        rig.say(id, &format!("SESSION DO {token} {command}"));
+        rig.pass_ms(OP_TIMEOUT_MS);
+        assert_starts(rig.hear(id), error);
+    }
+}
+
+#[test]
+fn a_retry_is_answered_only_once_committed() {
+    let (mut rig, id, token) = after_one_write();
+    rig.say(id, &format!("SESSION RETRY {token} INCR {{a}}"));
+    rig.serve();
+    assert_eq!(rig.hear(id), "");
+    rig.commit();
+    rig.publish();
+    assert_starts(rig.hear(id), "*2 $");
+}
+
+#[test]
+fn a_receipt_is_released_by_the_next_command_and_by_nothing_else() {
+    let (mut rig, id, token) = after_one_write();
+    rig.say(id, &format!("SESSION INFO {token}"));
+    rig.confirm();
+    rig.hear(id);
+    rig.pass_ms(300);
+    assert_eq!(rig.releases, []);
+    let token = rig.run(id, &token, "GET {b}");
+    rig.run(id, &token, "GET {b}");
+    rig.pass_ms(300);
+    let released = rig.releases.iter().map(|hint| (hint.worldline, hint.shard, hint.number));
+    assert_eq!(released.collect::<Vec<_>>(), [(WorldLine(1), ShardId(1), 1)]);
+}
+
+#[test]
+fn a_lost_token_releases_nothing_because_its_numbers_are_used_again() {
+    let (mut rig, id, token) = after_one_write();
+    rig.roll_back();
+    rig.publish();
+    assert_starts(rig.say(id, &format!("SESSION DO {token} GET {{b}}")), "-ROLLBACK");
+    let token =
+        rig.say(id, &format!("SESSION ACK 2 {token}")).split(' ').nth(1).unwrap().to_owned();
+    rig.run(id, &token, "GET {b}");
+    rig.pass_ms(300);
+    assert_eq!(rig.releases, []);
+}
+
+#[test]
+fn a_token_idle_past_the_ttl_is_refused() {
+    let (mut rig, id, token) = after_one_write();
+    rig.pass_ms(3_600_001);
+    for command in ["DO _ GET k", "RETRY _ GET k", "INFO _", "WAIT 1 _", "ACK 1 _"] {
+        let command = command.replace('_', &token);
+        assert_starts(rig.say(id, &format!("SESSION {command}")), "-BADTOKEN");
+    }
+}
+
+#[test]
+fn a_tokens_transaction_ends_even_if_the_gateway_has_no_view_to_run_it_by() {
+    for (verb, error) in [("DO", "-INDOUBT"), ("RETRY", "-INDOUBT")] {
+        let mut rig = Rig::without_view(None);
+        let id = rig.connect();
+        rig.say(id, &format!("MULTI; INCR a; SESSION {verb} token EXEC"));
+        rig.pass_ms(OP_TIMEOUT_MS);
+        assert_starts(rig.hear(id), error);
+        assert_eq!(rig.say(id, "MULTI"), "+OK");
+    }
+}

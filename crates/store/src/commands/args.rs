@@ -1,0 +1,195 @@
+//! Reading arguments, with Redis's rules and errors.
+
+use std::ops::Range;
+
+use super::{Fail, SYNTAX, fail};
+use crate::command::Args;
+use crate::data::parse_int;
+use crate::reply::trim_fraction;
+
+pub const NOT_INTEGER: Fail = fail("ERR value is not an integer or out of range");
+pub const NOT_FLOAT: Fail = fail("ERR value is not a valid float");
+pub const NOT_POSITIVE: Fail = fail("ERR value is out of range, must be positive");
+pub const OVERFLOW: Fail = fail("ERR increment or decrement would overflow");
+pub const NO_KEYS: Fail = fail("ERR numkeys should be greater than 0");
+
+/// Redis's own limit, where it has one. The text may be a stored value of any length.
+const MAX_FLOAT_BYTES: usize = 5 << 10;
+
+/// An option's name in lower case. Anything too long to be one is empty.
+pub struct Word([u8; 12], usize);
+
+impl Word {
+    pub fn new(arg: &[u8]) -> Word {
+        let mut word = Word([0; 12], 0);
+        if let Some(letters) = word.0.get_mut(..arg.len()) {
+            letters.copy_from_slice(arg);
+            letters.make_ascii_lowercase();
+            word.1 = arg.len();
+        }
+        word
+    }
+
+    pub fn get(&self) -> &[u8] {
+        &self.0[..self.1]
+    }
+}
+
+impl<'a> Args<'a> {
+    /// An argument that the command's arity promises.
+    #[inline]
+    pub(super) fn bytes(&mut self) -> &'a [u8] {
+        self.next().unwrap_or_default()
+    }
+
+    /// The argument that an option needs.
+    pub(super) fn operand(&mut self) -> Result<&'a [u8], Fail> {
+        self.next().ok_or(SYNTAX)
+    }
+
+    #[inline]
+    pub(super) fn word(&mut self) -> Option<Word> {
+        self.next().map(Word::new)
+    }
+
+    #[inline]
+    pub(super) fn int(&mut self) -> Result<i64, Fail> {
+        int(self.operand()?)
+    }
+
+    /// An integer of at least `least`, and otherwise `error`, whatever is wrong with it.
+    pub(super) fn at_least(&mut self, least: i64, error: Fail) -> Result<usize, Fail> {
+        parse_int(self.operand()?).filter(|&n| n >= least).map(|n| n as usize).ok_or(error)
+    }
+
+    /// A count that may be left out, if it is the last argument.
+    pub(super) fn optional_count(&mut self) -> Result<Option<usize>, Fail> {
+        (self.len() > 0).then(|| self.at_least(0, NOT_POSITIVE)).transpose()
+    }
+
+    /// One of two words: true for the second.
+    pub(super) fn either(&mut self, words: [&[u8]; 2]) -> Result<bool, Fail> {
+        let word = Word::new(self.operand()?);
+        words.iter().position(|&w| w == word.get()).map(|at| at == 1).ok_or(SYNTAX)
+    }
+
+    pub(super) fn pairs(mut self) -> impl Iterator<Item = (&'a [u8], &'a [u8])> {
+        std::iter::from_fn(move || Some((self.next()?, self.next()?)))
+    }
+
+    /// `numkeys key… end [COUNT count]`, where `end` is one of two words.
+    pub(super) fn multi_pop(mut self, ends: [&[u8]; 2]) -> Result<MultiPop<'a>, Fail> {
+        let count = self.at_least(1, NO_KEYS)?;
+        let keys = self.by_ref().take(count).collect();
+        let far_end = self.either(ends)?;
+        let count = match self.word() {
+            None => 1,
+            Some(word) if word.get() != b"count" => return Err(SYNTAX),
+            Some(_) => self.at_least(1, fail("ERR count should be greater than 0"))?,
+        };
+        if self.len() > 0 { Err(SYNTAX) } else { Ok(MultiPop { keys, far_end, count }) }
+    }
+
+    /// `[LIMIT limit]`, where 0 means none.
+    pub(super) fn limit(mut self) -> Result<usize, Fail> {
+        let mut limit = 0;
+        while let Some(word) = self.word() {
+            if word.get() != b"limit" {
+                return Err(SYNTAX);
+            }
+            limit = self.at_least(0, fail("ERR LIMIT can't be negative"))?;
+        }
+        Ok(if limit == 0 { usize::MAX } else { limit })
+    }
+}
+
+pub struct MultiPop<'a> {
+    pub keys: Vec<&'a [u8]>,
+    pub far_end: bool,
+    pub count: usize,
+}
+
+#[inline]
+pub fn int(arg: &[u8]) -> Result<i64, Fail> {
+    parse_int(arg).ok_or(NOT_INTEGER)
+}
+
+/// A decimal number or an infinity; but not NaN, and not one too large or small for a double.
+#[inline]
+pub fn parse_float(arg: &[u8]) -> Option<f64> {
+    if let Some(n) = parse_int(arg) {
+        return Some(n as f64);
+    }
+    if arg.len() >= MAX_FLOAT_BYTES {
+        return None;
+    }
+    let x: f64 = str::from_utf8(arg).ok()?.parse().ok()?;
+    let mantissa = arg.iter().take_while(|&&b| b | 0x20 != b'e');
+    let lost =
+        (x == 0.0 || x.is_infinite()) && mantissa.into_iter().any(|b| matches!(b, b'1'..=b'9'));
+    (!x.is_nan() && !lost).then_some(x)
+}
+
+/// The positions that Redis's inclusive `start` and `stop`, negative from the end, select.
+#[inline]
+pub fn positions(start: i64, stop: i64, len: usize) -> Range<usize> {
+    let from_start = |at: i64| if at < 0 { at + len as i64 } else { at };
+    let end = from_start(stop).saturating_add(1).clamp(0, len as i64);
+    from_start(start).clamp(0, end) as usize..end as usize
+}
+
+/// An operand of `INCRBYFLOAT`. Redis adds in x87 long doubles and prints 17 decimals, so that
+/// 0.1 + 0.2 is 0.3. Adding in decimal gives the same for everyday numbers, on any CPU.
+#[derive(Clone, Copy)]
+pub struct Decimal {
+    pub rounded: f64,
+    /// In units of the last decimal, if that fits.
+    exact: Option<i128>,
+}
+
+const DECIMALS: usize = 17;
+
+impl Decimal {
+    pub const ZERO: Decimal = Decimal { rounded: 0.0, exact: Some(0) };
+
+    /// The work of parsing two and adding them, if one is a stored value of `bytes`.
+    pub fn work(bytes: usize) -> usize {
+        2000 + 8 * bytes.min(MAX_FLOAT_BYTES)
+    }
+
+    pub fn parse(arg: &[u8]) -> Option<Decimal> {
+        let (rounded, text) = (parse_float(arg)?, str::from_utf8(arg).ok()?);
+        let plain = if text.contains(['e', 'E']) { &rounded.to_string() } else { text };
+        let (whole, fraction) = plain.split_once('.').unwrap_or((plain, ""));
+        let exact = format!("{whole}{fraction:0<DECIMALS$.DECIMALS$}").parse().ok();
+        Some(Decimal { rounded, exact })
+    }
+
+    /// The text of the sum.
+    pub fn plus(self, other: Decimal) -> Result<String, Fail> {
+        const ONE: u128 = 10u128.pow(DECIMALS as u32);
+        let rounded = self.rounded + other.rounded;
+        if !rounded.is_finite() {
+            return Err(fail("ERR increment would produce NaN or Infinity"));
+        }
+        let Some(sum) = self.exact.zip(other.exact).and_then(|(a, b)| a.checked_add(b)) else {
+            return Ok(rounded.to_string());
+        };
+        let (sign, size) = (if sum < 0 { "-" } else { "" }, sum.unsigned_abs());
+        Ok(trim_fraction(&format!("{sign}{}.{:0DECIMALS$}", size / ONE, size % ONE)).into())
+    }
+}
+
+/// What `DEBIT` and `HDEBIT` take away.
+#[inline]
+pub fn debit_amount(args: &mut Args) -> Result<i64, Fail> {
+    Some(args.int()?).filter(|&amount| amount >= 0).ok_or(NOT_POSITIVE)
+}
+
+#[inline]
+pub fn after_debit(balance: i64, amount: i64) -> Result<i64, Fail> {
+    if balance < amount {
+        return Err(fail("INSUFFICIENT the balance is less than the amount"));
+    }
+    Ok(balance - amount)
+}

@@ -1,0 +1,278 @@
+//! Replies as they travel: a tag byte, then varints and bytes. An aggregate is a header followed
+//! by its elements. The tags keep every distinction that RESP2 or RESP3 makes, so a gateway can
+//! render either exactly, and a native client need parse no text.
+//!
+//! [`Reader`] pulls [`Item`]s without copying, [`Item::encode`] writes them, and [`Reply`] is the
+//! owned tree.
+
+use std::io::{Cursor, Write};
+
+use thiserror::Error;
+
+use crate::data::parse_int;
+use crate::varint;
+
+/// How deep [`Reply::decode`] lets aggregates nest. Real replies reach four.
+const MAX_DEPTH: usize = 32;
+
+mod tag {
+    pub const NIL: u8 = 0;
+    pub const NIL_ARRAY: u8 = 1;
+    pub const OK: u8 = 2;
+    pub const STATUS: u8 = 3;
+    pub const ERROR: u8 = 4;
+    pub const INT: u8 = 5;
+    pub const BULK: u8 = 6;
+    pub const DOUBLE: u8 = 7;
+    pub const WHOLE_DOUBLE: u8 = 8;
+    pub const ARRAY: u8 = 9;
+    pub const MAP: u8 = 10;
+    pub const SET: u8 = 11;
+    pub const PAIRS: u8 = 12;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Error)]
+#[error("a reply is cut short or badly encoded")]
+pub struct Malformed;
+
+/// A scalar, or the header of an aggregate.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Item<'a> {
+    /// `$-1` in RESP2, `_` in RESP3.
+    Nil,
+    /// `*-1` in RESP2, `_` in RESP3.
+    NilArray,
+    Status(&'a str),
+    /// The whole text, code first: `WRONGTYPE Operation against…`.
+    Error(&'a str),
+    Int(i64),
+    Bulk(&'a [u8]),
+    /// A bulk string in RESP2; see [`format_double`].
+    Double(f64),
+    /// Followed by this many values.
+    Array(usize),
+    /// Followed by this many keys, each with its value. A flat array in RESP2.
+    Map(usize),
+    /// Followed by this many values. An array in RESP2.
+    Set(usize),
+    /// Followed by this many pairs of values, such as member and score. RESP2 has one flat array,
+    /// and RESP3 an array of two-element arrays.
+    Pairs(usize),
+}
+
+impl Item<'_> {
+    /// How many values follow as this item's elements.
+    #[inline]
+    pub fn children(self) -> usize {
+        match self {
+            Item::Array(n) | Item::Set(n) => n,
+            Item::Map(n) | Item::Pairs(n) => 2 * n,
+            _ => 0,
+        }
+    }
+
+    #[inline(always)]
+    pub fn encode(self, out: &mut Vec<u8>) {
+        let counted = |out: &mut Vec<u8>, tag, n: usize| {
+            out.push(tag);
+            varint::put(out, n as u64);
+        };
+        let text = varint::put_tagged_bytes;
+        let signed = |out: &mut Vec<u8>, tag, n| {
+            out.push(tag);
+            varint::put_signed(out, n);
+        };
+        match self {
+            Item::Nil => out.push(tag::NIL),
+            Item::NilArray => out.push(tag::NIL_ARRAY),
+            Item::Status("OK") => out.push(tag::OK),
+            Item::Status(status) => text(out, tag::STATUS, status.as_bytes()),
+            Item::Error(error) => text(out, tag::ERROR, error.as_bytes()),
+            Item::Int(n) => signed(out, tag::INT, n),
+            Item::Bulk(bytes) => text(out, tag::BULK, bytes),
+            Item::Double(x) => match varint::whole(x) {
+                Some(n) => signed(out, tag::WHOLE_DOUBLE, n),
+                None => {
+                    out.push(tag::DOUBLE);
+                    out.extend_from_slice(&x.to_le_bytes());
+                }
+            },
+            Item::Array(n) => counted(out, tag::ARRAY, n),
+            Item::Map(n) => counted(out, tag::MAP, n),
+            Item::Set(n) => counted(out, tag::SET, n),
+            Item::Pairs(n) => counted(out, tag::PAIRS, n),
+        }
+    }
+}
+
+/// Pulls items from encoded replies.
+#[derive(Clone, Debug)]
+pub struct Reader<'a> {
+    bytes: &'a [u8],
+}
+
+impl<'a> Reader<'a> {
+    #[inline]
+    pub fn new(bytes: &'a [u8]) -> Self {
+        Reader { bytes }
+    }
+
+    /// The next item. An aggregate never claims more elements than there are bytes left.
+    #[inline]
+    #[expect(clippy::should_implement_trait, reason = "running out is an error, not an end")]
+    pub fn next(&mut self) -> Result<Item<'a>, Malformed> {
+        self.item().ok_or(Malformed)
+    }
+
+    /// Passes over one whole value, and returns its encoding.
+    #[inline]
+    pub fn skip_value(&mut self) -> Result<&'a [u8], Malformed> {
+        let start = self.bytes;
+        let mut owed = 1usize;
+        while owed > 0 {
+            owed = (owed - 1).checked_add(self.next()?.children()).ok_or(Malformed)?;
+        }
+        Ok(&start[..start.len() - self.bytes.len()])
+    }
+
+    /// What has not been read.
+    #[inline]
+    pub fn rest(&self) -> &'a [u8] {
+        self.bytes
+    }
+
+    #[inline]
+    fn item(&mut self) -> Option<Item<'a>> {
+        let input = &mut self.bytes;
+        let count = |input: &mut &[u8]| {
+            varint::take(input).filter(|&n| n <= input.len() as u64).map(|n| n as usize)
+        };
+        Some(match varint::take_byte(input)? {
+            tag::NIL => Item::Nil,
+            tag::NIL_ARRAY => Item::NilArray,
+            tag::OK => Item::Status("OK"),
+            tag::STATUS => Item::Status(str::from_utf8(varint::take_bytes(input)?).ok()?),
+            tag::ERROR => Item::Error(str::from_utf8(varint::take_bytes(input)?).ok()?),
+            tag::INT => Item::Int(varint::take_signed(input)?),
+            tag::BULK => Item::Bulk(varint::take_bytes(input)?),
+            tag::DOUBLE => Item::Double(varint::take_f64(input)?),
+            tag::WHOLE_DOUBLE => Item::Double(varint::take_signed(input)? as f64),
+            tag::ARRAY => Item::Array(count(input)?),
+            tag::MAP => Item::Map(count(input)?),
+            tag::SET => Item::Set(count(input)?),
+            tag::PAIRS => Item::Pairs(count(input)?),
+            _ => return None,
+        })
+    }
+}
+
+/// A whole reply. The variants are those of [`Item`].
+#[derive(Clone, Debug, PartialEq)]
+pub enum Reply {
+    Nil,
+    NilArray,
+    Status(String),
+    Error(String),
+    Int(i64),
+    Bulk(Vec<u8>),
+    Double(f64),
+    Array(Vec<Reply>),
+    Map(Vec<(Reply, Reply)>),
+    Set(Vec<Reply>),
+    Pairs(Vec<(Reply, Reply)>),
+}
+
+impl Reply {
+    /// Reads one reply from the front of `bytes`, and returns it with what follows it.
+    pub fn decode(bytes: &[u8]) -> Result<(Reply, &[u8]), Malformed> {
+        let mut reader = Reader::new(bytes);
+        Ok((Self::read(&mut reader, MAX_DEPTH)?, reader.rest()))
+    }
+
+    fn read(reader: &mut Reader, depth_left: usize) -> Result<Reply, Malformed> {
+        let item = reader.next()?;
+        let mut one = || Self::read(reader, depth_left.checked_sub(1).ok_or(Malformed)?);
+        Ok(match item {
+            Item::Nil => Reply::Nil,
+            Item::NilArray => Reply::NilArray,
+            Item::Status(status) => Reply::Status(status.into()),
+            Item::Error(error) => Reply::Error(error.into()),
+            Item::Int(n) => Reply::Int(n),
+            Item::Bulk(bytes) => Reply::Bulk(bytes.into()),
+            Item::Double(x) => Reply::Double(x),
+            Item::Array(n) => Reply::Array(repeat(n, one)?),
+            Item::Set(n) => Reply::Set(repeat(n, one)?),
+            Item::Map(n) => Reply::Map(repeat(n, || Ok((one()?, one()?)))?),
+            Item::Pairs(n) => Reply::Pairs(repeat(n, || Ok((one()?, one()?)))?),
+        })
+    }
+
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        self.head().encode(out);
+        match self {
+            Reply::Array(values) | Reply::Set(values) => values.iter().for_each(|v| v.encode(out)),
+            Reply::Map(pairs) | Reply::Pairs(pairs) => {
+                pairs.iter().flat_map(|(a, b)| [a, b]).for_each(|v| v.encode(out));
+            }
+            _ => {}
+        }
+    }
+
+    fn head(&self) -> Item<'_> {
+        match self {
+            Reply::Nil => Item::Nil,
+            Reply::NilArray => Item::NilArray,
+            Reply::Status(status) => Item::Status(status),
+            Reply::Error(error) => Item::Error(error),
+            Reply::Int(n) => Item::Int(*n),
+            Reply::Bulk(bytes) => Item::Bulk(bytes),
+            Reply::Double(x) => Item::Double(*x),
+            Reply::Array(values) => Item::Array(values.len()),
+            Reply::Set(values) => Item::Set(values.len()),
+            Reply::Map(pairs) => Item::Map(pairs.len()),
+            Reply::Pairs(pairs) => Item::Pairs(pairs.len()),
+        }
+    }
+}
+
+fn repeat<T>(n: usize, mut f: impl FnMut() -> Result<T, Malformed>) -> Result<Vec<T>, Malformed> {
+    (0..n).map(|_| f()).collect()
+}
+
+/// Appends `x` as Redis 7.0 prints a score: C's `%.17g`, or `inf` or `-inf`.
+pub fn format_double(out: &mut Vec<u8>, x: f64) {
+    if let Some(n) = varint::whole(x) {
+        return out.extend_from_slice(itoa::Buffer::new().format(n).as_bytes());
+    }
+    // A reply may hold millions of scores, so the digits are found once, and nothing is allocated.
+    let mut buffer = Cursor::new([0; 32]);
+    write!(buffer, "{:.16e}", x.abs()).expect("17 digits and an exponent fit");
+    let text = &buffer.get_ref()[..buffer.position() as usize];
+    out.extend((x < 0.0).then_some(b'-'));
+    let Some((&[first, b'.', ref rest @ .., b'e'], exponent)) = text.split_first_chunk::<19>()
+    else {
+        return out.extend(text.iter().map(u8::to_ascii_lowercase));
+    };
+    let exponent = parse_int(exponent).expect("Rust printed it");
+    let rest = &rest[..rest.iter().rposition(|&digit| digit != b'0').map_or(0, |last| last + 1)];
+    if (-4..0).contains(&exponent) {
+        out.extend_from_slice(&b"0.000"[..(1 - exponent) as usize]);
+        out.push(first);
+        return out.extend_from_slice(rest);
+    }
+    let is_plain = (0..17).contains(&exponent);
+    let whole_digits = if is_plain { exponent as usize } else { 0 };
+    out.push(first);
+    out.extend(rest.iter().copied().chain(std::iter::repeat(b'0')).take(whole_digits));
+    if let Some(fraction @ [_, ..]) = rest.get(whole_digits..) {
+        out.push(b'.');
+        out.extend_from_slice(fraction);
+    }
+    if !is_plain {
+        write!(out, "e{exponent:+03}").expect("a Vec takes every write");
+    }
+}
+
+pub(crate) fn trim_fraction(number: &str) -> &str {
+    if number.contains('.') { number.trim_end_matches('0').trim_end_matches('.') } else { number }
+}

@@ -1,0 +1,339 @@
+//! Frames: a 32-bit little-endian length, a kind, and a body.
+//!
+//! There is no batch frame. A batch is whatever one `write` carried, so it needs no timer.
+
+use bytes::Bytes;
+use tidemark_dpr::{Attempt, Edge, MAX_SLOTS, SessionId, ShardId, Stamp, Version, WorldLine};
+use zerocopy::little_endian::{U16, U32, U64, U128};
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
+
+use crate::Message;
+
+/// The most that one request's commands may take.
+pub const MAX_REQUEST_BYTES: usize = 64 << 20;
+/// The most that any frame may take.
+pub const MAX_FRAME_BYTES: usize = 512 << 20;
+
+const LENGTH_BYTES: usize = 4;
+const MESSAGE: u8 = 0;
+const REQUEST: u8 = 1;
+const TOKEN_REQUEST: u8 = 2;
+const REPLY: u8 = 3;
+/// Only on a trunk: the frames that follow belong to the channel that this one names.
+const CHANNEL: u8 = 4;
+/// Set beside a request's attempt.
+const ASKS_LAST_CHANGE: u8 = 0x80;
+/// The versions waited lie between that bit and the attempt.
+const WAITED_SHIFT: u8 = 3;
+const ATTEMPT_MASK: u8 = (1 << WAITED_SHIFT) - 1;
+const CHANNEL_HEAD: [u8; 5] = [3, 0, 0, 0, CHANNEL];
+
+#[derive(Debug, thiserror::Error)]
+pub enum FrameError {
+    #[error("a frame of {0} bytes is over the limit")]
+    Oversized(usize),
+    #[error("a malformed frame; is the peer a different version of Tidemark?")]
+    Malformed,
+}
+
+#[derive(Debug)]
+pub enum Frame<'a> {
+    Request(Request<'a>),
+    Reply(Reply<'a>),
+    Message(Box<Message>),
+}
+
+/// A run of operations for one shard, executed together in one version or not at all.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Request<'a> {
+    pub worldline: WorldLine,
+    pub shard: ShardId,
+    /// Which of this client's slots for the shard the request occupies.
+    pub slot: u16,
+    /// Grows with each request that the client makes of the shard. Attempts at one share it.
+    pub serial: u64,
+    /// The session's previous operation, unless that is known to be committed.
+    pub after: Option<Edge>,
+    pub stamp: Stamp,
+    pub attempt: Attempt,
+    /// For reads that will wait for their commit. Their outcome then names the version that last
+    /// changed their keys, or version 0 if that is committed.
+    pub asks_last_change: bool,
+    /// How far the shard's cut has moved while the request has waited to run, up to
+    /// [`MAX_VERSIONS_WAITED`](Self::MAX_VERSIONS_WAITED).
+    pub versions_waited: u8,
+    /// Present if the receipt is to be kept under the session's name rather than the slot's.
+    pub token: Option<TokenClaim>,
+    /// One or more encoded commands.
+    pub commands: &'a [u8],
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TokenClaim {
+    pub session: SessionId,
+    /// The number of the request's first operation.
+    pub number: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Reply<'a> {
+    /// The request's.
+    pub worldline: WorldLine,
+    pub shard: ShardId,
+    pub slot: u16,
+    pub serial: u64,
+    pub outcome: Outcome,
+    /// One encoded reply for each command if it ran; the reason, as text, if it was `Invalid`.
+    pub body: &'a [u8],
+}
+
+/// Every outcome but the first means that *this attempt* did not run and never will.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    Ran(Version),
+    /// Not now: the shard is at a bound, or elsewhere, or in another world-line, or has no lease.
+    /// A worker queues nothing. The client waits a little, or for a newer view, and asks again.
+    Busy,
+    /// Not now, though the shard serves others: this request is long, and long ones have had their
+    /// share of the worker's time.
+    Deferred,
+    OutOfMemory,
+    /// The caller has moved past this request, or it is too old to be told from one that ran.
+    Stale,
+    Invalid,
+}
+
+#[derive(FromBytes, IntoBytes, KnownLayout, Immutable, Unaligned)]
+#[repr(C)]
+struct Head {
+    length: U32,
+    kind: u8,
+    /// A request's attempt, or a reply's outcome.
+    code: u8,
+    shard: U16,
+    worldline: U32,
+    slot: U16,
+    serial: U64,
+    /// A request's dependency, or a reply's version. No operation runs in version 0.
+    version: U64,
+}
+
+#[derive(FromBytes, IntoBytes, KnownLayout, Immutable, Unaligned)]
+#[repr(C)]
+struct RequestHead {
+    head: Head,
+    after_shard: U16,
+    stamp: U64,
+}
+
+#[derive(FromBytes, IntoBytes, KnownLayout, Immutable, Unaligned)]
+#[repr(C)]
+struct ClaimTail {
+    session: U128,
+    number: U64,
+}
+
+impl<'a> Request<'a> {
+    pub const MAX_VERSIONS_WAITED: u8 = 15;
+
+    #[inline]
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        let claim_bytes = self.token.map_or(0, |_| size_of::<ClaimTail>());
+        let length = size_of::<RequestHead>() - LENGTH_BYTES + claim_bytes + self.commands.len();
+        let head = Head {
+            length: (length as u32).into(),
+            kind: if self.token.is_some() { TOKEN_REQUEST } else { REQUEST },
+            code: self.attempt as u8
+                | (self.versions_waited << WAITED_SHIFT)
+                | if self.asks_last_change { ASKS_LAST_CHANGE } else { 0 },
+            shard: self.shard.0.into(),
+            worldline: self.worldline.0.into(),
+            slot: self.slot.into(),
+            serial: self.serial.into(),
+            version: self.after.map_or(0, |edge| edge.version.0).into(),
+        };
+        let after_shard = self.after.map_or(0, |edge| edge.shard.0).into();
+        out.extend_from_slice(
+            RequestHead { head, after_shard, stamp: self.stamp.0.into() }.as_bytes(),
+        );
+        if let Some(TokenClaim { session, number }) = self.token {
+            let tail = ClaimTail { session: session.0.into(), number: number.into() };
+            out.extend_from_slice(tail.as_bytes());
+        }
+        out.extend_from_slice(self.commands);
+    }
+
+    #[inline]
+    fn decode(frame: &'a [u8]) -> Option<Request<'a>> {
+        let (RequestHead { head, after_shard, stamp }, mut commands) =
+            RequestHead::ref_from_prefix(frame).ok()?;
+        let mut token = None;
+        if head.kind == TOKEN_REQUEST {
+            let (tail, rest) = ClaimTail::ref_from_prefix(commands).ok()?;
+            let session = SessionId(tail.session.get());
+            (token, commands) = (Some(TokenClaim { session, number: tail.number.get() }), rest);
+        }
+        let after =
+            Edge { shard: ShardId(after_shard.get()), version: Version(head.version.get()) };
+        Some(Request {
+            worldline: WorldLine(head.worldline.get()),
+            shard: ShardId(head.shard.get()),
+            slot: Some(head.slot.get()).filter(|&slot| usize::from(slot) < MAX_SLOTS)?,
+            serial: head.serial.get(),
+            after: (after.version != Version(0)).then_some(after),
+            stamp: Stamp(stamp.get()),
+            attempt: *[Attempt::First, Attempt::Again, Attempt::Retry]
+                .get(usize::from(head.code & ATTEMPT_MASK))?,
+            versions_waited: (head.code & !ASKS_LAST_CHANGE) >> WAITED_SHIFT,
+            asks_last_change: head.code & ASKS_LAST_CHANGE != 0,
+            token,
+            commands,
+        })
+    }
+
+    /// Appends this request's reply. `answer` appends the body in place and gives the outcome.
+    #[inline]
+    pub fn reply(&self, out: &mut Vec<u8>, answer: impl FnOnce(&mut Vec<u8>) -> Outcome) {
+        let start = out.len();
+        out.extend_from_slice(&[0; size_of::<Head>()]);
+        let (code, version) = match answer(out) {
+            Outcome::Ran(version) => (0, version.0),
+            Outcome::Busy => (1, 0),
+            Outcome::OutOfMemory => (2, 0),
+            Outcome::Stale => (3, 0),
+            Outcome::Invalid => (4, 0),
+            Outcome::Deferred => (5, 0),
+        };
+        let head = Head {
+            length: length_since(start, out).into(),
+            kind: REPLY,
+            code,
+            shard: self.shard.0.into(),
+            worldline: self.worldline.0.into(),
+            slot: self.slot.into(),
+            serial: self.serial.into(),
+            version: version.into(),
+        };
+        out[start..start + size_of::<Head>()].copy_from_slice(head.as_bytes());
+    }
+}
+
+impl<'a> Reply<'a> {
+    #[inline]
+    fn decode(frame: &'a [u8]) -> Option<Reply<'a>> {
+        let (head, body) = Head::ref_from_prefix(frame).ok()?;
+        let outcome = match head.code {
+            0 => Outcome::Ran(Version(head.version.get())),
+            1 => Outcome::Busy,
+            2 => Outcome::OutOfMemory,
+            3 => Outcome::Stale,
+            4 => Outcome::Invalid,
+            5 => Outcome::Deferred,
+            _ => return None,
+        };
+        Some(Reply {
+            worldline: WorldLine(head.worldline.get()),
+            shard: ShardId(head.shard.get()),
+            slot: head.slot.get(),
+            serial: head.serial.get(),
+            outcome,
+            body,
+        })
+    }
+}
+
+impl Message {
+    /// Appends the message as one frame.
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        let start = out.len();
+        out.extend_from_slice(&[0, 0, 0, 0, MESSAGE]);
+        postcard::to_io(self, &mut *out).expect("a vector takes any write");
+        let length = length_since(start, out);
+        out[start..start + LENGTH_BYTES].copy_from_slice(&length.to_le_bytes());
+    }
+
+    pub fn to_frame(&self) -> Bytes {
+        let mut frame = Vec::new();
+        self.encode(&mut frame);
+        frame.into()
+    }
+}
+
+#[inline]
+pub(crate) fn encode_channel(channel: u16, out: &mut Vec<u8>) {
+    out.extend_from_slice(&CHANNEL_HEAD);
+    out.extend_from_slice(&channel.to_le_bytes());
+}
+
+/// The channel that the first frame names, if it names one, and what follows it.
+#[inline]
+pub(crate) fn channel_at(bytes: &[u8]) -> Option<(u16, &[u8])> {
+    let (channel, rest) = bytes.strip_prefix(&CHANNEL_HEAD)?.split_first_chunk()?;
+    Some((u16::from_le_bytes(*channel), rest))
+}
+
+/// How many bytes of these whole frames come before one that names a channel, and how many replies.
+#[inline]
+pub(crate) fn until_channel(bytes: &[u8]) -> (usize, usize) {
+    let (mut rest, mut replies) = (bytes, 0);
+    while let Some(size) = frame_bytes(rest).filter(|_| !rest.starts_with(&CHANNEL_HEAD)) {
+        replies += usize::from(size > LENGTH_BYTES && rest.get(LENGTH_BYTES) == Some(&REPLY));
+        rest = rest.get(size..).unwrap_or_default();
+    }
+    (bytes.len() - rest.len(), replies)
+}
+
+/// A frame too long to say so is given a length that its receiver will refuse.
+#[inline]
+fn length_since(start: usize, out: &[u8]) -> u32 {
+    u32::try_from(out.len() - start - LENGTH_BYTES).unwrap_or(u32::MAX)
+}
+
+/// The size of the frame that `bytes` starts with, once its length has arrived.
+#[inline]
+fn frame_bytes(bytes: &[u8]) -> Option<usize> {
+    bytes.first_chunk().map(|length| LENGTH_BYTES + u32::from_le_bytes(*length) as usize)
+}
+
+/// How many of `bytes` make up whole frames. A frame over `limit` is refused as soon as its length
+/// is seen, before any memory is set aside for it.
+pub fn whole_frames(bytes: &[u8], limit: usize) -> Result<usize, FrameError> {
+    let mut whole = 0;
+    while let Some(size) = frame_bytes(&bytes[whole..]) {
+        if size > limit {
+            return Err(FrameError::Oversized(size));
+        }
+        if size > bytes.len() - whole {
+            break;
+        }
+        whole += size;
+    }
+    Ok(whole)
+}
+
+/// Decodes a run of whole frames. It ends after the first error.
+pub struct Frames<'a>(pub &'a [u8]);
+
+impl<'a> Iterator for Frames<'a> {
+    type Item = Result<Frame<'a>, FrameError>;
+
+    #[inline]
+    fn next(&mut self) -> Option<Self::Item> {
+        let bytes = std::mem::take(&mut self.0);
+        if bytes.is_empty() {
+            return None;
+        }
+        let decoded = frame_bytes(bytes).and_then(|size| {
+            let (frame, rest) = bytes.split_at_checked(size)?;
+            let frame = match *frame.get(LENGTH_BYTES)? {
+                REQUEST | TOKEN_REQUEST => Frame::Request(Request::decode(frame)?),
+                REPLY => Frame::Reply(Reply::decode(frame)?),
+                MESSAGE => Frame::Message(postcard::from_bytes(&frame[LENGTH_BYTES + 1..]).ok()?),
+                _ => return None,
+            };
+            self.0 = rest;
+            Some(frame)
+        });
+        Some(decoded.ok_or(FrameError::Malformed))
+    }
+}

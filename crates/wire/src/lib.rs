@@ -1,0 +1,34 @@
+//! What Tidemark's processes say to each other, and how it is framed.
+//!
+//! Requests and replies have a fixed layout that is read in place. Everything else is a
+//! [`Message`], encoded with postcard. State machines write to [`Links`] and are handed [`Event`]s,
+//! so the same code runs over real sockets and in the simulator.
+
+mod bundle;
+mod frame;
+mod links;
+mod mark;
+mod message;
+pub mod net;
+mod readings;
+mod token;
+pub mod trunk;
+mod view;
+
+pub use bundle::{Bundle, Strand, Strands};
+pub use frame::{
+    Frame, FrameError, Frames, MAX_FRAME_BYTES, MAX_REQUEST_BYTES, Outcome, Reply, Request,
+    TokenClaim, whole_frames,
+};
+pub use links::{Action, Event, Link, Links, Trust};
+pub use mark::{Mark, Show, Verdict};
+pub use message::{
+    BackupAsk, BackupPart, Beat, ClusterStatus, Deletions, Detour, DiskOrigin, Join, Message,
+    Pulse, Release, RestoreStep, ShardReport, ShardState, ShardStatus, Stage, WorkerStatus,
+};
+pub use readings::{Latencies, Readings};
+pub use token::{BadToken, Token, TokenKey};
+pub use view::{
+    Change, Copies, Feed, Heir, Layout, Member, Node, Outline, Phase, Placement, Restore,
+    RestoreId, Revision, Settings, Step, View, WorkerId, even_share,
+};

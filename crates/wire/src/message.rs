@@ -1,0 +1,383 @@
+//! Every message but requests and replies. New variants and fields go at the end.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidemark_dpr::{
+    ClientId, ClusterId, Incarnation, NodeId, Position, Report, SessionId, ShardId, Tenure, Time,
+    Version, WorldLine,
+};
+use tidemark_log::{Ack, CopyStatus, Job};
+
+use crate::{
+    Bundle, Feed, Mark, Member, Outline, Phase, Placement, Readings, RestoreId, Revision, Settings,
+    Show, Verdict, WorkerId,
+};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Message {
+    // A client to a worker.
+    /// First on every link. `client` is random, and names the client's slots.
+    Hello {
+        client: ClientId,
+        cluster: Option<ClusterId>,
+    },
+    /// Asks for the feed, and a `Confirmed` several times a second while the feed is live.
+    Subscribe,
+    /// Asks for word that the feed has everything announced to anyone before this was sent.
+    /// The numbers on one link grow, from 1.
+    Confirm(u64),
+    Release(Vec<Release>),
+    /// The large reply to this client's request has arrived, so its slot need not keep it.
+    Received {
+        shard: ShardId,
+        slot: u16,
+        serial: u64,
+    },
+
+    // A worker to a client.
+    /// Answers every `Confirm` up to this number.
+    Confirmed(u64),
+
+    // A coordinator to a worker, and a worker to a client.
+    Feed(Feed),
+    /// Why this process will not be served.
+    Refused(String),
+
+    // A worker to a coordinator.
+    /// First on every link. A standby keeps it until it leads.
+    Join(Join),
+    Pulse(Pulse),
+
+    // A coordinator to a worker.
+    /// The sender has led since this revision. An `Outline` follows.
+    Lead(Revision),
+    /// The coordinator still led after this beat arrived, and has sent everything that it knew.
+    Grant(Beat),
+    /// Some shard has opened this version, or a session waits for the one before. All should open it.
+    Highest(WorldLine, Version),
+    /// This world-line is about to end. Stop, and persist everything, so that it can be spared.
+    Flush(WorldLine),
+
+    // A shard's owner to the keeper of a copy, and back.
+    /// The revision is that of the view in which the owner saw that the keeper has a copy.
+    Job(ShardId, Revision, Job),
+    Ack(ShardId, Ack),
+
+    // An operator to a coordinator, and back. Each gets `Status` or `Refused`.
+    GetStatus,
+    SetDraining(NodeId, bool),
+    Status(Box<ClusterStatus>),
+
+    // A backup to a shard's owner, and back. An owner that cannot go on says `Refused`.
+    BackupAsk(BackupAsk),
+    BackupPart(ShardId, BackupPart),
+
+    // A leader to a worker that joins, and back.
+    /// The feed starts here, for a worker that can fill it in.
+    Outline(Outline),
+    /// It could not. Its feed will start with the whole view.
+    GetView,
+
+    /// A supervisor to a coordinator. It gets `Refused`, or a `Status` with only this node's workers
+    /// and the few shards that are worst off, which is enough to judge health by.
+    GetHealth(NodeId),
+
+    /// A client to the worker that feeds it.
+    Readings(Box<Readings>),
+    /// A restore to a coordinator. It gets `Status` or `Refused`, and the view shows the outcome.
+    Restore(RestoreId, RestoreStep),
+    /// A restore to a worker, after `Hello`: run its requests only while the view names it.
+    Restoring(RestoreId),
+
+    /// A worker's lifeline to every coordinator: its process runs, though its event loop may not.
+    /// Or a [supervisor's](WorkerId::supervisor): its machine runs, and it will replace what dies.
+    Alive(WorkerId),
+    /// The leader to a worker: a beat has arrived, but its grant will be late or will not come.
+    /// A relay to a lifeline: a coordinator has had its sign.
+    Noted,
+
+    /// A worker whose leader does not answer, to the other coordinators.
+    Detour(Detour),
+    /// A standby passes that on.
+    Detoured(Detour),
+
+    /// A worker to a relay, first on the link: carry the rest to this coordinator.
+    Via(SocketAddr),
+    /// The relay will, as soon as that coordinator answers it.
+    Relaying,
+    /// A relay to a coordinator, and back.
+    Bundle(Bundle),
+    /// A relay or a worker to a coordinator, which sends it straight back.
+    Echo(Time),
+
+    /// A leader that is stopping, to the standbys: this revision was its last, so they need not wait.
+    Resigned(Revision),
+    /// A worker that is stopping, to the owners of the shards whose copies it holds.
+    Stopping,
+
+    /// A coordinator to a worker of a witness, and back.
+    Show(Show),
+    Verdict(Show, Verdict),
+
+    /// A worker to the leader: it would like to delete these files.
+    AskToDelete(Deletions),
+    /// The part of that which is proved to be safe.
+    MayDelete(Deletions),
+
+    /// A client to the worker that feeds it: a session waits for this version to commit. It is only
+    /// a hint, and may be lost.
+    Awaited(WorldLine, Version),
+}
+
+/// Files that a worker no longer needs. Each revision is that of its view when it first found so,
+/// and only what a shard's owner has said since seeing that revision counts as proof.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Deletions {
+    /// Copies that may go once their shard has its full number elsewhere.
+    pub copies: Vec<(ShardId, Revision)>,
+    /// Dead workers' spools, which may go once every shard has been loaded.
+    pub spools: Option<Revision>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RestoreStep {
+    /// Serve this restore and nobody else, not even an earlier restore.
+    Close,
+    /// The cluster has no keys but a restore's, so the next restore may delete them.
+    Fill,
+    /// Serve everyone again.
+    Open,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum BackupAsk {
+    /// Asks for a `Block` for each version sealed from now on, while these two stay as they are.
+    Begin(ShardId, WorldLine, Tenure),
+    /// Asks for the next `Chunk`, of this many steps of the snapshot.
+    Next(ShardId, u8),
+    Finish(ShardId),
+    /// This many more bytes of effects have arrived on the link.
+    Received(usize),
+}
+
+/// The chunks, and then the blocks up to any version at or after the end, give that version's state.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum BackupPart {
+    Chunk(Bytes),
+    Block(Version, Bytes),
+    /// The front of the next chunk or block on the link, which is too long to send at once.
+    Piece(Bytes),
+    /// There are no more chunks, and they show no write of a version after this.
+    Ended(Version),
+    /// Every version sealed between `Begin` and `Finish` has been sent.
+    Finished,
+}
+
+impl BackupPart {
+    /// The receiver must acknowledge these bytes.
+    pub fn effects_mut(&mut self) -> Option<&mut Bytes> {
+        match self {
+            BackupPart::Chunk(bytes) | BackupPart::Block(_, bytes) | BackupPart::Piece(bytes) => {
+                Some(bytes)
+            }
+            BackupPart::Ended(_) | BackupPart::Finished => None,
+        }
+    }
+}
+
+/// A token session's next request has shown that the reply to this write arrived.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Release {
+    pub worldline: WorldLine,
+    pub shard: ShardId,
+    pub session: SessionId,
+    pub number: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Join {
+    pub worker: WorkerId,
+    pub member: Member,
+    /// How many workers its node runs.
+    pub node_workers: u16,
+    /// Earlier processes that its supervisor saw exit, whose leases need not be waited out.
+    pub dead: Vec<Incarnation>,
+    /// Whether its node's disk held no shard when it started.
+    pub is_blank: bool,
+    pub disk: DiskOrigin,
+    /// The cluster that it has heard from, and the newest revision that it heard.
+    pub seen: Option<(ClusterId, Revision)>,
+    /// The newest mark that it knows its node to have. Unlike `seen`, this outlives the process.
+    pub mark: Option<Mark>,
+    /// The tenures of its dead predecessor whose uncommitted versions it has, every one.
+    pub tails: Vec<(ClusterId, ShardId, Tenure)>,
+}
+
+/// Where a node's disk comes from.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskOrigin {
+    /// The cluster that its label or its files name.
+    pub cluster: Option<ClusterId>,
+    /// It is a copy of the disk of a node that ran at another address, and may still.
+    pub is_copy: bool,
+    /// Its shards, if it has no label. They are then the only sign of whose disk it is.
+    pub unlabelled: Vec<ShardId>,
+}
+
+/// A request for a lease, which the grant repeats. The lease runs from `sent`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Beat {
+    pub number: u64,
+    pub sent: Time,
+    /// A client is waiting for the grant, to have its view confirmed.
+    pub is_urgent: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pulse {
+    /// The worker has left every earlier world-line. The versions below belong to this one.
+    pub worldline: WorldLine,
+    /// The revision of its view.
+    pub revision: Revision,
+    pub beat: Option<Beat>,
+    /// The highest version that any of its shards has open.
+    pub highest: Version,
+    pub reports: Vec<ShardReport>,
+    /// After a `Flush`: everything that it will ever run in this world-line has been reported.
+    pub is_flushed: bool,
+    /// It is shutting down, and wants no more shards.
+    pub is_stopping: bool,
+    /// Sent now and then, and whenever a shard's stage changes.
+    pub states: Vec<ShardState>,
+    /// Sent with `states`: the rehearsals that are over, with what each loaded unless it failed.
+    /// A shard that is out of service and still in this worker's memory counts as rehearsed.
+    pub rehearsed: Option<Vec<(ShardId, Option<Position>)>>,
+    /// Sent with `states`: a number that changes while its loads and rehearsals make progress.
+    pub work_done: Option<u64>,
+    /// The sum of what its clients have sent since it last gave one.
+    pub readings: Option<Box<Readings>>,
+    /// The highest version that one of its clients has waited for.
+    pub awaited: Version,
+    /// How busy it was during the last version, in small requests a second.
+    pub load_per_s: u64,
+    /// A copy that commits do not wait for is falling behind the others.
+    pub is_copy_behind: bool,
+}
+
+/// The part of a [`Pulse`] that commits wait for. It may come late, twice or out of order.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Detour {
+    pub worker: WorkerId,
+    pub incarnation: Incarnation,
+    pub worldline: WorldLine,
+    pub highest: Version,
+    pub reports: Vec<ShardReport>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardReport {
+    pub shard: ShardId,
+    pub tenure: Tenure,
+    pub report: Report,
+}
+
+/// A shard as its owner sees it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardState {
+    pub shard: ShardId,
+    pub tenure: Tenure,
+    pub stage: Stage,
+    pub version: Version,
+    pub uncommitted_bytes: u64,
+    /// How long a sealed version has waited for the disks, with nothing else persisted meanwhile.
+    pub stalled_for: Duration,
+    /// It refuses writes, since too few of its disks take any.
+    pub is_read_only: bool,
+    pub copies: Vec<CopyStatus>,
+    /// The copies that can recover the committed position.
+    pub holders: Vec<NodeId>,
+    /// This retiring copy holds nothing that the others lack.
+    pub retired: Option<NodeId>,
+    pub keys: u64,
+    pub memory_bytes: u64,
+    /// The part of `memory_bytes` that receipts take.
+    pub receipt_bytes: u64,
+    pub disk_bytes: u64,
+    /// Since this owner loaded it.
+    pub operations: u64,
+    /// How many of those a rollback has undone.
+    pub undone_operations: u64,
+    /// How much work it is, in units of about a cache miss, once it has served long enough to say.
+    pub effort_per_s: Option<u64>,
+    /// A backup is reading it, and would have to start again if any shard changed hands.
+    pub is_tapped: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Stage {
+    #[default]
+    Loading,
+    /// Why this node cannot recover the committed position.
+    Unloadable(String),
+    /// Ready to serve, once the coordinator has recorded that it does.
+    Loaded,
+    Serving,
+    /// It has stopped for good, and everything that it ran is committed.
+    Released,
+    /// Released, and its files are closed, so another worker of the node may have them.
+    Vacated,
+    /// Its owner has died. The successor is persisting what it had run, and will then release it.
+    Adopted,
+    /// That cannot be done in time, so there must be a rollback.
+    Abandoned,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterStatus {
+    /// Every shard serves and has its full number of copies.
+    pub healthy: bool,
+    pub worldline: WorldLine,
+    pub settings: Settings,
+    /// The node of the coordinator that leads.
+    pub leader: NodeId,
+    pub draining: Vec<NodeId>,
+    pub workers: Vec<WorkerStatus>,
+    pub shards: Vec<ShardStatus>,
+    /// Since this coordinator began to lead.
+    pub readings: Readings,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WorkerStatus {
+    pub worker: WorkerId,
+    pub member: Member,
+    pub is_up: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardStatus {
+    pub shard: ShardId,
+    pub worker: WorkerId,
+    pub placement: Placement,
+    pub version: Version,
+    pub persisted: Version,
+    pub committed: Version,
+    /// The owner's last word, if it has spoken in this tenure.
+    pub state: Option<ShardState>,
+    /// What is wrong, in words, if anything is.
+    pub problem: Option<String>,
+    /// Whether a sound shard is passing to another worker of its node, which only delays requests.
+    pub is_migrating: bool,
+}
+
+impl ShardStatus {
+    /// Whether the coordinator and the shard's owner agree that it is in service.
+    pub fn serves(&self) -> bool {
+        let is_serving = self.placement.phase == Phase::Serving
+            && self.state.as_ref().is_some_and(|state| state.stage == Stage::Serving);
+        is_serving || self.is_migrating
+    }
+}

@@ -1,0 +1,161 @@
+//! The first bytes of every link: each end shows that it speaks this protocol and knows a secret.
+//!
+//! ```text
+//! both ends   magic, version, nonce     the dialler adds the trust it wants and the secret it holds
+//! dialler     proof
+//! listener    verdict, proof
+//! ```
+//!
+//! A proof is a keyed hash of both greetings and the prover's side, so it cannot be replayed or
+//! reflected. The listener proves last, and so gives a stranger nothing to guess against. Every
+//! step has a fixed size, so a stranger cannot make it set memory aside either.
+
+use rand::Rng;
+use zerocopy::little_endian::U16;
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
+
+use super::{Security, os_rng};
+use crate::Trust;
+
+const MAGIC: [u8; 8] = *b"TIDEMARK";
+/// Raised by any change that an older process would misread.
+const PROTOCOL_VERSION: u16 = 4;
+const PROOF_BYTES: usize = blake3::OUT_LEN;
+const ADMITTED: u8 = 1;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub(super) enum Refusal {
+    #[error("it does not speak Tidemark's native protocol; check the port, and TLS at both ends")]
+    Stranger,
+    #[error("it speaks protocol {0} and this process {PROTOCOL_VERSION}; upgrade the older one")]
+    Version(u16),
+    #[error("it does not know the {0}")]
+    Unproved(&'static str),
+    #[error("it refused our {0}; give this process the cluster's")]
+    Refused(&'static str),
+}
+
+/// The secrets, hashed. `None` is an open door.
+#[derive(Clone, Copy)]
+pub(super) struct Keys {
+    client: Option<[u8; 32]>,
+    peer: Option<[u8; 32]>,
+}
+
+impl Keys {
+    pub fn new(security: &Security) -> Keys {
+        let key = |secret: &String| blake3::derive_key("tidemark link 1", secret.as_bytes());
+        let client = security.password.as_ref().map(key);
+        Keys { client, peer: security.peer_secret.as_ref().map(key).or(client) }
+    }
+
+    fn get(&self, is_peer: bool) -> Option<[u8; 32]> {
+        if is_peer { self.peer } else { self.client }
+    }
+}
+
+#[derive(Clone, Copy, FromBytes, IntoBytes, KnownLayout, Immutable)]
+#[repr(C)]
+struct Greeting {
+    magic: [u8; 8],
+    version: U16,
+    wants_peer: u8,
+    /// A peer's secret is good for a client's trust too.
+    holds_peer: u8,
+    nonce: [u8; 32],
+}
+
+impl Greeting {
+    fn proves_peer_secret(&self) -> bool {
+        self.wants_peer != 0 || self.holds_peer != 0
+    }
+}
+
+pub(super) struct Handshake {
+    keys: Keys,
+    is_dialler: bool,
+    ours: Greeting,
+    theirs: Option<Greeting>,
+    received: Vec<u8>,
+}
+
+impl Handshake {
+    /// `dial_as` is `None` for the listener. Appends this end's greeting to `out`.
+    pub fn start(keys: Keys, dial_as: Option<Trust>, out: &mut Vec<u8>) -> Handshake {
+        let is_dialler = dial_as.is_some();
+        let ours = Greeting {
+            magic: MAGIC,
+            version: PROTOCOL_VERSION.into(),
+            wants_peer: (dial_as == Some(Trust::Peer)).into(),
+            holds_peer: (is_dialler && keys.client.is_none() && keys.peer.is_some()).into(),
+            nonce: os_rng().random(),
+        };
+        out.extend_from_slice(ours.as_bytes());
+        Handshake { keys, is_dialler, ours, theirs: None, received: Vec::new() }
+    }
+
+    /// How many more bytes the next step takes. What follows them may not be the handshake's.
+    pub fn wanted(&self) -> usize {
+        let step = match self.theirs {
+            None => size_of::<Greeting>(),
+            Some(_) => PROOF_BYTES + usize::from(self.is_dialler),
+        };
+        step - self.received.len()
+    }
+
+    /// Takes at most [`wanted`](Self::wanted) bytes. Returns the dialler's trust once it is over.
+    pub fn receive(&mut self, bytes: &[u8], out: &mut Vec<u8>) -> Result<Option<Trust>, Refusal> {
+        self.received.extend_from_slice(bytes);
+        if self.theirs.is_none() && self.received.iter().zip(&MAGIC).any(|(a, b)| a != b) {
+            return Err(Refusal::Stranger);
+        }
+        if self.wanted() > 0 {
+            return Ok(None);
+        }
+        let step = std::mem::take(&mut self.received);
+        let Some(theirs) = self.theirs else { return self.greet(&step, out).map(|()| None) };
+        let dialler = if self.is_dialler { self.ours } else { theirs };
+        let (wants_peer, proves_peer) = (dialler.wants_peer != 0, dialler.proves_peer_secret());
+        let secret = if proves_peer { "peer secret" } else { "password" };
+        // Comparing a hash takes the same time wherever it differs.
+        let is_proved = self.proof(theirs, !self.is_dialler) == step[step.len() - PROOF_BYTES..];
+        if self.is_dialler {
+            if step[0] != ADMITTED {
+                return Err(Refusal::Refused(secret));
+            }
+            if !is_proved && self.keys.get(proves_peer).is_some() {
+                return Err(Refusal::Unproved(secret));
+            }
+        } else if is_proved || self.keys.get(wants_peer).is_none() {
+            out.push(ADMITTED);
+            out.extend_from_slice(self.proof(theirs, false).as_bytes());
+        } else {
+            out.extend_from_slice(&[0; 1 + PROOF_BYTES]);
+            return Err(Refusal::Unproved(secret));
+        }
+        Ok(Some(if wants_peer { Trust::Peer } else { Trust::Client }))
+    }
+
+    fn greet(&mut self, step: &[u8], out: &mut Vec<u8>) -> Result<(), Refusal> {
+        let theirs = Greeting::read_from_bytes(step).expect("a step has its exact size");
+        if theirs.version != PROTOCOL_VERSION {
+            return Err(Refusal::Version(theirs.version.get()));
+        }
+        // TCP lets a socket that dials a vacant local port connect to itself.
+        if theirs.nonce == self.ours.nonce {
+            return Err(Refusal::Stranger);
+        }
+        self.theirs = Some(theirs);
+        if self.is_dialler {
+            out.extend_from_slice(self.proof(theirs, true).as_bytes());
+        }
+        Ok(())
+    }
+
+    fn proof(&self, theirs: Greeting, is_by_dialler: bool) -> blake3::Hash {
+        let greetings = if self.is_dialler { [self.ours, theirs] } else { [theirs, self.ours] };
+        let key = self.keys.get(greetings[0].proves_peer_secret()).unwrap_or_default();
+        let mut hasher = blake3::Hasher::new_keyed(&key);
+        hasher.update(&[is_by_dialler.into()]).update(greetings.as_bytes()).finalize()
+    }
+}

@@ -1,0 +1,18 @@
+//! The real network and the real clock, for the drivers of Tidemark's state machines.
+//!
+//! A [`Hub`] carries one thread's [`Links`](crate::Links) over TCP. A busy turn of its loop costs
+//! one wait, one read for each link with news, and one write for each link with output.
+
+mod clock;
+mod connection;
+mod handshake;
+mod hub;
+mod os;
+mod security;
+mod stream;
+
+pub use clock::Clock;
+pub use hub::Hub;
+pub use os::{Readiness, listen, os_rng, resend_early};
+pub use security::{Security, TlsFiles};
+pub use stream::{Stream, Tls};

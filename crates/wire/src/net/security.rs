@@ -1,0 +1,44 @@
+//! What a process knows that lets it in, and keeps others out.
+
+use std::fmt;
+use std::path::PathBuf;
+
+/// The default has no secrets and no TLS: anyone who can connect may do anything.
+#[derive(Clone, Default, PartialEq, Eq)]
+pub struct Security {
+    /// Known to the cluster's own processes and its operators. If unset, `password` stands in for
+    /// it, so that claiming to be a peer is never a way round the password.
+    pub peer_secret: Option<String>,
+    /// Known to whoever may read and write data.
+    pub password: Option<String>,
+    /// Without it the secrets are proved and never sent, but data travels in the clear.
+    pub tls: Option<TlsFiles>,
+}
+
+impl fmt::Debug for Security {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let redacted = |secret: &Option<String>| secret.as_ref().map(|_| "<secret>");
+        f.debug_struct("Security")
+            .field("peer_secret", &redacted(&self.peer_secret))
+            .field("password", &redacted(&self.password))
+            .field("tls", &self.tls)
+            .finish()
+    }
+}
+
+/// PEM files. Addresses change, so a certificate names the service: it must be signed by `ca`, and
+/// have the DNS name `tidemark` among its subject alternative names.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct TlsFiles {
+    pub ca: PathBuf,
+    /// Read only by a process that listens, as is `key`.
+    pub cert: PathBuf,
+    pub key: PathBuf,
+}
+
+impl TlsFiles {
+    /// All that a client needs.
+    pub fn trusting(ca: impl Into<PathBuf>) -> TlsFiles {
+        TlsFiles { ca: ca.into(), ..TlsFiles::default() }
+    }
+}

@@ -1,0 +1,268 @@
+//! A session written out as printable text, with a MAC so that any gateway can trust it.
+//!
+//! A gateway reads one and writes one for every command, so neither allocates for an ordinary session.
+
+use std::fmt;
+use std::time::Duration;
+
+use base64_simd::{AsOut, URL_SAFE_NO_PAD as BASE64};
+use serde::{Deserialize, Serialize};
+use siphasher::sip128::SipHasher24;
+use tidemark_dpr::{Edge, Now, Session, SessionId, ShardId, Stamp, Version, WallTime, WorldLine};
+
+/// A [`Head`], its spans, a stamp, and a SipHash of them all.
+const FORMAT: u8 = 2;
+/// The first release's tokens had no stamp, and a BLAKE3 hash.
+const UNSTAMPED_FORMAT: u8 = 1;
+const MAC_BYTES: usize = 16;
+/// The most that a span takes, and that everything else does, with every number at its largest.
+const MAX_SPAN_BYTES: usize = 33;
+const MAX_OTHER_BYTES: usize = 92;
+const STACK_BUFFER_BYTES: usize = 256;
+
+/// Drawn when the cluster is founded, so a token is good in no other cluster.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TokenKey(pub [u8; 32]);
+
+impl fmt::Debug for TokenKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("TokenKey(secret)")
+    }
+}
+
+impl TokenKey {
+    /// What a native client with only the password is given instead. Such clients can hand sessions
+    /// to each other with it, but no gateway accepts what it signs.
+    pub fn for_clients(&self) -> TokenKey {
+        TokenKey(blake3::derive_key("tidemark native clients' token key", &self.0))
+    }
+
+    /// The first byte is the format. It is signed too, so neither kind of MAC passes for the other.
+    #[inline]
+    fn mac(&self, bytes: &[u8]) -> [u8; MAC_BYTES] {
+        if bytes.first() == Some(&UNSTAMPED_FORMAT) {
+            let hash = blake3::keyed_hash(&self.0, bytes);
+            return *hash.as_bytes().first_chunk().expect("a hash is longer");
+        }
+        let key = self.0.first_chunk().expect("the key is longer");
+        SipHasher24::new_with_key(key).hash(bytes).as_bytes()
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BadToken {
+    #[error("the token is damaged, forged or from another cluster")]
+    Invalid,
+    #[error("the session has been idle for longer than the cluster's session TTL")]
+    Expired,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Token {
+    pub session: Session,
+    /// For every attempt at the session's next request.
+    pub stamp: Stamp,
+    /// The shard and number of the last request, if that was a write and so left a receipt.
+    pub receipt: Option<(ShardId, u64)>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Head {
+    format: u8,
+    id: SessionId,
+    worldline: WorldLine,
+    issued: u64,
+    made: WallTime,
+    receipt: Option<(ShardId, u64)>,
+    /// How many spans follow.
+    spans: usize,
+}
+
+/// Operations from here on, shard, version's step up, and the age of its reply at `made`.
+type Span = (u64, ShardId, u64, u64);
+
+impl Token {
+    /// Writes out `session` as of `now`.
+    pub fn encode(
+        session: &Session,
+        receipt: Option<(ShardId, u64)>,
+        stamp: Stamp,
+        key: &TokenKey,
+        now: Now,
+    ) -> String {
+        let own = |text: &[u8]| String::from_utf8_lossy(text).into_owned();
+        Token::encode_for(session, receipt, stamp, key, now, own)
+    }
+
+    /// The same, but only lends the text to `reader`.
+    #[inline]
+    pub fn encode_for<R>(
+        session: &Session,
+        receipt: Option<(ShardId, u64)>,
+        stamp: Stamp,
+        key: &TokenKey,
+        now: Now,
+        reader: impl FnOnce(&[u8]) -> R,
+    ) -> R {
+        let (id, worldline, issued) = (session.id(), session.worldline(), session.issued());
+        let spans = session.spans(now.time);
+        let (count, made) = (spans.len(), now.wall);
+        let head = Head { format: FORMAT, id, worldline, issued, made, receipt, spans: count };
+        with_buffer(MAX_OTHER_BYTES + count * MAX_SPAN_BYTES, |bytes| {
+            let (mut length, mut previous) = (put(&head, bytes), 0);
+            for (first, Edge { shard, version }, age) in spans {
+                let step = version.0.wrapping_sub(std::mem::replace(&mut previous, version.0));
+                let span: Span = (issued - first, shard, step, age.as_millis() as u64);
+                length += put(&span, &mut bytes[length..]);
+            }
+            length += put(&stamp, &mut bytes[length..]);
+            let mac = key.mac(&bytes[..length]);
+            bytes[length..][..MAC_BYTES].copy_from_slice(&mac);
+            let signed = &bytes[..length + MAC_BYTES];
+            with_buffer(BASE64.encoded_length(signed.len()), |text| {
+                reader(BASE64.encode(signed, text.as_out()))
+            })
+        })
+    }
+
+    #[inline]
+    pub fn decode(text: &[u8], key: &TokenKey, ttl: Duration, now: Now) -> Result<Token, BadToken> {
+        with_buffer(BASE64.estimated_decoded_length(text.len()), |bytes| {
+            let bytes = BASE64.decode(text, bytes.as_out()).map_err(|_| BadToken::Invalid)?;
+            let (body, mac) = bytes.split_last_chunk().ok_or(BadToken::Invalid)?;
+            // One wide comparison, so that timing does not show how much of a guess was right.
+            if u128::from_le_bytes(*mac) != u128::from_le_bytes(key.mac(body)) {
+                return Err(BadToken::Invalid);
+            }
+            Token::read(body, ttl, now)
+        })
+    }
+
+    /// Native clients sign tokens too, so a good MAC does not show that the numbers are honest.
+    #[inline]
+    fn read(mut body: &[u8], ttl: Duration, now: Now) -> Result<Token, BadToken> {
+        let head: Head = take(&mut body).ok_or(BadToken::Invalid)?;
+        let idle = Duration::from_millis(now.wall.0.saturating_sub(head.made.0));
+        let (mut version, mut missing) = (Version(0), head.spans);
+        let spans = (0..head.spans).map_while(|_| {
+            let (later, shard, step, age_ms): Span = take(&mut body)?;
+            (later < head.issued.min(u32::MAX.into())).then(|| {
+                (version.0, missing) = (version.0.wrapping_add(step), missing - 1);
+                (head.issued - later, Edge { shard, version }, Duration::from_millis(age_ms) + idle)
+            })
+        });
+        let session = Session::restore(head.id, head.worldline, head.issued, spans, now.time);
+        let stamp = match head.format {
+            FORMAT => take(&mut body),
+            UNSTAMPED_FORMAT => Some(Stamp::of_first_release(head.made)),
+            _ => None,
+        };
+        let is_possible = missing == 0 && head.issued < u64::MAX / 2;
+        let stamp = stamp.filter(|_| is_possible).ok_or(BadToken::Invalid)?;
+        if idle > ttl {
+            return Err(BadToken::Expired);
+        }
+        Ok(Token { session, stamp, receipt: head.receipt })
+    }
+}
+
+/// Lends a buffer of at least `length` bytes, from the stack if it is short.
+#[inline(always)]
+fn with_buffer<R>(length: usize, borrower: impl FnOnce(&mut [u8]) -> R) -> R {
+    let (mut short, mut long) = ([0; STACK_BUFFER_BYTES], Vec::new());
+    borrower(if length <= short.len() {
+        &mut short
+    } else {
+        long.resize(length, 0);
+        &mut long
+    })
+}
+
+/// Returns how many bytes the value took.
+#[inline]
+fn put(value: &impl Serialize, bytes: &mut [u8]) -> usize {
+    postcard::serialize_with_flavor(value, Cursor { bytes, at: 0 }).expect("it has room")
+}
+
+/// Postcard's own writer makes a call to copy each number.
+struct Cursor<'a> {
+    bytes: &'a mut [u8],
+    at: usize,
+}
+
+impl postcard::ser_flavors::Flavor for Cursor<'_> {
+    type Output = usize;
+
+    #[inline(always)]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        *self.bytes.get_mut(self.at).ok_or(postcard::Error::SerializeBufferFull)? = byte;
+        self.at += 1;
+        Ok(())
+    }
+
+    #[inline(always)]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        bytes.iter().try_for_each(|&byte| self.try_push(byte))
+    }
+
+    #[inline(always)]
+    fn finalize(self) -> postcard::Result<usize> {
+        Ok(self.at)
+    }
+}
+
+#[inline]
+fn take<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Option<T> {
+    let value;
+    (value, *bytes) = postcard::take_from_bytes(bytes).ok()?;
+    Some(value)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const KEY: TokenKey = TokenKey([3; 32]);
+
+    fn head(format: u8, issued: u64, spans: usize) -> Head {
+        let (id, worldline) = (SessionId(1), WorldLine(1));
+        Head { format, id, worldline, issued, made: WallTime(0), receipt: None, spans }
+    }
+
+    fn decode(body: &[u8], mac: [u8; MAC_BYTES]) -> Result<(), BadToken> {
+        let text = BASE64.encode_to_string([body, &mac].concat());
+        Token::decode(text.as_bytes(), &KEY, Duration::MAX, Now::default()).map(drop)
+    }
+
+    #[test]
+    fn a_signed_token_that_no_session_could_have_made_is_refused() {
+        let decode = |issued, later, spans| {
+            let span: Span = (later, ShardId(0), 1, 0);
+            let body = postcard::to_stdvec(&(head(FORMAT, issued, spans), span, Stamp(1))).unwrap();
+            decode(&body, KEY.mac(&body))
+        };
+        assert_eq!(decode(5, 4, 1), Ok(()));
+        for (issued, later, spans) in [(5, 5, 1), (5, 6, 1), (u64::MAX, 0, 1), (5, 4, usize::MAX)] {
+            assert_eq!(decode(issued, later, spans), Err(BadToken::Invalid));
+        }
+    }
+
+    #[test]
+    fn only_the_first_release_signs_with_blake3() {
+        let outcomes = [UNSTAMPED_FORMAT, FORMAT].map(|format| {
+            let body = postcard::to_stdvec(&(head(format, 0, 0), Stamp(1))).unwrap();
+            decode(&body, *blake3::keyed_hash(&KEY.0, &body).as_bytes().first_chunk().unwrap())
+        });
+        assert_eq!(outcomes, [Ok(()), Err(BadToken::Invalid)]);
+    }
+
+    #[test]
+    fn the_largest_numbers_fit_their_bounds() {
+        let (most, shard) = (u64::MAX, ShardId(u16::MAX));
+        let (worldline, made, receipt) = (WorldLine(u32::MAX), WallTime(most), Some((shard, most)));
+        let head = Head { worldline, made, receipt, ..head(FORMAT, most, usize::MAX) };
+        let (span, bytes): (Span, _) = ((most, shard, most, most), &mut [0; 256]);
+        assert_eq!(put(&(head, Stamp(most)), bytes) + MAC_BYTES, MAX_OTHER_BYTES);
+        assert_eq!(put(&span, bytes), MAX_SPAN_BYTES);
+    }
+}

@@ -1,0 +1,321 @@
+//! The cluster as the coordinator last recorded it, and the feed that keeps copies up to date.
+//!
+//! The coordinator feeds the workers, and each worker feeds the clients that subscribe to it, so
+//! the coordinator's work does not grow with the number of clients.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use tidemark_dpr::{
+    ClusterId, Cut, Frontier, Incarnation, NodeId, Position, Recovery, ShardId, Tenure, WorldLine,
+};
+
+use crate::TokenKey;
+
+/// Counts the coordinators' writes to their store. Of two views, the higher revision is the newer.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Revision(pub u64);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct WorkerId {
+    pub node: NodeId,
+    pub index: u16,
+}
+
+impl WorkerId {
+    /// The name under which a node's supervisor gives signs of life. No worker has it.
+    pub fn supervisor(node: NodeId) -> WorkerId {
+        WorkerId { node, index: u16::MAX }
+    }
+}
+
+impl fmt::Display for WorkerId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "worker {} of node {}", self.index, self.node)
+    }
+}
+
+/// What every process of the cluster must agree on.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Settings {
+    pub shards: usize,
+    /// How many nodes' disks hold a version before it counts as persisted.
+    pub copies: usize,
+    pub max_loss: Duration,
+    pub session_ttl: Duration,
+    /// How long a worker may answer after it last asked the coordinator and was granted leave.
+    pub lease: Duration,
+}
+
+impl Settings {
+    /// How many nodes keep each log. The spare third means that one slow disk delays nothing.
+    pub fn full_copies(&self) -> usize {
+        if self.copies == 1 { 1 } else { self.copies + 1 }
+    }
+
+    /// How long receipts and recovery cuts are kept: a session's life, and a margin for gateways'
+    /// clocks and for a request that is under way as its token expires.
+    pub fn retention(&self) -> Duration {
+        self.session_ttl + self.session_ttl.clamp(Duration::from_secs(10), Duration::from_secs(600))
+    }
+}
+
+/// The process that now stands for a worker.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    pub address: SocketAddr,
+    pub incarnation: Incarnation,
+}
+
+impl Member {
+    /// The address of its node's first worker. The others listen on the ports that follow.
+    pub fn node_address(&self, worker: WorkerId) -> SocketAddr {
+        SocketAddr::new(self.address.ip(), self.address.port().wrapping_sub(worker.index))
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Node {
+    /// By index. `None` is a worker that has not joined yet.
+    pub workers: Vec<Option<Member>>,
+    /// Its shards and copies are moving away, and none will be given to it.
+    pub is_draining: bool,
+}
+
+pub type Copies = SmallVec<[NodeId; 4]>;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Placement {
+    pub owner: NodeId,
+    pub tenure: Tenure,
+    pub phase: Phase,
+    /// The nodes that keep the shard's log. The owner is one of them.
+    pub copies: Copies,
+    /// One of `copies` that no longer counts. It keeps its files until the rest hold everything.
+    pub retiring: Option<NodeId>,
+    /// The nodes on which it has been shifted, each with the worker that has it now.
+    pub shifted: Vec<WorkerId>,
+    pub heir: Option<Heir>,
+}
+
+impl Placement {
+    /// A shard's first placement, on the first of `copies`.
+    pub fn new(copies: Copies, phase: Phase) -> Placement {
+        let (owner, tenure, shifted) = (copies[0], Tenure(1), Vec::new());
+        Placement { owner, tenure, phase, copies, retiring: None, shifted, heir: None }
+    }
+}
+
+/// Another worker of the owner's node, to which the shard is about to be shifted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Heir {
+    pub index: u16,
+    /// A committed position, for it to load ahead of time.
+    pub position: Position,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Phase {
+    /// Out of service, frozen at the cut. The owner is to recover this position from its disk.
+    Loading(Position),
+    Serving,
+    /// The owner is to stop, see everything committed and held by the next owner, and say so.
+    Leaving {
+        to: NodeId,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Layout {
+    /// How many nodes the cluster began with. It fixes where shards start on each node.
+    pub founders: usize,
+    pub nodes: BTreeMap<NodeId, Node>,
+    pub shards: Vec<Placement>,
+}
+
+/// How many of `items` fall to part `index` of `parts`, when item `i` goes to `i * parts / items`.
+pub fn even_share(items: usize, parts: usize, index: usize) -> usize {
+    ((index + 1) * items).div_ceil(parts) - (index * items).div_ceil(parts)
+}
+
+impl Layout {
+    /// The one worker of `node` that may write the shard's files, as owner or as keeper of a copy.
+    ///
+    /// Founders get runs of consecutive shards and split them into runs among their workers, so
+    /// that shards which share a realm share a fate. A shard stays there until it is shifted.
+    pub fn worker_on(&self, node: NodeId, shard: ShardId) -> WorkerId {
+        let (shards, founders) = (self.shards.len(), self.founders.min(self.shards.len()));
+        let run = even_share(shards, founders, shard.index() * founders / shards);
+        let place_in_run = shard.index() * founders % shards / founders;
+        let workers = self.nodes.get(&node).map_or(1, |node| node.workers.len());
+        let is_here = |it: &&WorkerId| it.node == node && usize::from(it.index) < workers;
+        let shifted = self.shards[shard.index()].shifted.iter().find(is_here).copied();
+        shifted.unwrap_or(WorkerId { node, index: (place_in_run * workers / run) as u16 })
+    }
+
+    pub fn owner(&self, shard: ShardId) -> WorkerId {
+        self.worker_on(self.shards[shard.index()].owner, shard)
+    }
+
+    pub fn member(&self, worker: WorkerId) -> Option<Member> {
+        *self.nodes.get(&worker.node)?.workers.get(usize::from(worker.index))?
+    }
+
+    /// Where to send a shard's requests, if it is serving.
+    pub fn route(&self, shard: ShardId) -> Option<Member> {
+        let is_serving = self.shards[shard.index()].phase == Phase::Serving;
+        is_serving.then(|| self.member(self.owner(shard)))?
+    }
+
+    /// The owners of shards in service that have no process on record. That is so only after a
+    /// cluster has been given new addresses.
+    pub fn forgotten_owners(&self) -> impl Iterator<Item = WorkerId> + '_ {
+        let has_gap = self.nodes.values().any(|node| node.workers.contains(&None));
+        let placements =
+            ShardId::all(self.shards.len()).zip(&self.shards).take_while(move |_| has_gap);
+        let in_service = placements.filter(|(_, at)| !matches!(at.phase, Phase::Loading(_)));
+        in_service.map(|(shard, _)| self.owner(shard)).filter(|&it| self.member(it).is_none())
+    }
+
+    pub fn members(&self) -> impl Iterator<Item = (WorkerId, Member)> + '_ {
+        self.nodes.iter().flat_map(|(&node, record)| {
+            let workers = (0..).map(move |index| WorkerId { node, index }).zip(&record.workers);
+            workers.filter_map(|(worker, member)| Some((worker, (*member)?)))
+        })
+    }
+}
+
+/// Drawn at random by each run of `tidemark restore`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RestoreId(pub u64);
+
+/// A restore that has not finished. The cluster serves nobody else, even if it never does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Restore {
+    pub id: RestoreId,
+    /// Whether the cluster's keys are a restore's. Until then they could be a client's.
+    pub is_filling: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct View {
+    pub revision: Revision,
+    /// Drawn at random when the cluster was founded.
+    pub cluster: ClusterId,
+    /// Only peers are given the one that gateways use.
+    pub token_key: TokenKey,
+    pub settings: Settings,
+    pub layout: Layout,
+    pub frontier: Frontier,
+    pub restore: Option<Restore>,
+}
+
+/// Each change sets something to a value, so applying one that a view already has does no harm.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Change {
+    Cut(Cut),
+    Node(NodeId, Node),
+    Shard(ShardId, Placement),
+    /// This world-line has ended, and the next has begun.
+    RolledBack(WorldLine, Arc<Recovery>),
+    Forget(WorldLine),
+    Restore(Option<Restore>),
+}
+
+/// Everything that changed since the feed's previous item.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Step {
+    pub revision: Revision,
+    pub changes: Vec<Change>,
+    pub fenced: WorldLine,
+}
+
+impl Step {
+    /// Whether it changes more than what is committed.
+    pub fn changes_layout(&self) -> bool {
+        self.changes.iter().any(|change| !matches!(change, Change::Cut(_) | Change::Forget(_)))
+    }
+}
+
+/// A feed starts with a whole view, and goes on in steps.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Feed {
+    Whole(Box<View>),
+    Step(Step),
+}
+
+/// Stands for a whole view, to someone whose own may differ only in what is committed. A layout of
+/// 8,192 shards takes over 100 kB, and a new leader has a thousand workers to tell within a lease.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Outline {
+    /// Of all that `step` does not set.
+    digest: [u8; 32],
+    step: Step,
+}
+
+impl View {
+    pub fn outline(&self) -> Outline {
+        let changes = vec![Change::Cut(self.frontier.cut.clone())];
+        let step = Step { revision: self.revision, changes, fenced: self.frontier.fenced };
+        Outline { digest: self.digest(), step }
+    }
+
+    /// What this view would become by following the outlined one, if the outline is enough to say.
+    pub fn fill_in(&self, outline: Outline) -> Option<View> {
+        (outline.digest == self.digest()).then(|| {
+            let mut view = self.clone();
+            view.follow(&Feed::Step(outline.step));
+            view
+        })
+    }
+
+    fn digest(&self) -> [u8; 32] {
+        let View { revision: _, cluster, token_key, settings, layout, frontier, restore } = self;
+        let Frontier { worldline, cut: _, recoveries, fenced: _ } = frontier;
+        let rest = (cluster, token_key, settings, layout, worldline, recoveries, restore);
+        blake3::hash(&postcard::to_stdvec(&rest).expect("a vector takes any write")).into()
+    }
+
+    /// Takes an item of a feed. A view never goes back, so a feed that lags is harmless.
+    pub fn follow(&mut self, feed: &Feed) {
+        let known = self.frontier.fenced;
+        let fenced = match feed {
+            Feed::Whole(view) => {
+                if view.revision > self.revision {
+                    self.clone_from(view);
+                }
+                view.frontier.fenced
+            }
+            Feed::Step(step) => {
+                if step.revision > self.revision {
+                    self.revision = step.revision;
+                    step.changes.iter().for_each(|change| self.apply(change));
+                }
+                step.fenced
+            }
+        };
+        self.frontier.fenced = known.max(fenced);
+    }
+
+    pub fn apply(&mut self, change: &Change) {
+        let frontier = &mut self.frontier;
+        match change {
+            Change::Cut(cut) => frontier.cut.clone_from(cut),
+            Change::Node(id, node) => drop(self.layout.nodes.insert(*id, node.clone())),
+            Change::Shard(id, placement) => self.layout.shards[id.index()].clone_from(placement),
+            Change::RolledBack(ended, recovery) => {
+                frontier.recoveries.insert(*ended, recovery.clone());
+                frontier.worldline = frontier.worldline.max(ended.next());
+            }
+            Change::Forget(ended) => drop(frontier.recoveries.remove(ended)),
+            Change::Restore(restore) => self.restore = *restore,
+        }
+    }
+}

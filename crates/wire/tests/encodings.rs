@@ -1,0 +1,183 @@
+//! What is encoded comes back the same, and no bytes make a decoder panic.
+
+use std::time::Duration;
+
+use proptest::collection::vec;
+use proptest::option;
+use proptest::prelude::*;
+use proptest::sample::{Index, select};
+use tidemark_dpr::{
+    Attempt, ClientId, ClusterId, Edge, Now, Session, SessionId, ShardId, Stamp, Time, Version,
+    WallTime, WorldLine,
+};
+use tidemark_wire::{
+    BadToken, Change, Feed, Frame, FrameError, Frames, Message, Outcome, Release, Reply, Request,
+    Revision, Step, Token, TokenClaim, TokenKey, whole_frames,
+};
+
+const KEY: TokenKey = TokenKey([7; 32]);
+const TTL: Duration = Duration::from_secs(60);
+const STAMP: Stamp = Stamp(1 << 40);
+const NOW: Now = Now { time: Time(5_000_000_000), wall: WallTime(1_800_000_000_000) };
+
+fn edge() -> impl Strategy<Value = Edge> {
+    (any::<u16>(), 1..1u64 << 48).prop_map(|(s, v)| Edge { shard: ShardId(s), version: Version(v) })
+}
+
+prop_compose! {
+    fn request()(
+        (worldline, shard, serial, stamp) in any::<(u32, u16, u64, u64)>(),
+        slot in 0..tidemark_dpr::MAX_SLOTS as u16,
+        after in option::of(edge()),
+        attempt in select(&[Attempt::First, Attempt::Again, Attempt::Retry][..]),
+        (asks_last_change, versions_waited) in (any::<bool>(), 0..=Request::MAX_VERSIONS_WAITED),
+        claim in option::of(any::<(u128, u64)>()),
+        commands in vec(any::<u8>(), 0..80),
+    ) -> Request<'static> {
+        let token = claim.map(|(id, number)| TokenClaim { session: SessionId(id), number });
+        let (worldline, shard, stamp) = (WorldLine(worldline), ShardId(shard), Stamp(stamp));
+        let commands = commands.leak();
+        Request { worldline, shard, slot, serial, after, stamp, attempt, asks_last_change, versions_waited, token, commands }
+    }
+}
+
+fn outcome() -> impl Strategy<Value = Outcome> {
+    let refusals =
+        &[Outcome::Busy, Outcome::Deferred, Outcome::OutOfMemory, Outcome::Stale, Outcome::Invalid]
+            [..];
+    prop_oneof![select(refusals), any::<u64>().prop_map(|version| Outcome::Ran(Version(version)))]
+}
+
+fn message() -> impl Strategy<Value = Message> {
+    let step = |(revision, cut): (u64, Vec<u64>)| {
+        let changes = vec![Change::Cut(cut.into_iter().map(Version).collect())];
+        let step = Step { revision: Revision(revision), changes, fenced: WorldLine(1) };
+        Message::Feed(Feed::Step(step))
+    };
+    let release = |(worldline, shard, id, number)| {
+        let (worldline, shard, session) = (WorldLine(worldline), ShardId(shard), SessionId(id));
+        Release { worldline, shard, session, number }
+    };
+    prop_oneof![
+        any::<(u128, Option<u128>)>().prop_map(|(client, cluster)| Message::Hello {
+            client: ClientId(client),
+            cluster: cluster.map(ClusterId)
+        }),
+        any::<u64>().prop_map(Message::Confirm),
+        any::<String>().prop_map(Message::Refused),
+        (any::<u64>(), vec(prop_oneof![0..3u64, any::<u64>()], 0..40)).prop_map(step),
+        vec(any::<(u32, u16, u128, u64)>().prop_map(release), 0..4).prop_map(Message::Release),
+    ]
+}
+
+fn frame() -> impl Strategy<Value = Vec<u8>> {
+    fn written(write: impl FnOnce(&mut Vec<u8>)) -> Vec<u8> {
+        let mut out = Vec::new();
+        write(&mut out);
+        out
+    }
+    prop_oneof![
+        request().prop_map(|request| written(|out| request.encode(out))),
+        (request(), outcome()).prop_map(|(to, outcome)| written(|out| to.reply(out, |_| outcome))),
+        message().prop_map(|message| written(|out| message.encode(out))),
+    ]
+}
+
+prop_compose! {
+    fn session()(id in any::<u128>(), runs in vec((edge(), 1..1000u64, 0..900u64), 0..8)) -> Session {
+        let mut session = Session::new(SessionId(id));
+        for (at, operations, age_ms) in runs {
+            session.record(at, operations, Time(NOW.time.0 - age_ms * 1_000_000));
+        }
+        session
+    }
+}
+
+proptest! {
+    #[test]
+    fn a_request_and_its_reply_come_back_as_they_were_sent(
+        request in request(), outcome in outcome(), body in vec(any::<u8>(), 0..80),
+    ) {
+        let mut bytes = Vec::new();
+        request.encode(&mut bytes);
+        request.reply(&mut bytes, |out| {
+            out.extend_from_slice(&body);
+            outcome
+        });
+        let Request { worldline, shard, slot, serial, .. } = request;
+        let reply = Reply { worldline, shard, slot, serial, outcome, body: &body };
+        let frames: Vec<_> = Frames(&bytes).map(Result::unwrap).collect();
+        let is_same = matches!(frames[..], [Frame::Request(a), Frame::Reply(b)] if a == request && b == reply);
+        prop_assert!(is_same, "{frames:?}");
+    }
+
+    #[test]
+    fn a_message_comes_back_as_it_was_sent(message in message()) {
+        let mut bytes = Vec::new();
+        message.encode(&mut bytes);
+        let Some(Ok(Frame::Message(decoded))) = Frames(&bytes).next() else { panic!("not a message") };
+        prop_assert_eq!(format!("{decoded:?}"), format!("{message:?}"));
+    }
+
+    #[test]
+    fn a_stream_cut_anywhere_yields_exactly_its_whole_frames(frames in vec(frame(), 1..6), at: Index) {
+        let bytes = frames.concat();
+        let cut = at.index(bytes.len() + 1);
+        let ends = (0..=frames.len()).map(|count| frames[..count].concat().len());
+        prop_assert_eq!(whole_frames(&bytes[..cut], 4096).ok(), ends.filter(|&end| end <= cut).max());
+    }
+
+    #[test]
+    fn an_oversized_frame_is_refused_by_its_length_alone(length in 4093..=u32::MAX) {
+        let verdict = whole_frames(&length.to_le_bytes(), 4096);
+        prop_assert!(matches!(verdict, Err(FrameError::Oversized(_))));
+    }
+
+    #[test]
+    fn a_frame_of_any_kind_and_body_decodes_or_is_an_error(kind in 0..5u8, body in vec(prop_oneof![0..20u8, any::<u8>()], 0..120)) {
+        let bytes = [&(body.len() as u32 + 1).to_le_bytes()[..], &[kind], &body].concat();
+        prop_assert_eq!(Frames(&bytes).count(), 1);
+    }
+
+    #[test]
+    fn decoding_damaged_frames_ends_at_the_first_error(
+        frames in vec(frame(), 1..4), damage in vec(any::<(Index, u8)>(), 1..4),
+    ) {
+        let mut bytes = frames.concat();
+        damage.into_iter().for_each(|(at, byte)| *at.get_mut(&mut bytes) = byte);
+        prop_assert!(Frames(&bytes).skip_while(Result::is_ok).count() <= 1);
+    }
+
+    #[test]
+    fn a_token_gives_back_its_session(session in session(), receipt in option::of(any::<(u16, u64)>())) {
+        let receipt = receipt.map(|(shard, number)| (ShardId(shard), number));
+        let text = Token::encode(&session, receipt, STAMP, &KEY, NOW);
+        prop_assert!(text.bytes().all(|byte| byte.is_ascii_graphic()));
+        let token = Token::decode(text.as_bytes(), &KEY, TTL, NOW);
+        prop_assert_eq!(token, Ok(Token { session, stamp: STAMP, receipt }));
+    }
+
+    #[test]
+    fn a_token_that_is_changed_cut_short_or_foreign_is_refused(session in session(), at: Index, flip in 1..=255u8) {
+        let text = Token::encode(&session, None, STAMP, &KEY, NOW).into_bytes();
+        let mut changed = text.clone();
+        *at.get_mut(&mut changed) ^= flip;
+        let short = &text[..at.index(text.len())];
+        for (text, key) in [(&changed[..], KEY), (short, KEY), (&text[..], TokenKey([8; 32]))] {
+            prop_assert_eq!(Token::decode(text, &key, TTL, NOW), Err(BadToken::Invalid));
+        }
+    }
+}
+
+#[test]
+fn a_token_ages_while_it_is_idle_and_then_expires() {
+    let mut session = Session::new(SessionId(1));
+    session.record(Edge { shard: ShardId(0), version: Version(1) }, 1, NOW.time);
+    let text = Token::encode(&session, None, STAMP, &KEY, NOW);
+    let elsewhere = |idle_ms| {
+        let now = Now { time: Time(0), wall: WallTime(NOW.wall.0 + idle_ms) };
+        let token = Token::decode(text.as_bytes(), &KEY, TTL, now);
+        token.map(|token| token.session.may_send(now.time, Duration::from_millis(900)))
+    };
+    assert_eq!([899, 900, 60_001].map(elsewhere), [Ok(true), Ok(false), Err(BadToken::Expired)]);
+}
