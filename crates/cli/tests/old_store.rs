@@ -140,3 +140,22 @@ fn a_rewind_that_the_logs_do_not_reach_changes_nothing() {
     cluster.start("");
     assert_eq!((cluster.connect().counters(SHARDS), cluster.status().worldline()), (counters, 1));
 }
+
+#[test]
+fn a_store_that_was_copied_file_by_file_is_rewound_and_refused_until_then() {
+    let mut cluster = Cluster::up(SMALL);
+    let kept = count_and_commit(&cluster);
+    cluster.stop();
+    let (file, old) = (store(&cluster).join("store.redb"), cluster.scratch().join("old"));
+    fs::copy(&file, &old).unwrap();
+    cluster.start("");
+    count_and_commit(&cluster);
+    cluster.stop();
+    fs::copy(&old, &file).unwrap();
+
+    assert_no_rewind(&cluster, "no", "nothing has been changed");
+    assert!(cluster.refusal("").contains("copied while it was in use"));
+    assert!(rewind(&cluster, "rewind").0);
+    cluster.start("");
+    assert_eq!(cluster.connect().counters(SHARDS), kept);
+}

@@ -104,8 +104,44 @@ fn damage_to_the_embedded_stores_last_commit_never_brings_back_the_one_before() 
         let at = bytes.windows(5).position(|text| text == b"newer").unwrap();
         bytes[at] ^= 1;
         fs::write(path, bytes).unwrap();
-        assert!(matches!(EmbeddedStore::open(dir.path()), Err(EmbeddedError::Damaged { .. })));
+        let refusal = EmbeddedStore::open(dir.path()).err();
+        assert!(matches!(
+            refusal,
+            Some(EmbeddedError::Damaged { .. } | EmbeddedError::Behind { .. })
+        ));
     }
+}
+
+#[test]
+fn a_wrong_bit_that_is_gone_at_the_next_start_costs_the_embedded_store_nothing() {
+    let [used, crashed] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let mut store = EmbeddedStore::open(used.path()).unwrap();
+    store.call(put(0, "cut", b"the older cut"));
+    store.call(put(1, "cut", b"the newer cut"));
+    copy_files(used.path(), crashed.path());
+    let path = crashed.path().join("store.redb");
+    let at = fs::read(&path).unwrap().windows(5).position(|text| text == b"newer").unwrap();
+    let flip = || {
+        let mut bytes = fs::read(&path).unwrap();
+        bytes[at] ^= 1;
+        fs::write(&path, bytes).unwrap();
+    };
+    flip();
+    assert!(EmbeddedStore::open(crashed.path()).is_err());
+    flip();
+    let found = EmbeddedStore::open(crashed.path()).unwrap().call(StoreRequest::Read);
+    assert_eq!(found, store.call(StoreRequest::Read));
+}
+
+#[test]
+fn an_empty_embedded_store_is_not_written_over_one_that_is_mounted_in_its_place() {
+    let scratch = tempfile::tempdir().unwrap();
+    let [real, point, covered] = ["real", "point", "covered"].map(|it| scratch.path().join(it));
+    EmbeddedStore::open(&real).unwrap().call(put(0, "cut", b"committed"));
+    let mut store = EmbeddedStore::open(&point).unwrap();
+    fs::rename(&point, covered).unwrap();
+    fs::rename(real, &point).unwrap();
+    assert_eq!(store.call(StoreRequest::ReadRevision), StoreReply::Revision(Revision(1)));
 }
 
 #[test]

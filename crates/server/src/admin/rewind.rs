@@ -102,7 +102,8 @@ fn open_store(cluster: &Cluster) -> Result<Box<dyn CoordinatorStore>, RewindErro
     if cluster.config.etcd.is_empty() && !EmbeddedStore::exists_in(&machine.store_dir()) {
         return Err(RewindError::NoStore);
     }
-    node::open_store(cluster, machine).map_err(|error| RewindError::Store(error.to_string()))
+    node::open_store(cluster, machine, EmbeddedStore::open_to_rewind)
+        .map_err(|error| RewindError::Store(error.to_string()))
 }
 
 fn failure(reply: StoreReply) -> RewindError {

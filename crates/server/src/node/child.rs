@@ -35,6 +35,7 @@ const MAX_DEFAULT_GATEWAY_THREADS: usize = 16;
 const LARGE_SHARE: usize = 16;
 
 type Failure = Box<dyn Error + Send + Sync>;
+type OpenEmbedded = fn(&Path) -> Result<EmbeddedStore, EmbeddedError>;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Orders {
@@ -145,7 +146,7 @@ fn serve_shards(
 
 fn coordinate(cluster: &Cluster, node: NodeId) -> Result<(), Failure> {
     let (machine, config) = (cluster.machine(node)?, &cluster.config);
-    let store = open_store(cluster, machine)?;
+    let store = open_store(cluster, machine, EmbeddedStore::open)?;
     let workers_on = |id: usize| {
         let node = config.nodes.iter().find(|node| usize::from(node.id.0) == id);
         node.and_then(|node| node.workers).unwrap_or(config.workers)
@@ -192,10 +193,11 @@ fn coordinate(cluster: &Cluster, node: NodeId) -> Result<(), Failure> {
 pub(crate) fn open_store(
     cluster: &Cluster,
     machine: &Machine,
+    open: OpenEmbedded,
 ) -> Result<Box<dyn CoordinatorStore>, Failure> {
     let config = &cluster.config;
     if config.etcd.is_empty() {
-        return Ok(Box::new(open_embedded(&machine.store_dir())?));
+        return Ok(Box::new(open_embedded(&machine.store_dir(), open)?));
     }
     Ok(Box::new(EtcdStore::new(&EtcdOptions {
         urls: config.etcd.clone(),
@@ -207,14 +209,14 @@ pub(crate) fn open_store(
 
 /// redb panics on some damaged files, such as one cut short at the wrong page. A release build
 /// cannot catch a panic, so a hook says what it means.
-fn open_embedded(dir: &Path) -> Result<EmbeddedStore, EmbeddedError> {
+fn open_embedded(dir: &Path, open: OpenEmbedded) -> Result<EmbeddedStore, EmbeddedError> {
     let (usual_hook, named) = (take_hook(), dir.to_owned());
     set_hook(Box::new(move |panic| {
         let why = format!("redb panicked on reading it ({})", panic.to_string().replace('\n', " "));
         eprintln!("error: {}", EmbeddedError::Damaged { dir: named.clone(), why });
         std::process::exit(1);
     }));
-    let store = EmbeddedStore::open(dir);
+    let store = open(dir);
     set_hook(usual_hook);
     store
 }

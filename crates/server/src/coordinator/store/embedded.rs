@@ -11,6 +11,9 @@
 //! - After a failed fsync or a kill, the page cache may hold a commit that the disk does not. So
 //!   opening copies the contents to a new file, and nothing is read from a store before that.
 //!
+//! redb repairs in place whatever looks torn, and a read that went wrong looks just so. So the file is
+//! read until two reads agree, and redb is given only that copy, in memory.
+//!
 //! From then on the contents are in memory. After a failed write, or if anything else deletes, replaces
 //! or writes to the files, they are written again from there.
 
@@ -21,8 +24,9 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 use std::{io, mem, thread};
 
-use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
-use rustix::fs::inotify;
+use redb::backends::InMemoryBackend;
+use redb::{Database, ReadableDatabase, ReadableTable, StorageBackend, TableDefinition};
+use rustix::fs::{Advice, fadvise, inotify};
 use tidemark_log::{DiskFs, Fs};
 use tidemark_wire::Revision;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -38,6 +42,8 @@ const REVISION_FILE: &str = "witness";
 /// A coordinator that was just killed keeps its lock until the kernel has taken its watch down.
 const LOCK_PATIENCE: Duration = Duration::from_secs(1);
 const LOCK_POLL: Duration = Duration::from_millis(5);
+/// How often the file is read in the hope of two reads that agree.
+const MAX_READS: usize = 5;
 
 const ENTRIES: TableDefinition<&str, &[u8]> = TableDefinition::new("entries");
 /// One row: the revision, and the sum of the entries' checksums.
@@ -52,6 +58,12 @@ pub enum EmbeddedError {
          the cluster will not start without it; put the intact directory back"
     )]
     Damaged { dir: PathBuf, why: String },
+    #[error(
+        "the coordinator's store in {dir} ends at revision {found}, but {known} was written. Either \
+         its last change is damaged, or it was copied while it was in use. Put the newest back. If \
+         that is lost, `tidemark rewind` gives up what came after this one"
+    )]
+    Behind { dir: PathBuf, found: u64, known: u64 },
     #[error("cannot use the coordinator's store in {dir}: {error}; check the disk and its space")]
     Disk { dir: PathBuf, error: redb::Error },
 }
@@ -61,6 +73,8 @@ pub struct EmbeddedStore {
     /// Also the lock.
     revision_file: File,
     contents: Contents,
+    /// What the second file said when the store was opened. It never goes back.
+    noted: Revision,
     /// `None` while the file cannot be relied on.
     open: Option<Open>,
     reserve: Reserve,
@@ -97,11 +111,19 @@ impl EmbeddedStore {
 
     /// Opens the store in `dir`, or makes an empty one if there has never been one.
     pub fn open(dir: &Path) -> Result<EmbeddedStore, EmbeddedError> {
-        let (revision_file, contents) = (lock(dir)?, Contents::default());
-        let (dir, reserve) = (dir.into(), Reserve::open(dir));
-        let mut store = EmbeddedStore { dir, revision_file, contents, open: None, reserve };
-        store.contents = store.with_room(|store| store.recover())?;
+        let mut store = EmbeddedStore::open_to_rewind(dir)?;
+        store.check_revision()?;
         store.open = Some(store.with_room(Self::write_afresh)?);
+        Ok(store)
+    }
+
+    /// Also takes one that lacks its last changes. [`open`](Self::open) goes on refusing that until
+    /// a swap has taken it past them.
+    pub fn open_to_rewind(dir: &Path) -> Result<EmbeddedStore, EmbeddedError> {
+        let (revision_file, (contents, noted)) = (lock(dir)?, Default::default());
+        let (dir, reserve) = (dir.into(), Reserve::open(dir));
+        let mut store = EmbeddedStore { dir, revision_file, contents, noted, open: None, reserve };
+        store.recover()?;
         Ok(store)
     }
 
@@ -125,6 +147,10 @@ impl EmbeddedStore {
             self.revision_file = lock(&self.dir)?;
             self.reserve = Reserve::open(&self.dir);
         }
+        // An empty store has nothing to write again, and the real one may just have been mounted.
+        if self.contents.revision == Revision::default() {
+            self.recover()?;
+        }
         let database = rewrite(&self.dir, &self.contents).map_err(|error| self.disk(error))?;
         let watch = inotify::init(inotify::CreateFlags::NONBLOCK | inotify::CreateFlags::CLOEXEC);
         let path = self.dir.join(STORE_FILE);
@@ -134,21 +160,29 @@ impl EmbeddedStore {
         Ok(Open { database, stamp: self.finish_commit(self.contents.revision)?, watch })
     }
 
-    fn recover(&self) -> Result<Contents, EmbeddedError> {
-        let damaged = |why| EmbeddedError::Damaged { dir: self.dir.clone(), why };
+    /// Writes nothing.
+    fn recover(&mut self) -> Result<(), EmbeddedError> {
         let path = self.dir.join(STORE_FILE);
-        let mut contents = Contents::default();
         if path.try_exists().map_err(|error| self.disk(error.into()))? {
-            contents = read(&path).map_err(|error| match error {
+            self.contents = read(&path).map_err(|error| match error {
                 redb::Error::Io(error) if error.raw_os_error().is_some() => self.disk(error.into()),
-                other => damaged(other.to_string()),
+                other => EmbeddedError::Damaged { dir: self.dir.clone(), why: other.to_string() },
             })?;
         }
-        let (Revision(found), Revision(known)) = (contents.revision, self.noted_revision());
-        if found < known {
-            return Err(damaged(format!("it is at revision {found}, but {known} was written")));
+        self.noted = self.noted_revision();
+        Ok(())
+    }
+
+    fn check_revision(&self) -> Result<(), EmbeddedError> {
+        let (dir, found, known) = (self.dir.clone(), self.contents.revision.0, self.noted.0);
+        match found {
+            _ if found >= known => Ok(()),
+            0 => {
+                let why = format!("it is empty, but revision {known} was written");
+                Err(EmbeddedError::Damaged { dir, why })
+            }
+            _ => Err(EmbeddedError::Behind { dir, found, known }),
         }
-        Ok(contents)
     }
 
     fn noted_revision(&self) -> Revision {
@@ -159,7 +193,7 @@ impl EmbeddedStore {
     }
 
     fn finish_commit(&self, revision: Revision) -> Result<Stamp, EmbeddedError> {
-        let word = revision.0.to_le_bytes();
+        let word = revision.max(self.noted).0.to_le_bytes();
         let note = [word, xxh3_64(&word).to_le_bytes()];
         let noted = self.revision_file.write_all_at(note.as_flattened(), 0);
         let metadata = noted.and_then(|()| self.dir.join(STORE_FILE).metadata());
@@ -234,8 +268,29 @@ fn seal(revision: Revision, sum: u64) -> (u64, u64) {
     (revision.0, sum ^ xxh3_64(&revision.0.to_le_bytes()))
 }
 
+/// A misread may have stayed in the page cache, so that is dropped first.
+fn read_from_disk(path: &Path) -> io::Result<Vec<u8>> {
+    let _ = fadvise(File::open(path)?, 0, None, Advice::DontNeed);
+    fs::read(path)
+}
+
+fn agreed_bytes(mut read: impl FnMut() -> io::Result<Vec<u8>>) -> io::Result<Vec<u8>> {
+    let mut earlier = Vec::new();
+    for _ in 0..MAX_READS {
+        let bytes = read()?;
+        if earlier.contains(&bytes) {
+            return Ok(bytes);
+        }
+        earlier.push(bytes);
+    }
+    Err(rustix::io::Errno::IO.into())
+}
+
 fn read(path: &Path) -> Result<Contents, redb::Error> {
-    let database = Database::open(path)?;
+    let (bytes, copy) = (agreed_bytes(|| read_from_disk(path))?, InMemoryBackend::new());
+    copy.set_len(bytes.len() as u64)?;
+    copy.write(0, &bytes)?;
+    let database = Database::builder().create_with_backend(copy)?;
     let transaction = database.begin_read()?;
     let head = transaction.open_table(HEAD)?.get(())?.map(|head| head.value());
     let revision = Revision(head.map_or(0, |(revision, _)| revision));
@@ -281,4 +336,19 @@ fn rewrite(dir: &Path, contents: &Contents) -> Result<Database, redb::Error> {
     fs::rename(fresh, dir.join(STORE_FILE))?;
     DiskFs::new(dir.into()).sync_dir()?;
     Ok(database)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_read_is_believed_only_if_another_agrees_with_it() {
+        let read = |reads: &[u8]| {
+            let mut reads = reads.iter();
+            agreed_bytes(|| Ok(vec![*reads.next().unwrap()])).ok()
+        };
+        assert_eq!([read(&[9, 1, 1]), read(&[1, 9, 1])], [Some(vec![1]), Some(vec![1])]);
+        assert_eq!(read(&[1, 2, 3, 4, 5]), None);
+    }
 }
