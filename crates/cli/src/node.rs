@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use tidemark_dpr::NodeId;
-use tidemark_server::node::{self, Cluster};
+use tidemark_server::node;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -16,5 +16,5 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    Ok(node::run(Cluster::load(&args.config)?, NodeId(args.id))?)
+    Ok(node::run(&args.config, NodeId(args.id))?)
 }

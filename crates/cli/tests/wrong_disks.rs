@@ -480,3 +480,54 @@ fn data_stores_logs_and_backups_are_for_their_owner_alone() {
         }
     }
 }
+
+#[test]
+fn no_cluster_is_founded_in_the_mount_point_of_the_disk_that_holds_the_whole_directory() {
+    for (nodes, words) in [(1, "is not mounted at"), (3, "has been part of a cluster")] {
+        let fleet = Fleet(Cluster::stopped());
+        let Some(aside) = SmallDisk::mount(fleet.0.scratch().join("aside")) else { return };
+        fleet.configure("", nodes);
+        let disk = bind(&aside, &fleet.0.dir());
+        let mut running = fleet.start(nodes);
+        count_once(&fleet.0);
+        running.iter_mut().for_each(Running::stop);
+        drop(disk);
+
+        // What the first try leaves in the mount point must not sway the second.
+        for _ in 0..2 {
+            let running: Vec<_> = (0..nodes).map(|id| fleet.spawn(id)).collect();
+            eventually(words, || {
+                assert!(!running[0].has_said_ready(), "an empty cluster has been founded");
+                running[0].output().contains(words)
+            });
+        }
+        let _disk = bind(&aside, &fleet.0.dir());
+        let _running = fleet.start(nodes);
+        assert_eq!(fleet.0.connect().counters(SHARDS), [1; SHARDS]);
+    }
+}
+
+#[test]
+fn up_waits_for_the_disk_that_holds_its_directory() {
+    let cluster = Cluster::stopped();
+    let Some(aside) = SmallDisk::mount(cluster.scratch().join("aside")) else { return };
+    let spawn = || {
+        let mut up = cluster.command(&format!("up --port {} {THREE_NODES}", cluster.ports.first));
+        up.env("XDG_STATE_HOME", cluster.scratch().join("state"));
+        Running::spawn(up)
+    };
+    let (disk, mut up) = (bind(&aside, &cluster.dir()), spawn());
+    up.wait_until_ready();
+    count_once(&cluster);
+    up.stop();
+    drop(disk);
+
+    let mut up = spawn();
+    eventually("a wait", || {
+        assert!(!up.has_said_ready(), "an empty cluster has been founded");
+        up.output().contains("is not mounted at")
+    });
+    let _disk = bind(&aside, &cluster.dir());
+    up.wait_until_ready();
+    assert_eq!(cluster.connect().counters(SHARDS), [1; SHARDS]);
+}

@@ -223,6 +223,8 @@ pub struct DiskOrigin {
     pub cluster: Option<ClusterId>,
     /// It is a copy of the disk of a node that ran at another address, and may still.
     pub is_copy: bool,
+    /// It stands in for a disk that is not mounted, so its being empty shows nothing.
+    pub is_stand_in: bool,
     /// Its shards, if it has no label. They are then the only sign of whose disk it is.
     pub unlabelled: Vec<ShardId>,
 }

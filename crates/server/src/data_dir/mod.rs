@@ -144,7 +144,10 @@ impl DataDir {
 
     /// Where the disk comes from, and the shards that have a directory on it.
     pub fn survey(&self) -> Result<(DiskOrigin, Vec<ShardId>), DataDirError> {
-        let Some(root) = self.root()? else { return Ok(Default::default()) };
+        let is_stand_in = self.0.mount.is_stand_in;
+        let Some(root) = self.root()? else {
+            return Ok((DiskOrigin { is_stand_in, ..DiskOrigin::default() }, Vec::new()));
+        };
         let shards = DiskVolume(root.path()).shards().map_err(|error| self.0.unusable(error))?;
         Ok((root.origin.clone(), shards))
     }
@@ -197,7 +200,9 @@ impl Shared {
             // A node with a full disk must still run. The next confirmation tries again.
             tracing::debug!("cannot label {}: {error}", self.path.display());
         }
-        Ok(Some(Root { dir, state, origin: DiskOrigin { cluster, is_copy, unlabelled } }))
+        let origin =
+            DiskOrigin { cluster, is_copy, is_stand_in: self.mount.is_stand_in, unlabelled };
+        Ok(Some(Root { dir, state, origin }))
     }
 
     /// Returns the cluster that the directory belongs to, if it shows one.

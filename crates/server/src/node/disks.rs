@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use tidemark_dpr::NodeId;
 
-use super::local::save;
+use super::local::{children, save};
 use super::{Cluster, Machine, NodeError};
 use crate::data_dir::{DataDirError, Mount};
 
@@ -37,6 +37,11 @@ pub(super) fn check(cluster: &mut Cluster, nodes: &[NodeId]) -> Result<(), NodeE
     Ok(())
 }
 
+/// Whether no cluster has used a data directory.
+pub(super) fn is_blank(dir: &Path) -> bool {
+    !dir.join("label").exists() && children(dir, "shard-").next().is_none()
+}
+
 /// Where the node's disk belongs. A note in `run/` remembers that from one run to the next.
 ///
 /// With two copies a bare mount point is taken for an empty disk, since a disk that has died must be
@@ -46,12 +51,17 @@ fn find_mount(machine: &Machine, node: NodeId, copies: usize) -> Mount {
     let heading = format!("{} is on the disk that is mounted at\n", dir.display());
     let text = fs::read_to_string(&note).unwrap_or_default();
     let noted = text.strip_prefix(&heading).and_then(|point| point.strip_suffix('\n'));
-    let is_empty = fs::read_dir(dir).into_iter().flatten().next().is_none();
-    if let Some(mount) = noted.map(Path::new).map(Mount::at).filter(|it| it.is_bare() && is_empty) {
+    if let Some(mount) =
+        noted.map(Path::new).map(Mount::at).filter(|it| it.is_bare() && is_blank(dir))
+    {
         tracing::warn!("node {node}'s disk is not mounted at {}", mount.point.display());
         if copies == 1 {
             return mount;
         }
+        // The note stays until the directory has been refilled.
+        let mut stand_in = Mount::of(dir);
+        stand_in.is_stand_in = true;
+        return stand_in;
     }
     let mount = Mount::of(dir);
     if mount.point == Mount::of(&machine.dir).point {

@@ -19,7 +19,7 @@ use tidemark_wire::even_share;
 
 use super::config::{DEFAULT_SHARDS, require};
 use super::{Cluster, Config, Knobs, NodeConfig, NodeError, ProcessList, Scribe, TlsPaths};
-use super::{Process, State, preflight, supervisor};
+use super::{MountNote, Process, State, preflight, supervisor};
 use crate::coordinator::embedded::EmbeddedStore;
 
 pub const DEFAULT_DIR: &str = "tidemark-data";
@@ -49,9 +49,14 @@ pub struct UpOptions {
 /// Founds or recovers the cluster in `options.dir`, and runs it until SIGINT or SIGTERM.
 pub fn up(options: &UpOptions) -> Result<(), NodeError> {
     let dir = &std::path::absolute(&options.dir).map_err(NodeError::file("use", &options.dir))?;
+    let note = MountNote::new(dir, PROCESS_LIST_NAME, None);
+    if !dir.join(CONFIG_FILE).exists() {
+        note.wait_for_disk();
+    }
     // Bad flags should leave no directory behind, but only the lock makes the plan final.
     plan(options, remembered(dir)?)?;
     let list = ProcessList::claim(dir, PROCESS_LIST_NAME)?;
+    note.write();
     let config = plan(options, remembered(dir)?)?;
     let was_guarded = remembered(dir)?.is_some_and(|old| old.password_file.is_some());
     if was_guarded && config.password_file.is_none() {
@@ -211,7 +216,10 @@ fn check_store(dir: &Path, config: &Config) -> Result<(), NodeError> {
     }
 }
 
-fn children(dir: &Path, prefix: &'static str) -> impl Iterator<Item = fs::DirEntry> + use<> {
+pub(super) fn children(
+    dir: &Path,
+    prefix: &'static str,
+) -> impl Iterator<Item = fs::DirEntry> + use<> {
     let entries = fs::read_dir(dir).into_iter().flatten().flatten();
     entries.filter(move |entry| entry.file_name().to_string_lossy().starts_with(prefix))
 }

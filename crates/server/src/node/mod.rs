@@ -13,6 +13,7 @@ mod config;
 mod disks;
 pub mod local;
 mod monitor;
+mod mount_note;
 mod processes;
 mod scribe;
 mod supervisor;
@@ -32,6 +33,7 @@ use serde::{Deserialize, Serialize};
 use tidemark_dpr::NodeId;
 use tidemark_wire::net::Tls;
 
+use self::mount_note::MountNote;
 use self::scribe::Scribe;
 use crate::coordinator::etcd::EtcdError;
 use crate::data_dir::DataDirError;
@@ -103,9 +105,21 @@ impl fmt::Display for Role {
 }
 
 /// Runs one node's processes until SIGINT or SIGTERM. They all log to standard error.
-pub fn run(mut cluster: Cluster, node: NodeId) -> Result<(), NodeError> {
-    let list = ProcessList::claim(&cluster.machine(node)?.dir, &format!("node-{node}"))?;
+pub fn run(config_file: &Path, node: NodeId) -> Result<(), NodeError> {
+    let (mut cluster, name) = (Cluster::load(config_file)?, format!("node-{node}"));
+    let machine = cluster.machine(node)?;
+    let note = MountNote::new(&machine.dir, &name, Some(config_file));
+    let is_blank = disks::is_blank(&machine.data_dir);
+    // With two copies, a disk that has died must be refilled with no operator.
+    if is_blank && cluster.config.copies() == 1 {
+        note.wait_for_disk();
+    }
+    let missing_disk = note.missing_disk().filter(|_| is_blank);
+    let list = ProcessList::claim(&machine.dir, &name)?;
+    missing_disk.as_ref().map_or_else(|| note.write(), |words| tracing::warn!("{words}"));
     preflight(&mut cluster, &[node])?;
+    let machine = cluster.machines.get_mut(&node).expect("it has been checked");
+    machine.mount.is_stand_in |= missing_disk.is_some();
     supervisor::supervise(cluster, &[node], list, Scribe::to_stderr())
 }
 

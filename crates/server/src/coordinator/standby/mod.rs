@@ -21,8 +21,6 @@ use super::{Contents, CoordinatorConfig, CoordinatorStore, StoreReply, StoreRequ
 
 const WATCH_EVERY: Duration = Duration::from_millis(50);
 const FOUND_EVERY: Duration = Duration::from_millis(10);
-/// How long a new cluster waits for the nodes that are not founders, in case it is not new.
-const LATECOMER_PATIENCE: Duration = Duration::from_secs(10);
 /// No store can be stopped, put back and started again between two reads as close as this.
 const MAX_WATCH_GAP: Duration = Duration::from_millis(300);
 /// How long a leader may go without writing. Each rank waits a little longer than the one before.
@@ -510,9 +508,8 @@ impl Standby {
             return Err("the coordinator's store has been emptied; restore it".to_owned());
         }
         let founders = (0..config.founders.len() as u16).map(NodeId);
-        let empty_for = now - self.note_revision(now, Revision::default());
-        let latecomers = config.latecomers.iter().filter(|_| empty_for < LATECOMER_PATIENCE);
-        let mut awaited = founders.chain(latecomers.copied());
+        // However late it is, any node might hold the data of an earlier cluster.
+        let mut awaited = founders.chain(config.latecomers.iter().copied());
         let Some(node) = awaited.find(|node| !self.evidence.joined.contains(node)) else {
             return Ok(Some(Record::found(config)));
         };

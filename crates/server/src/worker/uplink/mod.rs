@@ -247,7 +247,7 @@ impl Worker {
             member: self.config.member,
             node_workers: self.config.node_workers,
             dead: self.config.dead.clone(),
-            is_blank: self.config.on_disk.is_empty(),
+            is_blank: self.config.on_disk.is_empty() && !self.config.disk.is_stand_in,
             disk: self.config.disk.clone(),
             seen: self.view.as_ref().map(|view| (view.cluster, view.revision)),
             mark: self.config.mark,
