@@ -282,6 +282,11 @@ impl Conversation {
         turn.spare.give(errand.copy);
         match result {
             Ok(answer) => {
+                // A retry is answered only once it is committed, and the session port has no such wait.
+                let is_awaitable = self.port != Port::Session && !errand.is_retry;
+                if let Some(edge) = answer.at.filter(|_| is_awaitable && errand.writes.is_some()) {
+                    self.plain.note_token_write(turn, session.worldline(), edge);
+                }
                 let receipt = errand.writes.map(|shard| (shard, session.issued()));
                 write_token(turn, &mut session, receipt, self.reply().array(2));
                 self.relay(&answer.replies, 1);

@@ -290,6 +290,49 @@ fn a_lost_write_is_reported_once_and_only_to_a_wait() {
 }
 
 #[test]
+fn a_wait_covers_the_writes_of_tokens_too() {
+    for port in BOTH {
+        let (mut rig, id) = connected(port);
+        let token = rig.new_token(id);
+        let token = rig.run(id, &token, "GET {a}");
+        assert_eq!(rig.say(id, "SESSION WAIT 0"), ":1");
+        let token = rig.run(id, &token, "INCR {a}");
+        assert_eq!(rig.say(id, "SESSION WAIT 0; WAITAOF 1 0 0"), ":0");
+        commit(&mut rig);
+        assert_eq!(rig.hear(id), "*2 :1 :0");
+
+        rig.run(id, &token, "INCR {b}");
+        roll_back(&mut rig);
+        assert_eq!(rig.say(id, "WAITAOF 1 0 0; SESSION WAIT 0"), "-ROLLBACK worldline=2 :1");
+    }
+}
+
+#[test]
+fn a_wait_covers_the_newest_write_of_a_shard_though_an_older_one_is_answered_last() {
+    let (mut rig, id) = connected(Port::Fast);
+    let [first, second] = [(); 2].map(|()| rig.new_token(id));
+    rig.send(id, &format!("SESSION DO {first} INCR {{a}}; SESSION DO {second} INCR {{a}}"));
+    rig.respond(Outcome::Ran(Version(2)), &Reply::Int(2));
+    rig.respond(Outcome::Ran(Version(1)), &Reply::Int(1));
+    rig.hear(id);
+    commit(&mut rig);
+    assert_eq!(rig.say(id, "SESSION WAIT 0"), ":0");
+}
+
+#[test]
+fn a_wait_judges_a_tokens_write_by_the_world_line_that_it_ran_in() {
+    let (mut rig, id) = connected(Port::Fast);
+    let token = rig.new_token(id);
+    rig.send(id, &format!("SESSION DO {token} INCR {{a}}"));
+    // The reply comes in the same turn as news of the rollback, and of its version's reuse.
+    rig.deliver(Outcome::Ran(Version(1)), &Reply::Int(1));
+    rig.roll_back();
+    commit(&mut rig);
+    assert!(rig.hear(id).ends_with(":1"));
+    assert_eq!(rig.say(id, "SESSION WAIT 0"), "-ROLLBACK worldline=2");
+}
+
+#[test]
 fn errors_name_the_port_to_use() {
     for port in BOTH {
         let (mut rig, id) = connected(port);

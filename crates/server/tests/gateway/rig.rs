@@ -138,6 +138,12 @@ impl Rig {
     }
 
     pub fn respond(&mut self, outcome: Outcome, each: &Reply) {
+        self.deliver(outcome, each);
+        self.settle();
+    }
+
+    /// The same, but the gateway has no turn yet.
+    pub fn deliver(&mut self, outcome: Outcome, each: &Reply) {
         let (link, frame) = self.requests.pop_front().expect("a request has been sent");
         let Some(Ok(Frame::Request(request))) = Frames(&frame).next() else { unreachable!() };
         let mut reply = Vec::new();
@@ -146,7 +152,6 @@ impl Rig {
             outcome
         });
         self.core.handle_event(self.now, Event::Received(link, reply.into()));
-        self.settle();
     }
 
     /// Commits all that has run. The gateway does not hear of it yet.

@@ -136,6 +136,12 @@ impl Pipeline {
         self.lanes.complete(&mut self.queue, id, worldline, result, front, grace_until);
     }
 
+    /// Has later waits cover a token's write, which ran at `edge` in `worldline`.
+    #[inline]
+    pub fn note_token_write(&mut self, turn: &Turn, worldline: WorldLine, edge: Edge) {
+        self.writes.note_in(worldline, edge, &turn.view().frontier);
+    }
+
     /// However the watch ended, the view now shows why.
     pub fn end_watch(&mut self) {
         (self.watches, self.watched) = (self.watches - 1, None);

@@ -1,4 +1,5 @@
-//! `SESSION WAIT` and `WAITAOF`, which cover the writes that their connection has answered.
+//! `SESSION WAIT` and `WAITAOF`, which cover the writes that their connection has answered, with a
+//! token or without.
 
 use std::time::Duration;
 
@@ -43,8 +44,21 @@ impl Writes {
         if self.newest.len() == self.newest.capacity() && !self.newest.contains_key(&shard) {
             self.drop_committed(cut);
         }
-        if !(planted("wait for a shard's first write only") && self.newest.contains_key(&shard)) {
-            self.newest.insert(shard, version);
+        let newest = self.newest.entry(shard).or_insert(version);
+        if !planted("wait for a shard's first write only") {
+            *newest = version.max(*newest);
+        }
+    }
+
+    /// The same for a write whose world-line may have ended since it ran.
+    #[inline]
+    pub fn note_in(&mut self, worldline: WorldLine, edge: Edge, frontier: &Frontier) {
+        self.follow(frontier);
+        if worldline == frontier.worldline {
+            self.note(edge, &frontier.cut);
+        } else if !frontier.cut_of(worldline).is_some_and(|it| it.covers(edge.shard, edge.version))
+        {
+            self.unreported.get_or_insert(worldline.next());
         }
     }
 
