@@ -11,11 +11,12 @@ From the debit on, the gold is in `trade`'s hands. It does not return or give up
 gold is in one purse or the other.
 """
 
+import _thread
 import sys
 import time
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
 from itertools import cycle
+from queue import SimpleQueue
 from typing import Any
 
 import redis
@@ -34,10 +35,42 @@ def trade(session: tidemark.Session, payer: str, payee: str, amount: int) -> boo
     rollback that took earlier work took the whole trade too, and is the caller's to acknowledge.
     The gold can end in neither purse only if the session expires, by default a day into an outage.
     """
-    # A signal's handler, as for Ctrl-C or a task's time limit, raises in the main thread only. So
-    # the trade runs in another, and such an exception goes on from here once the trade has ended.
-    with ThreadPoolExecutor(1) as thread:
-        return thread.submit(move_gold, session, payer, payee, amount).result()
+    return whole_or_not_at_all(lambda: move_gold(session, payer, payee, amount))
+
+
+def whole_or_not_at_all(work: Callable[[], Any]) -> Any:
+    """A signal's handler, as for Ctrl-C or a task's time limit, raises in the main thread only. So
+    the work runs in another, and such an exception goes on from here once the work has ended, or
+    has been called off before it began.
+
+    `threading.Thread` and the executors are written in Python, and an interrupt can leave them
+    half-way, with a thread that nothing waits for. Each step below is one built-in call.
+    """
+    working, outcomes, is_called_off = _thread.allocate_lock(), SimpleQueue(), False
+
+    def run_unless_called_off() -> None:
+        with working:
+            try:
+                outcomes.put((None if is_called_off else work(), None))
+            except BaseException as error:
+                outcomes.put((None, error))
+
+    try:
+        _thread.start_new_thread(run_unless_called_off, ())
+        result, error = outcomes.get()
+    finally:
+        interrupt = None
+        while not is_called_off:
+            try:
+                with working:
+                    is_called_off = True
+            except BaseException as later:
+                interrupt = later
+        if interrupt is not None:
+            raise interrupt
+    if error is not None:
+        raise error
+    return result
 
 
 def move_gold(session: tidemark.Session, payer: str, payee: str, amount: int) -> bool:

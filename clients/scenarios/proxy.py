@@ -22,6 +22,8 @@ class Rule:
     hold_reply: bool = False
     # Answer every such request with this, in place of the cluster.
     answer: bytes | None = None
+    # Leave alone the requests to every other node.
+    node: int | None = None
 
     matches: int = 0
     # Whether a cut let all of the bytes through first.
@@ -67,13 +69,17 @@ class Proxy:
                 for end in (client, server):
                     end.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
                 reply_rules: list[Rule] = []
-                _spawn(self._requests, client, server, reply_rules)
+                node = int(target[0].rpartition(".")[2]) - 10
+                _spawn(self._requests, node, client, server, reply_rules)
                 _spawn(self._replies, client, server, reply_rules)
 
-    def _requests(self, client: socket.socket, server: socket.socket, armed: list[Rule]) -> None:
+    def _requests(
+        self, node: int, client: socket.socket, server: socket.socket, armed: list[Rule]
+    ) -> None:
         with suppress(OSError):
             while data := client.recv(1 << 16):
-                rule = next((r for r in self._rules if r.marker in data and not r.has_cut), None)
+                rules = (r for r in self._rules if r.node in (None, node) and not r.has_cut)
+                rule = next((r for r in rules if r.marker in data), None)
                 if rule is not None:
                     rule.matches += 1
                     if rule.answer is not None:

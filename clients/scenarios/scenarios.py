@@ -21,6 +21,7 @@ QUICK_COMMITS = ("--checkpoint-ms", "5")
 # A wait for commit ends at a checkpoint, so what follows it stays uncommitted for this long.
 # Killing a worker then loses it.
 RARE_COMMITS = ("--checkpoint-ms", "2000", "--min-checkpoint-ms", "2000", "--max-loss-ms", "20000", "--on-crash", "rollback")
+EXPIRED = b"-BADTOKEN the token has expired\r\n"
 PASSWORD = "the-password-of-this-cluster"
 
 
@@ -274,6 +275,42 @@ class Scenarios(unittest.TestCase):
             ):
                 ann.execute("INCR", "counter")
             self.assertEqual(ann.resolve(), count)
+
+    @needs("gateways")
+    def test_one_gateway_that_calls_the_token_bad_is_not_believed(self):
+        ann = self.start(*QUICK_COMMITS)
+        # Each call begins at the gateway that answered the last, and so meets the refusal first.
+        with self.proxy.rule("SESSION", answer=EXPIRED, node=0) as refusal:
+            self.assertEqual(ann.execute("INCR", "n"), 1)
+        with self.proxy.rule("SESSION", answer=EXPIRED, node=1) as second:
+            self.assertTrue(ann("wait"))
+        with self.proxy.rule("SESSION", answer=EXPIRED, node=0) as third:
+            ann = Session(self.driver, "ann", ann("token"))
+        self.assertTrue(refusal.matches and second.matches and third.matches)
+        with self.proxy.rule("SESSION", answer=EXPIRED), self.fails("bad token"):
+            ann.execute("INCR", "n")
+
+    @needs("gateways")
+    def test_one_gateway_that_refuses_a_retry_again_and_again_does_not_settle_it(self):
+        ann = self.start(*QUICK_COMMITS, patience_ms=1000)
+        for count, refusal in enumerate([EXPIRED, b"-ERR unknown command 'INCR'\r\n"], 1):
+            with (
+                self.proxy.rule("RETRY", answer=refusal, node=0),
+                self.proxy.rule("RETRY", answer=b"-TRYAGAIN no\r\n", node=1),
+                self.proxy.rule("counter", cut_reply=0),
+                self.fails("in doubt", is_final=False),
+            ):
+                ann.execute("INCR", "counter")
+            self.assertEqual(ann.resolve(), count)
+
+    @needs("gateways")
+    def test_a_session_asks_what_it_may_forget_once_it_holds_a_large_command(self):
+        ann = self.start(*QUICK_COMMITS)
+        ann.execute("SET", "save", "x" * 100_000)
+        time.sleep(0.3)
+        with self.proxy.rule("SESSION\r\n$4\r\nINFO") as question:
+            ann.execute("GET", "motd")
+        self.assertEqual(question.matches, 1)
 
     def test_a_command_that_can_never_run_is_refused_even_after_a_cut(self):
         ann = self.start()

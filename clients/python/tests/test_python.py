@@ -2,18 +2,23 @@
 
 import asyncio
 import itertools
+import pickle
 import runpy
 import signal
 import sys
 import threading
+import time
+import tracemalloc
 import unittest
 from pathlib import Path
+from unittest import mock
 
 import redis
 from cluster import Cluster, paused
 
 import tidemark
 import tidemark.asyncio
+from tidemark._gateways import NoAnswer, NotSent, Request
 
 EXAMPLE = Path(__file__).parents[3] / "examples" / "trade.py"
 
@@ -123,6 +128,108 @@ class Python(unittest.TestCase):
         session.execute = then_a_signal
         self.assertRaises(Interrupt, runpy.run_path(str(EXAMPLE))["trade"], session, "b", "a", 30)
         self.assertEqual([self.cluster.get(f"gold:{{{p}}}") for p in "ba"], [b"70", b"30"])
+
+    def test_a_trade_interrupted_anywhere_has_ended_or_will_never_begin(self):
+        trade, finished_in_a_row, late_steps = runpy.run_path(str(EXAMPLE))["trade"], 0, []
+        for point in itertools.count():
+            has_returned = threading.Event()
+
+            def move_gold(*_, point=point, has_returned=has_returned):
+                if has_returned.wait(0.02):
+                    late_steps.append(point)
+
+            trade.__globals__["move_gold"] = move_gold
+            try:
+                interrupted(lambda: trade(None, "b", "a", 30), point)
+                finished_in_a_row += 1
+            except (Interrupt, RuntimeError):  # Inside a lock's own code, it can become the latter.
+                finished_in_a_row = 0
+            has_returned.set()
+            time.sleep(0.005)
+            self.assertEqual(late_steps, [])
+            if finished_in_a_row == 5:
+                break
+
+    def test_the_result_of_a_command_interrupted_as_it_returns_is_kept(self):
+        session = self.connect().session()
+
+        def interrupt(frame, event, _):
+            if event == "return" and frame.f_code is tidemark.Session.execute.__code__:
+                raise Interrupt
+
+        def run(*command):
+            before = session.issued
+            sys.setprofile(interrupt)
+            self.addCleanup(sys.setprofile, None)
+            self.assertRaises(Interrupt, session.execute, *command)
+            self.assertEqual((session.in_doubt, session.issued), (None, before + 1))
+
+        run("INCRBY", "kept", 7)
+        self.assertEqual(session.last_result(), 7)
+        run("DEBIT", "kept", 8)
+        self.assertRaises(tidemark.CommandError, session.last_result)
+
+    def test_there_is_no_token_between_two_attempts_at_a_command(self):
+        client = self.connect()
+        session, perform, pauses = client.session(), client._perform, []
+
+        def fail_to_connect_once(step):
+            if isinstance(step, Request):
+                return perform(step) if any(pauses) else NotSent("no")
+            pauses.append(step)
+            self.assertRaises(tidemark.UnresolvedError, lambda: session.token)
+
+        with mock.patch.object(client, "_perform", fail_to_connect_once):
+            self.assertEqual(session.incr("attempts"), 1)
+        self.assertEqual((len(pauses), client.resume(session.token).issued), (2, 1))
+
+    def test_a_deferred_result_does_not_count_once_a_retry_has_been_sent(self):
+        client = self.connect(patience_s=0)
+        session = client.session()
+        call = session.defer().incr("retried")
+        client.run([call])
+        with mock.patch.object(client, "_exchange", lambda *_: [NoAnswer("no")]):
+            self.assertRaises(tidemark.InDoubtError, session.resolve)
+        self.assertRaises(tidemark.TidemarkError, call.result)
+        self.assertEqual(runpy.run_path(str(EXAMPLE))["insist"](session.resolve), 1)
+
+    def test_large_commands_are_forgotten_once_they_are_committed(self):
+        session = self.connect().session()
+        tracemalloc.start()
+        self.addCleanup(tracemalloc.stop)
+        for _ in range(20):
+            session.set("save", bytes(250_000))
+        self.assertEqual(self.cluster.call(("SESSION", "WAIT", 50_000, session.token)), 20)
+        time.sleep(0.3)
+        session.get("motd")
+        self.assertLess(tracemalloc.get_traced_memory()[0], 1_000_000)
+
+    def test_an_error_reaches_another_process_whole(self):
+        errors = [
+            tidemark.RollbackError(2, 1, [tidemark.Operation(2, ("INCR", "n"))]),
+            tidemark.InDoubtError(("INCR", "n"), is_final=True),
+            tidemark.UnresolvedError(("INCR", "n")),
+        ]
+        for error in errors:
+            copy = pickle.loads(pickle.dumps(error))
+            self.assertEqual((repr(copy), vars(copy)), (repr(error), vars(error)))
+
+    def test_no_keys_have_no_values(self):
+        session = self.connect().session()
+        self.assertEqual((session.mget([]), session.issued), ([], 0))
+
+    def test_a_gateway_that_fails_at_once_is_passed_over_when_tasks_are_eager(self):
+        def start_eagerly(loop, coroutine):  # `asyncio.eager_task_factory` needs Python 3.12.
+            if coroutine.__name__ == "_run":
+                coroutine.send(None)
+            return asyncio.Task(coroutine, loop=loop)
+
+        async def play():
+            asyncio.get_running_loop().set_task_factory(start_eagerly)
+            async with tidemark.asyncio.Client("unix:///no/such", *self.cluster.urls) as client:
+                await client.session()
+
+        asyncio.run(asyncio.wait_for(play(), 60))
 
     def test_a_resumed_session_knows_what_is_committed(self):
         client = self.connect()

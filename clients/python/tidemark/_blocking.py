@@ -225,7 +225,7 @@ class Call:
         if not isinstance(outcome, Outcome):
             return outcome
         if state.progress is not left or self._session._count_calls():
-            raise TidemarkError("the command's outcome has been given already")
+            raise TidemarkError("the command's outcome has been given already, or is `resolve`'s")
         return state.deliver(outcome)
 
     def _advance(self, steps: Steps[Any], result: Any) -> Request | float | None:

@@ -15,6 +15,14 @@ class Operation(NamedTuple):
 class TidemarkError(Exception):
     """The base of this package's errors."""
 
+    def __reduce__(self) -> tuple[Any, ...]:
+        # By default, unpickling gives the message to `__init__`, which takes other arguments.
+        return _unpickled, (type(self), self.args), self.__dict__
+
+
+def _unpickled(kind: type[TidemarkError], args: tuple[Any, ...]) -> TidemarkError:
+    return kind.__new__(kind, *args)
+
 
 class CommandError(TidemarkError):
     """The command ran and failed, as with INSUFFICIENT or WRONGTYPE. It took a number."""

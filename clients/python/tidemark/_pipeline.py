@@ -70,6 +70,8 @@ class Pipeline:
     async def _run(self) -> None:
         writer = None
         try:
+            # An eager task starts inside `__init__`, and must not fail before its first request.
+            await asyncio.sleep(0)
             await self._connection.connect()
             writer = self._loop.create_task(self._write())
             while self.is_open:

@@ -14,6 +14,7 @@ from dataclasses import dataclass
 from typing import Any, NamedTuple, TypeVar
 
 from redis import exceptions
+from redis.client import EMPTY_RESPONSE
 
 from ._commands import Commands, Options
 from ._errors import (
@@ -44,6 +45,8 @@ Steps = Generator[Request | float, Any, T]
 
 # How many more commands are remembered before a gateway is asked which can be forgotten.
 TRIM_EVERY = 256
+# It is also asked, at most this often, while the remembered commands take this many bytes.
+TRIM_EVERY_S, TRIM_BYTES = 0.25, 64 << 10
 # A long wait is made of short ones, so that a dead gateway is noticed.
 WAIT_SLICE_S = 1.0
 FIRST_PAUSE_S, LONGEST_PAUSE_S = 0.01, 0.5
@@ -63,12 +66,14 @@ class Progress(NamedTuple):
     token: str = ""
     issued: int = 0
     committed: int = 0
-    # Set before a command is sent, and cleared only as its outcome is handed to the caller.
+    # Set before a command is sent, and cleared as its outcome is handed to the caller.
     in_doubt: Command | None = None
     # The world-line to acknowledge. Operations committed+1..issued are lost.
     rolled_back_to: int | None = None
     # Why the session is over.
     ended: str | None = None
+    # The reply or error of operation `issued`, unless that ran before a resume or a rollback.
+    last_result: tuple[Any] | None = None
 
 
 class Outcome(NamedTuple):
@@ -78,15 +83,37 @@ class Outcome(NamedTuple):
     result: Any
 
 
+class Refusals:
+    """The gateways that have refused one call. One may have a wrong clock or an older version, so
+    no gateway is believed alone, however often it is asked."""
+
+    def __init__(self, gateway_count: int):
+        self._gateway_count = gateway_count
+        self.by_gateway: dict[int, Exception] = {}
+
+    def are_unanimous(self) -> bool:
+        return len(self.by_gateway) == self._gateway_count
+
+    def bad_token(self) -> Exception | None:
+        """The refusal, if most gateways have called the token bad, or all have refused and one did.
+        Ask only once the others have had all of the call's time to answer."""
+        bad = [error for error in self.by_gateway.values() if _code(error) == "BADTOKEN"]
+        is_believed = self.are_unanimous() or 2 * len(bad) > self._gateway_count
+        return bad[0] if bad and is_believed else None
+
+
 class SessionState:
     def __init__(self, gateways: Gateways, patience_s: float):
         self.progress = Progress()
         self._gateways = gateways
         self._patience_s = patience_s
         self._pid = os.getpid()
-        # What was sent, by number. Only the entries for committed+1..issued mean anything.
-        self._commands: dict[int, Command] = {}
-        self._trim_at = TRIM_EVERY
+        # The command that the latest call was given, if it was given one.
+        self.sending: Command | None = None
+        # What was sent and its size, by number. Only those of committed+1..issued mean anything.
+        self._commands: dict[int, tuple[Command, int]] = {}
+        self._command_bytes = 0
+        self._trim_at, self._trimmed_at_s = TRIM_EVERY, time.monotonic()
         # How to convert the reply to the latest command, also if `resolve` gives it.
         self._options: Options | None = None
 
@@ -101,20 +128,21 @@ class SessionState:
 
     def execute(self, command: Command, options: Options | None) -> Steps[Outcome]:
         self._check_usable()
-        command = copy_of(command)
+        if options and EMPTY_RESPONSE in options:  # As for `mget([])`, which needs no answer.
+            return Outcome(self.progress, options[EMPTY_RESPONSE])
+        self.sending = command = copy_of(command)
         packed = self._gateways.pack("SESSION", "DO", self.progress.token, *command)
         # What could not be retried must not be tried.
         retry_bytes = len(packed) + len("RETRY") - len("DO")
         if retry_bytes > MAX_REQUEST_BYTES or len(command) + 3 > MAX_REQUEST_ARGUMENTS:
             raise exceptions.ResponseError("the command is too large to send; split it")
-        if len(self._commands) >= self._trim_at:
-            with suppress(UnavailableError):
-                yield from self._refresh(patience_s=0)
-            self._trim_at = len(self._commands) + TRIM_EVERY
+        yield from self._trim()
 
         before, result, self._options = self.progress, None, options
-        self._commands[before.issued + 1] = command
-        for pause_s, gateway in self._attempts(self._patience_s):
+        self._commands[before.issued + 1] = command, len(packed)
+        self._command_bytes += len(packed)
+        refusals = Refusals(self._gateways.count)
+        for pause_s, gateway in self._attempts(self._patience_s, refusals):
             yield pause_s
             self.progress = before._replace(in_doubt=command)
             result = yield Request(gateway, packed, may_wait=pause_s > 0)
@@ -124,8 +152,12 @@ class SessionState:
                 self._pass_over(gateway)
                 return (yield from self.resolve())
             self.progress = before
-            if not _may_do_better(result):
+            if _code(result) == "BADTOKEN":
+                refusals.by_gateway[gateway] = result
+            elif not _may_do_better(result):
                 raise self._translate(result)
+        if refusal := refusals.bad_token():
+            raise self._translate(refusal)
         raise UnavailableError(f"no shard would run {command[0]}: {result}") from result
 
     def resolve(self) -> Steps[Outcome]:
@@ -134,8 +166,11 @@ class SessionState:
         if command is None:
             raise TidemarkError("no command is in doubt")
         packed = self._gateways.pack("SESSION", "RETRY", self.progress.token, *command)
-        result, refusals = None, 0
-        for pause_s, gateway in self._attempts(self._patience_s):
+        # From here on only an answer to a retry counts. A deferred call that holds an earlier answer
+        # can tell, because the session's progress is no longer the object that it left.
+        self.progress = self.progress._replace()
+        result, refusals = None, Refusals(self._gateways.count)
+        for pause_s, gateway in self._attempts(self._patience_s, refusals):
             yield pause_s
             result = yield Request(gateway, packed, may_wait=True)
             if not isinstance(result, Exception):
@@ -143,22 +178,20 @@ class SessionState:
             code = _code(result)
             if code == "ROLLBACK":
                 raise self._translate(result)
-            # Any other error is about this attempt, and the first may have run all the same. One
-            # gateway may have a wrong clock or an older version, so the others get their turn.
+            # Any other error is about this attempt, and the first may have run all the same.
             if code == "BADTOKEN" or (code and _NEVER_RUNS.match(text_of(result))):
-                refusals += 1
-                if refusals < self._gateways.count:
-                    continue
-                if code != "BADTOKEN":
-                    return Outcome(self.progress._replace(in_doubt=None), result)
-                doubt = InDoubtError(command, is_final=True)
-                self.progress = self.progress._replace(ended=str(doubt))
-                raise doubt from result
+                refusals.by_gateway[gateway] = result
+        if refusal := refusals.bad_token():
+            doubt = InDoubtError(command, is_final=True)
+            self.progress = self.progress._replace(ended=str(doubt))
+            raise doubt from refusal
+        if refusals.are_unanimous():
+            return Outcome(self.progress._replace(in_doubt=None), result)
         raise InDoubtError(command) from result
 
     def deliver(self, outcome: Outcome) -> Any:
-        """Ends the doubt. Nothing is called after that, so no signal's handler runs before the
-        caller has the result: an interrupted command is in doubt, or else has no effect."""
+        """Ends the doubt. A signal's handler can still raise before the caller has stored the
+        result, so the same assignment counts the operation and keeps its result."""
         progress, result = outcome
         is_error = isinstance(result, Exception)
         self.progress = progress
@@ -168,6 +201,7 @@ class SessionState:
 
     def wait_committed(self, timeout_s: float | None) -> Steps[bool]:
         self._check_usable()
+        self.sending = None
         deadline = time.monotonic() + (float("inf") if timeout_s is None else timeout_s)
         while self.progress.committed < self.progress.issued:
             left_s = max(0.0, deadline - time.monotonic())
@@ -184,6 +218,7 @@ class SessionState:
 
     def acknowledge(self) -> Steps[None]:
         self._check_alive()
+        self.sending = None
         worldline, kept = self.progress.rolled_back_to, self.progress.committed
         if worldline is not None:
             token = yield from self._ask("ACK", worldline, self.progress.token)
@@ -196,6 +231,17 @@ class SessionState:
             raise UnresolvedError(progress.in_doubt)
         return progress.token
 
+    def _trim(self) -> Steps[None]:
+        """Forgets the commands that are committed, if there may be many of them or large ones."""
+        is_heavy = (
+            self._command_bytes >= TRIM_BYTES
+            and time.monotonic() >= self._trimmed_at_s + TRIM_EVERY_S
+        )
+        if is_heavy or len(self._commands) >= self._trim_at:
+            with suppress(UnavailableError):
+                yield from self._refresh(patience_s=0)
+            self._trim_at, self._trimmed_at_s = len(self._commands) + TRIM_EVERY, time.monotonic()
+
     def _refresh(self, patience_s: float) -> Steps[None]:
         info = yield from self._ask("INFO", self.progress.token, patience_s=patience_s)
         fields = info if isinstance(info, dict) else dict(zip(info[::2], info[1::2]))
@@ -206,12 +252,15 @@ class SessionState:
         """Sends something that is safe to repeat until a gateway answers."""
         packed, result, wrong_passwords = self._gateways.pack("SESSION", *args), None, 0
         patience_s = self._patience_s if patience_s is None else patience_s
-        for pause_s, gateway in self._attempts(patience_s):
+        refusals = Refusals(self._gateways.count)
+        for pause_s, gateway in self._attempts(patience_s, refusals):
             yield pause_s
             result = yield Request(gateway, packed, may_wait=args[0] != "NEW")
             if not isinstance(result, Exception):
                 return result
-            if not _may_do_better(result):
+            if _code(result) == "BADTOKEN":
+                refusals.by_gateway[gateway] = result
+            elif not _may_do_better(result):
                 raise self._translate(result)
             # Opening a session reports a wrong password at once. Later calls wait for a fix.
             is_opening = args[0] in ("NEW", "INFO")
@@ -219,17 +268,23 @@ class SessionState:
                 wrong_passwords += 1
                 if wrong_passwords == self._gateways.count:
                     raise result.__cause__
+        if refusal := refusals.bad_token():
+            raise self._translate(refusal)
         raise UnavailableError(f"no gateway answered SESSION {args[0]}: {result}") from result
 
-    def _attempts(self, patience_s: float) -> Iterator[tuple[float, int]]:
-        """How long to sleep before each attempt, and where to send it, until patience runs out."""
+    def _attempts(self, patience_s: float, refusals: Refusals) -> Iterator[tuple[float, int]]:
+        """How long to sleep before each attempt, and where to send it, until patience runs out or
+        every gateway has refused. After a gateway's first refusal, the next is always asked."""
         deadline = time.monotonic() + patience_s
         pause_s, gateway = 0.0, self._gateways.preferred
         while not self._gateways.is_closed:
+            refused_before = len(refusals.by_gateway)
             yield pause_s, gateway
             gateway = self._pass_over(gateway)
             pause_s = min(max(2 * pause_s, FIRST_PAUSE_S), LONGEST_PAUSE_S)
-            if time.monotonic() + pause_s >= deadline:
+            is_new_refusal = len(refusals.by_gateway) > refused_before
+            is_late = time.monotonic() + pause_s >= deadline
+            if refusals.are_unanimous() or (is_late and not is_new_refusal):
                 return
 
     def _pass_over(self, gateway: int) -> int:
@@ -258,9 +313,11 @@ class SessionState:
         token, result = reply
         issued = self.progress.issued + 1
         committed = issued if is_committed else self.progress.committed
-        progress = Progress(token.decode(), issued, committed)
-        if isinstance(result, Exception):
-            return Outcome(progress, CommandError(text_of(result)))
+        is_error = isinstance(result, Exception)
+        result = CommandError(text_of(result)) if is_error else self._converted(command, result)
+        return Outcome(Progress(token.decode(), issued, committed, last_result=(result,)), result)
+
+    def _converted(self, command: Command, result: Any) -> Any:
         result = self._gateways.decode(result)
         # A conversion that fails, as a caller's `score_cast_func` may, leaves the command in doubt.
         # `resolve` then gives the reply unconverted.
@@ -271,15 +328,17 @@ class SessionState:
             except (TypeError, ValueError, ArithmeticError):
                 self._options = None
                 raise
-        return Outcome(progress, result)
+        return result
 
     def _learn(self, committed: int) -> None:
         self.progress = self.progress._replace(committed=committed)
-        self._commands = {n: command for n, command in self._commands.items() if n > committed}
+        self._commands = {n: sent for n, sent in self._commands.items() if n > committed}
+        self._command_bytes = sum(size for _, size in self._commands.values())
 
     def _rollback(self, worldline: int) -> RollbackError:
         kept, issued = self.progress.committed, self.progress.issued
-        lost = [Operation(n, self._commands.get(n)) for n in range(kept + 1, issued + 1)]
+        commands = {n: command for n, (command, _) in self._commands.items()}
+        lost = [Operation(n, commands.get(n)) for n in range(kept + 1, issued + 1)]
         return RollbackError(worldline, kept, lost)
 
     def _translate(self, error: Exception) -> Exception:
@@ -332,6 +391,10 @@ class BaseSession(Commands):
 
         There is none while a command is in flight or in doubt: that raises UnresolvedError.
         """
+        if self._count_calls():
+            # Between two attempts a command is not in doubt, but it is about to be sent again.
+            command = self._state.progress.in_doubt or self._state.sending
+            raise UnresolvedError(command) if command else TidemarkError(ONE_AT_A_TIME)
         return self._state.token()
 
     @property
@@ -346,5 +409,18 @@ class BaseSession(Commands):
 
     @property
     def in_doubt(self) -> Command | None:
-        """The command that `resolve` would finish. If None, an interrupted call had no effect."""
+        """The command that `resolve` would finish."""
         return self._state.progress.in_doubt
+
+    def last_result(self) -> Any:
+        """Returns or raises again what the command numbered `issued` gave.
+
+        A signal's handler can raise as a call returns, before its caller has stored the result.
+        Nothing is then in doubt, and `issued` has gone up.
+        """
+        if self._state.progress.last_result is None:
+            raise TidemarkError("no command has been answered since the last resume or rollback")
+        [result] = self._state.progress.last_result
+        if isinstance(result, Exception):
+            raise result
+        return result

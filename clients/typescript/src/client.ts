@@ -27,7 +27,9 @@ export class Client {
   }
 
   /** Takes over a session by its newest token. Its previous holder must not use it again. */
-  resume(token: string): Promise<Session> {
+  async resume(token: string): Promise<Session> {
+    // A token that went missing must not become a new session, which would be told of no loss.
+    if (typeof token !== "string") throw new TypeError(`a token is a string, not ${typeof token}`);
     return Session.open(this.#gateways, this.#patienceMs, token);
   }
 

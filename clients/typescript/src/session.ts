@@ -23,6 +23,9 @@ import { copyOf, decode, packedBytes } from "./values.js";
 
 /** How many more commands are remembered before a gateway is asked which can be forgotten. */
 const TRIM_EVERY = 256;
+/** It is also asked, at most this often, while the remembered commands take this many bytes. */
+const TRIM_EVERY_MS = 250;
+const TRIM_BYTES = 64 << 10;
 /** A long wait is made of short ones, so that a dead gateway is noticed. */
 const WAIT_SLICE_MS = 1000;
 const FIRST_PAUSE_MS = 10;
@@ -38,6 +41,29 @@ const NEVER_RUNS = new RegExp(
 );
 
 type Failure = Exclude<Result, { kind: "reply" }>;
+
+/**
+ * The gateways that have refused one call. One may have a wrong clock or an older version, so no
+ * gateway is believed alone, however often it is asked.
+ */
+class Refusals {
+  readonly byGateway = new Map<number, Failure>();
+
+  constructor(private readonly gatewayCount: number) {}
+
+  get areUnanimous(): boolean {
+    return this.byGateway.size === this.gatewayCount;
+  }
+
+  /**
+   * The refusal, if most gateways have called the token bad, or all have refused and one did.
+   * Ask only once the others have had all of the call's time to answer.
+   */
+  get badToken(): Failure | undefined {
+    const bad = [...this.byGateway.values()].filter(({ code }) => code === "BADTOKEN");
+    return this.areUnanimous || 2 * bad.length > this.gatewayCount ? bad[0] : undefined;
+  }
+}
 
 export interface Session extends Commands {}
 
@@ -56,7 +82,9 @@ export class Session {
   #committed = 0;
   /** By number, oldest first. */
   readonly #uncommitted = new Map<number, Command>();
+  #uncommittedBytes = 0;
   #trimAt = TRIM_EVERY;
+  #trimmedAtMs = performance.now();
   /** Set from when a command is accepted until its outcome is known. */
   #inDoubt?: Call;
   /** The world-line to acknowledge. Operations committed+1..issued are lost. */
@@ -142,6 +170,7 @@ export class Session {
       this.#token = String(await this.#ask(["ACK", this.#rolledBackTo, this.#token]));
       this.#issued = this.#committed;
       this.#uncommitted.clear();
+      this.#uncommittedBytes = 0;
       this.#rolledBackTo = undefined;
     });
   }
@@ -167,9 +196,13 @@ export class Session {
     this.#inDoubt = call;
     let result;
     try {
-      if (this.#uncommitted.size >= this.#trimAt) {
+      const isHeavy =
+        this.#uncommittedBytes >= TRIM_BYTES &&
+        performance.now() >= this.#trimmedAtMs + TRIM_EVERY_MS;
+      if (isHeavy || this.#uncommitted.size >= this.#trimAt) {
         await this.#refresh(0).catch(ignoring(UnavailableError));
         this.#trimAt = this.#uncommitted.size + TRIM_EVERY;
+        this.#trimmedAtMs = performance.now();
       }
       result = await this.#sendFirst(call.command);
     } catch (error) {
@@ -182,7 +215,8 @@ export class Session {
   /** Sends a command until it is answered or may have run. It throws only if it has no effect. */
   async #sendFirst(command: Command): Promise<Result> {
     let cause;
-    for await (const gateway of this.#attempts(this.patienceMs)) {
+    const refusals = new Refusals(this.gateways.count);
+    for await (const gateway of this.#attempts(this.patienceMs, refusals)) {
       const args = ["DO", this.#token, ...command];
       const result = await this.gateways.send(gateway, args, cause !== undefined);
       if (result.kind === "reply") return result;
@@ -190,15 +224,18 @@ export class Session {
         this.gateways.passOver(gateway);
         return result;
       }
-      if (!mayDoBetter(result)) throw this.#translate(result);
+      if (result.code === "BADTOKEN") refusals.byGateway.set(gateway, result);
+      else if (!mayDoBetter(result)) throw this.#translate(result);
       cause = result.error;
     }
+    if (refusals.badToken) throw this.#translate(refusals.badToken);
     throw new UnavailableError(`no shard would run ${command[0]}: ${cause?.message}`, { cause });
   }
 
   async #resolve(call: Call): Promise<unknown> {
-    let [cause, refusals] = [undefined as Error | undefined, 0];
-    for await (const gateway of this.#attempts(this.patienceMs)) {
+    let cause;
+    const refusals = new Refusals(this.gateways.count);
+    for await (const gateway of this.#attempts(this.patienceMs, refusals)) {
       const args = ["RETRY", this.#token, ...call.command];
       const result = await this.gateways.send(gateway, args, true);
       if (result.kind === "reply") {
@@ -207,20 +244,22 @@ export class Session {
         return this.#answered(call, result.reply);
       }
       cause = result.error;
-      // Any error but ROLLBACK is about this attempt, and the first may have run all the same. One
-      // gateway may have a wrong clock or an older version, so the others get their turn.
-      const neverRuns = result.kind === "refused" && NEVER_RUNS.test(cause.message);
-      const isFinal =
-        (neverRuns || result.code === "BADTOKEN") && ++refusals >= this.gateways.count;
-      if (result.code === "ROLLBACK" || (isFinal && neverRuns)) {
+      if (result.code === "ROLLBACK") {
         this.#inDoubt = undefined;
         throw this.#translate(result);
       }
-      if (isFinal) {
-        const doubt = new InDoubtError(copyOf(call.command), { cause }, true);
-        this.#ended = doubt.message;
-        throw doubt;
-      }
+      // Any other error is about this attempt, and the first may have run all the same.
+      const neverRuns = result.kind === "refused" && NEVER_RUNS.test(cause.message);
+      if (neverRuns || result.code === "BADTOKEN") refusals.byGateway.set(gateway, result);
+    }
+    if (refusals.badToken) {
+      const doubt = new InDoubtError(copyOf(call.command), { cause: refusals.badToken.error }, true);
+      this.#ended = doubt.message;
+      throw doubt;
+    }
+    if (refusals.areUnanimous) {
+      this.#inDoubt = undefined;
+      throw cause;
     }
     throw new InDoubtError(copyOf(call.command), { cause });
   }
@@ -235,28 +274,37 @@ export class Session {
   /** Sends something that is safe to repeat until a gateway answers. */
   async #ask(args: Argument[], patienceMs = this.patienceMs): Promise<unknown> {
     let [cause, wrongPasswords] = [undefined as Error | undefined, 0];
-    for await (const gateway of this.#attempts(patienceMs)) {
+    const refusals = new Refusals(this.gateways.count);
+    for await (const gateway of this.#attempts(patienceMs, refusals)) {
       const result = await this.gateways.send(gateway, args, args[0] !== "NEW");
       if (result.kind === "reply") return result.reply;
-      if (!mayDoBetter(result)) throw this.#translate(result);
+      if (result.code === "BADTOKEN") refusals.byGateway.set(gateway, result);
+      else if (!mayDoBetter(result)) throw this.#translate(result);
       cause = result.error;
       // Opening a session reports a wrong password at once. Later calls wait for it to be fixed.
       const isOpening = args[0] === "NEW" || args[0] === "INFO";
       const isWrong = isOpening && /^(WRONGPASS|NOAUTH) /.test(cause.message);
       if (isWrong && ++wrongPasswords === this.gateways.count) throw cause;
     }
+    if (refusals.badToken) throw this.#translate(refusals.badToken);
     const message = `no gateway answered SESSION ${args[0]}: ${cause?.message}`;
     throw new UnavailableError(message, { cause });
   }
 
-  /** Yields each gateway in turn, after ever longer pauses, until patience runs out. */
-  async *#attempts(patienceMs: number): AsyncGenerator<number> {
+  /**
+   * Yields each gateway in turn, after ever longer pauses, until patience runs out or every gateway
+   * has refused. After a gateway's first refusal, the next is always asked.
+   */
+  async *#attempts(patienceMs: number, refusals: Refusals): AsyncGenerator<number> {
     const deadline = performance.now() + patienceMs;
     let gateway = this.gateways.preferred;
     for (let pauseMs = FIRST_PAUSE_MS; ; pauseMs = Math.min(2 * pauseMs, LONGEST_PAUSE_MS)) {
+      const refusedBefore = refusals.byGateway.size;
       yield gateway;
       gateway = this.gateways.passOver(gateway);
-      if (this.gateways.isClosed || performance.now() + pauseMs >= deadline) return;
+      const isNewRefusal = refusals.byGateway.size > refusedBefore;
+      const isLate = performance.now() + pauseMs >= deadline;
+      if (this.gateways.isClosed || refusals.areUnanimous || (isLate && !isNewRefusal)) return;
       await sleep(pauseMs);
     }
   }
@@ -287,7 +335,10 @@ export class Session {
     const [token, result] = reply as [Buffer, unknown];
     this.#token = token.toString();
     this.#inDoubt = undefined;
-    if (++this.#issued > this.#committed) this.#uncommitted.set(this.#issued, command);
+    if (++this.#issued > this.#committed) {
+      this.#uncommitted.set(this.#issued, command);
+      this.#uncommittedBytes += packedBytes(command);
+    }
     if (result instanceof Error) throw new CommandError(result.message);
     const decoded = decode(result, { asBuffers, stringNumbers: this.gateways.stringNumbers });
     return convert ? convert(decoded) : decoded;
@@ -295,9 +346,10 @@ export class Session {
 
   #learn(committed: number): void {
     this.#committed = committed;
-    for (const number of this.#uncommitted.keys()) {
+    for (const [number, command] of this.#uncommitted) {
       if (number > committed) break;
       this.#uncommitted.delete(number);
+      this.#uncommittedBytes -= packedBytes(command);
     }
   }
 

@@ -9,6 +9,10 @@ export function copyOf(command: Command): Command {
   if (command.length === 0) throw new TypeError("give a command's name");
   return command.map((arg) => {
     if (arg instanceof Uint8Array) return Buffer.from(arg);
+    if (typeof arg === "string" && /\p{Surrogate}/u.test(arg)) {
+      // UTF-8 would store U+FFFD in its place, so two keys could become one.
+      throw new TypeError("a string has half of a surrogate pair; send it as bytes");
+    }
     if (["string", "number", "bigint"].includes(typeof arg)) return arg;
     // ioredis would store "" or "[object Object]".
     throw new TypeError(`an argument must be a string, a number or bytes, not ${typeof arg}`);

@@ -21,6 +21,16 @@ test("any bytes are sent as bytes, and other objects not at all", () => {
   }
 });
 
+test("a string that UTF-8 would change is not sent", () => {
+  assert.throws(() => copyOf(["GET", "gold:🗡".slice(0, -1)]), /surrogate/);
+  assert.deepEqual(copyOf(["GET", "gold:🗡"]), ["GET", "gold:🗡"]);
+});
+
+test("a missing token does not start a new session", async () => {
+  const client = new Client(["redis://127.0.0.1:1"], { patienceMs: 0 });
+  await assert.rejects(client.resume(undefined as unknown as string), TypeError);
+});
+
 test("a reply has the usual type wherever that is exact", () => {
   const [text, binary] = [Buffer.from("épée"), Buffer.from([0xff])];
   const reply = [text, [binary, null], "7", "9007199254740993"];
