@@ -1,5 +1,5 @@
 //! What an earlier release wrote must open for ever: a data directory with its coordinator's store,
-//! a backup, and tokens. `fixtures/make.py` says what the archive holds.
+//! a backup, and tokens. `fixtures/make.py` says what each archive holds.
 
 mod common;
 
@@ -10,13 +10,14 @@ use std::time::UNIX_EPOCH;
 use common::{Client, Cluster, Running, skip};
 use redis::{Value, from_redis_value};
 
+const RELEASES: [&str; 2] = ["13c9553", "253b789"];
 const OLD_FLAGS: &str = "--workers 3 --session-ttl 365days";
 
 /// A stopped cluster whose scratch directory holds the archive's files.
-fn unpack() -> Cluster {
+fn unpack(release: &str) -> Cluster {
     let cluster = Cluster::stopped();
-    let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/13c9553.tar.gz");
-    let tar = Command::new("tar").args(["-xzf", archive, "-C"]).arg(cluster.scratch()).status();
+    let archive = format!("{}/tests/fixtures/{release}.tar.gz", env!("CARGO_MANIFEST_DIR"));
+    let tar = Command::new("tar").args(["-xzf", &archive, "-C"]).arg(cluster.scratch()).status();
     assert!(tar.unwrap().success());
     cluster
 }
@@ -54,7 +55,11 @@ fn assert_holds_the_old_data(client: &mut Client) {
 
 #[test]
 fn an_old_data_directory_opens_and_goes_on_through_a_crash() {
-    let mut cluster = unpack();
+    RELEASES.into_iter().for_each(open_data_directory);
+}
+
+fn open_data_directory(release: &str) {
+    let mut cluster = unpack(release);
     cluster.start(OLD_FLAGS);
     cluster.wait_until_healthy();
     let mut client = cluster.connect();
@@ -70,12 +75,16 @@ fn an_old_data_directory_opens_and_goes_on_through_a_crash() {
 
 #[test]
 fn old_tokens_keep_their_place_their_losses_and_their_receipts() {
+    RELEASES.into_iter().for_each(use_tokens);
+}
+
+fn use_tokens(release: &str) {
     let library =
         format!("/usr/lib/{}-linux-gnu/faketime/libfaketime.so.1", std::env::consts::ARCH);
     if !std::fs::exists(&library).unwrap() {
         return skip("libfaketime is not installed");
     }
-    let cluster = unpack();
+    let cluster = unpack(release);
     let tokens = std::fs::read(cluster.scratch().join("tokens.json")).unwrap();
     let tokens: HashMap<String, String> = serde_json::from_slice(&tokens).unwrap();
     // Tokens expire, so the cluster's clock is set to an hour after they were made.
@@ -104,7 +113,11 @@ fn old_tokens_keep_their_place_their_losses_and_their_receipts() {
 
 #[test]
 fn an_old_backup_restores() {
-    let old = unpack();
+    RELEASES.into_iter().for_each(restore_backup);
+}
+
+fn restore_backup(release: &str) {
+    let old = unpack(release);
     let cluster = Cluster::up("--shards 3 --workers 2");
     let restore = cluster.command("restore").arg(old.scratch().join("backup")).output().unwrap();
     assert!(restore.status.success(), "{}", String::from_utf8_lossy(&restore.stderr));
