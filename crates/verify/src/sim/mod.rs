@@ -20,13 +20,15 @@ mod tests;
 mod trace;
 mod world;
 
-use std::cell::Cell;
+use std::any::Any;
+use std::cell::{Cell, OnceCell};
 use std::collections::BTreeMap;
 use std::fmt;
 use std::num::NonZeroUsize;
 use std::ops::Range;
 use std::panic::{catch_unwind, set_hook, take_hook};
-use std::sync::Mutex;
+use std::sync::mpsc::{Sender, channel};
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
@@ -36,8 +38,10 @@ use tidemark_server::node::OnCrash;
 pub use self::run::Summary;
 
 thread_local! {
-    /// A release build aborts on a panic, so the seed has to be printed before that.
+    /// The seed that this thread runs.
     static SEED: Cell<Option<u64>> = const { Cell::new(None) };
+    /// Where this thread sends the outcome of each seed.
+    static OUTCOMES: OnceCell<Sender<Outcome>> = const { OnceCell::new() };
 }
 
 /// Runs whole clusters through faults in a deterministic simulator, and checks every promise.
@@ -72,6 +76,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     set_hook(Box::new(move |panic| {
         SEED.get().inspect(|seed| eprintln!("seed {seed} panicked"));
         usual_hook(panic);
+        if cfg!(panic = "abort") {
+            abandon_thread(panic.payload());
+        }
     }));
     let first = args.seed.unwrap_or(0);
     let count = args.seeds.unwrap_or(if args.seed.is_some() { 1 } else { 1000 });
@@ -90,6 +97,32 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         "replay a failure with `tidemark sim --seed N --trace`, in the same mode"
     );
     Ok(())
+}
+
+/// A release build aborts once the panic hook returns. So a thread of a campaign reports its seed from
+/// the hook and stays there, and the campaign goes on with another thread.
+fn abandon_thread(panic: &(dyn Any + Send)) {
+    let (Some(seed), Some(outcomes)) = (SEED.get(), OUTCOMES.with(|it| it.get().cloned())) else {
+        return;
+    };
+    let result = Err(describe(panic));
+    let _ =
+        outcomes.send(Outcome { seed, result, reached: Paths::default(), is_thread_lost: true });
+    loop {
+        std::thread::park();
+    }
+}
+
+fn describe(panic: &(dyn Any + Send)) -> String {
+    let text = panic.downcast_ref::<String>().map(String::as_str);
+    format!("Panic: {}", text.or(panic.downcast_ref().copied()).unwrap_or("?"))
+}
+
+struct Outcome {
+    seed: u64,
+    result: Result<Summary, String>,
+    reached: Paths,
+    is_thread_lost: bool,
 }
 
 fn cores() -> usize {
@@ -118,25 +151,48 @@ impl Default for Campaign {
     }
 }
 
+type RunOne = fn(Campaign, u64) -> (Result<Summary, String>, Paths);
+
 impl Campaign {
     pub fn run(self, seeds: Range<u64>) -> Results {
-        let shared = Mutex::new((seeds, Results::default()));
-        let lock = || shared.lock().expect("no thread panics while it holds this");
-        let next = || {
-            let (seeds, results) = &mut *lock();
-            seeds.next().filter(|_| results.failures.len() < self.max_failures)
+        self.run_each(seeds, Campaign::run_one)
+    }
+
+    fn run_each(self, mut seeds: Range<u64>, run_one: RunOne) -> Results {
+        let (to_threads, next_seeds) = channel();
+        let next_seeds = Arc::new(Mutex::new(next_seeds));
+        let (to_campaign, outcomes) = channel();
+        let add_thread = || {
+            let (next_seeds, to_campaign) = (next_seeds.clone(), to_campaign.clone());
+            let next = move || next_seeds.lock().expect("no thread panics in here").recv().ok();
+            std::thread::spawn(move || {
+                OUTCOMES.with(|it| it.set(to_campaign.clone())).expect("the thread is new");
+                while let Some(seed) = next() {
+                    let (result, reached) = run_one(self, seed);
+                    let _ =
+                        to_campaign.send(Outcome { seed, result, reached, is_thread_lost: false });
+                }
+            });
         };
-        std::thread::scope(|scope| {
-            for _ in 0..self.threads {
-                scope.spawn(|| {
-                    while let Some(seed) = next() {
-                        let (outcome, reached) = self.run_one(seed);
-                        lock().1.add(seed, outcome, reached);
-                    }
-                });
+        (0..self.threads).for_each(|_| add_thread());
+        let (mut results, mut running) = (Results::default(), 0);
+        loop {
+            if results.failures.len() < self.max_failures {
+                for seed in seeds.by_ref().take(self.threads - running) {
+                    to_threads.send(seed).expect("the receiver is kept above");
+                    running += 1;
+                }
             }
-        });
-        std::mem::take(&mut lock().1)
+            if running == 0 {
+                return results;
+            }
+            let outcome: Outcome = outcomes.recv().expect("a sender is kept above");
+            running -= 1;
+            if outcome.is_thread_lost {
+                add_thread();
+            }
+            results.add(outcome.seed, outcome.result, outcome.reached);
+        }
     }
 
     /// Also returns the rare paths that the run reached.
@@ -144,10 +200,7 @@ impl Campaign {
         SEED.set(Some(seed));
         probe::observe(self.bug, || {
             catch_unwind(|| trace::traced(self.detail, || run::run(seed, self.on_crash)))
-                .unwrap_or_else(|panic| {
-                    let text = panic.downcast_ref::<String>().map(String::as_str);
-                    Err(format!("Panic: {}", text.or(panic.downcast_ref().copied()).unwrap_or("?")))
-                })
+                .unwrap_or_else(|panic| Err(describe(&*panic)))
         })
     }
 }

@@ -527,3 +527,14 @@ fn a_drain_does_not_wait_long_for_a_node_that_used_to_fail() {
     world.env.draining = Some(NodeId(0));
     finish(world).unwrap();
 }
+
+#[test]
+fn a_campaign_goes_on_past_seeds_whose_panics_would_abort_it() {
+    let campaign = Campaign { threads: 1, max_failures: 10, ..Campaign::default() };
+    let results = campaign.run_each(0..3, |_, seed| {
+        super::SEED.set(Some(seed));
+        super::abandon_thread(&"it broke");
+        unreachable!("the thread is abandoned");
+    });
+    assert_eq!(Vec::from_iter(results.failures.into_values()), ["Panic: it broke"; 3]);
+}
