@@ -195,7 +195,7 @@ def main():
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--rounds", type=int, default=1, help="how often each shape meets each fault")
     parser.add_argument("--faults", default="", help="only the faults, or rules, whose names match this pattern")
-    parser.add_argument("--on-crash", choices=["rollback", "recover"], default="rollback", help="for the shapes; run both")
+    parser.add_argument("--on-crash", choices=["rollback", "recover"], default="recover", help="for the shapes; run both")
     parser.add_argument("--jobs", type=int, default=2, help="shapes at once; each wants about two cores")
     parser.add_argument("--inside", help=argparse.SUPPRESS)
     options = parser.parse_args()

@@ -35,6 +35,8 @@ impl Redis {
     fn start() -> Option<Redis> {
         let version = process::Command::new("redis-server").arg("--version").output();
         if !version.is_ok_and(|output| String::from_utf8_lossy(&output.stdout).contains("v=7.0.")) {
+            let may_skip = std::env::var_os("TIDEMARK_RUN_EVERY_TEST").is_none();
+            assert!(may_skip, "no test may be skipped, and this one needs redis-server 7.0");
             // The test runner would hide an `eprintln!`.
             let test = std::thread::current().name().unwrap_or_default().to_owned();
             let said = format!("SKIPPED {test}: redis-server 7.0 is not on the PATH\n");

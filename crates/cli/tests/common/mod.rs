@@ -15,9 +15,11 @@ mod fleet;
 mod load;
 mod running;
 
+use std::cell::Cell;
 use std::ffi::OsStr;
 use std::io::Write;
 use std::net::{TcpListener, TcpStream};
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
 use std::time::{Duration, Instant};
@@ -58,10 +60,31 @@ pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
     wait_for(what, || holds().then_some(()));
 }
 
-/// Says that a test cannot run here. The test runner would hide a `println!`.
+thread_local! {
+    static IS_SKIPPED: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Says that a test cannot run here. Under `.ci/run` that fails it.
 pub fn skip(why: &str) {
+    assert!(std::env::var_os("TIDEMARK_RUN_EVERY_TEST").is_none(), "no test may be skipped: {why}");
+    IS_SKIPPED.set(true);
     let test = std::thread::current().name().unwrap_or_default().to_owned();
+    // The test runner would hide a `println!`.
     std::io::stderr().write_all(format!("SKIPPED {test}: {why}\n").as_bytes()).unwrap();
+}
+
+/// Runs a test that is expected to fail with `open bug A1` in its message, for `bug` "A1". It does what
+/// `#[should_panic(expected = "open bug A1")]` does, for a test that may have to [`skip`].
+#[track_caller]
+pub fn open_bug(bug: &str, test: impl FnOnce()) {
+    let Err(panic) = catch_unwind(AssertUnwindSafe(test)) else {
+        return assert!(IS_SKIPPED.get(), "{bug} no longer shows; make this an ordinary test");
+    };
+    let message = panic.downcast_ref::<String>().map(String::as_str);
+    let message = message.or(panic.downcast_ref().copied()).unwrap_or_default();
+    if !message.contains(&format!("open bug {bug}:")) {
+        resume_unwind(panic);
+    }
 }
 
 /// Sends a raw HTTP request, and returns the raw response.

@@ -12,9 +12,9 @@ use rustix::process::{Pid, Signal};
 use serde::Deserialize;
 use tidemark_wire::net::Security;
 
-use super::Shape;
 use super::host::{self, Daemon, Disk, Firewall};
 use super::load::Target;
+use super::{Shape, skip};
 
 pub const ETCD_MEMBERS: usize = 3;
 /// Where the load's packets come from.
@@ -99,12 +99,12 @@ impl Cluster {
         match host::enter_namespaces() {
             Ok(()) => {
                 host::furnish_namespaces()?;
-                cluster.firewall = skipping("firewall cuts", Firewall::new());
+                cluster.firewall = skipping("firewall cuts", Firewall::new())?;
                 let disk = |(n, at)| Disk::new(dir.join(format!("disk-{n}.img")), at);
                 let disks = mount_points.into_iter().enumerate().map(disk).collect();
-                cluster.disks = skipping("disk stalls and power loss", disks).unwrap_or_default();
+                cluster.disks = skipping("disk stalls and power loss", disks)?.unwrap_or_default();
             }
-            Err(why) => println!("skipping firewall cuts, disk stalls and power loss: {why:#}"),
+            Err(why) => skip(format!("firewall cuts, disk stalls and power loss: {why:#}"))?,
         }
         cluster.start_everything()?;
         cluster.wait_until_healthy(Duration::ZERO)?;
@@ -304,6 +304,6 @@ impl Cluster {
     }
 }
 
-fn skipping<T>(faults: &str, means: Result<T>) -> Option<T> {
-    means.inspect_err(|why| println!("skipping {faults}: {why:#}")).ok()
+fn skipping<T>(faults: &str, means: Result<T>) -> Result<Option<T>> {
+    means.map(Some).or_else(|why| skip(format!("{faults}: {why:#}")).map(|()| None))
 }

@@ -142,6 +142,14 @@ pub fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
+/// Says what this machine lacks the means to test. Under `.ci/run` that fails the run.
+fn skip(what: impl std::fmt::Display) -> Result<()> {
+    let may_skip = std::env::var_os("TIDEMARK_RUN_EVERY_TEST").is_none();
+    ensure!(may_skip, "nothing may be skipped, but this run would skip {what}");
+    println!("skipping {what}");
+    Ok(())
+}
+
 fn judge(history: &History, dir: &Path, objections: Vec<String>) -> Result<Report> {
     fs::write(dir.join("timeline.svg"), timeline::draw(history))?;
     let report = check(history);

@@ -10,6 +10,7 @@ use rustix::process::Signal;
 use super::Injector;
 use crate::chaos::cluster::{Cluster, ETCD_MEMBERS, HEAL_TIMEOUT, Process};
 use crate::chaos::host::{self, Daemon, Disk};
+use crate::chaos::skip;
 
 impl Injector<'_> {
     pub(super) fn kill(&mut self, role: &str, may_roll_back: bool) -> Result<()> {
@@ -71,10 +72,8 @@ impl Injector<'_> {
         let worker = self.any_process("worker")?;
         let span = Duration::from_millis(self.rng.random_range(2200..3500));
         self.fault(format!("hold the event loop of {}", name(&worker)), false, |_| {
-            if let Err(why) = host::hold_first_thread(worker.pid(), span) {
-                println!("skipping that: {why:#}");
-            }
-            Ok(())
+            host::hold_first_thread(worker.pid(), span)
+                .or_else(|why| skip(format!("that: {why:#}")))
         })
     }
 

@@ -27,6 +27,7 @@ use tidemark_wire::net::Security;
 
 use self::stock::Library;
 pub use self::stock::LibraryName;
+use super::skip;
 use crate::history::{Disconnection, Extras, History, SessionLog, Workload};
 
 /// How long the cluster has, once the load stops, to settle every session. Then again to be read.
@@ -84,11 +85,15 @@ pub fn start_libraries(asked: &[LibraryName], target: &Target) -> Result<Vec<Lib
     if !asked.is_empty() {
         return asked.iter().map(start).collect();
     }
-    let skip = |why: &anyhow::Error| println!("skipping {why:#}");
-    let all = LibraryName::value_variants().iter();
-    let libraries: Vec<_> = all.filter_map(|name| start(name).inspect_err(skip).ok()).collect();
+    let mut libraries = Vec::new();
+    for name in LibraryName::value_variants() {
+        match start(name) {
+            Ok(library) => libraries.push(library),
+            Err(why) => skip(format!("{why:#}"))?,
+        }
+    }
     if libraries.is_empty() {
-        println!("skipping the fast and durable ports, which only stock clients use");
+        skip("the fast and durable ports, which only stock clients use")?;
     }
     Ok(libraries)
 }
