@@ -7,10 +7,11 @@ use std::collections::HashMap;
 use std::process::Command;
 use std::time::UNIX_EPOCH;
 
-use common::{Client, Cluster, Running, skip};
+use common::{Client, Cluster, Ports, Running, skip};
 use redis::{Value, from_redis_value};
 
 const RELEASES: [&str; 2] = ["13c9553", "253b789"];
+const OLD_PORT: u16 = 15300;
 const OLD_FLAGS: &str = "--workers 3 --session-ttl 365days";
 
 /// A stopped cluster whose scratch directory holds the archive's files.
@@ -84,7 +85,11 @@ fn use_tokens(release: &str) {
     if !std::fs::exists(&library).unwrap() {
         return skip("libfaketime is not installed");
     }
-    let cluster = unpack(release);
+    let mut cluster = unpack(release);
+    // At other addresses it would be a copy of the cluster, and a copy refuses the original's tokens.
+    if cluster.ports.first != OLD_PORT {
+        cluster.ports = Ports::reserve_among(|| OLD_PORT);
+    }
     let tokens = std::fs::read(cluster.scratch().join("tokens.json")).unwrap();
     let tokens: HashMap<String, String> = serde_json::from_slice(&tokens).unwrap();
     // Tokens expire, so the cluster's clock is set to an hour after they were made.

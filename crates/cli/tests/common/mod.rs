@@ -131,8 +131,13 @@ impl Ports {
     pub const COUNT: u16 = 150;
 
     pub fn reserve() -> Ports {
+        Ports::reserve_among(|| 12_000 + rand::random_range(0..130) * Ports::COUNT)
+    }
+
+    /// Waits until `choose` names the first port of a range that is free.
+    pub fn reserve_among(choose: impl Fn() -> u16) -> Ports {
         wait_for("free ports", || {
-            let first = 12_000 + rand::random_range(0..130) * Ports::COUNT;
+            let first = choose();
             // No cluster uses this one.
             let _claim = TcpListener::bind(("127.0.0.1", first + 9)).ok()?;
             let is_free = |port| port == first + 9 || TcpListener::bind(("0.0.0.0", port)).is_ok();
