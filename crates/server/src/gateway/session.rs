@@ -58,7 +58,11 @@ pub struct Inquiry {
 #[derive(Clone, Copy)]
 enum Question {
     Info,
-    Wait { until: Time },
+    /// It waits `until` its limit, and is `due` to be answered a timeout later, counted from its arrival.
+    Wait {
+        until: Time,
+        due: Time,
+    },
     Ack(WorldLine),
 }
 
@@ -105,7 +109,7 @@ impl Inquiry {
             (Standing::Lost(rollback), _) => Verdict::Refuse(Failure::Lost(rollback)),
             (Standing::Expired, _) => Verdict::Refuse(Failure::Expired),
             (Standing::Current, _) if session.committed() == session.issued() => Verdict::Answer,
-            (_, Question::Wait { until })
+            (_, Question::Wait { until, .. })
                 if self.stage == Stage::Asked && turn.now.time < until =>
             {
                 Verdict::Wait { until }
@@ -137,8 +141,9 @@ impl Conversation {
             }
             (b"INFO", [] | [_]) => (Question::Info, args.first()),
             (b"WAIT", [limit] | [limit, _]) => {
-                let until = turn.now.time + Duration::from_millis(integer(limit)?);
-                (Question::Wait { until }, args.get(1))
+                let limit = Duration::from_millis(integer(limit)?);
+                let (until, due) = (turn.now.time + limit, turn.deadline + limit);
+                (Question::Wait { until, due }, args.get(1))
             }
             (b"ACK", [worldline] | [worldline, _]) => {
                 (Question::Ack(WorldLine(integer(worldline)?)), args.get(1))
@@ -326,11 +331,10 @@ impl Conversation {
             }
             Verdict::Confirm if inquiry.stage < Stage::Confirmed => {
                 let deadline = match inquiry.question {
-                    Question::Wait { until } => {
-                        // A gateway that was paused during the wait does not start its timeout afresh.
-                        let (now, timeout) = (turn.now.time, turn.config.op_timeout);
-                        let due = with_grace(until + timeout + timeout / 4, now, timeout);
-                        turn.deadline.min(now + WAIT_GRACE).min(due)
+                    // Neither a pause nor a wait for the first view starts its timeout afresh.
+                    Question::Wait { due, .. } => {
+                        let now = turn.now.time;
+                        with_grace(due, now, turn.config.op_timeout).min(now + WAIT_GRACE)
                     }
                     _ => turn.deadline,
                 };

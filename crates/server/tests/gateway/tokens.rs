@@ -67,6 +67,20 @@ fn a_wait_that_outlasts_a_pause_of_its_gateway_gets_a_quarter_of_the_timeout_to_
 }
 
 #[test]
+fn the_time_that_a_wait_spends_without_a_view_comes_out_of_its_timeout() {
+    let (_, _, token) = after_one_write();
+    let mut rig = Rig::without_view(None);
+    let id = rig.connect();
+    rig.say(id, &format!("SESSION WAIT 100 {token}"));
+    rig.pass_ms(OP_TIMEOUT_MS - 100);
+    rig.publish();
+    rig.pass_ms(100);
+    assert_eq!(rig.hear(id), "");
+    rig.pass_ms(OP_TIMEOUT_MS / 4);
+    assert_starts(rig.hear(id), "-TRYAGAIN");
+}
+
+#[test]
 fn an_ack_from_ahead_of_the_view_is_confirmed_before_it_is_judged() {
     let (mut rig, id, token) = after_one_write();
     rig.roll_back();
