@@ -20,7 +20,7 @@ pub struct Args {
     /// Stand-ins for machines, from 127.0.0.10 up [default: 1, or 3 with --copies 2]
     #[arg(long, value_name = "M")]
     nodes: Option<usize>,
-    /// Shard-serving processes in all [default: one for every two cores]
+    /// Shard-serving processes in all [default: as it was last time, or one for every two cores]
     #[arg(long, value_name = "W")]
     workers: Option<usize>,
     /// How many nodes' disks hold a version before it counts as persisted: 1 or 2 [default: 1]

@@ -274,6 +274,19 @@ fn await_problem(cluster: &Cluster, words: &str) {
 }
 
 #[test]
+fn up_keeps_its_number_of_workers_so_that_it_starts_again_on_a_full_disk() {
+    let mut cluster = Cluster::stopped();
+    let Some(disk) = SmallDisk::mount(cluster.dir()) else { return };
+    // This differs from the default, which is half the cores.
+    let workers = if std::thread::available_parallelism().unwrap().get() < 4 { 2 } else { 1 };
+    cluster.start(&format!("--shards 2 --workers {workers} --lease-ms 5000"));
+    cluster.crash();
+    disk.fill();
+    cluster.start("--lease-ms 5000");
+    assert_eq!(cluster.status().pids("worker").len(), workers);
+}
+
+#[test]
 fn a_cluster_on_one_full_disk_is_read_and_backed_up_even_after_a_crash() {
     let mut cluster = Cluster::stopped();
     let Some(disk) = SmallDisk::mount(cluster.dir()) else { return };

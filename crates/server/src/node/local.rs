@@ -156,7 +156,10 @@ fn plan(options: &UpOptions, old: Option<Config>) -> Result<Config, NodeError> {
     )?;
     let allowed = nodes..=shards.max(nodes);
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    let workers = options.workers.unwrap_or((cores / 2).min(shards).max(nodes));
+    // With the same workers the config need not be written again, which a full disk would refuse.
+    let workers_of = |old: &Config| old.nodes.iter().map(|it| it.workers.map(usize::from)).sum();
+    let workers = options.workers.or(old.as_ref().and_then(workers_of));
+    let workers = workers.unwrap_or((cores / 2).min(shards).max(nodes));
     require(
         allowed.contains(&workers),
         format!("--workers must be at least one a node ({nodes}), at most one a shard ({shards})"),
