@@ -182,7 +182,11 @@ fn nothing_is_saved_in_the_mount_point_of_a_disk_that_is_unmounted() {
     assert!(contents(&dir).is_empty());
     cluster.kill("worker");
     eventually("the next worker's reason", || {
-        cluster.status().0["processes"].to_string().contains("has been unmounted")
+        let problems = cluster.status().0["problems"].as_array().unwrap().clone();
+        problems.iter().filter_map(|problem| problem.as_str()).any(|problem| {
+            problem.starts_with("node-0/worker-0 is not running; last time:")
+                && problem.contains("has been unmounted")
+        })
     });
     assert!(contents(&dir).is_empty());
     inside(&["mount", "--bind"], &[&disk, &dir]);
