@@ -7,9 +7,11 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::{self, JoinHandle};
+use std::time::Instant;
 
-use common::{Client, Cluster, Running, Signal, eventually, key_on, signal};
+use common::{Client, Cluster, Running, Signal, SmallDisk, eventually, key_on, signal};
 use redis::{RedisResult, Value};
+use tidemark_server::admin::Admin;
 
 const TRADERS: usize = 4;
 /// Each trader's session goes round this many accounts, which lie on all the shards.
@@ -299,6 +301,71 @@ fn an_interrupted_restore_serves_nobody_until_another_finishes() {
     assert!(stale.refusal().contains("stopped part way"));
     assert_eq!(target.connect().call::<Vec<String>>("KEYS *").unwrap(), ["only"]);
     target.wait_until_healthy();
+}
+
+#[test]
+fn a_restore_that_is_replaced_before_its_last_step_does_not_report_success() {
+    let source = Cluster::up("--shards 1 --workers 1");
+    let empty = back_up(&source, "empty", "1GiB");
+    source.connect().call::<()>("SET only one").unwrap();
+    let other = back_up(&source, "other", "1GiB");
+
+    // An empty backup has no commit to wait for, so only the last step follows its progress.
+    let target = Cluster::up("--shards 1 --workers 1");
+    let config = tidemark_server::node::local::open(&target.dir()).unwrap();
+    let overtake = |_, _| succeed(&target, "restore", &other);
+    let refusal = tidemark_server::backup::restore(&config, &empty, overtake).unwrap_err();
+    assert!(refusal.to_string().contains("another restore"), "{refusal}");
+    assert_eq!(target.connect().call::<Vec<String>>("KEYS *").unwrap(), ["only"]);
+}
+
+#[test]
+fn a_cluster_that_a_restore_has_closed_still_names_a_full_disk() {
+    let source = Cluster::up("--shards 1 --workers 1");
+    let empty = back_up(&source, "empty", "1GiB");
+    let mut target = Cluster::stopped();
+    let Some(disk) = SmallDisk::mount(target.dir().join("node-0")) else { return };
+    target.start("--shards 1 --workers 1 --lease-ms 5000");
+    let config = tidemark_server::node::local::open(&target.dir()).unwrap();
+    let fill = |_, _| {
+        disk.fill();
+        eventually("both problems", || {
+            let problems = target.status().0["problems"].to_string();
+            problems.contains("until a restore finishes") && problems.contains("serving only reads")
+        });
+        disk.empty();
+    };
+    tidemark_server::backup::restore(&config, &empty, fill).unwrap();
+}
+
+#[test]
+fn no_shard_shifts_between_the_attempts_of_a_backup() {
+    let cluster = Cluster::up("--shards 4 --workers 2 --balance-above 100 --lease-ms 3000");
+    let mut client = cluster.connect();
+    for shard in 0..4 {
+        client.call::<u64>(&format!("SETRANGE {} 300000 x", key_on(shard, 4))).unwrap();
+        client.call::<u64>(&format!("SETRANGE {{{}}}2 300000 x", key_on(shard, 4))).unwrap();
+    }
+    let dir = cluster.scratch().join("backup");
+    let backup = spawn(&cluster, "backup --rate 1KiB", &dir);
+    wait_until_under_way(&dir);
+    let leader = Admin::new(&tidemark_server::node::local::open(&cluster.dir()).unwrap());
+    let mut heard_at = Instant::now();
+    eventually("the leader to hear of the backup", || {
+        heard_at = Instant::now();
+        let shards = leader.status().into_iter().flat_map(|status| status.shards);
+        shards.filter_map(|shard| shard.state).any(|state| state.is_tapped)
+    });
+    signal(backup.pid(), Signal::KILL);
+    eventually("a shard to shift", || {
+        for shard in [0, 1].repeat(50) {
+            client.call::<u64>(&format!("STRLEN {}", key_on(shard, 4))).unwrap();
+        }
+        let status = cluster.status();
+        let mut workers = status.processes().iter().filter(|process| process["role"] == "worker");
+        workers.any(|worker| worker["shards"].as_array().unwrap().len() == 3)
+    });
+    assert!(heard_at.elapsed().as_secs() >= 4, "a second attempt would have been interrupted");
 }
 
 #[test]

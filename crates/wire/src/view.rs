@@ -215,6 +215,8 @@ pub struct View {
     pub layout: Layout,
     pub frontier: Frontier,
     pub restore: Option<Restore>,
+    /// The last restore that opened the cluster again. By this it knows that no other took its place.
+    pub restored: Option<RestoreId>,
 }
 
 /// Each change sets something to a value, so applying one that a view already has does no harm.
@@ -226,7 +228,8 @@ pub enum Change {
     /// This world-line has ended, and the next has begun.
     RolledBack(WorldLine, Arc<Recovery>),
     Forget(WorldLine),
-    Restore(Option<Restore>),
+    Restore(Restore),
+    Restored(RestoreId),
 }
 
 /// Everything that changed since the feed's previous item.
@@ -277,9 +280,10 @@ impl View {
     }
 
     fn digest(&self) -> [u8; 32] {
-        let View { revision: _, cluster, token_key, settings, layout, frontier, restore } = self;
+        let View { revision: _, cluster, token_key, settings, layout, frontier, restore, restored } =
+            self;
         let Frontier { worldline, cut: _, recoveries, fenced: _ } = frontier;
-        let rest = (cluster, token_key, settings, layout, worldline, recoveries, restore);
+        let rest = (cluster, token_key, settings, layout, worldline, recoveries, restore, restored);
         blake3::hash(&postcard::to_stdvec(&rest).expect("a vector takes any write")).into()
     }
 
@@ -315,7 +319,8 @@ impl View {
                 frontier.worldline = frontier.worldline.max(ended.next());
             }
             Change::Forget(ended) => drop(frontier.recoveries.remove(ended)),
-            Change::Restore(restore) => self.restore = *restore,
+            Change::Restore(restore) => self.restore = Some(*restore),
+            Change::Restored(id) => (self.restore, self.restored) = (None, Some(*id)),
         }
     }
 }

@@ -140,7 +140,7 @@ impl StandIn {
                 shard.placement.clone_from(placement);
             }
             Change::RolledBack(..) => bail!("the coordinator rolled back, with no fault"),
-            Change::Shard(..) | Change::Forget(_) | Change::Restore(_) => {}
+            Change::Shard(..) | Change::Forget(_) | Change::Restore(_) | Change::Restored(_) => {}
         }
         Ok(())
     }

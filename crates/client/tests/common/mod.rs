@@ -34,5 +34,6 @@ pub fn view_of(workers: &[SocketAddr], shards: usize) -> View {
         },
         frontier: Frontier::new(shards),
         restore: None,
+        restored: None,
     }
 }

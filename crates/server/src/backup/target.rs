@@ -9,7 +9,7 @@ use tidemark_client::{Answer, Call, Failure, Mode, Options, Reactor};
 use tidemark_dpr::{NodeId, Session, SessionId, ShardId, Time};
 use tidemark_store::reply::{Item, Malformed, Reader};
 use tidemark_store::{ExportedKey, Reply, encode_command, shard_of, slot_of};
-use tidemark_wire::{Restore, RestoreId, RestoreStep, Trust};
+use tidemark_wire::{Restore, RestoreId, RestoreStep, Trust, View};
 
 use super::BackupError;
 use crate::admin::{Admin, AdminError};
@@ -87,13 +87,13 @@ impl Target {
     /// Returns once the view shows the step, so it is durable.
     pub fn step(&mut self, step: RestoreStep) -> Result<(), Stop> {
         let id = self.id.expect("only a restore takes steps");
-        let is_taken = |restore: Option<Restore>| match step {
-            RestoreStep::Close => restore.is_some_and(|it| it.id == id),
-            RestoreStep::Fill => restore == Some(Restore { id, is_filling: true }),
-            RestoreStep::Open => restore.is_none(),
+        let is_taken = |view: &View| match step {
+            RestoreStep::Close => view.restore.is_some_and(|it| it.id == id),
+            RestoreStep::Fill => view.restore == Some(Restore { id, is_filling: true }),
+            RestoreStep::Open => view.restored == Some(id),
         };
         let (mut ask_at, give_up) = (self.reactor.now().time, self.reactor.now().time + PATIENCE);
-        while !is_taken(self.restore()) {
+        while !is_taken(self.reactor.core().view().expect("it connected with one")) {
             let now = self.reactor.now().time;
             if now >= give_up {
                 return Err(Stop::Unannounced);

@@ -22,6 +22,8 @@ const LAYOUT: &str = "layout";
 /// A store from before there were marks may lack these two.
 const RESTORE: &str = "restore";
 const MARK: &str = "mark";
+/// A store of format 3 or earlier lacks this.
+const RESTORED: &str = "restored";
 const RECOVERY_PREFIX: &str = "recovery/";
 
 /// One run of one coordinator.
@@ -93,6 +95,7 @@ impl Record {
             layout: Layout { founders, nodes, shards: ShardId::all(shards).map(place).collect() },
             frontier: Frontier::new(shards),
             restore: None,
+            restored: None,
         };
         let (positions, marking) = (vec![Position::default(); shards], Marking::first(&view));
         Record { view, positions, leader: config.process_id(), marking }
@@ -120,8 +123,11 @@ impl Record {
         }
         let has_restore = contents.entries.contains_key(RESTORE);
         let restore = if has_restore { read(contents, RESTORE)? } else { None };
+        let has_restored = contents.entries.contains_key(RESTORED);
+        let restored = if has_restored { read(contents, RESTORED)? } else { None };
         let revision = contents.revision;
-        let view = View { revision, cluster, token_key, settings, layout, frontier, restore };
+        let view =
+            View { revision, cluster, token_key, settings, layout, frontier, restore, restored };
         let has_mark = contents.entries.contains_key(MARK);
         let marking = if has_mark { read(contents, MARK)? } else { Marking::first(&view) };
         Ok(Record { view, positions, leader, marking })
@@ -135,6 +141,7 @@ impl Record {
             entry(CUT, &(&view.frontier.cut, positions)),
             entry(LAYOUT, &view.layout),
             entry(RESTORE, &view.restore),
+            entry(RESTORED, &view.restored),
             entry(MARK, marking),
         ]);
         let recoveries = view.frontier.recoveries.iter();
@@ -165,8 +172,8 @@ pub(super) fn write(
     if changes.iter().any(|change| matches!(change, Change::Node(..) | Change::Shard(..))) {
         swap.puts.push(entry(LAYOUT, &view.layout));
     }
-    if changes.iter().any(|change| matches!(change, Change::Restore(_))) {
-        swap.puts.push(entry(RESTORE, &view.restore));
+    if changes.iter().any(|change| matches!(change, Change::Restore(_) | Change::Restored(_))) {
+        swap.puts.extend([entry(RESTORE, &view.restore), entry(RESTORED, &view.restored)]);
     }
     for change in changes {
         match change {
@@ -174,7 +181,11 @@ pub(super) fn write(
                 swap.puts.push(entry(&recovery_name(ended), recovery))
             }
             Change::Forget(ended) => swap.deletes.push(recovery_name(ended)),
-            Change::Cut(_) | Change::Node(..) | Change::Shard(..) | Change::Restore(_) => {}
+            Change::Cut(_)
+            | Change::Node(..)
+            | Change::Shard(..)
+            | Change::Restore(_)
+            | Change::Restored(_) => {}
         }
     }
 }

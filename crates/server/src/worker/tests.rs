@@ -169,6 +169,7 @@ fn founded(member: Member) -> View {
         layout: Layout { founders: 1, nodes: [(NodeId(0), node)].into(), shards: vec![placement] },
         frontier: Frontier::new(1),
         restore: None,
+        restored: None,
     }
 }
 

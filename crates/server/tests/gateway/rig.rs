@@ -268,5 +268,6 @@ fn first_view() -> View {
         layout: Layout { founders: 1, nodes, shards },
         frontier: Frontier::new(SHARDS),
         restore: None,
+        restored: None,
     }
 }

@@ -53,19 +53,18 @@ impl Leader {
     /// Any step may be repeated. The newest restore to close the cluster has it.
     pub fn restore(&mut self, id: RestoreId, step: RestoreStep) -> Result<(), OrderError> {
         let current = self.view.restore;
-        let next = match step {
-            RestoreStep::Close => {
-                Some(Restore { id, is_filling: current.is_some_and(|it| it.is_filling) })
+        let is_filling = match step {
+            RestoreStep::Close => current.is_some_and(|it| it.is_filling),
+            RestoreStep::Open if self.view.restored == Some(id) => return Ok(()),
+            _ if current.is_none_or(|it| it.id != id) => return Err(OrderError::RestoreReplaced),
+            RestoreStep::Fill => true,
+            RestoreStep::Open => {
+                self.decide(Change::Restored(id));
+                return Ok(());
             }
-            RestoreStep::Open if current.is_none() => None,
-            _ if current.is_none_or(|it| it.id != id) => {
-                return Err(OrderError::RestoreReplaced);
-            }
-            RestoreStep::Fill => Some(Restore { id, is_filling: true }),
-            RestoreStep::Open => None,
         };
-        if next != current {
-            self.decide(Change::Restore(next));
+        if current != Some(Restore { id, is_filling }) {
+            self.decide(Change::Restore(Restore { id, is_filling }));
         }
         Ok(())
     }

@@ -142,7 +142,9 @@ impl Leader {
             _ => return Some(format!("loading on node {}", placement.owner)),
         };
         if self.announced.restore.is_some() {
-            return Some(UNFINISHED_RESTORE.to_owned());
+            // Such a problem may be what stopped the restore, and would stop the next.
+            let also = self.durability_problem(now, shard, state).map(|it| format!("; {it}"));
+            return Some(format!("{UNFINISHED_RESTORE}{}", also.unwrap_or_default()));
         }
         if let Some(to) = self.plans.move_of(shard) {
             return Some(format!("about to move to node {to}"));

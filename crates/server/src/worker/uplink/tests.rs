@@ -35,6 +35,7 @@ fn view_without_members() -> Message {
         layout: Layout { founders: 1, nodes: [(NodeId(0), node)].into(), shards: Vec::new() },
         frontier: Frontier::new(0),
         restore: None,
+        restored: None,
     })))
 }
 

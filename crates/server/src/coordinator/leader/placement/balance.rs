@@ -29,6 +29,8 @@ const SHIFT_EVERY: Duration = Duration::from_secs(3);
 const SHIFT_BURST: u32 = 48;
 /// A local migration that takes longer than this is shown as a problem.
 const ROUTINE_MIGRATION: Duration = Duration::from_secs(3);
+/// A backup that was interrupted starts again within this long, and no shift may begin meanwhile.
+const BACKUP_RETRY_WINDOW: Duration = Duration::from_secs(5);
 
 /// How a shard stood when its owner was asked to leave it to another worker of its node.
 pub struct MigrationStart {
@@ -40,6 +42,7 @@ pub struct MigrationStart {
 #[derive(Default)]
 pub struct Balance {
     plan_at: Time,
+    backing_up_until: Time,
     /// When each node will have its whole burst again.
     rested_at: BTreeMap<NodeId, Time>,
     rehearsing_since: BTreeMap<ShardId, Time>,
@@ -78,7 +81,10 @@ struct Burden {
 impl Leader {
     pub fn review_balance(&mut self, now: Time) {
         // Shifts can wait, and a backup that one interrupted might never end.
-        let is_backing_up = self.heard.iter().flat_map(|it| &it.state).any(|it| it.is_tapped);
+        if self.heard.iter().flat_map(|it| &it.state).any(|it| it.is_tapped) {
+            self.balance.backing_up_until = now + BACKUP_RETRY_WINDOW;
+        }
+        let is_backing_up = now < self.balance.backing_up_until;
         for shard in ShardId::all(self.view.settings.shards) {
             self.review_shift(now, shard, is_backing_up);
         }
