@@ -130,6 +130,10 @@ pub enum Message {
     /// A client to the worker that feeds it: a session waits for this version to commit. It is only
     /// a hint, and may be lost.
     Awaited(WorldLine, Version),
+
+    /// An owner to the keeper of a copy, first on the link: the jobs that follow are for this
+    /// process of this cluster. Another may have its address by now.
+    JobsFor(ClusterId, Incarnation),
 }
 
 /// Files that a worker no longer needs. Each revision is that of its view when it first found so,

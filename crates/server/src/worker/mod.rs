@@ -153,6 +153,8 @@ struct Visitor {
     /// The id from its `Hello`, if it is a client.
     client: Option<ClientId>,
     restore: Option<RestoreId>,
+    /// Its cluster, if it is an owner that has named this very process as the keeper of its copies.
+    owner_in: Option<ClusterId>,
 }
 
 pub struct Worker {
@@ -374,7 +376,8 @@ impl Worker {
         if self.visitors.len() <= link.index() {
             self.visitors.resize(link.index() + 1, None);
         }
-        self.visitors[link.index()] = Some(Visitor { trust, client: None, restore: None });
+        self.visitors[link.index()] =
+            Some(Visitor { trust, client: None, restore: None, owner_in: None });
     }
 
     /// Forgets a link, whether it broke or must be broken. An index is reused only by a new link,
@@ -432,6 +435,13 @@ impl Worker {
             }
             Message::Restoring(id) if visitor.trust == Trust::Peer => {
                 self.visitors[link.index()] = Some(Visitor { restore: Some(id), ..visitor });
+            }
+            Message::JobsFor(cluster, keeper)
+                if visitor.trust == Trust::Peer
+                    && (keeper == self.config.member.incarnation
+                        || planted("take another node's jobs")) =>
+            {
+                self.visitors[link.index()] = Some(Visitor { owner_in: Some(cluster), ..visitor });
             }
             Message::Job(shard, revision, job) if visitor.trust == Trust::Peer => {
                 self.handle_job(now.time, link, shard, revision, job);

@@ -180,7 +180,7 @@ impl Worker {
 
     #[inline]
     fn gather<'a>(&mut self, link: Link, request: Request<'a>, batch: &mut Batch<'a>) {
-        let Some(Visitor { trust, client: Some(client), restore }) = self.visitor(link) else {
+        let Some(Visitor { trust, client: Some(client), restore, .. }) = self.visitor(link) else {
             return self.reject(link, &request, "this connection has not been welcomed");
         };
         if request.token.is_some() && trust != Trust::Peer {

@@ -4,7 +4,7 @@ use tidemark_dpr::{
     Attempt, ClientId, ClusterId, Frontier, NodeId, Position, Recovery, SessionId, Stamp, Tenure,
     WorldLine,
 };
-use tidemark_log::MemDisk;
+use tidemark_log::{MemDisk, Writer};
 use tidemark_store::{Reply, encode_command};
 use tidemark_wire::trunk::{Channel, Trunks, split};
 use tidemark_wire::{
@@ -288,6 +288,24 @@ fn a_password_cannot_send_what_only_peers_may() {
         rig.tell(rig.visitor, message.clone());
         assert!(!rig.worker.links().is_open(rig.visitor), "{message:?}");
     }
+}
+
+#[test]
+fn a_job_is_taken_only_on_a_link_that_names_this_cluster_and_this_process() {
+    let is_taken = |opening: Option<(u128, u64)>| {
+        let mut rig = Rig::serving(usize::MAX);
+        let mut writer = Writer::new(Tenure(9), Position::default(), Default::default(), 1);
+        writer.set_copies(&[NodeId(0)], Time(0));
+        let (_, job) = writer.poll_job().expect("it opens the copy");
+        while rig.worker.poll_disk().is_some() {}
+        if let Some((cluster, keeper)) = opening {
+            rig.tell(rig.visitor, Message::JobsFor(ClusterId(cluster), Incarnation(keeper)));
+        }
+        rig.tell(rig.visitor, Message::Job(SHARD, Revision(99), job));
+        rig.worker.poll_disk().is_some()
+    };
+    let openings = [Some((1, 1)), Some((2, 1)), Some((1, 2)), None];
+    assert_eq!(openings.map(is_taken), [true, false, false, false]);
 }
 
 #[test]

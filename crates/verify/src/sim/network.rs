@@ -92,6 +92,8 @@ pub struct Network {
     pub powered_off: BTreeSet<Host>,
     /// The most that is added to each packet to or from a host.
     pub delays: BTreeMap<Host, Duration>,
+    /// The second host has been given the address that the first one had.
+    pub readdressed: BTreeMap<Host, Host>,
     max_latency_us: u64,
 }
 
@@ -106,8 +108,9 @@ impl Network {
 
     pub fn connect(&mut self, me: Me, to: SocketAddr, now: Time, dice: &mut Dice) -> Socket {
         let IpAddr::V4(ip) = to.ip() else { unreachable!("no such address is given out") };
-        let socket = Socket(self.ends.len());
-        let far = (ip.octets()[3].into(), None, None);
+        let (socket, named) = (Socket(self.ends.len()), ip.octets()[3].into());
+        let host = self.readdressed.get(&named).copied().unwrap_or(named);
+        let (to, far) = (address(host, to.port()), (host, None, None));
         for (host, owner, dialled) in [(me.host, Some(me.pid), Some(to)), far] {
             let outbound = VecDeque::new();
             self.ends.push(End { host, owner, outbound, held_until: now, dialled });

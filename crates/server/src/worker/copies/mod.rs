@@ -97,7 +97,9 @@ impl Worker {
         let link = match (self.copies.keepers.get(&keeper), view.layout.member(keeper)) {
             (Some(&(link, _)), _) => link,
             (None, Some(member)) => {
+                let opening = Message::JobsFor(view.cluster, member.incarnation);
                 let link = self.connect(member.address);
+                self.links.send(link, &opening);
                 self.copies.keepers.insert(keeper, (link, member));
                 link
             }
@@ -182,9 +184,10 @@ impl Worker {
         revision: Revision,
         job: Job,
     ) {
-        let me = self.config.worker;
+        let (me, cluster) = (self.config.worker, self.visitor(link).and_then(|it| it.owner_in));
         let Some(view) = self.admitted_view().filter(|view| {
-            shard.index() < view.settings.shards
+            cluster == Some(view.cluster)
+                && shard.index() < view.settings.shards
                 && view.layout.worker_on(me.node, shard) == me
                 && self.shards.get(shard).is_none_or(|owned| owned.may_use_files())
         }) else {

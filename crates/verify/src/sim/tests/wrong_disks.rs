@@ -1,9 +1,10 @@
 //! Disks that an operator has mixed up. The simulator's disks have no labels, like those of 13c9553,
 //! so only the rule that nothing is deleted without fresh proof protects them.
 
-use tidemark_dpr::probe;
+use tidemark_dpr::{NodeId, probe};
 
-use super::{allow_rollbacks, cluster_with, play};
+use super::long_jobs::guards_against;
+use super::{allow_rollbacks, cluster_with, play, status};
 use crate::sim::run::{finish, note_fault, settle};
 use crate::sim::world::World;
 
@@ -50,4 +51,29 @@ fn disks_that_change_places_lose_nothing() {
         let is_lost = |seed| probe::observe(bug, || mix_up(seed, nodes, copies).is_err()).0;
         assert!(!cfg!(debug_assertions) || (0..200).any(is_lost), "the story needs no proof");
     }
+}
+
+/// Node 2 is down, and its address leads to node 1.
+fn reuse_a_dead_nodes_address(seed: u64) -> Result<(), String> {
+    let world = &mut cluster_with(seed, 3, 2, 1, |_| {});
+    allow_rollbacks(world);
+    world.power_off(2);
+    world.env.network.readdressed.insert(2, 1);
+    play(world, 3000);
+    for _ in 0..200 {
+        play(world, 20);
+        let mut states = status(world).shards.iter().filter_map(|shard| shard.state.as_ref());
+        if states.any(|state| state.holders.contains(&NodeId(2))) {
+            return Err("a node that is down is said to hold a copy".into());
+        }
+    }
+    world.env.network.readdressed.clear();
+    world.boot(2);
+    world.env.history.faults[0].ended = world.env.now;
+    finish(world).map(drop)
+}
+
+#[test]
+fn a_node_at_a_dead_nodes_address_is_not_counted_as_both() {
+    guards_against("take another node's jobs", reuse_a_dead_nodes_address);
 }
