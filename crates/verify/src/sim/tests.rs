@@ -328,6 +328,37 @@ fn a_new_leader_waits_out_the_lease_of_a_worker_that_only_the_old_one_could_hear
     finish(world).unwrap();
 }
 
+/// The leader dies, and its successor gives up on a worker whose lease has seconds left to run.
+fn depose_an_owner_that_holds_a_lease(seed: u64) -> Result<(), String> {
+    let world = &mut cluster_with(seed, 5, 2, 3, |shape| {
+        (shape.settings.shards, shape.settings.lease) = (5, Duration::from_secs(3));
+    });
+    allow_rollbacks(world);
+    let leader = usize::from(status(world).leader.0);
+    let standbys = (0..3).filter(|&host| host != leader);
+    world.env.network.cuts.extend(standbys.map(|host| (4, host)));
+    play(world, 4000);
+    let old = world.processes().find(|it| (it.me.host, it.role) == (leader, Role::Coordinator));
+    world.kill(old.unwrap().me.pid, true, Duration::from_secs(3));
+    let died = world.env.now;
+    while probe::times_reached("coordinator: fences a world-line") == 0 {
+        assert!(world.env.now - died < Duration::from_secs(10), "there is no fence");
+        let shard = &status(world).shards[4];
+        if shard.serves() && shard.placement.owner != NodeId(4) {
+            return Err("a shard has a new owner while the old one's lease runs".into());
+        }
+        play(world, 10);
+    }
+    world.env.network.cuts.clear();
+    world.env.history.faults[0].ended = world.env.now;
+    finish(world).map(drop)
+}
+
+#[test]
+fn a_shard_is_not_served_again_while_its_deposed_owner_may_hold_a_lease() {
+    long_jobs::guards_against("serve before the fence", depose_an_owner_that_holds_a_lease);
+}
+
 #[test]
 fn one_stalled_disk_costs_one_rollback_however_many_workers_share_it() {
     for seed in 0..10 {

@@ -409,6 +409,7 @@ impl Leader {
                 reached("coordinator: fences a world-line");
                 self.view.frontier.fenced = fenced;
                 self.announce(Step { revision, changes: Vec::new(), fenced }, links);
+                self.review_soon();
             }
         }
     }

@@ -252,6 +252,11 @@ impl Leader {
         let is_up = roster.is_up(now, layout, worker);
         let has_sat_out = roster.has_sat_out(now, worker, 1);
         if stage == Some(&Stage::Loaded) && is_up && has_sat_out {
+            // Until the fence, an owner that was given up on may still answer reads under its lease.
+            let frontier = &self.view.frontier;
+            if frontier.fenced < frontier.worldline && !planted("serve before the fence") {
+                return;
+            }
             self.plans.attempts.remove(&shard);
             self.finder.set_in_service(shard, true);
             return self.update(shard, |it| (it.phase, it.heir) = (Phase::Serving, None));
