@@ -41,6 +41,14 @@ class DefaultSettings(unittest.TestCase):
         self.assertEqual([cluster.call(f"GET {library}:{{b}}") for library in LIBRARIES], ["70"] * 3)
         self.assertIsNone(cluster.call("GET trades:{b}"))
 
+    def test_a_debit_is_answered_from_memory_only_with_the_settings_which_ask_for_a_session(self):
+        cluster = Cluster(self, "--checkpoint-ms", "20000", *LONG_LEASE)
+        for library in LIBRARIES:
+            for settings, committed in ("", 1), (documented_settings("On the session port", library), 0):
+                with self.subTest(library, settings=settings):
+                    call = connect(self, library, cluster.port, settings)
+                    self.assertEqual(call("DECRBY gold 0", "SESSION WAIT 0"), [0, committed])
+
     def test_a_command_that_is_too_large_does_not_make_its_pipeline_run_again(self):
         call = connect(self, "redis-py", Cluster(self).port)
         first, large, last = call("INCR n", "SET large " + "x" * (65 << 20), "INCR n")

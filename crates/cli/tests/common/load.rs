@@ -21,8 +21,11 @@ pub struct Client(pub redis::Connection);
 impl Client {
     pub fn connect(gateway: &str) -> Client {
         let client = redis::Client::open(format!("redis://{gateway}")).unwrap();
-        let connection = client.get_connection().unwrap();
+        let mut connection = client.get_connection().unwrap();
         connection.set_read_timeout(Some(PATIENCE)).unwrap();
+        // The library names itself, and would be answered only after each commit. The other two
+        // ports refuse this.
+        let _ = redis::cmd("SESSION").arg("BEGIN").exec(&mut connection);
         Client(connection)
     }
 

@@ -134,7 +134,14 @@ impl Connection {
         }
         self.deadlines.note(self.input.bytes().len(), turn.now.time, turn.config.op_timeout);
         let has_more = match self.conversation.port {
-            Port::Session => self.start_commands(turn),
+            Port::Session => {
+                self.conversation.release_committed(turn);
+                let has_more = self.start_commands(turn);
+                if !has_more {
+                    self.conversation.await_commit(turn);
+                }
+                has_more
+            }
             Port::Fast | Port::Durable => {
                 self.conversation.answer_plain(turn);
                 let has_more = self.start_commands(turn);

@@ -22,6 +22,7 @@ use super::refusal::{Halt, Refusal};
 use super::resp::{Limits, Protocol, Writer};
 use super::session::{Errand, Inquiry};
 use super::sweep::Sweep;
+use super::withheld::{Answering, Withheld};
 use super::{ConnectionId, GatewayConfig, Port, Ports};
 
 /// How long a connection may hold its place without giving the password.
@@ -96,6 +97,8 @@ pub enum Pending {
     Sweep(Box<Sweep>),
     Errand(Errand),
     Inquiry(Inquiry),
+    /// The commit that withheld replies wait for.
+    Commit,
 }
 
 impl Pending {
@@ -105,7 +108,7 @@ impl Pending {
             Pending::Run(run) => run.held_bytes(),
             Pending::Sweep(sweep) => sweep.held_bytes(),
             Pending::Errand(errand) => errand.held_bytes(),
-            Pending::Inquiry(_) => 0,
+            Pending::Inquiry(_) | Pending::Commit => 0,
         }
     }
 }
@@ -119,6 +122,9 @@ pub struct Conversation {
     pub session: Option<Session>,
     /// Set once one of that session's data commands has failed, until `SESSION RESET`.
     pub halt: Option<Halt>,
+    pub answering: Answering,
+    /// That session's replies that wait for their commit. No token's command starts behind them.
+    pub withheld: Withheld,
     /// What is unanswered. One or the other is empty.
     pub outbox: Outbox,
     pub plain: Pipeline,
@@ -155,6 +161,8 @@ impl Conversation {
             protocol: Protocol::Resp2,
             session: Some(session),
             halt: None,
+            answering: Answering::default(),
+            withheld: Withheld::default(),
             outbox: Outbox::default(),
             plain: Pipeline::new(port == Port::Durable),
             resumed: None,
@@ -183,12 +191,12 @@ impl Conversation {
     #[inline]
     pub fn takes_commands(&self, turn: &Turn) -> bool {
         let has_room = self.outbox.has_room(turn.room) && self.plain.has_room(turn.room);
-        has_room && self.session.is_some() && !self.is_over
+        has_room && self.session.is_some() && !self.is_over && !self.must_await_commit(turn)
     }
 
     #[inline]
     pub fn is_idle(&self) -> bool {
-        self.outbox.is_empty() && self.plain.is_empty()
+        self.outbox.is_empty() && self.plain.is_empty() && self.withheld.is_empty()
     }
 
     /// How many completions the client still owes it.
@@ -266,6 +274,7 @@ impl Conversation {
             Pending::Sweep(sweep) => this.continue_sweep(turn, session, sweep, result),
             Pending::Errand(errand) => this.finish_errand(turn, session, errand, result),
             Pending::Inquiry(inquiry) => this.resume_inquiry(turn, session, inquiry, result),
+            Pending::Commit => this.finish_commit(turn, session, result),
         });
     }
 
@@ -314,7 +323,8 @@ impl Conversation {
     /// Writes the current command's reply.
     #[inline]
     pub fn reply(&mut self) -> Writer<'_> {
-        let is_first = self.outbox.is_first(self.place()) && self.plain.is_empty();
+        let is_first =
+            self.outbox.is_first(self.place()) && self.plain.is_empty() && self.withheld.is_empty();
         Writer::new(if is_first { self.output.tail() } else { &mut self.draft }, self.protocol)
     }
 
@@ -325,7 +335,9 @@ impl Conversation {
             return;
         }
         let reply = std::mem::replace(&mut self.draft, turn.spare.take());
-        if self.plain.is_empty() {
+        if !self.withheld.is_empty() {
+            self.withheld.push(reply);
+        } else if self.plain.is_empty() {
             self.outbox.answer(self.place(), reply);
         } else {
             self.plain.push_answered(&reply);
@@ -374,13 +386,15 @@ impl Conversation {
     pub fn abandon(&mut self) {
         (self.output, self.draft, self.transaction, self.stranger_until) = Default::default();
         (self.outbox, self.plain) = (Outbox::default(), Pipeline::new(false));
+        self.withheld = Withheld::default();
         self.is_over = true;
     }
 
     #[inline]
     pub fn held_bytes(&self) -> usize {
         let queued = self.transaction.as_ref().map_or(0, |transaction| transaction.held_bytes());
-        self.output.held_bytes() + self.outbox.held_bytes() + self.plain.held_bytes() + queued
+        let replies = self.output.held_bytes() + self.withheld.held_bytes();
+        replies + self.outbox.held_bytes() + self.plain.held_bytes() + queued
     }
 }
 

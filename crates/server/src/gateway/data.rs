@@ -194,10 +194,14 @@ impl Conversation {
             Ok(Answer { replies, .. }) => {
                 let is_small = replies.len() <= MAX_RUN_BYTES;
                 self.run_limit = if is_small { MAX_RUN_OPERATIONS.min(4 * run.sent) } else { 1 };
+                self.withhold(turn, run.sent, run.deadline);
                 self.relay(&replies, run.sent);
             }
             Err(Failure::Invalid(_)) if run.sent > 1 => run.unsent = run.sent,
-            Err(failure) => return self.fail_run(failure, run.sent, run.unsent),
+            Err(failure) => {
+                self.withhold(turn, run.sent + run.unsent, run.deadline);
+                return self.fail_run(failure, run.sent, run.unsent);
+            }
         }
         if run.unsent > 0 && !self.is_over {
             self.submit_next(turn, run);
@@ -230,7 +234,8 @@ impl Conversation {
     fn fail_run(&mut self, failure: Failure, commands: u32, unsent: u32) {
         let first = Refusal::of_connection(failure);
         let halt = Halt::after(&first, self.ports);
-        if !matches!(first, Refusal::Rollback(_)) {
+        // A rollback of withheld replies is never told, so it must halt the session too.
+        if !matches!(first, Refusal::Rollback(_)) || !self.withheld.is_empty() {
             self.halt = Some(halt);
         }
         let rest = match first {

@@ -165,7 +165,12 @@ impl Conversation {
                      user=default resp={resp}\n"
                 ))
             }
-            (b"SETINFO", [_, _]) | (b"NO-EVICT" | b"NO-TOUCH", [_]) => reply.ok(),
+            (b"SETINFO", [_, _]) => {
+                self.note_library();
+                self.reply().ok();
+                return Ok(());
+            }
+            (b"NO-EVICT" | b"NO-TOUCH", [_]) => reply.ok(),
             (b"REPLY", [mode]) if mode.eq_ignore_ascii_case(b"ON") => reply.ok(),
             _ => return Err(Refusal::subcommand("CLIENT", subcommand)),
         };

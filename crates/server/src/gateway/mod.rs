@@ -10,7 +10,8 @@
 //!
 //! A connection's commands are of three kinds, and one kind never overtakes another.
 //!
-//! - Those of its own session, on the session [`Port`], run one request at a time (`data`).
+//! - Those of its own session, on the session [`Port`], run one request at a time (`data`). A
+//!   library that may reconnect unseen gets their replies only once they are committed (`withheld`).
 //! - Those of tokens run at the same time, one for each session (`session`, `outbox`).
 //! - Plain ones, on the other two ports, run at the same time on different shards (`plain`).
 
@@ -33,6 +34,7 @@ pub mod resp;
 mod session;
 mod sweep;
 mod tempo;
+mod withheld;
 
 pub use conversation::Tag;
 pub use listen::{GatewayError, GatewayOptions, run};

@@ -23,6 +23,7 @@ use super::plain::Wait;
 use super::port::Port;
 use super::refusal::Refusal;
 use super::resp::Writer;
+use super::withheld::Answering;
 
 /// How long past its limit a `WAIT` may spend on confirming its figure.
 const WAIT_GRACE: Duration = Duration::from_secs(1);
@@ -123,6 +124,9 @@ impl Inquiry {
 impl Conversation {
     pub fn session_command(&mut self, turn: &mut Turn, args: &[&[u8]]) -> Result<Step, Refusal> {
         let [subcommand, args @ ..] = args else { return Err(Refusal::arity("session")) };
+        if !self.withheld.is_empty() {
+            return Ok(Step::Later);
+        }
         let (question, token) = match (Keyword::of(subcommand).bytes(), args) {
             (b"DO", [token, _, ..]) => return self.start_errand(turn, false, token, &args[1..]),
             (b"RETRY", [token, _, ..]) => return self.start_errand(turn, true, token, &args[1..]),
@@ -131,8 +135,13 @@ impl Conversation {
                 let wait = Wait::of_session(Duration::from_millis(integer(limit)?));
                 return self.start_wait(turn, wait);
             }
-            (b"INFO" | b"RESET", []) | (b"ACK", [_]) if self.port != Port::Session => {
+            (b"BEGIN" | b"INFO" | b"RESET", []) | (b"ACK", [_]) if self.port != Port::Session => {
                 return Err(Refusal::NoSession(self.ports));
+            }
+            (b"BEGIN", []) => {
+                self.answering = Answering::AsRequested;
+                self.reply().ok();
+                return Ok(Step::Taken);
             }
             (b"RESET", []) => {
                 (self.session, self.halt) = (Some(turn.core.new_session()), None);
@@ -151,6 +160,7 @@ impl Conversation {
             (b"DO", _) => return Err(Refusal::arity("session|do")),
             (b"RETRY", _) => return Err(Refusal::arity("session|retry")),
             (b"NEW", _) => return Err(Refusal::arity("session|new")),
+            (b"BEGIN", _) => return Err(Refusal::arity("session|begin")),
             (b"RESET", _) => return Err(Refusal::arity("session|reset")),
             (b"INFO", _) => return Err(Refusal::arity("session|info")),
             (b"WAIT", _) => return Err(Refusal::arity("session|wait")),

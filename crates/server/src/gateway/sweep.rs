@@ -139,15 +139,20 @@ impl Conversation {
         result: Result<Answer, Failure>,
     ) {
         let has_written = sweep.visited > 0 && matches!(sweep.goal, Goal::Flush);
-        match result.map(|answer| sweep.absorb(&answer.replies)) {
+        let outcome = match result.map(|answer| sweep.absorb(&answer.replies)) {
             Ok(Ok(None)) => return self.visit(turn, session, sweep),
-            Ok(Ok(Some(whole))) => self.relay(&whole, 1),
-            Ok(Err(Malformed)) => self.fail_data(Failure::InDoubt, 1),
+            Ok(Ok(Some(whole))) => Ok(whole),
+            Ok(Err(Malformed)) => Err(Failure::InDoubt),
             // `TRYAGAIN` would say that nothing was done.
-            Err(Failure::NotRun) if has_written => self.fail_data(Failure::InDoubt, 1),
+            Err(Failure::NotRun) if has_written => Err(Failure::InDoubt),
+            Err(failure) => Err(failure),
+        };
+        self.session = Some(session);
+        self.withhold(turn, 1, sweep.due);
+        match outcome {
+            Ok(whole) => self.relay(&whole, 1),
             Err(failure) => self.fail_data(failure, 1),
         }
-        self.session = Some(session);
     }
 
     fn visit(&mut self, turn: &mut Turn, session: Session, sweep: Box<Sweep>) {

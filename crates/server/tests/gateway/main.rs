@@ -8,6 +8,7 @@ mod overlap;
 mod plain;
 mod rig;
 mod tokens;
+mod withheld;
 
 #[track_caller]
 fn assert_starts(heard: String, start: &str) {
