@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use rand::seq::SliceRandom;
-use tidemark_wire::net::{Security, Stream, Tls, os_rng};
+use tidemark_wire::net::{Security, Stream, Tls, os_rng, seeds_ticket};
 
 const GATEWAY_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_ANSWER_BYTES: u64 = 1 << 20;
@@ -63,12 +63,10 @@ fn ask(gateway: SocketAddr, security: &Security) -> io::Result<Vec<SocketAddr>> 
     let tls = security.tls.as_ref().map(Tls::client).transpose()?;
     let stream = Stream::new(mio::net::TcpStream::from_std(socket), tls.as_ref())?;
     // A TLS stream fills all the room that it is given, and this socket would block meanwhile.
-    let mut gateway = BufReader::with_capacity(1, stream);
-    if let Some(password) = &security.password {
-        send(gateway.get_mut(), &["AUTH", password])?;
-        read_line(&mut gateway, "+")?;
-    }
-    send(gateway.get_mut(), &["TIDEMARK", "SEEDS"])?;
+    let mut gateway = BufReader::with_capacity(1, Blocking(stream));
+    let ticket = security.password.as_deref().map(|it| seeds_ticket(it).to_hex());
+    let args: Vec<_> = ["TIDEMARK", "SEEDS"].into_iter().chain(ticket.as_deref()).collect();
+    send(&mut gateway.get_mut().0, &args)?;
     let mut answer = gateway.take(MAX_ANSWER_BYTES);
     let count: usize = read_line(&mut answer, "*")?.parse().map_err(io::Error::other)?;
     let mut read_seed = || {
@@ -76,6 +74,23 @@ fn ask(gateway: SocketAddr, security: &Security) -> io::Result<Vec<SocketAddr>> 
         parse_address(&read_line(&mut answer, "")?)
     };
     (0..count).map(|_| read_seed()).collect()
+}
+
+/// A stream on a blocking socket, whose reads end only with data, an error or the socket's timeout.
+struct Blocking(Stream);
+
+impl Read for Blocking {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        loop {
+            match self.0.read(buffer) {
+                Err(_) if self.0.record_bytes() as u64 > 2 * MAX_ANSWER_BYTES => {
+                    return Err(io::Error::other("it sends TLS records, and no answer"));
+                }
+                Err(_) if self.0.was_cut_short() => {}
+                result => return result,
+            }
+        }
+    }
 }
 
 fn send(stream: &mut Stream, args: &[&str]) -> io::Result<()> {

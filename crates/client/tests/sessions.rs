@@ -323,10 +323,9 @@ fn a_client_finds_the_workers_through_a_gateway_with_one_password_for_both() {
     let security = Security { password: Some("pw".into()), ..Security::default() };
     let cluster = Cluster::start(&security);
     let seed = cluster.address.to_string();
-    let address = gateway(vec![
-        ("*2\r\n$4\r\nAUTH\r\n$2\r\npw\r\n", "+OK\r\n".into()),
-        (SEEDS, format!("*1\r\n${}\r\n{seed}\r\n", seed.len())),
-    ]);
+    let ticket = tidemark_wire::net::seeds_ticket("pw");
+    let question = format!("*3\r\n$8\r\nTIDEMARK\r\n$5\r\nSEEDS\r\n$64\r\n{ticket}\r\n");
+    let address = gateway(vec![(question.leak(), format!("*1\r\n${}\r\n{seed}\r\n", seed.len()))]);
     let client = block_on(Client::connect_with(&address, Config { security, ..Config::default() }));
     assert_eq!(block_on(client.unwrap().session().get("k")), Ok(None));
 }

@@ -314,6 +314,21 @@ pub fn whole_frames(bytes: &[u8], limit: usize) -> Result<usize, FrameError> {
 /// Decodes a run of whole frames. It ends after the first error.
 pub struct Frames<'a>(pub &'a [u8]);
 
+impl<'a> Frames<'a> {
+    /// The next frame from a mere client. A message that only peers send is an error and is not
+    /// decoded, since a few bytes of one can stand for a great deal of memory.
+    #[inline]
+    pub fn next_from_client(&mut self) -> Option<Result<Frame<'a>, FrameError>> {
+        match self.0.get(LENGTH_BYTES..) {
+            Some([MESSAGE, body @ ..]) if !Message::is_for_clients_to_send(body) => {
+                self.0 = &[];
+                Some(Err(FrameError::Malformed))
+            }
+            _ => self.next(),
+        }
+    }
+}
+
 impl<'a> Iterator for Frames<'a> {
     type Item = Result<Frame<'a>, FrameError>;
 

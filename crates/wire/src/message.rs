@@ -1,6 +1,7 @@
 //! Every message but requests and replies. New variants and fields go at the end.
 
 use std::net::SocketAddr;
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -134,6 +135,25 @@ pub enum Message {
     /// An owner to the keeper of a copy, first on the link: the jobs that follow are for this
     /// process of this cluster. Another may have its address by now.
     JobsFor(ClusterId, Incarnation),
+}
+
+impl Message {
+    /// Whether `encoded` begins with a kind of message that a client may send. Each has a fixed size.
+    pub(crate) fn is_for_clients_to_send(encoded: &[u8]) -> bool {
+        static KINDS: LazyLock<[u8; 6]> = LazyLock::new(|| {
+            let examples = [
+                Message::Hello { client: ClientId(0), cluster: None },
+                Message::Subscribe,
+                Message::Confirm(0),
+                Message::Received { shard: ShardId(0), slot: 0, serial: 0 },
+                Message::Readings(Box::default()),
+                Message::Awaited(WorldLine(0), Version(0)),
+            ];
+            // There are fewer than 128 kinds, so the first byte tells them apart.
+            examples.map(|it| postcard::to_stdvec(&it).expect("a vector takes any write")[0])
+        });
+        encoded.first().is_some_and(|kind| KINDS.contains(kind))
+    }
 }
 
 /// Files that a worker no longer needs. Each revision is that of its view when it first found so,

@@ -5,7 +5,7 @@ use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use tidemark_wire::net::{Hub, Security, TlsFiles};
+use tidemark_wire::net::{Hub, Security, Stream, Tls, TlsFiles};
 use tidemark_wire::{Event, Link, Links, MAX_REQUEST_BYTES, Trust, whole_frames};
 
 struct End {
@@ -311,4 +311,97 @@ fn clients_that_leave_large_frames_unfinished_share_one_bound() {
     pair.until(|server, _| server.closed.len() >= 2);
     pair.client.links.out(pair.link).extend(frame(3));
     pair.until(|server, _| server.received == frame(3));
+}
+
+/// Listens at an address of its own, and passes the first caller's bytes to `to` and back.
+fn forwarder(at: SocketAddr, to: SocketAddr) -> SocketAddr {
+    let listener = TcpListener::bind(at).unwrap();
+    let address = listener.local_addr().unwrap();
+    std::thread::spawn(move || {
+        let (caller, callee) = (listener.accept().unwrap().0, TcpStream::connect(to).unwrap());
+        std::thread::scope(|scope| {
+            scope.spawn(|| std::io::copy(&mut &caller, &mut &callee));
+            let _ = std::io::copy(&mut &callee, &mut &caller);
+            let _ = caller.shutdown(Shutdown::Both);
+        });
+    });
+    address
+}
+
+/// The outcome for a dialler whose handshake is passed on from the same port of 127.0.0.77.
+fn forwarded(security: &Security, trust: Trust, is_advertised: bool) -> Result<Trust, String> {
+    let (mut server, mut client) = (End::new(security, Trust::Peer), End::new(security, trust));
+    let address = server.hub.listen(([127, 0, 0, 1], 0).into()).unwrap();
+    let dialled = forwarder(([127, 0, 0, 77], address.port()).into(), address);
+    if is_advertised {
+        server.hub.advertise(dialled.ip());
+    }
+    let link = client.links.connect(dialled);
+    Pair { server, client, address, link }.outcome()
+}
+
+#[test]
+fn a_proof_that_was_meant_for_another_address_admits_nobody() {
+    let security = secrets(Some("peer"), Some("password"));
+    for trust in [Trust::Peer, Trust::Client] {
+        assert!(forwarded(&security, trust, false).unwrap_err().contains("another address"));
+    }
+}
+
+#[test]
+fn a_listener_may_be_behind_a_router_that_it_advertises_or_behind_any_with_tls() {
+    let security = secrets(Some("peer"), Some("password"));
+    assert_eq!(forwarded(&security, Trust::Peer, true), Ok(Trust::Peer));
+    let dir = tempfile::tempdir().unwrap();
+    let security = Security { tls: tls_in(dir.path(), "tidemark").tls, ..security };
+    assert_eq!(forwarded(&security, Trust::Peer, false), Ok(Trust::Peer));
+}
+
+#[test]
+fn one_read_takes_a_bounded_number_of_tls_records_however_little_they_carry() {
+    use rustls::pki_types::pem::PemObject;
+    let dir = tempfile::tempdir().unwrap();
+    let files = tls_in(dir.path(), "tidemark").tls.unwrap();
+    let mut roots = rustls::RootCertStore::empty();
+    roots.add(rustls::pki_types::CertificateDer::from_pem_file(&files.ca).unwrap()).unwrap();
+    #[allow(deprecated, reason = "it is the provider that Tidemark is built with")]
+    let provider = rustls::crypto::ring::default_provider().into();
+    let config = rustls::ClientConfig::builder_with_provider(provider)
+        .with_safe_default_protocol_versions()
+        .unwrap()
+        .with_root_certificates(roots)
+        .with_no_client_auth();
+    let mut tls =
+        rustls::ClientConnection::new(config.into(), "tidemark".try_into().unwrap()).unwrap();
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut socket = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+    let accepted = listener.accept().unwrap().0;
+    let peeked = accepted.try_clone().unwrap();
+    accepted.set_nonblocking(true).unwrap();
+    let accepted = mio::net::TcpStream::from_std(accepted);
+    let mut stream = Stream::new(accepted, Some(&Tls::server(&files).unwrap())).unwrap();
+    std::thread::scope(|scope| {
+        let shaking = scope.spawn(|| tls.complete_io(&mut socket).unwrap());
+        while !shaking.is_finished() {
+            stream.read(&mut [0]).unwrap_err();
+        }
+    });
+
+    // Each byte of data comes with twenty changes of key.
+    let mut records = Vec::new();
+    for _ in 0..60 {
+        (0..20).for_each(|_| tls.refresh_traffic_keys().unwrap());
+        tls.writer().write_all(b"x").unwrap();
+        while tls.wants_write() {
+            tls.write_tls(&mut records).unwrap();
+        }
+    }
+    socket.write_all(&records).unwrap();
+    while peeked.peek(&mut vec![0; records.len()]).unwrap_or(0) < records.len() {}
+    let mut data = stream.read(&mut [0; 100]).unwrap();
+    assert!(data < 30, "one read took {data} bytes of data, with all that lay between them");
+    while stream.was_cut_short() {
+        data += stream.read(&mut [0; 100]).unwrap_or(0);
+    }
+    assert_eq!(data, 60, "the rest was left with no word that it was there");
 }

@@ -22,6 +22,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use siphasher::sip128::SipHasher24;
 use tidemark_dpr::cache::prefetch_bytes;
 use tidemark_dpr::{ClientId, Now, Session, SessionId, ShardId, Stamp, Time};
 use tidemark_wire::{
@@ -161,11 +162,10 @@ impl<T> Core<T> {
     }
 
     pub fn new_session(&mut self) -> Session {
-        // The client's id is random, and a large odd stride from it never repeats.
-        const STRIDE: u128 = 0x9e37_79b9_7f4a_7c15_f39c_c060_5ced_c835;
+        // Anyone may see a session's id, and must not learn the client's from it.
         self.sessions_made += 1;
-        let offset = self.sessions_made.wrapping_mul(STRIDE);
-        Session::new(SessionId(self.client_id.0.wrapping_add(offset)))
+        let hasher = SipHasher24::new_with_key(&self.client_id.0.to_le_bytes());
+        Session::new(SessionId(hasher.hash(&self.sessions_made.to_le_bytes()).as_u128()))
     }
 
     /// Runs `call` as the session's next operations, once, however often it has to be sent.

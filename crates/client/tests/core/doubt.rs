@@ -276,3 +276,12 @@ fn a_retry_is_judged_by_the_cut_that_ended_its_world_line() {
     assert_eq!(script.one_sent().request.worldline, WorldLine(2));
     script.assert_quiet();
 }
+
+#[test]
+fn a_sessions_id_is_no_fixed_distance_from_its_clients() {
+    let distance = |client: u128| {
+        let mut core = tidemark_client::Core::<()>::new(tidemark_dpr::ClientId(client), Vec::new());
+        core.new_session().id().0.wrapping_sub(client)
+    };
+    assert_ne!(distance(1), distance(2));
+}

@@ -19,6 +19,7 @@ const KEPT_BYTES_PER_LINK: usize = 8 << 10;
 pub struct CoordinatorOptions {
     pub config: CoordinatorConfig,
     pub listen: SocketAddr,
+    pub advertised_ip: IpAddr,
     pub source_ip: Option<IpAddr>,
     pub security: Security,
 }
@@ -35,11 +36,12 @@ pub enum CoordinatorError {
 
 /// Runs until SIGTERM or SIGINT, and then until what has been answered is committed.
 pub fn run(
-    CoordinatorOptions { config, listen, source_ip, security }: CoordinatorOptions,
+    CoordinatorOptions { config, listen, advertised_ip, source_ip, security }: CoordinatorOptions,
     mut store: Box<dyn CoordinatorStore>,
 ) -> Result<(), CoordinatorError> {
     let mut hub = Hub::new(source_ip, &security, Trust::Peer)?;
     hub.listen(listen).map_err(|error| CoordinatorError::Listen(listen, error))?;
+    hub.advertise(advertised_ip);
     let stop = StopSignal::watch(hub.waker())?;
     let ((ask, requests), (answer, replies), waker) = (channel(), channel(), hub.waker());
     thread::Builder::new().name("store".to_owned()).spawn(move || {

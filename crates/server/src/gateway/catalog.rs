@@ -78,7 +78,10 @@ impl Verb {
     }
 
     pub fn admits_strangers(self) -> bool {
-        matches!(self, Verb::Auth | Verb::Hello | Verb::Quit | Verb::Reset | Verb::Http)
+        matches!(
+            self,
+            Verb::Auth | Verb::Hello | Verb::Quit | Verb::Reset | Verb::Http | Verb::Tidemark
+        )
     }
 }
 

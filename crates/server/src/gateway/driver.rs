@@ -24,6 +24,8 @@ use crate::cores::Pinning;
 
 /// The most that is read from one client in one turn.
 const READ_BYTES: usize = 32 << 10;
+/// A client that has sent this much in TLS records, and no password, is cut off.
+const MAX_STRANGER_RECORD_BYTES: usize = 128 << 10;
 /// Closing a socket with unread input resets it, and a reset can destroy the last reply. So a
 /// finished connection is only shut, and its input is discarded until the peer closes, or this long.
 const LINGER: Duration = Duration::from_secs(5);
@@ -54,6 +56,7 @@ pub struct Driver {
     reactor: Reactor<Tag>,
     gateway: Gateway,
     arrivals: mpsc::Receiver<Arrival>,
+    has_arrivals_left: bool,
     /// Raised by whoever sends an arrival, and lowered here.
     count: Arc<AtomicUsize>,
     tls: Option<Tls>,
@@ -87,6 +90,7 @@ impl Driver {
             reactor,
             gateway,
             arrivals,
+            has_arrivals_left: false,
             count,
             tls,
             clients,
@@ -118,12 +122,7 @@ impl Driver {
         }
         self.reactor.turn(timeout)?;
         self.note_readiness();
-        while let Ok(arrival) = self.arrivals.try_recv() {
-            if let Err(error) = self.admit(arrival) {
-                self.count.fetch_sub(1, Relaxed);
-                tracing::warn!(%error, "could not take on a client");
-            }
-        }
+        self.admit_some();
         let now = self.run_commands();
         if let Some(pinning) = &mut self.pinning {
             pinning.review(now.time, self.gateway.completions());
@@ -163,7 +162,7 @@ impl Driver {
     }
 
     fn timeout(&mut self) -> Option<Duration> {
-        if !self.to_read.is_empty() {
+        if !self.to_read.is_empty() || self.has_arrivals_left {
             return Some(Duration::ZERO);
         }
         let linger = self.lingering.front().map(|&(until, _)| until);
@@ -185,6 +184,22 @@ impl Driver {
                 self.attend(key, self.reactor.now());
             } else {
                 self.queue_read(key);
+            }
+        }
+    }
+
+    /// Takes so few in one turn that each is read before it could be shed as a stranger, and that
+    /// those who were shed give their places back before the gateway counts as full.
+    fn admit_some(&mut self) {
+        self.has_arrivals_left = true;
+        for _ in 0..(self.max_strangers / 4).max(1) {
+            let Ok(arrival) = self.arrivals.try_recv() else {
+                self.has_arrivals_left = false;
+                return;
+            };
+            if let Err(error) = self.admit(arrival) {
+                self.count.fetch_sub(1, Relaxed);
+                tracing::warn!(%error, "could not take on a client");
             }
         }
     }
@@ -252,8 +267,16 @@ impl Driver {
         }
         let (client, id) = (&mut self.clients[key], ConnectionId(key));
         let is_lingering = client.linger_until.is_some();
+        if !is_lingering
+            && self.gateway.is_stranger(id)
+            && client.stream.record_bytes() > MAX_STRANGER_RECORD_BYTES
+        {
+            return self.fail(key);
+        }
         match client.stream.read(&mut self.buffer) {
-            Err(error) if error.kind() == WouldBlock => client.is_readable = false,
+            Err(error) if error.kind() == WouldBlock => {
+                client.is_readable = client.stream.was_cut_short();
+            }
             Ok(0) | Err(_) if is_lingering => return self.close(key),
             Err(_) => self.fail(key),
             Ok(0) => {
@@ -262,7 +285,8 @@ impl Driver {
             }
             Ok(count) => {
                 // A short read has drained the socket, which saves a call to be told so.
-                client.is_readable = count == READ_BYTES || client.is_closing;
+                client.is_readable =
+                    count == READ_BYTES || client.is_closing || client.stream.was_cut_short();
                 if !is_lingering {
                     self.gateway.handle_input(id, &self.buffer[..count]);
                 }
@@ -325,5 +349,65 @@ impl Driver {
             self.to_read.retain(|&other| other != key);
         }
         self.count.fetch_sub(1, Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::{TcpListener, TcpStream};
+
+    use tidemark_client::Options;
+    use tidemark_wire::Trust;
+
+    use super::*;
+    use crate::gateway::{GatewayConfig, Ports};
+
+    const MAX_STRANGERS: usize = 16;
+
+    /// A driver that finds `callers` connections waiting for it, and their other ends.
+    fn behind(callers: usize) -> (Driver, Vec<TcpStream>) {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap();
+        let (arrivals, inbox) = mpsc::channel();
+        let call = |_| {
+            let caller = TcpStream::connect(address).unwrap();
+            let (socket, peer) = listener.accept().unwrap();
+            socket.set_nonblocking(true).unwrap();
+            arrivals.send(Arrival { socket, peer, port: Port::Session }).unwrap();
+            caller
+        };
+        let (callers, count) = ((0..callers).map(call).collect(), Arc::new(callers.into()));
+        let options =
+            Options { seeds: vec![address], source_ip: None, security: Default::default() };
+        let reactor = Reactor::connecting_as(Trust::Peer, &options).unwrap();
+        let gateway = Gateway::new(GatewayConfig {
+            op_timeout: Duration::from_secs(1),
+            password: Some("sesame".into()),
+            ports: Ports::above(1),
+            first_client_id: 1,
+        });
+        (
+            Driver::new(reactor, gateway, inbox, count, None, MAX_STRANGERS, Default::default()),
+            callers,
+        )
+    }
+
+    #[test]
+    fn a_client_is_read_before_the_strangers_behind_it_can_have_it_shed() {
+        let (mut driver, mut callers) = behind(10 * MAX_STRANGERS);
+        callers[0].write_all(b"AUTH sesame\r\n").unwrap();
+        (0..3).for_each(|_| driver.turn().unwrap());
+        let mut reply = [0; 5];
+        callers[0].read_exact(&mut reply).unwrap();
+        assert_eq!(&reply, b"+OK\r\n");
+    }
+
+    #[test]
+    fn strangers_that_are_shed_give_their_places_back_before_many_more_are_admitted() {
+        let (mut driver, _callers) = behind(10 * MAX_STRANGERS);
+        while driver.admitted < 10 * MAX_STRANGERS as u64 {
+            driver.turn().unwrap();
+        }
+        assert!(driver.clients.capacity() <= 2 * MAX_STRANGERS, "{}", driver.clients.capacity());
     }
 }

@@ -3,6 +3,7 @@
 
 use tidemark_store::reply::Item;
 use tidemark_store::slot_of;
+use tidemark_wire::net::seeds_ticket;
 
 use super::catalog::{self, Feature, REDIS_VERSION, Verb};
 use super::conversation::{Conversation, Keyword, Step, Turn, integer};
@@ -59,6 +60,15 @@ impl Conversation {
             (Verb::Cluster, [_, ..]) => {
                 return Err(Refusal::other("This instance has cluster support disabled"));
             }
+            (Verb::Tidemark, [seeds, ticket]) if is(seeds, "SEEDS") => {
+                let expected = turn.config.password.as_deref().map(seeds_ticket);
+                let expected = expected.ok_or_else(|| Refusal::other("no password is set"))?;
+                if !blake3::Hash::from_hex(ticket).is_ok_and(|given| given == expected) {
+                    return Err(Refusal::WrongPassword);
+                }
+                return self.seeds(turn);
+            }
+            (Verb::Tidemark, _) if self.is_stranger() => return Err(Refusal::NoAuth),
             (Verb::Tidemark, [seeds]) if is(seeds, "SEEDS") => return self.seeds(turn),
             (Verb::Tidemark, [other, ..]) => return Err(Refusal::subcommand("TIDEMARK", other)),
             (Verb::WaitAof, _) if self.port == Port::Session => {

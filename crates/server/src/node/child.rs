@@ -124,7 +124,7 @@ fn serve_shards(
     let (worker, relays) = (WorkerId { node: orders.node, index }, cluster.relays());
     if let Some(listen) = cluster.relay_listener(orders.node, orders.role) {
         let relay = Relay::new(&cluster.coordinators(), cluster.config.settings().lease);
-        relay::spawn(relay, listen, machine.source_ip(), &cluster.security())?;
+        relay::spawn(relay, listen, machine.ip, machine.source_ip(), &cluster.security())?;
     }
     Ok(worker::run(WorkerOptions {
         worker,
@@ -184,7 +184,13 @@ fn coordinate(cluster: &Cluster, node: NodeId) -> Result<(), Failure> {
     };
     let (listen, security) = (machine.listen(Role::Coordinator), cluster.security());
     Ok(coordinator::run(
-        CoordinatorOptions { config, listen, source_ip: machine.source_ip(), security },
+        CoordinatorOptions {
+            config,
+            listen,
+            advertised_ip: machine.ip,
+            source_ip: machine.source_ip(),
+            security,
+        },
         store,
     )?)
 }

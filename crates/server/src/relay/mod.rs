@@ -163,11 +163,13 @@ fn next_message(frames: &mut Frames<'_>) -> Option<Message> {
 pub fn spawn(
     mut relay: Relay,
     listen: SocketAddr,
+    advertised_ip: IpAddr,
     source_ip: Option<IpAddr>,
     security: &Security,
 ) -> io::Result<SocketAddr> {
     let mut hub = Hub::new(source_ip, security, Trust::Peer)?;
     let address = hub.listen(listen)?;
+    hub.advertise(advertised_ip);
     let (clock, mut events, mut shrink_at) = (Clock::new(), Vec::new(), Time::default());
     let run = move || loop {
         let now = clock.now().time;

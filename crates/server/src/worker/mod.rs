@@ -459,7 +459,7 @@ impl Worker {
             let reason = format!("{} belongs to another cluster", self.config.member.address);
             self.links.send(link, &Message::Refused(reason));
         } else if let Some(visitor) = &mut self.visitors[link.index()] {
-            visitor.client = Some(client);
+            visitor.client = Some(receipt_id(client, visitor.trust));
         }
     }
 
@@ -519,4 +519,13 @@ impl Worker {
                 false => CHORES_EVERY,
             };
     }
+}
+
+/// The id under which a link's receipts are kept. A mere client's is hashed, so that it cannot be a peer's.
+fn receipt_id(given: ClientId, trust: Trust) -> ClientId {
+    if trust == Trust::Peer {
+        return given;
+    }
+    let hash = blake3::derive_key("tidemark native client's receipts", &given.0.to_le_bytes());
+    ClientId(u128::from_le_bytes(*hash.first_chunk().expect("a hash is longer")))
 }

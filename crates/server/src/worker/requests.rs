@@ -134,7 +134,9 @@ impl Worker {
 
     #[inline]
     fn handle_frames<'a>(&mut self, now: Now, link: Link, bytes: &'a [u8], batch: &mut Batch<'a>) {
-        for frame in Frames(bytes) {
+        let is_client = self.visitor(link).is_some_and(|it| it.trust == Trust::Client);
+        let mut frames = Frames(bytes);
+        while let Some(frame) = if is_client { frames.next_from_client() } else { frames.next() } {
             if !self.links.is_open(link) {
                 return;
             }

@@ -57,6 +57,7 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
         options;
     let mut hub = Hub::new(options.source_ip, &options.security, Trust::Peer)?;
     hub.listen(options.listen).map_err(|error| WorkerError::Listen(options.listen, error))?;
+    hub.advertise(options.advertise.ip());
     let stop = StopSignal::watch(hub.waker())?;
     let volume = Arc::new(dir.clone());
     let (disk, on_disk) = dir.survey()?;

@@ -532,3 +532,20 @@ fn a_request_that_lost_the_race_for_a_full_shards_room_finds_some_after_the_next
     commit(&mut rig, 4);
     assert_eq!(fill(&mut rig, 0), room);
 }
+
+#[test]
+fn a_client_that_knows_a_gateways_id_leaves_no_receipt_in_its_name() {
+    let mut rig = Rig::serving(usize::MAX);
+    let write_as = |rig: &mut Rig, trust, line: &str| {
+        rig.visitor = rig.worker.links().accept();
+        rig.worker.handle_event(Now::default(), Event::Accepted(rig.visitor, trust));
+        rig.tell(rig.visitor, Message::Hello { client: ClientId(7), cluster: None });
+        let (for_token, mut for_slot) = (rig.request(1, line), Vec::new());
+        let Some(Ok(Frame::Request(request))) = Frames(&for_token).next() else { panic!() };
+        Request { token: None, ..request }.encode(&mut for_slot);
+        Reply::decode(&rig.turn(Time(0), &[for_slot])[0].1).unwrap().0
+    };
+    assert_eq!(write_as(&mut rig, Trust::Client, "incrby decoy 60"), Reply::Int(60));
+    assert_eq!(write_as(&mut rig, Trust::Peer, "incrby gold 5"), Reply::Int(5));
+    assert_eq!(write_as(&mut rig, Trust::Client, "incrby decoy 60"), Reply::Int(60), "a repeat");
+}

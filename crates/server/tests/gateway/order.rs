@@ -175,3 +175,15 @@ fn a_run_that_is_too_much_work_together_is_sent_again_one_by_one() {
     let codes: Vec<_> = codes.filter(|word| !word.starts_with("--")).collect();
     assert_eq!(codes, [":1", ":1", "-INDOUBT", "-HALTED", "-HALTED", "-HALTED"]);
 }
+
+#[test]
+fn a_hash_of_the_password_gets_the_workers_addresses_and_nothing_else() {
+    let mut rig = Rig::without_view(Some("sesame"));
+    rig.publish();
+    let (id, ticket) = (rig.connect(), tidemark_wire::net::seeds_ticket);
+    assert_starts(rig.say(id, "TIDEMARK SEEDS"), "-NOAUTH");
+    assert_starts(rig.say(id, &format!("TIDEMARK SEEDS {}", ticket("guess"))), "-WRONGPASS");
+    assert_starts(rig.say(id, &format!("TIDEMARK SEEDS {}", ticket("sesame"))), "*1");
+    let (id, auth) = (rig.connect(), format!("AUTH {}; GET gold", ticket("sesame")));
+    assert_eq!(rig.say_codes(id, &auth), "-WRONGPASS -NOAUTH");
+}

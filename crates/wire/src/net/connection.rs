@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use bytes::{Buf, Bytes, BytesMut};
 
-use super::handshake::{Handshake, Keys};
+use super::handshake::{End, Handshake, Keys};
 use super::{Readiness, Stream};
 use crate::{Link, MAX_FRAME_BYTES, MAX_REQUEST_BYTES, Trust, whole_frames};
 
@@ -27,6 +27,8 @@ const MAX_BACKLOG_BYTES: usize = 2 * MAX_FRAME_BYTES;
 const MAX_IDLE_BUFFER_BYTES: usize = 8 << 20;
 /// A client whose buffers hold this much is *heavy*, and counts toward the hub's bound on them all.
 const HEAVY_BYTES: usize = 256 << 10;
+/// Several times what a caller needs for TLS and the handshake together.
+const MAX_STRANGER_RECORD_BYTES: usize = 16 << 10;
 const MAX_CLIENT_FRAME_BYTES: usize = MAX_REQUEST_BYTES + 1024;
 
 pub(super) struct Connection {
@@ -52,15 +54,15 @@ pub(super) struct Connection {
 }
 
 impl Connection {
-    pub fn new(stream: Stream, address: SocketAddr, keys: Keys, dial_as: Option<Trust>) -> Self {
-        let mut preamble = Vec::new();
+    pub fn new(stream: Stream, address: SocketAddr, keys: Keys, end: End) -> Self {
+        let (mut preamble, is_dialled) = (Vec::new(), matches!(end, End::Dialler { .. }));
         Connection {
             address,
             link: None,
             is_queued: false,
             stream,
-            handshake: Some(Box::new(Handshake::start(keys, dial_as, &mut preamble))),
-            is_dialled: dial_as.is_some(),
+            handshake: Some(Box::new(Handshake::start(keys, end, &mut preamble))),
+            is_dialled,
             has_been_read: false,
             is_readable: false,
             is_writable: false,
@@ -152,9 +154,12 @@ impl Connection {
         {
             return Err(io::Error::new(UnexpectedEof, "it gave up before it was answered"));
         }
+        if !self.is_dialled && self.stream.record_bytes() > MAX_STRANGER_RECORD_BYTES {
+            return Err(io::Error::new(InvalidData, "it sends TLS records, and does not log in"));
+        }
         let mut step = vec![0; handshake.wanted()];
         let Some(count) = received(self.stream.read(&mut step))? else {
-            self.is_readable = false;
+            self.is_readable = self.stream.was_cut_short();
             return Ok(None);
         };
         let outcome = handshake.receive(&step[..count], &mut self.preamble);
@@ -190,7 +195,8 @@ impl Connection {
     fn read_frames(&mut self, buffer: &mut BytesMut, most: usize) -> io::Result<Bytes> {
         let count = received(self.stream.read_into(buffer, most))?;
         // A short read drained the socket, so asking again would only cost a call.
-        self.is_readable = count.is_some_and(|count| count == most || self.is_closing);
+        self.is_readable = count.is_some_and(|count| count == most || self.is_closing)
+            || self.stream.was_cut_short();
         let max_bytes = if self.is_client { MAX_CLIENT_FRAME_BYTES } else { MAX_FRAME_BYTES };
         match whole_frames(buffer, max_bytes) {
             Ok(0) => Ok(Bytes::new()),

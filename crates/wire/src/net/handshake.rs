@@ -1,7 +1,8 @@
 //! The first bytes of every link: each end shows that it speaks this protocol and knows a secret.
 //!
 //! ```text
-//! both ends   magic, version, nonce     the dialler adds the trust it wants and the secret it holds
+//! both ends   magic, version, nonce     the dialler adds the trust it wants, the secret it holds
+//!                                       and the address that it dialled
 //! dialler     proof
 //! listener    verdict, proof
 //! ```
@@ -9,6 +10,12 @@
 //! A proof is a keyed hash of both greetings and the prover's side, so it cannot be replayed or
 //! reflected. The listener proves last, and so gives a stranger nothing to guess against. Every
 //! step has a fixed size, so a stranger cannot make it set memory aside either.
+//!
+//! Whoever has taken a vacant address could still pass a dialler's proof on to another listener, and
+//! keep the link. So the listener checks that it is the one that was dialled. Under TLS that attack
+//! gains nothing, and the dialler names no address.
+
+use std::net::SocketAddr;
 
 use rand::Rng;
 use zerocopy::little_endian::U16;
@@ -22,6 +29,10 @@ const MAGIC: [u8; 8] = *b"TIDEMARK";
 const PROTOCOL_VERSION: u16 = 5;
 const PROOF_BYTES: usize = blake3::OUT_LEN;
 const ADMITTED: u8 = 1;
+const MISDIRECTED: u8 = 2;
+/// Of a greeting's flags. A peer's secret is good for a client's trust too.
+const HOLDS_PEER: u8 = 1;
+const NAMES_LISTENER: u8 = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub(super) enum Refusal {
@@ -33,6 +44,11 @@ pub(super) enum Refusal {
     Unproved(&'static str),
     #[error("it refused our {0}; give this process the cluster's")]
     Refused(&'static str),
+    #[error(
+        "the link was meant for another address than the one that it reached; dial a node by the \
+         `address` in its config, or use TLS"
+    )]
+    Misdirected,
 }
 
 /// The secrets, hashed. `None` is an open door.
@@ -60,38 +76,63 @@ struct Greeting {
     magic: [u8; 8],
     version: U16,
     wants_peer: u8,
-    /// A peer's secret is good for a client's trust too.
-    holds_peer: u8,
-    nonce: [u8; 32],
+    flags: u8,
+    nonce: [u8; 16],
+    /// Counts only with [`NAMES_LISTENER`].
+    listener: Name,
+}
+
+/// An address, hashed to a fixed size.
+type Name = [u8; 16];
+
+fn name_of(address: SocketAddr) -> Name {
+    let text = SocketAddr::new(address.ip().to_canonical(), address.port()).to_string();
+    *blake3::hash(text.as_bytes()).as_bytes().first_chunk().expect("a hash is longer")
+}
+
+/// Which end of a link this is.
+pub(super) enum End {
+    /// `to` is what it dialled, unless the link has TLS.
+    Dialler { trust: Trust, to: Option<SocketAddr> },
+    /// With every address by which it may have been dialled.
+    Listener(Vec<SocketAddr>),
 }
 
 impl Greeting {
     fn proves_peer_secret(&self) -> bool {
-        self.wants_peer != 0 || self.holds_peer != 0
+        self.wants_peer != 0 || self.flags & HOLDS_PEER != 0
     }
 }
 
 pub(super) struct Handshake {
     keys: Keys,
     is_dialler: bool,
+    /// A listener's own.
+    addresses: Vec<SocketAddr>,
     ours: Greeting,
     theirs: Option<Greeting>,
     received: Vec<u8>,
 }
 
 impl Handshake {
-    /// `dial_as` is `None` for the listener. Appends this end's greeting to `out`.
-    pub fn start(keys: Keys, dial_as: Option<Trust>, out: &mut Vec<u8>) -> Handshake {
+    /// Appends this end's greeting to `out`.
+    pub fn start(keys: Keys, end: End, out: &mut Vec<u8>) -> Handshake {
+        let (dial_as, to, addresses) = match end {
+            End::Dialler { trust, to } => (Some(trust), to, Vec::new()),
+            End::Listener(addresses) => (None, None, addresses),
+        };
         let is_dialler = dial_as.is_some();
+        let holds_peer = is_dialler && keys.client.is_none() && keys.peer.is_some();
         let ours = Greeting {
             magic: MAGIC,
             version: PROTOCOL_VERSION.into(),
             wants_peer: (dial_as == Some(Trust::Peer)).into(),
-            holds_peer: (is_dialler && keys.client.is_none() && keys.peer.is_some()).into(),
+            flags: if holds_peer { HOLDS_PEER } else { 0 } | to.map_or(0, |_| NAMES_LISTENER),
             nonce: os_rng().random(),
+            listener: to.map(name_of).unwrap_or_default(),
         };
         out.extend_from_slice(ours.as_bytes());
-        Handshake { keys, is_dialler, ours, theirs: None, received: Vec::new() }
+        Handshake { keys, is_dialler, addresses, ours, theirs: None, received: Vec::new() }
     }
 
     /// How many more bytes the next step takes. What follows them may not be the handshake's.
@@ -120,12 +161,18 @@ impl Handshake {
         // Comparing a hash takes the same time wherever it differs.
         let is_proved = self.proof(theirs, !self.is_dialler) == step[step.len() - PROOF_BYTES..];
         if self.is_dialler {
-            if step[0] != ADMITTED {
-                return Err(Refusal::Refused(secret));
+            match step[0] {
+                ADMITTED => {}
+                MISDIRECTED => return Err(Refusal::Misdirected),
+                _ => return Err(Refusal::Refused(secret)),
             }
             if !is_proved && self.keys.get(proves_peer).is_some() {
                 return Err(Refusal::Unproved(secret));
             }
+        } else if is_proved && self.keys.get(wants_peer).is_some() && !self.was_meant(theirs) {
+            out.push(MISDIRECTED);
+            out.extend_from_slice(&[0; PROOF_BYTES]);
+            return Err(Refusal::Misdirected);
         } else if is_proved || self.keys.get(wants_peer).is_none() {
             out.push(ADMITTED);
             out.extend_from_slice(self.proof(theirs, false).as_bytes());
@@ -134,6 +181,12 @@ impl Handshake {
             return Err(Refusal::Unproved(secret));
         }
         Ok(Some(if wants_peer { Trust::Peer } else { Trust::Client }))
+    }
+
+    /// The proof covers the flag, so nobody in between can clear it.
+    fn was_meant(&self, dialler: Greeting) -> bool {
+        dialler.flags & NAMES_LISTENER == 0
+            || self.addresses.iter().any(|&ours| name_of(ours) == dialler.listener)
     }
 
     fn greet(&mut self, step: &[u8], out: &mut Vec<u8>) -> Result<(), Refusal> {

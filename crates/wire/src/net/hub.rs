@@ -19,7 +19,7 @@ use mio::{Interest, Registry, Token, Waker};
 use slab::Slab;
 
 use super::connection::{Connection, INBOX_BYTES};
-use super::handshake::Keys;
+use super::handshake::{End, Keys};
 use super::os::{self, Poller};
 use super::{Readiness, Security, Stream, Tls, TlsFiles};
 use crate::{Action, Event, Link, Links, Trust};
@@ -53,6 +53,8 @@ pub struct Hub {
     client_tls: Option<Tls>,
     server_tls: Option<Tls>,
     listeners: Vec<TcpListener>,
+    /// The address by which others know it, if that may be a router's.
+    advertised_ip: Option<IpAddr>,
     accept_at: Option<Instant>,
     /// [`MAX_CALLERS`], or fewer if they would take descriptors that files and links need.
     max_callers: usize,
@@ -97,6 +99,7 @@ impl Hub {
             client_tls: security.tls.as_ref().map(Tls::client).transpose()?,
             server_tls: None,
             listeners: Vec::new(),
+            advertised_ip: None,
             accept_at: None,
             max_callers: MAX_CALLERS.min(os::max_descriptors() / 4),
             connections: Slab::new(),
@@ -122,6 +125,11 @@ impl Hub {
         let bound = listener.local_addr()?;
         self.listeners.push(listener);
         Ok(bound)
+    }
+
+    /// Also admits those who dialled `ip`, and were forwarded to the same port here.
+    pub fn advertise(&mut self, ip: IpAddr) {
+        self.advertised_ip = Some(ip);
     }
 
     /// Ends a [`poll`](Self::poll) early, from any thread.
@@ -375,9 +383,17 @@ impl Hub {
         let interest = Interest::READABLE | Interest::WRITABLE;
         self.registry().register(&mut socket, Token(key), interest)?;
         let tls = if dial_as.is_some() { &self.client_tls } else { &self.server_tls };
+        let end = match dial_as {
+            Some(trust) => End::Dialler { trust, to: tls.is_none().then_some(address) },
+            None => {
+                let local = socket.local_addr()?;
+                let ips = [local.ip()].into_iter().chain(self.advertised_ip);
+                End::Listener(ips.map(|ip| SocketAddr::new(ip, local.port())).collect())
+            }
+        };
         let stream = Stream::new(socket, tls.as_ref())?;
         self.handshakes.push((key, Instant::now() + HANDSHAKE_TIMEOUT));
-        Ok(self.connections.insert(Connection::new(stream, address, self.keys, dial_as)))
+        Ok(self.connections.insert(Connection::new(stream, address, self.keys, end)))
     }
 
     fn name(&mut self, key: usize, link: Link) {

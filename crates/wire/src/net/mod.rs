@@ -14,5 +14,5 @@ mod stream;
 pub use clock::Clock;
 pub use hub::Hub;
 pub use os::{Readiness, listen, os_rng, resend_early};
-pub use security::{Security, TlsFiles};
+pub use security::{Security, TlsFiles, seeds_ticket};
 pub use stream::{Stream, Tls};

@@ -26,6 +26,12 @@ impl fmt::Debug for Security {
     }
 }
 
+/// What a native client shows a gateway in place of the password, since it cannot tell who listens
+/// there. It is good for the workers' addresses, and for nothing else.
+pub fn seeds_ticket(password: &str) -> blake3::Hash {
+    blake3::derive_key("tidemark seeds ticket 1", password.as_bytes()).into()
+}
+
 /// PEM files. Addresses change, so a certificate names the service: it must be signed by `ca`, and
 /// have the DNS name `tidemark` among its subject alternative names.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

@@ -18,6 +18,9 @@ use super::TlsFiles;
 const SERVICE_NAME: &str = "tidemark";
 /// How much room is zeroed at a time for plaintext: one TLS record's worth.
 const RECORD_BYTES: usize = 16 << 10;
+/// One read takes twice its room from the socket and this much more, at most. Records need carry no
+/// data, so without a bound their sender could keep a read from ever returning.
+const SPARE_READ_BYTES: usize = 4 << 10;
 
 /// One side's TLS configuration, loaded once and shared by its streams.
 #[derive(Clone, Debug)]
@@ -81,17 +84,20 @@ fn bad_file(path: &Path, why: impl std::fmt::Display) -> io::Error {
     io::Error::new(InvalidInput, format!("cannot use '{}' for TLS: {why}", path.display()))
 }
 
-/// A short read means that the socket is drained, and a short write that it is full. TLS may hold
-/// bytes back, so call [`flush`](Write::flush) whenever the socket becomes writable.
+/// A short read, or one that would block, means that the socket is drained, unless it was
+/// [cut short](Self::was_cut_short). A short write means that it is full. TLS may hold bytes back, so
+/// call [`flush`](Write::flush) whenever the socket becomes writable.
 pub struct Stream {
     socket: TcpStream,
     tls: Option<Box<rustls::Connection>>,
+    was_cut_short: bool,
+    record_bytes: usize,
 }
 
 impl Stream {
     pub fn new(socket: TcpStream, tls: Option<&Tls>) -> io::Result<Stream> {
         let tls = tls.map(Tls::start).transpose().map_err(io::Error::other)?;
-        Ok(Stream { socket, tls: tls.map(Box::new) })
+        Ok(Stream { socket, tls: tls.map(Box::new), was_cut_short: false, record_bytes: 0 })
     }
 
     /// For registering and for options. Never read or write it.
@@ -102,6 +108,17 @@ impl Stream {
     /// Whether bytes that `write` took have yet to reach the socket.
     pub fn has_unsent(&self) -> bool {
         self.tls.as_ref().is_some_and(|tls| tls.wants_write())
+    }
+
+    /// Whether the last read stopped only to be fair. No event will announce what it left.
+    #[inline]
+    pub fn was_cut_short(&self) -> bool {
+        self.was_cut_short
+    }
+
+    /// How many bytes of TLS records it has received, whatever they carried.
+    pub fn record_bytes(&self) -> usize {
+        self.record_bytes
     }
 
     /// As `read`, but appends at most `most` bytes to `buffer`, without zeroing room for them all.
@@ -134,7 +151,8 @@ impl Stream {
 impl Read for Stream {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         let Some(tls) = &mut self.tls else { return self.socket.read(buffer) };
-        let mut filled = 0;
+        let (mut filled, limit) = (0, self.record_bytes + 2 * buffer.len() + SPARE_READ_BYTES);
+        self.was_cut_short = false;
         while filled < buffer.len() {
             match tls.reader().read(&mut buffer[filled..]) {
                 Ok(0) => break,
@@ -142,9 +160,13 @@ impl Read for Stream {
                 // Whatever is carried here frames itself, so a bare hang-up hides no truncation.
                 Err(error) if error.kind() == UnexpectedEof => break,
                 Err(error) if error.kind() != WouldBlock => return Err(error),
+                Err(error) if self.record_bytes >= limit => {
+                    self.was_cut_short = true;
+                    return if filled > 0 { Ok(filled) } else { Err(error) };
+                }
                 Err(_) => match receive_records(tls, &mut self.socket) {
                     Err(error) if error.kind() == WouldBlock && filled > 0 => break,
-                    result => result?,
+                    result => self.record_bytes += result?,
                 },
             }
         }
@@ -172,13 +194,14 @@ impl Write for Stream {
     }
 }
 
-fn receive_records(tls: &mut rustls::Connection, socket: &mut TcpStream) -> io::Result<()> {
-    tls.read_tls(socket)?;
+/// Returns how many bytes it took from the socket.
+fn receive_records(tls: &mut rustls::Connection, socket: &mut TcpStream) -> io::Result<usize> {
+    let count = tls.read_tls(socket)?;
     let processed = tls.process_new_packets().map(drop);
     // The next step of the handshake, or an alert that says what went wrong.
     let sent = send_records(tls, socket);
     processed.map_err(|error| io::Error::new(InvalidData, format!("TLS: {error}")))?;
-    sent.map(drop)
+    sent.map(|_| count)
 }
 
 /// The standard library's vectored write raises `SIGPIPE` on a closed connection. Rust programs
