@@ -43,7 +43,9 @@ impl Job {
 
     fn expected_check(&self) -> u64 {
         let (kind, positions, hash) = match &self.work {
-            Work::Open { offers } => (0, &offers[..], 0),
+            Work::Open { offers, committed } => {
+                (0, &offers[..], committed.offset ^ committed.checksum)
+            }
             Work::Probe => (1, &[][..], 0),
             Work::Block { prev, payload } => (2, slice::from_ref(prev), payload.hash),
             Work::BeginSnapshot { begin } => (3, slice::from_ref(begin), 0),
@@ -87,6 +89,7 @@ pub(crate) enum Work {
     /// Asks for the highest of these positions that the copy can recover.
     Open {
         offers: Vec<Position>,
+        committed: Position,
     },
     /// Asks a copy whether it has had every job, and still has its files.
     Probe,

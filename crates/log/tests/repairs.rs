@@ -159,3 +159,71 @@ fn a_disk_that_failed_a_write_is_not_writable_again_until_one_like_it_would_work
     rig.wait_ms(2100);
     assert!(rig.writer.is_writable());
 }
+
+#[test]
+fn an_owner_that_has_loaded_nothing_causes_no_misread_snapshot_to_be_deleted() {
+    let (mut rig, [disk]) = Rig::in_memory(1);
+    let a = rig.commit("a");
+    rig.snapshot(&["all of a"]);
+    disk.misread(Some(".snap"));
+    rig.replicas[0] = replica(disk.fs(DIR));
+    rig.take_over(Tenure(2), a, Limits::default());
+    rig.wait_ms(3000);
+    disk.misread(None);
+    assert_eq!(load(&mut replica(disk.fs(DIR)), a).unwrap(), ["all of a"]);
+}
+
+#[test]
+fn a_misread_snapshot_is_kept_while_the_one_that_follows_it_may_be_rolled_back() {
+    let (mut rig, [disk]) = Rig::in_memory(1);
+    let a = rig.commit("a");
+    rig.snapshot(&["all of a"]);
+    let b = rig.write("b");
+    rig.snapshot(&["all of b"]);
+    disk.misread(Some("2.snap"));
+    rig.restart(0, disk.fs(DIR));
+    assert!(rig.writer.is_persisted(b) && !rig.writer.is_persisted(a));
+    disk.misread(None);
+    assert_eq!(load(&mut replica(disk.fs(DIR)), a).unwrap(), ["all of a"]);
+}
+
+#[test]
+fn a_snapshot_that_cannot_be_read_back_replaces_nothing() {
+    for chunks in [1, 12] {
+        let (mut rig, [disk]) = Rig::in_memory(1);
+        let a = rig.commit("a");
+        rig.writer.begin_snapshot(rig.now);
+        for chunk in 0..chunks {
+            rig.writer.snapshot_chunk(vec![b'x'; 512 << 10].into(), rig.now);
+            rig.pump();
+            assert!(chunk > 0 || disk.break_sector(0, |_, name| name.ends_with(".snap")));
+        }
+        rig.writer.end_snapshot(rig.now);
+        rig.wait_ms(200);
+        assert_eq!(disk.file_count(), 1);
+        assert_eq!(load(&mut replica(disk.fs(DIR)), a).unwrap(), ["a"]);
+        assert_eq!(rig.state(0), CopyState::Current);
+    }
+}
+
+#[test]
+fn a_read_only_file_system_is_loaded_and_vouches_for_nothing_that_it_could_not_sync() {
+    let (mut rig, [disk]) = Rig::in_memory(1);
+    let a = rig.commit("a");
+    // The block is written, and the file system gives up before it is synced.
+    disk.fail_after(1);
+    let b = rig.write("b");
+    disk.heal();
+    disk.set_read_only(true);
+    let mut successor = replica(disk.fs(DIR));
+    assert_eq!(load(&mut successor, a).unwrap(), ["a"]);
+
+    rig.restart(0, disk.fs(DIR));
+    for _ in 0..300 {
+        rig.wait_ms(10);
+        assert!(!rig.writer.is_persisted(b));
+    }
+    rig.writer.roll_back(a);
+    rig.wait_ms(2100);
+    assert!(rig.writer.is_persisted(a) && !rig.writer.is_writable());
+}

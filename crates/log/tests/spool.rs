@@ -291,3 +291,23 @@ fn what_was_spooled_during_a_refill_that_never_ended_is_not_filed() {
     process.shards[4].1.let_go();
     assert_eq!(disk.shard(ShardId(4)).list().unwrap(), []);
 }
+
+#[test]
+fn a_marker_stays_until_the_copy_is_known_to_be_whole_without_its_spool() {
+    for is_committed in [true, false] {
+        let disk = MemDisk::new();
+        let tip = Process::founding(&disk).checkpoint("a")[0];
+        disk.misread(Some(".log"));
+        // A successor opens a stream for a tail, and has loaded nothing. If the block is not yet
+        // committed, the report that its predecessor made may still commit it.
+        let mut heir = Process::idle(&disk, 1, 2);
+        let base = if is_committed { tip } else { Position::default() };
+        let mut writer = Writer::new(Tenure(1), base, Footprint::default(), 1).with_generation(1);
+        writer.append("a0".into());
+        writer.set_copies(&[NODE], Time(0));
+        heir.shards.push((writer, heir.replica(0)));
+        heir.pump();
+        disk.misread(None);
+        assert_eq!(load(&mut Process::idle(&disk, 1, 3).replica(0), tip).unwrap(), ["a0"]);
+    }
+}

@@ -153,7 +153,7 @@ impl Fs for DiskFs {
 
     fn open(&mut self, name: &str) -> io::Result<Box<dyn ReadFile>> {
         let file = File::open(self.dir.join(name))?;
-        file.sync_data()?;
+        tolerate(file.sync_data(), &[ErrorKind::ReadOnlyFilesystem])?;
         cache::evict(&file)?;
         let size = file.metadata()?.len();
         let buffer = Mapping::for_reading(size)?;

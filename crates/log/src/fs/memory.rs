@@ -12,6 +12,7 @@ use rand::{Rng, SeedableRng};
 use rustix::io::Errno;
 
 use super::{Fs, ReadFile, SECTOR_BYTES, Stamp, Stat, Volume, WriteFile, check_size};
+use crate::format::HEADER_BYTES;
 
 /// The unit in which an unsynced write survives a power cut, or does not.
 const TEAR_BYTES: usize = 512;
@@ -39,6 +40,9 @@ struct State {
     operations_left: Option<u64>,
     capacity: Option<u64>,
     syncs_fail: bool,
+    is_read_only: bool,
+    /// The files whose names end in this are read with a wrong bit in every sector.
+    misread: Option<&'static str>,
     syncs: u64,
     last_inode: u64,
 }
@@ -152,6 +156,16 @@ impl MemDisk {
     /// later sync succeeds without saving them.
     pub fn fail_syncs(&self, on: bool) {
         self.state().syncs_fail = on;
+    }
+
+    /// As a file system does after an error: nothing can be written, removed or synced.
+    pub fn set_read_only(&self, on: bool) {
+        self.state().is_read_only = on;
+    }
+
+    /// Has the files whose names end in `suffix` read wrongly, with no error. They are not harmed.
+    pub fn misread(&self, suffix: Option<&'static str>) {
+        self.state().misread = suffix;
     }
 
     /// Ends `fail_after`, `set_full`, `set_capacity` and `fail_syncs`.
@@ -268,6 +282,12 @@ impl MemDisk {
         }
         Ok(state)
     }
+
+    /// The same, for an operation that changes the disk.
+    fn change(&self) -> io::Result<MutexGuard<'_, State>> {
+        let state = self.operate()?;
+        if state.is_read_only { Err(Errno::ROFS.into()) } else { Ok(state) }
+    }
 }
 
 impl Volume for MemDisk {
@@ -335,7 +355,7 @@ impl Fs for MemFs {
     }
 
     fn create(&mut self, name: &str) -> io::Result<Box<dyn WriteFile>> {
-        let mut state = self.disk.operate()?;
+        let mut state = self.disk.change()?;
         let path = self.path(name);
         if state.image.files.contains_key(&path) {
             return Err(ErrorKind::AlreadyExists.into());
@@ -347,23 +367,28 @@ impl Fs for MemFs {
 
     fn open(&mut self, name: &str) -> io::Result<Box<dyn ReadFile>> {
         let mut state = self.disk.operate()?;
-        let fails = state.syncs_fail;
+        let State { syncs_fail, is_read_only, misread, .. } = *state;
         let file = state.file(&self.path(name))?;
-        file.sync(fails)?;
+        if !is_read_only {
+            file.sync(syncs_fail)?;
+        }
         file.drop_cache();
-        let (bytes, bad_sector) = (file.bytes.clone(), file.bad_sector);
+        let (mut bytes, bad_sector) = (file.bytes.clone(), file.bad_sector);
+        if misread.is_some_and(|suffix| name.ends_with(suffix)) {
+            bytes.iter_mut().skip(HEADER_BYTES).step_by(SECTOR_BYTES).for_each(|byte| *byte ^= 1);
+        }
         Ok(Box::new(MemReader { disk: self.disk.clone(), bytes, bad_sector }))
     }
 
     fn remove(&mut self, name: &str) -> io::Result<()> {
-        let image = &mut self.disk.operate()?.image;
+        let image = &mut self.disk.change()?.image;
         let gone = image.files.remove_entry(&self.path(name));
         image.removed.extend(gone.filter(|(_, file)| file.name_is_durable));
         Ok(())
     }
 
     fn sync_dir(&mut self) -> io::Result<()> {
-        let mut state = self.disk.operate()?;
+        let mut state = self.disk.change()?;
         if state.syncs_fail {
             return Err(io::Error::other("simulated fsync failure"));
         }
@@ -394,7 +419,7 @@ struct MemWriter {
 
 impl MemWriter {
     fn operate(&self) -> io::Result<MutexGuard<'_, State>> {
-        let mut state = self.disk.operate()?;
+        let mut state = self.disk.change()?;
         let is_ours =
             state.boots == self.boot && state.file(&self.path)?.stamp.inode == self.stamp.inode;
         if is_ours { Ok(state) } else { Err(ErrorKind::NotFound.into()) }

@@ -75,6 +75,8 @@ pub trait Fs: Send {
 
     /// Syncs a file and opens it to read *from the medium*. The page cache will not do: after a
     /// failed fsync Linux keeps pages that it never wrote, and the next fsync succeeds.
+    ///
+    /// A read-only file system syncs nothing. That shows in [`sync_dir`](Self::sync_dir), and not here.
     fn open(&mut self, name: &str) -> io::Result<Box<dyn ReadFile>>;
 
     /// Succeeds if the file is already gone.
@@ -94,6 +96,11 @@ pub trait Fs: Send {
 pub fn is_media_error(error: &io::Error) -> bool {
     // File systems report a bad checksum as `EBADMSG`.
     matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::BADMSG))
+}
+
+/// Whether the file system takes no changes at all, as after an error. It may refuse even a sync.
+pub(crate) fn is_read_only(error: &io::Error) -> bool {
+    error.kind() == io::ErrorKind::ReadOnlyFilesystem
 }
 
 /// A file being written. After any error it must be dropped.

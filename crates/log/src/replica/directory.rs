@@ -8,14 +8,14 @@ use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{Position, Tenure};
 
 use super::LoadError;
-use super::files::{Appender, survey};
+use super::files::{Appender, ReadBack, survey};
 use super::index::{Contents, Index, Span};
 use super::room::Room;
 use super::spooling::Markers;
 use crate::format::{
     FORMAT_VERSION, FileHeader, FileKind, FileName, Identity, Record, Records, Salt,
 };
-use crate::fs::{Fs, ReadMeter, Stat, is_media_error};
+use crate::fs::{Fs, ReadMeter, Stat, is_media_error, is_read_only};
 use crate::job::Payload;
 use crate::spool::SpoolId;
 
@@ -37,9 +37,12 @@ pub(super) struct Directory {
     pub segment_bytes: u64,
     /// The last file that a survey could not read, to explain a load that then fails.
     pub bad_sector: Option<(String, io::Error)>,
+    /// The files were read on a read-only file system, which could not sync them first.
+    pub is_unsynced: bool,
     last_number: u64,
     segment: Option<Appender>,
     snapshot: Option<Appender>,
+    read_back: ReadBack,
     /// The first file of a refill that has not ended. No owner counts on it or on any later file.
     refill: Option<FileName>,
     /// Files in which a write or sync failed, and how much of each had been synced before.
@@ -63,9 +66,11 @@ impl Directory {
             tenure_on_disk: Tenure::default(),
             segment_bytes: SEGMENT_BYTES,
             bad_sector: None,
+            is_unsynced: false,
             last_number: 0,
             segment: None,
             snapshot: None,
+            read_back: ReadBack::default(),
             refill: None,
             failed: BTreeMap::new(),
         }
@@ -89,6 +94,10 @@ impl Directory {
 
     /// The same, but it reads only the files that have changed. Blocks wait while it does.
     pub fn refresh_changed(&mut self) -> Result<()> {
+        if self.is_unsynced && self.fs.sync_dir().is_ok() {
+            self.forget();
+            self.is_unsynced = false;
+        }
         let listing = self.list()?;
         self.notice_lost_marker(&listing.markers);
         if self.matches(&listing) {
@@ -115,10 +124,16 @@ impl Directory {
             let see = |record: &Record, payload: &[u8]| see(name, record, payload);
             index.files.insert(name, self.survey_file(name, stat, see)?);
         }
-        if !listing.files.is_empty() || !listing.markers.is_empty() {
-            self.sync_dir()?;
-        }
         self.survey_spools(&listing.markers, &mut index)?;
+        self.keep_spools(&listing.markers);
+        if !listing.files.is_empty() || !listing.markers.is_empty() {
+            match self.sync_dir() {
+                Err(LoadError::Unwritable { error, .. }) if is_read_only(&error) => {
+                    self.is_unsynced = true;
+                }
+                synced => synced?,
+            }
+        }
         self.index = index;
         Ok(())
     }
@@ -163,12 +178,21 @@ impl Directory {
         Ok(self.matches(&listing))
     }
 
-    /// Removes files that hold nothing usable. They are evidence until the shard is known to have
-    /// been recovered from somewhere, so a load that fails must not come here.
+    /// Removes files that hold nothing usable. They may only have been misread, so the copy must be
+    /// known to be whole without them.
     pub fn sweep(&mut self) {
+        self.sweep_among(|_| true);
+    }
+
+    /// The same for the files that were written here, which is safe at any time.
+    pub fn sweep_own(&mut self) {
+        self.sweep_among(|file| file.is_own);
+    }
+
+    fn sweep_among(&mut self, may_go: impl Fn(&Contents) -> bool) {
         let in_use = [&self.segment, &self.snapshot].map(|file| file.as_ref().map(|f| f.name));
         let mut useless = self.index.useless();
-        useless.retain(|&name| !in_use.contains(&Some(name)));
+        useless.retain(|&name| !in_use.contains(&Some(name)) && may_go(&self.index.files[&name]));
         if useless.into_iter().try_for_each(|name| self.remove(name)).is_err() {
             self.doubt_writes();
         }
@@ -219,11 +243,14 @@ impl Directory {
         self.segment = None;
         let snapshot = self.create(FileKind::Snapshot)?;
         self.refill = is_refill.then_some(snapshot.name);
-        self.snapshot = Some(snapshot);
+        (self.snapshot, self.read_back) = (Some(snapshot), ReadBack::default());
         Ok(())
     }
 
     /// Writes to the snapshot, and syncs it if these records complete it as `whole`.
+    ///
+    /// Older files will be deleted on its account, so all of it is read back first. That is done as
+    /// it grows, since blocks wait for each read.
     pub fn append_to_snapshot(
         &mut self,
         records: &[(Record, Payload)],
@@ -233,6 +260,12 @@ impl Directory {
         let mut written = snapshot.append(records).map(drop);
         if whole.is_some() {
             written = written.and_then(|()| snapshot.sync()).and_then(|()| self.fs.sync_dir());
+        }
+        if whole.is_some() || self.read_back.is_due(snapshot.size) {
+            written = written.and_then(|()| {
+                let records = self.read_known(snapshot.name)?;
+                self.read_back.follow(records, whole)
+            });
         }
         written.map_err(|error| self.give_up(&snapshot, error))?;
         if whole.is_some() {
@@ -266,9 +299,6 @@ impl Directory {
 
     /// Deletes what `committed` has made obsolete. A crash may bring any of it back, harmlessly.
     pub fn prune(&mut self, committed: Position) -> Result<()> {
-        if self.markers.has_unreadable() && self.index.route(committed).is_ok() {
-            self.release_unreadable_spools();
-        }
         let obsolete = self.index.obsolete(committed);
         if obsolete.is_empty() {
             return Ok(());
@@ -360,7 +390,7 @@ impl Directory {
         self.last_number += 1;
         let name = FileName { number: self.last_number, kind };
         let file = self.fs.create(&name.to_string()).map_err(|e| self.unwritable(name, e))?;
-        self.index.files.insert(name, Contents::default());
+        self.index.files.insert(name, Contents { is_own: true, ..Contents::default() });
         Ok(Appender::new(file, self.identity, name))
     }
 

@@ -92,6 +92,37 @@ impl SnapshotCheck {
     }
 }
 
+/// How much of a snapshot that is being written has been read back from the disk.
+#[derive(Default)]
+pub(super) struct ReadBack {
+    at: u64,
+    check: SnapshotCheck,
+}
+
+impl ReadBack {
+    /// Each step costs a sync.
+    const STEP_BYTES: u64 = 2 << 20;
+
+    pub fn is_due(&self, size: u64) -> bool {
+        size >= self.at + Self::STEP_BYTES
+    }
+
+    /// Verifies the rest of the file. A record that is passed over as damaged breaks the chain, so it
+    /// shows at the next one, or else because the snapshot does not end as `whole`.
+    pub fn follow(&mut self, mut records: Records, whole: Option<Span>) -> io::Result<()> {
+        records.skip_to(self.at);
+        let mut is_intact = true;
+        while is_intact && let Some((_, record)) = records.next()? {
+            is_intact = self.check.accept(&record, records.payload());
+        }
+        self.at = records.offset();
+        if is_intact && self.check.span == whole {
+            return Ok(());
+        }
+        Err(io::Error::other("what was read back is not what was written"))
+    }
+}
+
 /// Verifies a whole file, and raises `tenure` to the highest that wrote to it. Each intact record
 /// is shown to `see`.
 pub(super) fn survey(
@@ -111,5 +142,5 @@ pub(super) fn survey(
             blocks.push((at, record));
         }
     }
-    Ok(Contents { size, stamp: Some(stamp), blocks, span: snapshot.span, is_suspect: false })
+    Ok(Contents { size, stamp: Some(stamp), blocks, span: snapshot.span, ..Contents::default() })
 }

@@ -33,6 +33,8 @@ pub(super) struct Contents {
     pub span: Option<Span>,
     /// It could not be read back, so nothing is recovered from it.
     pub is_suspect: bool,
+    /// It was written here and never surveyed, so no misread can have hidden any of it.
+    pub is_own: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

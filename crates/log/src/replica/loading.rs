@@ -58,7 +58,7 @@ impl Directory {
     /// next tries the writes again, and tells the owner.
     pub fn take_over(&mut self, route: &Route) -> Footprint {
         self.end_segment();
-        self.release_unreadable_spools();
+        self.release_spools();
         self.sweep();
         let _ = self.append_blocks(&[]);
         self.index.footprint(route)

@@ -50,6 +50,10 @@ struct Stream {
     pieces: Vec<u8>,
     owes_ack: bool,
     unwritable: Option<String>,
+    /// Whether its files are known to lead to a committed position, and on from there to `tip`.
+    has_committed: bool,
+    /// The offset that `tip` must reach before the copy is swept. `None` once it has been.
+    whole_at: Option<u64>,
 }
 
 struct Snapshot {
@@ -154,8 +158,8 @@ impl Replica {
     fn handle(&mut self, job: Job) -> Result<(), Reply> {
         self.check_fence(job.stream)?;
         let Some(stream) = &mut self.stream else {
-            let Work::Open { offers } = job.work else { return Err(Reply::Reopen) };
-            return self.open(job.stream, offers);
+            let Work::Open { offers, committed } = job.work else { return Err(Reply::Reopen) };
+            return self.open(job.stream, offers, committed);
         };
         stream.owes_ack = true;
         match job.work {
@@ -191,15 +195,22 @@ impl Replica {
         if stream < self.latest { Err(Reply::Reopen) } else { Ok(()) }
     }
 
-    fn open(&mut self, id: StreamId, offers: Vec<Position>) -> Result<(), Reply> {
+    fn open(
+        &mut self,
+        id: StreamId,
+        mut offers: Vec<Position>,
+        committed: Position,
+    ) -> Result<(), Reply> {
         self.directory.refresh_changed()?;
         self.check_fence(id)?;
-        self.directory.sweep();
-        if self.directory.has_inherited() {
-            // Only so that the spool can go. Its blocks count either way.
-            let _ = self.directory.append_blocks(&[]);
+        self.directory.sweep_own();
+        let owners_tip = offers.iter().map(|offer| offer.offset).max().unwrap_or(0);
+        if self.directory.is_unsynced {
+            // What it read may never have been synced, unless it is committed.
+            offers.retain(|offer| offer.offset <= committed.offset);
         }
         let found = self.directory.index.best_of(offers);
+        let has_committed = found.is_some_and(|reach| reach.floor <= committed);
         let stream = self.stream.insert(Stream {
             id,
             found,
@@ -210,7 +221,10 @@ impl Replica {
             pieces: Vec::new(),
             owes_ack: true,
             unwritable: None,
+            has_committed,
+            whole_at: Some(owners_tip),
         });
+        stream.sweep_if_whole(&mut self.directory);
         stream.check_writable(&mut self.directory);
         Ok(())
     }
@@ -226,14 +240,30 @@ impl Replica {
         let (sequence, found) = (stream.sequence, stream.found);
         let done = Reply::Done { sequence, found, unwritable: stream.unwritable.clone() };
         let (id, flushed) = (stream.id, stream.flush(&mut self.directory));
-        if flushed.is_err() {
-            self.close();
+        match flushed {
+            Ok(()) => stream.sweep_if_whole(&mut self.directory),
+            Err(_) => self.close(),
         }
         acks.push(Ack { stream: id, reply: flushed.map_or_else(Reply::from, |()| done) });
     }
 }
 
 impl Stream {
+    /// A file or spool that seems to hold nothing may only have been misread, and the owner may have
+    /// loaded nothing. So they go only once the copy is whole without them. It must have reached the
+    /// owner's tip, since an earlier owner's report may yet commit any block up to there.
+    fn sweep_if_whole(&mut self, directory: &mut Directory) {
+        let tip = self.tip.filter(|_| self.has_committed).map(|tip| tip.offset);
+        if self.whole_at.take_if(|offset| tip >= Some(*offset)).is_some() {
+            directory.release_spools();
+            directory.sweep();
+            if directory.has_inherited() {
+                // Only so that the spool can go. Its blocks count either way.
+                let _ = directory.append_blocks(&[]);
+            }
+        }
+    }
+
     fn check_writable(&mut self, directory: &mut Directory) {
         self.unwritable = directory.check_writable().err().map(|error| error.to_string());
     }
@@ -286,6 +316,7 @@ impl Stream {
             (Work::Prune { committed }, _) => {
                 self.flush(directory)?;
                 directory.prune(committed)?;
+                self.has_committed = self.has_committed || directory.index.route(committed).is_ok();
             }
             _ => return Err(refusal(directory, "a job does not follow from the one before it")),
         }

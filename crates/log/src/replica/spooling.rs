@@ -32,15 +32,9 @@ pub(super) struct Markers {
     is_bequeathed: bool,
     /// It was asked to file its blocks, perhaps because their spool is gone, and could not.
     is_overdue: bool,
-    /// The spools that have a bad sector. The error may pass, so their markers and the pin stay
-    /// until the copy is known to be whole without them.
-    unreadable: BTreeSet<SpoolId>,
-}
-
-impl Markers {
-    pub fn has_unreadable(&self) -> bool {
-        !self.unreadable.is_empty()
-    }
+    /// The spools that have been read. A read may have failed or gone wrong, so their markers and the
+    /// pin stay until the copy is known to be whole with what was found.
+    kept: BTreeSet<SpoolId>,
 }
 
 impl Directory {
@@ -63,7 +57,6 @@ impl Directory {
             let (blocks, bad_sector) =
                 found.map_err(|error| self.unreadable(id.marker(), error))?;
             if let Some(error) = bad_sector {
-                self.markers.unreadable.insert(id);
                 self.note_bad_sector(id.marker(), error);
             }
             for (block, payload) in blocks {
@@ -96,9 +89,15 @@ impl Directory {
         Ok(is_whole)
     }
 
-    /// Lets the next filing remove the markers of spools that could not be read.
-    pub(super) fn release_unreadable_spools(&mut self) {
-        self.markers.unreadable.clear();
+    /// Has these spools kept for this copy, whatever is filed. Its own was read only if it is pinned.
+    pub(super) fn keep_spools(&mut self, markers: &BTreeSet<SpoolId>) {
+        let Markers { shelf: Some(shelf), pin, kept, .. } = &mut self.markers else { return };
+        kept.extend(markers.iter().filter(|&&id| id != shelf.id || pin.is_some()));
+    }
+
+    /// Lets the next filing remove their markers.
+    pub(super) fn release_spools(&mut self) {
+        self.markers.kept.clear();
     }
 
     /// Without its marker, nobody would find what this process has spooled.
@@ -141,14 +140,14 @@ impl Directory {
 
     /// Stops holding the spooled blocks, and the spool for their sake.
     pub(super) fn drop_spooled(&mut self) {
-        let is_own_unreadable = self.is_own_spool_unreadable();
+        let is_own_kept = self.is_own_spool_kept();
         self.index.spooled = Vec::new();
-        self.markers.pin.take_if(|_| !is_own_unreadable);
+        self.markers.pin.take_if(|_| !is_own_kept);
         (self.markers.is_bequeathed, self.markers.is_overdue) = (false, false);
     }
 
-    fn is_own_spool_unreadable(&self) -> bool {
-        self.markers.shelf.as_ref().is_some_and(|shelf| self.markers.unreadable.contains(&shelf.id))
+    fn is_own_spool_kept(&self) -> bool {
+        self.markers.shelf.as_ref().is_some_and(|shelf| self.markers.kept.contains(&shelf.id))
     }
 
     /// Every spooled block is now synced in a segment, and so is `marker` if there is one.
@@ -156,8 +155,8 @@ impl Directory {
         self.drop_spooled();
         self.markers.own = marker.or(self.markers.own.take());
         let in_use = self.markers.own.as_ref().and(self.markers.shelf.as_ref()).map(|s| s.id);
-        let readable = &self.markers.known - &self.markers.unreadable;
-        for id in readable.into_iter().filter(|&id| Some(id) != in_use) {
+        let released = &self.markers.known - &self.markers.kept;
+        for id in released.into_iter().filter(|&id| Some(id) != in_use) {
             // If this fails, the next filing tries again.
             let _ = self.remove_marker(id);
         }
@@ -250,9 +249,7 @@ impl Replica {
     /// stay, and the next process to open it finds the blocks as it would after a crash.
     pub(super) fn leave_spool(&mut self) {
         let left = self.file_spooled().and_then(|()| match &self.directory.markers {
-            Markers { shelf: Some(shelf), own: Some(_), unreadable, .. }
-                if !unreadable.contains(&shelf.id) =>
-            {
+            Markers { shelf: Some(shelf), own: Some(_), kept, .. } if !kept.contains(&shelf.id) => {
                 self.directory.remove_marker(shelf.id)
             }
             _ => Ok(()),

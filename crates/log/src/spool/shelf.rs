@@ -9,7 +9,7 @@ use tidemark_dpr::probe::{planted, reached};
 
 use super::{SpoolId, SpoolLimits};
 use crate::format::{Kind, Record, Records, Salt};
-use crate::fs::{Fs, Stamp, Stat, Volume, is_media_error};
+use crate::fs::{Fs, Stamp, Stat, Volume, is_media_error, is_read_only};
 use crate::job::Payload;
 
 const DIR: &str = "spool";
@@ -72,8 +72,9 @@ impl Shelf {
     fn survey(&self, (id, number): (SpoolId, u64)) -> io::Result<BTreeMap<ShardId, Vec<Spooled>>> {
         let (mut fs, (identity, name)) = (self.fs(), id.salted(number));
         let file = fs.open(&id.file(number))?;
-        // Its maker may have been killed before it synced the name.
-        fs.sync_dir()?;
+        // Its maker may have been killed before it synced the name. If the file system is read-only,
+        // the copy finds that out for itself.
+        fs.sync_dir().or_else(|error| if is_read_only(&error) { Ok(()) } else { Err(error) })?;
         let mut records = Records::new(file, Salt::new(identity, name), u64::MAX);
         let mut blocks = BTreeMap::<_, Vec<_>>::new();
         while let Some((_, record)) = records.next()? {

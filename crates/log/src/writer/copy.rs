@@ -280,7 +280,7 @@ impl Follower {
                 *repeat_at = now + (now - *since).clamp(MIN_REPEAT, MAX_REPEAT);
                 let last = self.last_seen.unwrap_or(Progress::at(tail.base()));
                 let offers = tail.offers([last.synced, last.sent]);
-                Some(Job::new(*id, 0, Work::Open { offers }))
+                Some(Job::new(*id, 0, Work::Open { offers, committed: tail.committed() }))
             }
             Link::Open { id, stream, probe_after } => {
                 let is_due = now > *probe_after
