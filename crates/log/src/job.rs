@@ -54,7 +54,7 @@ impl Job {
             Work::Prune { committed } => (6, slice::from_ref(committed), 0),
             Work::Piece(bytes) => (7, &[][..], bytes.len() as u64),
             Work::Scrub { bytes } => (8, &[][..], *bytes),
-            Work::Resume { from } => (9, slice::from_ref(from), 0),
+            Work::Check => (9, &[][..], 0),
         };
         let words = [self.stream.tenure.0.into(), self.stream.number, self.sequence, kind, hash];
         let positions = positions.iter().flat_map(|position| [position.offset, position.checksum]);
@@ -115,11 +115,9 @@ pub(crate) enum Work {
     Scrub {
         bytes: u64,
     },
-    /// Tells a copy that found nothing to take the blocks after `from` all the same. They continue
-    /// files that it can no longer rely on, and a snapshot will follow.
-    Resume {
-        from: Position,
-    },
+    /// Asks a copy whether it still has its files. Unlike a `Probe` it takes a number, so no earlier
+    /// answer can pass for its own.
+    Check,
 }
 
 impl Work {

@@ -14,29 +14,28 @@ fn find_bad_sector(rig: &mut Rig, disk: &MemDisk) {
 }
 
 #[test]
-fn the_only_copy_commits_on_while_it_is_repaired_and_its_log_has_no_gap() {
+fn the_only_copy_commits_no_write_while_it_is_repaired() {
     let (mut rig, [disk]) = Rig::in_memory(1);
-    rig.commit("a");
+    let a = rig.commit("a");
     find_bad_sector(&mut rig, &disk);
     let b = rig.write("b");
-    assert!(!rig.writer.may_commit(b), "a short repair is waited for");
-    rig.wait_ms(300);
-    assert!(rig.writer.may_commit(b) && !rig.writer.is_persisted(b));
+    rig.wait_ms(3000);
+    assert!(!rig.writer.may_commit(b) && !rig.writer.is_writable());
+    assert!(rig.writer.may_commit(a), "reads commit");
     assert!(rig.writer.is_only_in_memory() && rig.writer.needs_refill());
-    rig.writer.commit(b);
 
     // A repair that is cut short takes no committed block with it.
     rig.writer.begin_snapshot(rig.now);
     let c = rig.write("c");
-    assert!(rig.writer.may_commit(c));
-    rig.writer.roll_back(c);
+    assert!(!rig.writer.may_commit(c));
+    rig.writer.roll_back(a);
     rig.wait_ms(100);
     disk.mend_sectors();
-    assert_eq!(recover(&disk, c).unwrap(), ["a", "b", "c"]);
+    assert_eq!(recover(&disk, a).unwrap(), ["a"]);
 
-    rig.snapshot(&["abc"]);
-    assert!(rig.writer.is_persisted(c) && !rig.writer.is_only_in_memory());
-    assert_eq!((recover(&disk, c).unwrap(), disk.file_count()), (vec!["abc".to_owned()], 1));
+    rig.snapshot(&["all"]);
+    assert!(rig.writer.is_persisted(a) && rig.writer.is_writable());
+    assert_eq!((recover(&disk, a).unwrap(), disk.file_count()), (vec!["all".to_owned()], 1));
 }
 
 #[test]
@@ -226,4 +225,33 @@ fn a_read_only_file_system_is_loaded_and_vouches_for_nothing_that_it_could_not_s
     rig.writer.roll_back(a);
     rig.wait_ms(2100);
     assert!(rig.writer.is_persisted(a) && !rig.writer.is_writable());
+}
+
+#[test]
+fn a_probe_is_waited_for_however_long_it_takes_and_no_older_answer_will_do() {
+    let (mut rig, [disk]) = Rig::in_memory(1);
+    rig.commit("a");
+    rig.stalled = Some(0);
+    rig.write("b");
+    let older = rig.replicas[0].run(std::mem::take(&mut rig.inboxes[0]));
+    disk.wipe();
+    rig.writer.probe(rig.now);
+    rig.wait_ms(10_000);
+    assert!(rig.writer.is_probing());
+    older.into_iter().for_each(|ack| rig.writer.handle_ack(NodeId(0), ack, rig.now));
+    assert!(rig.writer.is_probing());
+    rig.stalled = None;
+    rig.pump();
+    assert!(!rig.writer.is_probing() && rig.writer.is_only_in_memory());
+}
+
+#[test]
+fn a_probe_does_not_wait_for_a_copy_that_is_out_of_reach() {
+    let (mut rig, _) = Rig::in_memory::<1>(1);
+    rig.commit("a");
+    rig.stalled = Some(0);
+    rig.writer.probe(rig.now);
+    rig.writer.handle_link_down(NodeId(0), rig.now);
+    rig.wait_ms(1000);
+    assert!(!rig.writer.is_probing());
 }

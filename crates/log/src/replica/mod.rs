@@ -304,7 +304,8 @@ impl Stream {
                     .append_to_snapshot(&records, Some(Span { begin: snapshot.begin, end }))?;
                 self.snapshot = None;
             }
-            (Work::Resume { from }, None) if self.tip.is_none() => self.tip = Some(from),
+            (Work::Check, _) if directory.is_as_indexed()? && directory.confirm_spooled()? => {}
+            (Work::Check, _) => return Err(Reply::Changed),
             (Work::Piece(bytes), _) => self.pieces.extend_from_slice(&bytes),
             (Work::Scrub { .. }, _) if !directory.is_as_indexed()? => return Err(Reply::Changed),
             (Work::Scrub { bytes }, _) => {

@@ -211,7 +211,7 @@ impl Replica {
             match job.work {
                 _ if job.stream != stream.id => return false,
                 Work::Block { .. } => bytes += (HEADER_BYTES + job.bytes()) as u64,
-                Work::Probe => {}
+                Work::Probe | Work::Check => {}
                 _ => return false,
             }
         }

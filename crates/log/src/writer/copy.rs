@@ -62,12 +62,9 @@ pub(super) struct Follower {
     link: Link,
     /// Where it had got to when its last stream closed. A guess, which never counts.
     last_seen: Option<Progress>,
-    /// Whether its last stream was whole, or was resumed from one that was.
-    was_unbroken: bool,
     /// Whether it had its part of what is committed when it last spoke. `None` if it has not.
     pub is_whole: Option<bool>,
-    /// Whether it has answered since [`probe`](Self::probe) was last called.
-    pub has_answered: bool,
+    pub question: Question,
     /// Why it last said that its disk takes no new blocks.
     unwritable: Option<String>,
     /// Its last interim answer, and when one last showed that it had read more.
@@ -79,6 +76,16 @@ pub(super) struct Follower {
     backoff: Duration,
     failed_at: Time,
     left_behind_at: Option<Time>,
+}
+
+/// What has come of the last call to [`Follower::probe`].
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Question {
+    Asked,
+    /// It has looked at its files since then.
+    Answered,
+    /// It is out of reach, or cannot open a stream, or was never asked.
+    Unanswerable,
 }
 
 enum Link {
@@ -93,9 +100,8 @@ impl Follower {
             node,
             link: Link::Closed { until: now },
             last_seen: Some(Progress::at(tail.base())),
-            was_unbroken: false,
             is_whole: None,
-            has_answered: false,
+            question: Question::Unanswerable,
             unwritable: None,
             bytes_read: None,
             read_at: None,
@@ -122,16 +128,22 @@ impl Follower {
     /// Notes how an open stream stands, so that it is remembered when the stream has closed.
     pub fn review(&mut self, committed: Position) {
         let Link::Open { stream, .. } = &self.link else { return };
-        let is_whole = stream.floor.is_some_and(|floor| floor <= committed);
-        self.is_whole = Some(is_whole);
-        self.was_unbroken = is_whole || stream.resumed_at.is_some();
+        self.is_whole = Some(stream.floor.is_some_and(|floor| floor <= committed));
     }
 
-    /// Has it look at its files now, and not when that is next due.
-    pub fn probe(&mut self) {
-        self.has_answered = false;
-        if let Link::Open { probe_after, .. } = &mut self.link {
-            *probe_after = Time::default();
+    /// Has it look at its files now. Any stream that opens from here on is an answer too.
+    pub fn probe(&mut self, now: Time) {
+        self.question = Question::Asked;
+        match self.stream_mut() {
+            Some(stream) if stream.floor.is_some() => stream.check(),
+            Some(_) => self.question = Question::Answered,
+            None => self.close(now),
+        }
+    }
+
+    fn end_question(&mut self, outcome: Question) {
+        if self.question == Question::Asked {
+            self.question = outcome;
         }
     }
 
@@ -177,21 +189,21 @@ impl Follower {
     }
 
     pub fn handle_link_down(&mut self, now: Time) {
+        self.end_question(Question::Unanswerable);
         self.close(now + RECONNECT_AFTER);
     }
 
-    /// `may_resume` says whether a copy that has lost its files should go on taking blocks.
-    pub fn handle_ack(&mut self, ack: Ack, tail: &Tail, may_resume: bool, now: Time) {
+    pub fn handle_ack(&mut self, ack: Ack, tail: &Tail, now: Time) {
         let (Link::Opening { id, .. } | Link::Open { id, .. }) = self.link else { return };
         if ack.stream != id {
             return;
         }
         match ack.reply {
             Reply::Done { sequence, found, unwritable } => {
-                (self.unwritable, self.has_answered) = (unwritable, true);
+                self.unwritable = unwritable;
                 self.handle_done(id, sequence, found, tail, now);
-                if may_resume {
-                    self.resume(tail, now);
+                if self.stream().is_some_and(|stream| !stream.is_checking()) {
+                    self.end_question(Question::Answered);
                 }
             }
             Reply::Reading { bytes_read } => {
@@ -219,21 +231,15 @@ impl Follower {
     }
 
     fn fail(&mut self, reason: String, now: Time) {
+        if self.stream().is_none() {
+            self.end_question(Question::Unanswerable);
+        }
         if now - self.failed_at > FORGIVE_AFTER {
             self.backoff = Duration::ZERO;
         }
         self.backoff = (self.backoff * 2).clamp(MIN_BACKOFF, MAX_BACKOFF);
         (self.trouble, self.failed_at) = (Some(reason), now);
         self.close(now + self.backoff);
-    }
-
-    /// Resumes a stream that found nothing, if that leaves no gap in what the copy has been sent.
-    fn resume(&mut self, tail: &Tail, now: Time) {
-        let has_no_gap = self.was_unbroken
-            && self.last_seen.is_some_and(|last| last.synced.offset >= tail.base().offset);
-        if let Some(stream) = self.stream_mut().filter(|it| it.progress.is_none() && has_no_gap) {
-            stream.resume(tail.base(), now);
-        }
     }
 
     fn handle_done(

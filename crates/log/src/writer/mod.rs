@@ -14,8 +14,8 @@ use std::time::Duration;
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{NodeId, Position, Tenure, Time};
 
-use self::copy::Follower;
 pub use self::copy::{CopyState, CopyStatus};
+use self::copy::{Follower, Question};
 use self::stream::Stream;
 use self::tail::Tail;
 use crate::format::{Footprint, chain, padded};
@@ -25,10 +25,6 @@ use crate::job::{Ack, Hashed, Job, Payload, Recent, StreamId};
 const SNAPSHOT_PATIENCE: Duration = Duration::from_secs(1);
 /// The same, if no other copy wants the snapshot. Leaving it out would only make it start again.
 const LONE_SNAPSHOT_PATIENCE: Duration = Duration::from_secs(10);
-/// How long commits wait for the only copy to be repaired. A small shard is whole again by then.
-const REPAIR_WAIT: Duration = Duration::from_millis(250);
-/// How long [`Writer::probe`] waits for an answer. After that, the copies' last word stands.
-const PROBE_WAIT: Duration = Duration::from_millis(500);
 
 /// The bounds on a writer's queues. A window may be overshot by one block or chunk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -80,8 +76,8 @@ pub struct Writer {
     finishing: Option<Finishing>,
     /// Whether a disk held the committed position when this writer began.
     began_on_disk: bool,
-    /// Until when an answer to [`probe`](Self::probe) is awaited.
-    probing_until: Time,
+    /// The most that any attempt at the present repair has produced, and when that last grew.
+    repair: (u64, Time),
     /// The latest time given.
     now: Time,
 }
@@ -115,7 +111,7 @@ impl Writer {
             producing: None,
             finishing: None,
             began_on_disk: true,
-            probing_until: Time::default(),
+            repair: Default::default(),
             now: Time::default(),
         }
     }
@@ -209,20 +205,16 @@ impl Writer {
             && self.tail.contains(position)
     }
 
-    /// Whether `position` may be reported: it is persisted, or the only copy is being repaired and
-    /// has synced the blocks up to it.
-    ///
-    /// Until that repair ends, a crash loses the whole shard whether or not more is committed, so
-    /// waiting would protect nothing. If the damage was only a misread, the log is whole.
+    /// Whether `position` may be reported: it is persisted, or it confirms no write. So reads commit
+    /// while a shard is being repaired from memory.
     pub fn may_commit(&self, position: Position) -> bool {
-        let has_synced = |stream: &Stream| {
-            stream.resumed_at.is_some_and(|at| self.now - at >= REPAIR_WAIT)
-                && stream.progress.is_some_and(|it| it.synced.offset >= position.offset)
-        };
-        self.is_persisted(position)
-            || (self.streams().any(has_synced)
-                && self.is_only_in_memory()
-                && self.tail.contains(position))
+        self.is_persisted(position) || (position == self.committed() && self.is_only_in_memory())
+    }
+
+    /// When the repair of a shard that is only in memory last got further than ever before. One that
+    /// fails and starts again makes no progress.
+    pub fn repair_advanced_at(&self) -> Time {
+        self.repair.1
     }
 
     /// Whether, by their last word, no copy has what is committed. A copy that is merely out of
@@ -234,23 +226,28 @@ impl Writer {
 
     /// Asks every copy whether its files are still there, since its last word may be a second old.
     pub fn probe(&mut self, now: Time) {
-        (self.now, self.probing_until) = (now, now + PROBE_WAIT);
-        self.copies.iter_mut().for_each(Follower::probe);
+        self.now = now;
+        self.copies.iter_mut().for_each(|copy| copy.probe(now));
     }
 
-    /// Whether it is too soon after a [`probe`](Self::probe) to say that any copy has what is committed.
+    /// Whether no copy has said since the last [`probe`](Self::probe) that it has what is committed,
+    /// and one that is within reach has yet to answer. It may take as long as its disk does.
     pub fn is_probing(&self) -> bool {
-        self.now < self.probing_until
-            && !self.copies.iter().any(|copy| copy.has_answered && copy.is_whole == Some(true))
+        let is_whole =
+            |copy: &Follower| copy.question == Question::Answered && copy.is_whole == Some(true);
+        self.copies.iter().any(|copy| copy.question == Question::Asked)
+            && !self.copies.iter().any(is_whole)
     }
 
-    /// False while a disk is known to take no writes, and too few others could persist a new block.
+    /// False while no disk could recover a new block. Also while a disk is known to take no writes,
+    /// and too few others could persist one.
     pub fn is_writable(&self) -> bool {
         let is_sound = |copy: &&Follower| {
-            !copy.is_unwritable() && copy.stream().is_some_and(Stream::can_persist)
+            !copy.is_unwritable() && copy.stream().is_some_and(|stream| stream.floor.is_some())
         };
-        !self.copies.iter().any(Follower::is_unwritable)
-            || self.copies.iter().filter(is_sound).count() >= self.needed
+        !self.is_only_in_memory()
+            && (!self.copies.iter().any(Follower::is_unwritable)
+                || self.copies.iter().filter(is_sound).count() >= self.needed)
     }
 
     /// A number that changes while sound copies read their files or take what they are sent.
@@ -299,7 +296,7 @@ impl Writer {
     pub fn handle_ack(&mut self, node: NodeId, ack: Ack, now: Time) {
         self.now = now;
         if let Some(copy) = self.copies.iter_mut().find(|copy| copy.node == node) {
-            copy.handle_ack(ack, &self.tail, self.needed == 1, now);
+            copy.handle_ack(ack, &self.tail, now);
             self.settle();
         }
     }
@@ -418,6 +415,10 @@ impl Writer {
         let Some(compaction) = &mut self.producing else { return };
         let chunk = Payload::from(chunk);
         compaction.snapshot_bytes += padded(chunk.len());
+        let produced = compaction.snapshot_bytes;
+        if produced > self.repair.0 && self.is_only_in_memory() {
+            self.repair = (produced, now);
+        }
         self.snapshot_streams().for_each(|stream| stream.snapshot_chunk(chunk.clone()));
     }
 
@@ -443,6 +444,9 @@ impl Writer {
         }
         let committed = self.committed();
         self.copies.iter_mut().for_each(|copy| copy.review(committed));
+        if !self.is_only_in_memory() {
+            self.repair.0 = 0;
+        }
         if let Some(done) = self.finishing.take_if(|finishing| finishing.end <= committed) {
             let Compaction { is_refill, snapshot_bytes, log_bytes_since } = done.compaction;
             if !is_refill {

@@ -16,12 +16,10 @@ use crate::job::{Payload, Reach, Work};
 pub(super) struct Stream {
     /// What the copy said when the stream opened.
     pub found: Option<Reach>,
-    /// `None` while the copy waits for a refill, unless it has been [resumed](Self::resume).
+    /// `None` while the copy waits for a refill.
     pub progress: Option<Progress>,
     /// It found nothing, and no snapshot has begun.
     pub needs_refill: bool,
-    /// When it was resumed, if it was.
-    pub resumed_at: Option<Time>,
     /// The copy can recover the positions from here to `synced`. `None` until a refill has ended.
     pub floor: Option<Position>,
     /// The number of the last job sent.
@@ -40,6 +38,8 @@ pub(super) struct Stream {
     unacked_piece_bytes: u64,
     /// Snapshot jobs, queued or unacknowledged.
     snapshot_bytes: u64,
+    /// Checks, queued or unacknowledged.
+    checks: usize,
 }
 
 #[derive(Clone, Copy)]
@@ -58,6 +58,7 @@ enum Unacked {
     Block { bytes: u64, end: Position },
     Other { bytes: u64, ends_snapshot: Option<Position> },
     Piece { bytes: u64 },
+    Check,
 }
 
 impl Stream {
@@ -66,7 +67,6 @@ impl Stream {
             found,
             progress: found.map(|reach| Progress::at(reach.tip)),
             needs_refill: found.is_none(),
-            resumed_at: None,
             floor: found.map(|reach| reach.floor),
             sequence: 0,
             heard_at: now,
@@ -79,22 +79,20 @@ impl Stream {
             unacked_log_bytes: 0,
             unacked_piece_bytes: 0,
             snapshot_bytes: 0,
+            checks: 0,
         };
         stream.prune(committed);
         stream
     }
 
-    /// Sends a copy that found nothing the blocks after `from`, without waiting for its refill. It
-    /// must have synced all those before, so that its log has no gap if its files prove readable.
-    pub fn resume(&mut self, from: Position, now: Time) {
-        reached("log: a damaged copy goes on taking blocks");
-        (self.progress, self.resumed_at) = (Some(Progress::at(from)), Some(now));
-        self.enqueue(0, Work::Resume { from });
+    /// Asks whether the copy still has its files, ahead of whatever is queued.
+    pub fn check(&mut self) {
+        self.checks += 1;
+        self.queued.push_front((0, Work::Check));
     }
 
-    /// Whether the blocks that it syncs can come to be committed, with no refill first.
-    pub fn can_persist(&self) -> bool {
-        self.floor.is_some() || self.resumed_at.is_some()
+    pub fn is_checking(&self) -> bool {
+        self.checks > 0
     }
 
     /// Whether the copy can recover `position`, which must be on the owner's chain.
@@ -179,6 +177,7 @@ impl Stream {
             match work {
                 Work::EndSnapshot { end } => ends_snapshot = Some(end),
                 Work::Prune { committed } => self.floor = self.floor.map(|f| f.max(committed)),
+                Work::Check => return Some((work, Unacked::Check)),
                 _ => {}
             }
             let bytes = padded(work.bytes() as u64);
@@ -214,6 +213,7 @@ impl Stream {
                     self.floor = self.floor.or(ends_snapshot.map(|end| end.max(tail.committed())));
                 }
                 Unacked::Piece { bytes } => self.unacked_piece_bytes -= bytes,
+                Unacked::Check => self.checks -= 1,
             }
         }
         progress.synced != before

@@ -353,7 +353,8 @@ impl Worker {
     fn review_stop(&mut self, now: Now) {
         let is_wanted =
             (self.is_stop_put_off || self.stop_at.is_some()) && !self.copies.is_closing();
-        if is_wanted && self.only_in_memory().is_some() {
+        let is_probing = || self.shards.iter().any(Shard::is_probing);
+        if is_wanted && (self.only_in_memory().is_some() || is_probing()) {
             return;
         }
         if self.is_stop_put_off {

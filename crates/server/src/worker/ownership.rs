@@ -110,7 +110,9 @@ impl Worker {
             return self.garbage.push(Box::new(shard));
         };
         reached("worker: keeps a shard that is out of service");
-        let recovered = shard.into_recovered(version, RECENT_BYTES, now, &mut self.garbage);
+        let is_in_doubt = view.settings.copies == 1 && shard.is_probing();
+        let mut recovered = shard.into_recovered(version, RECENT_BYTES, now, &mut self.garbage);
+        recovered.is_only_in_memory |= is_in_doubt;
         self.loads.keep(id, position, recovered);
     }
 
@@ -194,8 +196,14 @@ impl Worker {
     /// Moves on the shards that were waiting for their copies or for the cut.
     pub(super) fn update_stages(&mut self, now: Time) {
         let (Some(view), is_stopping) = (&self.view, self.stop_at.is_some()) else { return };
+        // Repairs take turns, and a shard that waits for one has no stalled disk.
+        let repaired_at = self.shards.iter().map(|it| it.writer.repair_advanced_at()).max();
         for shard in self.shards.iter_mut() {
             shard.is_writable = shard.writer.is_writable();
+            let is_repairing = shard.adoption.is_none() && shard.writer.is_only_in_memory();
+            if is_repairing && !(is_stopping && planted("stop with a shard only in memory")) {
+                shard.reported.1 = shard.reported.1.max(repaired_at.unwrap_or_default());
+            }
             let committed = shard.versions.committed_position();
             let is_committed = shard.versions.oldest_uncommitted().is_none();
             shard.duty = match shard.duty {
@@ -204,7 +212,7 @@ impl Worker {
                 Duty::Serving | Duty::Leaving { .. }
                     if is_stopping
                         && is_committed
-                        && !shard.writer.is_probing()
+                        && !shard.is_probing()
                         && !shard.writer.is_only_in_memory() =>
                 {
                     Duty::Released

@@ -208,6 +208,11 @@ impl Shard {
         !matches!(self.duty, Duty::Vacating(_) | Duty::Vacated)
     }
 
+    /// Whether it has data, and waits to hear that a disk still has that too.
+    pub fn is_probing(&self) -> bool {
+        self.adoption.is_none() && self.may_use_files() && self.writer.is_probing()
+    }
+
     pub fn is_loaded_only(&self) -> bool {
         matches!(self.duty, Duty::AwaitingCopies | Duty::Loaded)
     }

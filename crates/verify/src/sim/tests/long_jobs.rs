@@ -101,16 +101,25 @@ fn play_to_path(world: &mut World, path: &str) {
 }
 
 #[test]
-fn a_long_repair_of_the_only_copy_stops_no_commit_and_costs_no_rollback() {
+fn a_long_repair_of_the_only_copy_commits_no_write_and_costs_no_rollback() {
     for seed in 0..3 {
         let world = &mut under_repair(seed, 1);
-        let began = world.env.now;
-        while !status(world).healthy {
-            let committed = status(world).shards[0].committed;
-            play_until(world, 2, |world| status(world).shards[0].committed > committed);
+        // Requests wait, and may time out. Nobody may lose one that was answered.
+        allow_rollbacks(world);
+        world.env.history.faults[0].may_roll_back = false;
+        play(world, 1000);
+        let has_no_holder = |world: &World| {
+            status(world).shards[0].state.as_ref().is_some_and(|state| state.holders.is_empty())
+        };
+        let disk_bytes = |world: &World| status(world).shards[0].state.as_ref().unwrap().disk_bytes;
+        let (began, logged) = (world.env.now, disk_bytes(world));
+        while has_no_holder(world) {
+            assert_eq!(disk_bytes(world), logged, "a write was taken");
             assert!(world.env.now - began < Duration::from_secs(120));
+            play(world, 100);
         }
         assert!(world.env.now - began > Duration::from_secs(8), "{:?}", world.env.now - began);
+        assert_eq!(status(world).worldline, WorldLine(1));
         finish_quickly(world).unwrap();
     }
 }
@@ -162,6 +171,24 @@ fn a_worker_that_is_told_to_stop_ends_its_repair_first() {
         play_until(world, 120, |world| world.is_done(worker));
         finish_quickly(world)
     });
+}
+
+#[test]
+fn a_worker_that_is_told_to_stop_waits_for_a_slow_disk_to_say_that_its_files_are_gone() {
+    for (seed, stall_ms) in [(0, 900), (1, 3000), (2, 9000)] {
+        let world = &mut cluster_with(seed, 3, 1, 1, one_large_shard);
+        play(world, 2000);
+        settle(world).unwrap();
+        allow_rollbacks(world);
+        let machine = &mut world.env.machines[0];
+        let mut files = machine.disk.fs("shard-0");
+        files.list().unwrap().iter().for_each(|(name, _)| files.remove(name).unwrap());
+        machine.disk_stalled_until = world.env.now + Duration::from_millis(stall_ms);
+        let worker = worker_on(world, 0);
+        world.stop(worker);
+        play_until(world, 120, |world| world.is_done(worker));
+        finish_quickly(world).unwrap();
+    }
 }
 
 #[test]

@@ -1,0 +1,13 @@
+# A14c. A stopping worker waited only 500 ms for its disk probe
+
+**How it showed.** In the simulator, a shard's files were deleted, its disk stalled, and its worker was told to stop. It dropped the only copy, which was in memory.
+
+**Cause.** After 500 ms the copy's last word stood. Also, any answer passed for the probe's, even one that was made before it.
+
+**Fix.** The question is a numbered job, so only a later answer counts. The worker neither releases the shard nor exits until a copy says that it is whole,
+or none that is within reach has yet to answer. An only copy that is evicted meanwhile is treated as being only in memory.
+
+**Tests.** The story `a_worker_that_is_told_to_stop_waits_for_a_slow_disk_to_say_that_its_files_are_gone`, and
+`a_probe_is_waited_for_however_long_it_takes_and_no_older_answer_will_do` in `crates/log/tests/repairs.rs`.
+
+**Cost.** With one copy, a clean stop waits for as long as the disk is frozen. A second signal still kills the worker.
