@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::{self, JoinHandle};
+use std::time::Duration;
 use std::time::Instant;
 
 use common::{Client, Cluster, Running, Signal, SmallDisk, eventually, key_on, signal};
@@ -153,6 +154,25 @@ fn kill_a_worker_under_a_backup(on_crash: &str, worldline: u64) {
     let target = Cluster::up("--shards 8 --workers 1");
     succeed(&target, "restore", &dir);
     assert!(audit(&target) >= 1);
+}
+
+/// A worker cannot tell a silent coordinator from one that has given its shards to another.
+#[test]
+fn no_backup_is_taken_on_the_word_of_a_worker_that_cannot_hear_the_coordinator() {
+    let mut cluster = Cluster::up("--shards 2 --workers 1");
+    let mut client = cluster.connect();
+    client.count(2);
+    client.commit();
+    // The supervisor too, or it would replace the coordinator.
+    let paused = [cluster.running().pid(), cluster.status().pids("coordinator")[0]];
+    paused.into_iter().for_each(|pid| signal(pid, Signal::STOP));
+    let dir = cluster.scratch().join("backup");
+    let mut backup = spawn(&cluster, "backup", &dir);
+    thread::sleep(Duration::from_secs(2));
+    let has_begun = dir.join("shard-0").exists();
+    paused.into_iter().rev().for_each(|pid| signal(pid, Signal::CONT));
+    assert!(!has_begun, "{}", backup.output());
+    assert!(backup.wait_for_exit().success());
 }
 
 #[test]

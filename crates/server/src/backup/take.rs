@@ -2,6 +2,9 @@
 //!
 //! A rollback, or a shard that changes hands, breaks the run of versions that a tap gives. Nothing
 //! is patched up: the attempt ends, and another starts from nothing.
+//!
+//! A worker that is cut off goes on giving its last view, and the data of shards that it has lost. So
+//! a view is believed only once the coordinator has confirmed it.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
@@ -33,6 +36,7 @@ const MAX_EXCESS_BLOCK_BYTES: usize = 16 << 20;
 /// Each request is then for this many steps.
 const STEPS_WHEN_LATE: u8 = 32;
 const IDLE_WAIT: Duration = Duration::from_millis(100);
+const UNCONFIRMED: &str = "the workers that can be reached do not hear from the coordinator";
 
 /// Writes a backup to `dir`, which must be empty. Each worker's snapshots are read at no more than
 /// `bytes_per_s`, unless the writes outrun that. `progress` hears how many shards' snapshots have ended, and of how many.
@@ -66,16 +70,21 @@ pub fn take(
 struct Net {
     hub: Hub,
     links: Links,
+    /// The link that the view comes by.
+    feed: Option<Link>,
+    /// The numbers of the last confirmation asked for, and of the last given.
+    asked: u64,
+    confirmed: u64,
 }
 
 impl Net {
-    /// Finds a worker that feeds it a view in which every shard serves.
+    /// Finds a worker that feeds it a confirmed view in which every shard serves.
     fn subscribe(cluster: &Cluster) -> Result<(Net, View), BackupError> {
         let (began, mut why) = (Instant::now(), "no worker's address resolves".to_owned());
         let seeds = cluster.seeds(NodeId(0));
         for &seed in seeds.iter().cycle().take_while(|_| began.elapsed() < PATIENCE) {
             let hub = Hub::new(None, &cluster.security(), Trust::Peer)?;
-            let mut net = Net { hub, links: Links::default() };
+            let mut net = Net { hub, links: Links::default(), feed: None, asked: 0, confirmed: 0 };
             match net.serving_view(seed) {
                 Ok(view) => return Ok((net, view)),
                 Err(Interrupted(reason)) => why = reason,
@@ -89,6 +98,8 @@ impl Net {
     fn serving_view(&mut self, seed: SocketAddr) -> Result<View, BackupError> {
         let (link, began) = (self.connect(seed, None), Instant::now());
         self.links.send(link, &Message::Subscribe);
+        self.feed = Some(link);
+        self.ask_to_confirm();
         let mut view: Option<View> = None;
         while began.elapsed() < SEED_PATIENCE {
             for (_, message) in self.turn(IDLE_WAIT)? {
@@ -99,13 +110,26 @@ impl Net {
                 }
             }
             let is_serving = |view: &mut View| {
-                ShardId::all(view.settings.shards).all(|shard| view.layout.route(shard).is_some())
+                self.is_confirmed()
+                    && ShardId::all(view.settings.shards)
+                        .all(|shard| view.layout.route(shard).is_some())
             };
             if let Some(view) = view.take_if(is_serving) {
                 return Ok(view);
             }
         }
-        Err(Interrupted("not every shard is in service".to_owned()))
+        let why = if self.is_confirmed() { "not every shard is in service" } else { UNCONFIRMED };
+        Err(Interrupted(why.to_owned()))
+    }
+
+    /// Once it [is confirmed](Self::is_confirmed), the view has all that was committed before this.
+    fn ask_to_confirm(&mut self) {
+        self.asked += 1;
+        self.links.send(self.feed.expect("it has subscribed"), &Message::Confirm(self.asked));
+    }
+
+    fn is_confirmed(&self) -> bool {
+        self.confirmed >= self.asked
     }
 
     fn connect(&mut self, to: SocketAddr, cluster: Option<ClusterId>) -> Link {
@@ -134,6 +158,7 @@ impl Net {
                 };
                 match *message {
                     Message::Refused(why) => return Err(Interrupted(why)),
+                    Message::Confirmed(number) => self.confirmed = self.confirmed.max(number),
                     message => messages.push((link, message)),
                 }
             }
@@ -222,7 +247,13 @@ impl Attempt {
         while !self.is_covered_by(&self.view.frontier.cut) {
             self.turn("nothing is being committed")?;
         }
-        let (cut, taken_at) = (self.view.frontier.cut.clone(), SystemTime::now());
+        // The manifest says as of when this is committed, and the feed may have died on the way.
+        let taken_at = SystemTime::now();
+        self.net.ask_to_confirm();
+        while !self.net.is_confirmed() {
+            self.turn(UNCONFIRMED)?;
+        }
+        let cut = self.view.frontier.cut.clone();
         // Whatever is in the cut was sealed before this is asked, so it comes ahead of the answer.
         for (shard, tapped) in ShardId::all(cut.shards()).zip(&self.shards) {
             self.net.ask(tapped.link, BackupAsk::Finish(shard));
