@@ -55,6 +55,7 @@ impl Job {
             Work::Piece(bytes) => (7, &[][..], bytes.len() as u64),
             Work::Scrub { bytes } => (8, &[][..], *bytes),
             Work::Check => (9, &[][..], 0),
+            Work::Clear => (10, &[][..], 0),
         };
         let words = [self.stream.tenure.0.into(), self.stream.number, self.sequence, kind, hash];
         let positions = positions.iter().flat_map(|position| [position.offset, position.checksum]);
@@ -118,6 +119,8 @@ pub(crate) enum Work {
     /// Asks a copy whether it still has its files. Unlike a `Probe` it takes a number, so no earlier
     /// answer can pass for its own.
     Check,
+    /// Tells a copy that found nothing to delete its files, to make room for a refill.
+    Clear,
 }
 
 impl Work {
@@ -245,6 +248,8 @@ pub(crate) enum Reply {
         found: Option<Reach>,
         /// Why its disk would not take new blocks, as of the last `Open` or `Probe`.
         unwritable: Option<String>,
+        /// How much more its disk would take, if it has looked since its last ack.
+        free_bytes: Option<u64>,
     },
     /// See [`Job::interim_ack`].
     Reading { bytes_read: u64 },

@@ -28,6 +28,6 @@ pub use fs::{
     Volume, WriteFile, is_media_error,
 };
 pub use job::{Ack, Hashed, Job, Recent, RunningHash};
-pub use replica::{LoadError, Replica};
+pub use replica::{LoadError, Replica, room_for};
 pub use spool::{Shelf, Spool, SpoolId, SpoolLimits, Tidying};
 pub use writer::{CopyState, CopyStatus, Limits, SnapshotPhase, Writer};

@@ -142,14 +142,14 @@ fn an_idle_copy_says_when_its_disk_has_no_room_whatever_is_left() {
 }
 
 #[test]
-fn a_disk_that_failed_a_write_is_not_writable_again_until_one_like_it_would_work() {
+fn a_disk_that_failed_a_write_is_not_writable_again_until_what_waits_would_work() {
     let (mut rig, [disk]) = Rig::in_memory(1);
     disk.set_capacity(Some(3 << 20));
     rig.write(&"x".repeat(4 << 20));
-    rig.writer.roll_back(Position::default());
     rig.wait_ms(5000);
     assert!(!rig.writer.is_writable() && disk.bytes_used() == 0);
 
+    rig.writer.roll_back(Position::default());
     disk.heal();
     disk.fail_syncs(true);
     rig.wait_ms(5000);
@@ -254,4 +254,19 @@ fn a_probe_does_not_wait_for_a_copy_that_is_out_of_reach() {
     rig.writer.handle_link_down(NodeId(0), rig.now);
     rig.wait_ms(1000);
     assert!(!rig.writer.is_probing());
+}
+
+#[test]
+fn a_write_that_was_too_large_leaves_the_disk_writable_once_it_is_rolled_back() {
+    for bytes in [4 << 20, (3 << 20) - 100_000] {
+        let (mut rig, [disk]) = Rig::in_memory(1);
+        disk.set_capacity(Some(3 << 20));
+        let a = rig.commit("a");
+        rig.write(&"x".repeat(bytes));
+        rig.wait_ms(4000);
+        rig.writer.roll_back(a);
+        rig.wait_ms(2100);
+        assert!(rig.writer.is_writable());
+        rig.commit("b");
+    }
 }

@@ -509,3 +509,41 @@ fn refills_that_never_end_leave_nothing_behind_and_take_nothing_older_with_them(
     assert_eq!(disk.bytes_used(), bytes);
     assert_eq!(recover(&disk, a).unwrap(), ["a"]);
 }
+
+#[test]
+fn a_copy_that_stalls_in_every_snapshot_is_not_left_out_of_two_in_a_row() {
+    let (mut rig, [_, disk]) = Rig::in_memory(1);
+    rig.take_over(Tenure(2), Position::default(), SMALL);
+    for _ in 0..6 {
+        rig.commit(&"a".repeat(100_000));
+        rig.stalled = Some(1);
+        rig.writer.begin_snapshot(rig.now);
+        rig.writer.snapshot_chunk(vec![0; 16 << 10].into(), rig.now);
+        rig.wait_ms(1500);
+        rig.stalled = None;
+        rig.pump();
+        rig.writer.end_snapshot(rig.now);
+        rig.wait_ms(100);
+        assert!(disk.bytes_used() < 200_000, "{} bytes", disk.bytes_used());
+    }
+}
+
+#[test]
+fn a_stale_copy_is_emptied_for_its_refill_only_if_it_has_no_room_and_others_hold_the_shard() {
+    for (has_room, is_held) in [(false, true), (true, true), (false, false)] {
+        let (mut rig, [first, _, stale]) = Rig::in_memory(2);
+        rig.take_over(Tenure(2), Position::default(), SMALL);
+        let a = rig.commit("a");
+        rig.stalled = Some(2);
+        (0..100).for_each(|_| _ = rig.commit("x"));
+        rig.stalled = None;
+        rig.pump();
+        if !is_held {
+            first.wipe();
+            rig.restart(0, first.fs(DIR));
+        }
+        rig.writer.begin_snapshot_within(true, |_| has_room, rig.now);
+        rig.pump();
+        assert_eq!(load(&mut replica(stale.fs(DIR)), a).is_ok(), has_room || !is_held);
+    }
+}

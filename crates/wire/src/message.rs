@@ -322,6 +322,8 @@ pub struct ShardState {
     pub stalled_for: Duration,
     /// It refuses writes, since too few of its disks take any.
     pub is_read_only: bool,
+    /// Its disks have only their reserve left, so it takes no write that may add data.
+    pub is_disk_full: bool,
     pub copies: Vec<CopyStatus>,
     /// The copies that can recover the committed position.
     pub holders: Vec<NodeId>,

@@ -201,7 +201,8 @@ impl Directory {
     /// Appends blocks, after any that were spooled, with one write and one sync.
     pub fn append_blocks(&mut self, blocks: &[(Record, Payload)]) -> Result<()> {
         let bytes = self.index.spooled.iter().chain(blocks).map(|(block, _)| block.len).sum();
-        let written = self.write_blocks(blocks);
+        let room = self.take_room(bytes, bytes).map_err(|error| self.unwritable("", error));
+        let written = room.and_then(|()| self.write_blocks(blocks));
         self.room.failed_bytes = written.is_err().then_some(bytes);
         written
     }
@@ -257,7 +258,9 @@ impl Directory {
         whole: Option<Span>,
     ) -> Result<()> {
         let mut snapshot = self.snapshot.take().expect("a snapshot has begun");
-        let mut written = snapshot.append(records).map(drop);
+        let bytes = records.iter().map(|(record, _)| record.len).sum();
+        let room = self.take_room(bytes, snapshot.size + bytes);
+        let mut written = room.and_then(|()| snapshot.append(records).map(drop));
         if whole.is_some() {
             written = written.and_then(|()| snapshot.sync()).and_then(|()| self.fs.sync_dir());
         }
@@ -309,6 +312,15 @@ impl Directory {
             return Err(self.unreadable("", error));
         }
         obsolete.into_iter().try_for_each(|name| self.remove(name))
+    }
+
+    /// Deletes files that lead to no position which the owner can continue from.
+    pub fn clear(&mut self) -> Result<()> {
+        reached("log: old files make room for a refill");
+        self.drop_spooled();
+        self.segment = None;
+        let names: Vec<_> = self.index.files.keys().copied().collect();
+        names.into_iter().try_for_each(|name| self.remove(name))
     }
 
     pub fn discard(&mut self) -> Result<()> {

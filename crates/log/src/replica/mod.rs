@@ -24,6 +24,7 @@ use self::directory::Directory;
 pub use self::error::LoadError;
 pub(crate) use self::files::Appender;
 use self::index::Span;
+pub use self::room::room_for;
 use crate::format::{Footprint, Identity, Kind, Record, digest};
 use crate::fs::{Fs, ReadMeter};
 use crate::job::{Ack, Job, Payload, Reach, Recent, Reply, StreamId, Work};
@@ -210,6 +211,9 @@ impl Replica {
             offers.retain(|offer| offer.offset <= committed.offset);
         }
         let found = self.directory.index.best_of(offers);
+        if found.is_some_and(|reach| reach.tip.offset == owners_tip) {
+            self.directory.room.forget_failed_blocks();
+        }
         let has_committed = found.is_some_and(|reach| reach.floor <= committed);
         let stream = self.stream.insert(Stream {
             id,
@@ -238,8 +242,9 @@ impl Replica {
         let Some(stream) = self.stream.as_mut().filter(|stream| stream.owes_ack) else { return };
         stream.owes_ack = false;
         let (sequence, found) = (stream.sequence, stream.found);
-        let done = Reply::Done { sequence, found, unwritable: stream.unwritable.clone() };
         let (id, flushed) = (stream.id, stream.flush(&mut self.directory));
+        let (unwritable, free_bytes) = (stream.unwritable.clone(), self.directory.room.news.take());
+        let done = Reply::Done { sequence, found, unwritable, free_bytes };
         match flushed {
             Ok(()) => stream.sweep_if_whole(&mut self.directory),
             Err(_) => self.close(),
@@ -304,6 +309,7 @@ impl Stream {
                     .append_to_snapshot(&records, Some(Span { begin: snapshot.begin, end }))?;
                 self.snapshot = None;
             }
+            (Work::Clear, None) if self.tip.is_none() => directory.clear()?,
             (Work::Check, _) if directory.is_as_indexed()? && directory.confirm_spooled()? => {}
             (Work::Check, _) => return Err(Reply::Changed),
             (Work::Piece(bytes), _) => self.pieces.extend_from_slice(&bytes),
@@ -317,6 +323,7 @@ impl Stream {
             (Work::Prune { committed }, _) => {
                 self.flush(directory)?;
                 directory.prune(committed)?;
+                directory.measure_room();
                 self.has_committed = self.has_committed || directory.index.route(committed).is_ok();
             }
             _ => return Err(refusal(directory, "a job does not follow from the one before it")),

@@ -65,6 +65,10 @@ pub(super) struct Follower {
     /// Whether it had its part of what is committed when it last spoke. `None` if it has not.
     pub is_whole: Option<bool>,
     pub question: Question,
+    /// How many compactions have begun since it last took a whole snapshot.
+    pub snapshots_owed: u32,
+    /// When it last told its disk's free space, and what that was.
+    pub free: Option<(Time, u64)>,
     /// Why it last said that its disk takes no new blocks.
     unwritable: Option<String>,
     /// Its last interim answer, and when one last showed that it had read more.
@@ -102,6 +106,8 @@ impl Follower {
             last_seen: Some(Progress::at(tail.base())),
             is_whole: None,
             question: Question::Unanswerable,
+            snapshots_owed: 0,
+            free: None,
             unwritable: None,
             bytes_read: None,
             read_at: None,
@@ -127,7 +133,10 @@ impl Follower {
 
     /// Notes how an open stream stands, so that it is remembered when the stream has closed.
     pub fn review(&mut self, committed: Position) {
-        let Link::Open { stream, .. } = &self.link else { return };
+        let Link::Open { stream, .. } = &mut self.link else { return };
+        if std::mem::take(&mut stream.has_new_snapshot) {
+            self.snapshots_owed = 0;
+        }
         self.is_whole = Some(stream.floor.is_some_and(|floor| floor <= committed));
     }
 
@@ -139,6 +148,20 @@ impl Follower {
             Some(_) => self.question = Question::Answered,
             None => self.close(now),
         }
+    }
+
+    /// Has it measure its free space now, and not when that is next due.
+    pub fn measure_room(&mut self) {
+        if let Link::Open { probe_after, stream, .. } = &mut self.link
+            && !stream.is_waiting()
+        {
+            *probe_after = Time::default();
+        }
+    }
+
+    /// Whether a report that is yet to be committed may have counted on it.
+    pub fn may_have_vouched_past(&self, committed: Position) -> bool {
+        self.last_seen.is_some_and(|last| last.synced.offset > committed.offset)
     }
 
     fn end_question(&mut self, outcome: Question) {
@@ -199,7 +222,8 @@ impl Follower {
             return;
         }
         match ack.reply {
-            Reply::Done { sequence, found, unwritable } => {
+            Reply::Done { sequence, found, unwritable, free_bytes } => {
+                self.free = free_bytes.map(|bytes| (now, bytes)).or(self.free);
                 self.unwritable = unwritable;
                 self.handle_done(id, sequence, found, tail, now);
                 if self.stream().is_some_and(|stream| !stream.is_checking()) {

@@ -24,6 +24,7 @@ use crate::job::{Ack, Hashed, Job, Payload, Recent, StreamId};
 /// A copy that holds up a snapshot, and acknowledges nothing for this long, is left out of it.
 const SNAPSHOT_PATIENCE: Duration = Duration::from_secs(1);
 /// The same, if no other copy wants the snapshot. Leaving it out would only make it start again.
+/// Also if it missed the last snapshot, or a copy that stalls now and then would never be compacted.
 const LONE_SNAPSHOT_PATIENCE: Duration = Duration::from_secs(10);
 
 /// The bounds on a writer's queues. A window may be overshot by one block or chunk.
@@ -317,13 +318,14 @@ impl Writer {
             return;
         }
         let wanting = self.streams().filter(|it| it.in_snapshot || it.needs_refill).count();
-        let patience = if wanting == 1 { LONE_SNAPSHOT_PATIENCE } else { SNAPSHOT_PATIENCE };
-        let stalled = |stream: &Stream| {
-            stream.blocks_snapshot(&self.limits)
-                && stream.is_waiting()
-                && now - stream.heard_at > patience
-        };
         for copy in &mut self.copies {
+            let is_needed = wanting == 1 || copy.snapshots_owed > 1;
+            let patience = if is_needed { LONE_SNAPSHOT_PATIENCE } else { SNAPSHOT_PATIENCE };
+            let stalled = |stream: &Stream| {
+                stream.blocks_snapshot(&self.limits)
+                    && stream.is_waiting()
+                    && now - stream.heard_at > patience
+            };
             if copy.stream().is_some_and(stalled) {
                 reached("log: a stalled copy is left out of a snapshot");
                 copy.leave_behind(now);
@@ -348,6 +350,29 @@ impl Writer {
     /// snapshot that was not a refill is committed.
     pub fn footprint(&self) -> Footprint {
         self.footprint
+    }
+
+    /// The node of each copy, with when it last told its disk's free space and what that was.
+    pub fn free_space(&self) -> impl Iterator<Item = (NodeId, Option<(Time, u64)>)> + Clone {
+        self.copies.iter().map(|copy| (copy.node, copy.free))
+    }
+
+    /// Asks the copies for their free space.
+    pub fn measure_room(&mut self) {
+        self.copies.iter_mut().for_each(Follower::measure_room);
+    }
+
+    /// The size so far of a snapshot that has yet to replace older files.
+    pub fn pending_snapshot_bytes(&self) -> u64 {
+        let finishing = self.finishing.as_ref().map(|finishing| finishing.compaction);
+        self.producing.or(finishing).map_or(0, |compaction| compaction.snapshot_bytes)
+    }
+
+    /// Whether `node` missed the last compaction, so that its files exceed the footprint.
+    pub fn has_missed_snapshot(&self, node: NodeId) -> bool {
+        self.copy(node).is_some_and(|copy| {
+            copy.snapshots_owed > 0 && copy.stream().is_some_and(Stream::is_at_rest)
+        })
     }
 
     /// Asks each copy to verify about `bytes` more of its files. One that finds damage fails, stops
@@ -384,23 +409,36 @@ impl Writer {
     /// # Panics
     /// If one is being produced.
     pub fn begin_snapshot(&mut self, now: Time) {
-        self.begin(self.needs_refill(), now);
+        self.begin_snapshot_within(self.needs_refill(), |_| true, now);
     }
 
-    /// The same, but for all that are open even if some need a refill, so that the log is cut.
-    pub fn begin_snapshot_for_all(&mut self, now: Time) {
-        self.begin(false, now);
-    }
-
-    fn begin(&mut self, only_refills: bool, now: Time) {
+    /// The same, for all that are open unless `only_refills`, so that the log is cut.
+    ///
+    /// A whole copy that has no room for the snapshot is left out. One that needs a refill has its
+    /// old files deleted first, if enough others hold all that those could be wanted for.
+    pub fn begin_snapshot_within(
+        &mut self,
+        only_refills: bool,
+        has_room: impl Fn(NodeId) -> bool,
+        now: Time,
+    ) {
         assert!(self.producing.is_none(), "one snapshot is produced at a time");
         self.now = now;
-        let (begin, mut for_all) = (self.tip(), true);
-        for stream in self.copies.iter_mut().filter_map(Follower::stream_mut) {
-            if only_refills && !stream.needs_refill {
-                reached("log: a copy is refilled");
-                for_all = false;
-            } else {
+        let (begin, committed) = (self.tip(), self.committed());
+        let is_held = self.is_persisted(committed);
+        let for_all = !only_refills || self.streams().all(|stream| stream.needs_refill);
+        if !for_all {
+            reached("log: a copy is refilled");
+        }
+        for copy in &mut self.copies {
+            copy.snapshots_owed = copy.snapshots_owed.saturating_add(for_all.into());
+            let has_room = has_room(copy.node);
+            let is_spare = is_held && !copy.may_have_vouched_past(committed);
+            let Some(stream) = copy.stream_mut() else { continue };
+            if stream.needs_refill && !has_room && is_spare {
+                stream.clear();
+            }
+            if stream.needs_refill || (for_all && has_room) {
                 stream.begin_snapshot(begin);
             }
         }

@@ -27,6 +27,8 @@ pub(super) struct Stream {
     /// When the copy last acknowledged a job, or last had none to acknowledge.
     pub heard_at: Time,
     pub in_snapshot: bool,
+    /// Set when the copy acknowledges the end of a snapshot.
+    pub has_new_snapshot: bool,
     /// Whether the copy was given a snapshot and has not been told to prune since.
     owes_prune: bool,
     /// Snapshot jobs, each with the offset that the blocks must reach first.
@@ -71,6 +73,7 @@ impl Stream {
             sequence: 0,
             heard_at: now,
             in_snapshot: false,
+            has_new_snapshot: false,
             // The last prune may have been lost with the last stream.
             owes_prune: found.is_some_and(|reach| reach.tip != Position::default()),
             queued: VecDeque::new(),
@@ -117,6 +120,10 @@ impl Stream {
         self.in_snapshot && self.snapshot_bytes >= limits.snapshot_window_bytes
     }
 
+    pub fn clear(&mut self) {
+        self.enqueue(0, Work::Clear);
+    }
+
     pub fn begin_snapshot(&mut self, begin: Position) {
         self.progress.get_or_insert(Progress::at(begin));
         (self.in_snapshot, self.needs_refill) = (true, false);
@@ -138,9 +145,14 @@ impl Stream {
         }
     }
 
+    /// Whether the copy is whole, and has only blocks to take.
+    pub fn is_at_rest(&self) -> bool {
+        self.floor.is_some() && !self.in_snapshot && self.snapshot_bytes == 0
+    }
+
     /// Only a whole copy with no other errand is asked, so these never pile up behind a slow disk.
     pub fn scrub(&mut self, bytes: u64) {
-        if self.floor.is_some() && !self.in_snapshot && self.snapshot_bytes == 0 {
+        if self.is_at_rest() {
             self.enqueue(0, Work::Scrub { bytes });
         }
     }
@@ -209,6 +221,7 @@ impl Stream {
                 }
                 Unacked::Other { bytes, ends_snapshot } => {
                     self.snapshot_bytes -= bytes;
+                    self.has_new_snapshot |= ends_snapshot.is_some();
                     // A prune may already be on its way, so claim nothing below what is committed.
                     self.floor = self.floor.or(ends_snapshot.map(|end| end.max(tail.committed())));
                 }

@@ -43,7 +43,7 @@ use tidemark_wire::{
 };
 
 use self::budget::Budget;
-use self::copies::{Compactor, Copies, Scrubber};
+use self::copies::{Compactor, Copies, Scrubber, Space};
 pub use self::disk::{DiskDone, DiskTask, Disks, Errand, Finished, ShardDisk};
 use self::loads::Loads;
 use self::rehearsals::Rehearsals;
@@ -174,6 +174,7 @@ pub struct Worker {
     rehearsals: Rehearsals,
     copies: Copies,
     compactor: Compactor,
+    space: Space,
     scrubber: Scrubber,
     backups: Backups,
     disk: VecDeque<DiskTask>,
@@ -210,6 +211,7 @@ impl Worker {
             rehearsals: Rehearsals::default(),
             copies: Copies::new(&config.on_disk),
             compactor: Compactor::default(),
+            space: Space::default(),
             scrubber: Scrubber::new(now.time + config.tuning.scrub_every),
             backups: Backups::new(),
             disk: VecDeque::new(),
@@ -505,6 +507,7 @@ impl Worker {
             shard.writer.tick(now.time);
             self.garbage.extend(std::iter::from_fn(|| shard.store.take_garbage()));
         }
+        self.review_space(now.time);
         self.plan_compaction(now.time);
         self.scrub(now.time);
         self.tail.iter_mut().for_each(|tail| tail.trim(now.time));

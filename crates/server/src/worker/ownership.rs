@@ -48,7 +48,7 @@ impl Worker {
             }
             self.highest = frontier.cut.highest().next();
             self.uplink.handle_new_worldline();
-            self.compactor.abandon();
+            self.compactor.handle_rollback(&self.shards);
         }
         self.adopt(now);
         self.shards.note_moved_on();

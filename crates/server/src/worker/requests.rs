@@ -292,7 +292,7 @@ impl Worker {
             let is_admitted = is_welcome
                 && shard.is_serving()
                 && !shard.is_paused
-                && (shard.is_writable || !run.is_write)
+                && shard.can_log(run, request.commands.len())
                 && shard.admits(now.time, request.versions_waited, max_age, max_bytes);
             is_admitted.then_some(shard)
         });

@@ -30,6 +30,8 @@ const RUN_TOO_LARGE: &str =
 const MIN_RECEIPT_ROOM_BYTES: usize = 1 << 20;
 /// Behind a large write, short ones may add this fraction of the bound on uncommitted bytes.
 const SHORT_SHARE_DIVISOR: usize = 8;
+/// A shorter wait for disk space is taken to be for a compaction, and is not reported.
+const NOTABLE_WAIT_FOR_ROOM: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Duty {
@@ -82,6 +84,14 @@ pub(super) struct Shard {
     pub writer: Writer,
     /// False while its disks take no writes. It then serves only reads.
     pub is_writable: bool,
+    /// How much more it takes of requests that may add data, until its disks are next looked at.
+    pub room_bytes: u64,
+    /// Since when its disks have had only their reserve left.
+    pub full_since: Option<Time>,
+    /// Since when its log has been due for compaction.
+    pub due_since: Option<Time>,
+    /// When its files are next scrubbed, counted in passes over all the worker's files.
+    pub scrub_turn: f64,
     /// The end of the log as last reported, and when it last moved.
     pub reported: (Position, Time),
     pub retiring: Option<Retiring>,
@@ -127,6 +137,10 @@ impl Shard {
             receipts,
             versions,
             is_writable: true,
+            room_bytes: u64::MAX,
+            full_since: None,
+            due_since: None,
+            scrub_turn: 0.0,
             reported: (writer.committed(), Time::default()),
             writer,
             retiring: None,
@@ -223,6 +237,18 @@ impl Shard {
             && self.versions.oldest_uncommitted().is_none()
             && self.store.next_expiry().is_none_or(|at| at.0 > now.0 + span.as_millis() as u64)
             && self.writer.copies().all(|copy| copy.state == CopyState::Current)
+    }
+
+    /// Whether its disks would take what a request may log. Deletions can use their reserve.
+    #[inline]
+    pub fn can_log(&mut self, run: &Run, request_bytes: usize) -> bool {
+        if run.may_grow || run.is_import {
+            let Some(left) = self.room_bytes.checked_sub(request_bytes as u64) else {
+                return false;
+            };
+            self.room_bytes = left;
+        }
+        self.is_writable || !run.is_write
     }
 
     /// Like `has_room`, but with regard to the requests that have waited longer than this one.
@@ -471,7 +497,10 @@ impl Shard {
             }
         });
         let committed = self.versions.committed_position();
-        self.writer.roll_back(committed);
+        // If nothing was undone, a snapshot that is under way can go on.
+        if self.writer.tip() != committed {
+            self.writer.roll_back(committed);
+        }
         self.tail.iter_mut().for_each(|tail| *tail = ShardTail::default());
         if let Some(retiring) = &mut self.retiring {
             retiring.vouched = committed;
@@ -520,6 +549,7 @@ impl Shard {
                 - self.versions.oldest_unpersisted().unwrap_or(now).max(self.reported.1),
             retired: self.retiring.filter(is_covered).map(|copy| copy.node),
             is_read_only: !self.is_writable,
+            is_disk_full: self.full_since.is_some_and(|since| now - since > NOTABLE_WAIT_FOR_ROOM),
             copies,
             holders,
             keys: self.store.len() as u64,

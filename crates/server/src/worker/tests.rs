@@ -14,6 +14,8 @@ use tidemark_wire::{
 
 use super::*;
 
+mod logs;
+
 const SHARD: ShardId = ShardId(0);
 const SESSION: SessionId = SessionId(7);
 

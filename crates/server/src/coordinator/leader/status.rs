@@ -168,6 +168,13 @@ impl Leader {
             let why = trouble().unwrap_or_else(|| "its disks are being checked".to_owned());
             return Some(format!("serving only reads, until a disk takes writes: {why}"));
         }
+        if state.is_disk_full {
+            return Some(
+                "serving only reads and deletions: its disks have just the room that a snapshot \
+                 needs; delete some keys or free some space"
+                    .to_owned(),
+            );
+        }
         // A copy that follows the log may still lag, and an operator who sees no problem may take
         // the next disk away.
         if state.holders.len() < self.view.settings.copies {

@@ -78,7 +78,7 @@ fn shard_states(registry: &mut Registry, shards: &[ShardStatus]) {
     gauge("shard_stalled_seconds", "Its longest wait for a disk", |s| s.stalled_for.as_secs_f64());
     gauge("shard_copies", "Nodes that could recover it now", |state| state.holders.len() as f64);
     gauge("shard_read_only", "Whether its disks take no writes", |s| {
-        u8::from(s.is_read_only).into()
+        u8::from(s.is_read_only || s.is_disk_full).into()
     });
     gauge("shard_keys", "Its keys", |state| state.keys as f64);
     gauge("shard_memory_bytes", "Its data in memory", |state| state.memory_bytes as f64);

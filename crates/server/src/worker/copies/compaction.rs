@@ -1,8 +1,9 @@
 //! Snapshots, taken from memory a few microseconds at a time, one shard after another.
 //!
 //! The trigger is the size of all this worker's files together, and the shard chosen is the one
-//! with the most to gain. That spreads the shards evenly through the cycle, so each log can grow
-//! to twice the average before it is cut, and snapshots cost half of what they otherwise would.
+//! that has been due for longest. That spreads the shards evenly through the cycle, so each log can
+//! grow to twice the average before it is cut, and snapshots cost half of what they otherwise would.
+//! A disk that is [short of space](super::space) does not wait for the trigger.
 //!
 //! A node's workers share a disk, and under one load they would all write snapshots and delete files
 //! at the same moments (journal 59). So each has its own trigger, and a snapshot goes little faster
@@ -15,8 +16,9 @@ use tidemark_dpr::{ReceiptsCursor, ShardId, Tenure, Time, Version};
 use tidemark_log::{RunningHash, SnapshotPhase};
 use tidemark_store::SnapshotCursor;
 
+use super::space::{Space, nodes_of, snapshot_bytes};
 use crate::worker::payload::pack;
-use crate::worker::shard::Shard;
+use crate::worker::shard::{Shard, Shards};
 use crate::worker::{Tuning, Worker};
 
 /// Compaction starts by the time that the files are this many times the size of the live data.
@@ -33,7 +35,13 @@ const COPIED_BYTES_PER_S: u64 = 2 << 20;
 const HEADWAY: f64 = 1.5;
 /// Growth of the logs is worked off over about this long, not in one burst after each seal.
 const WORK_OFF_S: f64 = 0.25;
-/// The pace while a copy is missing.
+/// While a disk is short of space, a shard is due once a snapshot would free this share of its size.
+const SHORT_GAIN: f64 = 0.25;
+/// However short it is, no snapshot is taken to free less than this.
+const MIN_GAIN_BYTES: f64 = 64e3;
+/// The pace while a disk is short of space.
+const SHORT_BYTES_PER_S: u64 = 64 << 20;
+/// The pace while a copy is missing, or writes wait for space.
 const REFILL_BYTES_PER_S: u64 = 512 << 20;
 /// The most steps taken between two batches of requests, however far behind the snapshot is.
 const MAX_STEPS: u64 = 8;
@@ -82,9 +90,13 @@ impl Compactor {
         self.current.as_ref().map(|snapshot| snapshot.shard)
     }
 
-    /// What it has read may have been undone.
-    pub fn abandon(&mut self) {
-        if self.current.take().is_some() {
+    /// A writer that has undone anything has aborted its snapshot.
+    pub fn handle_rollback(&mut self, shards: &Shards) {
+        let is_aborted = |snapshot: &mut Snapshot| {
+            let shard = shards.get(snapshot.shard);
+            shard.is_none_or(|shard| shard.writer.snapshot_phase() == SnapshotPhase::Idle)
+        };
+        if self.current.take_if(is_aborted).is_some() {
             reached("worker: a rollback interrupts a snapshot");
         }
     }
@@ -139,17 +151,18 @@ impl Worker {
             _ => BYTES_PER_S,
         };
         if let Some(snapshot) = &mut self.compactor.current {
-            snapshot.pace.bytes_per_s = snapshot.pace.bytes_per_s.max(bytes_per_s);
+            let haste = self.shards.get(snapshot.shard).map_or(0, |it| haste(it, &self.space));
+            snapshot.pace.bytes_per_s = snapshot.pace.bytes_per_s.max(bytes_per_s).max(haste);
             return;
         }
-        let Some((id, is_refill)) = self.next_snapshot() else { return };
+        let Some((id, is_refill)) = self.next_snapshot(now) else { return };
         let logged = self.logged_bytes();
         let shard = self.shards.get_mut(id).expect("it has just been chosen");
         let (share, step_at) = (share_of_growth(files_and_live_bytes(shard)), now + BLOCKED_RETRY);
-        match is_refill {
-            true => shard.writer.begin_snapshot(now),
-            false => shard.writer.begin_snapshot_for_all(now),
-        }
+        let bytes = snapshot_bytes(shard);
+        let has_room = |node| self.space.has_room_for(bytes, node);
+        shard.writer.begin_snapshot_within(is_refill, has_room, now);
+        shard.due_since.take_if(|_| !is_refill);
         self.compactor.was_refill = is_refill;
         self.compactor.current = Some(Snapshot {
             shard: shard.id,
@@ -173,42 +186,55 @@ impl Worker {
     ///
     /// A disk that is too slow or too full wants refills for ever, and they shorten no log. So they
     /// take turns with compaction, unless a shard cannot serve or commit for want of one.
-    fn next_snapshot(&self) -> Option<(ShardId, bool)> {
+    fn next_snapshot(&mut self, now: Time) -> Option<(ShardId, bool)> {
+        let overdue = self.longest_due(now);
         let idle =
             self.shards_with_data().filter(|s| s.writer.snapshot_phase() == SnapshotPhase::Idle);
         let can_wait = |shard: &Shard| {
             shard.is_in_service() && shard.writer.is_persisted(shard.writer.committed())
         };
-        let refills = idle.clone().filter(|shard| shard.writer.needs_refill());
+        let refills = idle.filter(|shard| shard.writer.needs_refill());
         let refill = refills.min_by_key(|shard| (shard.is_in_service(), can_wait(shard)));
         let may_compact = refill.is_none_or(|shard| self.compactor.was_refill && can_wait(shard));
-        let overgrown = may_compact.then(|| self.overgrown(idle)).flatten();
-        overgrown.map(|shard| (shard.id, false)).or(refill.map(|shard| (shard.id, true)))
+        let overdue = overdue.filter(|_| may_compact);
+        overdue.map(|id| (id, false)).or(refill.map(|shard| (shard.id, true)))
     }
 
-    /// The one of `idle` whose log should be cut now, if any.
-    fn overgrown<'a>(&self, idle: impl Iterator<Item = &'a Shard> + Clone) -> Option<&'a Shard> {
+    /// The shard whose log should be cut now, if any. They go in the order in which they fell due,
+    /// so no shard is passed over for ever, however much more another has to gain.
+    fn longest_due(&mut self, now: Time) -> Option<ShardId> {
+        let (space, tuning) = (&self.space, &self.config.tuning);
         let sizes = self.shards.iter().map(files_and_live_bytes);
         let (files, live) = sizes.fold((0.0, 0.0), |sum, size| (sum.0 + size.0, sum.1 + size.1));
-        let mut logged = idle.filter(|it| it.is_serving() && it.writer.footprint().log_bytes > 0);
-        let worthwhile = logged.clone().filter(|shard| {
-            let (files, live) = files_and_live_bytes(shard);
-            files - live > self.config.tuning.min_log_bytes as f64
-        });
-        let gain = |shard: &Shard| {
-            let (files, live) = files_and_live_bytes(shard);
-            files / (live + 1.0)
-        };
         let trigger = trigger(self.config.worker.index, self.config.node_workers);
-        let best = worthwhile.max_by(|a, b| gain(a).total_cmp(&gain(b)));
-        let best = best.filter(|_| files > live * trigger);
-        // However short it is: a few bytes of log can pad a string with megabytes of zeros.
-        let slow = logged.find(|shard| is_slow_to_load(shard, &self.config.tuning));
-        let chosen = slow.or(best);
-        if chosen.is_some() && best.is_none() {
+        let (is_triggered, shards) = (files > live * trigger, self.shards.iter().count());
+        let mut first = None;
+        for shard in self.shards.iter_mut() {
+            if !shard.is_serving() || shard.writer.snapshot_phase() != SnapshotPhase::Idle {
+                continue;
+            }
+            let (files, live) = files_and_live_bytes(shard);
+            let is_long = files > live * trigger
+                && files - live > tuning.min_log_bytes as f64
+                && shard.writer.footprint().log_bytes > 0;
+            // However short it is: a few bytes of log can pad a string with megabytes of zeros.
+            let is_slow = is_slow_to_load(shard, tuning);
+            let is_in_the_way = is_in_the_way(shard, space, shards);
+            let is_due = is_long || is_slow || is_in_the_way;
+            shard.due_since = is_due.then(|| shard.due_since.unwrap_or(now));
+            if ((is_long && is_triggered) || is_slow || is_in_the_way)
+                && nodes_of(shard).any(|node| space.has_room_for(snapshot_bytes(shard), node))
+            {
+                let is_for_effects = is_slow && !(is_long && is_triggered);
+                let place = (shard.due_since, shard.id, is_for_effects);
+                first = Some(first.map_or(place, |first| place.min(first)));
+            }
+        }
+        let (_, id, is_for_effects) = first?;
+        if is_for_effects {
             reached("worker: cuts a log only for its effects");
         }
-        chosen
+        Some(id)
     }
 
     /// Takes the steps that are due.
@@ -259,6 +285,32 @@ impl Worker {
 
     fn logged_bytes(&self) -> u64 {
         self.shards.iter().map(|shard| shard.writer.tip().offset).sum()
+    }
+}
+
+/// Whether a disk that is short of space would gain by a snapshot of this one of `shards`.
+fn is_in_the_way(shard: &Shard, space: &Space, shards: usize) -> bool {
+    nodes_of(shard).filter(|&node| space.is_short(node)).any(|node| {
+        let (files, live) = files_and_live_bytes(shard);
+        let mut least_gain = live * SHORT_GAIN;
+        if space.is_at_reserve(node) {
+            // What deletions log in all the shards must not use the reserve up.
+            least_gain = least_gain.min(space.largest_bytes as f64 / (8 * shards) as f64);
+        }
+        let has_changed = shard.writer.footprint().log_bytes > 0;
+        space.has_room_for(snapshot_bytes(shard), node)
+            && ((has_changed && files - live > least_gain.max(MIN_GAIN_BYTES))
+                || shard.writer.has_missed_snapshot(node))
+    })
+}
+
+/// The pace that a lack of space calls for. The fastest is not for a snapshot that frees next to nothing.
+fn haste(shard: &Shard, space: &Space) -> u64 {
+    let (files, live) = files_and_live_bytes(shard);
+    match nodes_of(shard).any(|node| space.is_short(node)) {
+        true if shard.full_since.is_some() && files - live > live / 16.0 => REFILL_BYTES_PER_S,
+        true => SHORT_BYTES_PER_S,
+        false => 0,
     }
 }
 

@@ -1,11 +1,12 @@
 //! Log traffic: an owner's jobs go out to the keepers of its copies, and their acks come back.
 //! The owner's own disk is one of the copies, and differs only in needing no link.
 //! [`compaction`] keeps the copies short, [`scrubbing`] has them read back, and [`discarding`]
-//! finds those that may go.
+//! finds those that may go. [`space`] keeps them from filling a disk.
 
 mod compaction;
 mod discarding;
 mod scrubbing;
+mod space;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -18,6 +19,7 @@ use tidemark_wire::{Deletions, Link, Member, Message, Revision, View, WorkerId};
 pub(super) use self::compaction::Compactor;
 use self::discarding::Inventory;
 pub(super) use self::scrubbing::Scrubber;
+pub(super) use self::space::Space;
 use super::Worker;
 use super::disk::{DiskTask, Work};
 

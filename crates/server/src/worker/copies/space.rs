@@ -1,0 +1,119 @@
+//! Keeping the logs from filling a disk.
+//!
+//! A log is cut only by a snapshot, and a snapshot needs room. So each disk keeps a *reserve* for a
+//! snapshot of this worker's largest shard. Near it, compaction starts early. At it, writes that
+//! may add data wait. Deletions go on, and the snapshot that follows gives their space back.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use smallvec::SmallVec;
+use tidemark_dpr::{NodeId, Time};
+use tidemark_log::room_for;
+
+use crate::worker::Worker;
+use crate::worker::shard::Shard;
+
+/// Keeps the reserve above the megabyte at which a disk takes no writes at all.
+const MIN_RESERVE_BYTES: u64 = 3 << 19;
+/// Outside the reserve, a request of this size is always taken.
+const SMALL_REQUEST_BYTES: u64 = 256 << 10;
+/// Until a shard is this large, no request is refused for its size: any disk has room for its snapshot.
+const SMALL_SHARD_BYTES: u64 = 1 << 20;
+/// How often the free space is measured while writes wait for it.
+const MEASURE_EVERY: Duration = Duration::from_millis(50);
+
+#[derive(Default)]
+pub(in crate::worker) struct Space {
+    /// The newest word of each node's free space, from any shard.
+    free: BTreeMap<NodeId, (Time, u64)>,
+    /// What is on its way to the disks, and what a snapshot is about to give back.
+    coming_bytes: u64,
+    going_bytes: u64,
+    pub largest_bytes: u64,
+    total_bytes: u64,
+    measure_at: Time,
+}
+
+impl Space {
+    fn free_bytes(&self, node: NodeId) -> u64 {
+        self.free.get(&node).map_or(u64::MAX, |&(_, bytes)| bytes)
+    }
+
+    /// The quarter is for deletions, and for writes that were let in before the last measurement.
+    fn reserve_bytes(&self) -> u64 {
+        MIN_RESERVE_BYTES + self.largest_bytes + self.largest_bytes / 4
+    }
+
+    /// How much more a node's disk may be given before its reserve is touched.
+    fn headroom_bytes(&self, node: NodeId) -> u64 {
+        let free = self.free_bytes(node).saturating_add(self.going_bytes);
+        free.saturating_sub(self.coming_bytes + self.reserve_bytes())
+    }
+
+    /// Whether compaction should start early, so that writes need not wait for it.
+    pub fn is_short(&self, node: NodeId) -> bool {
+        self.headroom_bytes(node) < self.reserve_bytes() + self.total_bytes / 4
+    }
+
+    pub fn is_at_reserve(&self, node: NodeId) -> bool {
+        self.headroom_bytes(node) == 0
+    }
+
+    pub fn has_room_for(&self, snapshot_bytes: u64, node: NodeId) -> bool {
+        self.free_bytes(node) >= room_for(snapshot_bytes)
+    }
+
+    /// How much a shard may be sent in requests that add data, if `needed` copies must take it.
+    fn room_bytes(&self, shard: &Shard, needed: usize) -> u64 {
+        let mut headrooms: SmallVec<[u64; 4]> =
+            nodes_of(shard).map(|node| self.headroom_bytes(node)).collect();
+        headrooms.sort_unstable();
+        match headrooms.iter().rev().nth(needed - 1) {
+            Some(0) => 0,
+            // A new value takes room in the log, and as much again in the reserve.
+            Some(bytes) if self.largest_bytes > SMALL_SHARD_BYTES => {
+                (bytes / 2).max(SMALL_REQUEST_BYTES)
+            }
+            _ => u64::MAX,
+        }
+    }
+}
+
+pub(super) fn nodes_of(shard: &Shard) -> impl Iterator<Item = NodeId> + Clone {
+    shard.writer.free_space().map(|(node, _)| node)
+}
+
+/// About the most that a snapshot of the shard would take.
+pub(super) fn snapshot_bytes(shard: &Shard) -> u64 {
+    let footprint = shard.writer.footprint();
+    (footprint.snapshot_bytes + footprint.log_bytes).min(shard.memory_bytes() as u64)
+}
+
+impl Worker {
+    pub(in crate::worker) fn review_space(&mut self, now: Time) {
+        let Some(view) = &self.view else { return };
+        let space = &mut self.space;
+        *space = Space { measure_at: space.measure_at, ..Space::default() };
+        for shard in self.shards.iter() {
+            let words = shard.writer.free_space().filter_map(|(node, word)| Some((node, word?)));
+            for (node, word) in words {
+                let newest = space.free.entry(node).or_insert(word);
+                *newest = word.max(*newest);
+            }
+            let bytes = snapshot_bytes(shard);
+            space.largest_bytes = space.largest_bytes.max(bytes);
+            space.total_bytes += bytes;
+            space.coming_bytes += shard.uncommitted_bytes() as u64;
+            space.going_bytes += shard.writer.pending_snapshot_bytes();
+        }
+        for shard in self.shards.iter_mut() {
+            shard.room_bytes = space.room_bytes(shard, view.settings.copies);
+            shard.full_since = (shard.room_bytes == 0).then(|| shard.full_since.unwrap_or(now));
+            if shard.room_bytes == 0 && now >= space.measure_at {
+                shard.writer.measure_room();
+                space.measure_at = now + MEASURE_EVERY;
+            }
+        }
+    }
+}

@@ -1,0 +1,201 @@
+//! One worker whose disk answers at once, and whose logs must be kept short and sound.
+
+use tidemark_log::Volume;
+
+use super::*;
+
+const STEP: Duration = Duration::from_millis(5);
+const KIB: usize = 1 << 10;
+const MIB: u64 = 1 << 20;
+
+/// It plays a coordinator that commits whatever may be.
+struct Bench {
+    rig: Rig,
+    disk: MemDisk,
+    disks: Vec<ShardDisk>,
+    now: Now,
+    serial: u64,
+}
+
+impl Bench {
+    fn new(shards: usize, tuning: Tuning) -> Bench {
+        let mut rig = Rig::serving(usize::MAX);
+        rig.worker = Worker::new(WorkerConfig { tuning, ..rig.worker.config }, Now::default());
+        rig.worker.tick(Now::default());
+        let Some(Action::Connect(coordinator, _)) = rig.worker.links().poll_action() else {
+            panic!("a worker first calls its coordinator")
+        };
+        (rig.coordinator, rig.visitor) = (coordinator, rig.worker.links().accept());
+        rig.worker.handle_event(Now::default(), Event::Accepted(rig.visitor, Trust::Peer));
+        rig.view = founded(rig.worker.config.member);
+        rig.view.layout.shards = vec![rig.view.layout.shards[0].clone(); shards];
+        (rig.view.settings.shards, rig.view.frontier) = (shards, Frontier::new(shards));
+        rig.tell(coordinator, Message::Lead(Revision(1)));
+        rig.announce();
+
+        let disk = MemDisk::new();
+        let disks = ShardId::all(shards).map(|shard| ShardDisk::new(disk.shard(shard))).collect();
+        let mut bench = Bench { rig, disk, disks, now: Now::default(), serial: 0 };
+        (0..3).for_each(|_| bench.step());
+        bench.rig.view.layout.shards.iter_mut().for_each(|it| it.phase = Phase::Serving);
+        bench.step();
+        let hello = Message::Hello { client: ClientId(1), cluster: None };
+        bench.tell(bench.rig.visitor, hello);
+        bench
+    }
+
+    fn tell(&mut self, link: Link, message: Message) {
+        self.rig.worker.handle_event(self.now, Event::Received(link, message.to_frame()));
+    }
+
+    fn step(&mut self) {
+        for _ in 0..5 {
+            self.now.time = self.now.time + STEP / 5;
+            self.rig.worker.tick(self.now);
+            while let Some(task) = self.rig.worker.poll_disk() {
+                let shard = task.shard;
+                for done in self.disks[shard.index()].run(vec![task]) {
+                    self.rig.worker.handle_disk(self.now, shard, done);
+                }
+            }
+        }
+        let Rig { worker, view, coordinator, .. } = &mut self.rig;
+        for shard in worker.shards.iter().filter(|it| it.writer.may_commit(it.writer.tip())) {
+            view.frontier.cut[shard.id] = Version(shard.versions.open().0 - 1);
+        }
+        view.revision.0 += 1;
+        worker.links().out(*coordinator).clear();
+        let (coordinator, feed) = (*coordinator, Feed::Whole(Box::new(view.clone())));
+        self.tell(coordinator, Message::Feed(feed));
+        let beat = Beat { number: 0, sent: self.now.time, is_urgent: false };
+        self.tell(coordinator, Message::Grant(beat));
+    }
+
+    fn wait(&mut self, seconds: u64) {
+        (0..seconds * 200).for_each(|_| self.step());
+    }
+
+    /// Sends a command until it runs, for up to two seconds. Says whether it did.
+    fn run(&mut self, shard: usize, words: &[&[u8]]) -> bool {
+        self.serial += 1;
+        let (template, mut commands, mut bytes) = (self.rig.request(1, "ping"), vec![], vec![]);
+        let Some(Ok(Frame::Request(template))) = Frames(&template).next() else { unreachable!() };
+        encode_command(&mut commands, words);
+        let (shard, serial) = (ShardId(shard as u16), self.serial);
+        Request { shard, serial, token: None, commands: &commands, ..template }.encode(&mut bytes);
+        (0..400).any(|_| {
+            let replies = self.rig.turn(self.now.time, std::slice::from_ref(&bytes));
+            let has_run = matches!(replies[0].0, Outcome::Ran(_));
+            if !has_run {
+                self.step();
+            }
+            has_run
+        })
+    }
+
+    fn set(&mut self, shard: usize, key: usize, bytes: usize) -> bool {
+        let value = vec![self.serial as u8; bytes];
+        self.run(shard, &[b"set", key.to_string().as_bytes(), &value])
+    }
+
+    fn files(&self, shard: usize) -> Vec<(String, u64)> {
+        let files = self.disk.shard(ShardId(shard as u16)).list().unwrap();
+        files.into_iter().map(|(name, stat)| (name, stat.size)).collect()
+    }
+
+    fn file_bytes(&self, shard: usize) -> u64 {
+        self.files(shard).iter().map(|(_, bytes)| bytes).sum()
+    }
+
+    fn is_all_committed(&self) -> bool {
+        self.rig.worker.shards.iter().all(|shard| shard.versions.oldest_uncommitted().is_none())
+    }
+}
+
+#[test]
+fn shards_that_are_always_due_for_their_effects_take_turns_at_compaction() {
+    const SHARDS: usize = 6;
+    let tuning = Tuning { max_log_effects: 1, min_log_bytes: u64::MAX, ..Tuning::default() };
+    let mut bench = Bench::new(SHARDS, tuning);
+    for turn in 0..1000 {
+        (0..SHARDS).for_each(|shard| assert!(bench.set(shard, turn % 4, 10)));
+        bench.step();
+    }
+    for shard in 0..SHARDS {
+        assert!(bench.file_bytes(shard) < 200 << 10, "shard {shard}: {:?}", bench.files(shard));
+    }
+}
+
+#[test]
+fn small_busy_shards_do_not_keep_a_large_one_from_being_compacted() {
+    let mut bench = Bench::new(5, Tuning { min_log_bytes: 50_000, ..Tuning::default() });
+    for turn in 0..2000 {
+        assert!(bench.set(0, turn % 128, 8 * KIB));
+        (1..5).for_each(|shard| assert!(bench.set(shard, 0, 8 * KIB)));
+        bench.step();
+        assert!(bench.file_bytes(0) < 6 * MIB, "{:?}", bench.files(0));
+    }
+}
+
+#[test]
+fn a_snapshot_outlasts_rollbacks_that_undo_nothing_in_its_shard() {
+    let mut bench = Bench::new(1, Tuning::default());
+    (0..128).for_each(|key| assert!(bench.set(0, key, 64 * KIB)));
+    (0..20).for_each(|_| bench.step());
+    for _ in 0..40 {
+        let frontier = &mut bench.rig.view.frontier;
+        let recovery = Recovery { cut: frontier.cut.clone(), at: bench.now.wall };
+        frontier.recoveries.insert(frontier.worldline, recovery.into());
+        frontier.worldline = frontier.worldline.next();
+        (0..20).for_each(|_| bench.step());
+    }
+    let files = bench.files(0);
+    assert!(files[0].0.ends_with(".snap"), "{files:?}");
+}
+
+#[test]
+fn overwrites_never_fill_a_disk_that_holds_the_data_and_a_snapshot() {
+    for (shards, disk_bytes) in [(16, 13 * MIB), (4, 16 * MIB), (1, 24 * MIB)] {
+        let mut bench = Bench::new(shards, Tuning::default());
+        bench.disk.set_capacity(Some(disk_bytes));
+        for turn in 0..1500 {
+            assert!(bench.set(turn % shards, turn % 256, 32 * KIB), "{shards} shards, turn {turn}");
+            bench.step();
+        }
+        bench.wait(1);
+        assert!(bench.is_all_committed());
+    }
+}
+
+#[test]
+fn a_disk_that_the_data_has_filled_takes_deletions_and_then_writes_again() {
+    for (shards, value_bytes) in [(1, 32 * KIB), (8, 32 * KIB), (2, 2048 * KIB)] {
+        let mut bench = Bench::new(shards, Tuning::default());
+        bench.disk.set_capacity(Some(24 * MIB));
+        let is_taken = |&key: &usize| {
+            (0..1 + value_bytes / (64 * KIB)).for_each(|_| bench.step());
+            bench.set(key % shards, key, value_bytes)
+        };
+        let keys = (0..).take_while(is_taken).count();
+        assert!(keys * value_bytes >= 8 << 20 && bench.is_all_committed(), "{keys} keys");
+        for key in 0..keys / 2 {
+            assert!(bench.run(key % shards, &[b"del", key.to_string().as_bytes()]));
+        }
+        assert!(bench.set(0, 0, value_bytes));
+        bench.wait(1);
+        assert!(bench.is_all_committed());
+    }
+}
+
+#[test]
+fn the_scrub_reads_half_a_megabyte_a_second_however_unevenly_the_shards_are_filled() {
+    let mut bench = Bench::new(16, Tuning::default());
+    (0..128).for_each(|key| assert!(bench.set(0, key, 64 * KIB)));
+    bench.wait(3);
+    for seed in 0..3 {
+        let before = bench.files(0);
+        assert!(bench.disk.break_sector(seed, |dir, _| dir == "shard-0"));
+        bench.wait(30);
+        assert_ne!(bench.files(0), before, "seed {seed}");
+    }
+}
