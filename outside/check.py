@@ -194,7 +194,7 @@ class Replay:
         self.checker, self.name, self.is_token = checker, name, session["kind"] == "token"
         self.operations, self.live, self.unknown = {}, [], []
         self.committed, self.told, self.refused, self.worldline = 0, None, False, 0
-        self.owed_to_backup, self.halted_by, self.strays = Counter(), None, set()
+        self.owed_to_backup, self.halted_by = Counter(), None
         for self.exchange in session["log"]:
             self.step(self.exchange)
             for began, _ in checker.history["backups"]:
@@ -212,8 +212,6 @@ class Replay:
         verb, reply, error = exchange.verb, exchange.reply, code(exchange.reply)
         if verb in ("REPEAT", "STRAY"):
             self.checker.counts["DO repeated"] += 1
-            if verb == "STRAY":
-                self.strays.add(exchange.name)
             return
         self.checker.counts[f"{verb} {error or ('silence' if reply == SILENCE else 'answered')}"] += 1
         if self.is_token and verb == "DO" and error == "TRYAGAIN":
@@ -297,10 +295,6 @@ class Replay:
         issued = self.live + self.unknown
         present = {operation for operation in self.operations.values() if self.checker.is_present(operation)}
         for operation in present.difference(issued):
-            if operation.name in self.strays and operation.replies:
-                # The documented exception: the repeat was lost in a rollback, and then the first attempt arrived.
-                self.checker.counts["late first attempts that ran"] += 1
-                continue
             promise = TOLD if operation.replies else PROTOCOL
             self.require(False, promise, f"{operation.name} was called lost or not executed, but survived")
         last_write = max((n for n, operation in enumerate(issued, 1) if operation in present), default=0)

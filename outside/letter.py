@@ -223,9 +223,10 @@ def without_a_coordinator_nothing_wrong_is_said(cluster):
 def oom_halts_a_connections_own_session(cluster):
     c, own = cluster.connect(), cluster.connect()
     token = c.call("SESSION", "NEW")
-    while isinstance(reply := c.call("SESSION", "DO", token, "RPUSH", A, "x" * 100_000), list):
-        token = reply[0]
-    same((code(reply), info(c, token)["issued"]), ("OOM", c.call("LLEN", A)))
+    reply = None
+    while not code(reply):
+        token, reply = c.call("SESSION", "DO", token, "RPUSH", A, "x" * 100_000)
+    same((code(reply), info(c, token)["issued"]), ("OOM", c.call("LLEN", A) + 1))
     own.send(("RPUSH", A, "x"), ("DEL", A))
     same((code(own.read()), code(own.read()), c.call("EXISTS", A)), ("OOM", "HALTED", 1))
     same([code(own.call("SESSION", "WAIT", 0)), own.call("SESSION", "RESET"), own.call("DEL", A)], ["HALTED", "OK", 1])

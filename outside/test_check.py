@@ -384,9 +384,9 @@ class DoctoredPools(unittest.TestCase):
         self.lists["c"] = ["ann1"]
         self.breaks(check.TOLD)
 
-    def test_only_a_first_attempt_that_was_held_up_may_do_that(self):
+    def test_a_first_attempt_that_was_held_up_may_not_do_that_either(self):
         self.lists["c"], self.ann[1] = ["ann1"], self.ann[1]._replace(verb="STRAY")
-        self.assertEqual(self.broken(), set())
+        self.breaks(check.TOLD)
 
     def test_a_tokens_write_told_to_try_again(self):
         self.ann.append(push("c", "ann2", 5, Error("TRYAGAIN")))

@@ -62,7 +62,7 @@ fn coordinator() -> Coordinator {
         settings: Settings { shards: SHARDS, copies: 1, max_loss, session_ttl, lease },
         founders: vec![1],
         latecomers: Vec::new(),
-is_store_shared: false,
+        is_store_shared: false,
         evict_stalled_after: None,
         balance_above: None,
         min_checkpoint: Duration::ZERO,
@@ -95,7 +95,12 @@ impl Cluster {
         let mut cluster = Cluster {
             now: START,
             worker: worker(),
-            gateway: Gateway::new(GatewayConfig { op_timeout, password: None, ports: Ports::above(6379), first_client_id: 1 }),
+            gateway: Gateway::new(GatewayConfig {
+                op_timeout,
+                password: None,
+                ports: Ports::above(6379),
+                first_client_id: 1,
+            }),
             coordinator: coordinator(),
             store: Contents::default(),
             core: Core::new(CLIENT_ID, vec![address(Process::Worker)]),

@@ -45,7 +45,11 @@ fn encode(fields: Fields, lines: &[u8], out: &mut Vec<u8>) {
         attempt: [Attempt::First, Attempt::Again, Attempt::Retry][usize::from(attempt % 3)],
         asks_last_change: attempt >= 128,
         versions_waited: 0,
-        token: token.map(|(id, number)| TokenClaim { session: SessionId(id.into()), number }),
+        token: token.map(|(id, number)| TokenClaim {
+            session: SessionId(id.into()),
+            number,
+            made_in: WorldLine(1),
+        }),
         commands: &commands,
     };
     request.encode(out);

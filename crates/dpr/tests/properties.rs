@@ -98,8 +98,11 @@ impl Shard {
             }
             Change::Sweep => {
                 let (now, stamp) = (Time(0) + Duration::from_secs(open.0), Stamp(open.0));
-                let retention = Duration::from_secs(10);
-                self.receipts.sweep(Sweep { now, stamp, retention, is_short_of_memory: false }, 4);
+                let (retention, tombstones) = (Duration::from_secs(10), Default::default());
+                self.receipts.sweep(
+                    Sweep { now, stamp, retention, is_short_of_memory: false, tombstones },
+                    4,
+                );
             }
         }
     }
@@ -129,7 +132,9 @@ fn contents(receipts: &Receipts) -> (Vec<Vec<u8>>, Stamp) {
     loop {
         let mut bytes = Vec::new();
         let is_done = receipts.snapshot_step(&mut cursor, &mut bytes, 0);
-        let ((_, horizon), entry) = postcard::take_from_bytes::<(u8, Stamp)>(&bytes).unwrap();
+        // The forgotten and the closed stamps come next.
+        type Head = (u8, Stamp, (u8, Stamp), (u8, [Stamp; 2]));
+        let ((_, horizon, ..), entry) = postcard::take_from_bytes::<Head>(&bytes).unwrap();
         entries.extend((entry.first() == Some(&SESSION_ENTRY)).then(|| entry.to_vec()));
         if is_done {
             entries.sort();

@@ -60,8 +60,8 @@ impl Shard {
         let (end, is_short_of_memory) = (self.now + span, self.is_short_of_memory);
         while self.now < end {
             self.now = self.now + SECOND;
-            let (now, stamp) = (self.now, self.frontier.stamp());
-            let sweep = Sweep { now, stamp, retention: RETENTION, is_short_of_memory };
+            let (now, stamp, tombstones) = (self.now, self.frontier.stamp(), Default::default());
+            let sweep = Sweep { now, stamp, retention: RETENTION, is_short_of_memory, tombstones };
             while self.receipts.sweep(sweep, 128) {}
             self.commit();
         }
@@ -236,4 +236,59 @@ fn a_horizon_that_the_first_release_took_from_a_clock_far_ahead_refuses_only_its
     let stamp = Stamp::of_first_release(WallTime(1_800_000_000_000));
     assert_eq!(shard.check(Claim { stamp, ..shard.claim(session(1), 1) }), Verdict::Stale);
     shard.write(session(1), 1, b"ok");
+}
+
+#[test]
+fn a_token_that_is_no_newer_than_a_dropped_tombstone_is_doubted_through_restarts() {
+    let mut shard = Shard::new();
+    let debit = shard.write(session(1), 1, b"70");
+    shard.release(debit);
+    shard.write(session(2), 1, b"ok");
+    assert!(!shard.receipts.may_have_forgotten(SessionId(3), debit.stamp));
+    shard.is_short_of_memory = true;
+    shard.idle(MIN_TOMBSTONE_LIFE + 2 * SECOND);
+    for _ in 0..2 {
+        shard.restart();
+        assert!(shard.receipts.may_have_forgotten(SessionId(1), debit.stamp));
+        assert!(!shard.receipts.may_have_forgotten(SessionId(2), debit.stamp), "it has a receipt");
+        assert!(!shard.receipts.may_have_forgotten(SessionId(1), shard.frontier.stamp()));
+        shard.idle(SECOND);
+        shard.compact();
+    }
+}
+
+#[test]
+fn a_closed_stamp_outlives_a_rollback_and_is_logged_with_each_refusal() {
+    let (mut shard, stamp) = (Shard::new(), Stamp(9));
+    shard.receipts.close(stamp, true);
+    let undo = shard.receipts.seal(&mut Vec::new());
+    shard.receipts.undo(undo);
+    assert!(shard.receipts.is_closed(stamp, true));
+    shard.receipts.close(Stamp(8), true);
+    let (mut notes, mut from_tail) = (Vec::new(), Shard::new());
+    shard.receipts.note_closed(&mut notes);
+    Receipts::log_notes(&notes, shard.open(), &mut from_tail.log).unwrap();
+    for mut shard in [shard, from_tail] {
+        for _ in 0..2 {
+            shard.restart();
+            assert!(shard.receipts.is_closed(stamp, true));
+            assert!(!shard.receipts.is_closed(Stamp(10), true));
+            assert!(!shard.receipts.is_closed(stamp, false), "a deletion was not refused");
+            shard.compact();
+        }
+    }
+}
+
+#[test]
+fn a_shard_that_cannot_remember_whose_writes_it_undid_suspects_every_older_token() {
+    let bystander = SessionId(0);
+    for (sessions, suspects_all) in [(100, false), (100_000, true)] {
+        let (mut shard, mut losses) = (Shard::new(), Losses::since(WorldLine(2)));
+        (1..=sessions).for_each(|id| _ = shard.write(session(id), 1, b"ok"));
+        losses.note(&shard.commit(), WorldLine(3));
+        assert!((1..=sessions).all(|id| losses.may_include(SessionId(id), WorldLine(2))));
+        assert!(!losses.may_include(SessionId(1), WorldLine(3)));
+        assert!(losses.may_include(bystander, WorldLine(1)));
+        assert_eq!(losses.may_include(bystander, WorldLine(2)), suspects_all);
+    }
 }

@@ -73,6 +73,8 @@ pub struct TokenClaim {
     pub session: SessionId,
     /// The number of the request's first operation.
     pub number: u64,
+    /// The token's own world-line. The request's is later if the session has slept through a rollback.
+    pub made_in: WorldLine,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -97,9 +99,16 @@ pub enum Outcome {
     /// Not now, though the shard serves others: this request is long, and long ones have had their
     /// share of the worker's time.
     Deferred,
+    /// It says nothing of any other attempt.
     OutOfMemory,
+    /// Out of memory for good: the request's slot records that, so no attempt at it will ever run.
+    Refused,
+    /// The shard cannot tell whether this is a late attempt at a write that has run, or that was
+    /// told lost. Only a retry runs it.
+    Doubted,
     /// The caller has moved past this request, or it is too old to be told from one that ran.
     Stale,
+    /// No attempt at it will ever run.
     Invalid,
 }
 
@@ -131,6 +140,7 @@ struct RequestHead {
 struct ClaimTail {
     session: U128,
     number: U64,
+    made_in: U32,
 }
 
 impl<'a> Request<'a> {
@@ -156,8 +166,9 @@ impl<'a> Request<'a> {
         out.extend_from_slice(
             RequestHead { head, after_shard, stamp: self.stamp.0.into() }.as_bytes(),
         );
-        if let Some(TokenClaim { session, number }) = self.token {
-            let tail = ClaimTail { session: session.0.into(), number: number.into() };
+        if let Some(TokenClaim { session, number, made_in }) = self.token {
+            let (session, made_in) = (session.0.into(), made_in.0.into());
+            let tail = ClaimTail { session, number: number.into(), made_in };
             out.extend_from_slice(tail.as_bytes());
         }
         out.extend_from_slice(self.commands);
@@ -170,8 +181,9 @@ impl<'a> Request<'a> {
         let mut token = None;
         if head.kind == TOKEN_REQUEST {
             let (tail, rest) = ClaimTail::ref_from_prefix(commands).ok()?;
-            let session = SessionId(tail.session.get());
-            (token, commands) = (Some(TokenClaim { session, number: tail.number.get() }), rest);
+            let (session, made_in) = (SessionId(tail.session.get()), WorldLine(tail.made_in.get()));
+            let claim = TokenClaim { session, number: tail.number.get(), made_in };
+            (token, commands) = (Some(claim), rest);
         }
         let after =
             Edge { shard: ShardId(after_shard.get()), version: Version(head.version.get()) };
@@ -203,6 +215,8 @@ impl<'a> Request<'a> {
             Outcome::Stale => (3, 0),
             Outcome::Invalid => (4, 0),
             Outcome::Deferred => (5, 0),
+            Outcome::Refused => (6, 0),
+            Outcome::Doubted => (7, 0),
         };
         let head = Head {
             length: length_since(start, out).into(),
@@ -229,6 +243,8 @@ impl<'a> Reply<'a> {
             3 => Outcome::Stale,
             4 => Outcome::Invalid,
             5 => Outcome::Deferred,
+            6 => Outcome::Refused,
+            7 => Outcome::Doubted,
             _ => return None,
         };
         Some(Reply {

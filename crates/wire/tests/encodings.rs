@@ -31,10 +31,10 @@ prop_compose! {
         after in option::of(edge()),
         attempt in select(&[Attempt::First, Attempt::Again, Attempt::Retry][..]),
         (asks_last_change, versions_waited) in (any::<bool>(), 0..=Request::MAX_VERSIONS_WAITED),
-        claim in option::of(any::<(u128, u64)>()),
+        claim in option::of(any::<(u128, u64, u32)>()),
         commands in vec(any::<u8>(), 0..80),
     ) -> Request<'static> {
-        let token = claim.map(|(id, number)| TokenClaim { session: SessionId(id), number });
+        let token = claim.map(|(id, number, made_in)| TokenClaim { session: SessionId(id), number, made_in: WorldLine(made_in) });
         let (worldline, shard, stamp) = (WorldLine(worldline), ShardId(shard), Stamp(stamp));
         let commands = commands.leak();
         Request { worldline, shard, slot, serial, after, stamp, attempt, asks_last_change, versions_waited, token, commands }
@@ -42,9 +42,15 @@ prop_compose! {
 }
 
 fn outcome() -> impl Strategy<Value = Outcome> {
-    let refusals =
-        &[Outcome::Busy, Outcome::Deferred, Outcome::OutOfMemory, Outcome::Stale, Outcome::Invalid]
-            [..];
+    let refusals = &[
+        Outcome::Busy,
+        Outcome::Deferred,
+        Outcome::OutOfMemory,
+        Outcome::Refused,
+        Outcome::Doubted,
+        Outcome::Stale,
+        Outcome::Invalid,
+    ][..];
     prop_oneof![select(refusals), any::<u64>().prop_map(|version| Outcome::Ran(Version(version)))]
 }
 

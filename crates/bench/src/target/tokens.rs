@@ -15,7 +15,7 @@ use mio::{Events, Interest, Poll};
 use smallvec::SmallVec;
 use tidemark_client::{Answer, Failure, Replies};
 use tidemark_dpr::{Rollback, ShardId, WorldLine};
-use tidemark_store::reply::Item;
+use tidemark_store::reply::{Item, Reader};
 use tidemark_store::{Command, Reply};
 
 use super::resp::{self, Blocking};
@@ -306,7 +306,11 @@ impl<T> TokenLink<T> {
                 newest.clear();
                 newest.extend_from_slice(token);
                 history.issued += 1;
-                Ok(Answer { at: None, replies: Replies::from_slice(&self.reply) })
+                match Reader::new(&self.reply).next() {
+                    // It has taken a number, and has changed nothing.
+                    Ok(Item::Error(error)) if error.starts_with("OOM") => Err(Failure::OutOfMemory),
+                    _ => Ok(Answer { at: None, replies: Replies::from_slice(&self.reply) }),
+                }
             }
             (Verb::Wait, Item::Int(committed), _) if committed as u64 == history.issued => {
                 history.committed = history.issued;
@@ -315,9 +319,6 @@ impl<T> TokenLink<T> {
             (Verb::Ack(rollback), Item::Bulk(token), _) => {
                 *newest = Token::from_slice(token);
                 Err(Failure::Lost(rollback))
-            }
-            (Verb::Do, Item::Error(error), _) if error.starts_with("OOM") => {
-                Err(Failure::OutOfMemory)
             }
             _ => {
                 let command = connection.commands.split_to(call.command_bytes);

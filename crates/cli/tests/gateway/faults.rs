@@ -210,7 +210,7 @@ fn at_the_memory_limit_a_write_gets_oom_and_halts_only_its_own_session() {
     assert_starts(refusal, "-OOM");
     assert_starts(own.call("DEL 0"), "-HALTED");
     let mut token = pooled.call("SESSION NEW");
-    assert_starts(pooled.with_token("DO", &mut token, "SET more 1"), "top-level -OOM");
-    assert_starts(pooled.with_token("RETRY", &mut token, "SET more 1"), "top-level -INDOUBT");
+    assert_starts(pooled.with_token("DO", &mut token, "SET more 1"), "-OOM");
+    assert_starts(pooled.with_token("RETRY", &mut token, "SET more 1"), "-OOM");
     assert_eq!(pooled.call("STRLEN 0; DEL 0"), ":500000; :1");
 }

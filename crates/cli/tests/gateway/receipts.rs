@@ -19,8 +19,8 @@ fn a_cluster_that_is_full_of_receipts_recovers_by_itself_through_a_restart() {
         pooled.with_token("DO", &mut token, command)
     };
     once(&format!("SETRANGE text {MIB} x"));
-    let refusal = (0..20).map(|_| once("GETEX text")).find(|it| it.starts_with("top-level"));
-    assert_starts(refusal.expect("receipts are not counted"), "top-level -OOM");
+    let refusal = (0..20).map(|_| once("GETEX text")).find(|it| it.contains("-OOM"));
+    assert_starts(refusal.expect("receipts are not counted"), "-OOM");
     assert_eq!(pooled.call("DEL text"), ":1");
     cluster.stop();
     cluster.start(FLAGS);

@@ -1,7 +1,7 @@
 //! What is asked of a [`Core`](super::Core), and what comes back.
 
 use smallvec::SmallVec;
-use tidemark_dpr::{Edge, Rollback, Session, ShardId, Stamp, Time};
+use tidemark_dpr::{Edge, Rollback, Session, ShardId, Stamp, Time, WorldLine};
 
 /// A run of operations for one shard, executed together or not at all.
 #[derive(Clone, Copy, Debug)]
@@ -24,8 +24,9 @@ pub enum Mode {
     /// Nobody's: the commands only read, and the session does not count them. The answer names the
     /// version that last changed what they saw, or none if that is known to be committed.
     Read,
-    /// The session's, so that any gateway can repeat it. The stamp is the token's.
-    Token { stamp: Stamp },
+    /// The session's, so that any gateway can repeat it. The stamp is the token's, and so is the
+    /// world-line, from before the session caught up with any view.
+    Token { stamp: Stamp, made_in: WorldLine },
     /// As `Token`, for a request that someone may have sent before. It completes only once it is
     /// committed.
     Retry { stamp: Stamp },
@@ -62,8 +63,8 @@ pub enum Failure {
     /// The deadline passed. The request never ran and never will, or the wait was not over.
     #[error("the cluster could not serve it in time; it did not run")]
     NotRun,
-    /// The deadline passed, and the request may have run or may yet. A token session can go on by
-    /// way of [`Mode::Retry`]. A native one must not be used again.
+    /// The deadline passed or the shard cannot tell, and the request may have run or may yet. A token
+    /// session can go on by way of [`Mode::Retry`]. A native one must not be used again.
     #[error("the cluster did not answer in time; it may or may not have run")]
     InDoubt,
     #[error("the shard is at its memory limit; it did not run")]

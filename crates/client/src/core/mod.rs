@@ -177,10 +177,10 @@ impl<T> Core<T> {
             let key = self.admit(now.time, session, Goal::Decide, &[], None, tag);
             return self.completions.push_back((key, Err(Failure::Invalid(why))));
         }
-        let (kind, stamp) = match mode {
-            Mode::Native | Mode::Read => (Kind::Native, Stamp::default()),
-            Mode::Token { stamp } => (Kind::Token, stamp),
-            Mode::Retry { stamp } => (Kind::Retry, stamp),
+        let (kind, stamp, made_in) = match mode {
+            Mode::Native | Mode::Read => (Kind::Native, Stamp::default(), session.worldline()),
+            Mode::Token { stamp, made_in } => (Kind::Token, stamp, made_in),
+            Mode::Retry { stamp } => (Kind::Retry, stamp, session.worldline()),
         };
         // A retry's reply waits for its commit, so it would say nothing about replies.
         let is_timed = kind != Kind::Retry && self.meter.picks();
@@ -195,6 +195,7 @@ impl<T> Core<T> {
             waits_since: None,
             was_deferred: false,
             stamp,
+            made_in,
             ticket,
             unanswered_in,
             held,

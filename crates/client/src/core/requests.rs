@@ -1,7 +1,8 @@
 //! A request's life: whether it may be sent, what its reply means, and what silence means.
 //!
 //! A request is *doubtful* once any attempt at it has gone unanswered. From then on only a reply
-//! that says it ran, or a rollback that says it is lost, settles it. It is never called "not run".
+//! that says it ran, a refusal that the shard has recorded, or a rollback that says it is lost,
+//! settles it.
 
 use std::time::Duration;
 
@@ -128,7 +129,11 @@ impl<T> Core<T> {
             assert!(!is_native || attempt == Attempt::First, "a new serial would run it twice");
             lane.take_ticket(key)
         });
-        let claim = TokenClaim { session: session.id(), number: session.issued() + 1 };
+        let claim = TokenClaim {
+            session: session.id(),
+            number: session.issued() + 1,
+            made_in: run.made_in,
+        };
         let waited = |since| self.subscription.cut_bits(run.shard).wrapping_sub(since);
         let waited = run.waits_since.map_or(0, waited).min(Request::MAX_VERSIONS_WAITED.into());
         let request = Request {
@@ -164,12 +169,11 @@ impl<T> Core<T> {
             return;
         }
         lane.in_flight -= 1;
-        // A full shard says nothing of an earlier attempt, which may have run or may yet.
-        let is_full =
-            outcome == Outcome::OutOfMemory && !planted("believe OOM of a doubtful request");
+        // This answers the first attempt, and says nothing of a later one on the same link.
+        let is_unsure = outcome == Outcome::OutOfMemory && run.is_doubtful();
         // A client that has slept for long stamps a request by an old view, until it has a new one.
         let is_behind = outcome == Outcome::Stale && run.kind == Kind::Native && !run.is_doubtful();
-        let waits_alone = outcome == Outcome::Deferred || (is_full && run.is_doubtful());
+        let waits_alone = outcome == Outcome::Deferred || is_unsure;
         // A receipt in a slot's name can be found only through that slot.
         if waits_alone && !(run.kind == Kind::Native && run.is_doubtful()) {
             return self.defer(now, shard, key);
@@ -206,8 +210,10 @@ impl<T> Core<T> {
             }
             Outcome::Stale if run.kind == Kind::Native => self.complete(key, Err(Failure::InDoubt)),
             Outcome::Stale => self.complete(key, Err(Failure::Stale)),
-            Outcome::OutOfMemory => self.complete(key, Err(Failure::OutOfMemory)),
-            // Every attempt carries the same commands, so none of them can have run.
+            Outcome::Doubted => self.complete(key, Err(Failure::InDoubt)),
+            Outcome::OutOfMemory | Outcome::Refused => {
+                self.complete(key, Err(Failure::OutOfMemory))
+            }
             Outcome::Invalid => {
                 self.complete(key, Err(Failure::Invalid(String::from_utf8_lossy(body).into())));
             }
@@ -221,7 +227,7 @@ impl<T> Core<T> {
     }
 
     /// A request that the shard cannot take, though it serves others, waits outside its lane. So no
-    /// crowd of long requests, or of retries at the memory limit, holds up the rest.
+    /// crowd of long requests holds up the rest.
     #[cold]
     fn defer(&mut self, now: Time, shard: ShardId, key: Key) {
         self.table[key].run().was_deferred = true;

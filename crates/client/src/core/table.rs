@@ -52,6 +52,8 @@ pub struct Run {
     /// The low bits of its shard's cut when it first had to wait in its lane.
     pub waits_since: Option<u16>,
     pub stamp: Stamp,
+    /// The world-line of the token, for [`Kind::Token`].
+    pub made_in: WorldLine,
     pub ticket: Option<Ticket>,
     /// The latest world-line in which an attempt of ours went unanswered.
     pub unanswered_in: Option<WorldLine>,
@@ -104,7 +106,7 @@ pub enum Until {
     Decided,
     Committed(ShardId, Version),
     Confirmed(u64),
-    /// Its turn among the requests that this shard had no time or no memory for.
+    /// Its turn among the requests that this shard had no time for.
     Turn(ShardId),
 }
 

@@ -143,6 +143,14 @@ fn a_doubtful_request_is_never_reported_as_not_run() {
 }
 
 #[test]
+fn a_refusal_that_the_shard_has_recorded_ends_a_doubtful_request() {
+    let mut script = Script::new();
+    let (_, second) = doubtful(&mut script, 100);
+    script.answer(second, Outcome::Refused);
+    assert_eq!(script.failure(), Failure::OutOfMemory);
+}
+
+#[test]
 fn a_request_whose_every_attempt_was_refused_did_not_run() {
     let mut script = Script::new();
     script.start(0, Mode::Native, script.in_ms(1));

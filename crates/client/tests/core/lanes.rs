@@ -29,7 +29,12 @@ fn requests_beyond_the_slots_wait_in_order_and_a_reused_slot_has_a_higher_serial
     let mut script = Script::new();
     let ids: Vec<_> = (0..1030).map(SessionId).collect();
     for &id in &ids {
-        script.submit_as(tidemark_dpr::Session::new(id), 0, Mode::Token { stamp: Stamp(9) }, None);
+        script.submit_as(
+            tidemark_dpr::Session::new(id),
+            0,
+            Mode::Token { stamp: Stamp(9), made_in: WorldLine(1) },
+            None,
+        );
     }
     let first = script.sent();
     assert_eq!(first.len(), 1024);
@@ -41,7 +46,7 @@ fn requests_beyond_the_slots_wait_in_order_and_a_reused_slot_has_a_higher_serial
     assert_eq!(later.len(), 6);
     for ((earlier, later), &session) in first[100..].iter().zip(later).zip(&ids[1024..]) {
         let next = later.request;
-        assert_eq!(next.token, Some(TokenClaim { session, number: 1 }));
+        assert_eq!(next.token, Some(TokenClaim { session, number: 1, made_in: WorldLine(1) }));
         assert_eq!((next.slot, next.stamp), (earlier.request.slot, Stamp(9)));
         assert!(next.serial > earlier.request.serial);
     }

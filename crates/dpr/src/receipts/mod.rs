@@ -8,7 +8,13 @@
 //!
 //! A receipt that nothing has replaced or released expires by its [`Stamp`], a while after its
 //! token would have. No wall clock is involved.
+//!
+//! A token's write that has no receipt is not always new. Its tombstone may have been dropped, or it
+//! may have been undone by a rollback ([`Losses`]). Such a write is *doubted*: it runs only as a
+//! retry, which nobody but a live caller sends. And a write that is refused needs a receipt too, or
+//! its stamp must be [closed](Receipts::close), so that no other attempt at it runs later.
 
+mod losses;
 mod notes;
 mod replies;
 mod sessions;
@@ -24,15 +30,16 @@ use indexmap::IndexMap;
 use postcard::fixint;
 use serde::{Deserialize, Serialize};
 
+pub use self::losses::Losses;
 pub use self::replies::LARGE_REPLIES_BYTES;
 use self::sessions::{Changes, Receipt, Sessions};
 pub use self::slots::MAX_SLOTS;
 use self::slots::{Filled, Slot, Slots};
 pub use self::stamps::Stamp;
 use self::stamps::{Ages, Uptime};
-pub use self::tombstones::MIN_TOMBSTONE_LIFE;
 use self::tombstones::Tombstone;
-use crate::probe::reached;
+pub use self::tombstones::{MIN_TOMBSTONE_LIFE, TombstoneLimits};
+use crate::probe::{planted, reached};
 use crate::{ClientId, SessionId, Time, Version};
 
 /// A table with no more places than this is not worth shrinking.
@@ -122,8 +129,9 @@ pub struct Sweep {
     pub stamp: Stamp,
     /// How long after its stamp was current a receipt is kept.
     pub retention: Duration,
-    /// Whether to keep no more tombstones than were promised.
+    /// Whether to keep no tombstone for longer than its least life.
     pub is_short_of_memory: bool,
+    pub tombstones: TombstoneLimits,
 }
 
 /// How many entries remain. A walk goes from the end of a table to its start, because a removal
@@ -156,6 +164,8 @@ enum Entry<S = Slot, R = Receipt, A = Ages> {
     Ages(A),
     /// When the releases that follow were made.
     Uptime(Uptime),
+    Forgotten(Stamp),
+    Closed([Stamp; 2]),
 }
 
 struct Journal<'a>(&'a mut Vec<u8>);
@@ -205,6 +215,13 @@ pub struct Receipts {
     /// The newest stamp of any receipt that has expired. Refusing unknown requests up to it makes
     /// expiry safe, however early it comes.
     horizon: Stamp,
+    /// The newest stamp of any tombstone that has been dropped before it expired. It is never undone.
+    forgotten: Stamp,
+    /// Every new write by a token with this stamp or an older one is refused. It is never undone.
+    /// Writes that may grow the data have their own, the second, so that they keep out no deletion.
+    closed: [Stamp; 2],
+    /// Whether the open version must log those two.
+    logs_stamps: bool,
     ages: Ages,
     /// How far the search for expired receipts has got, among sessions and among clients.
     sweep: (Walk, Walk),
@@ -234,7 +251,10 @@ impl Receipts {
 
     /// Whether anything has changed since the last [`seal`](Self::seal).
     pub fn is_changed(&self) -> bool {
-        !self.sessions.changes.is_empty() || !self.slots.changed.is_empty() || self.ages.is_changed
+        !self.sessions.changes.is_empty()
+            || !self.slots.changed.is_empty()
+            || self.ages.is_changed
+            || self.logs_stamps
     }
 
     /// Starts to fetch what checking a write in this slot will touch.
@@ -264,6 +284,28 @@ impl Receipts {
             Caller::Session(id) => self.sessions.check(id, claim, open),
         };
         known.unwrap_or(if claim.stamp <= self.horizon { Verdict::Stale } else { Verdict::New })
+    }
+
+    /// Whether a token's write that [`check`](Self::check) calls new may have run all the same, and
+    /// left a tombstone that has been dropped since.
+    #[inline]
+    pub fn may_have_forgotten(&self, session: SessionId, stamp: Stamp) -> bool {
+        stamp <= self.forgotten
+            && !self.sessions.receipts.contains_key(&session)
+            && !planted("trust a token from before a dropped tombstone")
+    }
+
+    /// Whether a token's new write must be refused, since another attempt at it may have been.
+    #[inline]
+    pub fn is_closed(&self, stamp: Stamp, may_grow: bool) -> bool {
+        stamp <= self.closed[usize::from(may_grow)] && !planted("run a write whose stamp is closed")
+    }
+
+    /// Makes a token's refusal final without a receipt. The open version logs that even if the stamp
+    /// was closed already, since the version that closed it may have been rolled back.
+    pub fn close(&mut self, stamp: Stamp, may_grow: bool) {
+        let closed = &mut self.closed[usize::from(may_grow)];
+        (*closed, self.logs_stamps) = (stamp.max(*closed), true);
     }
 
     /// Remembers that a request ran in the open version. Failed commands count too: a retried
@@ -326,7 +368,9 @@ impl Receipts {
                 slots.expire(index);
             }
         }
-        sessions.tombstones.trim(uptime, by.is_short_of_memory, expires);
+        if let Some(newest) = sessions.tombstones.trim(uptime, by, expires) {
+            (self.forgotten, self.logs_stamps) = (self.forgotten.max(newest), true);
+        }
         !self.is_swept()
     }
 
@@ -344,7 +388,15 @@ impl Receipts {
                 false => Entry::Uptime(self.ages.uptime),
             });
         }
+        if std::mem::take(&mut self.logs_stamps) {
+            self.write_stamps(&mut journal);
+        }
         ReceiptsUndo(self.sessions.seal(&mut journal), self.slots.seal(&mut journal))
+    }
+
+    fn write_stamps(&self, journal: &mut Journal) {
+        journal.write(Entry::Forgotten(self.forgotten));
+        journal.write(Entry::Closed(self.closed));
     }
 
     pub fn undo(&mut self, ReceiptsUndo(changes, filled): ReceiptsUndo) {
@@ -362,6 +414,8 @@ impl Receipts {
     ) -> bool {
         let (limit, mut journal) = (out.len() + bytes, Journal(out));
         journal.write(Entry::Horizon(self.horizon));
+        // In every step, since a generation may be dropped before its turn comes.
+        self.write_stamps(&mut journal);
         let Sessions { receipts, tombstones, .. } = &self.sessions;
         let (generation, end) = cursor.generations.get_or_insert(tombstones.generations());
         let clients = &self.slots.clients;
@@ -397,6 +451,10 @@ impl Receipts {
             (entry, bytes) = postcard::take_from_bytes(bytes).map_err(|_| CorruptReceipts)?;
             match entry {
                 Entry::Horizon(horizon) => self.horizon = self.horizon.max(horizon),
+                Entry::Forgotten(stamp) => self.forgotten = self.forgotten.max(stamp),
+                Entry::Closed(stamps) => {
+                    self.closed = [0, 1].map(|n| self.closed[n].max(stamps[n]))
+                }
                 Entry::Session(id, receipt) => self.sessions.put(id, receipt),
                 Entry::Client(id, stamp) => {
                     client = Some(self.slots.put_client(ClientId(id), stamp))
@@ -432,6 +490,7 @@ impl Hash for Receipts {
         self.slots.clients.iter().collect::<BTreeMap<_, _>>().hash(state);
         (&self.sessions.tombstones, &self.sessions.changes, &self.slots.changed).hash(state);
         (self.horizon, &self.ages, self.sweep).hash(state);
+        (self.forgotten, self.closed, self.logs_stamps).hash(state);
     }
 }
 

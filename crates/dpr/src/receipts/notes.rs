@@ -3,13 +3,15 @@
 //!
 //! ```text
 //! slot    = 0 u8 | length u32 | client u128 | slot u16 | serial u64 | stamp u64 | replies
-//! session = 1 u8 | length u32 | its entry, as in the log
+//! session = 1 u8 | length u32 | its entry or a closed stamp's, as in the log
 //! ```
 //!
 //! Releases and expiry leave no note. A receipt that outlives either refuses or answers the same
 //! attempts as before, and expires again.
 
+use super::sessions::Receipt;
 use super::slots::Slot;
+use super::stamps::Ages;
 use super::{Caller, Claim, CorruptReceipts, Entry, Journal, Receipts, Stamp};
 use crate::Version;
 
@@ -36,11 +38,12 @@ impl Receipts {
     /// Notes a session's receipt as it now is. A repeat changes nothing in a slot.
     pub fn note_pin(&self, claim: &Claim, notes: &mut Vec<u8>) {
         let Caller::Session(id) = claim.caller else { return };
-        let start = notes.len();
-        notes.extend_from_slice(&[SESSION; HEAD_BYTES]);
-        Journal(notes).write(Entry::Session(id, self.sessions.receipts.get(&id)));
-        let len = (notes.len() - start - HEAD_BYTES) as u32;
-        notes[start + 1..start + HEAD_BYTES].copy_from_slice(&len.to_le_bytes());
+        note_entry(Entry::Session(id, self.sessions.receipts.get(&id)), notes);
+    }
+
+    /// Notes the stamp that has just been closed.
+    pub fn note_closed(&self, notes: &mut Vec<u8>) {
+        note_entry(Entry::Closed(self.closed), notes);
     }
 
     /// Appends to `log` what [`seal`](Self::seal) would have, for the notes made in `version`.
@@ -54,6 +57,14 @@ impl Receipts {
         }
         Ok(())
     }
+}
+
+fn note_entry(entry: Entry<&Slot, &Receipt, &Ages>, notes: &mut Vec<u8>) {
+    let start = notes.len();
+    notes.extend_from_slice(&[SESSION; HEAD_BYTES]);
+    Journal(notes).write(entry);
+    let len = (notes.len() - start - HEAD_BYTES) as u32;
+    notes[start + 1..start + HEAD_BYTES].copy_from_slice(&len.to_le_bytes());
 }
 
 fn take<const N: usize>(bytes: &mut &[u8]) -> Option<[u8; N]> {

@@ -56,6 +56,11 @@ impl Changes {
         self.saved.is_empty()
     }
 
+    /// Those whose receipts were changed, some of them more than once.
+    pub fn sessions(&self) -> impl Iterator<Item = SessionId> {
+        self.saved.iter().map(|&(id, _)| id)
+    }
+
     #[inline]
     pub fn memory_bytes(&self) -> usize {
         let lists = size_of_val(&self.saved[..]) + size_of_val(&self.tombstones[..]);

@@ -6,7 +6,8 @@
 //!
 //! Keeping one for every session and shard until the session expires would take far more memory
 //! than the data (journal 75). So they are kept in *generations*, small tables that are filled one
-//! after another and dropped whole, the oldest first.
+//! after another and dropped whole, the oldest first. From then on a token that is no newer may be a
+//! late attempt, and its write is doubted.
 
 use std::collections::VecDeque;
 use std::hash::{Hash, Hasher};
@@ -17,17 +18,29 @@ use postcard::fixint;
 use serde::{Deserialize, Serialize};
 
 use super::stamps::Uptime;
-use super::{Entry, Journal, Stamp, spread};
+use super::{Entry, Journal, Stamp, Sweep, spread};
 use crate::SessionId;
 use crate::probe::reached;
 
 /// A tombstone is kept at least this long, unless its token has expired.
 pub const MIN_TOMBSTONE_LIFE: Duration = Duration::from_secs(30);
-/// It is kept longer while the shard's tombstones take no more than this, and memory is not short.
-const SPARE_BYTES: usize = 4 << 20;
 /// Exactly fills a table of 32,768 places, which takes 544 KiB.
 const GENERATION_SIZE: usize = 28_672;
 const NUMBER_BITS: u32 = 48;
+
+/// How long tombstones are kept. Any limits are safe, and lower ones only put more writes in doubt.
+#[derive(Clone, Copy, Debug)]
+pub struct TombstoneLimits {
+    pub min_life: Duration,
+    /// They are kept longer while a shard's take no more than this, and memory is not short.
+    pub spare_bytes: usize,
+}
+
+impl Default for TombstoneLimits {
+    fn default() -> TombstoneLimits {
+        TombstoneLimits { min_life: MIN_TOMBSTONE_LIFE, spare_bytes: 4 << 20 }
+    }
+}
 
 /// The low 80 bits of a session's random id, and then the number of its request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -132,20 +145,29 @@ impl Tombstones {
     }
 
     /// Drops the generations that `expires` by their stamps, and the old ones that there is no room
-    /// for. That is not logged, since a load that brings some back drops them again.
-    pub fn trim(&mut self, now: Uptime, is_short: bool, mut expires: impl FnMut(Stamp) -> bool) {
+    /// for. That is not logged, since a load that brings some back drops them again. Returns the
+    /// newest stamp of those that went for room.
+    pub fn trim(
+        &mut self,
+        now: Uptime,
+        by: Sweep,
+        mut expires: impl FnMut(Stamp) -> bool,
+    ) -> Option<Stamp> {
+        let mut forgotten = None;
         while let Some(oldest) = self.generations.front() {
             if !expires(oldest.newest) {
-                let has_room = !is_short && self.bytes <= SPARE_BYTES;
-                if has_room || now.since(oldest.added_at) < MIN_TOMBSTONE_LIFE {
-                    return;
+                let has_room = !by.is_short_of_memory && self.bytes <= by.tombstones.spare_bytes;
+                if has_room || now.since(oldest.added_at) < by.tombstones.min_life {
+                    break;
                 }
+                forgotten = forgotten.max(Some(oldest.newest));
                 reached("receipts: tombstones are dropped for room");
             }
             self.bytes -= oldest.table.allocation_size();
             self.generations.pop_front();
             self.dropped += 1;
         }
+        forgotten
     }
 
     /// The numbers of the generations that a snapshot must write. Later ones are in the log.

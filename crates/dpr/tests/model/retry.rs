@@ -27,9 +27,8 @@ enum Rule {
     RefuseBelowTheHorizon,
     KeepTheSerial,
     LeaveTombstones,
-    /// The two limits of a repeat, which the documents state.
-    KeepTombstonesForARepeat,
-    ExcuseALostRepeat,
+    DoubtForgottenWrites,
+    DoubtLostWrites,
 }
 
 #[derive(Clone, Copy)]
@@ -51,6 +50,7 @@ type Write = u8;
 struct Errand {
     write: Write,
     session: Session,
+    made_in: WorldLine,
     attempt: Attempt,
     /// The world-line in which it was last sent.
     sent_in: Option<WorldLine>,
@@ -62,6 +62,7 @@ struct Errand {
 struct Request {
     errand: usize,
     worldline: WorldLine,
+    made_in: WorldLine,
     write: Write,
     claim: Claim,
     /// Whether its sender still listens for the reply.
@@ -73,6 +74,7 @@ struct State {
     frontier: Frontier,
     versions: Versions<(usize, ReceiptsUndo)>,
     receipts: Receipts,
+    losses: Losses,
     /// The writes that have taken effect. Each replies with its place here.
     applied: Vec<Write>,
     sealed: usize,
@@ -89,8 +91,6 @@ struct State {
     retries: u8,
     resends: u8,
     repeated: Vec<Write>,
-    /// A repeat was answered and then lost, so its other attempt may yet run in its place.
-    is_excused: bool,
     /// An attempt that the application was waiting for has been called stale.
     is_refused: bool,
     has_expired: bool,
@@ -117,7 +117,8 @@ enum Step {
 impl State {
     fn start(&mut self, attempt: Attempt) {
         let (write, session) = (self.writes, self.token.clone());
-        self.errands.push(Errand { write, session, attempt, sent_in: None, held: None });
+        let made_in = session.worldline();
+        self.errands.push(Errand { write, session, made_in, attempt, sent_in: None, held: None });
         self.is_waiting = true;
     }
 
@@ -174,18 +175,25 @@ impl Retries {
             true => (Caller::Slot(ClientId(7), 0), u64::from(serial)),
             false => (Caller::Session(SESSION), errand.session.issued() + 1),
         };
-        let (write, attempt) = (errand.write, errand.attempt);
+        let (write, attempt, made_in) = (errand.write, errand.attempt, errand.made_in);
         // Different writes may well be the same command, but then a lost repeat can stand for the next.
         let fingerprint = if self.repeats > 0 { write.into() } else { 0 };
         let claim = Claim { caller, number, fingerprint, stamp: Stamp(write.into()), attempt };
         let own = state.requests.iter_mut().filter(|request| request.errand == index);
         own.for_each(|request| request.is_awaited = false);
-        state.requests.push(Request { errand: index, worldline, write, claim, is_awaited: true });
+        state.requests.push(Request {
+            errand: index,
+            worldline,
+            made_in,
+            write,
+            claim,
+            is_awaited: true,
+        });
         Some(())
     }
 
     fn deliver(&self, state: &mut State, index: usize) {
-        let Request { errand, worldline, write, mut claim, is_awaited } =
+        let Request { errand, worldline, made_in, write, mut claim, is_awaited } =
             state.requests.remove(index);
         if worldline != state.frontier.worldline && self.has(Rule::RefuseOldWorldLines) {
             return;
@@ -201,9 +209,13 @@ impl Retries {
         }
         let is_awaited = is_awaited && state.is_waiting && errand + 1 == state.errands.len();
         let open = state.versions.open();
+        let is_forgotten = state.receipts.may_have_forgotten(SESSION, claim.stamp);
+        let may_be_late = (is_forgotten && self.has(Rule::DoubtForgottenWrites))
+            || (state.losses.may_include(SESSION, made_in) && self.has(Rule::DoubtLostWrites));
         let (version, reply) = match state.receipts.check(&claim, open) {
             Verdict::Stale => return state.is_refused |= is_awaited,
             Verdict::Repeat { version, replies } => (version, replies[0]),
+            Verdict::New if may_be_late && !(is_retry || self.is_native) => return,
             Verdict::New => {
                 let reply = state.applied.len() as u8;
                 state.applied.push(write);
@@ -240,9 +252,6 @@ impl Retries {
 
     fn acknowledge(&self, state: &mut State) -> Option<()> {
         let Standing::Lost(loss) = state.token.catch_up(&state.frontier) else { return None };
-        let first_lost = state.answered[loss.kept as usize].0;
-        state.is_excused |=
-            state.repeated.contains(&first_lost) && self.has(Rule::ExcuseALostRepeat);
         state.told_lost.extend(state.answered.drain(loss.kept as usize..).map(|(write, _)| write));
         if state.is_waiting {
             state.told_lost.push(state.writes);
@@ -256,6 +265,7 @@ impl Retries {
         state.seal();
         state.versions.roll_back(|(length, undo)| {
             state.applied.truncate(length);
+            state.losses.note(&undo, state.frontier.worldline.next());
             if self.has(Rule::UndoReceipts) {
                 state.receipts.undo(undo);
             }
@@ -270,16 +280,20 @@ impl Retries {
 
     /// Every receipt expires, however new it is.
     fn expire(state: &mut State) {
-        let (stamp, retention) = (Stamp(99), Duration::ZERO);
-        state.receipts.sweep(Sweep { now: NOW, stamp, retention, is_short_of_memory: false }, 2);
+        let (stamp, retention, tombstones) = (Stamp(99), Duration::ZERO, Default::default());
+        state
+            .receipts
+            .sweep(Sweep { now: NOW, stamp, retention, is_short_of_memory: false, tombstones }, 2);
         state.has_expired = true;
     }
 
     /// Time passes while memory is short.
     fn drop_tombstones(state: &mut State) {
-        let (stamp, retention) = (Stamp(0), Duration::MAX);
+        let (stamp, retention, tombstones) = (Stamp(0), Duration::MAX, Default::default());
         for now in [NOW, NOW + MIN_TOMBSTONE_LIFE] {
-            state.receipts.sweep(Sweep { now, stamp, retention, is_short_of_memory: true }, 2);
+            state
+                .receipts
+                .sweep(Sweep { now, stamp, retention, is_short_of_memory: true, tombstones }, 2);
         }
         state.has_dropped_tombstones = true;
     }
@@ -294,6 +308,7 @@ impl Model for Retries {
             frontier: Frontier::new(1),
             versions: Versions::new(SHARD, 1, Version(0), Position::default()),
             receipts: Receipts::default(),
+            losses: Losses::since(WorldLine(1)),
             applied: vec![],
             sealed: 0,
             token: Session::new(SESSION),
@@ -307,7 +322,6 @@ impl Model for Retries {
             retries: 0,
             resends: 0,
             repeated: vec![],
-            is_excused: false,
             is_refused: false,
             has_expired: false,
             has_dropped_tombstones: false,
@@ -318,8 +332,7 @@ impl Model for Retries {
         let is_sealed = state.frontier.cut[SHARD].next() < state.versions.open();
         let is_doing = state.errands.last().is_some_and(|it| it.attempt != Attempt::Retry);
         let may_repeat = is_doing && state.repeated.len() < self.repeats.into();
-        let may_drop = (self.repeats == 0 || !self.has(Rule::KeepTombstonesForARepeat))
-            && !(self.is_native || self.may_expire || state.has_dropped_tombstones)
+        let may_drop = !(self.is_native || self.may_expire || state.has_dropped_tombstones)
             && state.receipts.is_empty()
             && !state.answered.is_empty();
         let possible = [
@@ -380,19 +393,9 @@ impl Model for Retries {
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
-            Property::always(ONCE, |_, state: &State| {
-                let mut applied = state.applied.clone();
-                if state.is_excused {
-                    applied.sort();
-                }
-                applied.is_sorted_by(|a, b| a < b)
-            }),
+            Property::always(ONCE, |_, state: &State| state.applied.is_sorted_by(|a, b| a < b)),
             Property::always(LOST, |_, state: &State| {
-                let may_return = |write| state.is_excused && state.repeated.contains(write);
-                state
-                    .told_lost
-                    .iter()
-                    .all(|write| !state.applied.contains(write) || may_return(write))
+                state.told_lost.iter().all(|write| !state.applied.contains(write))
             }),
             Property::always(REPLY, |_, state: &State| {
                 let mut token = state.token.clone();
@@ -403,9 +406,7 @@ impl Model for Retries {
                 let mut kept = state.answered[..kept as usize].iter();
                 kept.all(|(write, reply)| state.applied.get(usize::from(*reply)) == Some(write))
             }),
-            Property::always(SERVED, |_, state: &State| {
-                !state.is_refused || state.has_expired || state.is_excused
-            }),
+            Property::always(SERVED, |_, state: &State| !state.is_refused || state.has_expired),
             Property::sometimes("every write lands after a loss", |model: &Self, state: &State| {
                 !state.told_lost.is_empty() && state.applied.contains(&model.writes)
             }),
@@ -444,6 +445,7 @@ fn a_tokens_write_takes_effect_once_through_two_rollbacks() {
 #[test]
 fn a_repeated_do_takes_effect_once_however_late_an_attempt_arrives() {
     prove(STOCK);
+    prove(Retries { retries: 1, resends: 0, ..STOCK });
     prove(Retries { repeats: 2, resends: 0, ..STOCK });
     prove(Retries { retries: 1, resends: 0, may_expire: true, ..STOCK });
 }
@@ -464,15 +466,16 @@ fn every_rule_of_retries_is_needed() {
     for (model, rule, property) in [
         (TOKEN, Rule::PinRepeats, ONCE),
         (TOKEN, Rule::AnswerRetryOnceCommitted, LOST),
-        (TOKEN, Rule::RetryNamesThePinsVersion, ONCE),
+        // Only a late `RETRY` gets past the doubt that a dropped tombstone leaves.
+        (Retries { retries: 2, resends: 0, ..TOKEN }, Rule::RetryNamesThePinsVersion, ONCE),
         (TOKEN, Rule::HintMatchesWorldLine, SERVED),
         (TOKEN, Rule::RefuseOldWorldLines, LOST),
         (TOKEN, Rule::UndoReceipts, REPLY),
         (Retries { may_expire: true, ..TOKEN }, Rule::RefuseBelowTheHorizon, ONCE),
         (NATIVE, Rule::KeepTheSerial, ONCE),
         (STOCK, Rule::LeaveTombstones, ONCE),
-        (STOCK, Rule::KeepTombstonesForARepeat, ONCE),
-        (STOCK, Rule::ExcuseALostRepeat, LOST),
+        (STOCK, Rule::DoubtForgottenWrites, ONCE),
+        (STOCK, Rule::DoubtLostWrites, LOST),
     ] {
         refute(Retries { without: Some(rule), ..model }, property);
     }

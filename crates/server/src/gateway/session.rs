@@ -273,6 +273,7 @@ impl Conversation {
     #[inline]
     fn submit_errand(&mut self, turn: &mut Turn, token: Token, shard: ShardId, errand: Errand) {
         let Token { mut session, stamp, receipt } = token;
+        let made_in = session.worldline();
         // A write to the same shard replaces the old receipt anyway.
         if let Some((shard, number)) = receipt.filter(|&(shard, _)| Some(shard) != errand.writes)
             && session.catch_up(&turn.view().frontier) == Standing::Current
@@ -280,7 +281,8 @@ impl Conversation {
             let (worldline, session) = (session.worldline(), session.id());
             turn.core.release(Release { worldline, shard, session, number });
         }
-        let mode = if errand.is_retry { Mode::Retry { stamp } } else { Mode::Token { stamp } };
+        let mode =
+            if errand.is_retry { Mode::Retry { stamp } } else { Mode::Token { stamp, made_in } };
         let (commands, deadline) = (&turn.scratch[..], Some(turn.deadline));
         let call = Call { shard, commands, operations: 1, mode, deadline };
         let tag = self.suspend(turn, &session, Pending::Errand(errand));

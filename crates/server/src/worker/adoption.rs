@@ -71,7 +71,7 @@ impl Worker {
                 shard.commit(cut, &mut self.garbage);
             } else {
                 reached("tail: is from before a rollback");
-                shard.roll_back(cut, now, &mut self.garbage);
+                shard.roll_back(cut, view.frontier.worldline, now, &mut self.garbage);
             }
             shard.reported = (shard.writer.committed(), now);
             place(&mut shard, placement, now);

@@ -22,6 +22,7 @@ const SHORT_WORK_PER_TURN: usize = 50_000_000;
 const MAX_REPLY_BYTES: usize = MAX_FRAME_BYTES / 4;
 /// As in Redis, the write that crosses the memory limit is taken, but only if it ends this near.
 const MEMORY_SLACK_BYTES: usize = 2 << 20;
+const MIN_RESERVE_BYTES: usize = 512 << 10;
 /// Long writes may leave as much uncommitted as this many full shards, however many there are.
 const BACKLOG_SHARDS: usize = 4;
 
@@ -35,6 +36,8 @@ pub(super) struct Budget {
     allows_long: bool,
     /// How far below its memory limit the worker was when last weighed, if it has one.
     free_bytes: Option<isize>,
+    /// How far past the limit the receipts of refusals may take it.
+    reserve_bytes: isize,
     /// Work since then. It is also about the most that memory can have grown.
     unweighed_work: usize,
     /// Whether the shards together have too much uncommitted to take a long write.
@@ -51,10 +54,17 @@ impl Budget {
         (self.long_work, self.short_work, self.allows_long) = (0, 0, now >= self.long_from);
     }
 
-    pub fn weigh(&mut self, max_bytes: Option<usize>, used_bytes: impl FnOnce() -> usize) {
+    pub fn weigh(
+        &mut self,
+        max_bytes: Option<usize>,
+        reserve_bytes: usize,
+        used_bytes: impl FnOnce() -> usize,
+    ) {
         let signed = |bytes| isize::try_from(bytes).unwrap_or(isize::MAX);
         self.free_bytes = max_bytes.map(|most| signed(most) - signed(used_bytes()));
-        self.unweighed_work = 0;
+        // These receipts outlast the shortage, so they must not fill a small limit by themselves.
+        let share = (max_bytes.unwrap_or(0) / 4).max(MIN_RESERVE_BYTES);
+        (self.reserve_bytes, self.unweighed_work) = (signed(reserve_bytes.min(share)), 0);
     }
 
     #[inline]
@@ -97,6 +107,11 @@ impl Budget {
     #[inline]
     pub fn is_out_of_memory(&self) -> bool {
         self.free_bytes.is_some_and(|free| free < 0)
+    }
+
+    /// Whether there is room for the receipt of a write that is refused.
+    pub fn has_reserve(&self) -> bool {
+        self.free_bytes.is_none_or(|free| free >= -self.reserve_bytes)
     }
 
     /// For a request to a store that holds `store_bytes`.

@@ -36,7 +36,9 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use tidemark_dpr::probe::{planted, reached};
-use tidemark_dpr::{Caller, ClientId, ClusterId, Incarnation, Now, ShardId, Time, Version};
+use tidemark_dpr::{
+    Caller, ClientId, ClusterId, Incarnation, Now, ShardId, Time, TombstoneLimits, Version,
+};
 use tidemark_log::{Limits, SpoolLimits};
 use tidemark_wire::{
     DiskOrigin, Event, Link, Links, Mark, Member, Message, RestoreId, Trust, View, WorkerId,
@@ -80,6 +82,9 @@ pub struct Tuning {
     pub max_uncommitted_bytes: usize,
     /// Commands that may grow the data are refused while this worker's shards take more.
     pub max_memory_bytes: Option<usize>,
+    /// How far past that limit, at most, a token's write may be refused with a receipt of its own.
+    pub refusal_reserve_bytes: usize,
+    pub tombstones: TombstoneLimits,
     /// A shard's log is not compacted while it is shorter than this.
     pub min_log_bytes: u64,
     /// A log with more effects than this is cut for the sake of the next load, whatever its size.
@@ -100,6 +105,9 @@ impl Default for Tuning {
             checkpoint: Duration::from_millis(50),
             max_uncommitted_bytes: 32 << 20,
             max_memory_bytes: None,
+            // The write that crosses the limit may take two of these.
+            refusal_reserve_bytes: 3 << 20,
+            tombstones: TombstoneLimits::default(),
             min_log_bytes: 1 << 20,
             max_log_effects: 2_000_000,
             snapshot_step_bytes: 16 << 10,

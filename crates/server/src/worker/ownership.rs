@@ -1,7 +1,7 @@
 //! Following the view: loading, serving, committing, rolling back and letting go.
 
 use tidemark_dpr::probe::{planted, reached};
-use tidemark_dpr::{Position, ShardId, Tenure, Time, Versions};
+use tidemark_dpr::{Losses, Position, ShardId, Tenure, Time, Versions};
 use tidemark_log::{CopyState, Writer};
 use tidemark_wire::{Feed, Phase, Placement, Revision, View};
 
@@ -44,7 +44,7 @@ impl Worker {
             }
             // However many world-lines have passed, a shard's cut moves only on its own reports.
             for shard in self.shards.iter_mut() {
-                shard.roll_back(frontier.cut[shard.id], now, &mut self.garbage);
+                shard.roll_back(frontier.cut[shard.id], frontier.worldline, now, &mut self.garbage);
             }
             self.highest = frontier.cut.highest().next();
             self.uplink.handle_new_worldline();
@@ -79,10 +79,14 @@ impl Worker {
         for id in taken.map(|shard| shard.id).collect::<Vec<_>>() {
             self.give_up(now, id);
         }
-        let layout = &self.view.as_ref().expect("there is a layout to follow").layout;
+        let view = self.view.as_ref().expect("there is a layout to follow");
+        let (layout, worldline) = (&view.layout, view.frontier.worldline);
         self.loads.follow(layout, tenure_of, &mut self.garbage);
         for (id, placement) in given {
             if let Some(shard) = self.shards.get_mut(id) {
+                if shard.is_loaded_only() {
+                    shard.losses = Losses::since(worldline);
+                }
                 place(shard, &placement, now);
             } else if let (Phase::Loading(position), None) = (placement.phase, self.stop_at) {
                 self.loads.want(id, placement.tenure, position, now);
@@ -168,6 +172,7 @@ impl Worker {
         }
         let data = (loaded.store, loaded.receipts);
         let mut shard = Shard::new(id, placement.tenure, data, versions, writer);
+        shard.losses = Losses::since(view.frontier.worldline);
         shard.tail = self.tail.is_some().then(Default::default);
         place(&mut shard, placement, now);
         self.shards.insert(shard);

@@ -129,7 +129,8 @@ impl Worker {
             self.budget.note_backlog(bytes, bound, is_any_raised);
         }
         let used = || self.shards.iter().map(|shard| shard.memory_bytes()).sum();
-        self.budget.weigh(self.config.tuning.max_memory_bytes, used);
+        let tuning = &self.config.tuning;
+        self.budget.weigh(tuning.max_memory_bytes, tuning.refusal_reserve_bytes, used);
     }
 
     #[inline]
@@ -370,6 +371,7 @@ impl Worker {
             stamp: view.frontier.stamp(),
             retention: view.settings.retention(),
             is_short_of_memory: self.budget.is_out_of_memory(),
+            tombstones: self.config.tuning.tombstones,
         };
         let mut has_more = false;
         for shard in self.shards.iter_mut() {

@@ -2,15 +2,16 @@
 
 use std::time::Duration;
 
-use tidemark_dpr::probe::planted;
+use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{
-    Attempt, Caller, Checkpoint, Claim, ClientId, Edge, NodeId, Now, Position, Receipts,
-    ReceiptsUndo, ShardId, Sweep, Tenure, Time, Verdict, Version, Versions, WallTime,
+    Attempt, Caller, Checkpoint, Claim, ClientId, Edge, Losses, NodeId, Now, Position, Receipts,
+    ReceiptsUndo, ShardId, Stamp, Sweep, Tenure, Time, Verdict, Version, Versions, WallTime,
+    WorldLine,
 };
 use tidemark_log::{CopyState, Footprint, RunningHash, Writer};
 use tidemark_store::command::Keys;
 use tidemark_store::{Changes, Execution, Refusal, Reply, Store, Undo};
-use tidemark_wire::{Outcome, Request, Revision, ShardState, Stage};
+use tidemark_wire::{Outcome, Request, Revision, ShardState, Stage, TokenClaim};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::adoption::Adoption;
@@ -26,6 +27,9 @@ use super::taps::Tap;
 
 const RUN_TOO_LARGE: &str =
     "ERR too much for one request, so none of it ran; send fewer commands at once";
+const OUT_OF_MEMORY: &str = "OOM command not allowed when used memory > 'maxmemory'.";
+/// About what a receipt of that takes. It is spent as work, so that a turn of them is weighed.
+const REFUSAL_RECEIPT_BYTES: usize = 256;
 /// However little data a shard has, its receipts may take this much while memory is short.
 const MIN_RECEIPT_ROOM_BYTES: usize = 1 << 20;
 /// Behind a large write, short ones may add this fraction of the bound on uncommitted bytes.
@@ -80,6 +84,7 @@ pub(super) struct Shard {
     pub is_paused: bool,
     pub store: Store,
     pub receipts: Receipts,
+    pub losses: Losses,
     pub versions: Versions<VersionUndo>,
     pub writer: Writer,
     /// False while its disks take no writes. It then serves only reads.
@@ -135,6 +140,7 @@ impl Shard {
             is_paused: false,
             store,
             receipts,
+            losses: Losses::default(),
             versions,
             is_writable: true,
             room_bytes: u64::MAX,
@@ -298,9 +304,11 @@ impl Shard {
     /// session without a token can always delete.
     #[cold]
     fn needs_memory(&self, request: &Request, run: &Run) -> bool {
-        let room = self.store.memory_bytes().max(MIN_RECEIPT_ROOM_BYTES);
-        run.may_grow
-            || (run.is_write && request.token.is_some() && self.receipts.memory_bytes() > room)
+        run.may_grow || (run.is_write && request.token.is_some() && self.has_too_many_receipts())
+    }
+
+    fn has_too_many_receipts(&self) -> bool {
+        self.receipts.memory_bytes() > self.store.memory_bytes().max(MIN_RECEIPT_ROOM_BYTES)
     }
 
     /// About how many effects a load would replay after the snapshot.
@@ -327,12 +335,24 @@ impl Shard {
         let claim = run.is_write.then(|| claim_of(client, request));
         match claim.map_or(Verdict::New, |claim| self.receipts.check(&claim, open)) {
             Verdict::New => {
+                if let Some((token, claim)) = request.token.zip(claim) {
+                    if request.attempt != Attempt::Retry && self.may_be_late(token, claim.stamp) {
+                        reached("worker: doubts a token's write");
+                        return Outcome::Doubted;
+                    }
+                    if self.receipts.is_closed(claim.stamp, run.may_grow) {
+                        return self.close(now.time, &claim, request, run, out);
+                    }
+                }
                 if budget.is_out_of_memory() && self.needs_memory(request, run) {
-                    return self.not_run(now.time, claim, Outcome::OutOfMemory);
+                    return self.refuse_at_limit(now.time, claim, request, run, budget, out);
                 }
             }
             Verdict::Stale => return Outcome::Stale,
             Verdict::Repeat { version, replies } => {
+                if let Some(refusal) = RunRefusal::in_place_of(replies) {
+                    return refusal.answer(out);
+                }
                 out.extend_from_slice(replies);
                 budget.spend(replies.len());
                 // The receipt has been pinned, and that must be logged.
@@ -353,8 +373,18 @@ impl Shard {
             let Execution { work, refusal } =
                 self.store.execute_within(run.commands(), now.wall, &mut self.changes, out, limits);
             budget.spend(work);
-            if let Some(outcome) = refusal.and_then(|it| refuse(it, is_final, request, run, out)) {
-                return self.not_run(now.time, claim, outcome);
+            match refusal {
+                None => {}
+                Some(Refusal::Work | Refusal::Reply) if !is_final => {
+                    return self.not_run(now.time, claim, Outcome::Deferred);
+                }
+                Some(Refusal::Memory) if request.token.is_none() => {
+                    return self.refuse_run(now.time, claim, RunRefusal::OutOfMemory, out);
+                }
+                Some(_) if run.count > 1 && request.token.is_none() => {
+                    return self.refuse_run(now.time, claim, RunRefusal::TooLarge, out);
+                }
+                Some(refusal) => fail_each(run, &refusal.to_string(), out),
             }
         }
         self.versions.record(request.after, now.time);
@@ -364,14 +394,96 @@ impl Shard {
         if let Some(claim) =
             claim.filter(|_| !(planted("keep no receipt of a failure") && is_failure()))
         {
-            self.receipts.record(&claim, open, &out[start..]);
-            if let Some(tail) = self.tail.as_mut().filter(|_| !planted("save no receipts")) {
-                self.receipts.note_record(&claim, &out[start..], &mut tail.receipts);
-            }
-            self.receipt_bytes += out.len() - start;
+            self.keep_receipt(&claim, &out[start..]);
             self.hash.follow(self.changes.redo());
         }
         Outcome::Ran(open)
+    }
+
+    #[inline]
+    fn keep_receipt(&mut self, claim: &Claim, replies: &[u8]) {
+        self.receipts.record(claim, self.versions.open(), replies);
+        if let Some(tail) = self.tail.as_mut().filter(|_| !planted("save no receipts")) {
+            self.receipts.note_record(claim, replies, &mut tail.receipts);
+        }
+        self.receipt_bytes += replies.len();
+    }
+
+    /// Whether a token's write that has no receipt may have run before, or have been told lost.
+    #[inline]
+    fn may_be_late(&self, token: TokenClaim, stamp: Stamp) -> bool {
+        self.receipts.may_have_forgotten(token.session, stamp)
+            || self.losses.may_include(token.session, token.made_in)
+    }
+
+    /// Refuses a new write while the worker is past its memory limit. Any attempt with a token may be
+    /// a repeat, so there the refusal is the command's own error, which every attempt gets.
+    #[cold]
+    fn refuse_at_limit(
+        &mut self,
+        now: Time,
+        claim: Option<Claim>,
+        request: &Request,
+        run: &Run,
+        budget: &mut Budget,
+        out: &mut Vec<u8>,
+    ) -> Outcome {
+        let Some(claim) = claim.filter(|_| request.token.is_some()) else {
+            return self.refuse_run(now, claim, RunRefusal::OutOfMemory, out);
+        };
+        if !budget.has_reserve() || self.has_too_many_receipts() {
+            return self.close(now, &claim, request, run, out);
+        }
+        let start = out.len();
+        fail_each(run, OUT_OF_MEMORY, out);
+        budget.spend(REFUSAL_RECEIPT_BYTES);
+        self.versions.record(request.after, now);
+        self.operations += u64::from(run.count);
+        if !planted("keep no receipt of a token's OOM") {
+            self.keep_receipt(&claim, &out[start..]);
+        }
+        Outcome::Ran(self.versions.open())
+    }
+
+    /// Refuses a token's write with no receipt, and with it every like write whose token is no newer.
+    #[cold]
+    fn close(
+        &mut self,
+        now: Time,
+        claim: &Claim,
+        request: &Request,
+        run: &Run,
+        out: &mut Vec<u8>,
+    ) -> Outcome {
+        reached("worker: refuses a token's write by its stamp");
+        self.receipts.release_before(claim);
+        self.receipts.close(claim.stamp, run.may_grow);
+        self.tail.iter_mut().for_each(|tail| self.receipts.note_closed(&mut tail.receipts));
+        fail_each(run, OUT_OF_MEMORY, out);
+        self.versions.record(request.after, now);
+        self.operations += u64::from(run.count);
+        Outcome::Ran(self.versions.open())
+    }
+
+    /// Refuses a request in a slot, which then takes no number. A first attempt that finds no memory
+    /// leaves no trace, since its sender knows whether it has sent another.
+    #[cold]
+    fn refuse_run(
+        &mut self,
+        now: Time,
+        claim: Option<Claim>,
+        refusal: RunRefusal,
+        out: &mut Vec<u8>,
+    ) -> Outcome {
+        if let Some(claim) = claim.filter(|_| !planted("keep no receipt of a refused repeat")) {
+            if claim.attempt == Attempt::First && refusal == RunRefusal::OutOfMemory {
+                return Outcome::OutOfMemory;
+            }
+            reached("worker: records a refusal in a slot");
+            self.versions.record(None, now);
+            self.keep_receipt(&claim, &[refusal as u8]);
+        }
+        refusal.answer(out)
     }
 
     /// A request that is refused still lets its session's last receipt go.
@@ -484,14 +596,21 @@ impl Shard {
         self.writer.commit(self.versions.committed_position());
     }
 
-    /// Returns to `version`, in time proportional to what is undone.
-    pub fn roll_back(&mut self, version: Version, now: Time, garbage: &mut Vec<Box<dyn Send>>) {
+    /// Returns to `version` as `worldline` begins, in time proportional to what is undone.
+    pub fn roll_back(
+        &mut self,
+        version: Version,
+        worldline: WorldLine,
+        now: Time,
+        garbage: &mut Vec<Box<dyn Send>>,
+    ) {
         self.tap = None;
         self.seal(now);
         self.commit(version, garbage);
         self.versions.roll_back(|undo| {
             self.undone_operations += undo.operations;
             self.store.undo(undo.store);
+            self.losses.note(&undo.receipts, worldline);
             if !planted("keep receipts through a rollback") {
                 self.receipts.undo(undo.receipts);
             }
@@ -515,7 +634,8 @@ impl Shard {
         now: Time,
         garbage: &mut Vec<Box<dyn Send>>,
     ) -> Box<Recovered> {
-        self.roll_back(version, now, garbage);
+        // Its losses end with this tenure, so the world-line is of no account.
+        self.roll_back(version, WorldLine::default(), now, garbage);
         let Shard { store, receipts, writer, .. } = self;
         let (footprint, is_only_in_memory) = (writer.footprint(), writer.is_only_in_memory());
         let recent = writer.into_recent(recent_bytes);
@@ -564,33 +684,41 @@ impl Shard {
     }
 }
 
-/// Answers a request that the store has undone. `is_final` says that it had all the time that any
-/// request can have. With no outcome, the refusal is each command's own error: it takes a number
-/// and leaves a receipt, so that every other attempt at the request gets the same answer.
-#[cold]
-fn refuse(
-    refusal: Refusal,
-    is_final: bool,
-    request: &Request,
-    run: &Run,
-    out: &mut Vec<u8>,
-) -> Option<Outcome> {
-    let is_only_attempt = request.attempt == Attempt::First || !run.is_write;
-    match refusal {
-        Refusal::Work | Refusal::Reply if !is_final => return Some(Outcome::Deferred),
-        // A retry is owed a result, and might otherwise wait for ever for room.
-        Refusal::Memory if request.attempt != Attempt::Retry => return Some(Outcome::OutOfMemory),
-        // Each of them may be fine alone.
-        _ if run.count > 1 && is_only_attempt => {
-            out.extend_from_slice(RUN_TOO_LARGE.as_bytes());
-            return Some(Outcome::Invalid);
-        }
-        _ => {}
+/// Why a request as a whole did not run. A slot keeps this in place of replies, so that every other
+/// attempt at the request is refused alike. No reply starts with either byte.
+#[derive(Clone, Copy, PartialEq, Eq)]
+#[repr(u8)]
+enum RunRefusal {
+    OutOfMemory = 0xFE,
+    /// Its commands are too much together, and each of them may be fine alone.
+    TooLarge = 0xFF,
+}
+
+impl RunRefusal {
+    #[inline]
+    fn in_place_of(replies: &[u8]) -> Option<RunRefusal> {
+        [RunRefusal::OutOfMemory, RunRefusal::TooLarge]
+            .into_iter()
+            .find(|&it| replies == [it as u8])
     }
-    let error =
-        Reply::Error(if run.count > 1 { RUN_TOO_LARGE.into() } else { refusal.to_string() });
+
+    #[cold]
+    fn answer(self, out: &mut Vec<u8>) -> Outcome {
+        match self {
+            RunRefusal::OutOfMemory => Outcome::Refused,
+            RunRefusal::TooLarge => {
+                out.extend_from_slice(RUN_TOO_LARGE.as_bytes());
+                Outcome::Invalid
+            }
+        }
+    }
+}
+
+/// Gives each command an error of its own, which takes a number.
+#[cold]
+fn fail_each(run: &Run, error: &str, out: &mut Vec<u8>) {
+    let error = Reply::Error(error.into());
     (0..run.count).for_each(|_| error.encode(out));
-    None
 }
 
 #[inline]

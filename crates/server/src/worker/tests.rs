@@ -14,6 +14,7 @@ use tidemark_wire::{
 
 use super::*;
 
+mod attempts;
 mod logs;
 
 const SHARD: ShardId = ShardId(0);
@@ -27,6 +28,10 @@ struct Rig {
     coordinator: Link,
     visitor: Link,
     session: SessionId,
+    /// Whether requests have a token, and its world-line if that is not the view's.
+    has_token: bool,
+    made_in: Option<WorldLine>,
+    stamp: Stamp,
 }
 
 impl Rig {
@@ -60,6 +65,9 @@ impl Rig {
             visitor,
             session: SESSION,
             versions_waited: 0,
+            has_token: true,
+            made_in: None,
+            stamp: Stamp(1),
         };
         rig.tell(coordinator, Message::Lead(Revision(1)));
         rig.announce();
@@ -113,17 +121,18 @@ impl Rig {
         for line in line.split(';') {
             encode_command(&mut commands, &line.split(' ').map(str::as_bytes).collect::<Vec<_>>());
         }
+        let made_in = self.made_in.unwrap_or(self.view.frontier.worldline);
         let request = Request {
             worldline: self.view.frontier.worldline,
             shard: SHARD,
             slot: 0,
             serial: number,
             after: None,
-            stamp: Stamp(1),
+            stamp: self.stamp,
             attempt,
             asks_last_change: false,
             versions_waited: self.versions_waited,
-            token: Some(TokenClaim { session: self.session, number }),
+            token: self.has_token.then_some(TokenClaim { session: self.session, number, made_in }),
             commands: &commands,
         };
         request.encode(&mut bytes);
@@ -375,9 +384,14 @@ fn a_write_is_taken_as_soon_as_memory_has_been_freed() {
     let mut rig = Rig::serving(usize::MAX);
     rig.ask(1, &format!("set hoard {}", "x".repeat(1 << 20)));
     rig.worker.limit_memory(Some(1 << 19));
-    assert_eq!(rig.ask(2, "incr coins"), None);
-    assert_eq!(rig.ask(2, "del hoard"), Some(Reply::Int(1)));
-    assert_eq!(rig.ask(3, "incr coins"), Some(Reply::Int(1)));
+    assert!(is_oom(rig.ask(2, "incr coins")));
+    assert_eq!(rig.ask(3, "del hoard"), Some(Reply::Int(1)));
+    rig.stamp.0 += 1;
+    assert_eq!(rig.ask(4, "incr coins"), Some(Reply::Int(1)));
+}
+
+fn is_oom(reply: Option<Reply>) -> bool {
+    matches!(reply, Some(Reply::Error(error)) if error.starts_with("OOM"))
 }
 
 fn is_error(body: &[u8], start: &str) -> bool {
@@ -464,9 +478,11 @@ fn a_run_that_is_too_much_together_is_undone_whole() {
     let run = format!("incr coins{}", ";setrange text 67000000 x;del text".repeat(5));
     for attempt in [Attempt::First, Attempt::Again] {
         let mut rig = Rig::serving(usize::MAX);
+        rig.has_token = false;
         let (outcome, _) = rig.turn(Time(0), &[rig.attempt(attempt, 1, &run)]).remove(0);
-        // `Invalid` would tell a client that no earlier attempt can run either.
-        assert_eq!(outcome == Outcome::Invalid, attempt == Attempt::First);
+        assert_eq!(outcome, Outcome::Invalid, "its commands must not each get an error");
+        // That tells a client that no other attempt can run either, even where it would fit.
+        assert_eq!(rig.turn(Time(0), &[rig.request(1, "incr coins")])[0].0, Outcome::Invalid);
         assert_eq!(rig.ask(20, "dbsize"), Some(Reply::Int(0)));
     }
 }
@@ -477,7 +493,7 @@ fn neither_one_request_nor_one_turn_goes_far_past_the_memory_limit() {
     let mut rig = Rig::serving(usize::MAX);
     rig.worker.limit_memory(Some(LIMIT));
     let huge = "setrange text 60000000 x";
-    assert_eq!(rig.turn(Time(0), &[rig.request(1, huge)])[0].0, Outcome::OutOfMemory);
+    assert!(is_oom(rig.ask(1, huge)));
     let retried = rig.turn(Time(0), &[rig.attempt(Attempt::Retry, 1, huge)]);
     assert!(is_error(&retried[0].1, "OOM"), "a retry would wait for ever");
 
@@ -497,14 +513,15 @@ fn tokens_cannot_pile_up_receipts_past_the_memory_limit_with_writes_that_grow_no
     rig.worker.limit_memory(Some(4 * MIB));
     let mut ask_as = |session, line: &str| {
         rig.session = SessionId(session);
-        rig.ask(1, line).is_some()
+        rig.ask(1, line).is_some_and(|reply| !is_oom(Some(reply)))
     };
     assert_eq!((2..100).filter(|&session| ask_as(session, "getex text")).count(), 3);
     assert!(ask_as(100, "get text"));
 
     rig.session = SessionId(2);
-    assert_eq!(rig.ask(2, "incr coins"), None);
-    assert_eq!(rig.ask(2, "incr coins"), Some(Reply::Int(1)), "it has freed its own receipt");
+    assert!(is_oom(rig.ask(2, "incr coins")));
+    rig.stamp.0 += 1;
+    assert_eq!(rig.ask(3, "incr coins"), Some(Reply::Int(1)), "it has freed its own receipt");
 }
 
 #[test]

@@ -16,7 +16,7 @@ use tidemark_dpr::Time;
 
 use super::survival::times_applied;
 use super::{Checker, Fate, KeyOps, Op, OpIndex, Proof, Rule};
-use crate::history::{Action, History, Kind, SessionKind, Value, marks_in};
+use crate::history::{Action, History, Kind, Value, marks_in};
 
 impl Checker<'_> {
     pub(super) fn check_key(&mut self, key: &KeyOps) {
@@ -131,10 +131,9 @@ struct Search<'a> {
 impl<'a> Search<'a> {
     fn new(ops: Vec<Op>, history: &History, key: &KeyOps<'a>) -> Self {
         let (kind, last) = (history.workload.kind(key.key), key.last);
-        // Only these sessions' commands in doubt keep their order among later ones.
+        // A plain command that got `INDOUBT` keeps no order.
         let keeps_order = |op: &Op| {
-            let kind = history.sessions[op.at.session as usize].kind;
-            op.answer.is_some() || matches!(kind, SessionKind::Connection | SessionKind::Native)
+            op.answer.is_some() || !history.sessions[op.at.session as usize].kind.is_plain()
         };
         let must_precede = |a: usize, b: usize| {
             let (earlier, later) = (&ops[a], &ops[b]);

@@ -183,7 +183,7 @@ enum Fate {
     Open,
     Survived(Proof),
     NotRun,
-    /// By this `ROLLBACK`.
+    /// By this `ROLLBACK`, or by the `OOM` that it got with a token.
     ToldLost(At),
     /// A write that the final read would show, had it survived.
     Absent,

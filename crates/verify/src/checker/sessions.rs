@@ -2,8 +2,8 @@
 
 use tidemark_dpr::{Rollback, Time, WorldLine};
 
-use super::{At, Checker, Fate, OpIndex, Rule};
-use crate::history::{Ask, OpId, Outcome, SessionKind, Value};
+use super::{At, Checker, Fate, Op, OpIndex, Rule};
+use crate::history::{Action, Ask, OpId, Outcome, SessionKind, Value};
 
 /// What a session knows so far, and in the end.
 #[derive(Default)]
@@ -19,6 +19,8 @@ pub(super) struct Dialogue {
     told: Option<(Rollback, At)>,
     acknowledged: WorldLine,
     has_expired: bool,
+    /// Its newest token was made no earlier than this.
+    token_asked_at: Time,
     /// The failure that halted a connection's session.
     halted_by: Option<At>,
 }
@@ -76,6 +78,7 @@ impl Checker<'_> {
                 self.commit(dialogue, committed, at);
             }
             (Ask::Ack(worldline), _, Outcome::Acked) => {
+                dialogue.token_asked_at = event.sent;
                 dialogue.told.take_if(|(told, _)| told.worldline == worldline);
                 dialogue.acknowledged = dialogue.acknowledged.max(worldline);
             }
@@ -88,6 +91,7 @@ impl Checker<'_> {
                 dialogue.in_doubt.pop();
             }
             (Ask::Info, _, Outcome::Halted) if dialogue.halted_by.is_some() => {}
+            (Ask::Do(_), Some(op), Outcome::Unknown) if self.may_doubt(dialogue, op, at) => {}
             (Ask::Info | Ask::Ack(_), _, Outcome::NotRun) | (_, _, Outcome::Unknown) => {
                 self.expect_fault(at);
             }
@@ -95,6 +99,14 @@ impl Checker<'_> {
             (_, _, Outcome::Expired) if self.history.may_expire => dialogue.has_expired = true,
             _ => self.flag_events(Rule::Protocol, "the contract allows no such reply here", &[at]),
         }
+    }
+
+    /// A shard doubts a write whose token is older than a rollback, or than a dropped tombstone.
+    fn may_doubt(&self, dialogue: &Dialogue, index: OpIndex, at: At) -> bool {
+        let is_old = self.may_roll_back(dialogue.token_asked_at, self.event(at).replied);
+        self.kind_of(at) == SessionKind::Token
+            && self.op(index).action.is_write()
+            && (is_old || self.history.may_forget)
     }
 
     /// After an operation of a connection's session fails, no other and no wait may be served.
@@ -129,7 +141,11 @@ impl Checker<'_> {
         let op = &mut self.ops[index as usize];
         (op.at, op.answer) = (at, Some((event.replied, value)));
         dialogue.in_doubt.retain(|&other| other != index);
-        dialogue.answered.push(index);
+        let is_refused = value == Value::OutOfMemory;
+        let numbered =
+            if is_refused { self.refuse_with_number(dialogue, index, at) } else { index };
+        dialogue.answered.push(numbered);
+        dialogue.token_asked_at = event.sent;
         if value == Value::Garbled {
             self.flag_events(Rule::Protocol, "the command has no such reply", &[at]);
         }
@@ -137,6 +153,23 @@ impl Checker<'_> {
             self.report.tally.retries_answered += 1;
             self.commit(dialogue, dialogue.issued(), at);
         }
+    }
+
+    /// A token's write got `OOM`, so no attempt at it may survive. Returns what takes its number and
+    /// its place in the session: a read that saw nothing.
+    fn refuse_with_number(&mut self, dialogue: &mut Dialogue, index: OpIndex, at: At) -> OpIndex {
+        let (write, stand_in) = (self.op(index), self.ops.len() as OpIndex);
+        let mut faults = self.faults_between(dialogue.token_asked_at, self.event(at).replied);
+        if self.kind_of(at) != SessionKind::Token || !write.action.is_write() {
+            self.flag_events(Rule::Protocol, "only a token's write takes a number for OOM", &[at]);
+        } else if faults.next().is_none() {
+            self.flag_events(Rule::Progress, "a write got OOM, with no fault to excuse it", &[at]);
+        }
+        self.report.tally.not_run += 1;
+        self.ops[index as usize] = Op { answer: None, fate: Fate::ToldLost(at), ..write };
+        self.ops.push(Op { action: Action::Get, answer: None, ..write });
+        dialogue.newest = Some(stand_in);
+        stand_in
     }
 
     fn refuse(&mut self, dialogue: &mut Dialogue, index: OpIndex, at: At) {
@@ -189,12 +222,6 @@ impl Checker<'_> {
             self.check_loss(&lost, self.event(at).replied);
             dialogue.told = Some((rollback, at));
         }
-        // If the first of them was sent twice, the attempt that was held up has a token that lost
-        // nothing, and may yet run. The contract makes an exception of that.
-        let repeated = &self.history.sessions[at.session as usize].repeated;
-        if lost.first().is_some_and(|&first| repeated.contains(&self.op(first).id)) {
-            self.ops[lost.remove(0) as usize].answer = None;
-        }
         for index in lost.into_iter().chain(dialogue.in_doubt.drain(..)) {
             self.ops[index as usize].fate = Fate::ToldLost(at);
         }
@@ -233,7 +260,9 @@ impl Checker<'_> {
         let (Ask::Stray(id), &Outcome::Value(stray)) = (event.ask, &event.outcome) else { return };
         let op = self.op(self.find(id).expect("a stray attempt is of a recorded operation"));
         let Some((replied, value)) = op.answer.filter(|_| op.action.is_write()) else { return };
-        if event.sent > replied || !self.may_roll_back(op.sent, replied) {
+        // The number of a write that was lost may since have gone to the same command.
+        let is_after = event.sent > replied && !matches!(op.fate, Fate::ToldLost(_));
+        if is_after || !self.may_roll_back(op.sent, replied) {
             self.report.tally.replies_compared += 1;
             if stray != value {
                 self.flag_events(Rule::ExactlyOnce, "one write gave two replies", &[at, op.at]);

@@ -55,6 +55,8 @@ pub struct History {
     pub recovery: Duration,
     /// Whether sessions may have been idle, or clocks wrong, by more than the session TTL.
     pub may_expire: bool,
+    /// Whether shards may have dropped tombstones as new as a token in use, and so doubt its write.
+    pub may_forget: bool,
     /// The most by which workers' wall clocks differ, from each other or in the course of the run.
     pub clock_error: Duration,
     pub sessions: Vec<SessionLog>,
@@ -73,6 +75,7 @@ impl History {
             disconnections: Vec::new(),
             recovery: Duration::from_secs(5),
             may_expire: false,
+            may_forget: false,
             clock_error: Duration::ZERO,
             sessions: Vec::new(),
             final_reads: Vec::new(),
@@ -147,13 +150,11 @@ pub struct SessionLog {
     /// Set it if the session can be told nothing more, as when its connection or its client died.
     /// Any other session must end with all that it issued committed.
     pub is_over: bool,
-    /// The `DO`s that a stock client sent again while the first attempt was unanswered.
-    pub repeated: Vec<OpId>,
 }
 
 impl SessionLog {
     pub fn new(kind: SessionKind) -> SessionLog {
-        SessionLog { kind, events: Vec::new(), is_over: false, repeated: Vec::new() }
+        SessionLog { kind, events: Vec::new(), is_over: false }
     }
 
     /// `replied` is when the outcome became known, even if that was by giving up.
@@ -197,7 +198,7 @@ pub enum Outcome {
     Rollback(#[serde(with = "RollbackFields")] Rollback),
     /// The `ROLLBACK` that a wait gets on the fast port, which gives no numbers.
     LostWrite,
-    /// `TRYAGAIN` or `OOM`.
+    /// `TRYAGAIN`, or `OOM` without a token.
     NotRun,
     /// `HALTED`: not run, because an earlier operation of a connection's session failed.
     Halted,

@@ -107,6 +107,8 @@ pub enum Value {
     Ok,
     Int(i64),
     Insufficient,
+    /// As a token's command's own error. It takes a number, and has no effect.
+    OutOfMemory,
     /// Nothing that these commands may answer.
     Garbled,
 }
@@ -117,6 +119,7 @@ impl From<&Reply> for Value {
             Reply::Nil => Value::Nil,
             Reply::Status(status) if status == "OK" => Value::Ok,
             Reply::Error(error) if error.starts_with("INSUFFICIENT") => Value::Insufficient,
+            Reply::Error(error) if error.starts_with("OOM") => Value::OutOfMemory,
             Reply::Int(n) => Value::Int(*n),
             Reply::Bulk(digits) => {
                 let number = str::from_utf8(digits).ok().and_then(|text| text.parse().ok());
@@ -135,6 +138,7 @@ impl fmt::Display for Value {
             Value::Ok => f.write_str("OK"),
             Value::Int(n) => n.fmt(f),
             Value::Insufficient => f.write_str("INSUFFICIENT"),
+            Value::OutOfMemory => f.write_str("OOM"),
             Value::Garbled => f.write_str("a reply of the wrong form"),
         }
     }
@@ -255,6 +259,9 @@ impl Workload {
     }
 
     pub fn value(&self, op: OpId, reply: &Reply) -> Value {
+        if Value::from(reply) == Value::OutOfMemory {
+            return Value::OutOfMemory;
+        }
         self.untwin(self.key(op), reply).map_or(Value::Garbled, Value::from)
     }
 

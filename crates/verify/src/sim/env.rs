@@ -162,6 +162,7 @@ impl Env {
         let mut history = History::new(workload, settings.max_loss);
         history.may_expire =
             shape.has_wild_clocks || settings.session_ttl < Duration::from_secs(60);
+        history.may_forget = shape.forgets_tombstones();
         // The promise allows clocks to differ by a tenth of the most that may be lost.
         let skew_ms = settings.max_loss.as_millis() as usize / 12;
         // The offsets are less than that, and a wall clock is rounded to a millisecond.

@@ -52,6 +52,8 @@ pub fn run(seed: u64, on_crash: OnCrash) -> Result<Summary, String> {
         is_crowd: seed % CROWD_EVERY == CROWD_EVERY - 1,
         min_checkpoint: Duration::from_secs(if seed % CROWD_EVERY == 1 { 3600 } else { 0 }),
         on_crash,
+        // The others leave receipts unpinned, as most are in real use.
+        has_late_attempts: !seed.is_multiple_of(3),
         ..Shape::draw(&mut dice)
     };
     let world = &mut World::new(Env::new(shape, dice));

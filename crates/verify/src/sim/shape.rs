@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tidemark_dpr::TombstoneLimits;
 use tidemark_log::{Limits, SpoolLimits};
 use tidemark_server::node::OnCrash;
 use tidemark_server::worker::Tuning;
@@ -56,6 +57,8 @@ pub struct Shape {
     pub extras: Extras,
     /// Whether nodes now and then reach their memory limit, on top of a storm's other faults.
     pub has_memory_limits: bool,
+    /// Whether a token's attempts may arrive at any time after it has been answered.
+    pub has_late_attempts: bool,
 }
 
 impl Shape {
@@ -110,7 +113,22 @@ impl Shape {
                 has_transactions: dice.chance(0.5),
             },
             has_memory_limits: is_storm && dice.chance(0.25),
+            has_late_attempts: false,
         }
+    }
+
+    /// Whether workers keep next to no tombstones, so that an attempt need not be very late to matter.
+    pub fn forgets_tombstones(&self) -> bool {
+        self.has_late_attempts && self.has_memory_limits
+    }
+
+    /// Makes a worker of such a run forgetful, and gives it no reserve for refusals half the time.
+    pub fn tighten(&self, mut tuning: Tuning, dice: &mut Dice) -> Tuning {
+        if self.forgets_tombstones() {
+            tuning.tombstones = TombstoneLimits { min_life: dice.millis(1..100), spare_bytes: 0 };
+            tuning.refusal_reserve_bytes *= dice.within(0..2);
+        }
+        tuning
     }
 }
 

@@ -26,8 +26,7 @@ const SHUN: Duration = Duration::from_secs(1);
 
 pub fn run(shared: &Shared, rng: SmallRng, stock: Option<Client>) -> Vec<SessionLog> {
     let gateways = shared.target.gateways.iter().map(|_| (None, Instant::now())).collect();
-    let mut pool =
-        Pool { shared, rng, stock, was_repeated: false, gateways, abandoned: VecDeque::new() };
+    let mut pool = Pool { shared, rng, stock, gateways, abandoned: VecDeque::new() };
     let mut logs = Vec::new();
     while !shared.is_stopping() {
         let (_, Ok(Reply::Bulk(token))) = pool.call(session_command(["NEW"]), IMPATIENCE) else {
@@ -54,8 +53,6 @@ struct Pool<'a> {
     shared: &'a Shared,
     rng: SmallRng,
     stock: Option<Client<'a>>,
-    /// Whether it sent the last command again while an attempt was unanswered.
-    was_repeated: bool,
     /// An idle connection to each, and when it may next be used.
     gateways: Vec<(Option<Redis>, Instant)>,
     abandoned: VecDeque<Redis>,
@@ -65,9 +62,7 @@ impl Pool<'_> {
     /// Returns when the command was sent, and its reply or the reason that there is none.
     fn call(&mut self, command: Vec<String>, timeout: Duration) -> (Time, Result<Reply, Outcome>) {
         if let Some(client) = self.stock {
-            let (sent, (reply, was_repeated)) = (self.shared.now(), client.call_one(command));
-            self.was_repeated = was_repeated;
-            return (sent, reply.ok_or(Outcome::Unknown));
+            return (self.shared.now(), client.call_one(command).ok_or(Outcome::Unknown));
         }
         let Some((index, mut redis)) = self.take() else {
             return (self.shared.now(), Err(Outcome::Unknown));
@@ -204,9 +199,6 @@ impl Player<'_, '_> {
         let (event, token) = self.attempt(ask, self.command(before_token, after_token), timeout);
         if let Some(token) = token {
             self.token = token;
-        }
-        if let (Ask::Do(op), true) = (ask, self.pool.was_repeated) {
-            self.log.repeated.push(op);
         }
         let outcome = event.outcome.clone();
         self.log.events.push(event);

@@ -155,16 +155,15 @@ fn only_an_outage_may_end_a_connection_or_make_a_client_send_again() {
 }
 
 #[test]
-fn of_the_writes_told_lost_only_a_repeated_first_one_may_run_after_all() {
+fn no_write_that_was_told_lost_may_run_after_all() {
     for culprit in 0..2 {
         guards(Rule::ToldExactly, &[Token], |s, broken| {
             let pushes = [s.on_one_key([Push])[0], s.on_one_key([Push])[0]];
             pushes.iter().for_each(|&push| s.run(0, push, Int(1)));
             s.roll_back(0, 0, 2);
-            let (late, is_repeated) = if broken { (culprit, culprit == 1) } else { (0, true) };
-            s.history.sessions[0].repeated.extend(pushes.iter().filter(|_| is_repeated));
-            s.ends_with(pushes[late], &[pushes[late].value()]);
-            s.ends_with(pushes[1 - late], &[]);
+            let late = [pushes[culprit].value()];
+            s.ends_with(pushes[culprit], if broken { &late } else { &[] });
+            s.ends_with(pushes[1 - culprit], &[]);
         });
     }
 }

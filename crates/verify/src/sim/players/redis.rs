@@ -3,8 +3,8 @@
 //! A token player sometimes has an attempt held up in the network, gives up on it, and retries
 //! elsewhere. It keeps listening to the first connection, so that the late reply is checked too.
 //!
-//! Or it repeats the `DO`, as a stock client does unseen. It keeps to the documented limits of that:
-//! it takes `OOM` for doubt, and gives the session up if a rollback takes the repeat's answer.
+//! Or it repeats the `DO`, as a stock client does unseen. And since any `DO` that was answered may
+//! have been such a repeat, it sends some of them again later, as a proxy that had held them would.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -35,8 +35,8 @@ pub struct RedisClient {
     strays: BTreeMap<Socket, (Time, Ask)>,
     /// The `DO` that awaits its answer, if it would be repeated.
     repeatable: Option<String>,
-    /// The newest operation, if it has been repeated and is not known to be committed.
-    repeated: Option<OpId>,
+    /// Attempts that are still on their way, however far the session has gone on. Oldest first.
+    overdue: Vec<(OpId, String)>,
 }
 
 impl RedisClient {
@@ -50,7 +50,7 @@ impl RedisClient {
             patience: None,
             strays,
             repeatable: None,
-            repeated: None,
+            overdue: Vec::new(),
         }
     }
 
@@ -73,14 +73,14 @@ impl RedisClient {
             self.player.due = None;
             self.send(env, me, vec![(None, render("SESSION RESET"))]);
         }
-        let Some(mut what) = self.player.next(env) else { return };
-        self.repeated.take_if(|_| self.player.is_settled());
-        if self.repeated.is_some() && self.player.in_doubt.is_none() {
-            what = Move::Wait(Duration::from_millis(200));
-        }
+        let Some(what) = self.player.next(env) else { return };
         let token = self.token.as_deref().unwrap_or_default();
         let line = |ask| render_ask(&env.history.workload, token, ask, &what);
         let lines: Vec<_> = what.asks().into_iter().map(|ask| (Some(ask), line(ask))).collect();
+        if let (Move::Do(ops), true) = (&what, self.has_token() && env.shape.has_late_attempts) {
+            self.deliver_overdue(env, me, 0.1);
+            self.overdue.push((ops[0], lines[0].1.clone()));
+        }
         let is_do = self.has_token() && matches!(what, Move::Do(_)) && self.player.told.is_none();
         self.repeatable = (is_do && env.dice.chance(0.5)).then(|| lines[0].1.clone());
         let socket = self.send(env, me, lines);
@@ -91,6 +91,22 @@ impl RedisClient {
             if env.dice.chance(0.6) {
                 env.network.hold(socket, env.now + env.dice.millis(4..1500));
             }
+        }
+    }
+
+    /// Lets each attempt that was held up arrive with this probability.
+    fn deliver_overdue(&mut self, env: &mut Env, me: Me, chance: f64) {
+        for (op, line) in std::mem::take(&mut self.overdue) {
+            if env.dice.chance(0.1) || env.is_settling {
+                continue;
+            }
+            if !env.dice.chance(chance) {
+                self.overdue.push((op, line));
+                continue;
+            }
+            let socket = env.connect_to_gateway(me, Port::Session);
+            env.send(socket, line.into());
+            self.strays.insert(socket, (env.now, Ask::Stray(op)));
         }
     }
 
@@ -143,24 +159,9 @@ impl RedisClient {
             return;
         }
         let (sent, ask) = self.asked.pop_front().expect("a gateway answers only what it is asked");
-        let is_repeats_oom = self.repeated.is_some()
-            && matches!(&reply, Reply::Error(error) if error.starts_with("OOM"));
-        let (mut outcome, token) =
+        let (outcome, token) =
             interpret(workload, ask.unwrap_or(Ask::Ack(WorldLine(0))), reply, self.has_token());
         self.token = token.or(self.token.take());
-        if is_repeats_oom {
-            outcome = Outcome::Dropped;
-        }
-        // An expiry that the run gives no cause for must reach the checker.
-        let has_expired = matches!(outcome, Outcome::Expired) && env.history.may_expire;
-        if (has_expired || matches!(outcome, Outcome::Rollback(_)))
-            && let Some(op) = self.repeated.take()
-            && self.player.in_doubt.is_none()
-            && ask == Some(Ask::Info)
-            && !matches!(outcome, Outcome::Rollback(loss) if loss.kept + 1 < loss.issued)
-        {
-            return self.give_up_on_repeat(env, op);
-        }
         let is_over = matches!(outcome, Outcome::Expired | Outcome::Error(_));
         if let Some(ask) = ask {
             self.player.record(env, sent, ask, outcome);
@@ -174,18 +175,6 @@ impl RedisClient {
         }
     }
 
-    /// The repeat's answer was lost and nothing before it was, or the token has expired before that
-    /// could be told. So the other attempt may run in its place, and all that can be checked is that
-    /// it does so once at most.
-    fn give_up_on_repeat(&mut self, env: &mut Env, op: OpId) {
-        let events = &mut env.history.sessions[self.player.log].events;
-        let answered = events.iter().rposition(|event| event.ask == Ask::Do(op));
-        events.truncate(answered.expect("it has been answered") + 1);
-        events.last_mut().expect("it is there").outcome = Outcome::Dropped;
-        self.hang_up(env, Outcome::Dropped);
-        self.start_over(env);
-    }
-
     /// The connection has broken, or has been silent for too long.
     fn lose_connection(&mut self, env: &mut Env, me: Me, outcome: Outcome) {
         let (Some(line), Some(&(sent, Some(Ask::Do(op)))), Some(socket)) =
@@ -194,7 +183,7 @@ impl RedisClient {
             return self.hang_up(env, outcome);
         };
         self.strays.insert(socket, (sent, Ask::Stray(op)));
-        (self.socket, self.repeated) = (None, Some(op));
+        self.socket = None;
         self.asked.clear();
         self.send(env, me, vec![(Some(Ask::Do(op)), line)]);
         self.asked[0].0 = sent;
@@ -221,7 +210,8 @@ impl RedisClient {
     }
 
     fn start_over(&mut self, env: &mut Env) {
-        (self.token, self.repeated) = (None, None);
+        self.token = None;
+        self.overdue.clear();
         std::mem::take(&mut self.strays).into_keys().for_each(|socket| env.close(socket));
         self.player.start_over(env);
     }
@@ -253,6 +243,9 @@ impl Program for RedisClient {
         if self.player.told.is_some() && !was_told {
             self.try_every_door(env, me);
         }
+        if was_told && self.player.told.is_none() {
+            self.deliver_overdue(env, me, 0.5);
+        }
         self.play(env, me);
         self.player.due.or(self.patience.as_ref().map(|(until, _)| *until))
     }
@@ -277,6 +270,9 @@ pub fn interpret(
     let text = |bytes: &[u8]| Some(String::from_utf8_lossy(bytes).into_owned());
     let items = if let Reply::Array(items) = &reply { &items[..] } else { &[] };
     match (ask, &reply, items) {
+        (_, Reply::Error(error), _) if has_token && error.starts_with("OOM") => {
+            (Outcome::Error(error.as_str().into()), None)
+        }
         (_, Reply::Error(error), _) if !error.starts_with("INSUFFICIENT") => (refusal(error), None),
         (Ask::Ack(_), Reply::Bulk(token), _) => (Outcome::Acked, text(token)),
         (Ask::Ack(_), Reply::Status(_), _) => (Outcome::Acked, None),

@@ -69,7 +69,9 @@ impl WorkerProcess {
             on_disk: ShardId::all(env.shape.settings.shards).filter(has_files).collect(),
             disk: Default::default(),
             mark: marks.newest(),
-            tuning: (env.shape.retune)(draw_tuning(&mut env.dice)),
+            tuning: (env.shape.retune)(
+                env.shape.tighten(draw_tuning(&mut env.dice), &mut env.dice),
+            ),
         };
         env.may_outrun.insert(config.worker, may_outrun(&config.tuning, env.shape.max_disk_us));
         env.network.listen(address, me.pid);

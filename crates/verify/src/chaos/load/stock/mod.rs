@@ -79,17 +79,16 @@ pub struct Client<'a> {
 }
 
 impl Client<'_> {
-    /// For a token's command. `None` is an error about the connection. Also returns whether the
-    /// library sent it again while an attempt was unanswered.
-    pub fn call_one(self, words: Vec<String>) -> (Option<Reply>, bool) {
+    /// For a token's command. `None` is an error about the connection.
+    pub fn call_one(self, words: Vec<String>) -> Option<Reply> {
         // `SESSION NEW` is the same from every caller, and the proxy has no need to know of it.
         let is_expected = words.len() > 2 && self.proxy.expect(Ask::Info, &words);
         let reply = self.call(std::slice::from_ref(&words)).remove(0);
-        if !is_expected {
-            return (reply, false);
+        if is_expected {
+            Some(self.confirm(&words, reply)?.unwrap_or_else(Reply::Error))
+        } else {
+            reply
         }
-        let has_stray = self.proxy.has_stray(&words);
-        (self.confirm(&words, reply).map(|it| it.unwrap_or_else(Reply::Error)), has_stray)
     }
 
     /// Ends the proxy's wait for a command, and objects unless the library passed on its last reply.

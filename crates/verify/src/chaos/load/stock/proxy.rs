@@ -57,8 +57,6 @@ pub struct Proxy<'a> {
 struct Expected {
     ask: Ask,
     latest: Option<Arc<Attempt>>,
-    /// An attempt before the latest had no reply, and so may still be on its way.
-    has_stray: bool,
 }
 
 struct Attempt {
@@ -125,12 +123,8 @@ impl<'a> Proxy<'a> {
     /// Says what a command is, before the application sends it. Returns false if the same words
     /// are already expected, since the two could not be told apart.
     pub fn expect(&self, ask: Ask, words: &[String]) -> bool {
-        let expected = Expected { ask, latest: None, has_stray: false };
+        let expected = Expected { ask, latest: None };
         self.expected.lock().unwrap().try_insert(words.to_vec(), expected).is_ok()
-    }
-
-    pub fn has_stray(&self, words: &[String]) -> bool {
-        self.expected.lock().unwrap().get(words).is_some_and(|expected| expected.has_stray)
     }
 
     /// The application has its answer. Returns the gateway's, to the last attempt.
@@ -232,7 +226,7 @@ impl<'a> Proxy<'a> {
         // ioredis writes some names in lower case.
         words.first_mut()?.make_ascii_uppercase();
         let mut expected = self.expected.lock().unwrap();
-        let Some(Expected { ask, latest, has_stray }) = expected.get_mut(words) else {
+        let Some(Expected { ask, latest }) = expected.get_mut(words) else {
             let asked = if words == &["SESSION", "RESET"] { Asked::Reset } else { Asked::Other };
             return PASSED_ON.contains(&&*words[0]).then_some(asked);
         };
@@ -240,7 +234,6 @@ impl<'a> Proxy<'a> {
         if let Some(earlier) = latest {
             self.blame(&earlier.connection, End::Client);
             earlier.connection.state.lock().unwrap().resent += 1;
-            *has_stray |= earlier.reply.lock().unwrap().is_none();
             self.resent.fetch_add(1, Relaxed);
             if self.kind != SessionKind::Token {
                 (ask, *words) = self.replacement(ask, take(words));
