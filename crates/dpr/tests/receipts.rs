@@ -10,6 +10,7 @@ const MIB: usize = 1 << 20;
 
 /// Receipts, with the log that they have written and the time that they are told.
 struct Shard {
+    id: ShardId,
     receipts: Receipts,
     log: Vec<u8>,
     frontier: Frontier,
@@ -20,11 +21,18 @@ struct Shard {
 impl Shard {
     fn new() -> Shard {
         let (receipts, frontier) = (Receipts::default(), Frontier::new(1));
-        Shard { receipts, log: Vec::new(), frontier, now: Time(0), is_short_of_memory: false }
+        Shard {
+            id: ShardId(0),
+            receipts,
+            log: Vec::new(),
+            frontier,
+            now: Time(0),
+            is_short_of_memory: false,
+        }
     }
 
     fn open(&self) -> Version {
-        self.frontier.cut[ShardId(0)].next()
+        self.frontier.cut[self.id].next()
     }
 
     /// A request that is made now.
@@ -51,7 +59,7 @@ impl Shard {
     /// As in a cluster, the cut moves only when there is something to log.
     fn commit(&mut self) -> ReceiptsUndo {
         if self.receipts.is_changed() {
-            self.frontier.cut[ShardId(0)] = self.open();
+            self.frontier.cut[self.id] = self.open();
         }
         self.receipts.seal(&mut self.log)
     }
@@ -290,5 +298,15 @@ fn a_shard_that_cannot_remember_whose_writes_it_undid_suspects_every_older_token
         assert!(!losses.may_include(SessionId(1), WorldLine(3)));
         assert!(losses.may_include(bystander, WorldLine(1)));
         assert_eq!(losses.may_include(bystander, WorldLine(2)), suspects_all);
+    }
+}
+
+#[test]
+fn receipts_expire_while_another_shard_commits_nothing() {
+    for id in ShardId::all(2) {
+        let mut shard = Shard { id, frontier: Frontier::new(2), ..Shard::new() };
+        shard.write(session(1), 1, b"ok");
+        shard.idle(RETENTION * 5 / 4);
+        assert!(shard.receipts.is_empty(), "on shard {id}");
     }
 }

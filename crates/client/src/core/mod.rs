@@ -133,6 +133,12 @@ impl<T> Core<T> {
         self.subscription.view.as_ref()
     }
 
+    /// The stamp for a token that is made under that view.
+    #[inline]
+    pub fn stamp(&self) -> Stamp {
+        self.subscription.stamp
+    }
+
     /// Why a worker last refused this client, or was not believed.
     pub fn refusal(&self) -> Option<&str> {
         self.refusal.as_deref()

@@ -58,7 +58,7 @@ impl<T> Core<T> {
             return self.complete(key, Err(Failure::Invalid(why)));
         };
         if run.kind == Kind::Native && !run.is_doubtful() {
-            run.stamp = view.frontier.stamp();
+            run.stamp = self.subscription.stamp;
         }
         // An attempt that may have run in this world-line has already taken the risk.
         let is_at_risk = run.unanswered_in == Some(session.worldline());

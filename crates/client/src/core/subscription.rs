@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use tidemark_dpr::{ShardId, Time, Version, WorldLine};
+use tidemark_dpr::{ShardId, Stamp, Time, Version, WorldLine};
 use tidemark_wire::{Feed, Link, Links, Message, View};
 
 use super::peers::reconnect_delay;
@@ -34,6 +34,8 @@ struct Source {
 #[derive(Default)]
 pub struct Subscription {
     pub view: Option<View>,
+    /// The view's, kept because every request needs it.
+    pub stamp: Stamp,
     seeds: Vec<SocketAddr>,
     source: Option<Source>,
     /// When to give up the source, or if there is none, to find one.
@@ -171,6 +173,7 @@ impl Subscription {
             (None, Feed::Step(_)) => unreachable!("a step follows a whole view"),
         }
         let after = &self.view.as_ref().expect("it was just fed").frontier;
+        self.stamp = after.stamp();
         Ok(News {
             has_layout,
             has_worldline: before.is_none_or(|(worldline, _)| worldline != after.worldline),

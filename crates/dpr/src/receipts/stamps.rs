@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Frontier, Time, WallTime};
+use crate::{Frontier, Time, Version, WallTime};
 
 /// The first release stamped requests with 32 bits of wall-clock seconds. Starting above those makes
 /// them older than any other, even if their clock was ahead.
@@ -31,14 +31,19 @@ impl Stamp {
     pub fn of_first_release(made: WallTime) -> Stamp {
         Stamp((made.0 / 1000).min(FIRST - 1))
     }
+
+    /// The version that some shard had committed when this stamp was current.
+    #[inline]
+    pub fn version(self) -> Version {
+        Version(self.0.saturating_sub(FIRST))
+    }
 }
 
 impl Frontier {
-    /// The stamp for a request or a token that is made now. Any one shard's place in the cut will
-    /// do, since even an idle shard follows the others.
-    #[inline]
+    /// The stamp for a request or a token that is made now. It goes by the highest version in
+    /// the cut, which moves on while any shard commits. Finding that takes a pass over the cut.
     pub fn stamp(&self) -> Stamp {
-        Stamp(FIRST + self.cut.versions().first().map_or(0, |version| version.0))
+        Stamp(FIRST + self.cut.highest().0)
     }
 }
 

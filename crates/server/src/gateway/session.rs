@@ -406,6 +406,6 @@ fn write_token(
 ) {
     let view = turn.view();
     session.catch_up(&view.frontier);
-    let (stamp, key) = (view.frontier.stamp(), &view.token_key);
+    let (stamp, key) = (turn.core.stamp(), &view.token_key);
     Token::encode_for(session, receipt, stamp, key, turn.now, |text| _ = out.bulk(text));
 }

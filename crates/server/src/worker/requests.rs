@@ -307,6 +307,14 @@ impl Worker {
                 out.extend_from_slice(b"the request depends on a version that cannot exist");
                 return Outcome::Invalid;
             }
+            // A receipt whose stamp is ahead of the cut would not expire until the cut got there.
+            if run.is_write && request.stamp.version() > shard.versions.open() {
+                if request.stamp.version().0 > self.highest.0 + MAX_JUMP {
+                    out.extend_from_slice(b"the request's stamp names a version that cannot exist");
+                    return Outcome::Invalid;
+                }
+                shard.advance_to(request.stamp.version(), now.time);
+            }
             let start = out.len();
             let aside = (!shard.is_writable).then(|| shard.begin_unlogged(now.time, request));
             let mut outcome = shard.execute(now, *client, request, run, &mut self.budget, out);

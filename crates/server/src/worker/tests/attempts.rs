@@ -93,3 +93,14 @@ fn a_slots_repeat_that_finds_no_memory_is_refused_for_good() {
         assert_eq!(rig.ask(2, "incr coins"), Some(Reply::Int(1)));
     }
 }
+
+#[test]
+fn no_receipt_gets_a_stamp_that_its_own_commit_does_not_reach() {
+    let mut rig = Rig::serving(usize::MAX);
+    rig.has_token = false;
+    rig.stamp = Stamp(u64::MAX);
+    assert_eq!(rig.outcome(Attempt::First, 1, "del coins"), Outcome::Invalid);
+    assert!(rig.worker.shards.get(SHARD).unwrap().receipts.is_empty());
+    rig.stamp = Stamp(rig.view.frontier.stamp().0 + 1000);
+    assert_eq!(rig.outcome(Attempt::First, 2, "del coins"), Outcome::Ran(Version(1000)));
+}
