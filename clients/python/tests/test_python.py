@@ -12,6 +12,7 @@ import tracemalloc
 import unittest
 from pathlib import Path
 from unittest import mock
+from unittest import mock
 
 import redis
 from cluster import Cluster, paused
@@ -67,6 +68,17 @@ class Python(unittest.TestCase):
             return call.result()
 
         self.interrupt_everywhere(increment)
+
+    def test_a_token_that_has_been_idle_for_long_is_renewed_before_its_next_command(self):
+        client = self.connect()
+        session, gateways = client.session(), client._gateways
+        with mock.patch.object(gateways, "pack", wraps=gateways.pack) as pack:
+            session.execute("SET", "idle", 1)
+            session._state._used_at_s -= 21
+            self.assertEqual([session.execute("INCR", "idle") for _ in range(2)], [2, 3])
+        sent = [call.args[1:] for call in pack.call_args_list]
+        self.assertEqual([args[0] for args in sent], ["DO", "ACK", "DO", "DO"])
+        self.assertEqual(session.issued, 3)
 
     def test_nothing_follows_a_deferred_command_until_its_result_is_taken(self):
         client = self.connect()

@@ -47,6 +47,8 @@ Steps = Generator[Request | float, Any, T]
 TRIM_EVERY = 256
 # It is also asked, at most this often, while the remembered commands take this many bytes.
 TRIM_EVERY_S, TRIM_BYTES = 0.25, 64 << 10
+# A busy shard doubts a write whose token is over 30 s old, and the retry then takes a commit.
+RENEW_AFTER_S = 20.0
 # A long wait is made of short ones, so that a dead gateway is noticed.
 WAIT_SLICE_S = 1.0
 FIRST_PAUSE_S, LONGEST_PAUSE_S = 0.01, 0.5
@@ -114,6 +116,8 @@ class SessionState:
         self._commands: dict[int, tuple[Command, int]] = {}
         self._command_bytes = 0
         self._trim_at, self._trimmed_at_s = TRIM_EVERY, time.monotonic()
+        # About when the token was made, since every command brings a new one.
+        self._used_at_s = time.monotonic()
         # How to convert the reply to the latest command, also if `resolve` gives it.
         self._options: Options | None = None
 
@@ -131,6 +135,7 @@ class SessionState:
         if options and EMPTY_RESPONSE in options:  # As for `mget([])`, which needs no answer.
             return Outcome(self.progress, options[EMPTY_RESPONSE])
         self.sending = command = copy_of(command)
+        yield from self._renew()
         packed = self._gateways.pack("SESSION", "DO", self.progress.token, *command)
         # What could not be retried must not be tried.
         retry_bytes = len(packed) + len("RETRY") - len("DO")
@@ -230,6 +235,15 @@ class SessionState:
         if progress.in_doubt is not None:
             raise UnresolvedError(progress.in_doubt)
         return progress.token
+
+    def _renew(self) -> Steps[None]:
+        """Replaces a token that has been idle for long. No command may be in doubt, since the old
+        token is what marks its attempts. If this fails, the command finds out why."""
+        if time.monotonic() >= self._used_at_s + RENEW_AFTER_S:
+            with suppress(UnavailableError, BadTokenError):
+                token = yield from self._ask("ACK", 1, self.progress.token, patience_s=0)
+                self.progress = self.progress._replace(token=token.decode())
+        self._used_at_s = time.monotonic()
 
     def _trim(self) -> Steps[None]:
         """Forgets the commands that are committed, if there may be many of them or large ones."""

@@ -26,6 +26,8 @@ const TRIM_EVERY = 256;
 /** It is also asked, at most this often, while the remembered commands take this many bytes. */
 const TRIM_EVERY_MS = 250;
 const TRIM_BYTES = 64 << 10;
+/** A busy shard doubts a write whose token is over 30 s old, and the retry then takes a commit. */
+const RENEW_AFTER_MS = 20_000;
 /** A long wait is made of short ones, so that a dead gateway is noticed. */
 const WAIT_SLICE_MS = 1000;
 const FIRST_PAUSE_MS = 10;
@@ -85,6 +87,8 @@ export class Session {
   #uncommittedBytes = 0;
   #trimAt = TRIM_EVERY;
   #trimmedAtMs = performance.now();
+  /** About when the token was made, since every command brings a new one. */
+  #usedAtMs = performance.now();
   /** Set from when a command is accepted until its outcome is known. */
   #inDoubt?: Call;
   /** The world-line to acknowledge. Operations committed+1..issued are lost. */
@@ -196,6 +200,8 @@ export class Session {
     this.#inDoubt = call;
     let result;
     try {
+      if (performance.now() >= this.#usedAtMs + RENEW_AFTER_MS) await this.#renew();
+      this.#usedAtMs = performance.now();
       const isHeavy =
         this.#uncommittedBytes >= TRIM_BYTES &&
         performance.now() >= this.#trimmedAtMs + TRIM_EVERY_MS;
@@ -262,6 +268,18 @@ export class Session {
       throw cause;
     }
     throw new InDoubtError(copyOf(call.command), { cause });
+  }
+
+  /**
+   * Replaces a token that has been idle for long. No command may have been sent with it, since the
+   * old token is what marks that command's attempts. If this fails, the command finds out why.
+   */
+  async #renew(): Promise<void> {
+    try {
+      this.#token = String(await this.#ask(["ACK", 1, this.#token], 0));
+    } catch (error) {
+      if (!(error instanceof UnavailableError || error instanceof BadTokenError)) throw error;
+    }
   }
 
   async #refresh(patienceMs = this.patienceMs): Promise<void> {

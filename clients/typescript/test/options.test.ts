@@ -50,3 +50,23 @@ test("a session refuses a second call while one is in flight", async () => {
   await assert.rejects(session.execute("INCR", "{b}"), /one call at a time/);
   assert.deepEqual([await debit, sent], [4, ["NEW", "DEBIT"]]);
 });
+
+test("a token that has been idle for long is renewed, but not once a command is in doubt", async (t) => {
+  let nowMs = 0;
+  t.mock.method(performance, "now", () => nowMs);
+  const sent: string[] = [];
+  const send = async (_gateway: number, [verb, ...args]: unknown[]) => {
+    sent.push([verb, ...args.slice(0, 2)].join(" "));
+    if (verb !== "DO") {
+      const replies = { NEW: "first", ACK: "renewed", RETRY: [Buffer.from("next"), 1] };
+      return { kind: "reply", reply: replies[verb as keyof typeof replies] };
+    }
+    nowMs += 21_000;
+    return { kind: "refused", code: "INDOUBT", error: new Error("INDOUBT") };
+  };
+  const gateways = { preferred: 0, count: 1, send, passOver: () => 0 };
+  const session = await Session.open(gateways as unknown as Gateways, 0);
+  nowMs += 21_000;
+  assert.equal(await session.execute("INCR", "n"), 1);
+  assert.deepEqual(sent, ["NEW", "ACK 1 first", "DO renewed INCR", "RETRY renewed INCR"]);
+});
