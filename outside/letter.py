@@ -280,6 +280,8 @@ def a_signal_commits_what_was_answered(cluster):
     token = cluster.connect().call("SESSION", "NEW")
     for count, number in enumerate([signal.SIGTERM, signal.SIGINT], 1):
         c = cluster.connect()
+        # A restart may begin a world-line, and a write with an older token is then in doubt.
+        token = c.call("SESSION", "ACK", 1, token)
         for key in (A, B):
             token, reply = c.call("SESSION", "DO", token, "INCR", key)
             same(reply, count)

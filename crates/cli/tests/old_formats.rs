@@ -105,7 +105,9 @@ fn use_tokens(release: &str) {
     let retry = format!("SESSION RETRY {} INCRBY retried 5", tokens["retried"]);
     assert_eq!(client.call::<(String, i64)>(&retry).unwrap().1, 5, "it must not run again");
 
-    let next = format!("SESSION DO {} INCRBY retried 1", tokens["committed"]);
+    // The token is from before a rollback, so a write would be doubted unless it is renewed.
+    let renewed: String = client.call(&format!("SESSION ACK 1 {}", tokens["committed"])).unwrap();
+    let next = format!("SESSION DO {renewed} INCRBY retried 1");
     let (token, balance): (String, i64) = client.call(&next).unwrap();
     assert_eq!(balance, 6);
     assert_eq!(client.call(&format!("SESSION WAIT 60000 {token}")), Ok(2));

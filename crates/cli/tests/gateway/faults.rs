@@ -124,8 +124,13 @@ fn kill_a_worker_under_a_shared_link(on_crash: &str) {
     }
     assert_eq!(Raw::to(&cluster, 0).call("INCR {b}"), ":1");
     signal(worker, Signal::KILL);
-    for (amount, raw) in &mut clients {
-        let (reply, sum) = (raw.read(), 100 + *amount);
+    for ((amount, raw), token) in clients.iter_mut().zip(&tokens) {
+        let (mut reply, sum) = (raw.read(), 100 + *amount);
+        // A shard that is loaded after a rollback doubts a token from before it.
+        if reply.starts_with("-INDOUBT") {
+            assert!(cluster.status().worldline() > 1);
+            reply = raw.call(&format!("SESSION RETRY {token} INCRBY {{a}}{amount} {amount}"));
+        }
         assert!(reply.ends_with(&format!(" :{sum}]")), "{reply}");
         assert_eq!(raw.call(&format!("GET {{a}}{amount}")), sum.to_string());
     }

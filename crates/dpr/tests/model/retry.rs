@@ -40,6 +40,8 @@ struct Retries {
     resends: u8,
     rollbacks: u32,
     may_expire: bool,
+    /// Whether the token may follow a rollback between two writes, as it does by a read or an `ACK`.
+    may_renew: bool,
     without: Option<Rule>,
 }
 
@@ -107,6 +109,7 @@ enum Step {
     AnswerHeld,
     Hint(usize),
     Acknowledge,
+    Renew,
     Seal,
     Commit,
     RollBack,
@@ -342,6 +345,7 @@ impl Model for Retries {
             (Step::DropTombstones, may_drop),
             (Step::AnswerHeld, true),
             (Step::Acknowledge, true),
+            (Step::Renew, self.may_renew && !state.is_waiting),
             (Step::Seal, state.versions.is_used() && !is_sealed),
             (Step::Commit, is_sealed),
             (Step::RollBack, state.frontier.worldline.0 <= self.rollbacks),
@@ -379,6 +383,7 @@ impl Model for Retries {
                 }
             }
             Step::Acknowledge => self.acknowledge(&mut state)?,
+            Step::Renew => _ = state.token.catch_up(&state.frontier),
             Step::Seal => state.seal(),
             Step::Commit => {
                 state.frontier.cut[SHARD] = state.frontier.cut[SHARD].next();
@@ -427,6 +432,7 @@ const TOKEN: Retries = Retries {
     resends: 1,
     rollbacks: 1,
     may_expire: false,
+    may_renew: false,
     without: None,
 };
 const STOCK: Retries = Retries { retries: 0, repeats: 1, ..TOKEN };
@@ -435,6 +441,7 @@ const NATIVE: Retries = Retries { is_native: true, retries: 0, writes: 3, resend
 #[test]
 fn a_tokens_write_takes_effect_once_however_late_an_attempt_arrives() {
     prove(Retries { retries: 2, ..TOKEN });
+    prove(Retries { retries: 2, resends: 0, may_renew: true, ..TOKEN });
 }
 
 #[test]
@@ -445,7 +452,7 @@ fn a_tokens_write_takes_effect_once_through_two_rollbacks() {
 #[test]
 fn a_repeated_do_takes_effect_once_however_late_an_attempt_arrives() {
     prove(STOCK);
-    prove(Retries { retries: 1, resends: 0, ..STOCK });
+    prove(Retries { retries: 1, resends: 0, may_renew: true, ..STOCK });
     prove(Retries { repeats: 2, resends: 0, ..STOCK });
     prove(Retries { retries: 1, resends: 0, may_expire: true, ..STOCK });
 }
@@ -467,7 +474,11 @@ fn every_rule_of_retries_is_needed() {
         (TOKEN, Rule::PinRepeats, ONCE),
         (TOKEN, Rule::AnswerRetryOnceCommitted, LOST),
         // Only a late `RETRY` gets past the doubt that a dropped tombstone leaves.
-        (Retries { retries: 2, resends: 0, ..TOKEN }, Rule::RetryNamesThePinsVersion, ONCE),
+        (
+            Retries { retries: 2, resends: 0, may_renew: true, ..TOKEN },
+            Rule::RetryNamesThePinsVersion,
+            ONCE,
+        ),
         (TOKEN, Rule::HintMatchesWorldLine, SERVED),
         (TOKEN, Rule::RefuseOldWorldLines, LOST),
         (TOKEN, Rule::UndoReceipts, REPLY),
