@@ -34,13 +34,15 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     );
     if !plan.unchecked.is_empty() {
         println!(
-            "Shards {} are on other machines, so their logs were not checked. One whose log no longer \
-             reaches back will never serve. Copy every node's data first.\n",
+            "Shards {} are on other machines, so their logs were not checked. The nodes will read \
+             them as they start, and change nothing if one falls short.\n",
             runs(&plan.unchecked)
         );
     }
     if !args.yes {
-        println!("A newer store will be of no use afterwards. Type `rewind` to go on:");
+        println!(
+            "A newer store will be of no use once the cluster has started. Type `rewind` to go on:"
+        );
         let answer = std::io::stdin().lines().next().transpose()?.unwrap_or_default();
         ensure!(answer.trim() == "rewind", "not confirmed, so nothing has been changed");
     }

@@ -375,3 +375,19 @@ fn a_node_listens_on_the_ports_that_its_config_gives_and_says_which() {
         assert_eq!(info.is_ok(), port == session, "{info:?}");
     }
 }
+
+#[test]
+fn status_quotes_an_etcd_that_is_out_of_space_and_goes_on_doing_so() {
+    let Some(etcd) = Etcd::start() else { return };
+    let cluster =
+        Cluster::up(&format!("--shards 2 --lease-ms 3000 --etcd {}", etcd.urls.join(",")));
+    let alarm = r#"{"action": "ACTIVATE", "memberID": "1", "alarm": "NOSPACE"}"#;
+    etcd.post(0, "maintenance/alarm", alarm).unwrap();
+    // A claim takes five seconds to fail, and the next follows at once.
+    let mut quoted_since = None;
+    eventually("etcd's error to be quoted for a whole second", || {
+        let is_quoted = cluster.status().0["problems"].to_string().contains("space exceeded");
+        quoted_since = quoted_since.or(Some(std::time::Instant::now())).filter(|_| is_quoted);
+        quoted_since.is_some_and(|since| since.elapsed().as_secs() >= 1)
+    });
+}

@@ -159,3 +159,65 @@ fn a_store_that_was_copied_file_by_file_is_rewound_and_refused_until_then() {
     cluster.start("");
     assert_eq!(cluster.connect().counters(SHARDS), kept);
 }
+
+/// Runs `rewind` as if `nodes` were on other machines.
+fn rewind_without(cluster: &Cluster, nodes: &[u16]) -> (bool, String) {
+    let paths =
+        |node| [cluster.dir(), cluster.scratch().into()].map(|it| it.join(format!("node-{node}")));
+    nodes.iter().map(paths).for_each(|[here, away]| fs::rename(here, away).unwrap());
+    let outcome = rewind(cluster, "rewind");
+    nodes.iter().map(paths).for_each(|[here, away]| fs::rename(away, here).unwrap());
+    outcome
+}
+
+#[test]
+fn a_rewind_that_a_log_has_been_cut_past_leaves_the_newest_store_usable_wherever_that_log_is() {
+    let mut cluster = Cluster::up("--shards 2 --copies 2 --workers 3 --lease-ms 3000");
+    count_and_commit(&cluster);
+    cluster.stop();
+    let [old, newest] = ["old", "newest"].map(|name| cluster.scratch().join(name));
+    copy(&store(&cluster), &old);
+    cluster.start("");
+    let mut oldest = [None, None, None];
+    let mut is_cut = |node: usize| {
+        let files = fs::read_dir(cluster.dir().join(format!("node-{node}/shard-0")));
+        let files = files.into_iter().flatten().flatten();
+        let first = files.map(|file| file.file_name().into_string().unwrap()).min();
+        first.is_some_and(|name| *oldest[node].get_or_insert(name.clone()) != name)
+    };
+    let (mut client, key, value) = (cluster.connect(), key_on(0, SHARDS), "x".repeat(300_000));
+    eventually("every log to be cut", || {
+        client.call::<()>(&format!("SET {{{key}}}large {value}")).unwrap();
+        client.commit();
+        (0..3).filter(|&node| is_cut(node)).count() == 3
+    });
+    let counters = count_and_commit(&cluster);
+    cluster.stop();
+    copy(&store(&cluster), &newest);
+    copy(&old, &store(&cluster));
+
+    let (has_worked, said) = rewind_without(&cluster, &[1, 2]);
+    assert!(!has_worked && said.contains("no longer reach back"), "{said}");
+    assert!(rewind_without(&cluster, &[0, 1, 2]).0);
+    assert!(cluster.refusal("").contains("no longer reach back"));
+    copy(&newest, &store(&cluster));
+    cluster.start("");
+    assert_eq!(cluster.connect().counters(SHARDS), counters);
+}
+
+#[test]
+fn a_rewind_goes_ahead_if_the_only_log_on_its_machine_lags() {
+    let mut cluster = Cluster::up("--shards 2 --copies 2 --workers 3 --lease-ms 3000");
+    cluster.stop();
+    let (disk, lagging) = (cluster.dir().join("node-0"), cluster.scratch().join("lagging"));
+    copy(&disk, &lagging);
+    cluster.start("");
+    let counters = count_and_commit(&cluster);
+    cluster.stop();
+    copy(&lagging, &disk);
+
+    let (has_worked, said) = rewind_without(&cluster, &[1, 2]);
+    assert!(has_worked && said.contains("were not checked"), "{said}");
+    cluster.start("");
+    assert_eq!(cluster.connect().counters(SHARDS), counters);
+}

@@ -535,3 +535,31 @@ fn up_waits_for_the_disk_that_holds_its_directory() {
     up.wait_until_ready();
     assert_eq!(cluster.connect().counters(SHARDS), [1; SHARDS]);
 }
+
+#[test]
+fn an_old_copy_in_the_originals_place_takes_only_the_tokens_that_it_has_the_past_of() {
+    let mut cluster = counted("");
+    let before = token_after_a_write(&cluster);
+    cluster.stop();
+    let snapshot = cluster.scratch().join("snapshot");
+    copy(&cluster.dir(), &snapshot);
+    cluster.start(THREE_NODES);
+    let after = token_after_a_write(&cluster);
+    assert_eq!(wait_with(&cluster, &after), Ok(1));
+    cluster.stop();
+
+    swap(&cluster.dir(), &snapshot);
+    cluster.start(THREE_NODES);
+    count_once(&cluster);
+    assert_eq!(wait_with(&cluster, &after), Err("BADTOKEN".into()));
+    assert_eq!(wait_with(&cluster, &before), Ok(1));
+}
+
+#[test]
+fn a_copy_is_rewound_while_its_original_runs() {
+    let (mut original, clone) = (counted(""), Cluster::stopped());
+    original.stop();
+    copy(&original.dir(), &clone.dir());
+    original.start(THREE_NODES);
+    assert!(clone.command("rewind --yes").status().unwrap().success());
+}

@@ -5,6 +5,7 @@
 //! so the same code runs over real sockets and in the simulator.
 
 mod bundle;
+mod eras;
 mod frame;
 mod links;
 mod mark;
@@ -16,6 +17,7 @@ pub mod trunk;
 mod view;
 
 pub use bundle::{Bundle, Strand, Strands};
+pub use eras::{EraId, Eras, Point};
 pub use frame::{
     Frame, FrameError, Frames, MAX_FRAME_BYTES, MAX_REQUEST_BYTES, Outcome, Reply, Request,
     TokenClaim, whole_frames,
@@ -23,11 +25,12 @@ pub use frame::{
 pub use links::{Action, Event, Link, Links, Trust};
 pub use mark::{Mark, Show, Verdict};
 pub use message::{
-    BackupAsk, BackupPart, Beat, ClusterStatus, Deletions, Detour, DiskOrigin, Join, Message,
-    Pulse, Release, RestoreStep, ShardReport, ShardState, ShardStatus, Stage, WorkerStatus,
+    BackupAsk, BackupPart, Beat, ClusterStatus, Deletions, Detour, DiskOrigin, Join, LogCheck,
+    Message, Pulse, Release, RestoreStep, ShardReport, ShardState, ShardStatus, Stage,
+    WorkerStatus,
 };
 pub use readings::{Latencies, Readings};
-pub use token::{BadToken, Token, TokenKey};
+pub use token::{BadToken, Basis, Token, TokenKey};
 pub use view::{
     Change, Copies, Feed, Heir, Layout, Member, Node, Outline, Phase, Placement, Restore,
     RestoreId, Revision, Settings, Step, View, WorkerId, even_share,

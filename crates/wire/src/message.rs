@@ -135,6 +135,10 @@ pub enum Message {
     /// An owner to the keeper of a copy, first on the link: the jobs that follow are for this
     /// process of this cluster. Another may have its address by now.
     JobsFor(ClusterId, Incarnation),
+
+    /// A coordinator whose store has been rewound to a worker, and back.
+    CheckLog(LogCheck),
+    LogChecked(LogCheck, Result<(), String>),
 }
 
 impl Message {
@@ -154,6 +158,14 @@ impl Message {
         });
         encoded.first().is_some_and(|kind| KINDS.contains(kind))
     }
+}
+
+/// Asks whether a node could load a shard at this position.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LogCheck {
+    pub cluster: ClusterId,
+    pub shard: ShardId,
+    pub position: Position,
 }
 
 /// Files that a worker no longer needs. Each revision is that of its view when it first found so,

@@ -10,15 +10,21 @@ use serde::{Deserialize, Serialize};
 use siphasher::sip128::SipHasher24;
 use tidemark_dpr::{Edge, Now, Session, SessionId, ShardId, Stamp, Version, WallTime, WorldLine};
 
-/// A [`Head`], its spans, a stamp, and a SipHash of them all.
-const FORMAT: u8 = 2;
+use crate::Point;
+
+/// A [`Head`], its spans, a stamp, a point, and a SipHash of them all.
+const FORMAT: u8 = 3;
+/// From before there were eras.
+const UNPLACED_FORMAT: u8 = 2;
 /// The first release's tokens had no stamp, and a BLAKE3 hash.
 const UNSTAMPED_FORMAT: u8 = 1;
 const MAC_BYTES: usize = 16;
 /// The most that a span takes, and that everything else does, with every number at its largest.
 const MAX_SPAN_BYTES: usize = 33;
-const MAX_OTHER_BYTES: usize = 92;
-const STACK_BUFFER_BYTES: usize = 256;
+const MAX_OTHER_BYTES: usize = 106;
+const STACK_BUFFER_BYTES: usize = 272;
+/// Two clocks that tick at different instants may count an interval differently by this much.
+const CLOCK_SLACK_MS: u64 = 2;
 
 /// Drawn when the cluster is founded, so a token is good in no other cluster.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,6 +61,46 @@ pub enum BadToken {
     Invalid,
     #[error("the session has been idle for longer than the cluster's session TTL")]
     Expired,
+    #[error(
+        "the token has seen changes that this cluster lacks; was it started from an old copy of \
+         its disks?"
+    )]
+    OtherHistory,
+}
+
+/// What a session's next token must keep of its last one. The default is for a new session.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Basis {
+    /// The furthest that any of the session's holders has seen.
+    pub point: Point,
+    /// The wall clock less the monotonic one, when the last token was read.
+    clock_offset_ms: u64,
+}
+
+impl Basis {
+    /// For a holder whose view is at `point`, and includes this one's. That view may lag.
+    #[inline]
+    pub fn seen_from(self, Point { era, progress }: Point) -> Basis {
+        Basis { point: Point { era, progress: progress.max(self.point.progress) }, ..self }
+    }
+
+    /// The wall time by the monotonic clock, which is what has aged the session's replies since the
+    /// token was read. So each reply keeps its exact wall time, and no rounding adds up.
+    #[inline]
+    fn wall(self, now: Now) -> WallTime {
+        near(monotonic_ms(now).wrapping_add(self.clock_offset_ms), now.wall)
+    }
+}
+
+#[inline]
+fn monotonic_ms(now: Now) -> u64 {
+    now.time.0 / 1_000_000
+}
+
+/// `ms`, unless it differs from `wall` by more than rounding can explain.
+#[inline]
+fn near(ms: u64, wall: WallTime) -> WallTime {
+    if ms.abs_diff(wall.0) <= CLOCK_SLACK_MS { WallTime(ms) } else { wall }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -64,6 +110,8 @@ pub struct Token {
     pub stamp: Stamp,
     /// The shard and number of the last request, if that was a write and so left a receipt.
     pub receipt: Option<(ShardId, u64)>,
+    /// The session must not be used with a view whose eras do not include its point.
+    pub basis: Basis,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -87,11 +135,12 @@ impl Token {
         session: &Session,
         receipt: Option<(ShardId, u64)>,
         stamp: Stamp,
+        basis: Basis,
         key: &TokenKey,
         now: Now,
     ) -> String {
         let own = |text: &[u8]| String::from_utf8_lossy(text).into_owned();
-        Token::encode_for(session, receipt, stamp, key, now, own)
+        Token::encode_for(session, receipt, stamp, basis, key, now, own)
     }
 
     /// The same, but only lends the text to `reader`.
@@ -100,13 +149,14 @@ impl Token {
         session: &Session,
         receipt: Option<(ShardId, u64)>,
         stamp: Stamp,
+        basis: Basis,
         key: &TokenKey,
         now: Now,
         reader: impl FnOnce(&[u8]) -> R,
     ) -> R {
         let (id, worldline, issued) = (session.id(), session.worldline(), session.issued());
         let spans = session.spans(now.time);
-        let (count, made) = (spans.len(), now.wall);
+        let (count, made) = (spans.len(), basis.wall(now));
         let head = Head { format: FORMAT, id, worldline, issued, made, receipt, spans: count };
         with_buffer(MAX_OTHER_BYTES + count * MAX_SPAN_BYTES, |bytes| {
             let (mut length, mut previous) = (put(&head, bytes), 0);
@@ -115,7 +165,7 @@ impl Token {
                 let span: Span = (issued - first, shard, step, age.as_millis() as u64);
                 length += put(&span, &mut bytes[length..]);
             }
-            length += put(&stamp, &mut bytes[length..]);
+            length += put(&(stamp, basis.point), &mut bytes[length..]);
             let mac = key.mac(&bytes[..length]);
             bytes[length..][..MAC_BYTES].copy_from_slice(&mac);
             let signed = &bytes[..length + MAC_BYTES];
@@ -142,7 +192,8 @@ impl Token {
     #[inline]
     fn read(mut body: &[u8], ttl: Duration, now: Now) -> Result<Token, BadToken> {
         let head: Head = take(&mut body).ok_or(BadToken::Invalid)?;
-        let idle = Duration::from_millis(now.wall.0.saturating_sub(head.made.0));
+        let wall = near(head.made.0, now.wall).max(now.wall);
+        let idle = Duration::from_millis(wall.0.saturating_sub(head.made.0));
         let (mut version, mut missing) = (Version(0), head.spans);
         let spans = (0..head.spans).map_while(|_| {
             let (later, shard, step, age_ms): Span = take(&mut body)?;
@@ -152,17 +203,19 @@ impl Token {
             })
         });
         let session = Session::restore(head.id, head.worldline, head.issued, spans, now.time);
-        let stamp = match head.format {
+        let end = match head.format {
             FORMAT => take(&mut body),
-            UNSTAMPED_FORMAT => Some(Stamp::of_first_release(head.made)),
+            UNPLACED_FORMAT => take(&mut body).map(|stamp| (stamp, Point::default())),
+            UNSTAMPED_FORMAT => Some((Stamp::of_first_release(head.made), Point::default())),
             _ => None,
         };
         let is_possible = missing == 0 && head.issued < u64::MAX / 2;
-        let stamp = stamp.filter(|_| is_possible).ok_or(BadToken::Invalid)?;
+        let (stamp, point) = end.filter(|_| is_possible).ok_or(BadToken::Invalid)?;
         if idle > ttl {
             return Err(BadToken::Expired);
         }
-        Ok(Token { session, stamp, receipt: head.receipt })
+        let basis = Basis { point, clock_offset_ms: wall.0.wrapping_sub(monotonic_ms(now)) };
+        Ok(Token { session, stamp, receipt: head.receipt, basis })
     }
 }
 
@@ -238,13 +291,25 @@ mod tests {
     fn a_signed_token_that_no_session_could_have_made_is_refused() {
         let decode = |issued, later, spans| {
             let span: Span = (later, ShardId(0), 1, 0);
-            let body = postcard::to_stdvec(&(head(FORMAT, issued, spans), span, Stamp(1))).unwrap();
+            let body = postcard::to_stdvec(&(
+                head(FORMAT, issued, spans),
+                span,
+                Stamp(1),
+                Point::default(),
+            ))
+            .unwrap();
             decode(&body, KEY.mac(&body))
         };
         assert_eq!(decode(5, 4, 1), Ok(()));
         for (issued, later, spans) in [(5, 5, 1), (5, 6, 1), (u64::MAX, 0, 1), (5, 4, usize::MAX)] {
             assert_eq!(decode(issued, later, spans), Err(BadToken::Invalid));
         }
+    }
+
+    #[test]
+    fn a_token_from_before_there_were_eras_is_read() {
+        let body = postcard::to_stdvec(&(head(UNPLACED_FORMAT, 0, 0), Stamp(1))).unwrap();
+        assert_eq!(decode(&body, KEY.mac(&body)), Ok(()));
     }
 
     #[test]
@@ -262,7 +327,8 @@ mod tests {
         let (worldline, made, receipt) = (WorldLine(u32::MAX), WallTime(most), Some((shard, most)));
         let head = Head { worldline, made, receipt, ..head(FORMAT, most, usize::MAX) };
         let (span, bytes): (Span, _) = ((most, shard, most, most), &mut [0; 256]);
-        assert_eq!(put(&(head, Stamp(most)), bytes) + MAC_BYTES, MAX_OTHER_BYTES);
+        let point = Point { progress: most, ..Point::default() };
+        assert_eq!(put(&(head, Stamp(most), point), bytes) + MAC_BYTES, MAX_OTHER_BYTES);
         assert_eq!(put(&span, bytes), MAX_SPAN_BYTES);
     }
 }

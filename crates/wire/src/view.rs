@@ -15,7 +15,7 @@ use tidemark_dpr::{
     ClusterId, Cut, Frontier, Incarnation, NodeId, Position, Recovery, ShardId, Tenure, WorldLine,
 };
 
-use crate::TokenKey;
+use crate::{Eras, Point, TokenKey};
 
 /// Counts the coordinators' writes to their store. Of two views, the higher revision is the newer.
 #[derive(
@@ -217,6 +217,7 @@ pub struct View {
     pub restore: Option<Restore>,
     /// The last restore that opened the cluster again. By this it knows that no other took its place.
     pub restored: Option<RestoreId>,
+    pub eras: Eras,
 }
 
 /// Each change sets something to a value, so applying one that a view already has does no harm.
@@ -258,30 +259,43 @@ pub enum Feed {
 /// 8,192 shards takes over 100 kB, and a new leader has a thousand workers to tell within a lease.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Outline {
-    /// Of all that `step` does not set.
+    /// Of all that the other two do not set.
     digest: [u8; 32],
+    eras: Eras,
     step: Step,
 }
 
 impl View {
+    pub fn point(&self) -> Point {
+        self.eras.point(&self.frontier)
+    }
+
     pub fn outline(&self) -> Outline {
         let changes = vec![Change::Cut(self.frontier.cut.clone())];
         let step = Step { revision: self.revision, changes, fenced: self.frontier.fenced };
-        Outline { digest: self.digest(), step }
+        Outline { digest: self.digest(), eras: self.eras.newest(), step }
     }
 
     /// What this view would become by following the outlined one, if the outline is enough to say.
     pub fn fill_in(&self, outline: Outline) -> Option<View> {
-        (outline.digest == self.digest()).then(|| {
-            let mut view = self.clone();
-            view.follow(&Feed::Step(outline.step));
-            view
-        })
+        let mut view = (outline.digest == self.digest()).then(|| self.clone())?;
+        view.eras.follow(&outline.eras)?;
+        view.follow(&Feed::Step(outline.step));
+        Some(view)
     }
 
     fn digest(&self) -> [u8; 32] {
-        let View { revision: _, cluster, token_key, settings, layout, frontier, restore, restored } =
-            self;
+        let View {
+            revision: _,
+            cluster,
+            token_key,
+            settings,
+            layout,
+            frontier,
+            restore,
+            restored,
+            eras: _,
+        } = self;
         let Frontier { worldline, cut: _, recoveries, fenced: _ } = frontier;
         let rest = (cluster, token_key, settings, layout, worldline, recoveries, restore, restored);
         blake3::hash(&postcard::to_stdvec(&rest).expect("a vector takes any write")).into()

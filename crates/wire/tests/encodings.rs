@@ -11,8 +11,8 @@ use tidemark_dpr::{
     WallTime, WorldLine,
 };
 use tidemark_wire::{
-    BadToken, Change, Feed, Frame, FrameError, Frames, Message, Outcome, Release, Reply, Request,
-    Revision, Step, Token, TokenClaim, TokenKey, whole_frames,
+    BadToken, Basis, Change, Feed, Frame, FrameError, Frames, Message, Outcome, Release, Reply,
+    Request, Revision, Step, Token, TokenClaim, TokenKey, whole_frames,
 };
 
 const KEY: TokenKey = TokenKey([7; 32]);
@@ -157,15 +157,15 @@ proptest! {
     #[test]
     fn a_token_gives_back_its_session(session in session(), receipt in option::of(any::<(u16, u64)>())) {
         let receipt = receipt.map(|(shard, number)| (ShardId(shard), number));
-        let text = Token::encode(&session, receipt, STAMP, &KEY, NOW);
+        let text = Token::encode(&session, receipt, STAMP, Basis::default(), &KEY, NOW);
         prop_assert!(text.bytes().all(|byte| byte.is_ascii_graphic()));
         let token = Token::decode(text.as_bytes(), &KEY, TTL, NOW);
-        prop_assert_eq!(token, Ok(Token { session, stamp: STAMP, receipt }));
+        prop_assert_eq!(token.map(|it| (it.session, it.stamp, it.receipt)), Ok((session, STAMP, receipt)));
     }
 
     #[test]
     fn a_token_that_is_changed_cut_short_or_foreign_is_refused(session in session(), at: Index, flip in 1..=255u8) {
-        let text = Token::encode(&session, None, STAMP, &KEY, NOW).into_bytes();
+        let text = Token::encode(&session, None, STAMP, Basis::default(), &KEY, NOW).into_bytes();
         let mut changed = text.clone();
         *at.get_mut(&mut changed) ^= flip;
         let short = &text[..at.index(text.len())];
@@ -179,11 +179,33 @@ proptest! {
 fn a_token_ages_while_it_is_idle_and_then_expires() {
     let mut session = Session::new(SessionId(1));
     session.record(Edge { shard: ShardId(0), version: Version(1) }, 1, NOW.time);
-    let text = Token::encode(&session, None, STAMP, &KEY, NOW);
+    let text = Token::encode(&session, None, STAMP, Basis::default(), &KEY, NOW);
     let elsewhere = |idle_ms| {
         let now = Now { time: Time(0), wall: WallTime(NOW.wall.0 + idle_ms) };
         let token = Token::decode(text.as_bytes(), &KEY, TTL, now);
         token.map(|token| token.session.may_send(now.time, Duration::from_millis(900)))
     };
     assert_eq!([899, 900, 60_001].map(elsewhere), [Ok(true), Ok(false), Err(BadToken::Expired)]);
+}
+
+#[test]
+fn a_reply_ages_truly_whichever_clock_ticks_while_each_command_runs() {
+    // The wall clock ticks half a millisecond after the monotonic one.
+    let at = |micros: u64| Now {
+        time: Time(micros * 1000),
+        wall: WallTime(NOW.wall.0 + (micros + 500) / 1000),
+    };
+    for phase in (0..1000).step_by(50) {
+        let mut session = Session::new(SessionId(1));
+        session.record(Edge { shard: ShardId(0), version: Version(1) }, 1, at(0).time);
+        let mut text = Token::encode(&session, None, STAMP, Basis::default(), &KEY, at(0));
+        for ms in 0..900 {
+            let [begun, ended] = [0, 100].map(|micros| at(ms * 1000 + phase + micros));
+            let Token { session, basis, .. } =
+                Token::decode(text.as_bytes(), &KEY, TTL, begun).unwrap();
+            let (.., age) = session.spans(begun.time).next().unwrap();
+            assert!(ms.abs_diff(age.as_millis() as u64) <= 2, "{age:?} after {ms} ms");
+            text = Token::encode(&session, None, STAMP, basis, &KEY, ended);
+        }
+    }
 }

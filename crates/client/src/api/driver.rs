@@ -36,6 +36,8 @@ pub struct Job {
     /// Where its command runs. With none, it waits for the session to be committed.
     pub shard: Option<ShardId>,
     pub timeout: Option<Duration>,
+    /// With no shard: it waits for the view to be confirmed, and not for a commit.
+    pub only_confirms: bool,
 }
 
 pub enum Outcome {
@@ -373,7 +375,7 @@ impl Inbox {
     #[inline]
     fn start(&mut self, core: &mut Core<Tag>, now: Now) -> usize {
         let (mut unread, mut count) = (&self.commands[..], 0);
-        for (key, state, Job { shard, timeout }, length) in self.jobs.drain(..) {
+        for (key, state, Job { shard, timeout, only_confirms }, length) in self.jobs.drain(..) {
             let commands = unread.split_off(..length).expect("a job comes with its command");
             let deadline = timeout.and_then(|timeout| {
                 Some(Time(now.time.0.checked_add(timeout.as_nanos().try_into().ok()?)?))
@@ -386,6 +388,7 @@ impl Inbox {
                         Call { shard, commands, operations: 1, mode: Mode::Native, deadline };
                     core.submit(now, state, call, tag);
                 }
+                None if only_confirms => core.confirm(now, state, deadline, tag),
                 None => core.wait_committed(now, state, deadline, tag),
             }
         }

@@ -23,7 +23,7 @@ use futures_channel::oneshot;
 use rand::Rng;
 use tidemark_dpr::SessionId;
 use tidemark_wire::net::{Security, os_rng};
-use tidemark_wire::{Release, Token};
+use tidemark_wire::{BadToken, Basis, Release, Token};
 
 use crate::{ConnectError, Options, discover};
 pub use args::{Arg, Args, End, Place, Scores};
@@ -116,17 +116,36 @@ impl Client {
     /// The token must not be used again, nor have a command in doubt.
     pub async fn resume(&self, token: &str) -> Result<Session, Error> {
         self.pool.check_process()?;
-        let state = self.pool.driver(0).with_core(|core, now| {
-            let view = core.view().expect("the first driver began with one");
-            let Token { session, receipt, .. } =
+        let (state, basis) = match self.read_token(token, 0) {
+            // That view may only lack the newest era.
+            Err(error) if error == BadToken::OtherHistory.into() => {
+                self.read_token(token, self.session().confirm().await?)
+            }
+            outcome => outcome,
+        }?;
+        let mut session = Session::new(self.pool.clone(), state, self.timeout);
+        session.basis = Some(Box::new(basis));
+        Ok(session)
+    }
+
+    fn read_token(
+        &self,
+        token: &str,
+        driver: usize,
+    ) -> Result<(tidemark_dpr::Session, Basis), Error> {
+        self.pool.driver(driver).with_core(|core, now| {
+            let view = core.view().expect("a driver that is in use has one");
+            let Token { session, receipt, basis, .. } =
                 Token::decode(token.as_bytes(), &view.token_key, view.settings.session_ttl, now)?;
+            if !view.eras.include(basis.point) {
+                return Err(BadToken::OtherHistory.into());
+            }
             if let Some((shard, number)) = receipt {
                 let (worldline, session) = (session.worldline(), session.id());
                 core.release(Release { worldline, shard, session, number });
             }
-            Ok::<_, Error>(session)
-        })?;
-        Ok(Session::new(self.pool.clone(), state, self.timeout))
+            Ok((session, basis))
+        })
     }
 }
 

@@ -114,6 +114,12 @@ impl Pool {
         self.shared.driver(index)
     }
 
+    /// The driver whose view is the newest.
+    pub fn newest_driver(&self) -> &Driver {
+        let revision = |it: &&Driver| it.with_core(|core, _| core.view().map(|view| view.revision));
+        self.shared.made().max_by_key(revision).expect("there is always one")
+    }
+
     /// Submits a job when first polled, and keeps its ticket in `ticket` until it is done. If the
     /// future is dropped, the job goes on, and a call with no job takes up the wait again.
     #[inline]

@@ -8,7 +8,7 @@ use std::time::Duration;
 use tidemark_dpr::{AckError, ShardId, WorldLine};
 use tidemark_store::command::CommandWriter;
 use tidemark_store::{Command, Reply, Route, encode_command, shard_of};
-use tidemark_wire::Token;
+use tidemark_wire::{Basis, Token};
 
 use super::driver::{Job, Outcome};
 use super::pool::{Pool, Ticket};
@@ -45,6 +45,8 @@ pub struct Session {
     timeout: Option<Duration>,
     next_timeout: Option<Duration>,
     ended: Option<Box<Error>>,
+    /// Of the token that it was resumed from.
+    pub(super) basis: Option<Box<Basis>>,
 }
 
 /// A wait for commit that ends with its future.
@@ -68,8 +70,18 @@ impl Session {
         state: tidemark_dpr::Session,
         timeout: Option<Duration>,
     ) -> Session {
-        let (uncommitted, unresolved, driver, next_timeout, ended) = Default::default();
-        Session { pool, state, uncommitted, unresolved, driver, timeout, next_timeout, ended }
+        let (uncommitted, unresolved, driver, next_timeout, ended, basis) = Default::default();
+        Session {
+            pool,
+            state,
+            uncommitted,
+            unresolved,
+            driver,
+            timeout,
+            next_timeout,
+            ended,
+            basis,
+        }
     }
 
     /// Gives the next call a timeout of its own. A command that cannot be sent in that time fails
@@ -126,7 +138,10 @@ impl Session {
         let timeout = self.next_timeout.take().or(self.timeout);
         self.check_usable()?;
         let shard = self.prepare(&command)?;
-        let job = Some((Job { shard: Some(shard), timeout }, self.uncommitted.unanswered()));
+        let job = Some((
+            Job { shard: Some(shard), timeout, only_confirms: false },
+            self.uncommitted.unanswered(),
+        ));
         let outcome =
             self.pool.call(&mut self.state, job, &mut self.unresolved, &mut self.driver).await;
         self.conclude(outcome)
@@ -168,8 +183,18 @@ impl Session {
     /// Waits until every operation so far is committed, and so will survive any failure.
     pub async fn wait_committed(&mut self) -> Result<(), Error> {
         let timeout = self.next_timeout.take().or(self.timeout);
+        self.wait(Job { shard: None, timeout, only_confirms: false }).await
+    }
+
+    /// Waits until some driver's view has all that anyone has been told, and returns that driver.
+    pub(super) async fn confirm(mut self) -> Result<usize, Error> {
+        self.wait(Job { shard: None, timeout: self.timeout, only_confirms: true }).await?;
+        Ok(self.driver)
+    }
+
+    async fn wait(&mut self, job: Job) -> Result<(), Error> {
         self.check_usable()?;
-        let (job, mut wait) = (Job { shard: None, timeout }, Wait(&self.pool, None));
+        let mut wait = Wait(&self.pool, None);
         let outcome =
             self.pool.call(&mut self.state, Some((job, &[])), &mut wait.1, &mut self.driver).await;
         drop(wait);
@@ -201,10 +226,13 @@ impl Session {
     pub async fn token(&mut self) -> Result<String, Error> {
         self.check_usable()?;
         let mut state = self.state.clone();
-        let token = self.pool.driver(self.driver).with_core(|core, now| {
+        let basis = self.basis.as_deref().copied().unwrap_or_default();
+        // The session may have been with any driver, so only the newest view has all that it saw.
+        let token = self.pool.newest_driver().with_core(|core, now| {
             let view = core.view().expect("it is in use");
             state.catch_up(&view.frontier);
-            Token::encode(&state, None, view.frontier.stamp(), &view.token_key, now)
+            let basis = basis.seen_from(core.point());
+            Token::encode(&state, None, view.frontier.stamp(), basis, &view.token_key, now)
         });
         self.end(Error::Exported);
         Ok(token)

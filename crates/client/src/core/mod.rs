@@ -26,7 +26,7 @@ use siphasher::sip128::SipHasher24;
 use tidemark_dpr::cache::prefetch_bytes;
 use tidemark_dpr::{ClientId, Now, Session, SessionId, ShardId, Stamp, Time};
 use tidemark_wire::{
-    Event, Frame, Frames, Link, Links, MAX_REQUEST_BYTES, Message, Release, RestoreId, View,
+    Event, Frame, Frames, Link, Links, MAX_REQUEST_BYTES, Message, Point, Release, RestoreId, View,
 };
 
 pub use call::{Answer, Call, Completion, Failure, Mode, Replies};
@@ -137,6 +137,22 @@ impl<T> Core<T> {
     #[inline]
     pub fn stamp(&self) -> Stamp {
         self.subscription.stamp
+    }
+
+    /// Of the view.
+    #[inline]
+    pub fn point(&self) -> Point {
+        self.subscription.point
+    }
+
+    /// Like [`confirm`](Self::confirm), with no session. Returns a number for
+    /// [`is_confirmed`](Self::is_confirmed).
+    pub fn ask_to_confirm(&mut self) -> u64 {
+        self.subscription.ask(&mut self.links)
+    }
+
+    pub fn is_confirmed(&self, number: u64) -> bool {
+        self.subscription.has_answered(number)
     }
 
     /// Why a worker last refused this client, or was not believed.

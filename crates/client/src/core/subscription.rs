@@ -8,7 +8,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use tidemark_dpr::{ShardId, Stamp, Time, Version, WorldLine};
-use tidemark_wire::{Feed, Link, Links, Message, View};
+use tidemark_wire::{Feed, Link, Links, Message, Point, View};
 
 use super::peers::reconnect_delay;
 
@@ -36,6 +36,8 @@ pub struct Subscription {
     pub view: Option<View>,
     /// The view's, kept because every request needs it.
     pub stamp: Stamp,
+    /// Of the view.
+    pub point: Point,
     seeds: Vec<SocketAddr>,
     source: Option<Source>,
     /// When to give up the source, or if there is none, to find one.
@@ -124,6 +126,10 @@ impl Subscription {
         self.asked
     }
 
+    pub fn has_answered(&self, number: u64) -> bool {
+        number <= self.confirmed
+    }
+
     /// Says that a session waits for a version of the view's world-line, once for each version.
     pub fn await_version(&mut self, version: Version, links: &mut Links) {
         let worldline = self.view.as_ref().expect("a wait is judged by a view").frontier.worldline;
@@ -159,6 +165,13 @@ impl Subscription {
             (Feed::Whole(whole), Some(view)) if whole.cluster != view.cluster => {
                 return Err("it belongs to a different cluster than the one first met");
             }
+            (Feed::Whole(whole), Some(view))
+                if !whole.eras.include(self.point) && !view.eras.include(whole.point()) =>
+            {
+                return Err(
+                    "its cluster has gone back to an old copy, and lacks what was committed",
+                );
+            }
             (Feed::Whole(whole), view) => {
                 view.as_ref().is_none_or(|view| whole.revision > view.revision)
             }
@@ -172,8 +185,9 @@ impl Subscription {
             (None, Feed::Whole(whole)) => self.view = Some(*whole),
             (None, Feed::Step(_)) => unreachable!("a step follows a whole view"),
         }
-        let after = &self.view.as_ref().expect("it was just fed").frontier;
-        self.stamp = after.stamp();
+        let view = self.view.as_ref().expect("it was just fed");
+        let after = &view.frontier;
+        (self.stamp, self.point) = (after.stamp(), view.point());
         Ok(News {
             has_layout,
             has_worldline: before.is_none_or(|(worldline, _)| worldline != after.worldline),

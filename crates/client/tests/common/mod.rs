@@ -35,5 +35,6 @@ pub fn view_of(workers: &[SocketAddr], shards: usize) -> View {
         frontier: Frontier::new(shards),
         restore: None,
         restored: None,
+        eras: Default::default(),
     }
 }

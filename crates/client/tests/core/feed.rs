@@ -113,3 +113,17 @@ fn the_view_of_another_cluster_is_never_taken() {
     assert!(!script.core.links().is_open(link));
     assert!(script.core.refusal().unwrap().contains("different cluster"));
 }
+
+#[test]
+fn the_view_of_a_cluster_that_has_gone_back_to_a_snapshot_is_never_taken() {
+    let mut script = Script::new();
+    let snapshot = script.view.clone();
+    script.roll_back([0, 0, 0]);
+    let ours = script.core.view().cloned();
+    script.view = snapshot;
+    script.view.eras.begin(tidemark_wire::EraId(1), &script.view.frontier);
+    script.view.revision.0 = 99;
+    script.feed_whole();
+    assert_eq!(script.core.view(), ours.as_ref());
+    assert!(script.core.refusal().unwrap().contains("has gone back"));
+}

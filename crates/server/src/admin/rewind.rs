@@ -6,16 +6,16 @@ use std::net::{TcpStream, UdpSocket};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_dpr::{Incarnation, NodeId, Position, ShardId, WorldLine};
-use tidemark_log::{Replica, Shelf, SpoolId, SpoolLimits, Volume};
-use tidemark_wire::Mark;
+use tidemark_dpr::{NodeId, ShardId, WorldLine};
+use tidemark_log::{LoadError, Volume};
 use tidemark_wire::net::Clock;
+use tidemark_wire::{LogCheck, Mark};
 
 use crate::coordinator::embedded::EmbeddedStore;
 use crate::coordinator::{CoordinatorStore, Rewind, StoreReply, StoreRequest};
 use crate::data_dir::{DataDir, DataDirError};
-use crate::node::{self, Cluster, Machine, Role};
-use crate::worker::MarkFile;
+use crate::node::{self, Cluster, Machine, ProcessList, Role, State, local};
+use crate::worker::{LogReader, MarkFile};
 
 const CALL_TIMEOUT: Duration = Duration::from_millis(200);
 
@@ -52,10 +52,7 @@ pub struct Plan {
 impl Plan {
     /// Reads every log that it can find. It changes nothing that they or the store hold.
     pub fn make(cluster: &Cluster) -> Result<Plan, RewindError> {
-        let is_running = |machine: &Machine| {
-            TcpStream::connect_timeout(&machine.address(Role::Supervisor), CALL_TIMEOUT).is_ok()
-        };
-        if let Some((&node, _)) = cluster.machines.iter().find(|(_, it)| is_running(it)) {
+        if let Some((&node, _)) = cluster.machines.iter().find(|it| is_running(cluster, it)) {
             return Err(RewindError::Running(node));
         }
         let mut store = open_store(cluster)?;
@@ -82,12 +79,23 @@ impl Plan {
 
     pub fn carry_out(mut self) -> Result<(), RewindError> {
         let now = Clock::new().now().wall;
-        let swap = self.rewind.into_swap(self.seen, &self.nodes, now, rand::random());
+        let swap =
+            self.rewind.into_swap(self.seen, &self.nodes, &self.unchecked, now, rand::random());
         match self.store.call(StoreRequest::Swap(swap)) {
             StoreReply::Swapped => Ok(()),
             other => Err(failure(other)),
         }
     }
+}
+
+fn is_running(cluster: &Cluster, (node, machine): &(&NodeId, &Machine)) -> bool {
+    // A copy of `up`'s directory names the original's ports. With etcd it names its store too.
+    if cluster.is_local && cluster.config.etcd.is_empty() {
+        let lists = [local::PROCESS_LIST_NAME.to_owned(), format!("node-{node}")];
+        let mut processes = lists.iter().flat_map(|name| ProcessList::read(&machine.dir, name));
+        return processes.any(|process| process.state != State::Gone);
+    }
+    TcpStream::connect_timeout(&machine.address(Role::Supervisor), CALL_TIMEOUT).is_ok()
 }
 
 fn is_here(machine: &Machine) -> bool {
@@ -113,28 +121,31 @@ fn failure(reply: StoreReply) -> RewindError {
     })
 }
 
-/// Fails if some shard can be loaded nowhere. Returns those that other machines may be able to load.
+/// Fails if some shard falls short here. Returns those of which this machine has nothing to say.
 fn check_logs(
     rewind: &Rewind,
     disks: &BTreeMap<NodeId, Arc<dyn Volume>>,
     nodes: &[NodeId],
 ) -> Result<Vec<ShardId>, RewindError> {
     let cluster = rewind.mark().cluster;
-    let reader = SpoolId { cluster, worker: 0, incarnation: Incarnation(0) };
-    let shelf = |disk: &Arc<dyn Volume>| Shelf::new(disk.clone(), reader, SpoolLimits::default());
-    let shelves: BTreeMap<_, _> = disks.iter().map(|(node, disk)| (node, shelf(disk))).collect();
-    let read = |node: &NodeId, shard: ShardId, position: Position| {
-        let replica = Replica::new(disks[node].shard(shard), cluster, shard);
-        replica.with_shelf(shelves[node].clone()).rehearse(position, &mut |_| Ok(()))
-    };
+    let reader = |disk: &Arc<dyn Volume>| LogReader::new(disk.clone(), cluster);
+    let readers: BTreeMap<_, _> = disks.iter().map(|(node, disk)| (node, reader(disk))).collect();
     let mut unchecked = Vec::new();
     for (shard, position, copies) in rewind.shards() {
-        let mut why = format!("shard {shard}: none of its nodes is in the config");
-        let mut here = copies.iter().filter(|node| disks.contains_key(node));
-        if here.any(|node| read(node, shard, position).map_err(|it| why = it.to_string()).is_ok()) {
+        let (check, mut errors) = (LogCheck { cluster, shard, position }, Vec::new());
+        let mut here = copies.iter().filter_map(|node| readers.get(node));
+        if here.any(|reader| reader.check(check).map_err(|error| errors.push(error)).is_ok()) {
             continue;
-        } else if !copies.iter().any(|node| nodes.contains(node) && !disks.contains_key(node)) {
-            return Err(RewindError::OutOfReach(why));
+        }
+        // A log that ends too soon may only have lagged. But all of a shard's logs are cut together.
+        let is_cut = |error: &&LoadError| !matches!(error, LoadError::Behind { .. });
+        if !copies.iter().any(|node| nodes.contains(node) && !disks.contains_key(node)) {
+            let none = format!("shard {shard}: none of its nodes is in the config");
+            return Err(RewindError::OutOfReach(errors.last().map_or(none, LoadError::to_string)));
+        } else if let Some(error) = errors.iter().find(is_cut) {
+            return Err(RewindError::OutOfReach(format!(
+                "{error}. To try only the copies on other machines, move that directory aside"
+            )));
         }
         unchecked.push(shard);
     }

@@ -11,6 +11,7 @@
 
 mod colleagues;
 mod leader;
+mod log_checks;
 mod record;
 mod rewind;
 mod run;
@@ -18,6 +19,7 @@ mod site;
 mod standby;
 mod store;
 mod witnesses;
+mod write_failure;
 mod wrong_disk;
 
 use std::collections::BTreeMap;
@@ -33,11 +35,13 @@ use tidemark_wire::{
 
 use self::colleagues::Colleagues;
 use self::leader::{Leader, SignsOfLife};
+use self::log_checks::{LogChecks, Obstacle};
 pub use self::rewind::Rewind;
 pub use self::run::{CoordinatorError, CoordinatorOptions, run};
 pub use self::site::Site;
 use self::standby::{Progress, Setbacks, Standby};
 pub use self::store::{Contents, CoordinatorStore, StoreReply, StoreRequest, Swap, embedded, etcd};
+use self::write_failure::WriteFailure;
 
 /// A leader that hears from few nodes gives way to a standby, but no more often than this. If the
 /// next one hears no better, the nodes really are down.
@@ -99,6 +103,8 @@ pub struct Coordinator {
     writing: Option<Swap>,
     may_abdicate_at: Time,
     setbacks: Setbacks,
+    log_checks: LogChecks,
+    write_failure: WriteFailure,
     refusal: Option<String>,
     is_stopping: bool,
     /// Set once it is stopping and does not lead.
@@ -121,6 +127,8 @@ impl Coordinator {
             writing: None,
             may_abdicate_at: now.time,
             setbacks: Setbacks::default(),
+            log_checks: LogChecks::default(),
+            write_failure: WriteFailure::default(),
             refusal: None,
             is_stopping: false,
             exit_at: None,
@@ -187,6 +195,8 @@ impl Coordinator {
 
     pub fn handle_store(&mut self, now: Now, reply: StoreReply) {
         self.is_store_busy = false;
+        self.write_failure.handle_reply(now.time, &reply);
+        let reply = self.hold_back_unchecked(reply);
         if let (Some(swap), Some(written), StoreReply::Swapped) =
             (self.writing.take(), &mut self.written, &reply)
         {
@@ -221,6 +231,18 @@ impl Coordinator {
                         }
                     }
                 }
+            }
+        }
+    }
+
+    /// To the standby, a rewound store whose logs have yet to be checked does not work.
+    fn hold_back_unchecked(&mut self, reply: StoreReply) -> StoreReply {
+        let StoreReply::Contents(contents) = &reply else { return reply };
+        match self.log_checks.review(contents, &self.config.site, &self.visitors, &mut self.links) {
+            None => reply,
+            Some(Obstacle::Wait(reason)) => StoreReply::Failed(reason),
+            Some(Obstacle::Refuse(reason)) => {
+                StoreReply::Failed(self.refusal.insert(reason).clone())
             }
         }
     }
@@ -279,7 +301,7 @@ impl Coordinator {
 
     /// The next request for the store. There is no other until its reply has been handled.
     pub fn poll_store(&mut self) -> Option<StoreRequest> {
-        self.request.take()
+        self.request.take().inspect(|request| self.write_failure.note_request(request))
     }
 
     fn handle_message(&mut self, now: Time, link: Link, message: Message) {
@@ -308,6 +330,11 @@ impl Coordinator {
                 }
             }
             (Message::Verdict(show, verdict), _) => self.handle_verdict(now, link, show, verdict),
+            (Message::LogChecked(check, outcome), _) => {
+                if let Some(Some(join)) = self.visitors.get(&link) {
+                    self.log_checks.handle_answer(join.worker.node, check, outcome);
+                }
+            }
             (Message::Detour(detour), Role::Standby(_)) => {
                 self.colleagues.tell(now, &Message::Detoured(detour), &mut self.links);
             }
@@ -342,7 +369,8 @@ impl Coordinator {
                 | Message::Restore(..),
                 Role::Standby(standby),
             ) => {
-                self.links.send(link, &Message::Refused(standby.excuse().to_owned()));
+                let excuse = self.write_failure.excuse(now);
+                self.links.send(link, &Message::Refused(excuse.unwrap_or(standby.excuse().into())));
             }
             _ => self.close(link),
         }

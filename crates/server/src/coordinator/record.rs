@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tidemark_dpr::{ClusterId, Cut, Frontier, NodeId, Position, ShardId, WorldLine};
+use tidemark_dpr::{ClusterId, Cut, Frontier, NodeId, Position, ShardId, Time, WorldLine};
 use tidemark_wire::{
-    Change, Copies, Layout, Node, Phase, Placement, Revision, Settings, TokenKey, View,
+    Change, Copies, EraId, Eras, Layout, Node, Phase, Placement, Revision, Settings, TokenKey, View,
 };
 
 use super::witnesses::Marking;
@@ -24,6 +24,10 @@ const RESTORE: &str = "restore";
 const MARK: &str = "mark";
 /// A store of format 3 or earlier lacks this.
 const RESTORED: &str = "restored";
+/// One from before there were eras lacks this.
+const ERAS: &str = "eras";
+/// Only a store that has been rewound, and not claimed since, may have this.
+const UNCHECKED: &str = "unchecked";
 const RECOVERY_PREFIX: &str = "recovery/";
 
 /// One run of one coordinator.
@@ -96,6 +100,7 @@ impl Record {
             frontier: Frontier::new(shards),
             restore: None,
             restored: None,
+            eras: Default::default(),
         };
         let (positions, marking) = (vec![Position::default(); shards], Marking::first(&view));
         Record { view, positions, leader: config.process_id(), marking }
@@ -125,12 +130,30 @@ impl Record {
         let restore = if has_restore { read(contents, RESTORE)? } else { None };
         let has_restored = contents.entries.contains_key(RESTORED);
         let restored = if has_restored { read(contents, RESTORED)? } else { None };
+        let has_eras = contents.entries.contains_key(ERAS);
+        let eras = if has_eras { read(contents, ERAS)? } else { Eras::default() };
         let revision = contents.revision;
-        let view =
-            View { revision, cluster, token_key, settings, layout, frontier, restore, restored };
+        let view = View {
+            revision,
+            cluster,
+            token_key,
+            settings,
+            layout,
+            frontier,
+            restore,
+            restored,
+            eras,
+        };
         let has_mark = contents.entries.contains_key(MARK);
         let marking = if has_mark { read(contents, MARK)? } else { Marking::first(&view) };
         Ok(Record { view, positions, leader, marking })
+    }
+
+    /// Every claim must, since nothing shows whether the record has been claimed before, in a copy.
+    pub fn begin_era(&mut self, config: &CoordinatorConfig, now: Time) {
+        let id = blake3::keyed_hash(&config.derive("tidemark era ids"), &now.0.to_le_bytes());
+        let id = u32::from_le_bytes(*id.as_bytes().first_chunk().expect("a hash is longer"));
+        self.view.eras.begin(EraId(id), &self.view.frontier);
     }
 
     /// The swap that puts this record, at its own revision, in the place of `found`.
@@ -143,11 +166,13 @@ impl Record {
             entry(RESTORE, &view.restore),
             entry(RESTORED, &view.restored),
             entry(MARK, marking),
+            entry(ERAS, &view.eras),
         ]);
         let recoveries = view.frontier.recoveries.iter();
         entries.extend(recoveries.map(|(ended, it)| entry(&recovery_name(ended), it)));
         let is_stale = |name: &&String| {
-            name.starts_with(RECOVERY_PREFIX) && !entries.contains_key(name.as_str())
+            *name == UNCHECKED
+                || (name.starts_with(RECOVERY_PREFIX) && !entries.contains_key(name.as_str()))
         };
         let deletes = found.entries.keys().filter(is_stale).cloned().collect();
         entries.retain(|name, value| found.entries.get(name) != Some(value));
@@ -188,6 +213,15 @@ pub(super) fn write(
             | Change::Restored(_) => {}
         }
     }
+}
+
+/// The shards whose logs are not known to reach back to a store that has been rewound.
+pub(super) fn unchecked(contents: &Contents) -> Vec<ShardId> {
+    read(contents, UNCHECKED).unwrap_or_default()
+}
+
+pub(super) fn write_unchecked(swap: &mut Swap, shards: &[ShardId]) {
+    swap.puts.push(entry(UNCHECKED, &shards));
 }
 
 fn recovery_name(ended: &WorldLine) -> String {

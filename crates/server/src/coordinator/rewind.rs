@@ -5,9 +5,9 @@
 //! have seen no earlier rewind that could have used the same numbers.
 
 use tidemark_dpr::{NodeId, Position, ShardId, WallTime, WorldLine};
-use tidemark_wire::{Copies, Mark, Phase, TokenKey};
+use tidemark_wire::{Copies, EraId, Eras, Mark, Phase, TokenKey};
 
-use super::record::Record;
+use super::record::{Record, write_unchecked};
 use super::witnesses::{MAX_WITNESSES, Marking, Nodes, in_turn};
 use super::{Contents, Swap};
 
@@ -43,11 +43,13 @@ impl Rewind {
     }
 
     /// The swap that does it. `seen` is the newest mark that any node is known to have, and `nodes` are
-    /// those that still exist. `entropy` must be secret and random.
+    /// those that still exist. A coordinator will have the `unchecked` shards' logs read before it uses
+    /// the store. `entropy` must be secret and random.
     pub fn into_swap(
         self,
         seen: Option<Mark>,
         nodes: &[NodeId],
+        unchecked: &[ShardId],
         now: WallTime,
         entropy: [u8; 32],
     ) -> Swap {
@@ -73,9 +75,12 @@ impl Rewind {
         let witnesses = nodes.into_iter().take(MAX_WITNESSES).collect();
         let id = blake3::derive_key("tidemark mark ids", &entropy);
         let id = u64::from_le_bytes(*id.first_chunk().expect("a key is longer"));
+        view.eras = Eras::only(EraId(id as u32));
         let count = (mark.count / LEAP_CHANGES + leaps) * LEAP_CHANGES;
         let mark = Mark { count, id, at: now, ..mark };
         record.marking = Marking { mark, witnesses, former: Nodes::new(), unmarked: Nodes::new() };
-        record.replace(&found)
+        let mut swap = record.replace(&found);
+        write_unchecked(&mut swap, unchecked);
+        swap
     }
 }

@@ -33,6 +33,8 @@ const LARGE_INPUT_BYTES: usize = 2 * MAX_READ_AHEAD_BYTES;
 const ROOM_POLL: Duration = Duration::from_millis(5);
 /// How long replies may wait for the rest of their pipeline, so as to share one write with it.
 const MAX_CORK: Duration = Duration::from_millis(2);
+/// How often a command that waits for the view to be confirmed is offered again.
+const CONFIRM_POLL: Duration = Duration::from_millis(5);
 const MAX_CORKED_BYTES: usize = 16 << 10;
 
 pub struct Connection {
@@ -235,6 +237,9 @@ impl Connection {
         };
         match step {
             None => self.starve(),
+            Some(Step::NeedsView) if turn.core.view().is_some() => {
+                self.parked_until = Some(turn.deadline.min(turn.now.time + CONFIRM_POLL));
+            }
             Some(Step::NeedsView) => self.parked_until = Some(turn.deadline),
             Some(Step::Later) => {}
             Some(Step::Taken) => {

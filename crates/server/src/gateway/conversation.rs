@@ -20,7 +20,7 @@ use super::outbox::{Outbox, PlaceId, Running, SpareBuffers};
 use super::plain::{BatchId, Pipeline};
 use super::refusal::{Halt, Refusal};
 use super::resp::{Limits, Protocol, Writer};
-use super::session::{Errand, Inquiry};
+use super::session::{Confirming, Errand, Inquiry};
 use super::sweep::Sweep;
 use super::withheld::{Answering, Withheld};
 use super::{ConnectionId, GatewayConfig, Port, Ports};
@@ -85,7 +85,7 @@ pub enum Step {
     Taken,
     /// It begins a run, which the commands behind it may join.
     Run(Run),
-    /// Nothing was done. Offer it again when there is a view, or its time is up.
+    /// Nothing was done. Offer it again when there is a view, or a newer one, or its time is up.
     NeedsView,
     /// Nothing was done. Offer it again when an earlier command has been answered.
     Later,
@@ -133,6 +133,7 @@ pub struct Conversation {
     /// The current command's reply, if it must wait for earlier ones.
     draft: Vec<u8>,
     pub transaction: Option<Box<Transaction>>,
+    pub confirming: Option<Confirming>,
     /// How many commands the next run may hold.
     pub run_limit: u32,
     /// Set until the password is given.
@@ -168,6 +169,7 @@ impl Conversation {
             resumed: None,
             draft: Vec::new(),
             transaction: None,
+            confirming: None,
             run_limit: 1,
             stranger_until: None,
             is_over: false,

@@ -13,7 +13,7 @@ use tidemark_client::{Answer, Call, Failure, Mode};
 use tidemark_dpr::probe::planted;
 use tidemark_dpr::{AckError, Session, ShardId, Standing, Time, WorldLine};
 use tidemark_store::Command;
-use tidemark_wire::{Release, Token};
+use tidemark_wire::{BadToken, Basis, EraId, Release, Token};
 
 use super::catalog::Verb;
 use super::conversation::{Conversation, Keyword, Pending, Step, Turn, integer};
@@ -30,6 +30,7 @@ const WAIT_GRACE: Duration = Duration::from_secs(1);
 
 pub struct Errand {
     is_retry: bool,
+    basis: Basis,
     /// Where it leaves a receipt, if it is a write.
     writes: Option<ShardId>,
     /// The client keeps the command until it is answered.
@@ -47,6 +48,14 @@ impl Errand {
     pub fn can_be_repeated(&self) -> bool {
         !self.copy.is_empty()
     }
+}
+
+/// A confirmation of the view that was asked for because it lacked a token's era.
+#[derive(Clone, Copy)]
+pub struct Confirming {
+    era: EraId,
+    number: u64,
+    deadline: Time,
 }
 
 #[derive(Clone, Copy)]
@@ -70,7 +79,7 @@ enum Question {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Holder {
     Connection,
-    Token { receipt: Option<(ShardId, u64)> },
+    Token { receipt: Option<(ShardId, u64)>, basis: Basis },
 }
 
 /// What has been tried so far. It only moves forward, so an inquiry always ends.
@@ -178,8 +187,14 @@ impl Conversation {
         if let Some(outcome) = turn.without_view(Refusal::CannotKnow) {
             return outcome;
         }
-        let (session, holder) = match token.map(|text| decode(turn, text)).transpose()? {
-            Some(Token { session, receipt, .. }) => (session, Holder::Token { receipt }),
+        let mut token = token.map(|text| decode(turn, text));
+        if token.as_mut().is_some_and(|it| self.awaits_history(turn, it, Refusal::CannotKnow)) {
+            return Ok(Step::NeedsView);
+        }
+        let (session, holder) = match token.transpose()? {
+            Some(Token { session, receipt, basis, .. }) => {
+                (session, Holder::Token { receipt, basis })
+            }
             None => (self.take_session(), Holder::Connection),
         };
         if self.outbox.is_running(session.id()) {
@@ -206,12 +221,38 @@ impl Conversation {
         }
     }
 
+    /// Turns a token from another history into a refusal. This view may only lack the newest era,
+    /// so it is confirmed first. Returns whether that is still under way.
+    #[inline]
+    fn awaits_history(
+        &mut self,
+        turn: &mut Turn,
+        token: &mut Result<Token, Refusal>,
+        too_late: Refusal,
+    ) -> bool {
+        let point = token.as_ref().ok().map(|token| token.basis.point);
+        let Some(point) = point.filter(|&it| !turn.view().eras.include(it)) else { return false };
+        self.confirming.take_if(|it| it.era != point.era);
+        let Confirming { number, deadline, .. } =
+            *self.confirming.get_or_insert_with(|| Confirming {
+                era: point.era,
+                number: turn.core.ask_to_confirm(),
+                deadline: turn.deadline,
+            });
+        if turn.core.is_confirmed(number) {
+            *token = Err(BadToken::OtherHistory.into());
+        } else if turn.now.time >= deadline {
+            (*token, self.confirming) = (Err(too_late), None);
+        }
+        token.is_ok()
+    }
+
     fn new_token(&mut self, turn: &mut Turn) -> Result<Step, Refusal> {
         if let Some(outcome) = turn.without_view(Refusal::CannotKnow) {
             return outcome;
         }
         let mut session = turn.core.new_session();
-        write_token(turn, &mut session, None, &mut self.reply());
+        write_token(turn, &mut session, None, Basis::default(), &mut self.reply());
         Ok(Step::Taken)
     }
 
@@ -227,7 +268,10 @@ impl Conversation {
             self.transaction.take_if(|_| outcome.is_err());
             return outcome;
         }
-        let token = decode(turn, text);
+        let mut token = decode(turn, text);
+        if self.awaits_history(turn, &mut token, Refusal::InDoubt) {
+            return Ok(Step::NeedsView);
+        }
         let is_busy = |token: &Token| self.outbox.is_running(token.session.id());
         if !self.plain.is_empty() || token.as_ref().is_ok_and(is_busy) {
             return Ok(Step::Later);
@@ -250,7 +294,8 @@ impl Conversation {
             [text, b" ", turn.scratch].iter().for_each(|part| copy.extend_from_slice(part));
         }
         let (writes, command_bytes) = (is_write.then_some(shard), turn.scratch.len());
-        self.submit_errand(turn, token, shard, Errand { is_retry, writes, command_bytes, copy });
+        let errand = Errand { is_retry, basis: token.basis, writes, command_bytes, copy };
+        self.submit_errand(turn, token, shard, errand);
         Ok(Step::Taken)
     }
 
@@ -272,7 +317,7 @@ impl Conversation {
     /// The command is in the turn's scratch.
     #[inline]
     fn submit_errand(&mut self, turn: &mut Turn, token: Token, shard: ShardId, errand: Errand) {
-        let Token { mut session, stamp, receipt } = token;
+        let Token { mut session, stamp, receipt, .. } = token;
         let made_in = session.worldline();
         // A write to the same shard replaces the old receipt anyway.
         if let Some((shard, number)) = receipt.filter(|&(shard, _)| Some(shard) != errand.writes)
@@ -305,7 +350,7 @@ impl Conversation {
                     self.plain.note_token_write(turn, session.worldline(), edge);
                 }
                 let receipt = errand.writes.map(|shard| (shard, session.issued()));
-                write_token(turn, &mut session, receipt, self.reply().array(2));
+                write_token(turn, &mut session, receipt, errand.basis, self.reply().array(2));
                 self.relay(&answer.replies, 1);
             }
             Err(failure) => {
@@ -381,10 +426,10 @@ impl Conversation {
             }
             (Question::Wait { .. }, _) => reply.int(session.committed()),
             (Question::Ack(_), Holder::Connection) => reply.ok(),
-            (Question::Ack(_), Holder::Token { receipt }) => {
+            (Question::Ack(_), Holder::Token { receipt, basis }) => {
                 // A lost write's receipt was undone with it, and its number will be used again.
                 let receipt = receipt.filter(|&(_, number)| number <= session.issued());
-                write_token(turn, &mut session.clone(), receipt, &mut reply);
+                write_token(turn, &mut session.clone(), receipt, basis, &mut reply);
                 &mut reply
             }
         };
@@ -402,10 +447,12 @@ fn write_token(
     turn: &Turn,
     session: &mut Session,
     receipt: Option<(ShardId, u64)>,
+    basis: Basis,
     out: &mut Writer,
 ) {
     let view = turn.view();
     session.catch_up(&view.frontier);
     let (stamp, key) = (turn.core.stamp(), &view.token_key);
-    Token::encode_for(session, receipt, stamp, key, turn.now, |text| _ = out.bulk(text));
+    let basis = basis.seen_from(turn.core.point());
+    Token::encode_for(session, receipt, stamp, basis, key, turn.now, |text| _ = out.bulk(text));
 }

@@ -16,6 +16,7 @@ mod disk;
 mod effort;
 pub(crate) mod import;
 mod loads;
+mod log_checks;
 mod ownership;
 mod payload;
 mod rehearsals;
@@ -41,13 +42,15 @@ use tidemark_dpr::{
 };
 use tidemark_log::{Limits, SpoolLimits};
 use tidemark_wire::{
-    DiskOrigin, Event, Link, Links, Mark, Member, Message, RestoreId, Trust, View, WorkerId,
+    DiskOrigin, Event, Link, Links, LogCheck, Mark, Member, Message, RestoreId, Trust, View,
+    WorkerId,
 };
 
 use self::budget::Budget;
 use self::copies::{Compactor, Copies, Scrubber, Space};
 pub use self::disk::{DiskDone, DiskTask, Disks, Errand, Finished, ShardDisk};
 use self::loads::Loads;
+pub(crate) use self::log_checks::LogReader;
 use self::rehearsals::Rehearsals;
 pub use self::run::{WorkerError, WorkerOptions, run};
 use self::shard::{Shard, Shards};
@@ -174,6 +177,8 @@ pub struct Worker {
     uplink: Uplink,
     shows: Shows,
     subscribers: Subscribers,
+    /// What coordinators have asked for, until the driver takes it.
+    log_checks: Vec<(Link, LogCheck)>,
     shards: Shards,
     tail: Option<Tail>,
     loads: Loads,
@@ -212,6 +217,7 @@ impl Worker {
             uplink: Uplink::new(&config.coordinators),
             shows: Shows::default(),
             subscribers: Subscribers::default(),
+            log_checks: Vec::new(),
             shards: Shards::default(),
             tail: None,
             loads: Loads::default(),

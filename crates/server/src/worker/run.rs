@@ -15,6 +15,7 @@ use tidemark_wire::trunk::Trunks;
 use tidemark_wire::{Member, Show, Trust, Verdict, WorkerId};
 
 use super::disk::DiskThreads;
+use super::log_checks::LogChecker;
 use super::{Disks, Exit, Lifeline, MarkFile, SharedMemory, Tuning, Worker, WorkerConfig};
 use crate::cores::{Seating, Slice};
 use crate::data_dir::{DataDir, DataDirError};
@@ -79,6 +80,7 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
     };
 
     let clock = Clock::new();
+    let mut log_checker = LogChecker::new(volume.clone(), hub.waker());
     let disks = Disks::new(volume, &config);
     let (meter, disks) = (disks.meter(), DiskThreads::start(disks, hub.waker())?);
     let (shows, verdicts) = judge_marks(marks, hub.waker())?;
@@ -122,6 +124,7 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
             shows.send(show).expect("the witness's thread lives as long as the process");
             is_judging = true;
         }
+        log_checker.turn(&mut worker)?;
         match worker.exit() {
             None => {}
             Some(Exit::Refused(reason)) => return Err(WorkerError::Refused(reason)),

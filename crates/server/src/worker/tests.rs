@@ -181,6 +181,7 @@ fn founded(member: Member) -> View {
         frontier: Frontier::new(1),
         restore: None,
         restored: None,
+        eras: Default::default(),
     }
 }
 

@@ -169,6 +169,11 @@ impl Rig {
         frontier.fenced = frontier.worldline;
     }
 
+    /// A coordinator takes the lead. The gateway does not hear of it yet.
+    pub fn begin_era(&mut self, id: u32) {
+        self.view.eras.begin(tidemark_wire::EraId(id), &self.view.frontier);
+    }
+
     pub fn stop_serving(&mut self) {
         self.view
             .layout
@@ -269,5 +274,6 @@ fn first_view() -> View {
         frontier: Frontier::new(SHARDS),
         restore: None,
         restored: None,
+        eras: Default::default(),
     }
 }

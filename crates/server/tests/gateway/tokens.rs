@@ -204,3 +204,48 @@ fn a_tokens_transaction_ends_even_if_the_gateway_has_no_view_to_run_it_by() {
         assert_eq!(rig.say(id, "MULTI"), "+OK");
     }
 }
+
+#[test]
+fn a_token_from_an_unknown_era_is_refused_only_by_a_confirmed_view() {
+    let mut other = Rig::new();
+    other.begin_era(1);
+    other.publish();
+    let id = other.connect();
+    let token = other.new_token(id);
+    for (era, answer) in [(1, ":0"), (2, "-BADTOKEN")] {
+        let mut rig = Rig::new();
+        let id = rig.connect();
+        rig.begin_era(era);
+        assert_eq!(rig.say(id, &format!("SESSION WAIT 0 {token}")), "");
+        rig.confirm();
+        rig.pass_ms(5);
+        assert_starts(rig.hear(id), answer);
+    }
+
+    let mut rig = Rig::new();
+    let id = rig.connect();
+    rig.say(id, &format!("SESSION DO {token} INCR {{a}}"));
+    rig.pass_ms(OP_TIMEOUT_MS);
+    assert_starts(rig.hear(id), "-INDOUBT");
+    assert!(rig.requests().is_empty());
+}
+
+#[test]
+fn a_gateway_that_lags_does_not_make_a_token_forget_how_far_it_has_seen() {
+    let (mut ahead, id, token) = after_one_write();
+    ahead.commit();
+    ahead.publish();
+    let token = ahead.run(id, &token, "GET {a}");
+    let mut lagging = Rig::new();
+    let id = lagging.connect();
+    let token = lagging.run(id, &token, "GET {a}");
+
+    let mut copy = Rig::new();
+    let id = copy.connect();
+    copy.begin_era(1);
+    copy.publish();
+    copy.say(id, &format!("SESSION DO {token} INCR {{b}}"));
+    copy.confirm();
+    copy.pass_ms(5);
+    assert_starts(copy.hear(id), "-BADTOKEN");
+}

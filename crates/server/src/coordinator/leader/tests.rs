@@ -199,6 +199,7 @@ fn a_new_leader_needs_under_a_hundred_bytes_for_a_worker_that_has_the_layout() {
     record.view = known.clone();
     record.view.revision.0 += 7;
     record.view.frontier.cut = std::iter::repeat_n(Version(9), SHARDS).collect();
+    record.begin_era(&old.leader.config, Default::default());
     let stored = record.view.clone();
 
     let sent = Rig::leading(old.leader.config.clone(), record).sent();

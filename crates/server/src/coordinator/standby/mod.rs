@@ -420,6 +420,7 @@ impl Standby {
         record.view.settings = config.settings.clone();
         record.view.settings.lease = lease;
         record.leader = config.process_id();
+        record.begin_era(config, now);
         if self.is_elsewhere {
             record.view.layout.nodes.values_mut().for_each(|node| node.workers.fill(None));
             if config.site.is_copy {

@@ -281,6 +281,7 @@ impl Worker {
                 uplink.route_of(link).into_iter().for_each(|route| route.handle_show(now.time));
                 return self.handle_show(link, show);
             }
+            Message::CheckLog(check) => self.log_checks.push((link, check)),
             _ if uplink.leader != Some(link) => {}
             Message::Outline(outline) => self.handle_outline(now.time, link, outline),
             Message::Feed(Feed::Step(_)) if !uplink.is_in_step => {}

@@ -36,6 +36,7 @@ fn view_without_members() -> Message {
         frontier: Frontier::new(0),
         restore: None,
         restored: None,
+        eras: Default::default(),
     })))
 }
 

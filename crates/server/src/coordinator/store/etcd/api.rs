@@ -21,6 +21,8 @@ use crate::http::{Endpoint, runtime};
 /// How long a member gets before the next is tried. It is well under a lease, so that workers do
 /// not notice a member that hangs.
 const FIRST_TIMEOUT: Duration = Duration::from_millis(150);
+/// While the member in use takes longer than that, another is tried this often.
+const COMPARE_EVERY: Duration = Duration::from_millis(500);
 /// When a call fails for good. It outlasts an election of etcd's.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(5);
 /// Between rounds of members that all refuse at once.
@@ -33,6 +35,10 @@ pub struct Members {
     current: usize,
     /// Follows how slow etcd has been, so that a slow one is not sent everything twice.
     timeout: Duration,
+    /// How long the last answer took.
+    latency: Duration,
+    /// The member that was last compared with a slow one, and when.
+    compared: (usize, Instant),
 }
 
 pub struct Answer {
@@ -57,19 +63,31 @@ impl Members {
             return Err(EtcdError::Url(String::new()));
         }
         let runtime = runtime().map_err(EtcdError::Io)?;
-        Ok(Members { runtime, endpoints, current: 0, timeout: FIRST_TIMEOUT })
+        let (latency, compared) = (Duration::ZERO, (0, Instant::now()));
+        Ok(Members { runtime, endpoints, current: 0, timeout: FIRST_TIMEOUT, latency, compared })
     }
 
     /// Sends a request until a member answers. It must be safe to carry out more than once.
     pub fn call(&mut self, method: &str, body: &Value) -> Result<Answer, String> {
         let (body, start) = (Bytes::from(body.to_string()), Instant::now());
-        let mut attempts = 0;
+        let (mut attempts, rival) = (0, self.due_rival());
+        if let Some(rival) = rival {
+            // If it is no better, or is down, little time is lost.
+            let timeout = FIRST_TIMEOUT.max(self.latency / 2);
+            let outcome = self.attempt_at(rival, timeout, method, body.clone());
+            self.compared = (rival, Instant::now());
+            if let Ok(body) = outcome {
+                self.current = rival;
+                self.note_latency(start.elapsed());
+                return Ok(Answer { body, is_repeat: false });
+            }
+        }
         loop {
             let sent = Instant::now();
             let error = match self.attempt(method, body.clone()) {
                 Ok(body) => {
-                    self.timeout = (self.timeout / 2).max(sent.elapsed() * 2).max(FIRST_TIMEOUT);
-                    return Ok(Answer { body, is_repeat: attempts > 0 });
+                    self.note_latency(sent.elapsed());
+                    return Ok(Answer { body, is_repeat: attempts > 0 || rival.is_some() });
                 }
                 Err(error) => format!("{}: {error}", self.endpoints[self.current].url),
             };
@@ -86,10 +104,32 @@ impl Members {
         }
     }
 
+    fn note_latency(&mut self, latency: Duration) {
+        self.timeout = (self.timeout / 2).max(latency * 2).max(FIRST_TIMEOUT);
+        self.latency = latency;
+    }
+
+    /// The timeout follows a member that slows gradually, so that one is never left for failing.
+    fn due_rival(&self) -> Option<usize> {
+        let ((last, at), count) = (self.compared, self.endpoints.len());
+        let mut others = (1..=count).map(|step| (last + step) % count);
+        let is_due = self.latency > FIRST_TIMEOUT && at.elapsed() >= COMPARE_EVERY;
+        others.find(|&member| is_due && member != self.current)
+    }
+
     pub fn attempt(&mut self, method: &str, body: Bytes) -> io::Result<Value> {
+        self.attempt_at(self.current, self.timeout, method, body)
+    }
+
+    fn attempt_at(
+        &mut self,
+        member: usize,
+        timeout: Duration,
+        method: &str,
+        body: Bytes,
+    ) -> io::Result<Value> {
         let request = Request::post(format!("/v3/kv/{method}")).body(body.into());
-        let sending = self.endpoints[self.current].send(request.map_err(io::Error::other)?);
-        let timeout = self.timeout;
+        let sending = self.endpoints[member].send(request.map_err(io::Error::other)?);
         let body =
             self.runtime.block_on(async { tokio::time::timeout(timeout, sending).await })??;
         Ok(serde_json::from_slice(&body)?)
@@ -157,4 +197,41 @@ pub fn pairs(answer: &Value) -> Result<Vec<(String, Vec<u8>)>, String> {
     };
     let pairs: Option<_> = answer["kvs"].as_array().into_iter().flatten().map(pair).collect();
     pairs.filter(|_| answer["header"].is_object()).ok_or("an answer that is not etcd's".into())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{BufRead, BufReader, Write};
+    use std::net::{TcpListener, TcpStream};
+    use std::thread;
+
+    use super::*;
+
+    /// A member that answers every request with its name, after `delay`. Returns its URL.
+    fn member(name: char, delay: Duration) -> String {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let serve = move |socket: TcpStream| {
+            // Each request ends with its body, which is `{}`.
+            for _ in BufReader::new(&socket).split(b'}').map_while(Result::ok) {
+                thread::sleep(delay);
+                let answer = format!("HTTP/1.1 200 OK\r\nContent-Length: 3\r\n\r\n\"{name}\"");
+                let _ = (&socket).write_all(answer.as_bytes());
+            }
+        };
+        thread::spawn(move || {
+            listener.incoming().flatten().for_each(|it| drop(thread::spawn(move || serve(it))));
+        });
+        url
+    }
+
+    #[test]
+    fn a_member_that_has_grown_slow_is_left_though_it_answers_within_the_timeout() {
+        let [slow, hung] = [1, 60].map(Duration::from_secs);
+        let urls = vec![member('a', slow), member('b', hung), member('c', Duration::ZERO)];
+        let options = EtcdOptions { urls, cluster_name: String::new(), source_ip: None, tls: None };
+        let mut members = Members::new(&options).unwrap();
+        members.note_latency(2 * slow);
+        assert!((0..10).any(|_| members.call("range", &json!({})).unwrap().body == "c"));
+    }
 }

@@ -1,0 +1,104 @@
+//! Telling a cluster's own past from that of a copy that went further.
+//!
+//! A cluster that is started from a snapshot of its disks uses versions and world-lines again that
+//! the original had used for other writes. Nothing on those disks shows it. So each coordinator that
+//! takes the lead begins an *era*, with a random id, and notes how far the one before had got. A
+//! token names the [`Point`] that it has seen. One from the lost history names an era that the copy
+//! never had, or a point past the end of one that it did have.
+
+use serde::{Deserialize, Serialize};
+use tidemark_dpr::Frontier;
+
+/// A token that has been idle through more changes of leader than this is refused.
+const MAX_ENDED: usize = 1024;
+/// A worker may have missed the eras of a few leaders that did not last.
+const NEWEST_ENDED: usize = 3;
+
+/// The default is the era in which a cluster is founded, or that of a release that had none.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EraId(#[serde(with = "postcard::fixint::le")] pub u32);
+
+/// A place in a cluster's history.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Point {
+    pub era: EraId,
+    /// The world-line plus the sum of the cut. Every commit and every rollback raises it.
+    pub progress: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Eras {
+    current: EraId,
+    /// Where each ended, oldest first.
+    ended: Vec<Point>,
+}
+
+impl Eras {
+    /// A history that shares no point with any other.
+    pub fn only(current: EraId) -> Eras {
+        Eras { current, ended: Vec::new() }
+    }
+
+    /// Ends the current era at `frontier`.
+    pub fn begin(&mut self, next: EraId, frontier: &Frontier) {
+        self.extend(&[self.point(frontier)], next);
+    }
+
+    fn extend(&mut self, ended: &[Point], current: EraId) {
+        self.ended.extend(ended);
+        self.ended.drain(..self.ended.len().saturating_sub(MAX_ENDED));
+        self.current = current;
+    }
+
+    /// Only the last few, for someone who has the rest.
+    pub(crate) fn newest(&self) -> Eras {
+        let ended = self.ended[self.ended.len().saturating_sub(NEWEST_ENDED)..].to_vec();
+        Eras { current: self.current, ended }
+    }
+
+    /// Takes another's [`newest`](Self::newest). Gives `None` if they do not follow on from these.
+    pub(crate) fn follow(&mut self, newest: &Eras) -> Option<()> {
+        if self.current != newest.current {
+            let own = newest.ended.iter().position(|end| end.era == self.current)?;
+            self.extend(&newest.ended[own..], newest.current);
+        }
+        Some(())
+    }
+
+    /// It adds up every shard's version, so it is not for each request.
+    pub fn point(&self, frontier: &Frontier) -> Point {
+        let versions = frontier.cut.versions().iter().map(|version| version.0);
+        let progress = versions.fold(frontier.worldline.0.into(), u64::saturating_add);
+        Point { era: self.current, progress }
+    }
+
+    /// Whether `point` is in this history. If these eras are stale, it may be in a later one.
+    #[inline]
+    pub fn include(&self, point: Point) -> bool {
+        let covers = |end: &Point| end.era == point.era && point.progress <= end.progress;
+        point.era == self.current || self.ended.iter().rev().any(covers)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_dpr::{ShardId, Version};
+
+    use super::*;
+
+    #[test]
+    fn a_copy_shares_the_originals_history_only_up_to_its_snapshot() {
+        let (mut original, mut frontier) = (Eras::default(), Frontier::new(2));
+        frontier.cut[ShardId(0)] = Version(9);
+        let (mut copy, shared) = (original.clone(), original.point(&frontier));
+        copy.begin(EraId(1), &frontier);
+
+        // The highest version stays as it was.
+        frontier.cut[ShardId(1)] = Version(1);
+        let later = original.point(&frontier);
+        original.begin(EraId(2), &frontier);
+        let points = [shared, later, original.point(&frontier)];
+        assert_eq!(points.map(|it| original.include(it)), [true; 3]);
+        assert_eq!(points.map(|it| copy.include(it)), [true, false, false]);
+    }
+}
