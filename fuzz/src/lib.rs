@@ -67,6 +67,8 @@ fn coordinator() -> Coordinator {
         balance_above: None,
         min_checkpoint: Duration::ZERO,
         crowd_above: usize::MAX,
+        sealing_key: Default::default(),
+        former_sealing_keys: Vec::new(),
         entropy: ENTROPY,
     };
     Coordinator::new(config, START)

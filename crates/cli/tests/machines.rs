@@ -391,3 +391,38 @@ fn status_quotes_an_etcd_that_is_out_of_space_and_goes_on_doing_so() {
         quoted_since.is_some_and(|since| since.elapsed().as_secs() >= 1)
     });
 }
+
+#[test]
+fn etcd_does_not_show_the_key_for_tokens_and_they_outlive_a_change_of_the_peer_secret() {
+    use tidemark_server::coordinator::etcd::{EtcdOptions, EtcdStore};
+    use tidemark_server::coordinator::{CoordinatorStore, StoreReply, StoreRequest};
+    use tidemark_wire::{Token, TokenKey};
+
+    let Some(etcd) = Etcd::start() else { return };
+    let fleet = Fleet(Cluster::stopped());
+    fleet.configure(&format!("peer_secret_file = 'secret'\netcd = {:?}", etcd.urls), 1);
+    let start = |secret: &str| {
+        fs::write(fleet.0.scratch().join("secret"), secret).unwrap();
+        fleet.start(1).remove(0)
+    };
+    let mut node = start("first");
+    let token: String = fleet.0.connect().call("SESSION NEW").unwrap();
+    let (urls, cluster_name) = (etcd.urls.clone(), "main".to_owned());
+    let options = EtcdOptions { urls, cluster_name, source_ip: None, tls: None };
+    let found = EtcdStore::new(&options).unwrap().call(StoreRequest::Read);
+    let StoreReply::Contents(found) = found else { panic!("no contents") };
+    let is_key = |bytes: &[u8]| {
+        let key = TokenKey(bytes.try_into().unwrap());
+        Token::decode(token.as_bytes(), &key, PATIENCE, Default::default()).is_ok()
+    };
+    assert!(!found.entries.values().any(|value| value.windows(32).any(is_key)));
+
+    let is_good = || fleet.0.connect().call::<u64>(&format!("SESSION WAIT 0 {token}")).is_ok();
+    node.stop();
+    node = start("second");
+    assert!(is_good());
+    node.stop();
+    fs::remove_file(fleet.0.dir().join("run/node-0.keys")).unwrap();
+    let _node = start("third");
+    assert!(!is_good());
+}

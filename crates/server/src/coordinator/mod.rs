@@ -15,6 +15,7 @@ mod log_checks;
 mod record;
 mod rewind;
 mod run;
+mod sealing;
 mod site;
 mod standby;
 mod store;
@@ -38,6 +39,7 @@ use self::leader::{Leader, SignsOfLife};
 use self::log_checks::{LogChecks, Obstacle};
 pub use self::rewind::Rewind;
 pub use self::run::{CoordinatorError, CoordinatorOptions, run};
+pub use self::sealing::SealingKey;
 pub use self::site::Site;
 use self::standby::{Progress, Setbacks, Standby};
 pub use self::store::{Contents, CoordinatorStore, StoreReply, StoreRequest, Swap, embedded, etcd};
@@ -75,6 +77,10 @@ pub struct CoordinatorConfig {
     pub min_checkpoint: Duration,
     /// With more workers than this, cuts are rationed, and a standby learns from a needless takeover.
     pub crowd_above: usize,
+    /// Encrypts the record's key for tokens.
+    pub sealing_key: SealingKey,
+    /// From the peer secrets that this node had before.
+    pub former_sealing_keys: Vec<SealingKey>,
     /// Secret and random. It names this process, and any cluster that it founds.
     pub entropy: [u8; 32],
 }

@@ -10,6 +10,7 @@ use tidemark_wire::{
     Change, Copies, EraId, Eras, Layout, Node, Phase, Placement, Revision, Settings, TokenKey, View,
 };
 
+use super::sealing::SealedKey;
 use super::witnesses::Marking;
 use super::{Contents, CoordinatorConfig, Swap};
 
@@ -28,7 +29,10 @@ const RESTORED: &str = "restored";
 const ERAS: &str = "eras";
 /// Only a store that has been rewound, and not claimed since, may have this.
 const UNCHECKED: &str = "unchecked";
+/// An earlier release had the key in the head, in the clear.
+const TOKEN_KEY: &str = "token-key";
 const RECOVERY_PREFIX: &str = "recovery/";
+const NO_KEY: TokenKey = TokenKey([0; 32]);
 
 /// One run of one coordinator.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,6 +42,7 @@ pub(super) struct CoordinatorId(u128);
 struct Head {
     format: u32,
     cluster: ClusterId,
+    /// All zeros, unless an earlier release wrote it.
     token_key: TokenKey,
     settings: Settings,
     worldline: WorldLine,
@@ -52,6 +57,9 @@ pub(super) struct Record {
     /// The process that wrote last.
     pub leader: CoordinatorId,
     pub marking: Marking,
+    /// The key for tokens as it is stored. The view has it only once it has been
+    /// [opened](Record::open_token_key). `None` for an earlier release's.
+    pub sealed_key: Option<SealedKey>,
 }
 
 impl CoordinatorConfig {
@@ -65,6 +73,10 @@ impl CoordinatorConfig {
 
     pub(super) fn token_key(&self) -> TokenKey {
         TokenKey(self.derive("tidemark token key"))
+    }
+
+    fn seal(&self, key: &TokenKey, cluster: ClusterId) -> SealedKey {
+        self.sealing_key.seal(key, cluster, &self.derive("tidemark sealing nonces"))
     }
 
     pub(super) fn mark_seed(&self) -> u64 {
@@ -103,7 +115,8 @@ impl Record {
             eras: Default::default(),
         };
         let (positions, marking) = (vec![Position::default(); shards], Marking::first(&view));
-        Record { view, positions, leader: config.process_id(), marking }
+        let sealed_key = Some(config.seal(&view.token_key, view.cluster));
+        Record { view, positions, leader: config.process_id(), marking, sealed_key }
     }
 
     pub fn decode(contents: &Contents) -> Result<Record, String> {
@@ -146,7 +159,28 @@ impl Record {
         };
         let has_mark = contents.entries.contains_key(MARK);
         let marking = if has_mark { read(contents, MARK)? } else { Marking::first(&view) };
-        Ok(Record { view, positions, leader, marking })
+        let is_sealed = contents.entries.contains_key(TOKEN_KEY);
+        if !is_sealed && view.token_key == NO_KEY {
+            return Err(format!("`{TOKEN_KEY}` is missing"));
+        }
+        let sealed_key = is_sealed.then(|| read(contents, TOKEN_KEY)).transpose()?;
+        Ok(Record { view, positions, leader, marking, sealed_key })
+    }
+
+    /// Gives the view its key for tokens, and seals that under the present peer secret. If no secret
+    /// opens it, there is a new key, so that changing the secret never keeps a cluster from starting.
+    pub fn open_token_key(&mut self, config: &CoordinatorConfig) {
+        let mut keys = [&config.sealing_key].into_iter().chain(&config.former_sealing_keys);
+        let opened = match &self.sealed_key {
+            Some(sealed) => keys.find_map(|key| key.open(sealed, self.view.cluster)),
+            None => Some(self.view.token_key.clone()),
+        };
+        self.set_token_key(config, opened.unwrap_or_else(|| config.token_key()));
+    }
+
+    pub fn set_token_key(&mut self, config: &CoordinatorConfig, key: TokenKey) {
+        self.sealed_key = Some(config.seal(&key, self.view.cluster));
+        self.view.token_key = key;
     }
 
     /// Every claim must, since nothing shows whether the record has been claimed before, in a copy.
@@ -158,7 +192,7 @@ impl Record {
 
     /// The swap that puts this record, at its own revision, in the place of `found`.
     pub fn replace(&self, found: &Contents) -> Swap {
-        let Record { view, positions, leader, marking } = self;
+        let Record { view, positions, leader, marking, sealed_key } = self;
         let mut entries = BTreeMap::from([
             head(view, *leader),
             entry(CUT, &(&view.frontier.cut, positions)),
@@ -167,6 +201,7 @@ impl Record {
             entry(RESTORED, &view.restored),
             entry(MARK, marking),
             entry(ERAS, &view.eras),
+            entry(TOKEN_KEY, sealed_key.as_ref().expect("a key is sealed before it is written")),
         ]);
         let recoveries = view.frontier.recoveries.iter();
         entries.extend(recoveries.map(|(ended, it)| entry(&recovery_name(ended), it)));
@@ -230,8 +265,7 @@ fn recovery_name(ended: &WorldLine) -> String {
 
 fn head(view: &View, leader: CoordinatorId) -> (String, Vec<u8>) {
     let Frontier { worldline, fenced, .. } = view.frontier;
-    let (cluster, token_key, settings) =
-        (view.cluster, view.token_key.clone(), view.settings.clone());
+    let (cluster, token_key, settings) = (view.cluster, NO_KEY, view.settings.clone());
     entry(HEAD, &Head { format: FORMAT, cluster, token_key, settings, worldline, fenced, leader })
 }
 

@@ -5,9 +5,10 @@
 //! have seen no earlier rewind that could have used the same numbers.
 
 use tidemark_dpr::{NodeId, Position, ShardId, WallTime, WorldLine};
-use tidemark_wire::{Copies, EraId, Eras, Mark, Phase, TokenKey};
+use tidemark_wire::{Copies, EraId, Eras, Mark, Phase};
 
 use super::record::{Record, write_unchecked};
+use super::sealing::SealedKey;
 use super::witnesses::{MAX_WITNESSES, Marking, Nodes, in_turn};
 use super::{Contents, Swap};
 
@@ -60,8 +61,9 @@ impl Rewind {
         let turns = LEAP_TURNS * leaps as u32;
         view.revision.0 += LEAP_CHANGES * leaps;
         view.frontier.worldline.0 += turns;
-        // A token may say that a lost write is committed, so none is accepted again.
-        view.token_key = TokenKey(blake3::derive_key("tidemark token key", &entropy));
+        // A token may say that a lost write is committed, so none is accepted again. No secret opens
+        // this key, and the next leader draws another.
+        record.sealed_key = Some(SealedKey::default());
         view.frontier.recoveries.clear();
         for (placement, &position) in view.layout.shards.iter_mut().zip(&record.positions) {
             placement.tenure.0 += turns;

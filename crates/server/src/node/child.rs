@@ -180,6 +180,8 @@ fn coordinate(cluster: &Cluster, node: NodeId) -> Result<(), Failure> {
         evict_stalled_after: Some(evict_stalled_after).filter(|after| !after.is_zero()),
         min_checkpoint: Duration::from_millis(config.tuning.min_checkpoint_ms),
         crowd_above: config.tuning.relay_above.min(CROWD),
+        sealing_key: cluster.sealing_key(),
+        former_sealing_keys: machine.former_sealing_keys.clone(),
         entropy: rand::random(),
     };
     let (listen, security) = (machine.listen(Role::Coordinator), cluster.security());

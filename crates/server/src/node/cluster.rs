@@ -10,6 +10,7 @@ use tidemark_wire::net::Security;
 
 use super::config::{Config, FIRST_WORKER_PORT_OFFSET, NodeConfig, RELAY_PORT_OFFSET, require};
 use super::{NodeError, Role};
+use crate::coordinator::SealingKey;
 use crate::data_dir::{Claimant, DataDir, LockId, Mount};
 use crate::gateway::{Port, Ports};
 use crate::relay;
@@ -42,6 +43,8 @@ pub struct Machine {
     pub(super) is_copy: bool,
     /// Of `data_dir`. Likewise.
     pub(super) mount: Mount,
+    /// From the peer secrets with which it ran before. Likewise.
+    pub(super) former_sealing_keys: Vec<SealingKey>,
 }
 
 impl Machine {
@@ -64,6 +67,7 @@ impl Machine {
             lock: LockId::random(),
             is_copy: false,
             mount: Mount::default(),
+            former_sealing_keys: Vec::new(),
         })
     }
 
@@ -166,6 +170,10 @@ impl Cluster {
             password: self.password.clone(),
             tls: self.config.tls.as_ref().map(Into::into),
         }
+    }
+
+    pub(super) fn sealing_key(&self) -> SealingKey {
+        SealingKey::of(self.peer_secret.as_deref().unwrap_or_default())
     }
 
     /// Lets its bearer read metrics and do nothing else, since it travels in the clear.

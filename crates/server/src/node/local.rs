@@ -5,7 +5,7 @@
 //! seeds           the workers' addresses, for native clients
 //! coordinator/    the embedded store, and the secret that the processes share
 //! node-N/         one node's shards, and nothing else
-//! run/            the lock, the list of processes, and where each disk was mounted
+//! run/            the lock, the list of processes, where each disk was mounted, and former sealing keys
 //! logs/
 //! ```
 

@@ -16,6 +16,7 @@ mod monitor;
 mod mount_note;
 mod processes;
 mod scribe;
+mod sealing_keys;
 mod supervisor;
 
 use std::net::{SocketAddr, TcpListener};
@@ -144,7 +145,9 @@ fn preflight(cluster: &mut Cluster, nodes: &[NodeId]) -> Result<(), NodeError> {
         let roles = cluster.machine(node)?.roles().chain([Role::Supervisor]);
         roles.flat_map(|role| cluster.listeners(node, role)).try_for_each(check_port)?;
     }
-    disks::check(cluster, nodes)
+    disks::check(cluster, nodes)?;
+    nodes.iter().for_each(|&node| sealing_keys::remember(cluster, node));
+    Ok(())
 }
 
 fn check_port(address: SocketAddr) -> Result<(), NodeError> {

@@ -49,6 +49,8 @@ impl Rig {
             balance_above: None,
             min_checkpoint: Duration::ZERO,
             crowd_above: crate::coordinator::CROWD,
+            sealing_key: Default::default(),
+            former_sealing_keys: Vec::new(),
             entropy: [1; 32],
         };
         Rig::leading(config.clone(), Record::found(&config))

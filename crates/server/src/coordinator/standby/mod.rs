@@ -421,11 +421,12 @@ impl Standby {
         record.view.settings.lease = lease;
         record.leader = config.process_id();
         record.begin_era(config, now);
+        record.open_token_key(config);
         if self.is_elsewhere {
             record.view.layout.nodes.values_mut().for_each(|node| node.workers.fill(None));
             if config.site.is_copy {
                 // A token says what is committed, and from here on the two clusters disagree.
-                record.view.token_key = config.token_key();
+                record.set_token_key(config, config.token_key());
             }
         }
         Ok(Some(record))
@@ -551,4 +552,4 @@ impl Standby {
 }
 
 #[cfg(test)]
-mod tests;
+pub(super) mod tests;

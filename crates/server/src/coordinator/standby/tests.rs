@@ -3,7 +3,7 @@ use tidemark_wire::{DiskOrigin, Member, Settings, WorkerId};
 
 use super::*;
 
-fn config() -> CoordinatorConfig {
+pub(in crate::coordinator) fn config() -> CoordinatorConfig {
     let second = Duration::from_secs(1);
     let settings =
         Settings { shards: 1, copies: 1, max_loss: second, session_ttl: second, lease: second };
@@ -20,6 +20,8 @@ fn config() -> CoordinatorConfig {
         balance_above: None,
         min_checkpoint: Duration::ZERO,
         crowd_above: crate::coordinator::CROWD,
+        sealing_key: Default::default(),
+        former_sealing_keys: Vec::new(),
         entropy: [1; 32],
     }
 }

@@ -42,6 +42,8 @@ impl CoordinatorProcess {
             evict_stalled_after: env.shape.evict_stalled_after,
             min_checkpoint: env.shape.min_checkpoint,
             crowd_above: if env.shape.is_crowd { 0 } else { CROWD },
+            sealing_key: Default::default(),
+            former_sealing_keys: Vec::new(),
             entropy: std::array::from_fn(|_| env.dice.bits() as u8),
         };
         env.network.listen(address(me.host, COORDINATOR_PORT), me.pid);
