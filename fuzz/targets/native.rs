@@ -45,6 +45,7 @@ fn encode(fields: Fields, lines: &[u8], out: &mut Vec<u8>) {
         attempt: [Attempt::First, Attempt::Again, Attempt::Retry][usize::from(attempt % 3)],
         asks_last_change: attempt >= 128,
         versions_waited: 0,
+        reply_limit: tidemark_wire::ReplyLimit::NONE,
         token: token.map(|(id, number)| TokenClaim {
             session: SessionId(id.into()),
             number,

@@ -45,6 +45,8 @@ pub struct Db<'s> {
     pub now_ms: i64,
     /// Whether a command has begun that is held to the limit on memory.
     pub may_grow: bool,
+    /// What has been left out of the reply, because it was too long.
+    pub omitted_bytes: usize,
     limits: Limits,
     /// How long the redo was when the request began.
     redo_start: usize,
@@ -68,6 +70,7 @@ impl<'s> Db<'s> {
         Db {
             redo_start: changes.redo_len(),
             padded_bytes: 0,
+            omitted_bytes: 0,
             keyspace,
             changes,
             dice,
@@ -81,8 +84,9 @@ impl<'s> Db<'s> {
     }
 
     #[inline]
-    pub fn finish(self) -> Execution {
-        Execution { work: self.work.get(), refusal: self.refusal.get() }
+    pub fn finish(self, written_bytes: usize) -> Execution {
+        let reply_bytes = written_bytes + self.omitted_bytes;
+        Execution { work: self.work.get(), reply_bytes, refusal: self.refusal.get() }
     }
 
     #[inline]

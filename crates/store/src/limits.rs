@@ -104,6 +104,8 @@ pub enum Refusal {
 pub struct Execution {
     /// All that it took, with the undoing if it was refused.
     pub work: usize,
+    /// The length of its replies. If it was refused, about the least that they would have had.
+    pub reply_bytes: usize,
     /// If there is one, the request has left no trace in the data, the changes or the reply.
     pub refusal: Option<Refusal>,
 }

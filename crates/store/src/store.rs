@@ -72,7 +72,7 @@ impl Store {
                 break;
             }
         }
-        let mut execution = db.finish();
+        let mut execution = db.finish(reply.len() - start);
         if execution.refusal.is_some() {
             reply.truncate(start);
             if changes.revert(savepoint, &mut self.keyspace, &mut self.garbage) {

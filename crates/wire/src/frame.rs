@@ -62,10 +62,30 @@ pub struct Request<'a> {
     /// How far the shard's cut has moved while the request has waited to run, up to
     /// [`MAX_VERSIONS_WAITED`](Self::MAX_VERSIONS_WAITED).
     pub versions_waited: u8,
+    pub reply_limit: ReplyLimit,
     /// Present if the receipt is to be kept under the session's name rather than the slot's.
     pub token: Option<TokenClaim>,
     /// One or more encoded commands.
     pub commands: &'a [u8],
+}
+
+/// The most that a request's sender has room for in replies. It is a power of two.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ReplyLimit(u8);
+
+impl ReplyLimit {
+    /// More than any frame holds.
+    pub const NONE: ReplyLimit = ReplyLimit(31);
+
+    #[inline]
+    pub fn at_least(bytes: usize) -> ReplyLimit {
+        ReplyLimit(bytes.min(Self::NONE.bytes()).next_power_of_two().ilog2() as u8)
+    }
+
+    #[inline]
+    pub fn bytes(self) -> usize {
+        1 << self.0
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -106,6 +126,9 @@ pub enum Outcome {
     /// The shard cannot tell whether this is a late attempt at a write that has run, or that was
     /// told lost. Only a retry runs it.
     Doubted,
+    /// The replies would pass the request's limit, and take about this many bytes at least. A write's
+    /// slot records that, so no attempt at it will ever run. For a token it says nothing of any other.
+    TooLong(u32),
     /// The caller has moved past this request, or it is too old to be told from one that ran.
     Stale,
     /// No attempt at it will ever run.
@@ -123,7 +146,7 @@ struct Head {
     worldline: U32,
     slot: U16,
     serial: U64,
-    /// A request's dependency, or a reply's version. No operation runs in version 0.
+    /// A request's dependency, or a reply's version or size. No operation runs in version 0.
     version: U64,
 }
 
@@ -133,6 +156,7 @@ struct RequestHead {
     head: Head,
     after_shard: U16,
     stamp: U64,
+    reply_limit: u8,
 }
 
 #[derive(FromBytes, IntoBytes, KnownLayout, Immutable, Unaligned)]
@@ -163,9 +187,8 @@ impl<'a> Request<'a> {
             version: self.after.map_or(0, |edge| edge.version.0).into(),
         };
         let after_shard = self.after.map_or(0, |edge| edge.shard.0).into();
-        out.extend_from_slice(
-            RequestHead { head, after_shard, stamp: self.stamp.0.into() }.as_bytes(),
-        );
+        let (stamp, reply_limit) = (self.stamp.0.into(), self.reply_limit.0);
+        out.extend_from_slice(RequestHead { head, after_shard, stamp, reply_limit }.as_bytes());
         if let Some(TokenClaim { session, number, made_in }) = self.token {
             let (session, made_in) = (session.0.into(), made_in.0.into());
             let tail = ClaimTail { session, number: number.into(), made_in };
@@ -176,7 +199,7 @@ impl<'a> Request<'a> {
 
     #[inline]
     fn decode(frame: &'a [u8]) -> Option<Request<'a>> {
-        let (RequestHead { head, after_shard, stamp }, mut commands) =
+        let (RequestHead { head, after_shard, stamp, reply_limit }, mut commands) =
             RequestHead::ref_from_prefix(frame).ok()?;
         let mut token = None;
         if head.kind == TOKEN_REQUEST {
@@ -198,6 +221,7 @@ impl<'a> Request<'a> {
                 .get(usize::from(head.code & ATTEMPT_MASK))?,
             versions_waited: (head.code & !ASKS_LAST_CHANGE) >> WAITED_SHIFT,
             asks_last_change: head.code & ASKS_LAST_CHANGE != 0,
+            reply_limit: ReplyLimit(ReplyLimit::NONE.0.min(*reply_limit)),
             token,
             commands,
         })
@@ -217,6 +241,7 @@ impl<'a> Request<'a> {
             Outcome::Deferred => (5, 0),
             Outcome::Refused => (6, 0),
             Outcome::Doubted => (7, 0),
+            Outcome::TooLong(bytes) => (8, bytes.into()),
         };
         let head = Head {
             length: length_since(start, out).into(),
@@ -245,6 +270,7 @@ impl<'a> Reply<'a> {
             5 => Outcome::Deferred,
             6 => Outcome::Refused,
             7 => Outcome::Doubted,
+            8 => Outcome::TooLong(head.version.get().try_into().ok()?),
             _ => return None,
         };
         Some(Reply {

@@ -19,8 +19,8 @@ mod view;
 pub use bundle::{Bundle, Strand, Strands};
 pub use eras::{EraId, Eras, Point};
 pub use frame::{
-    Frame, FrameError, Frames, MAX_FRAME_BYTES, MAX_REQUEST_BYTES, Outcome, Reply, Request,
-    TokenClaim, whole_frames,
+    Frame, FrameError, Frames, MAX_FRAME_BYTES, MAX_REQUEST_BYTES, Outcome, Reply, ReplyLimit,
+    Request, TokenClaim, whole_frames,
 };
 pub use links::{Action, Event, Link, Links, Trust};
 pub use mark::{Mark, Show, Verdict};

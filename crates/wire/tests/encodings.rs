@@ -12,7 +12,7 @@ use tidemark_dpr::{
 };
 use tidemark_wire::{
     BadToken, Basis, Change, Feed, Frame, FrameError, Frames, Message, Outcome, Release, Reply,
-    Request, Revision, Step, Token, TokenClaim, TokenKey, whole_frames,
+    ReplyLimit, Request, Revision, Step, Token, TokenClaim, TokenKey, whole_frames,
 };
 
 const KEY: TokenKey = TokenKey([7; 32]);
@@ -31,13 +31,14 @@ prop_compose! {
         after in option::of(edge()),
         attempt in select(&[Attempt::First, Attempt::Again, Attempt::Retry][..]),
         (asks_last_change, versions_waited) in (any::<bool>(), 0..=Request::MAX_VERSIONS_WAITED),
+        reply_limit in any::<u32>().prop_map(|it| ReplyLimit::at_least(1 << (it % 32))),
         claim in option::of(any::<(u128, u64, u32)>()),
         commands in vec(any::<u8>(), 0..80),
     ) -> Request<'static> {
         let token = claim.map(|(id, number, made_in)| TokenClaim { session: SessionId(id), number, made_in: WorldLine(made_in) });
         let (worldline, shard, stamp) = (WorldLine(worldline), ShardId(shard), Stamp(stamp));
         let commands = commands.leak();
-        Request { worldline, shard, slot, serial, after, stamp, attempt, asks_last_change, versions_waited, token, commands }
+        Request { worldline, shard, slot, serial, after, stamp, attempt, asks_last_change, versions_waited, reply_limit, token, commands }
     }
 }
 
@@ -51,7 +52,11 @@ fn outcome() -> impl Strategy<Value = Outcome> {
         Outcome::Stale,
         Outcome::Invalid,
     ][..];
-    prop_oneof![select(refusals), any::<u64>().prop_map(|version| Outcome::Ran(Version(version)))]
+    prop_oneof![
+        select(refusals),
+        any::<u32>().prop_map(Outcome::TooLong),
+        any::<u64>().prop_map(|version| Outcome::Ran(Version(version)))
+    ]
 }
 
 fn message() -> impl Strategy<Value = Message> {

@@ -297,7 +297,9 @@ impl Session {
             Failure::InDoubt => self.end(Error::InDoubt),
             Failure::OutOfMemory => Error::OutOfMemory,
             Failure::NotRun => Error::Unavailable,
-            Failure::Stale | Failure::Invalid(_) => Error::Invalid(failure.to_string()),
+            Failure::Stale | Failure::TooLong(_) | Failure::Invalid(_) => {
+                Error::Invalid(failure.to_string())
+            }
         }
     }
 

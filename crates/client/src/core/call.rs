@@ -72,6 +72,37 @@ pub enum Failure {
     /// This attempt did not run. For a token, it says nothing of any other.
     #[error("the session has moved past this request, or its token is too old")]
     Stale,
+    /// Only for a request with a limit on its replies. For a token, it says nothing of other attempts.
+    #[error("the replies would pass their limit; it did not run")]
+    TooLong(Box<Returned>),
     #[error("{0}")]
     Invalid(String),
+}
+
+/// A request whose replies were too long, to give to [`resubmit`](super::Core::resubmit).
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Returned {
+    pub(super) shard: ShardId,
+    pub(super) commands: Vec<u8>,
+    pub(super) operations: u32,
+    pub(super) mode: Mode,
+    pub(super) deadline: Option<Time>,
+    /// As it was for the request, if an attempt at it may still run.
+    pub(super) unanswered_in: Option<WorldLine>,
+    pub(super) reply_bytes: usize,
+}
+
+impl Returned {
+    /// About the least that its replies take. It is more than the limit that it had.
+    pub fn reply_bytes(&self) -> usize {
+        self.reply_bytes
+    }
+
+    pub fn command_bytes(&self) -> usize {
+        self.commands.len()
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        self.deadline
+    }
 }

@@ -24,12 +24,13 @@ use std::time::Duration;
 
 use siphasher::sip128::SipHasher24;
 use tidemark_dpr::cache::prefetch_bytes;
-use tidemark_dpr::{ClientId, Now, Session, SessionId, ShardId, Stamp, Time};
+use tidemark_dpr::{ClientId, Now, Session, SessionId, ShardId, Stamp, Time, WorldLine};
 use tidemark_wire::{
-    Event, Frame, Frames, Link, Links, MAX_REQUEST_BYTES, Message, Point, Release, RestoreId, View,
+    Event, Frame, Frames, Link, Links, MAX_REQUEST_BYTES, Message, Point, Release, ReplyLimit,
+    RestoreId, View,
 };
 
-pub use call::{Answer, Call, Completion, Failure, Mode, Replies};
+pub use call::{Answer, Call, Completion, Failure, Mode, Replies, Returned};
 use lane::{Lane, Route};
 use lists::{Chains, Groups};
 use meter::Meter;
@@ -193,6 +194,48 @@ impl<T> Core<T> {
     /// Runs `call` as the session's next operations, once, however often it has to be sent.
     #[inline]
     pub fn submit(&mut self, now: Now, session: Session, call: Call<'_>, tag: T) {
+        self.submit_within(now, session, call, ReplyLimit::NONE, tag);
+    }
+
+    /// The same, unless its replies would pass `limit`. It then fails with [`Failure::TooLong`].
+    #[inline]
+    pub fn submit_within(
+        &mut self,
+        now: Now,
+        session: Session,
+        call: Call<'_>,
+        limit: ReplyLimit,
+        tag: T,
+    ) {
+        self.start(now, session, call, limit, None, tag);
+    }
+
+    /// Sends a request again, with a new limit and deadline.
+    #[cold]
+    pub fn resubmit(
+        &mut self,
+        now: Now,
+        session: Session,
+        request: &Returned,
+        limit: ReplyLimit,
+        deadline: Option<Time>,
+        tag: T,
+    ) {
+        let Returned { shard, ref commands, operations, mode, unanswered_in, .. } = *request;
+        let call = Call { shard, commands, operations, mode, deadline };
+        self.start(now, session, call, limit, unanswered_in, tag);
+    }
+
+    #[inline]
+    fn start(
+        &mut self,
+        now: Now,
+        session: Session,
+        call: Call<'_>,
+        reply_limit: ReplyLimit,
+        unanswered_in: Option<WorldLine>,
+        tag: T,
+    ) {
         let Call { shard, commands, operations, mode, deadline } = call;
         if commands.len() > MAX_REQUEST_BYTES {
             let why = format!("ERR a request may take at most {MAX_REQUEST_BYTES} bytes");
@@ -206,7 +249,7 @@ impl<T> Core<T> {
         };
         // A retry's reply waits for its commit, so it would say nothing about replies.
         let is_timed = kind != Kind::Retry && self.meter.picks();
-        let (ticket, unanswered_in, held) = (None, None, None);
+        let (ticket, held) = (None, None);
         let asks_last_change = mode == Mode::Read;
         let run = Run {
             shard,
@@ -216,6 +259,7 @@ impl<T> Core<T> {
             is_timed,
             waits_since: None,
             was_deferred: false,
+            reply_limit,
             stamp,
             made_in,
             ticket,

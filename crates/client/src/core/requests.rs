@@ -11,7 +11,7 @@ use tidemark_dpr::{Attempt, Edge, LARGE_REPLIES_BYTES, ShardId, Standing, Time, 
 use tidemark_wire::{Link, Message, Outcome, Reply, Request, TokenClaim};
 
 use super::table::{Goal, Held, Key, Kind, Pending, Place, Ticket, Until};
-use super::{Answer, Core, Failure, Replies};
+use super::{Answer, Core, Failure, Mode, Replies, Returned};
 
 /// A refused request is not sent again this close to its deadline. It is known not to have run, and
 /// one more attempt, still in flight at the deadline, would only put it in doubt.
@@ -146,6 +146,7 @@ impl<T> Core<T> {
             attempt,
             asks_last_change: run.asks_last_change,
             versions_waited: waited as u8,
+            reply_limit: run.reply_limit,
             token: (!is_native).then_some(claim),
             commands,
         };
@@ -214,6 +215,7 @@ impl<T> Core<T> {
             Outcome::OutOfMemory | Outcome::Refused => {
                 self.complete(key, Err(Failure::OutOfMemory))
             }
+            Outcome::TooLong(bytes) => self.hand_back(key, bytes as usize),
             Outcome::Invalid => {
                 self.complete(key, Err(Failure::Invalid(String::from_utf8_lossy(body).into())));
             }
@@ -224,6 +226,29 @@ impl<T> Core<T> {
             // Two for one, so that a queue drains quickly once the worker has time.
             (0..2).for_each(|_| self.give_turn(now, Until::Turn(shard)));
         }
+    }
+
+    /// Fails a request whose replies are too long, with all that it takes to send it again.
+    #[cold]
+    fn hand_back(&mut self, key: Key, reply_bytes: usize) {
+        let (pending, commands) = self.table.with_commands(key);
+        let (deadline, run) = (pending.deadline, pending.run());
+        let mode = match run.kind {
+            Kind::Native if run.asks_last_change => Mode::Read,
+            Kind::Native => Mode::Native,
+            Kind::Token => Mode::Token { stamp: run.stamp, made_in: run.made_in },
+            Kind::Retry => Mode::Retry { stamp: run.stamp },
+        };
+        let request = Returned {
+            shard: run.shard,
+            commands: commands.to_vec(),
+            operations: run.operations,
+            mode,
+            deadline,
+            unanswered_in: run.unanswered_in.filter(|_| run.kind != Kind::Native),
+            reply_bytes: reply_bytes.max(run.reply_limit.bytes() + 1),
+        };
+        self.complete(key, Err(Failure::TooLong(Box::new(request))));
     }
 
     /// A request that the shard cannot take, though it serves others, waits outside its lane. So no

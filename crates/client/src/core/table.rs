@@ -7,7 +7,7 @@ use std::ops::{Index, IndexMut};
 
 use tidemark_dpr::cache::prefetch;
 use tidemark_dpr::{Edge, Session, ShardId, Stamp, Time, Version, WorldLine};
-use tidemark_wire::Link;
+use tidemark_wire::{Link, ReplyLimit};
 
 /// A free entry keeps a command buffer of up to this size.
 const MAX_KEPT_COMMAND_BYTES: usize = 4096;
@@ -51,6 +51,7 @@ pub struct Run {
     pub was_deferred: bool,
     /// The low bits of its shard's cut when it first had to wait in its lane.
     pub waits_since: Option<u16>,
+    pub reply_limit: ReplyLimit,
     pub stamp: Stamp,
     /// The world-line of the token, for [`Kind::Token`].
     pub made_in: WorldLine,

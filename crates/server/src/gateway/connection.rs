@@ -13,7 +13,8 @@ use super::buffer::Buffer;
 use super::conversation::{Conversation, Purpose, Step, Turn};
 use super::data::Run;
 use super::deadlines::{Deadlines, with_grace};
-use super::limits::MAX_BACKLOG_BYTES;
+use super::intake::{Hindrance, Intake, Shed, ShedCommands};
+use super::limits::{Holdings, LARGE_INPUT_BYTES, ROOM_POLL, Room};
 use super::port::Port;
 use super::resp::{Limits, Parser, ProtocolError};
 
@@ -22,15 +23,11 @@ use super::resp::{Limits, Parser, ProtocolError};
 const COMMANDS_PER_TURN: usize = 1024;
 /// A command that the gateway answers by itself counts as this many, since some take long.
 const LOCAL_COMMAND_WEIGHT: usize = 16;
-/// How far reading may get ahead of running. Stock clients write a whole pipeline before they read
-/// any of it, so while their replies are backlogged it may get ahead by as much as those.
-const MAX_READ_AHEAD_BYTES: usize = 64 << 10;
 /// The client keeps a request until it is answered, even if its connection has gone. While it keeps
-/// this much, a connection that holds more than [`LARGE_INPUT_BYTES`] is neither read nor run.
+/// this much, large commands wait.
 const MAX_REQUEST_BYTES_IN_FLIGHT: usize = 128 << 20;
-const LARGE_INPUT_BYTES: usize = 2 * MAX_READ_AHEAD_BYTES;
-/// How soon such a connection looks for room again.
-const ROOM_POLL: Duration = Duration::from_millis(5);
+/// A client that takes a whole backlog this soon has not held up its own commands.
+const PROMPT_READ: Duration = Duration::from_millis(50);
 /// How long replies may wait for the rest of their pipeline, so as to share one write with it.
 const MAX_CORK: Duration = Duration::from_millis(2);
 /// How often a command that waits for the view to be confirmed is offered again.
@@ -41,6 +38,17 @@ pub struct Connection {
     input: Buffer,
     parser: Parser,
     deadlines: Deadlines,
+    intake: Intake,
+    shed: ShedCommands,
+    /// How much may be unsent, as of its last turn.
+    backlog_bytes: usize,
+    /// Since when more than that has been unsent, and whether the client has since read any of it.
+    backlogged_at: Option<Time>,
+    has_read_backlog: bool,
+    /// Since when no byte has come or gone. That is known from its next turn.
+    quiet_since: Option<Time>,
+    /// Since when the next command has waited for room, if it is large.
+    crowded_since: Option<Time>,
     /// The input holds no whole command.
     is_starved: bool,
     has_input_ended: bool,
@@ -63,6 +71,13 @@ impl Connection {
             input: Buffer::default(),
             parser: Parser::default(),
             deadlines: Deadlines::default(),
+            intake: Intake::default(),
+            shed: ShedCommands::default(),
+            backlog_bytes: Room::USUAL.backlog_bytes,
+            backlogged_at: None,
+            has_read_backlog: false,
+            quiet_since: None,
+            crowded_since: None,
             is_starved: true,
             has_input_ended: false,
             abandoned_requests: None,
@@ -76,9 +91,9 @@ impl Connection {
 
     #[inline]
     pub fn receive(&mut self, bytes: &[u8]) {
-        if !self.conversation.is_over {
+        if !self.conversation.is_over && self.shed.error.is_none() {
             self.input.tail().extend_from_slice(bytes);
-            self.is_starved = false;
+            (self.is_starved, self.quiet_since) = (false, None);
             (self.is_one_pipeline, self.input_at) = (self.conversation.is_idle(), None);
         }
     }
@@ -89,21 +104,23 @@ impl Connection {
 
     pub fn abandon(&mut self) {
         (self.input, self.parser, self.deadlines) = Default::default();
+        (self.intake, self.shed) = Default::default();
         self.abandoned_requests.get_or_insert(self.conversation.requests());
         self.parked_until = None;
         self.conversation.abandon();
     }
 
-    /// Returns whether that lets commands run again.
+    /// Returns whether it needs a turn, since that may let commands run again.
     #[inline]
     pub fn sent(&mut self, count: usize) -> bool {
         let was_backlogged = self.is_backlogged();
         self.conversation.output.take(count);
-        let is_freed = was_backlogged && !self.is_backlogged();
-        if is_freed {
-            self.deadlines.restart();
+        self.quiet_since = None;
+        if was_backlogged {
+            self.has_read_backlog = true;
+            self.intake.note_reading();
         }
-        is_freed
+        was_backlogged
     }
 
     #[inline]
@@ -134,7 +151,7 @@ impl Connection {
         if self.conversation.stranger_until.is_some_and(|until| until <= turn.now.time) {
             self.abandon();
         }
-        self.deadlines.note(self.input.bytes().len(), turn.now.time, turn.config.op_timeout);
+        self.begin_turn(turn);
         let has_more = match self.conversation.port {
             Port::Session => {
                 self.conversation.release_committed(turn);
@@ -156,13 +173,109 @@ impl Connection {
         if self.conversation.is_broken {
             self.abandon();
         }
-        self.cork(turn.now.time);
+        self.end_turn(turn);
         has_more
     }
 
     #[inline]
+    fn begin_turn(&mut self, turn: &Turn) {
+        let (now, has_sent_all) = (turn.now.time, self.unsent().is_empty());
+        (self.backlog_bytes, self.parked_until) = (turn.room.backlog_bytes, None);
+        self.quiet_since = self.quiet_since.filter(|_| !has_sent_all).or(Some(now));
+        if std::mem::take(&mut self.has_read_backlog) {
+            let is_prompt = self.backlogged_at.take().is_none_or(|at| now < at + PROMPT_READ);
+            if !(has_sent_all && is_prompt) {
+                self.deadlines.restart();
+                self.conversation.restart_unsent_run(turn);
+            }
+        }
+        self.deadlines.note(self.input.bytes().len(), now, turn.config.op_timeout);
+    }
+
+    #[inline]
+    fn end_turn(&mut self, turn: &Turn) {
+        let is_backlogged = self.is_backlogged();
+        self.backlogged_at = self.backlogged_at.or(Some(turn.now.time)).filter(|_| is_backlogged);
+        if turn.lacks_room {
+            self.parked_until = Some(turn.now.time + ROOM_POLL);
+        }
+        if self.input.bytes().is_empty() {
+            self.intake = Intake::default();
+        } else if !self.is_stranger() && !self.conversation.is_over {
+            self.review_intake(turn);
+        }
+        self.cork(turn.now.time);
+    }
+
+    fn review_intake(&mut self, turn: &Turn) {
+        let why = Hindrance {
+            is_backlogged: self.is_backlogged(),
+            is_overdue: self.deadlines.next().is_some_and(|due| due <= turn.now.time),
+            has_timed_out: self.conversation.plain.timeouts.is_recent(turn),
+        };
+        if let Some(kept_bytes) = self.intake.review(turn, self.input.bytes().len(), why) {
+            while self.input.bytes().len() > kept_bytes && self.shed_next(false) {}
+        }
+    }
+
+    /// Gives up all the input that it can, and any transaction.
+    #[cold]
+    pub fn shed_all(&mut self) {
+        if self.is_stranger() {
+            return self.abandon();
+        }
+        while self.shed_next(true) {}
+        self.conversation.transaction.iter_mut().for_each(|transaction| transaction.shed());
+    }
+
+    /// Sheds the first command in the input, and returns whether there was one.
+    #[cold]
+    fn shed_next(&mut self, even_if_partial: bool) -> bool {
+        self.try_shed(even_if_partial).unwrap_or_else(|error| {
+            (self.input, self.parser, self.deadlines) = Default::default();
+            self.shed.error = Some(error);
+            false
+        })
+    }
+
+    fn try_shed(&mut self, even_if_partial: bool) -> Result<bool, ProtocolError> {
+        if !self.finish_skipping()? {
+            return Ok(false);
+        }
+        let input = self.input.bytes();
+        let whole = self.parser.parse(input, Limits::TRUSTED);
+        let whole = whole.map(|args| args.map(|it| (!it.is_empty()).then(|| Shed::of(&it, true))));
+        let shed = match whole {
+            Ok(Some(shed)) => shed,
+            Ok(None) if !even_if_partial => return Ok(false),
+            Ok(None) | Err(ProtocolError::TooLarge) => match self.parser.first_args(input) {
+                Some(args) => Some(Shed::of(&args, false)),
+                None => return Ok(false),
+            },
+            Err(error) => return Err(error),
+        };
+        shed.into_iter().for_each(|shed| self.shed.push(shed));
+        // A confirmation speaks only for the command that asked for it.
+        self.conversation.confirming = None;
+        let bytes = self.parser.finish();
+        self.take_input(bytes);
+        self.finish_skipping()?;
+        Ok(true)
+    }
+
+    /// Passes over what has come of a command that is being skipped. Returns whether none is left.
+    #[inline]
+    fn finish_skipping(&mut self) -> Result<bool, ProtocolError> {
+        if self.parser.is_skipping() {
+            let skipped = self.parser.skip(self.input.bytes())?;
+            self.take_input(skipped);
+        }
+        Ok(!self.parser.is_skipping())
+    }
+
+    #[inline]
     fn start_commands(&mut self, turn: &mut Turn) -> bool {
-        while !self.is_backlogged() && self.conversation.repeat_deferred(turn) {}
+        while self.conversation.repeat_deferred(turn, self.is_backlogged()) {}
         let mut started = 0;
         while started < COMMANDS_PER_TURN {
             let takes = self.conversation.takes_commands(turn) && !self.is_backlogged();
@@ -190,14 +303,9 @@ impl Connection {
         self.corked_until = (is_mid_pipeline && is_worthwhile && now < until).then_some(until);
     }
 
-    /// Returns whether there was a command, and it was taken from the input.
+    /// Returns whether there was a command, and it was started or answered.
     #[inline]
     fn run_next(&mut self, turn: &mut Turn) -> bool {
-        self.parked_until = None;
-        if turn.core.request_bytes() >= MAX_REQUEST_BYTES_IN_FLIGHT && self.has_large_input() {
-            self.parked_until = Some(turn.now.time + ROOM_POLL);
-            return false;
-        }
         let is_taken = self.try_next(turn).unwrap_or_else(|error| {
             self.conversation.end_with(error);
             false
@@ -206,23 +314,52 @@ impl Connection {
         is_taken
     }
 
+    /// Whether the next command is large, and may still wait for room. If its time is up, it is shed.
     #[cold]
-    fn has_large_input(&self) -> bool {
-        let transaction = self.conversation.transaction.as_ref();
-        let unread = self.input.bytes().len();
-        unread > 0 && unread + transaction.map_or(0, |it| it.held_bytes()) > LARGE_INPUT_BYTES
+    fn waits_for_room(&mut self, turn: &mut Turn) -> bool {
+        let input = self.input.bytes();
+        let Some(due) = self.deadlines.next().filter(|_| !self.is_stranger()) else { return false };
+        let is_whole = matches!(self.parser.parse(input, Limits::TRUSTED), Ok(Some(_)));
+        let bytes = if is_whole { self.parser.parsed_bytes() } else { input.len() };
+        if bytes + self.conversation.transaction_bytes() <= LARGE_INPUT_BYTES {
+            return false;
+        }
+        let (now, timeout) = (turn.now.time, turn.config.op_timeout);
+        if now < with_grace(due, *self.crowded_since.get_or_insert(now), timeout) {
+            turn.lacks_room = true;
+            return true;
+        }
+        self.conversation.plain.timeouts.note(turn, None);
+        self.shed_next(true);
+        false
     }
 
     #[inline]
     fn try_next(&mut self, turn: &mut Turn) -> Result<bool, ProtocolError> {
-        if self.parser.is_skipping() {
-            let skipped = self.parser.skip(self.input.bytes())?;
-            self.take_input(skipped);
+        if self.conversation.continue_run(turn) {
+            return Ok(true);
         }
-        let Some(due) = self.deadlines.next().filter(|_| !self.parser.is_skipping()) else {
+        let is_crowded = turn.core.request_bytes() >= MAX_REQUEST_BYTES_IN_FLIGHT
+            || !turn.holdings.admits_large_commands();
+        if is_crowded
+            && self.shed.is_empty()
+            && self.finish_skipping()?
+            && self.waits_for_room(turn)
+        {
+            return Ok(false);
+        }
+        self.crowded_since = None;
+        if !self.shed.is_empty() {
+            let shed = self.shed.pop().ok_or_else(|| self.shed.error.expect("it is not empty"))?;
+            self.conversation.refuse_shed(turn, shed);
+            return Ok(true);
+        }
+        let is_at_command = self.finish_skipping()?;
+        let Some(due) = self.deadlines.next().filter(|_| is_at_command) else {
             self.starve();
             return Ok(false);
         };
+        turn.is_overdue = due <= turn.now.time;
         turn.deadline = match turn.core.view() {
             Some(_) => with_grace(due, turn.now.time, turn.config.op_timeout),
             None => due,
@@ -269,6 +406,7 @@ impl Connection {
     fn take_command(&mut self) {
         let bytes = self.parser.finish();
         self.take_input(bytes);
+        self.intake.note_started(bytes);
     }
 
     #[inline]
@@ -293,9 +431,7 @@ impl Connection {
     /// get as far as reading the last reply.
     #[inline]
     pub fn wants_input(&self) -> bool {
-        let is_patient = self.is_backlogged() && !self.conversation.is_stranger();
-        let most = if is_patient { MAX_BACKLOG_BYTES } else { MAX_READ_AHEAD_BYTES };
-        let has_room = self.is_starved || self.input.bytes().len() < most;
+        let has_room = self.is_starved || self.intake.wants_more(self.input.bytes().len());
         !self.has_input_ended
             && self.abandoned_requests.is_none()
             && (has_room || self.conversation.is_over)
@@ -313,14 +449,29 @@ impl Connection {
     #[inline]
     pub fn alarm(&self) -> Option<Time> {
         let Conversation { plain, stranger_until, .. } = &self.conversation;
-        let alarms = [self.corked_until, self.parked_until, plain.alarm(), *stranger_until];
+        let alarms = [
+            self.corked_until,
+            self.parked_until,
+            self.intake.alarm(),
+            plain.alarm(),
+            *stranger_until,
+        ];
         alarms.into_iter().flatten().min()
     }
 
     #[inline]
-    pub fn held_bytes(&self) -> usize {
-        let reading = self.input.held_bytes() + self.parser.held_bytes();
-        reading + self.deadlines.held_bytes() + self.conversation.held_bytes()
+    pub fn holdings(&self) -> Holdings {
+        let input = self.input.bytes().len() + self.parser.held_bytes();
+        let (running, replies) = (self.deadlines.held_bytes(), self.shed.held_bytes());
+        Holdings { input, running, replies } + self.conversation.holdings()
+    }
+
+    /// For how long replies have been unsent, while the client has neither read nor written.
+    pub fn neglected_for(&mut self, now: Time) -> Duration {
+        if self.unsent().is_empty() {
+            return Duration::ZERO;
+        }
+        now - *self.quiet_since.get_or_insert(now)
     }
 
     pub fn is_stranger(&self) -> bool {
@@ -334,6 +485,6 @@ impl Connection {
     #[inline]
     fn is_backlogged(&self) -> bool {
         let is_stranger = self.conversation.is_stranger();
-        self.unsent().len() >= if is_stranger { Limits::STRANGER.bytes } else { MAX_BACKLOG_BYTES }
+        self.unsent().len() >= if is_stranger { Limits::STRANGER.bytes } else { self.backlog_bytes }
     }
 }

@@ -7,16 +7,17 @@ use std::fmt::Display;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use tidemark_client::{Answer, Core, Failure};
-use tidemark_dpr::{Now, Session, Time};
+use tidemark_client::{Answer, Call, Core, Failure, Mode, Returned};
+use tidemark_dpr::{Now, Session, ShardId, Time};
 use tidemark_store::reply::{Malformed, Reader};
 use tidemark_wire::View;
 
 use super::buffer::Buffer;
 use super::catalog::Verb;
 use super::data::{Run, SentRun, Transaction};
-use super::limits::{MAX_BACKLOG_BYTES, MAX_HELD_REPLY_BYTES, Room};
-use super::outbox::{Outbox, PlaceId, Running, SpareBuffers};
+use super::deadlines::with_grace;
+use super::limits::{Demand, Grant, Holdings, MAX_SHARED_REPLY_BYTES, Room};
+use super::outbox::{Deferred, Outbox, PlaceId, Running, SpareBuffers};
 use super::plain::{BatchId, Pipeline};
 use super::refusal::{Halt, Refusal};
 use super::resp::{Limits, Protocol, Writer};
@@ -50,19 +51,31 @@ pub struct Turn<'a> {
     pub now: Now,
     /// When the current command's time is up.
     pub deadline: Time,
+    /// Whether that command has already waited for the whole timeout.
+    pub is_overdue: bool,
     pub id: ConnectionId,
     pub core: &'a mut Core<Tag>,
     pub config: &'a GatewayConfig,
     /// Where the next request's commands are encoded.
     pub scratch: &'a mut Vec<u8>,
     pub spare: &'a mut SpareBuffers,
+    /// Those of the whole thread.
+    pub holdings: Holdings,
     pub room: Room,
+    /// Set if the connection's next step waits for other connections to free memory.
+    pub lacks_room: bool,
 }
 
 impl Turn<'_> {
     #[inline]
     pub fn tag(&self, purpose: Purpose) -> Tag {
         Tag { connection: self.id, purpose }
+    }
+
+    /// The time, if the current command is overdue.
+    #[inline]
+    pub fn overdue_at(&self) -> Option<Time> {
+        self.is_overdue.then_some(self.now.time)
     }
 
     #[inline]
@@ -91,6 +104,14 @@ pub enum Step {
     Later,
 }
 
+/// A [`Call`] without its commands.
+pub struct Dispatch {
+    pub shard: ShardId,
+    pub operations: u32,
+    pub mode: Mode,
+    pub deadline: Time,
+}
+
 /// What to do when a session's request completes.
 pub enum Pending {
     Run(SentRun),
@@ -103,13 +124,14 @@ pub enum Pending {
 
 impl Pending {
     #[inline]
-    pub fn held_bytes(&self) -> usize {
-        match self {
-            Pending::Run(run) => run.held_bytes(),
-            Pending::Sweep(sweep) => sweep.held_bytes(),
-            Pending::Errand(errand) => errand.held_bytes(),
-            Pending::Inquiry(_) | Pending::Commit => 0,
-        }
+    pub fn holdings(&self) -> Holdings {
+        let (running, replies) = match self {
+            Pending::Run(run) => (run.held_bytes(), 0),
+            Pending::Sweep(sweep) => (0, sweep.held_bytes()),
+            Pending::Errand(errand) => (errand.held_bytes(), 0),
+            Pending::Inquiry(_) | Pending::Commit => (0, 0),
+        };
+        Holdings { input: 0, running, replies }
     }
 }
 
@@ -136,6 +158,8 @@ pub struct Conversation {
     pub confirming: Option<Confirming>,
     /// How many commands the next run may hold.
     pub run_limit: u32,
+    /// The rest of a run whose commands are being sent singly. They start as any others do.
+    pub unsent_run: Option<Box<SentRun>>,
     /// Set until the password is given.
     pub stranger_until: Option<Time>,
     /// No further command will run.
@@ -171,6 +195,7 @@ impl Conversation {
             transaction: None,
             confirming: None,
             run_limit: 1,
+            unsent_run: None,
             stranger_until: None,
             is_over: false,
             is_broken: false,
@@ -230,7 +255,7 @@ impl Conversation {
         self.refuse(Refusal::Other(why))
     }
 
-    fn refuse(&mut self, refusal: Refusal) -> Step {
+    pub fn refuse(&mut self, refusal: Refusal) -> Step {
         if let Some(transaction) = &mut self.transaction {
             transaction.spoil();
         }
@@ -263,47 +288,89 @@ impl Conversation {
     ) {
         let reply_bytes = result.as_ref().map_or(0, |answer| answer.replies.len());
         let running = self.outbox.resume(place, reply_bytes);
-        let unsent_bytes = self.output.bytes().len();
-        let is_wanted = self.outbox.is_first(place) && unsent_bytes < MAX_BACKLOG_BYTES;
-        let has_room = unsent_bytes + self.outbox.bytes() + reply_bytes <= MAX_HELD_REPLY_BYTES;
-        if !(has_room || is_wanted || result.is_err())
-            && matches!(&running.pending, Pending::Errand(errand) if errand.can_be_repeated())
-        {
-            return self.outbox.defer(place, running);
+        match result {
+            // A longer run is sent singly instead.
+            Err(Failure::TooLong(request))
+                if running.operations == 1 || request.reply_bytes() <= MAX_SHARED_REPLY_BYTES =>
+            {
+                self.outbox.forecast.note(request.reply_bytes(), running.operations);
+                let due = request.deadline().filter(|_| self.outbox.is_first(place));
+                let due = due.map(|due| with_grace(due, turn.now.time, turn.config.op_timeout));
+                self.outbox.defer(place, running, Deferred { session, request, due });
+            }
+            result => self.finish(turn, place, running, session, result),
         }
-        self.proceed(turn, place, running, |this, turn, pending| match pending {
-            Pending::Run(run) => this.finish_run(turn, session, run, result),
-            Pending::Sweep(sweep) => this.continue_sweep(turn, session, sweep, result),
-            Pending::Errand(errand) => this.finish_errand(turn, session, errand, result),
-            Pending::Inquiry(inquiry) => this.resume_inquiry(turn, session, inquiry, result),
-            Pending::Commit => this.finish_commit(turn, session, result),
-        });
     }
 
-    /// Runs a token's read again, if its reply was dropped and its turn has come. Returns whether
-    /// there was one.
+    /// Sends a request again whose replies were too long, if its turn has come and there is room for
+    /// them. Returns whether there was one, and it waits no longer. Time that it has spent behind
+    /// other commands, or behind replies that the client had not read, is not counted.
     #[inline]
-    pub fn repeat_deferred(&mut self, turn: &mut Turn) -> bool {
-        let Some((place, running)) = self.outbox.take_deferred() else { return false };
-        self.proceed(turn, place, running, |this, turn, pending| match pending {
-            Pending::Errand(errand) => this.repeat_errand(turn, errand),
-            _ => unreachable!("nothing else is deferred"),
+    pub fn repeat_deferred(&mut self, turn: &mut Turn, is_backlogged: bool) -> bool {
+        let Some(deferred) = self.outbox.first_deferred() else { return false };
+        if is_backlogged {
+            deferred.due = None;
+            return false;
+        }
+        let (now, timeout) = (turn.now.time, turn.config.op_timeout);
+        let due = *deferred.due.get_or_insert(now + timeout);
+        let known_bytes = deferred.request.reply_bytes();
+        let grant = turn.grant(Demand {
+            known_bytes,
+            expected_bytes: 0,
+            ahead_of_turn: None,
+            is_part: false,
         });
+        if grant.is_none() && now < due {
+            return false;
+        }
+        let (place, running, Deferred { session, request, .. }) = self.outbox.take_deferred();
+        match grant {
+            Some(grant) => self.resubmit(turn, place, running, (session, request), grant, due),
+            None => {
+                self.plain.timeouts.note(turn, None);
+                self.finish(turn, place, running, session, Err(Failure::TooLong(request)));
+            }
+        }
         true
+    }
+
+    #[cold]
+    fn resubmit(
+        &mut self,
+        turn: &mut Turn,
+        place: PlaceId,
+        running: Running,
+        (session, request): (Session, Box<Returned>),
+        grant: Grant,
+        due: Time,
+    ) {
+        turn.reserve(grant);
+        self.outbox.suspend(place, Running { reserved_bytes: grant.reserved_bytes, ..running });
+        let due = with_grace(due, turn.now.time, turn.config.op_timeout);
+        let tag = turn.tag(Purpose::Place(place));
+        turn.core.resubmit(turn.now, session, &request, grant.limit, Some(due), tag);
     }
 
     /// Takes a command that has a place one step further.
     #[inline]
-    fn proceed(
+    fn finish(
         &mut self,
         turn: &mut Turn,
         place: PlaceId,
         Running { pending, protocol, .. }: Running,
-        step: impl FnOnce(&mut Self, &mut Turn, Pending),
+        session: Session,
+        result: Result<Answer, Failure>,
     ) {
         let latest_protocol = std::mem::replace(&mut self.protocol, protocol);
         self.resumed = Some(place);
-        step(self, turn, pending);
+        match pending {
+            Pending::Run(run) => self.finish_run(turn, session, run, result),
+            Pending::Sweep(sweep) => self.continue_sweep(turn, session, sweep, result),
+            Pending::Errand(errand) => self.finish_errand(turn, session, errand, result),
+            Pending::Inquiry(inquiry) => self.resume_inquiry(turn, session, inquiry, result),
+            Pending::Commit => self.finish_commit(turn, session, result),
+        }
         self.file_reply(turn);
         (self.protocol, self.resumed) = (latest_protocol, None);
         self.outbox.drain(self.output.tail(), turn.spare);
@@ -317,9 +384,42 @@ impl Conversation {
     /// Notes that the current command waits for a request of `session`, and gives that its tag.
     #[inline]
     pub fn suspend(&mut self, turn: &Turn, session: &Session, pending: Pending) -> Tag {
-        let (place, protocol) = (self.place(), self.protocol);
-        self.outbox.suspend(place, Running { pending, session: session.id(), protocol });
+        self.suspend_for(turn, session, pending, 0, 0)
+    }
+
+    #[inline]
+    fn suspend_for(
+        &mut self,
+        turn: &Turn,
+        session: &Session,
+        pending: Pending,
+        operations: u32,
+        reserved_bytes: usize,
+    ) -> Tag {
+        let (place, protocol, session) = (self.place(), self.protocol, session.id());
+        self.outbox
+            .suspend(place, Running { pending, session, protocol, operations, reserved_bytes });
         turn.tag(Purpose::Place(place))
+    }
+
+    /// Sends the commands in the turn's scratch, with a limit on their replies, and has the current
+    /// command wait for them.
+    #[inline]
+    pub fn submit(&mut self, turn: &mut Turn, session: Session, to: Dispatch, pending: Pending) {
+        let Dispatch { shard, operations, mode, deadline } = to;
+        let is_first = self.outbox.is_first(self.place());
+        let demand = Demand {
+            known_bytes: 0,
+            expected_bytes: self.outbox.forecast.bytes() * operations as usize,
+            ahead_of_turn: (!is_first).then_some(self.outbox.holdings().replies),
+            is_part: false,
+        };
+        let grant = turn.grant(demand).unwrap_or_else(|| turn.free_grant(is_first));
+        turn.reserve(grant);
+        let tag = self.suspend_for(turn, &session, pending, operations, grant.reserved_bytes);
+        let call =
+            Call { shard, commands: turn.scratch, operations, mode, deadline: Some(deadline) };
+        turn.core.submit_within(turn.now, session, call, grant.limit, tag);
     }
 
     /// Writes the current command's reply.
@@ -389,14 +489,22 @@ impl Conversation {
         (self.output, self.draft, self.transaction, self.stranger_until) = Default::default();
         (self.outbox, self.plain) = (Outbox::default(), Pipeline::new(false));
         self.withheld = Withheld::default();
-        self.is_over = true;
+        (self.unsent_run, self.is_over) = (None, true);
     }
 
     #[inline]
-    pub fn held_bytes(&self) -> usize {
-        let queued = self.transaction.as_ref().map_or(0, |transaction| transaction.held_bytes());
-        let replies = self.output.held_bytes() + self.withheld.held_bytes();
-        replies + self.outbox.held_bytes() + self.plain.held_bytes() + queued
+    pub fn transaction_bytes(&self) -> usize {
+        self.transaction.as_ref().map_or(0, |transaction| transaction.held_bytes())
+    }
+
+    #[inline]
+    pub fn holdings(&self) -> Holdings {
+        let own = Holdings {
+            input: self.transaction_bytes(),
+            running: self.outbox.table_bytes(),
+            replies: self.output.bytes().len() + self.withheld.held_bytes(),
+        };
+        own + self.outbox.holdings() + self.plain.holdings()
     }
 }
 

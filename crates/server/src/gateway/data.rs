@@ -1,19 +1,20 @@
 //! Data commands on a connection's own session, alone, pipelined, or in a transaction.
 
-use tidemark_client::{Answer, Call, Failure, Mode};
+use tidemark_client::{Answer, Failure, Mode};
 use tidemark_dpr::probe::planted;
 use tidemark_dpr::{Session, ShardId, Standing, Time};
 use tidemark_store::{Command, Route, encode_command, shard_of};
 use tidemark_wire::{MAX_REQUEST_BYTES, View};
 
 use super::catalog::Verb;
-use super::conversation::{Conversation, Pending, Step, Turn};
+use super::conversation::{Conversation, Dispatch, Pending, Step, Turn};
 use super::deadlines::with_grace;
+use super::intake::Shed;
 use super::port::Port;
 use super::refusal::{Halt, Refusal};
 
 const MAX_RUN_OPERATIONS: u32 = 64;
-/// Bounds a run's commands. Nothing can bound its replies beforehand, so runs start short, and
+/// Bounds a run's commands. The size of its replies is not known beforehand, so runs start short, and
 /// lengthen only while their replies stay under this too.
 const MAX_RUN_BYTES: usize = 64 << 10;
 const MAX_TRANSACTION_COMMANDS: usize = 1 << 20;
@@ -93,12 +94,19 @@ pub struct Transaction {
     encoded: Vec<u8>,
     ends: Vec<usize>,
     is_spoiled: bool,
+    /// Its commands were given up for want of room, so all the rest of it is refused too.
+    is_shed: bool,
 }
 
 impl Transaction {
     /// A command was refused, so `EXEC` will be too.
     pub fn spoil(&mut self) {
-        *self = Transaction { is_spoiled: true, ..Transaction::default() };
+        *self = Transaction { is_spoiled: true, is_shed: self.is_shed, ..Transaction::default() };
+    }
+
+    pub fn shed(&mut self) {
+        self.is_shed = true;
+        self.spoil();
     }
 
     pub fn held_bytes(&self) -> usize {
@@ -172,13 +180,12 @@ impl Conversation {
 
     #[inline]
     pub fn submit_run(&mut self, turn: &mut Turn, Run { shard, operations, .. }: Run) {
-        let (commands, deadline) = (&turn.scratch[..], Some(turn.deadline));
-        let call = Call { shard, commands, operations, mode: Mode::Native, deadline };
-        let commands = if operations > 1 { commands.to_vec() } else { Vec::new() };
-        let run = SentRun { shard, deadline: turn.deadline, sent: operations, unsent: 0, commands };
+        let (commands, deadline) =
+            (if operations > 1 { turn.scratch.clone() } else { Vec::new() }, turn.deadline);
+        let run = SentRun { shard, deadline, sent: operations, unsent: 0, commands };
         let session = self.take_session();
-        let tag = self.suspend(turn, &session, Pending::Run(run));
-        turn.core.submit(turn.now, session, call, tag);
+        let to = Dispatch { shard, operations, mode: Mode::Native, deadline };
+        self.submit(turn, session, to, Pending::Run(run));
     }
 
     #[inline]
@@ -197,29 +204,43 @@ impl Conversation {
                 self.withhold(turn, run.sent, run.deadline);
                 self.relay(&replies, run.sent);
             }
-            Err(Failure::Invalid(_)) if run.sent > 1 => run.unsent = run.sent,
+            Err(Failure::Invalid(_) | Failure::TooLong(_)) if run.sent > 1 => run.unsent = run.sent,
             Err(failure) => {
                 self.withhold(turn, run.sent + run.unsent, run.deadline);
                 return self.fail_run(failure, run.sent, run.unsent);
             }
         }
-        if run.unsent > 0 && !self.is_over {
-            self.submit_next(turn, run);
+        if run.unsent > 0 {
+            self.unsent_run = Some(Box::new(run));
+        }
+    }
+
+    /// Starts the next command of a run that is being sent singly. Returns whether there was one.
+    #[inline]
+    pub fn continue_run(&mut self, turn: &mut Turn) -> bool {
+        self.unsent_run.take().map(|run| self.submit_next(turn, *run)).is_some()
+    }
+
+    /// The client itself has held it up, so it has its whole time again.
+    pub fn restart_unsent_run(&mut self, turn: &Turn) {
+        if let Some(run) = &mut self.unsent_run {
+            run.deadline = turn.now.time + turn.config.op_timeout;
         }
     }
 
     #[cold]
     fn submit_next(&mut self, turn: &mut Turn, mut run: SentRun) {
+        if let Some(refusal) = self.refusal_if_halted(turn) {
+            return (0..run.unsent).for_each(|_| _ = self.reply().error(&refusal));
+        }
         let length = Command::parse(&run.commands).expect("it was checked").0.as_bytes().len();
         turn.scratch.clear();
         turn.scratch.extend(run.commands.drain(..length));
-        let deadline = Some(with_grace(run.deadline, turn.now.time, turn.config.op_timeout));
-        let (shard, commands) = (run.shard, &turn.scratch[..]);
-        let call = Call { shard, commands, operations: 1, mode: Mode::Native, deadline };
+        let deadline = with_grace(run.deadline, turn.now.time, turn.config.op_timeout);
+        let to = Dispatch { shard: run.shard, operations: 1, mode: Mode::Native, deadline };
         let rest = SentRun { sent: 1, unsent: run.unsent - 1, ..run };
         let session = self.take_session();
-        let tag = self.suspend(turn, &session, Pending::Run(rest));
-        turn.core.submit(turn.now, session, call, tag);
+        self.submit(turn, session, to, Pending::Run(rest));
     }
 
     /// Answers each command of a run that failed. A lost session refuses whatever follows by
@@ -259,6 +280,13 @@ impl Conversation {
         verb: Option<Verb>,
         args: &[&[u8]],
     ) -> Result<Step, Refusal> {
+        if self.transaction.as_ref().is_some_and(|transaction| transaction.is_shed) {
+            let shed = Shed::of(args, true);
+            if shed.name().is_none() {
+                self.refuse_shed(turn, shed);
+                return Ok(Step::Taken);
+            }
+        }
         match (verb, args) {
             (Some(Verb::Exec), [_]) if self.port == Port::Session => return self.exec(turn),
             (Some(Verb::Exec), [_]) => return self.exec_plain(turn),

@@ -14,15 +14,15 @@ use tidemark_dpr::{Now, Time, WorldLine};
 
 use super::connection::Connection;
 use super::conversation::{Conversation, Tag, Turn};
-use super::limits::Room;
+use super::limits::Holdings;
 use super::outbox::SpareBuffers;
 use super::port::{Port, Ports};
 
-/// The most that one gateway's connections hold between them. Past a quarter of it, pipelines
-/// are kept shallow. Past all of it, the greediest connection is dropped.
-const MAX_HELD_BYTES: usize = 256 << 20;
-/// What every connection may hold uncounted. The number of connections bounds the sum of these.
-const ALLOWANCE_BYTES: usize = 80 << 10;
+/// A client that has neither read nor written for this long loses its connection, if its unread
+/// replies keep another's command waiting.
+const MAX_NEGLECT: Duration = Duration::from_secs(60);
+/// How often such a client is looked for.
+const NEGLECT_REVIEW_EVERY: Duration = Duration::from_millis(100);
 /// A reply of up to this size is counted in its connection's next turn, and not at once.
 const SMALL_REPLY_BYTES: usize = 512;
 /// What the shared encoding buffer keeps allocated after a large command.
@@ -46,7 +46,7 @@ pub struct GatewayConfig {
 struct Slot {
     connection: Connection,
     /// What the gateway's totals and queues now record of it.
-    held_bytes: usize,
+    holdings: Holdings,
     alarm: Option<Time>,
     is_ready: bool,
     is_changed: bool,
@@ -59,7 +59,8 @@ pub struct Gateway {
     ready: VecDeque<ConnectionId>,
     changed: VecDeque<ConnectionId>,
     alarms: BTreeSet<(Time, ConnectionId)>,
-    held_bytes: usize,
+    holdings: Holdings,
+    neglect_review_at: Time,
     accepted: u64,
     completions: u64,
     /// The world-line of the last view seen.
@@ -76,7 +77,8 @@ impl Gateway {
             ready: VecDeque::new(),
             changed: VecDeque::new(),
             alarms: BTreeSet::new(),
-            held_bytes: 0,
+            holdings: Holdings::default(),
+            neglect_review_at: Time(0),
             accepted: 0,
             completions: 0,
             worldline: None,
@@ -102,8 +104,8 @@ impl Gateway {
             self.slots.resize_with(id.0 + 1, || None);
         }
         let connection = Connection::new(conversation);
-        let slot =
-            Slot { connection, held_bytes: 0, alarm: None, is_ready: false, is_changed: false };
+        let holdings = Holdings::default();
+        let slot = Slot { connection, holdings, alarm: None, is_ready: false, is_changed: false };
         assert!(self.slots[id.0].replace(slot).is_none(), "{id:?} is in use");
         self.wake(id);
     }
@@ -199,7 +201,7 @@ impl Gateway {
     pub fn remove(&mut self, id: ConnectionId) {
         let slot = self.slots[id.0].take().filter(|slot| slot.connection.is_finished());
         let slot = slot.expect("only a finished connection is removed");
-        self.held_bytes -= slot.held_bytes;
+        self.holdings = self.holdings - slot.holdings;
         if let Some(at) = slot.alarm {
             self.alarms.remove(&(at, id));
         }
@@ -251,13 +253,28 @@ impl Gateway {
         let Gateway { config, slots, scratch, spare, .. } = self;
         let slot = slots[id.0].as_mut().expect("a connection outlives its requests and its turns");
         let deadline = now.time + config.op_timeout;
-        let room = if self.held_bytes < MAX_HELD_BYTES / 4 { Room::USUAL } else { Room::SCARCE };
-        (slot, Turn { now, deadline, id, core, config, scratch, spare, room })
+        let holdings = self.holdings;
+        let (room, is_overdue, lacks_room) = (holdings.room(), false, false);
+        let turn = Turn {
+            now,
+            deadline,
+            is_overdue,
+            id,
+            core,
+            config,
+            scratch,
+            spare,
+            holdings,
+            room,
+            lacks_room,
+        };
+        (slot, turn)
     }
 
     fn give_turn(&mut self, now: Now, core: &mut Core<Tag>, id: ConnectionId) {
         let (slot, mut turn) = self.lend(now, core, id);
         slot.is_ready = slot.connection.run(&mut turn);
+        let lacks_room = turn.lacks_room;
         let slot = self.slots[id.0].as_mut().expect("it has just run");
         if slot.is_ready {
             self.ready.push_back(id);
@@ -273,6 +290,10 @@ impl Gateway {
             self.alarms.extend(alarm.map(|at| (at, id)));
         }
         self.recount(id);
+        if lacks_room && self.neglect_review_at <= now.time {
+            self.neglect_review_at = now.time + NEGLECT_REVIEW_EVERY;
+            self.drop_neglectful(now.time);
+        }
     }
 
     #[inline]
@@ -284,25 +305,57 @@ impl Gateway {
 
     #[inline]
     fn recount(&mut self, id: ConnectionId) {
+        self.count(id);
+        if self.holdings.has_too_much_input() || self.holdings.has_overshot() {
+            self.relieve();
+        }
+    }
+
+    #[inline]
+    fn count(&mut self, id: ConnectionId) {
         let slot = self.slot(id);
-        let held_bytes = slot.connection.held_bytes().saturating_sub(ALLOWANCE_BYTES);
-        let before = std::mem::replace(&mut slot.held_bytes, held_bytes);
-        self.held_bytes = self.held_bytes - before + held_bytes;
-        if self.held_bytes > MAX_HELD_BYTES {
-            self.drop_greediest();
+        let holdings = slot.connection.holdings() - Holdings::ALLOWANCE;
+        let before = std::mem::replace(&mut slot.holdings, holdings);
+        self.holdings = self.holdings - before + holdings;
+    }
+
+    #[cold]
+    fn relieve(&mut self) {
+        while self.holdings.has_too_much_input() {
+            let id = self.greediest(|slot| slot.holdings.input).expect("someone holds it");
+            self.slot(id).connection.shed_all();
+            self.wake(id);
+            self.count(id);
+        }
+        while self.holdings.has_overshot() {
+            let id = self.greediest(|slot| slot.holdings.replies).expect("someone holds it");
+            self.drop_client(id, "gateway buffers are full; dropped the largest client");
         }
     }
 
     #[cold]
-    fn drop_greediest(&mut self) {
-        let held = self.slots.iter().zip(0..);
-        let held = held.filter_map(|(slot, index)| Some((slot.as_ref()?.held_bytes, index)));
-        let (held_bytes, index) = held.max().expect("someone holds it");
-        let id = ConnectionId(index);
-        let peer = self.connection(id).peer();
-        tracing::warn!(%peer, held_bytes, "gateway buffers are full; dropped the largest client");
+    fn drop_neglectful(&mut self, now: Time) {
+        let neglected = |slot: &mut Slot| {
+            let is_neglectful = slot.connection.neglected_for(now) >= MAX_NEGLECT;
+            if is_neglectful { slot.holdings.replies } else { 0 }
+        };
+        if let Some(id) = self.greediest(neglected) {
+            self.drop_client(id, "others need room; dropped a client that reads no replies");
+        }
+    }
+
+    /// The connection with the most `bytes`, if any has some.
+    fn greediest(&mut self, bytes: impl Fn(&mut Slot) -> usize) -> Option<ConnectionId> {
+        let held = self.slots.iter_mut().zip(0..);
+        let held = held.filter_map(|(slot, index)| Some((bytes(slot.as_mut()?), index)));
+        held.max().filter(|&(bytes, _)| bytes > 0).map(|(_, index)| ConnectionId(index))
+    }
+
+    fn drop_client(&mut self, id: ConnectionId, why: &str) {
+        let (peer, reply_bytes) = (self.connection(id).peer(), self.slot(id).holdings.replies);
+        tracing::warn!(%peer, reply_bytes, "{why}");
         self.handle_reset(id);
-        self.recount(id);
+        self.count(id);
     }
 
     #[inline]

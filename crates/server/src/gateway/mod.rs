@@ -22,6 +22,7 @@ mod conversation;
 mod data;
 mod deadlines;
 mod driver;
+mod intake;
 mod limits;
 mod listen;
 mod local;

@@ -6,13 +6,14 @@
 use std::collections::VecDeque;
 
 use hashbrown::HashSet;
-use tidemark_dpr::SessionId;
+use tidemark_client::Returned;
+use tidemark_dpr::{Session, SessionId, Time};
 
 use super::conversation::Pending;
-use super::limits::{KEPT_DEPTH, MAX_BACKLOG_BYTES, Room};
+use super::limits::{Forecast, Holdings, KEPT_DEPTH, MAX_BACKLOG_BYTES, Room};
 use super::resp::Protocol;
 
-/// Nothing bounds a reply beforehand. So a connection may run this many commands at first, and
+/// A reply's size is not known beforehand. So a connection may run this many commands at first, and
 /// then as many as would fill the backlog if all their replies were like the latest.
 const FIRST_WINDOW: usize = 128;
 const MAX_WINDOW: usize = 2048;
@@ -28,12 +29,30 @@ pub struct Running {
     pub session: SessionId,
     /// The one in force when the command came.
     pub protocol: Protocol,
+    /// How many its request holds, and the room that is reserved for their replies.
+    pub operations: u32,
+    pub reserved_bytes: usize,
+}
+
+impl Running {
+    #[inline]
+    fn holdings(&self) -> Holdings {
+        self.pending.holdings() + Holdings { replies: self.reserved_bytes, ..Holdings::default() }
+    }
+}
+
+/// A request that its shard undid, because its replies passed their limit. It is sent again when it
+/// is first.
+pub struct Deferred {
+    pub session: Session,
+    pub request: Box<Returned>,
+    /// Unset while it waits for its own connection.
+    pub due: Option<Time>,
 }
 
 enum Place {
     Running(Running),
-    /// A read whose reply there was no room for. It runs again when it is first.
-    Deferred(Running),
+    Deferred(Box<(Running, Deferred)>),
     Answered(Vec<u8>),
 }
 
@@ -65,14 +84,15 @@ pub struct Outbox {
     sessions: HashSet<SessionId>,
     deferred: usize,
     window: usize,
+    pub forecast: Forecast,
     /// Of the running commands and the waiting replies.
-    bytes: usize,
+    holdings: Holdings,
 }
 
 impl Default for Outbox {
     fn default() -> Outbox {
-        let (places, front, sessions) = Default::default();
-        Outbox { places, front, sessions, deferred: 0, window: FIRST_WINDOW, bytes: 0 }
+        let (places, front, sessions, forecast, holdings) = Default::default();
+        Outbox { places, front, sessions, deferred: 0, window: FIRST_WINDOW, forecast, holdings }
     }
 }
 
@@ -88,8 +108,8 @@ impl Outbox {
     }
 
     #[inline]
-    pub fn bytes(&self) -> usize {
-        self.bytes
+    pub fn holdings(&self) -> Holdings {
+        self.holdings
     }
 
     #[inline]
@@ -101,7 +121,7 @@ impl Outbox {
     pub fn has_room(&self, room: Room) -> bool {
         self.sessions.len() < self.window
             && self.places.len() < room.commands
-            && self.bytes < room.bytes
+            && self.holdings.running + self.holdings.replies < room.bytes
     }
 
     /// The place that a new command would take.
@@ -123,19 +143,32 @@ impl Outbox {
     }
 
     #[cold]
-    pub fn defer(&mut self, place: PlaceId, running: Running) {
+    pub fn defer(&mut self, place: PlaceId, running: Running, deferred: Deferred) {
+        let running = Running { reserved_bytes: 0, ..running };
         self.count_in(&running);
+        self.holdings.running += deferred.request.command_bytes();
         self.deferred += 1;
-        self.put(place, Place::Deferred(running));
+        self.put(place, Place::Deferred(Box::new((running, deferred))));
     }
 
-    /// Takes out the first command, if it is deferred, as [`resume`](Self::resume) does.
+    /// The first command, if it is deferred.
     #[inline]
-    pub fn take_deferred(&mut self) -> Option<(PlaceId, Running)> {
-        matches!(self.places.front()?, Place::Deferred(_)).then(|| {
-            self.deferred -= 1;
-            (self.front, self.take(self.front))
-        })
+    pub fn first_deferred(&mut self) -> Option<&mut Deferred> {
+        match self.places.front_mut()? {
+            Place::Deferred(both) => Some(&mut both.1),
+            Place::Running(_) | Place::Answered(_) => None,
+        }
+    }
+
+    /// Takes that out, as [`resume`](Self::resume) does.
+    #[cold]
+    pub fn take_deferred(&mut self) -> (PlaceId, Running, Deferred) {
+        let Place::Deferred(both) = self.take(self.front) else { unreachable!("it is deferred") };
+        let (running, deferred) = *both;
+        self.count_out(&running);
+        self.holdings.running -= deferred.request.command_bytes();
+        self.deferred -= 1;
+        (self.front, running, deferred)
     }
 
     /// Takes out a command whose request has come back, with replies of this size. Its place counts
@@ -144,12 +177,17 @@ impl Outbox {
     pub fn resume(&mut self, place: PlaceId, reply_bytes: usize) -> Running {
         let affordable = MAX_BACKLOG_BYTES / reply_bytes.max(1);
         self.window = (self.window + 1).min(affordable).clamp(1, MAX_WINDOW);
-        self.take(place)
+        let Place::Running(running) = self.take(place) else {
+            unreachable!("a request completes once")
+        };
+        self.count_out(&running);
+        self.forecast.note(reply_bytes, running.operations);
+        running
     }
 
     #[inline]
     pub fn answer(&mut self, place: PlaceId, reply: Vec<u8>) {
-        self.bytes += reply.capacity();
+        self.holdings.replies += reply.capacity();
         self.put(place, Place::Answered(reply));
     }
 
@@ -158,7 +196,7 @@ impl Outbox {
     pub fn drain(&mut self, output: &mut Vec<u8>, spare: &mut SpareBuffers) {
         while let Some(Place::Answered(reply)) = self.places.front_mut() {
             output.extend_from_slice(reply);
-            self.bytes -= reply.capacity();
+            self.holdings.replies -= reply.capacity();
             spare.give(std::mem::take(reply));
             self.places.pop_front();
             self.front.0 = self.front.0.wrapping_add(1);
@@ -170,26 +208,26 @@ impl Outbox {
     }
 
     #[inline]
-    pub fn held_bytes(&self) -> usize {
-        self.places.capacity() * size_of::<Place>() + self.sessions.allocation_size() + self.bytes
+    pub fn table_bytes(&self) -> usize {
+        self.places.capacity() * size_of::<Place>() + self.sessions.allocation_size()
     }
 
     #[inline]
     fn count_in(&mut self, running: &Running) {
         assert!(self.sessions.insert(running.session), "a session runs one command at a time");
-        self.bytes += running.pending.held_bytes();
+        self.holdings = self.holdings + running.holdings();
     }
 
     #[inline]
-    fn take(&mut self, place: PlaceId) -> Running {
-        let index = self.index(place);
-        let taken = std::mem::replace(&mut self.places[index], Place::Answered(Vec::new()));
-        let (Place::Running(running) | Place::Deferred(running)) = taken else {
-            unreachable!("a request completes once")
-        };
+    fn count_out(&mut self, running: &Running) {
         self.sessions.remove(&running.session);
-        self.bytes -= running.pending.held_bytes();
-        running
+        self.holdings = self.holdings - running.holdings();
+    }
+
+    #[inline]
+    fn take(&mut self, place: PlaceId) -> Place {
+        let index = self.index(place);
+        std::mem::replace(&mut self.places[index], Place::Answered(Vec::new()))
     }
 
     #[inline]

@@ -20,7 +20,7 @@ pub struct Halt {
 impl Halt {
     pub fn after(refusal: &Refusal, ports: Ports) -> Halt {
         let first_error = match refusal {
-            Refusal::NotRun => "TRYAGAIN",
+            Refusal::NotRun | Refusal::NoRoom => "TRYAGAIN",
             Refusal::InDoubt => "INDOUBT",
             Refusal::OutOfMemory => "OOM",
             _ => "ERR",
@@ -57,6 +57,8 @@ pub enum Refusal {
     NoSession(Ports),
     #[error("TRYAGAIN the shard could not be reached in time; the command was not executed")]
     NotRun,
+    #[error("TRYAGAIN the gateway had no room for the command or its reply; it was not executed")]
+    NoRoom,
     #[error("TRYAGAIN this gateway cannot learn the cluster's state just now")]
     CannotKnow,
     #[error("INDOUBT the command may or may not have been executed")]
@@ -112,6 +114,7 @@ impl Refusal {
             Failure::Expired => BadToken::Expired.into(),
             Failure::Stale => Refusal::Superseded,
             Failure::NotRun => Refusal::NotRun,
+            Failure::TooLong(_) => Refusal::NoRoom,
             Failure::InDoubt => Refusal::InDoubt,
             Failure::OutOfMemory => Refusal::OutOfMemory,
             Failure::Invalid(reason) => {
@@ -125,6 +128,7 @@ impl Refusal {
     pub fn of_token_write(failure: Failure) -> Refusal {
         match failure {
             Failure::NotRun if !planted("call a repeated DO not run") => Refusal::InDoubt,
+            Failure::TooLong(_) => Refusal::InDoubt,
             failure => Refusal::of_token(failure),
         }
     }
@@ -132,7 +136,7 @@ impl Refusal {
     /// For `SESSION RETRY`. That this attempt did not run says nothing about the others.
     pub fn of_retry(failure: Failure) -> Refusal {
         match failure {
-            Failure::NotRun | Failure::OutOfMemory => Refusal::InDoubt,
+            Failure::NotRun | Failure::TooLong(_) | Failure::OutOfMemory => Refusal::InDoubt,
             failure => Refusal::of_token(failure),
         }
     }

@@ -9,14 +9,13 @@
 
 use std::time::Duration;
 
-use tidemark_client::{Answer, Call, Failure, Mode};
+use tidemark_client::{Answer, Failure, Mode};
 use tidemark_dpr::probe::planted;
 use tidemark_dpr::{AckError, Session, ShardId, Standing, Time, WorldLine};
-use tidemark_store::Command;
 use tidemark_wire::{BadToken, Basis, EraId, Release, Token};
 
 use super::catalog::Verb;
-use super::conversation::{Conversation, Keyword, Pending, Step, Turn, integer};
+use super::conversation::{Conversation, Dispatch, Keyword, Pending, Step, Turn, integer};
 use super::data::{encode, shard_for};
 use super::deadlines::with_grace;
 use super::plain::Wait;
@@ -31,22 +30,17 @@ const WAIT_GRACE: Duration = Duration::from_secs(1);
 pub struct Errand {
     is_retry: bool,
     basis: Basis,
+    shard: ShardId,
     /// Where it leaves a receipt, if it is a write.
     writes: Option<ShardId>,
     /// The client keeps the command until it is answered.
     command_bytes: usize,
-    /// For a read that may have to run again: its token's text, a space, and its command.
-    copy: Vec<u8>,
 }
 
 impl Errand {
     #[inline]
     pub fn held_bytes(&self) -> usize {
-        self.command_bytes + self.copy.capacity()
-    }
-
-    pub fn can_be_repeated(&self) -> bool {
-        !self.copy.is_empty()
+        self.command_bytes
     }
 }
 
@@ -288,30 +282,13 @@ impl Conversation {
         let (route, is_write) = (command.route()?, command.is_write());
         let cluster_wide = || Refusal::other("a cluster-wide command cannot be run with a token");
         let shard = shard_for(route, turn.view()).ok_or_else(cluster_wide)?;
-        let mut copy = Vec::new();
-        if !is_write && !self.outbox.is_empty() {
-            copy = turn.spare.take();
-            [text, b" ", turn.scratch].iter().for_each(|part| copy.extend_from_slice(part));
+        if self.plain.timeouts.rules_out(shard, turn.overdue_at()) {
+            return Err(if is_retry || is_write { Refusal::InDoubt } else { Refusal::NotRun });
         }
         let (writes, command_bytes) = (is_write.then_some(shard), turn.scratch.len());
-        let errand = Errand { is_retry, basis: token.basis, writes, command_bytes, copy };
+        let errand = Errand { is_retry, basis: token.basis, shard, writes, command_bytes };
         self.submit_errand(turn, token, shard, errand);
         Ok(Step::Taken)
-    }
-
-    /// The token is the same, so the read whose reply was dropped takes no number.
-    #[cold]
-    pub fn repeat_errand(&mut self, turn: &mut Turn, mut errand: Errand) {
-        let copy = std::mem::take(&mut errand.copy);
-        let mut halves = copy.splitn(2, |&byte| byte == b' ');
-        let (text, command) = halves.next().zip(halves.next()).expect("it can be repeated");
-        let route = Command::parse(command).ok().and_then(|(command, _)| command.route().ok());
-        let shard = route.and_then(|route| shard_for(route, turn.view())).expect("it has run");
-        command.clone_into(turn.scratch);
-        match decode(turn, text) {
-            Ok(token) => self.submit_errand(turn, token, shard, errand),
-            Err(refusal) => _ = self.reply().error(refusal),
-        }
     }
 
     /// The command is in the turn's scratch.
@@ -328,10 +305,8 @@ impl Conversation {
         }
         let mode =
             if errand.is_retry { Mode::Retry { stamp } } else { Mode::Token { stamp, made_in } };
-        let (commands, deadline) = (&turn.scratch[..], Some(turn.deadline));
-        let call = Call { shard, commands, operations: 1, mode, deadline };
-        let tag = self.suspend(turn, &session, Pending::Errand(errand));
-        turn.core.submit(turn.now, session, call, tag);
+        let to = Dispatch { shard, operations: 1, mode, deadline: turn.deadline };
+        self.submit(turn, session, to, Pending::Errand(errand));
     }
 
     pub fn finish_errand(
@@ -341,7 +316,6 @@ impl Conversation {
         errand: Errand,
         result: Result<Answer, Failure>,
     ) {
-        turn.spare.give(errand.copy);
         match result {
             Ok(answer) => {
                 // A retry is answered only once it is committed, and the session port has no such wait.
@@ -354,6 +328,9 @@ impl Conversation {
                 self.relay(&answer.replies, 1);
             }
             Err(failure) => {
+                if matches!(failure, Failure::NotRun | Failure::InDoubt) {
+                    self.plain.timeouts.note(turn, Some(errand.shard));
+                }
                 let refusal = match (errand.is_retry, errand.writes) {
                     (true, _) => Refusal::of_retry,
                     (false, Some(_)) => Refusal::of_token_write,

@@ -3,12 +3,12 @@
 //! On the session port they visit shards one after another, and each visit is an operation of the
 //! connection's session. As plain commands they go to every shard at once.
 
-use tidemark_client::{Answer, Call, Failure, Mode};
+use tidemark_client::{Answer, Failure, Mode};
 use tidemark_dpr::{Session, ShardId, Time};
 use tidemark_store::encode_command;
 use tidemark_store::reply::{Item, Malformed, Reader};
 
-use super::conversation::{Conversation, Keyword, Pending, Step, Turn, integer};
+use super::conversation::{Conversation, Dispatch, Keyword, Pending, Step, Turn, integer};
 use super::deadlines::with_grace;
 use super::refusal::Refusal;
 
@@ -157,11 +157,9 @@ impl Conversation {
 
     fn visit(&mut self, turn: &mut Turn, session: Session, sweep: Box<Sweep>) {
         let shard = sweep.shards().next().expect("its reply is not yet known");
-        let deadline = Some(with_grace(sweep.due, turn.now.time, turn.config.op_timeout));
+        let deadline = with_grace(sweep.due, turn.now.time, turn.config.op_timeout);
         turn.scratch.clone_from(&sweep.command);
-        let tag = self.suspend(turn, &session, Pending::Sweep(sweep));
-        let commands = &turn.scratch[..];
-        let call = Call { shard, commands, operations: 1, mode: Mode::Native, deadline };
-        turn.core.submit(turn.now, session, call, tag);
+        let to = Dispatch { shard, operations: 1, mode: Mode::Native, deadline };
+        self.submit(turn, session, to, Pending::Sweep(sweep));
     }
 }

@@ -19,7 +19,7 @@ const LONG_WORK_PER_TURN: usize = 80_000_000;
 /// Nothing at all starts in a turn that has spent this much on short ones.
 const SHORT_WORK_PER_TURN: usize = 50_000_000;
 /// For one request. They must fit in a frame, and are kept as a receipt.
-const MAX_REPLY_BYTES: usize = MAX_FRAME_BYTES / 4;
+pub(super) const MAX_REPLY_BYTES: usize = MAX_FRAME_BYTES / 4;
 /// As in Redis, the write that crosses the memory limit is taken, but only if it ends this near.
 const MEMORY_SLACK_BYTES: usize = 2 << 20;
 const MIN_RESERVE_BYTES: usize = 512 << 10;

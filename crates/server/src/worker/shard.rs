@@ -15,7 +15,7 @@ use tidemark_wire::{Outcome, Request, Revision, ShardState, Stage, TokenClaim};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::adoption::Adoption;
-use super::budget::Budget;
+use super::budget::{Budget, MAX_REPLY_BYTES};
 use super::disk::Recovered;
 use super::effort::Effort;
 use super::import::{Import, Piece};
@@ -353,14 +353,21 @@ impl Shard {
                 if let Some(refusal) = RunRefusal::in_place_of(replies) {
                     return refusal.answer(out);
                 }
-                out.extend_from_slice(replies);
-                budget.spend(replies.len());
+                // Every attempt in a slot has the same limit, but a token's need not.
+                let outcome =
+                    if request.token.is_some() && replies.len() > request.reply_limit.bytes() {
+                        Outcome::TooLong(replies.len() as u32)
+                    } else {
+                        out.extend_from_slice(replies);
+                        budget.spend(replies.len());
+                        Outcome::Ran(version)
+                    };
                 // The receipt has been pinned, and that must be logged.
                 self.versions.record(request.after, now.time);
                 if let Some((tail, claim)) = self.tail.as_mut().zip(claim) {
                     self.receipts.note_pin(&claim, &mut tail.receipts);
                 }
-                return Outcome::Ran(version);
+                return outcome;
             }
         }
         let start = out.len();
@@ -369,12 +376,21 @@ impl Shard {
         } else {
             let is_backlogged = budget.is_backlogged() || self.raised_bound.is_some();
             let is_final = budget.allows_long() && !(is_backlogged && run.is_write);
-            let limits = budget.limits(is_final, || self.store.memory_bytes());
-            let Execution { work, refusal } =
+            let mut limits = budget.limits(is_final, || self.store.memory_bytes());
+            let room_bytes = request.reply_limit.bytes();
+            limits.reply_bytes = limits.reply_bytes.min(room_bytes);
+            let Execution { work, reply_bytes, refusal } =
                 self.store.execute_within(run.commands(), now.wall, &mut self.changes, out, limits);
             budget.spend(work);
+            // What a transaction had written is not counted once it has failed.
+            let reply_bytes = reply_bytes.max(limits.reply_bytes + 1);
             match refusal {
                 None => {}
+                Some(Refusal::Reply)
+                    if (room_bytes + 1..=MAX_REPLY_BYTES).contains(&reply_bytes) =>
+                {
+                    return self.refuse_long(now.time, claim, reply_bytes, out);
+                }
                 Some(Refusal::Work | Refusal::Reply) if !is_final => {
                     return self.not_run(now.time, claim, Outcome::Deferred);
                 }
@@ -484,6 +500,21 @@ impl Shard {
             self.keep_receipt(&claim, &[refusal as u8]);
         }
         refusal.answer(out)
+    }
+
+    /// Refuses a request whose sender has no room for its replies. It will send the commands again,
+    /// a token's under the same number, and a slot's as a new request.
+    #[cold]
+    fn refuse_long(
+        &mut self,
+        now: Time,
+        claim: Option<Claim>,
+        reply_bytes: usize,
+        out: &mut Vec<u8>,
+    ) -> Outcome {
+        let in_slot = claim.filter(|claim| matches!(claim.caller, Caller::Slot(..)));
+        self.refuse_run(now, in_slot, RunRefusal::TooLong, out);
+        self.not_run(now, claim, Outcome::TooLong(reply_bytes as u32))
     }
 
     /// A request that is refused still lets its session's last receipt go.
@@ -685,10 +716,12 @@ impl Shard {
 }
 
 /// Why a request as a whole did not run. A slot keeps this in place of replies, so that every other
-/// attempt at the request is refused alike. No reply starts with either byte.
+/// attempt at the request is refused alike. No reply starts with any of these bytes.
 #[derive(Clone, Copy, PartialEq, Eq)]
 #[repr(u8)]
 enum RunRefusal {
+    /// Its replies would pass the limit that its sender gave.
+    TooLong = 0xFD,
     OutOfMemory = 0xFE,
     /// Its commands are too much together, and each of them may be fine alone.
     TooLarge = 0xFF,
@@ -697,7 +730,7 @@ enum RunRefusal {
 impl RunRefusal {
     #[inline]
     fn in_place_of(replies: &[u8]) -> Option<RunRefusal> {
-        [RunRefusal::OutOfMemory, RunRefusal::TooLarge]
+        [RunRefusal::TooLong, RunRefusal::OutOfMemory, RunRefusal::TooLarge]
             .into_iter()
             .find(|&it| replies == [it as u8])
     }
@@ -705,6 +738,7 @@ impl RunRefusal {
     #[cold]
     fn answer(self, out: &mut Vec<u8>) -> Outcome {
         match self {
+            RunRefusal::TooLong => Outcome::TooLong(0),
             RunRefusal::OutOfMemory => Outcome::Refused,
             RunRefusal::TooLarge => {
                 out.extend_from_slice(RUN_TOO_LARGE.as_bytes());

@@ -9,7 +9,7 @@ use tidemark_store::{Reply, encode_command};
 use tidemark_wire::trunk::{Channel, Trunks, split};
 use tidemark_wire::{
     Action, BackupAsk, BackupPart, Beat, Feed, Frame, Frames, Layout, Node, Outcome, Phase,
-    Placement, Release, Request, Restore, Revision, Settings, TokenClaim, TokenKey,
+    Placement, Release, ReplyLimit, Request, Restore, Revision, Settings, TokenClaim, TokenKey,
 };
 
 use super::*;
@@ -23,6 +23,7 @@ const SESSION: SessionId = SessionId(7);
 /// It plays the coordinator and one visitor. Time stands still, so nothing is ever committed.
 struct Rig {
     versions_waited: u8,
+    reply_limit: ReplyLimit,
     worker: Worker,
     view: View,
     coordinator: Link,
@@ -65,6 +66,7 @@ impl Rig {
             visitor,
             session: SESSION,
             versions_waited: 0,
+            reply_limit: ReplyLimit::NONE,
             has_token: true,
             made_in: None,
             stamp: Stamp(1),
@@ -132,6 +134,7 @@ impl Rig {
             attempt,
             asks_last_change: false,
             versions_waited: self.versions_waited,
+            reply_limit: self.reply_limit,
             token: self.has_token.then_some(TokenClaim { session: self.session, number, made_in }),
             commands: &commands,
         };
@@ -182,6 +185,28 @@ fn founded(member: Member) -> View {
         restore: None,
         restored: None,
         eras: Default::default(),
+    }
+}
+
+#[test]
+fn a_request_whose_replies_pass_its_limit_changes_nothing() {
+    for has_token in [false, true] {
+        let mut rig = Rig::serving(usize::MAX);
+        rig.has_token = has_token;
+        rig.ask(1, "setrange parcel 4999 x");
+        rig.reply_limit = ReplyLimit::at_least(4096);
+        let repeat = rig.attempt(Attempt::Again, 2, "getdel parcel");
+        assert_eq!(rig.turn(Time(0), &[repeat])[0].0, Outcome::TooLong(5001));
+
+        rig.reply_limit = ReplyLimit::at_least(5001);
+        let late = rig.ask(2, "getdel parcel");
+        assert_eq!(
+            late.is_some(),
+            has_token,
+            "a slot's request is over, but a token's is repeated"
+        );
+        let next = rig.ask(if has_token { 2 } else { 3 }, "getdel parcel");
+        assert!(matches!(next, Some(Reply::Bulk(value)) if value.len() == 5000));
     }
 }
 

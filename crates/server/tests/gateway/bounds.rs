@@ -54,7 +54,7 @@ fn a_flood_of_cheap_commands_takes_turns_with_others() {
 }
 
 #[test]
-fn when_all_clients_together_hold_too_much_the_greediest_go() {
+fn when_all_clients_together_hold_too_much_input_the_greediest_have_it_refused() {
     let mut rig = Rig::new();
     let modest = rig.connect();
     rig.gateway.handle_input(modest, b"PI");
@@ -64,7 +64,10 @@ fn when_all_clients_together_hold_too_much_the_greediest_go() {
         rig.gateway.handle_input(id, &unfinished);
         rig.settle();
     }
-    assert_eq!(greedy.iter().filter(|&&id| !rig.gateway.is_finished(id)).count(), 8);
+    let refused: Vec<_> = greedy.iter().filter(|&&id| rig.hear_codes(id) == "-TRYAGAIN").collect();
+    assert_eq!(refused.len(), 4);
+    rig.gateway.handle_input(*refused[0], &vec![0; 60_000_000 - (30 << 20)]);
+    assert_eq!(rig.say(*refused[0], "\r;PING"), "+PONG");
     assert_eq!(rig.say(modest, "NG"), "+PONG");
 }
 

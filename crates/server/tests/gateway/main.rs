@@ -3,9 +3,11 @@
 
 mod bounds;
 mod halt;
+mod intake;
 mod order;
 mod overlap;
 mod plain;
+mod replies;
 mod rig;
 mod tokens;
 mod withheld;

@@ -32,6 +32,8 @@ pub struct Rig {
     /// Frames that the worker has not answered.
     requests: VecDeque<(Link, Vec<u8>)>,
     pub releases: Vec<Release>,
+    /// How many commands the worker has run.
+    pub ran: usize,
 }
 
 impl Rig {
@@ -59,6 +61,7 @@ impl Rig {
             asked: 0,
             requests: VecDeque::new(),
             releases: Vec::new(),
+            ran: 0,
         };
         rig.settle();
         rig
@@ -148,10 +151,52 @@ impl Rig {
         let Some(Ok(Frame::Request(request))) = Frames(&frame).next() else { unreachable!() };
         let mut reply = Vec::new();
         request.reply(&mut reply, |out| {
-            names(request.commands).iter().for_each(|_| each.encode(out));
+            let start = out.len();
+            for _ in names(request.commands) {
+                each.encode(out);
+                let bytes = out.len() - start;
+                if bytes > request.reply_limit.bytes() {
+                    out.truncate(start);
+                    return Outcome::TooLong(bytes as u32);
+                }
+            }
+            self.ran += names(request.commands).len();
             outcome
         });
         self.core.handle_event(self.now, Event::Received(link, reply.into()));
+    }
+
+    /// Runs requests in the open version until none is left but those that `reply` has no answer to.
+    /// It is given the name of a request's first command.
+    pub fn serve_all<'a>(&mut self, reply: impl Fn(&str) -> Option<&'a Reply>) {
+        self.settle();
+        let mut skipped = 0;
+        while let Some((_, frame)) = self.requests.get(skipped) {
+            let Some(Ok(Frame::Request(request))) = Frames(frame).next() else { unreachable!() };
+            let Some(each) = reply(Command::parse(request.commands).unwrap().0.spec().name) else {
+                skipped += 1;
+                continue;
+            };
+            let request = self.requests.remove(skipped).unwrap();
+            self.requests.push_front(request);
+            self.respond(Outcome::Ran(self.view.frontier.cut.highest().next()), each);
+        }
+    }
+
+    /// Takes all that the connection has been sent, and returns the start of each line but those of
+    /// values and tokens.
+    pub fn read(&mut self, id: ConnectionId) -> Vec<String> {
+        self.settle();
+        let (mut rest, mut starts) = (self.gateway.unsent(id), Vec::new());
+        let count = rest.len();
+        while let Some(end) = rest.iter().position(|&byte| byte == b'\r') {
+            let line = str::from_utf8(&rest[..end]).unwrap();
+            let length = line.strip_prefix('$').and_then(|it| it.parse::<usize>().ok());
+            starts.push(line.split(' ').next().unwrap().to_owned());
+            rest = &rest[end + 2 + length.map_or(0, |it| it + 2)..];
+        }
+        self.gateway.handle_sent(id, count);
+        starts
     }
 
     /// Commits all that has run. The gateway does not hear of it yet.
@@ -183,6 +228,13 @@ impl Rig {
         self.publish();
     }
 
+    /// For the shard of keys tagged `{a}`.
+    pub fn set_second_shard_serving(&mut self, is_so: bool) {
+        let phase = if is_so { Phase::Serving } else { Phase::Loading(Default::default()) };
+        self.view.layout.shards[1].phase = phase;
+        self.publish();
+    }
+
     pub fn publish(&mut self) {
         self.view.revision = Revision(self.view.revision.0 + 1);
         self.tell(&Message::Feed(Feed::Whole(Box::new(self.view.clone()))));
@@ -197,6 +249,13 @@ impl Rig {
         self.now.time = self.now.time + Duration::from_millis(ms);
         self.now.wall.0 += ms;
         self.settle();
+    }
+
+    /// The same, but the gateway's client does not notice, so none of its requests times out yet.
+    pub fn pass_ms_without_timeouts(&mut self, ms: u64) {
+        self.now.time = self.now.time + Duration::from_millis(ms);
+        self.now.wall.0 += ms;
+        self.gateway.advance(self.now, &mut self.core);
     }
 
     /// One turn of a driver's loop.

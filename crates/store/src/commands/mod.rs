@@ -84,7 +84,7 @@ fn wrong_arity(name: &'static str) -> Fail {
 #[inline]
 pub fn run(db: &mut Db, command: Command, reply: &mut Vec<u8>, limit: usize) {
     let (start, args, bytes) = (reply.len(), command.args(), command.as_bytes().len());
-    let mut out = Out { bytes: reply, limit, is_cut_short: false };
+    let mut out = Out { bytes: reply, limit, omitted_bytes: 0 };
     // A transaction's commands pay for themselves.
     let is_transaction = command.spec().keys == Keys::Nested;
     let lookups = if is_transaction { 0 } else { args.len().saturating_sub(1) };
@@ -93,7 +93,7 @@ pub fn run(db: &mut Db, command: Command, reply: &mut Vec<u8>, limit: usize) {
         Ok(()) if bytes < MAX_STRING_BYTES => (command.spec().run)(db, args, &mut out),
         _ => Err(TOO_LONG),
     };
-    let is_cut_short = out.is_cut_short;
+    let omitted_bytes = out.omitted_bytes;
     if !is_transaction {
         db.count(reply.len() - start);
     }
@@ -101,7 +101,8 @@ pub fn run(db: &mut Db, command: Command, reply: &mut Vec<u8>, limit: usize) {
         reply.truncate(start);
         Item::Error(&error).encode(reply);
     }
-    if is_cut_short || reply.len() > limit {
+    if omitted_bytes > 0 || reply.len() > limit {
+        db.omitted_bytes += omitted_bytes;
         db.refuse(Refusal::Reply);
     }
 }

@@ -10,8 +10,8 @@ pub struct Out<'r> {
     pub bytes: &'r mut Vec<u8>,
     /// No bulk string takes `bytes` past this length.
     pub limit: usize,
-    /// Whether one has been left out for that reason.
-    pub is_cut_short: bool,
+    /// How long those would have been that are left out for that reason.
+    pub omitted_bytes: usize,
 }
 
 impl Out<'_> {
@@ -49,7 +49,7 @@ impl Out<'_> {
     #[inline(always)]
     pub fn bulk(&mut self, bytes: &[u8]) -> Done {
         if self.bytes.len() + bytes.len() > self.limit {
-            self.is_cut_short = true;
+            self.omitted_bytes += 1 + bytes.len();
             return Done(());
         }
         self.item(Item::Bulk(bytes))

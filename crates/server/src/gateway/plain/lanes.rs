@@ -14,22 +14,35 @@ use tidemark_store::reply::Reader;
 
 use super::queue::{EntryId, Part, Queue, State};
 use crate::gateway::conversation::{Purpose, Turn};
-use crate::gateway::limits::{KEPT_DEPTH, MAX_HELD_REPLY_BYTES};
+use crate::gateway::limits::{Demand, Forecast, Grant, KEPT_DEPTH, MAX_SHARED_REPLY_BYTES};
 use crate::gateway::refusal::Refusal;
 
-/// Bounds a batch's commands. Nothing can bound its replies beforehand, so batches start short,
-/// and lengthen only while their replies stay under this too.
+/// Bounds a batch's commands. The size of its replies is not known beforehand, so batches start
+/// short, and lengthen only while their replies stay under this too.
 const MAX_BATCH_BYTES: usize = 64 << 10;
 const FIRST_BATCH_PARTS: u32 = 4;
 const MAX_BATCH_PARTS: u32 = 256;
 /// The parts of one read must all be held at once, so past this it fails.
-const MAX_JOINED_BYTES: usize = MAX_HELD_REPLY_BYTES + (64 << 20);
+const MAX_JOINED_BYTES: usize = 96 << 20;
 /// A batch's parts time out together, when the last is due. So that the first is not answered much
 /// too late, they are due within this fraction of the timeout.
 const BATCH_SPREAD_DIVISOR: u32 = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct BatchId(u32);
+
+/// Which parts may be sent now.
+#[derive(Clone, Copy)]
+pub struct Bounds {
+    /// The parts before this one belong to the command at the front.
+    pub front_end: EntryId,
+    /// Whether that has several.
+    pub is_joined: bool,
+    /// Only parts before this one are sent.
+    pub end: EntryId,
+    /// No part is due before this.
+    pub earliest_due: Time,
+}
 
 #[derive(Default)]
 struct Lane {
@@ -49,6 +62,8 @@ struct Batch {
     /// While it is in flight, all of its parts. Then, those that still refer to its replies.
     parts: u32,
     has_write: bool,
+    /// For its replies, while it is in flight.
+    reserved_bytes: usize,
     /// What must be committed for its replies to be final, unless that is known to be so.
     needs: Option<(WorldLine, Version)>,
     replies: Replies,
@@ -65,9 +80,11 @@ pub struct Lanes {
     batches: Slab<Batch>,
     in_flight: usize,
     max_parts: u32,
-    /// The size of a part's reply: the largest lately seen, fading with each batch.
-    expected_bytes: usize,
+    forecast: Forecast,
+    /// Of the replies that are held, and those that have room reserved.
     reply_bytes: usize,
+    /// The second of those.
+    reserved_bytes: usize,
 }
 
 impl Lanes {
@@ -81,8 +98,9 @@ impl Lanes {
             batches: Slab::new(),
             in_flight: 0,
             max_parts: FIRST_BATCH_PARTS,
-            expected_bytes: 0,
+            forecast: Forecast::default(),
             reply_bytes: 0,
+            reserved_bytes: 0,
         }
     }
 
@@ -93,7 +111,7 @@ impl Lanes {
     /// How many parts from the front may be sent, if their replies are to stay within `bytes`.
     #[inline]
     pub fn window(&self, bytes: usize) -> usize {
-        if self.reply_bytes < bytes { bytes / self.expected_bytes.max(1) } else { 0 }
+        if self.reply_bytes < bytes { bytes / self.forecast.bytes().max(1) } else { 0 }
     }
 
     #[inline]
@@ -117,74 +135,79 @@ impl Lanes {
 
     /// Gives up on the first part that waits in a lane.
     #[cold]
-    pub fn expire(&mut self, queue: &mut Queue, shard: ShardId) {
+    pub fn expire(&mut self, queue: &mut Queue, shard: ShardId, why: Refusal) {
         let lane = self.lanes.get_mut(&shard).expect("a part waits in it");
         let id = lane.pop(queue).expect("a part waits in it");
-        queue.part(id).state = State::Failed(Box::new(Refusal::NotRun));
+        queue.part(id).state = State::Failed(Box::new(why));
         if lane.queued.is_none() {
             self.ready.retain(|&other| other != shard);
         }
     }
 
-    /// Sends a batch from every lane that can, of parts before `end`. Returns whether that held any
-    /// lane back. No part is due before `earliest_due`.
+    /// Sends a batch from every lane that can. Returns whether any lane was held back.
     #[inline]
-    pub fn send(
-        &mut self,
-        turn: &mut Turn,
-        queue: &mut Queue,
-        end: EntryId,
-        earliest_due: Time,
-    ) -> bool {
+    pub fn send(&mut self, turn: &mut Turn, queue: &mut Queue, bounds: Bounds) -> bool {
         let mut ready = std::mem::take(&mut self.ready);
-        ready.retain(|&shard| {
-            let (first, _) = self.lanes[&shard].queued.expect("it is ready");
-            if first < end {
-                self.send_batch(turn, queue, shard, end, earliest_due);
-            }
-            first >= end
-        });
+        ready.retain(|&shard| !self.send_batch(turn, queue, shard, bounds));
         self.ready = ready;
         !self.ready.is_empty()
     }
 
+    /// Returns false if the lane is held back.
     #[inline]
     fn send_batch(
         &mut self,
         turn: &mut Turn,
         queue: &mut Queue,
         shard: ShardId,
-        end: EntryId,
-        earliest: Time,
-    ) {
+        Bounds { front_end, is_joined, end, earliest_due }: Bounds,
+    ) -> bool {
         let lane = self.lanes.get_mut(&shard).expect("it is ready");
-        let earliest = earliest.max(lane.grace_until);
+        let earliest = earliest_due.max(lane.grace_until);
         let first = loop {
-            let Some(id) = lane.pop(queue) else { return };
-            let part = queue.part(id);
-            if turn.now.time < part.due.max(earliest) {
+            let Some((id, _)) = lane.queued else { return true };
+            if id >= end {
+                return false;
+            }
+            if turn.now.time < queue.part(id).due.max(earliest) {
                 break id;
             }
-            part.state = State::Failed(Box::new(Refusal::NotRun));
+            lane.pop(queue);
+            queue.part(id).state = State::Failed(Box::new(Refusal::NotRun));
         };
+        let expected_bytes = self.forecast.bytes();
+        let size_of_reply = |part: &Part| expected_bytes.max(part.reply_bytes as usize);
+        let ahead_of_turn = (first >= front_end).then_some(self.reply_bytes);
+        let known_bytes = queue.part(first).reply_bytes as usize;
+        let Some(mut grant) =
+            turn.grant(Demand { known_bytes, expected_bytes, ahead_of_turn, is_part: is_joined })
+        else {
+            return false;
+        };
+        lane.pop(queue);
         let leader = queue.part(first);
         // On the durable port a read is spared the wait for any write behind it.
         let is_read_only = self.is_durable && !leader.is_write;
         let max_parts = if leader.travels_alone { 1 } else { self.max_parts };
         let latest = leader.due.max(earliest) + turn.config.op_timeout / BATCH_SPREAD_DIVISOR;
-        let (mut id, mut parts, mut has_write) = (first, 0, false);
+        let (mut id, mut parts, mut has_write, mut reply_bytes) = (first, 0, false, 0);
         turn.scratch.clear();
         let deadline = loop {
             turn.scratch.extend_from_slice(queue.bytes_of(id));
             let part = queue.part(id);
             (part.state, part.due, parts) = (State::Sent, part.due.max(earliest), parts + 1);
             has_write |= part.is_write;
+            reply_bytes += size_of_reply(part);
             let due = part.due;
             let joins = lane.queued.filter(|&(next, _)| next < end).is_some_and(|(next, _)| {
                 let bytes = turn.scratch.len() + queue.bytes_of(next).len();
                 let next = queue.part(next);
                 let fits = parts < max_parts && bytes <= MAX_BATCH_BYTES && next.due <= latest;
-                fits && !next.travels_alone && !(is_read_only && next.is_write)
+                let belongs = fits && !next.travels_alone && !(is_read_only && next.is_write);
+                let needed_bytes = reply_bytes + size_of_reply(next);
+                belongs
+                    && (needed_bytes <= grant.limit.bytes()
+                        || widen(turn, &mut grant, needed_bytes, self.reply_bytes))
             });
             if !joins {
                 break due;
@@ -199,14 +222,19 @@ impl Lanes {
         let after = newest.map(|version| Edge { shard, version });
         let session = session_after(self.worldline, after, turn.now.time);
         (lane.is_in_flight, self.in_flight) = (true, self.in_flight + 1);
-        let batch = Batch { shard, first, parts, has_write, needs: None, replies: Replies::new() };
+        let (reserved_bytes, replies) = (grant.reserved_bytes, Replies::new());
+        turn.reserve(grant);
+        self.reply_bytes += reserved_bytes;
+        self.reserved_bytes += reserved_bytes;
+        let batch = Batch { shard, first, parts, has_write, reserved_bytes, needs: None, replies };
         let tag = turn.tag(Purpose::Batch(BatchId(self.batches.insert(batch) as u32)));
         let mode = if is_read_only { Mode::Read } else { Mode::Native };
         // The client counts operations to report how many answered ones a rollback lost.
         let operations = if self.is_durable { 0 } else { parts };
         let call =
             Call { shard, commands: turn.scratch, operations, mode, deadline: Some(deadline) };
-        turn.core.submit(turn.now, session, call, tag);
+        turn.core.submit_within(turn.now, session, call, grant.limit, tag);
+        true
     }
 
     /// Only takes note. Nothing may be sent or answered before the next [`review`](Self::review).
@@ -224,26 +252,25 @@ impl Lanes {
         let lane = self.lanes.get_mut(&batch.shard).expect("a lane outlives its batch");
         (lane.is_in_flight, self.in_flight) = (false, self.in_flight - 1);
         self.ready.extend(lane.queued.map(|_| batch.shard));
-        if matches!(result, Ok(_) | Err(Failure::OutOfMemory | Failure::Invalid(_))) {
+        self.reply_bytes -= batch.reserved_bytes;
+        self.reserved_bytes -= batch.reserved_bytes;
+        if let Ok(_) | Err(Failure::OutOfMemory | Failure::Invalid(_) | Failure::TooLong(_)) =
+            result
+        {
             lane.grace_until = grace_until;
         }
         let Answer { at, replies } = match result {
             Ok(answer) => answer,
             Err(failure) => return self.fail(queue, id, failure),
         };
-        let fading = self.expected_bytes - self.expected_bytes.div_ceil(16);
-        self.expected_bytes = fading.max(replies.len() / batch.parts as usize);
+        self.forecast.note(replies.len(), batch.parts);
         let longer = MAX_BATCH_PARTS.min(self.max_parts.max(4 * batch.parts));
         self.max_parts = if replies.len() <= MAX_BATCH_BYTES { longer } else { 1 };
         let held_bytes = self.reply_bytes + replies.len();
-        if held_bytes > MAX_HELD_REPLY_BYTES && !batch.has_write {
-            if batch.parts > 1 || !front.contains(&batch.first) {
-                return self.put_back(queue, id, Part::requeue_alone);
-            }
-            if front.len() > 1 && held_bytes > MAX_JOINED_BYTES {
-                let why = "the reply is too large; ask for fewer keys at once";
-                return self.put_back(queue, id, |_| State::Failed(Box::new(Refusal::other(why))));
-            }
+        let is_joined = front.len() > 1 && front.contains(&batch.first) && batch.parts == 1;
+        if is_joined && held_bytes - self.reserved_bytes > MAX_JOINED_BYTES && !batch.has_write {
+            let why = "the reply is too large; ask for fewer keys at once";
+            return self.put_back(queue, id, |_| State::Failed(Box::new(Refusal::other(why))));
         }
         let (mut reader, mut next) = (Reader::new(&replies), batch.first);
         for _ in 0..batch.parts {
@@ -262,9 +289,22 @@ impl Lanes {
 
     #[cold]
     fn fail(&mut self, queue: &mut Queue, id: BatchId, failure: Failure) {
-        let is_shared = self.batches[id.0 as usize].parts > 1;
+        let parts = self.batches[id.0 as usize].parts;
+        let is_shared = parts > 1;
+        if let Failure::TooLong(request) = &failure {
+            self.forecast.note(request.reply_bytes(), parts);
+        }
         self.put_back(queue, id, |part| match &failure {
             Failure::Lost(_) => State::Queued,
+            Failure::TooLong(request)
+                if is_shared && request.reply_bytes() > MAX_SHARED_REPLY_BYTES =>
+            {
+                part.requeue_alone()
+            }
+            Failure::TooLong(request) => {
+                part.reply_bytes = request.reply_bytes() as u32;
+                State::Queued
+            }
             // One part's error must not stop the others.
             Failure::OutOfMemory | Failure::Invalid(_) if is_shared => part.requeue_alone(),
             Failure::InDoubt | Failure::Stale | Failure::Expired => part.in_doubt(),
@@ -374,10 +414,26 @@ impl Lanes {
     }
 
     #[inline]
-    pub fn held_bytes(&self) -> usize {
-        let batches = self.batches.capacity() * size_of::<Batch>();
-        self.lanes.allocation_size() + batches + self.reply_bytes
+    pub fn table_bytes(&self) -> usize {
+        self.lanes.allocation_size() + self.batches.capacity() * size_of::<Batch>()
     }
+
+    #[inline]
+    pub fn reply_bytes(&self) -> usize {
+        self.reply_bytes
+    }
+}
+
+/// Raises a batch's grant so that another part can join it, and returns whether there was room.
+fn widen(turn: &mut Turn, grant: &mut Grant, bytes: usize, held_bytes: usize) -> bool {
+    let demand = Demand {
+        known_bytes: bytes,
+        expected_bytes: 0,
+        ahead_of_turn: Some(held_bytes),
+        is_part: false,
+    };
+    let wider = turn.grant(demand).filter(|_| bytes <= MAX_SHARED_REPLY_BYTES);
+    wider.map(|wider| *grant = wider).is_some()
 }
 
 impl Lane {

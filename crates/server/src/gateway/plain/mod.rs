@@ -37,10 +37,14 @@ impl Conversation {
             return outcome;
         }
         let (view, due) = (turn.core.view().expect("it was not held"), turn.deadline);
+        let overdue_at = turn.overdue_at();
         turn.scratch.clear();
         let command = encode(turn.scratch, args)?;
         let is_write = command.is_write();
         let split = match command.route().map(|route| shard_for(route, view)) {
+            Ok(Some(shard)) if self.plain.timeouts.rules_out(shard, overdue_at) => {
+                return Err(Refusal::NotRun);
+            }
             Ok(Some(shard)) => {
                 self.plain.push_command(shard, command, due, self.protocol);
                 return Ok(Step::Taken);

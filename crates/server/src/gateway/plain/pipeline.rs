@@ -11,14 +11,15 @@ use tidemark_dpr::{Edge, ShardId, Time, WorldLine};
 use tidemark_store::Command;
 use tidemark_store::reply::{Malformed, Reader};
 
-use super::lanes::{BatchId, Lanes, session_after};
+use super::lanes::{BatchId, Bounds, Lanes, session_after};
 use super::queue::{EntryId, Kind, Part, Queue, State};
 use super::split::{Join, Split};
 use super::wait::{Wait, Writes};
 use crate::gateway::buffer::Buffer;
 use crate::gateway::conversation::{Purpose, Turn};
 use crate::gateway::deadlines::with_grace;
-use crate::gateway::limits::{MAX_BACKLOG_BYTES, Room};
+use crate::gateway::intake::Timeouts;
+use crate::gateway::limits::{Holdings, Room};
 use crate::gateway::refusal::Refusal;
 use crate::gateway::resp::{Protocol, Writer};
 
@@ -27,6 +28,8 @@ pub struct Pipeline {
     queue: Queue,
     lanes: Lanes,
     writes: Writes,
+    /// Of the connection's tokens too.
+    pub timeouts: Timeouts,
     /// The queue holds a cluster-wide command, which nothing may join.
     is_exclusive: bool,
     /// The parts before this one are known to be fit to answer.
@@ -38,6 +41,8 @@ pub struct Pipeline {
     is_held_back: bool,
     /// That is no fault of the cluster's, so such a lane's parts get their whole time again.
     earliest_due: Time,
+    /// When the front gives up waiting for room for its reply.
+    room_due: Option<Time>,
     alarm: Option<Time>,
 }
 
@@ -48,12 +53,14 @@ impl Pipeline {
             queue: Queue::default(),
             lanes: Lanes::new(is_durable),
             writes: Writes::default(),
+            timeouts: Timeouts::default(),
             is_exclusive: false,
             settled_until: 0,
             watched: None,
             watches: 0,
             is_held_back: false,
             earliest_due: Time(0),
+            room_due: None,
             alarm: None,
         }
     }
@@ -88,8 +95,9 @@ impl Pipeline {
     }
 
     #[inline]
-    pub fn held_bytes(&self) -> usize {
-        self.queue.held_bytes() + self.lanes.held_bytes() + self.writes.held_bytes()
+    pub fn holdings(&self) -> Holdings {
+        let running = self.queue.held_bytes() + self.lanes.table_bytes() + self.writes.held_bytes();
+        Holdings { input: 0, running, replies: self.lanes.reply_bytes() }
     }
 
     #[inline]
@@ -118,7 +126,8 @@ impl Pipeline {
     #[inline]
     fn push_part(&mut self, shard: ShardId, bytes: &[u8], is_write: bool, due: Time, p: Protocol) {
         let state = State::Queued;
-        let part = Part { shard, is_write, travels_alone: false, due, next: 0, state };
+        let part =
+            Part { shard, is_write, travels_alone: false, reply_bytes: 0, due, next: 0, state };
         let id = self.queue.push(Kind::Part(part), p, bytes);
         self.lanes.push(&mut self.queue, id);
     }
@@ -152,8 +161,24 @@ impl Pipeline {
     pub fn send(&mut self, turn: &mut Turn, is_backlogged: bool) {
         // Replies that wait for the front's can be freed only by letting the front run.
         let window_end = self.queue.ids().start + self.lanes.window(turn.room.bytes);
-        let end = if is_backlogged { 0 } else { window_end.max(self.front_parts().end) };
-        self.is_held_back = self.lanes.send(turn, &mut self.queue, end, self.earliest_due);
+        let front = self.front_parts();
+        let end = if is_backlogged { 0 } else { window_end.max(front.end) };
+        let (now, was_lacking) = (turn.now.time, std::mem::take(&mut turn.lacks_room));
+        let (is_joined, earliest_due) = (front.len() > 1, self.earliest_due);
+        let bounds = Bounds { front_end: front.end, is_joined, end, earliest_due };
+        self.is_held_back = self.lanes.send(turn, &mut self.queue, bounds);
+        if !turn.lacks_room {
+            self.room_due = None;
+        } else if *self.room_due.get_or_insert(now + turn.config.op_timeout) <= now {
+            self.room_due = None;
+            self.timeouts.note(turn, None);
+            for id in front {
+                if let Part { state: State::Queued, shard, .. } = *self.queue.part(id) {
+                    self.lanes.expire(&mut self.queue, shard, Refusal::NoRoom);
+                }
+            }
+        }
+        turn.lacks_room |= was_lacking;
     }
 
     /// Writes the replies whose turn has come, up to the backlog, and returns whether there was one.
@@ -169,7 +194,8 @@ impl Pipeline {
         }
         self.alarm = None;
         let front = self.queue.ids().start;
-        while output.bytes().len() < MAX_BACKLOG_BYTES && self.answer_front(turn, output.tail())? {}
+        let most_bytes = turn.room.backlog_bytes;
+        while output.bytes().len() < most_bytes && self.answer_front(turn, output.tail())? {}
         let has_answered = self.queue.ids().start != front;
         if has_answered && self.is_empty() {
             self.is_exclusive = false;
@@ -237,7 +263,7 @@ impl Pipeline {
                     self.alarm = Some(due);
                     return false;
                 }
-                self.lanes.expire(&mut self.queue, shard);
+                self.lanes.expire(&mut self.queue, shard, Refusal::NotRun);
                 true
             }
             State::Replied(..) if !self.is_durable || planted("answer before the commit") => true,
@@ -311,7 +337,12 @@ impl Pipeline {
     /// A wait covers a write only if the client was given a result for it, or its own error.
     #[inline]
     fn retire(&mut self, turn: &Turn, part: Part, has_result: bool) {
-        let State::Replied(batch, _) = part.state else { return };
+        let State::Replied(batch, _) = part.state else {
+            if matches!(self.outcome(&part), Err(Refusal::NotRun | Refusal::InDoubt)) {
+                self.timeouts.note(turn, Some(part.shard));
+            }
+            return;
+        };
         if let Some(edge) = self.lanes.needs(batch).filter(|_| part.is_write && has_result) {
             self.writes.note(edge, &turn.view().frontier.cut);
         }

@@ -90,8 +90,20 @@ impl Parser {
         Ok(Some(self.spans.iter().map(arg).collect()))
     }
 
+    /// How many bytes of the command have been read.
+    pub fn parsed_bytes(&self) -> usize {
+        self.at
+    }
+
+    /// The arguments so far of a command that is not all there, if it can be skipped from here.
+    #[cold]
+    pub fn first_args<'a>(&self, input: &'a [u8]) -> Option<Args<'a>> {
+        let arg = |span: &Range<u32>| &input[span.start as usize..span.end as usize];
+        self.count.map(|_| self.spans.iter().map(arg).collect())
+    }
+
     /// Moves on from the command just parsed, and returns how many bytes of input it took. If it
-    /// was too large, the rest of it has yet to be skipped.
+    /// was too large or is not all there, the rest of it has yet to be skipped.
     #[inline]
     pub fn finish(&mut self) -> usize {
         let later_args = self.count.take().map_or(0, |count| count - self.spans.len());

@@ -127,7 +127,7 @@ fn outcome_of(failure: &Failure) -> Outcome {
     match failure {
         Failure::Lost(rollback) => Outcome::Rollback(*rollback),
         Failure::Expired | Failure::Stale => Outcome::Expired,
-        Failure::NotRun | Failure::OutOfMemory => Outcome::NotRun,
+        Failure::NotRun | Failure::OutOfMemory | Failure::TooLong(_) => Outcome::NotRun,
         Failure::InDoubt => Outcome::Unknown,
         Failure::Invalid(why) => Outcome::Error(why.as_str().into()),
     }

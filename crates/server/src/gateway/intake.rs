@@ -1,0 +1,248 @@
+//! How far a connection's reading may get ahead of its running, and what becomes of the excess.
+//!
+//! Usually reading stays only a little ahead, so a fast writer is slowed and loses nothing. But a stock
+//! client writes a whole pipeline before it reads any reply, and sends it all again if a write times
+//! out. So a connection whose commands have stalled goes on reading, while there is room.
+//!
+//! When that room is full too, and the stall is one that may last, its oldest unstarted commands are
+//! *shed* to make room for more. Only their kinds are kept, and each is refused when its turn comes.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use hashbrown::HashMap;
+use tidemark_dpr::{ShardId, Time};
+
+use super::catalog::Verb;
+use super::conversation::{Conversation, Keyword, Turn};
+use super::deadlines::with_grace;
+use super::limits::KEPT_DEPTH;
+use super::port::Port;
+use super::refusal::{Halt, Refusal};
+use super::resp::ProtocolError;
+
+const USUAL_READ_AHEAD_BYTES: usize = 64 << 10;
+const MAX_READ_AHEAD_BYTES: usize = 64 << 20;
+/// Commands have stalled if less than this much of them has started in that time. A peer can write
+/// again only once a good part of its socket's buffer is free, so a trickle is no better than a stop.
+const PROGRESS_BYTES: usize = 512 << 10;
+const STALL: Duration = Duration::from_secs(1);
+/// How often a connection that is not being read looks at why.
+const REVIEW_EVERY: Duration = Duration::from_millis(100);
+
+/// It starts afresh whenever the input is empty.
+#[derive(Default)]
+pub struct Intake {
+    /// When commands last made progress, and how much of them has started since.
+    progress: Option<(Time, usize)>,
+    has_stalled: bool,
+    reads_far_ahead: bool,
+    /// Set while commands are shed: how much input is kept.
+    kept_bytes: Option<usize>,
+    review_at: Option<Time>,
+}
+
+/// What holds up a connection's commands.
+#[derive(Clone, Copy)]
+pub struct Hindrance {
+    /// Its replies wait for the client to read them.
+    pub is_backlogged: bool,
+    /// The next command has waited for its whole timeout.
+    pub is_overdue: bool,
+    /// An earlier command has lately timed out.
+    pub has_timed_out: bool,
+}
+
+impl Intake {
+    #[inline]
+    pub fn wants_more(&self, unread: usize) -> bool {
+        unread < USUAL_READ_AHEAD_BYTES
+            || (self.reads_far_ahead && unread < MAX_READ_AHEAD_BYTES)
+            || self.kept_bytes.is_some()
+    }
+
+    #[inline]
+    pub fn note_started(&mut self, bytes: usize) {
+        if let Some((_, started)) = &mut self.progress {
+            *started += bytes;
+        }
+    }
+
+    /// The client is reading its replies, so it is not stuck in a write.
+    pub fn note_reading(&mut self) {
+        self.kept_bytes = None;
+    }
+
+    /// Decides how far to read. Returns how much input to keep, if the rest must be shed.
+    pub fn review(&mut self, turn: &Turn, unread: usize, why: Hindrance) -> Option<usize> {
+        let now = turn.now.time;
+        self.progress.take_if(|(_, started)| *started >= PROGRESS_BYTES);
+        let is_slow = now >= self.progress.get_or_insert((now, 0)).0 + STALL;
+        self.has_stalled |= is_slow || why.is_backlogged;
+        self.reads_far_ahead = self.has_stalled && turn.holdings.admits_read_ahead();
+
+        let kept_bytes = self.kept_bytes.take();
+        let is_full = !self.wants_more(unread);
+        let may_last = why.has_timed_out || (why.is_backlogged && why.is_overdue);
+        if is_slow && is_full && (may_last || (kept_bytes.is_some() && why.is_backlogged)) {
+            self.kept_bytes = kept_bytes.or(Some(unread));
+        } else if is_slow && (why.has_timed_out || why.is_backlogged) {
+            self.kept_bytes = kept_bytes;
+        }
+        let next = self.review_at.filter(|&at| at > now).unwrap_or(now + REVIEW_EVERY);
+        self.review_at = (!self.wants_more(unread)).then_some(next);
+        self.kept_bytes.filter(|_| is_full)
+    }
+
+    #[inline]
+    pub fn alarm(&self) -> Option<Time> {
+        self.review_at
+    }
+}
+
+/// All that is kept of a command that was shed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Shed {
+    /// These four still take effect, or the commands around them would mean something else.
+    Multi,
+    Discard,
+    Reset,
+    Quit,
+    Data,
+    Exec,
+    /// `SESSION DO` or `RETRY`, which may be a repeat of one that ran.
+    Token,
+    TokenExec,
+    Other,
+}
+
+impl Shed {
+    /// `args` may be only the first of the command's.
+    pub fn of(args: &[&[u8]], is_whole: bool) -> Shed {
+        let is_token = |word| matches!(Keyword::of(word).bytes(), b"DO" | b"RETRY");
+        let Some((name, rest)) = args.split_first() else { return Shed::Data };
+        match (Verb::named(name), rest) {
+            (Some(Verb::Multi), []) if is_whole => Shed::Multi,
+            (Some(Verb::Discard), []) if is_whole => Shed::Discard,
+            (Some(Verb::Reset), []) if is_whole => Shed::Reset,
+            (Some(Verb::Quit), _) => Shed::Quit,
+            (Some(Verb::Exec), []) if is_whole => Shed::Exec,
+            (Some(Verb::Session), [word, _, last])
+                if is_token(word) && is_whole && Verb::named(last) == Some(Verb::Exec) =>
+            {
+                Shed::TokenExec
+            }
+            (Some(Verb::Session), [word, ..]) if is_token(word) => Shed::Token,
+            (Some(_), _) => Shed::Other,
+            (None, _) => Shed::Data,
+        }
+    }
+
+    /// The whole command, if it still takes effect.
+    pub fn name(self) -> Option<&'static [u8]> {
+        match self {
+            Shed::Multi => Some(b"MULTI"),
+            Shed::Discard => Some(b"DISCARD"),
+            Shed::Reset => Some(b"RESET"),
+            Shed::Quit => Some(b"QUIT"),
+            Shed::Data | Shed::Exec | Shed::Token | Shed::TokenExec | Shed::Other => None,
+        }
+    }
+}
+
+/// The commands that have been shed and not yet refused. They come before all that is in the input.
+#[derive(Default)]
+pub struct ShedCommands {
+    /// Runs of one kind, oldest first.
+    runs: VecDeque<(Shed, u16)>,
+    /// What followed them, if it was no command. All later input is discarded.
+    pub error: Option<ProtocolError>,
+}
+
+impl ShedCommands {
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.runs.is_empty() && self.error.is_none()
+    }
+
+    pub fn push(&mut self, shed: Shed) {
+        match self.runs.back_mut() {
+            Some((last, count)) if *last == shed && *count < u16::MAX => *count += 1,
+            _ => self.runs.push_back((shed, 1)),
+        }
+    }
+
+    pub fn pop(&mut self) -> Option<Shed> {
+        let (shed, count) = self.runs.front_mut()?;
+        let shed = *shed;
+        *count -= 1;
+        if *count == 0 {
+            self.runs.pop_front();
+        }
+        if self.runs.is_empty() {
+            self.runs.shrink_to(KEPT_DEPTH);
+        }
+        Some(shed)
+    }
+
+    #[inline]
+    pub fn held_bytes(&self) -> usize {
+        self.runs.capacity() * size_of::<(Shed, u16)>()
+    }
+}
+
+/// When a connection's commands last timed out.
+#[derive(Default)]
+pub struct Timeouts {
+    latest: Option<Time>,
+    /// Until when each such shard is taken to be silent.
+    by_shard: HashMap<ShardId, Time>,
+}
+
+impl Timeouts {
+    #[cold]
+    pub fn note(&mut self, turn: &Turn, shard: Option<ShardId>) {
+        let until = with_grace(Time(0), turn.now.time, turn.config.op_timeout);
+        self.latest = Some(turn.now.time);
+        self.by_shard.extend(shard.map(|shard| (shard, until)));
+    }
+
+    /// Whether there has been one within the timeout. If not, all are forgotten.
+    pub fn is_recent(&mut self, turn: &Turn) -> bool {
+        if self.latest.take_if(|at| *at + turn.config.op_timeout < turn.now.time).is_some() {
+            self.by_shard = HashMap::new();
+        }
+        self.latest.is_some()
+    }
+
+    /// Whether a command is overdue, and its shard has just let another time out. It then
+    /// gets no more time, or a long pipeline would take a quarter of the timeout for each few commands.
+    #[inline]
+    pub fn rules_out(&self, shard: ShardId, overdue_at: Option<Time>) -> bool {
+        overdue_at.is_some_and(|now| self.by_shard.get(&shard).is_some_and(|&until| now < until))
+    }
+}
+
+impl Conversation {
+    /// Answers a command that was shed.
+    #[cold]
+    pub fn refuse_shed(&mut self, turn: &mut Turn, shed: Shed) {
+        if let Some(name) = shed.name() {
+            self.execute(turn, &[name]);
+            return;
+        }
+        let is_data = shed == Shed::Data || self.transaction.is_some();
+        self.transaction.take_if(|_| matches!(shed, Shed::Exec | Shed::TokenExec));
+        let refusal = if matches!(shed, Shed::Token | Shed::TokenExec) {
+            Refusal::InDoubt
+        } else if is_data && self.port == Port::Session {
+            self.refusal_if_halted(turn).unwrap_or_else(|| {
+                self.halt = Some(Halt::after(&Refusal::NoRoom, self.ports));
+                Refusal::NoRoom
+            })
+        } else {
+            Refusal::NoRoom
+        };
+        self.refuse(refusal);
+    }
+}

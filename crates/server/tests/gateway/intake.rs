@@ -1,0 +1,152 @@
+//! A client that writes a whole pipeline before it reads can always finish writing it.
+
+use tidemark_server::gateway::{ConnectionId, Port};
+use tidemark_store::Reply;
+
+use crate::rig::{OP_TIMEOUT_MS, Rig};
+
+/// What redis-py allows a write.
+const WRITE_TIMEOUT_MS: u64 = 5000;
+/// A writer that is blocked is woken only once about this much has been read.
+const SOCKET_BYTES: usize = 2 << 20;
+
+fn encode(words: &[&str]) -> Vec<u8> {
+    let bulks: String = words.iter().map(|word| format!("${}\r\n{word}\r\n", word.len())).collect();
+    format!("*{}\r\n{bulks}", words.len()).into_bytes()
+}
+
+/// Writes as a stock client does, and reads nothing. The worker gives `reply`, or is silent.
+fn write(rig: &mut Rig, id: ConnectionId, pipeline: &[u8], reply: Option<&Reply>) {
+    for part in pipeline.chunks(SOCKET_BYTES) {
+        let mut waited_ms = 0;
+        for bytes in part.chunks(32 << 10) {
+            while !rig.gateway.wants_input(id) {
+                assert!(!rig.gateway.is_finished(id), "it was dropped");
+                assert!(waited_ms < WRITE_TIMEOUT_MS, "the write timed out");
+                rig.pass_ms(50);
+                waited_ms += 50;
+            }
+            rig.gateway.handle_input(id, bytes);
+            rig.settle();
+            if reply.is_some() {
+                rig.serve_all(|_| reply);
+            }
+        }
+    }
+}
+
+/// Reads `count` lines, within two timeouts.
+fn read(rig: &mut Rig, id: ConnectionId, count: usize, reply: Option<&Reply>) -> Vec<String> {
+    let (mut heard, mut waited_ms) = (Vec::new(), 0);
+    while heard.len() < count {
+        assert!(waited_ms < 2 * OP_TIMEOUT_MS, "only {} of {count} came", heard.len());
+        if reply.is_some() {
+            rig.serve_all(|_| reply);
+        }
+        let lines = rig.read(id);
+        if lines.is_empty() {
+            rig.pass_ms(50);
+            waited_ms += 50;
+        }
+        heard.extend(lines);
+    }
+    assert_eq!(heard.len(), count);
+    heard
+}
+
+fn count(heard: &[String], start: &str) -> usize {
+    heard.iter().filter(|line| line.starts_with(start)).count()
+}
+
+#[test]
+fn a_long_pipeline_with_long_replies_is_served_though_it_is_written_first() {
+    let (value, reply) = ("x".repeat(100_000), Reply::Bulk(vec![b'x'; 100_000]));
+    for port in [Port::Session, Port::Fast] {
+        let mut rig = Rig::new();
+        let id = rig.connect_to(port);
+        write(&mut rig, id, &encode(&["GETSET", "{a}", &value]).repeat(600), Some(&reply));
+        assert_eq!(count(&read(&mut rig, id, 600, Some(&reply)), "$100000"), 600);
+    }
+}
+
+#[test]
+fn what_there_is_no_room_to_read_ahead_is_refused_and_does_not_run() {
+    let (value, reply) = ("x".repeat(100_000), Reply::Bulk(vec![b'x'; 100_000]));
+    for port in [Port::Session, Port::Fast] {
+        let mut rig = Rig::new();
+        let id = rig.connect_to(port);
+        write(&mut rig, id, &encode(&["GETSET", "{a}", &value]).repeat(1200), Some(&reply));
+        let heard = read(&mut rig, id, 1200, Some(&reply));
+        let [ran, refused, halted] = ["$", "-TRYAGAIN", "-HALTED"].map(|it| count(&heard, it));
+        assert_eq!((ran, ran + refused + halted), (rig.ran, 1200));
+        if port == Port::Session {
+            assert_eq!((refused, count(&heard[..ran], "$")), (1, ran), "what ran is a prefix");
+        } else {
+            assert!(refused > 0 && halted == 0);
+        }
+    }
+}
+
+#[test]
+fn a_transaction_that_is_refused_in_part_runs_none_of_its_commands() {
+    let mut rig = Rig::new();
+    let id = rig.connect_to(Port::Fast);
+    let (token, value) = (rig.new_token(id), "x".repeat(30_000));
+    let (set, reply) = (encode(&["SET", "{a}", &value]), Reply::Bulk(vec![b'x'; 200_000]));
+    let ends = [encode(&["EXEC"]), encode(&["SESSION", "DO", &token, "EXEC"])];
+    let pair = ends.map(|end| [encode(&["MULTI"]), set.repeat(3), end].concat()).concat();
+    write(&mut rig, id, &pair.repeat(500), Some(&reply));
+    let mut heard = Vec::new();
+    for _ in 0..1000 {
+        rig.serve_all(|name| Some(&reply).inspect(|_| assert_eq!(name, "exec")));
+        rig.pass_ms(2);
+        heard.extend(rig.read(id));
+    }
+    heard.retain(|line| !line.starts_with('$') || line == "$200000");
+    heard.retain(|line| line != "*2");
+    assert_eq!((heard.len(), count(&heard, "$")), (5000, rig.ran));
+    assert!(count(&heard, "-TRYAGAIN") > 0 && count(&heard, "-INDOUBT") > 0);
+    for (index, replies) in heard.chunks(5).enumerate() {
+        assert_eq!(replies[0], "+OK");
+        assert!(count(replies, "+QUEUED") == 3 || replies[4].starts_with('-'), "{replies:?}");
+        assert!(index % 2 == 0 || replies[4] != "-TRYAGAIN", "a token's write may be a repeat");
+    }
+}
+
+#[test]
+fn in_an_outage_every_pipeline_can_be_written_and_is_soon_answered() {
+    let mut rig = Rig::new();
+    rig.stop_serving();
+    let pipeline = encode(&["SET", "{a}", &"x".repeat(1000)]).repeat(12_000);
+    // Non-readers make the thread short of memory, and between them they fill its room for input.
+    let echoes = encode(&["ECHO", &"x".repeat(60_000)]).repeat(1300);
+    for crowd in [4, 2] {
+        for _ in 0..crowd {
+            let id = rig.connect_to(Port::Fast);
+            write(&mut rig, id, &echoes[..if crowd == 4 { 17 << 20 } else { echoes.len() }], None);
+        }
+        let id = rig.connect_to(Port::Fast);
+        write(&mut rig, id, &pipeline, None);
+        assert_eq!(count(&read(&mut rig, id, 12_000, None), "-TRYAGAIN"), 12_000);
+    }
+}
+
+#[test]
+fn a_large_command_that_waits_for_room_is_read_meanwhile_and_refused_in_time() {
+    let mut rig = Rig::new();
+    let set = encode(&["SET", "{a}", &"x".repeat(45_000_000)]);
+    for _ in 0..3 {
+        let id = rig.connect();
+        rig.gateway.handle_input(id, &set);
+        rig.settle();
+    }
+    let late = rig.connect_to(Port::Fast);
+    write(&mut rig, late, &set[..SOCKET_BYTES], None);
+    rig.pass_ms(OP_TIMEOUT_MS / 2);
+    assert!(rig.read(late).is_empty());
+    // The three before it are still in flight, as they would be if others had taken their place.
+    rig.pass_ms_without_timeouts(OP_TIMEOUT_MS / 2);
+    assert_eq!(rig.gateway.unsent(late)[..9], *b"-TRYAGAIN");
+    write(&mut rig, late, &[&set[SOCKET_BYTES..], b"PING\r\n"].concat(), None);
+    assert_eq!(rig.read(late), ["-TRYAGAIN", "+PONG"]);
+}

@@ -1,0 +1,12 @@
+# E4b. Clients that asked for much and read nothing halted a bystander
+
+**How it showed.** While 600 connections each asked for 120 MB, a bystander's `INCR` waited for seconds, and in some runs got `TRYAGAIN`.
+
+**Cause.** The worker built all 600 replies, and sent them over the links that the bystander shared, only for the gateway to drop each connection.
+
+**Fix.** As for [A12](bug-A12-pops-lose-their-replies.md): a worker builds a long reply only when the gateway has reserved room for it, and finds a string's length without copying it.
+A reservation must leave eight times its size free, up to 32 MiB, so shorter replies pass. The greedy requests that find no room get `TRYAGAIN` at their timeout.
+
+**Test.** `clients_that_ask_for_much_and_read_nothing_do_not_occupy_a_worker` in `crates/server/tests/gateway/replies.rs`.
+
+**Cost.** Clients that read nothing can keep another's reply of about their own size waiting, for up to a minute. They are then dropped.
