@@ -248,6 +248,24 @@ fn a_full_disk_commits_nothing_more_says_so_and_loses_nothing() {
 }
 
 #[test]
+fn with_one_copy_a_drain_passes_over_a_node_that_has_too_little_room() {
+    let mut cluster = Cluster::stopped();
+    let Some(disk) = SmallDisk::mount(cluster.dir().join("node-2")) else { return };
+    cluster.start("--nodes 3 --shards 6 --workers 3");
+    let value = "x".repeat(4 << 20);
+    let keys = [2, 3].map(|shard| key_on(shard, 6));
+    let mut durable = Client::connect(&format!("127.0.0.10:{}", cluster.ports.first + 5));
+    for key in &keys {
+        eventually("a commit", || durable.call::<()>(&format!("SET {key} {value}")).is_ok());
+    }
+    disk.fill_all_but_2_mib();
+    assert!(Running::spawn(cluster.command("drain 1")).wait_for_exit().success());
+    for key in &keys {
+        eventually("the value", || durable.call(&format!("STRLEN {key}")) == Ok(4 << 20));
+    }
+}
+
+#[test]
 fn the_embedded_store_outlives_a_full_disk() {
     use tidemark_server::coordinator::embedded::EmbeddedStore;
     use tidemark_server::coordinator::{CoordinatorStore, StoreReply, StoreRequest, Swap};

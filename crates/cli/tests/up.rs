@@ -62,6 +62,32 @@ fn a_signal_to_the_whole_group_stops_even_paused_processes_in_order() {
     assert_eq!(cluster.connect().counters(4), [1; 4]);
 }
 
+/// Runs `up` with this disposition for SIGHUP, whatever the test's own is.
+fn up_with_sighup(cluster: &Cluster, disposition: &str) -> Running {
+    let up = cluster.command(&format!("up --port {} {SMALL}", cluster.ports.first));
+    let mut command = std::process::Command::new("env");
+    command.arg(format!("--{disposition}-signal=HUP")).arg(up.get_program()).args(up.get_args());
+    let mut running = Running::spawn(command);
+    running.wait_until_ready();
+    running
+}
+
+#[test]
+fn sighup_is_a_clean_stop_unless_it_is_ignored_as_under_nohup() {
+    let cluster = Cluster::stopped();
+    let mut running = up_with_sighup(&cluster, "default");
+    cluster.connect().count(4);
+    signal(running.pid(), Signal::HUP);
+    assert!(running.wait_for_exit().success());
+
+    let mut running = up_with_sighup(&cluster, "ignore");
+    signal(running.pid(), Signal::HUP);
+    assert_eq!(cluster.connect().counters(4), [1; 4]);
+    cluster.wait_until_healthy();
+    assert!(!running.output().contains("stopping"));
+    running.stop();
+}
+
 #[test]
 fn what_was_committed_survives_a_kill_of_everything() {
     let mut cluster = Cluster::up(SMALL);

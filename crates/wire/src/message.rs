@@ -116,8 +116,9 @@ pub enum Message {
 
     /// A leader that is stopping, to the standbys: this revision was its last, so they need not wait.
     Resigned(Revision),
-    /// A worker that is stopping, to the owners of the shards whose copies it holds.
-    Stopping,
+    /// The leader to their owner: clean stops are about to leave these shards unable to commit.
+    /// Take no more requests for them, and release each once it is committed.
+    ReleaseShards(Vec<(ShardId, Tenure)>),
 
     /// A coordinator to a worker of a witness, and back.
     Show(Show),
@@ -139,6 +140,11 @@ pub enum Message {
     /// A coordinator whose store has been rewound to a worker, and back.
     CheckLog(LogCheck),
     LogChecked(LogCheck, Result<(), String>),
+
+    /// The leader to a worker that is stopping: a shard needs it, and the disks are still at work.
+    StillNeeded,
+    /// No shard in service needs it to commit, and none that does will be put in service.
+    MayExit,
 }
 
 impl Message {
@@ -354,6 +360,8 @@ pub struct ShardState {
     pub effort_per_s: Option<u64>,
     /// A backup is reading it, and would have to start again if any shard changed hands.
     pub is_tapped: bool,
+    /// A sealed version is waiting for the disks.
+    pub is_persisting: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -15,6 +15,8 @@ use tidemark_wire::{Layout, Member, WorkerId};
 pub struct Site {
     /// The address of each node's first worker.
     pub nodes: BTreeMap<NodeId, SocketAddr>,
+    /// The nodes that run a coordinator.
+    pub coordinators: Vec<NodeId>,
     /// Whether this node's disk is a copy of one that ran at another address.
     pub is_copy: bool,
 }

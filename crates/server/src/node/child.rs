@@ -166,6 +166,9 @@ fn coordinate(cluster: &Cluster, node: NodeId) -> Result<(), Failure> {
                 .iter()
                 .map(|(&id, it)| (id, it.address(Role::Worker(0))))
                 .collect(),
+            coordinators: (cluster.machines.iter())
+                .filter_map(|(&id, it)| it.runs_coordinator.then_some(id))
+                .collect(),
             is_copy: machine.is_copy,
         },
         settings: config.settings(),

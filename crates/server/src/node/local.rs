@@ -46,7 +46,7 @@ pub struct UpOptions {
     pub tuning: Knobs,
 }
 
-/// Founds or recovers the cluster in `options.dir`, and runs it until SIGINT or SIGTERM.
+/// Founds or recovers the cluster in `options.dir`, and runs it until SIGINT, SIGTERM or SIGHUP.
 pub fn up(options: &UpOptions) -> Result<(), NodeError> {
     let dir = &std::path::absolute(&options.dir).map_err(NodeError::file("use", &options.dir))?;
     let note = MountNote::new(dir, PROCESS_LIST_NAME, None);

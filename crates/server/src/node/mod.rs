@@ -105,7 +105,7 @@ impl fmt::Display for Role {
     }
 }
 
-/// Runs one node's processes until SIGINT or SIGTERM. They all log to standard error.
+/// Runs one node's processes until SIGINT, SIGTERM or SIGHUP. They all log to standard error.
 pub fn run(config_file: &Path, node: NodeId) -> Result<(), NodeError> {
     let (mut cluster, name) = (Cluster::load(config_file)?, format!("node-{node}"));
     let machine = cluster.machine(node)?;

@@ -17,7 +17,7 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
-use signal_hook::consts::{SIGCHLD, SIGINT, SIGKILL, SIGTERM};
+use signal_hook::consts::{SIGCHLD, SIGHUP, SIGINT, SIGKILL, SIGTERM};
 use signal_hook::iterator::Signals;
 use tidemark_dpr::{Incarnation, NodeId};
 use tidemark_wire::WorkerId;
@@ -47,8 +47,8 @@ const LEASES_FOR_A_HUNG_WORKER: u32 = 17;
 const FAILURES_FOR_A_BAD_TAIL: u32 = 3;
 
 /// Gateways go first, so that no new work comes; coordinators last, since the workers' last
-/// versions need one to commit. Each kind has this long before it is killed. A worker may be saving
-/// a shard that no disk holds, so for it only the time without progress counts.
+/// versions need one to commit. Each kind has this long before it is killed. A worker or a coordinator
+/// may be waiting for disks that are at work, so it is spared while its event loop turns.
 const STOP_ORDER: [(&str, Duration); 3] = [
     ("gateway", Duration::from_secs(2)),
     ("worker", Duration::from_secs(6)),
@@ -61,7 +61,7 @@ struct Running {
     child: Child,
     since: Instant,
     last_words: JoinHandle<String>,
-    /// Only workers have one.
+    /// Gateways have none.
     watchdog: Option<Watchdog>,
     was_killed_as_hung: bool,
 }
@@ -138,11 +138,20 @@ fn vouch_for(cluster: &Cluster, node: NodeId) -> std::io::Result<()> {
 }
 
 fn listen_for_signals() -> std::io::Result<Receiver<i32>> {
-    let mut signals = Signals::new([SIGCHLD, SIGINT, SIGTERM])?;
+    let hangup = (!is_ignored(SIGHUP)).then_some(SIGHUP);
+    let mut signals = Signals::new([SIGCHLD, SIGINT, SIGTERM].into_iter().chain(hangup))?;
     let (sender, receiver) = sync_channel(MAX_QUEUED_SIGNALS);
     let forward = move || signals.forever().try_for_each(|signal| sender.send(signal));
     thread::Builder::new().name("signals".into()).spawn(forward)?;
     Ok(receiver)
+}
+
+/// Whether this process was started with the signal ignored, as `nohup` does with SIGHUP.
+fn is_ignored(signal: i32) -> bool {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let mask = status.lines().find_map(|line| line.strip_prefix("SigIgn:"));
+    let mask = mask.and_then(|hex| u64::from_str_radix(hex.trim(), 16).ok());
+    mask.is_some_and(|mask| mask >> (signal - 1) & 1 == 1)
 }
 
 impl Supervisor {
@@ -180,7 +189,10 @@ impl Supervisor {
         let checks = self.posts.iter().filter_map(Post::watchdog).map(Watchdog::next_deadline);
         let until = self.posts.iter().filter_map(Post::due).chain(checks).fold(until, Instant::min);
         let signal = self.signals.recv_timeout(until.saturating_duration_since(Instant::now()));
-        self.is_told_to_stop |= matches!(signal, Ok(SIGINT | SIGTERM));
+        // A terminal that closes may send SIGHUP twice, so it never counts as the signal to kill.
+        let is_running = self.posts.iter().all(|post| post.start_at.is_some());
+        self.is_told_to_stop |=
+            matches!(signal, Ok(SIGINT | SIGTERM)) || (is_running && signal == Ok(SIGHUP));
     }
 
     fn stop(&mut self, is_orderly: bool) {
@@ -256,6 +268,10 @@ impl Post {
             return;
         };
         watchdog.tick(Instant::now(), child.id());
+        // A standby's event loop may sleep for any time, and a leader that hangs is deposed.
+        if self.process.role == Role::Coordinator {
+            return;
+        }
         // Killing it loses nothing, as long as a successor will be started.
         let is_replaceable = self.tail.is_some() && self.start_at.is_some();
         let is_hung =
@@ -310,7 +326,8 @@ impl Post {
         }
         let started = std::io::pipe().and_then(|(output, stderr)| {
             let last_words = scribe.follow(self.process.name(), output)?;
-            let (watchdog, stdout) = is_worker.then(Watchdog::new).transpose()?.unzip();
+            let is_watched = orders.role != Role::Gateway;
+            let (watchdog, stdout) = is_watched.then(Watchdog::new).transpose()?.unzip();
             let child = child::spawn(
                 cluster,
                 &orders,

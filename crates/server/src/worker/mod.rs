@@ -42,7 +42,7 @@ use tidemark_dpr::{
 };
 use tidemark_log::{Limits, SpoolLimits};
 use tidemark_wire::{
-    DiskOrigin, Event, Link, Links, LogCheck, Mark, Member, Message, RestoreId, Trust, View,
+    DiskOrigin, Event, Link, Links, LogCheck, Mark, Member, Message, Phase, RestoreId, Trust, View,
     WorkerId,
 };
 
@@ -71,10 +71,10 @@ const IDLE_CHORES_EVERY: Duration = Duration::from_millis(100);
 const EXPIRY_PAUSE: Duration = Duration::from_micros(100);
 /// A disk that takes longer over a version may be short of processor time.
 const DISK_AT_EASE: Duration = Duration::from_millis(60);
-/// How long a stopping worker waits for its shards to be committed and released, once it has
-/// nothing more persisted.
+/// How long a stopping worker waits for its shards to be released and for the leader to let it go,
+/// once nothing more is being persisted.
 const STOP_PATIENCE: Duration = Duration::from_secs(4);
-/// How long it then stays, as the keeper of copies for workers that are stopping with it.
+/// How long it then stays, so that the witnesses can be changed and its last messages leave.
 const STOP_LINGER: Duration = Duration::from_millis(150);
 
 #[derive(Clone, Debug)]
@@ -204,7 +204,12 @@ pub struct Worker {
     chores_at: Time,
     /// It has been told to stop, and has put that off until its shards are on disk.
     is_stop_put_off: bool,
+    /// Once it is stopping, when it gives up waiting.
     stop_at: Option<Time>,
+    /// The leader has said that no shard needs it.
+    may_exit: bool,
+    /// Since when it has had nothing to wait for.
+    unneeded_since: Option<Time>,
     exit: Option<Exit>,
 }
 
@@ -238,6 +243,8 @@ impl Worker {
             chores_at: now.time,
             is_stop_put_off: false,
             stop_at: None,
+            may_exit: false,
+            unneeded_since: None,
             exit: None,
             config,
         }
@@ -338,7 +345,8 @@ impl Worker {
         self.garbage.pop()
     }
 
-    /// Stops taking requests, and releases the shards once all that they ran is committed.
+    /// Stops taking requests, and releases the shards once all that they ran is committed. It stays
+    /// for as long as other workers' shards need its copies or its marks.
     ///
     /// While a shard is only in its memory it goes on as before, however long the repair takes.
     pub fn stop(&mut self, now: Now) {
@@ -356,7 +364,6 @@ impl Worker {
         self.is_stop_put_off = false;
         self.stop_at.get_or_insert(now.time + STOP_PATIENCE);
         self.shards.iter_mut().for_each(|shard| shard.writer.probe(now.time));
-        self.tell_owners_of_stop();
         self.uplink.send_states_soon();
         (self.tend_at, self.chores_at) = (now.time, now.time);
     }
@@ -376,17 +383,38 @@ impl Worker {
         if self.is_stop_put_off {
             self.stop(now);
         }
-        let is_yet_to_adopt = self.is_yet_to_adopt();
+        let is_needed = self.stop_at.is_some() && self.is_needed();
         let Some(stop_at) = &mut self.stop_at else { return };
-        if self.shards.iter().all(|shard| shard.is_loaded_only()) && !is_yet_to_adopt {
-            *stop_at = (now.time + STOP_LINGER).min(*stop_at);
-        } else if is_wanted {
+        self.unneeded_since = (!is_needed).then(|| self.unneeded_since.unwrap_or(now.time));
+        if is_needed && is_wanted {
             let deadlines = self.shards.iter().map(|shard| shard.reported.1 + STOP_PATIENCE);
             *stop_at = deadlines.fold(*stop_at, Time::max);
         }
-        if now.time >= *stop_at && self.close_copies(now.time) {
+        let is_due = self.copies.is_closing()
+            || now.time >= self.unneeded_since.map_or(*stop_at, |since| since + STOP_LINGER);
+        if is_due && self.close_copies(now.time) {
             self.exit.get_or_insert(Exit::Stopped);
         }
+    }
+
+    /// Whether an answered operation might be lost if this worker exited now. Only a leader knows
+    /// that none would. While there is none, any shard in service may yet need this worker.
+    fn is_needed(&self) -> bool {
+        let is_any_in_service = match &self.view {
+            Some(view) => {
+                view.layout.shards.iter().any(|it| !matches!(it.phase, Phase::Loading(_)))
+            }
+            // A dead worker's successor has its copies, though it has not heard of them yet.
+            None => !self.config.dead.is_empty(),
+        };
+        let may_others_need_it = !self.may_exit && (self.uplink.has_leader() || is_any_in_service);
+        (may_others_need_it && !planted("stop without the leader's word"))
+            || self.is_yet_to_adopt()
+            || self.shards.iter().any(|shard| !shard.is_loaded_only())
+    }
+
+    fn handle_still_needed(&mut self, now: Time) {
+        self.stop_at = self.stop_at.map(|at| at.max(now + STOP_PATIENCE));
     }
 
     fn handle_accepted(&mut self, link: Link, trust: Trust) {
@@ -425,7 +453,6 @@ impl Worker {
         let Some(visitor) = self.visitor(link) else {
             return match message {
                 Message::Ack(shard, ack) => self.handle_ack(now.time, link, shard, ack),
-                Message::Stopping => self.handle_keeper_stopping(now.time, link),
                 message => self.handle_coordinator(now, link, message),
             };
         };

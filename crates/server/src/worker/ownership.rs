@@ -198,6 +198,14 @@ impl Worker {
         self.bytes_read + shards.map(|shard| shard.writer.work_done()).sum::<u64>()
     }
 
+    pub(super) fn pause_for_release(&mut self, shards: &[(ShardId, Tenure)]) {
+        for &(id, tenure) in shards {
+            if let Some(shard) = self.shards.get_mut(id).filter(|shard| shard.tenure == tenure) {
+                shard.is_paused = true;
+            }
+        }
+    }
+
     /// Moves on the shards that were waiting for their copies or for the cut.
     pub(super) fn update_stages(&mut self, now: Time) {
         let (Some(view), is_stopping) = (&self.view, self.stop_at.is_some()) else { return };
@@ -215,7 +223,7 @@ impl Worker {
                 // Serving with too few copies would stall everyone who came to depend on it.
                 Duty::AwaitingCopies if shard.writer.is_persisted(committed) => Duty::Loaded,
                 Duty::Serving | Duty::Leaving { .. }
-                    if is_stopping
+                    if (is_stopping || shard.is_paused)
                         && is_committed
                         && !shard.is_probing()
                         && !shard.writer.is_only_in_memory() =>

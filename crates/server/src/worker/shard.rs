@@ -80,7 +80,7 @@ pub(super) struct Shard {
     pub id: ShardId,
     pub tenure: Tenure,
     pub duty: Duty,
-    /// Whether it holds requests back, because too many of its copies' nodes have been stopped.
+    /// Whether the leader has asked for its release. It then takes no requests.
     pub is_paused: bool,
     pub store: Store,
     pub receipts: Receipts,
@@ -213,7 +213,7 @@ impl Shard {
 
     /// Whether it may make changes of its own accord, such as deleting keys that have expired.
     pub fn may_log(&self) -> bool {
-        self.is_serving() && self.is_writable
+        self.is_serving() && self.is_writable && !self.is_paused
     }
 
     /// Whether the cut waits for this shard's reports.
@@ -711,6 +711,7 @@ impl Shard {
             undone_operations: self.undone_operations,
             effort_per_s: self.effort.per_s(),
             is_tapped: self.tap.is_some(),
+            is_persisting: self.versions.oldest_unpersisted().is_some(),
         }
     }
 }

@@ -18,13 +18,14 @@ use super::shape::Shape;
 use super::tail::TailBytes;
 use crate::history::{History, Workload};
 
+/// The most that a random run grows to. A story may have eight.
 pub const MAX_NODES: usize = 6;
 pub const MAX_GATEWAYS: usize = 3;
-pub const PLAYER_HOSTS: [Host; 2] = [6, 7];
+pub const PLAYER_HOSTS: [Host; 2] = [8, 9];
 /// Where a shared store runs.
-pub const STORE_HOST: Host = 8;
+pub const STORE_HOST: Host = 10;
 /// It is never cut off, and its clock is right.
-pub const OPERATOR_HOST: Host = 9;
+pub const OPERATOR_HOST: Host = 11;
 
 pub const GATEWAY_PORT: u16 = 6379;
 pub const COORDINATOR_PORT: u16 = 6380;
@@ -172,7 +173,10 @@ impl Env {
         }
         let machine = |host: Host| Machine {
             workers: shape.founders.get(host).copied().unwrap_or(1),
-            wall_offset_ms: dice.within(0..skew_ms) as i64,
+            wall_offset_ms: match (MAX_NODES..PLAYER_HOSTS[0]).contains(&host) {
+                true => 0,
+                false => dice.within(0..skew_ms) as i64,
+            },
             ..Machine::default()
         };
         Env {

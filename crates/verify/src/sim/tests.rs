@@ -40,6 +40,7 @@ mod old_store;
 mod ports;
 mod relays;
 mod repairs;
+mod stops;
 mod wrong_disks;
 
 const SEEDS_PER_CORE: u64 = 334;

@@ -182,6 +182,12 @@ impl World {
         self.wake(pid, self.env.now);
     }
 
+    /// Keeps the servers that have exited on a host from being started again, until it is booted.
+    #[cfg(test)]
+    pub fn cancel_restarts(&mut self, host: Host) {
+        self.restarts.retain(|&(on, _), _| on != host);
+    }
+
     pub fn pause(&mut self, pid: Pid, until: Time) {
         for pid in self.with_threads(pid) {
             let process = self.processes[pid.0].as_mut().expect("it is alive");

@@ -41,6 +41,12 @@ impl Marks {
         self.held.is_some()
     }
 
+    /// The sets of witnesses, of which a change now or the next one needs enough each.
+    pub fn groups(&self) -> impl Iterator<Item = &Nodes> {
+        let groups = [&self.stored.witnesses, &self.stored.former, &self.wanted];
+        groups.into_iter().filter(|group| !group.is_empty())
+    }
+
     /// Whether the record must change for the witnesses' sake alone.
     pub fn needs_change(&self) -> bool {
         let Marking { witnesses, former, unmarked, .. } = &self.stored;

@@ -7,7 +7,7 @@
 //!
 //! This file is that loop. What comes in is handled in `admission`, `pulses`, `deletion` and
 //! `operator`. Each *review* then asks the `roster` who is alive, and decides on a `rollback` or
-//! on the shards' `placement`.
+//! on the shards' `placement`, and on what `stops` need.
 
 mod admission;
 mod crowd;
@@ -23,6 +23,7 @@ mod retention;
 mod rollback;
 mod roster;
 mod status;
+mod stops;
 #[cfg(test)]
 mod tests;
 
@@ -193,7 +194,9 @@ impl Leader {
 
     /// Whether a standby might do better.
     pub fn is_isolated(&self, now: Time) -> bool {
-        self.config.is_store_shared && self.roster.isolated_for(now) > ABDICATE_AFTER
+        self.config.is_store_shared
+            && self.roster.isolated_for(now) > ABDICATE_AFTER
+            && !self.must_lead_through_stops(now)
     }
 
     pub fn is_crowd(&self) -> bool {
@@ -266,13 +269,14 @@ impl Leader {
             self.allowance.renew(now.time);
             self.send_views(links);
             self.review_failures(now, links);
-            self.review_resignation(links);
+            self.review_resignation(now.time, links);
             if self.failure.is_none() {
                 self.review_placement(now.time);
                 self.review_balance(now.time);
             }
             self.forget_old_recoveries(now);
             self.review_witnesses(now);
+            self.review_stops(now.time, links);
             self.show_mark(now.time, links);
             self.announce_fence(now.time, links);
         } else if self.announced.frontier.fenced < self.announced.frontier.worldline {

@@ -129,6 +129,17 @@ impl Roster {
         self.workers_of(node).map(|presence| presence.is_stopping).min().unwrap_or(false)
     }
 
+    /// Whether any worker of the node has said that it is stopping, and has not been replaced.
+    pub fn is_any_stopping(&self, node: NodeId) -> bool {
+        self.workers_of(node).any(|presence| presence.is_stopping)
+    }
+
+    /// The workers that are stopping and still connected.
+    pub fn stopping(&self) -> impl Iterator<Item = (WorkerId, Link)> + '_ {
+        let stopping = self.workers.iter().filter(|(_, presence)| presence.is_stopping);
+        stopping.filter_map(|(&worker, presence)| Some((worker, presence.link?)))
+    }
+
     /// Returns the link that this one replaces.
     pub fn join(&mut self, now: Time, link: Link, join: Join) -> Option<Link> {
         for &dead in &join.dead {

@@ -130,6 +130,11 @@ impl Leader {
                 let reasons = state.copies.iter().filter_map(copy_problem).collect::<Vec<_>>();
                 return Some(format!("loaded, and waiting for its copies: {}", reasons.join("; ")));
             }
+            (Some((_, Stage::Loaded)), Phase::Loading(_))
+                if !self.may_enter_service(now, shard) =>
+            {
+                return Some("loaded, and waiting for nodes that are stopped or down".to_owned());
+            }
             (Some((_, Stage::Adopted | Stage::Abandoned)), _) => {
                 return Some(format!("{worker} has restarted, and is saving what it had answered"));
             }
@@ -147,7 +152,9 @@ impl Leader {
             return Some(format!("{UNFINISHED_RESTORE}{}", also.unwrap_or_default()));
         }
         if let Some(to) = self.plans.move_of(shard) {
-            return Some(format!("about to move to node {to}"));
+            let why = state.copies.iter().filter(|copy| copy.node == to).find_map(copy_problem);
+            let why = why.map(|why| format!(": {why}")).unwrap_or_default();
+            return Some(format!("about to move to node {to}{why}"));
         }
         self.durability_problem(now, shard, state)
     }

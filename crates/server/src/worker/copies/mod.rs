@@ -8,13 +8,13 @@ mod discarding;
 mod scrubbing;
 mod space;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidemark_dpr::probe::planted;
 use tidemark_dpr::{NodeId, ShardId, Time};
 use tidemark_log::{Ack, Job};
-use tidemark_wire::{Deletions, Link, Member, Message, Revision, View, WorkerId};
+use tidemark_wire::{Deletions, Link, Member, Message, Revision, WorkerId};
 
 pub(super) use self::compaction::Compactor;
 use self::discarding::Inventory;
@@ -34,10 +34,6 @@ pub(super) struct Copies {
     on_disk: Inventory,
     /// The directories that were here at start-up, until the disk has been asked to read them.
     unread: Vec<ShardId>,
-    /// The links on which owners have sent jobs here.
-    owners: BTreeSet<Link>,
-    /// The keepers that have said that they are stopping, until others take their place.
-    stopped: BTreeMap<WorkerId, Member>,
     tidy_at: Time,
     /// Once the worker is stopping: how many directories are still open, and when to give up.
     closing: Option<(usize, Time)>,
@@ -46,16 +42,8 @@ pub(super) struct Copies {
 impl Copies {
     pub fn new(on_disk: &[ShardId]) -> Copies {
         let (unread, on_disk) = (on_disk.to_vec(), Inventory::new(on_disk));
-        let (keepers, owners, stopped) = Default::default();
-        Copies {
-            keepers,
-            on_disk,
-            unread,
-            owners,
-            stopped,
-            tidy_at: Time::default(),
-            closing: None,
-        }
+        let keepers = BTreeMap::new();
+        Copies { keepers, on_disk, unread, tidy_at: Time::default(), closing: None }
     }
 
     pub fn note_files(&mut self, shard: ShardId, wanted_at: Revision) {
@@ -120,31 +108,6 @@ impl Worker {
         }
     }
 
-    pub(super) fn handle_keeper_stopping(&mut self, now: Time, link: Link) {
-        if let Some(keeper) = self.copies.keeper_on(link) {
-            self.copies.stopped.insert(keeper, self.copies.keepers[&keeper].1);
-            self.review_pauses();
-            self.tend_at = now;
-        }
-    }
-
-    /// A shard pauses when clean stops are about to leave it too few copies to commit. What it has
-    /// answered still reaches the keeper in time, and anything more would be lost at its own stop.
-    fn review_pauses(&mut self) {
-        let Some(View { layout, settings, .. }) = &self.view else { return };
-        let stopped = &mut self.copies.stopped;
-        stopped.retain(|&keeper, member| layout.member(keeper) == Some(*member));
-        for shard in self.shards.iter_mut() {
-            let placement = &layout.shards[shard.id.index()];
-            let stays = |&&node: &&NodeId| {
-                Some(node) != placement.retiring
-                    && !stopped.contains_key(&layout.worker_on(node, shard.id))
-            };
-            shard.is_paused = !stopped.is_empty()
-                && placement.copies.iter().filter(stays).count() < settings.copies;
-        }
-    }
-
     /// The keeper may come back with any disk, so its copies count for nothing until reopened.
     pub(super) fn handle_keeper_closed(&mut self, now: Time, link: Link) {
         let Some((keeper, view)) = self.copies.keeper_on(link).zip(self.view.as_ref()) else {
@@ -171,7 +134,6 @@ impl Worker {
         for link in replaced.map(|(_, (link, _))| *link).collect::<Vec<_>>() {
             self.close(now, link);
         }
-        self.review_pauses();
         self.ask_to_delete(false);
     }
 }
@@ -195,7 +157,6 @@ impl Worker {
         }) else {
             return self.close(now, link);
         };
-        let is_new_owner = !self.copies.owners.contains(&link);
         // The owner's view may be ahead of ours. If it is behind, the copy may be gone for good.
         if revision > view.revision || view.layout.shards[shard.index()].copies.contains(&me.node) {
             let cluster = view.cluster;
@@ -205,10 +166,6 @@ impl Worker {
             let work = Work::Job { origin: Some(link), job };
             self.disk.push_back(DiskTask { cluster, shard, work });
             self.copies.note_files(shard, revision);
-        }
-        if is_new_owner {
-            self.copies.owners.retain(|&owner| self.links.is_open(owner));
-            self.copies.owners.insert(link);
         }
     }
 
@@ -232,10 +189,6 @@ impl Worker {
             shard,
             work: Work::Read,
         }));
-    }
-
-    pub(super) fn tell_owners_of_stop(&mut self) {
-        self.links.broadcast(self.copies.owners.iter().copied(), &Message::Stopping);
     }
 
     pub(super) fn forward_acks(

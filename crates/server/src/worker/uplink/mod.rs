@@ -288,6 +288,9 @@ impl Worker {
             Message::Feed(feed) => self.handle_feed(now.time, feed),
             Message::Grant(beat) => self.handle_grant(now.time, beat),
             Message::MayDelete(allowed) => self.handle_may_delete(allowed),
+            Message::ReleaseShards(shards) => self.pause_for_release(&shards),
+            Message::StillNeeded => self.handle_still_needed(now.time),
+            Message::MayExit => self.may_exit = self.stop_at.is_some(),
             Message::Noted => uplink.unanswered_since = None,
             Message::Highest(..) if planted("ignore the highest version") => {}
             Message::Highest(of, version) if Some(of) == worldline => {
@@ -330,6 +333,8 @@ impl Worker {
             if self.uplink.flush_for.take_if(|asker| *asker != term).is_some() {
                 reached("worker: a new leader calls off a flush");
             }
+            // A leader that still wants a shard released asks again.
+            self.shards.iter_mut().for_each(|shard| shard.is_paused = false);
             self.uplink.is_in_step = true;
             self.uplink.start_afresh();
             if !planted("never resend reports") {

@@ -3,7 +3,7 @@
 use tidemark_dpr::probe::reached;
 use tidemark_dpr::{NodeId, Time};
 use tidemark_server::coordinator::{
-    CROWD, Coordinator, CoordinatorConfig, StoreReply, StoreRequest,
+    CROWD, Coordinator, CoordinatorConfig, Site, StoreReply, StoreRequest,
 };
 
 use crate::sim::env::{COORDINATOR_PORT, Env, STORE_HOST};
@@ -17,6 +17,7 @@ pub struct CoordinatorProcess {
     call: Option<(Time, Call)>,
     /// Only then may it refuse to lead.
     has_met_an_old_store: bool,
+    has_stopped: bool,
 }
 
 enum Call {
@@ -29,7 +30,10 @@ impl CoordinatorProcess {
         let config = CoordinatorConfig {
             node: NodeId(me.host as u16),
             rank: me.host,
-            site: Default::default(),
+            site: Site {
+                coordinators: (0..env.shape.coordinators as u16).map(NodeId).collect(),
+                ..Site::default()
+            },
             colleagues: (0..env.shape.coordinators)
                 .filter(|&host| host != me.host)
                 .map(|host| address(host, COORDINATOR_PORT))
@@ -53,6 +57,7 @@ impl CoordinatorProcess {
             wires: Wires::default(),
             call: None,
             has_met_an_old_store: false,
+            has_stopped: false,
         }
     }
 }
@@ -102,6 +107,7 @@ impl Program for CoordinatorProcess {
             None => {}
         }
         self.coordinator.tick(now);
+        self.has_stopped = self.coordinator.has_stopped(now);
         if let Some(reason) = self.coordinator.refusal() {
             assert!(self.has_met_an_old_store, "a coordinator refused to lead: {reason}");
             reached("coordinator: refuses an old store");
@@ -117,7 +123,11 @@ impl Program for CoordinatorProcess {
     }
 
     fn is_done(&self) -> bool {
-        self.coordinator.refusal().is_some()
+        self.coordinator.refusal().is_some() || self.has_stopped
+    }
+
+    fn stop(&mut self, env: &mut Env, me: Me) {
+        self.coordinator.stop(env.clock(me));
     }
 
     fn die(&mut self, env: &mut Env, _: Me) {

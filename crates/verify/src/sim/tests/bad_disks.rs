@@ -11,7 +11,7 @@ use super::repairs::{black_out, copies_on};
 use super::{allow_rollbacks, cluster_with, play, status, worker_on};
 use crate::sim::env::OPERATOR_HOST;
 use crate::sim::players::auditor::Auditor;
-use crate::sim::run::{await_health, finish};
+use crate::sim::run::{await_health, finish, settle};
 use crate::sim::world::{Role, World};
 
 const FULL: NodeId = NodeId(1);
@@ -89,6 +89,28 @@ fn shards_that_are_only_in_memory_over_a_full_disk_are_saved_by_a_drain() {
         play(world, 10_000);
         drain_and_finish(world);
     }
+}
+
+#[test]
+fn with_one_copy_a_drain_passes_over_a_node_whose_disk_is_full() {
+    let world = &mut cluster_with(0, 3, 1, 1, |shape| {
+        (shape.settings.shards, shape.roaming) = (6, 6);
+        shape.retune = |_| Tuning::default();
+    });
+    play(world, 5000);
+    settle(world).unwrap();
+    let disk = &world.env.machines[2].disk;
+    disk.set_capacity(Some(disk.bytes_used()));
+    world.env.draining = Some(FULL);
+    let names_the_cause = |world: &World| {
+        let mut problems = status(world).shards.iter().filter_map(|it| it.problem.as_ref());
+        problems.any(|it| it.starts_with("about to move to node 2: node 2 failed"))
+    };
+    play_until(world, 10, names_the_cause);
+    play_until(world, 20, |world| copies_on(world, 1) == 0);
+    world.env.machines[2].disk.heal();
+    world.env.history.faults[0].ended = world.env.now;
+    finish(world).unwrap();
 }
 
 /// A worker dies over a full disk. The next one serves its shards, but cannot take their newest

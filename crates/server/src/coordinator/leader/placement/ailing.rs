@@ -87,17 +87,17 @@ fn is_failing(copy: &&CopyStatus) -> bool {
 }
 
 impl Leader {
-    /// With one copy there is nothing to carry on from, and a stalled shard is evicted instead.
+    /// With one copy there is nothing to carry on from if the owner's fails, and a stalled shard is
+    /// evicted instead. So only the copies to which shards are moving are judged.
     pub(super) fn review_ailments(&mut self, now: Time) {
         let (layout, lease) = (&self.view.layout, self.view.settings.lease);
-        if self.view.settings.copies == 1 {
-            return;
-        }
         self.ailments.forgive(now, lease);
         for (shard, heard) in ShardId::all(layout.shards.len()).zip(&self.heard) {
             let is_up = |node| self.roster.is_up(now, layout, layout.worker_on(node, shard));
+            let owner = layout.shards[shard.index()].owner;
+            let is_judged = |node| self.view.settings.copies > 1 || node != owner;
             for copy in heard.state.iter().flat_map(|state| &state.copies).filter(is_failing) {
-                if is_up(copy.node) && is_up(layout.shards[shard.index()].owner) {
+                if is_judged(copy.node) && is_up(copy.node) && is_up(owner) {
                     self.ailments.note(now, lease, shard, copy.node);
                 }
             }

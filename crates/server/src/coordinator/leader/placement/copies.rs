@@ -52,7 +52,7 @@ impl Leader {
                 return self.update(shard, |placement| placement.copies.push(node));
             }
         }
-        self.retire_spare_copy(shard, &going, staying, census);
+        self.retire_spare_copy(now, shard, &going, staying, census);
     }
 
     /// Another node that has files of a shard that cannot be loaded. Disks with no label may have been
@@ -77,6 +77,7 @@ impl Leader {
     /// Begins or ends one retirement. `staying` counts the copies that are neither going nor retiring.
     fn retire_spare_copy(
         &mut self,
+        now: Time,
         shard: ShardId,
         going: &Copies,
         staying: usize,
@@ -99,9 +100,12 @@ impl Leader {
                 });
             }
         } else if self.plans.move_of(shard).is_none() {
+            // A worker that is stopping may have been let go because of the copy that would retire.
+            let stays = |held: &&NodeId| self.stays(now, self.view.layout.worker_on(**held, shard));
             let is_spare = |node: &NodeId| {
                 *node != placement.owner
-                    && state.holders.iter().filter(|held| *held != node).count() >= full
+                    && state.holders.iter().filter(stays).filter(|held| *held != node).count()
+                        >= full
             };
             let urgency = |node: &NodeId| {
                 let tally = census.get(*node);

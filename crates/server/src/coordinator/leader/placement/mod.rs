@@ -257,6 +257,9 @@ impl Leader {
             if frontier.fenced < frontier.worldline && !planted("serve before the fence") {
                 return;
             }
+            if !self.may_enter_service(now, shard) {
+                return;
+            }
             self.plans.attempts.remove(&shard);
             self.finder.set_in_service(shard, true);
             return self.update(shard, |it| (it.phase, it.heir) = (Phase::Serving, None));

@@ -1,0 +1,174 @@
+//! Clean stops, in any order and at any interval, with no answered operation lost.
+//!
+//! To commit, a shard needs its owner, enough of its copies, the witnesses and a leader. A worker
+//! that is told to stop says so, and goes on keeping its copies and its marks. The leader then keeps
+//! three rules:
+//!
+//! 1. A shard that could not commit with only the processes that stay is released. It commits all
+//!    that it ran while the others are still there, and leaves service with no rollback.
+//! 2. A shard enters service only if it can commit with the processes that stay.
+//! 3. A stopping worker may exit once no shard in service needs it.
+//!
+//! So a cluster that has stopped has no shard in service, and its next start needs no new world-line.
+//! The rules look only at how things stand, so a new leader carries on where the last one left off.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tidemark_dpr::probe::{planted, reached};
+use tidemark_dpr::{NodeId, ShardId, Time};
+use tidemark_log::{CopyState, CopyStatus};
+use tidemark_wire::{Links, Message, Phase, Placement, ShardState, Stage, WorkerId};
+
+use super::Leader;
+use super::status::NOTABLE_LAG_BYTES;
+use crate::coordinator::witnesses::Nodes;
+
+/// A shard that has persisted nothing for this long has a failed disk, and nobody stays for it.
+const STALLED_AFTER: Duration = Duration::from_secs(3);
+
+fn is_in_service(placement: &Placement) -> bool {
+    !matches!(placement.phase, Phase::Loading(_))
+}
+
+impl Leader {
+    pub(super) fn review_stops(&mut self, now: Time, links: &mut Links) {
+        let stopping: BTreeMap<_, _> = self.roster.stopping().collect();
+        let is_last = self.is_last_leader(now);
+        if stopping.is_empty() && !is_last {
+            return;
+        }
+        let layout = &self.view.layout;
+        let lacks_witnesses = !stopping.is_empty() && !self.do_witnesses_stay(now);
+        let (mut needed, mut releases) = (BTreeSet::new(), BTreeMap::<_, Vec<_>>::new());
+        let mut is_any_in_service = false;
+        for (shard, placement) in ShardId::all(layout.shards.len()).zip(&layout.shards) {
+            // A release is not final until it has been announced.
+            if !is_in_service(placement)
+                && !is_in_service(&self.announced.layout.shards[shard.index()])
+            {
+                continue;
+            }
+            is_any_in_service = true;
+            let owner = layout.owner(shard);
+            let keepers = placement.copies.iter().map(|&node| layout.worker_on(node, shard));
+            let leaving = keepers.filter(|keeper| stopping.contains_key(keeper));
+            let is_left = leaving.clone().next().is_some();
+            let state = self.heard[shard.index()].state.as_ref();
+            let state = state.filter(|it| it.stage == Stage::Serving && is_in_service(placement));
+            let lacks_copies = is_left && state.is_some_and(|it| !self.do_copies_stay(now, it));
+            if is_left && (lacks_copies || state.is_none() || !self.stays(now, owner)) {
+                needed.extend(leaving);
+            }
+            if is_in_service(placement) && (lacks_copies || lacks_witnesses || is_last) {
+                releases.entry(owner).or_default().push((shard, placement.tenure));
+            }
+        }
+        for (owner, shards) in releases {
+            if let Some(link) = self.roster.admitted(layout, owner).and_then(|it| it.link) {
+                reached("coordinator: asks for a release before a stop");
+                links.send(link, &Message::ReleaseShards(shards));
+            }
+        }
+        let is_persisting = self.are_disks_at_work();
+        for (worker, link) in stopping {
+            if !(needed.contains(&worker) || (lacks_witnesses && is_any_in_service)) {
+                links.send(link, &Message::MayExit);
+            } else if is_persisting {
+                links.send(link, &Message::StillNeeded);
+            }
+        }
+    }
+
+    /// Whether a shard that is loaded could commit with only the processes that stay.
+    pub(super) fn may_enter_service(&self, now: Time, shard: ShardId) -> bool {
+        let (layout, state) = (&self.view.layout, self.heard[shard.index()].state.as_ref());
+        let stays = |node: &&NodeId| self.stays(now, layout.worker_on(**node, shard));
+        let holders = state.map_or(0, |state| state.holders.iter().filter(stays).count());
+        let has_copies = holders >= self.view.settings.copies
+            || self.placement(shard).copies.iter().all(|node| stays(&node));
+        (has_copies && self.do_witnesses_stay(now) && !self.is_last_leader(now))
+            || planted("serve on copies that are stopping")
+    }
+
+    /// Whether versions are being persisted, and none has stalled. Any shard may depend on any other,
+    /// so all count.
+    pub(super) fn are_disks_at_work(&self) -> bool {
+        let layout = &self.view.layout;
+        let is_connected = |shard: &ShardId| {
+            self.roster.admitted(layout, layout.owner(*shard)).is_some_and(|it| it.link.is_some())
+        };
+        let shards = || self.in_service().filter(is_connected);
+        let states = || shards().filter_map(|shard| self.heard[shard.index()].state.as_ref());
+        let is_reading = |copy: &CopyStatus| copy.state == CopyState::Reading;
+        let is_at_work = |state: &ShardState| {
+            state.is_persisting
+                || (state.stage == Stage::Adopted && state.copies.iter().any(is_reading))
+        };
+        states().any(is_at_work) && states().all(|state| state.stalled_for < STALLED_AFTER)
+    }
+
+    /// Whether it has been told to stop, and no other coordinator could follow it: none of their nodes
+    /// stays, or too few witnesses do. A node stops its workers first, so they give warning.
+    pub(super) fn is_last_leader(&self, now: Time) -> bool {
+        let mut others = self.config.site.coordinators.iter().filter(|&&it| it != self.config.node);
+        let may_claim = |group: &Nodes| 2 * self.staying(now, group) > group.len();
+        self.resignation.is_some()
+            && !(others.any(|&node| self.does_node_stay(now, node))
+                && self.marks.groups().all(may_claim))
+    }
+
+    /// A join does not say whether the worker is stopping, so it counts only from its first pulse.
+    pub(super) fn stays(&self, now: Time, worker: WorkerId) -> bool {
+        self.roster.is_up(now, &self.view.layout, worker)
+            && self.roster.workers[&worker].has_answered
+    }
+
+    fn does_node_stay(&self, now: Time, node: NodeId) -> bool {
+        let workers = self.view.layout.nodes.get(&node).map_or(0, |it| it.workers.len() as u16);
+        (0..workers).any(|index| self.stays(now, WorkerId { node, index }))
+    }
+
+    /// A copy counts if it follows the log closely. One that is empty could commit nothing.
+    fn do_copies_stay(&self, now: Time, state: &ShardState) -> bool {
+        let (layout, shard) = (&self.view.layout, state.shard);
+        let counts = |copy: &&CopyStatus| {
+            let is_close = copy.lag_bytes < NOTABLE_LAG_BYTES || state.holders.contains(&copy.node);
+            copy.state == CopyState::Current
+                && is_close
+                && Some(copy.node) != self.placement(shard).retiring
+                && self.stays(now, layout.worker_on(copy.node, shard))
+                && self.vouched_state(shard, copy.node).is_some()
+        };
+        state.copies.iter().filter(counts).count() >= self.view.settings.copies
+    }
+
+    /// False if some witness has been stopped, and too few stay for a change to be announced.
+    fn do_witnesses_stay(&self, now: Time) -> bool {
+        let is_any_stopped = |it: &&Nodes| it.iter().any(|&node| self.roster.is_any_stopping(node));
+        self.marks.groups().filter(is_any_stopped).all(|group| self.do_enough_stay(now, group))
+    }
+
+    fn do_enough_stay(&self, now: Time, witnesses: &Nodes) -> bool {
+        let is_pair = witnesses.len() == 2 && self.view.settings.copies == 1;
+        self.staying(now, witnesses) >= if is_pair { 1 } else { witnesses.len() / 2 + 1 }
+    }
+
+    fn staying(&self, now: Time, nodes: &Nodes) -> usize {
+        nodes.iter().filter(|&&node| self.does_node_stay(now, node)).count()
+    }
+
+    /// Clean stops may leave under half of the nodes, and perhaps no standby. So that is no reason to
+    /// give up the lead while a stop is under way, or while the nodes that are left can commit.
+    pub(super) fn must_lead_through_stops(&self, now: Time) -> bool {
+        let layout = &self.announced.layout;
+        let placements = ShardId::all(layout.shards.len()).zip(&layout.shards);
+        let in_service = placements.filter(|(_, placement)| is_in_service(placement));
+        let mut owners = in_service.map(|(shard, _)| layout.owner(shard)).peekable();
+        self.resignation.is_some()
+            || self.roster.stopping().next().is_some()
+            || (owners.peek().is_some()
+                && owners.all(|owner| self.stays(now, owner))
+                && self.marks.groups().all(|group| self.do_enough_stay(now, group)))
+    }
+}

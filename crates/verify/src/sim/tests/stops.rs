@@ -1,0 +1,185 @@
+//! Nodes are stopped cleanly under load, in any order and at any interval. None of it may cost a
+//! rollback, so every answered operation survives.
+
+use std::collections::BTreeMap;
+
+use tidemark_server::worker::Tuning;
+
+use super::*;
+
+/// How far a supervisor has got with stopping its node.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Step {
+    Workers,
+    Coordinator,
+}
+
+/// Stops each node at its time in milliseconds, as its supervisor would, and returns once all are off.
+fn stop_nodes(world: &mut World, plan: &[(Host, u64)]) {
+    let (began, mut waiting) = (world.env.now, plan.to_vec());
+    let mut stopping = BTreeMap::new();
+    let pids = |world: &World, host: Host, step: Step| -> Vec<Pid> {
+        let is_of_step = |it: &&Process| match it.role {
+            Role::Worker(_) => step == Step::Workers,
+            role => role == Role::Coordinator && step == Step::Coordinator,
+        };
+        let on_host = world.processes().filter(|it| it.me.host == host);
+        on_host.filter(is_of_step).map(|it| it.me.pid).collect()
+    };
+    while !(waiting.is_empty() && stopping.is_empty()) {
+        let elapsed = world.env.now - began;
+        assert!(elapsed < Duration::from_secs(120), "{plan:?} never ends");
+        for (host, _) in waiting.extract_if(.., |(_, at)| Duration::from_millis(*at) <= elapsed) {
+            pids(world, host, Step::Workers).into_iter().for_each(|pid| world.stop(pid));
+            stopping.insert(host, Step::Workers);
+        }
+        // No server is started again sooner than this.
+        world.run_for(Duration::from_micros(900));
+        stopping.retain(|&host, step| {
+            world.cancel_restarts(host);
+            if *step == Step::Workers && pids(world, host, *step).is_empty() {
+                *step = Step::Coordinator;
+                pids(world, host, *step).into_iter().for_each(|pid| world.stop(pid));
+            }
+            let is_over = pids(world, host, *step).is_empty();
+            is_over.then(|| world.power_off(host)).is_none()
+        });
+    }
+}
+
+fn start_again(world: &mut World, hosts: impl IntoIterator<Item = Host>) -> Result<(), String> {
+    for host in hosts {
+        let machine = &mut world.env.machines[host];
+        (machine.disk_delay, machine.read_time_per_kib) = Default::default();
+        world.boot(host);
+    }
+    world.env.history.faults[0].ended = world.env.now;
+    finish(world).map(drop)
+}
+
+/// Three to eight nodes, of which usually all are stopped.
+fn stop_at_random(seed: u64) -> Result<(), String> {
+    let dice = &mut Dice::new(!seed);
+    let (nodes, copies, coordinators) =
+        (3 + seed as usize % 6, dice.pick(&[1, 2, 2, 2]), dice.pick(&[1, 3]));
+    let world = &mut cluster_with(seed, nodes, copies, coordinators, |shape| {
+        shape.founders.iter_mut().for_each(|workers| *workers = dice.pick(&[1, 1, 2]));
+        shape.settings.shards = dice.pick(&[2, nodes, nodes + 3]);
+        shape.roaming = dice.pick(&[1, shape.settings.shards]);
+        shape.on_crash = dice.pick(&[OnCrash::Rollback, OnCrash::Recover]);
+        shape.evict_stalled_after = Some(Duration::from_secs(4));
+        shape.is_crowd = dice.chance(0.15);
+    });
+    let mut order: Vec<Host> = (0..nodes).collect();
+    order.sort_by_cached_key(|_| dice.bits());
+    order.truncate(if dice.chance(0.8) { nodes } else { dice.within(1..nodes) });
+    let (longest_ms, mut at) = (dice.pick(&[1, 20, 300, 1500, 7000]), 0);
+    let mut when = |host: &Host| {
+        at += dice.pick(&[0, 1, 1]) * dice.within(0..longest_ms) as u64;
+        (*host, at)
+    };
+    let plan: Vec<_> = order.iter().map(&mut when).collect();
+    stop_nodes(world, &plan);
+    play(world, dice.pick(&[0, 500]));
+    start_again(world, order).map_err(|why| {
+        format!("{nodes} nodes, {copies} copies, {coordinators} coordinators, {plan:?}: {why}")
+    })
+}
+
+#[test]
+fn nodes_may_be_stopped_in_any_order_and_at_any_interval() {
+    const SEEDS: u64 = 120;
+    let threads = cores().min(8);
+    std::thread::scope(|scope| {
+        for first in 0..threads as u64 {
+            scope.spawn(move || {
+                for seed in (first..SEEDS).step_by(threads) {
+                    stop_at_random(seed).unwrap_or_else(|why| panic!("seed {seed}: {why}"));
+                }
+            });
+        }
+    });
+}
+
+#[test]
+fn three_nodes_may_be_stopped_in_each_order_with_the_only_coordinator_among_them() {
+    let orders = [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]];
+    for (seed, order) in (0..).zip(orders) {
+        let world = &mut cluster_with(seed, 3, 2, 1, |shape| shape.settings.shards = 3);
+        stop_nodes(world, &[(order[0], 0), (order[1], 2000), (order[2], 4000)]);
+        // Nobody is given up on while the others boot.
+        world.boot(0);
+        world.boot(1);
+        play(world, 3000);
+        start_again(world, [2]).unwrap();
+    }
+}
+
+/// Nodes 1 and 2 have nothing of their own to commit, and node 0's blocks are slow to reach them.
+fn stop_with_blocks_on_their_way(seed: u64) -> Result<(), String> {
+    let world = &mut cluster_with(seed, 3, 2, 1, |shape| {
+        (shape.settings.shards, shape.roaming) = (1, 1);
+        shape.retune = |_| Tuning::default();
+    });
+    let until = world.env.now + Duration::from_millis(1500);
+    (1..3).for_each(|host| world.env.machines[host].disk_stalled_until = until);
+    play(world, 200);
+    stop_nodes(world, &[(0, 0), (1, 0), (2, 0)]);
+    start_again(world, 0..3)
+}
+
+#[test]
+fn the_keepers_of_copies_stay_until_the_owner_has_committed() {
+    long_jobs::guards_against("stop without the leader's word", stop_with_blocks_on_their_way);
+}
+
+#[test]
+fn workers_that_die_as_the_cluster_stops_lose_nothing_however_long_their_copies_read() {
+    for seed in 0..3 {
+        let world = &mut cluster_with(seed, 3, 2, 1, |shape| {
+            (shape.on_crash, shape.settings.shards, shape.roaming) = (OnCrash::Recover, 1, 1);
+            shape.retune = |_| Tuning::default();
+        });
+        play(world, 3000);
+        for host in 0..3 {
+            world.env.machines[host].read_time_per_kib = Duration::from_millis(20);
+            world.kill(worker_on(world, host), true, Duration::from_millis(1));
+        }
+        play(world, 2);
+        stop_nodes(world, &[(0, 0), (1, 0), (2, 0)]);
+        start_again(world, 0..3).unwrap();
+    }
+}
+
+#[test]
+fn a_shard_with_one_copy_left_does_not_answer_until_a_new_one_is_filled() {
+    for seed in 0..3 {
+        let world = &mut cluster_with(seed, 5, 2, 1, |shape| {
+            (shape.settings.shards, shape.roaming) = (1, 1);
+            shape.evict_stalled_after = Some(Duration::from_secs(4));
+            shape.retune = |_| Tuning {
+                snapshot_step_bytes: 256,
+                snapshot_chunk_bytes: 256,
+                log: tidemark_log::Limits { snapshot_window_bytes: 1024, ..Default::default() },
+                ..Tuning::default()
+            };
+        });
+        play(world, 3000);
+        (3..5).for_each(|host| world.env.machines[host].disk_delay = Duration::from_millis(300));
+        stop_nodes(world, &[(1, 0), (2, 0)]);
+        play(world, 15_000);
+        (3..5).for_each(|host| world.env.machines[host].disk_delay = Duration::ZERO);
+        start_again(world, 1..3).unwrap();
+    }
+}
+
+#[test]
+fn a_leader_goes_on_leading_once_most_nodes_have_been_stopped() {
+    let world = &mut cluster_with(0, 7, 1, 3, |shape| shape.settings.shards = 7);
+    let (_, reached) = probe::observe(None, || {
+        stop_nodes(world, &[(6, 0), (5, 500), (4, 1000), (3, 1500)]);
+        play(world, 3000);
+    });
+    assert!(!reached.contains_key("coordinator: abdicates"));
+    start_again(world, 3..7).unwrap();
+}
