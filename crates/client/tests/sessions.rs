@@ -14,7 +14,7 @@ use pollster::block_on;
 use tidemark_client::{
     Client, Config, Error, Options, Reactor, Reply, Security, Session, discover, seeds_in,
 };
-use tidemark_dpr::{Recovery, Version, WallTime};
+use tidemark_dpr::{ClusterId, Recovery, Version, WallTime};
 use tidemark_store::{Changes, Command, Store};
 use tidemark_wire::net::Hub;
 use tidemark_wire::{
@@ -28,6 +28,8 @@ struct Worker {
     open: Version,
     is_busy: bool,
     subscribers: Vec<Link>,
+    /// It becomes this cluster's worker as soon as it has fed one subscriber.
+    next_cluster: Option<ClusterId>,
 }
 
 impl Worker {
@@ -61,7 +63,9 @@ impl Cluster {
         let (mut view, store) = (common::view_of(&[address], 4), Store::new(1));
         // Nothing commits by itself here, so a slow test must not be held back for it.
         view.settings.max_loss = Duration::from_secs(3600);
-        let worker = Worker { view, store, open: Version(1), is_busy: false, subscribers: vec![] };
+        let (is_busy, subscribers, next_cluster) = Default::default();
+        let open = Version(1);
+        let worker = Worker { view, store, open, is_busy, subscribers, next_cluster };
         let worker = Arc::new(Mutex::new(worker));
         let shared = Arc::downgrade(&worker);
         std::thread::spawn(move || {
@@ -80,6 +84,9 @@ impl Cluster {
                     [Message::Feed(Feed::Whole(worker.view.clone().into())), Message::Confirmed(0)]
                 {
                     links.broadcast(worker.subscribers.iter().copied(), &news);
+                }
+                if let Some(next) = worker.next_cluster.filter(|_| !worker.subscribers.is_empty()) {
+                    worker.view.cluster = next;
                 }
             }
         });
@@ -298,6 +305,15 @@ fn an_exported_session_lives_on_only_in_its_token() {
         let Err(Error::Rollback(rollback)) = heir.wait_committed().await else { panic!() };
         assert_eq!(rollback.lost_numbers(), 1..=1);
     });
+}
+
+#[test]
+fn no_driver_of_a_client_joins_another_cluster_than_the_first_did() {
+    let cluster = Cluster::start(&Security::default());
+    cluster.worker.lock().unwrap().next_cluster = Some(ClusterId(8));
+    let (threads, connect_timeout) = (2.try_into().unwrap(), Duration::from_secs(2));
+    let config = Config { threads, connect_timeout, ..Config::default() };
+    assert!(block_on(Client::connect_to_workers(vec![cluster.address], config)).is_err());
 }
 
 /// A gateway that expects one exchange after another.

@@ -13,7 +13,7 @@ use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use rustix::event::{EventfdFlags, PollFd, PollFlags, eventfd};
-use tidemark_dpr::Session;
+use tidemark_dpr::{ClusterId, Session};
 use tidemark_wire::Trust;
 use tidemark_wire::net::Clock;
 
@@ -211,11 +211,19 @@ impl Shared {
         self.drivers.iter().map_while(OnceLock::get)
     }
 
+    fn cluster(&self) -> ClusterId {
+        self.driver(0).with_core(|core, _| core.view().expect("it began with one").cluster)
+    }
+
     fn make_driver(&self, index: usize, timeout: Option<Duration>) -> Result<(), ConnectError> {
         let mut reactor = match &self.switchboard {
             Some(switchboard) => Reactor::sharing(&self.options, switchboard)?,
             None => Reactor::connecting_as(self.trust, &self.options)?,
         };
+        // Sessions move between drivers, and keys are routed by the first one's number of shards.
+        if index > 0 {
+            reactor.core().bind_to(self.cluster());
+        }
         timeout.map_or(Ok(()), |timeout| reactor.wait_for_view(timeout))?;
         let driver = Driver::new(reactor, self.spin)?;
         self.drivers[index].get_or_init(|| driver);

@@ -24,7 +24,7 @@ use std::time::Duration;
 
 use siphasher::sip128::SipHasher24;
 use tidemark_dpr::cache::prefetch_bytes;
-use tidemark_dpr::{ClientId, Now, Session, SessionId, ShardId, Stamp, Time, WorldLine};
+use tidemark_dpr::{ClientId, ClusterId, Now, Session, SessionId, ShardId, Stamp, Time, WorldLine};
 use tidemark_wire::{
     Event, Frame, Frames, Link, Links, MAX_REQUEST_BYTES, Message, Point, Release, ReplyLimit,
     RestoreId, View,
@@ -96,6 +96,14 @@ impl<T> Core<T> {
             refusal: None,
             meter: Meter::default(),
         }
+    }
+
+    /// Makes it refuse the view of any other cluster. Otherwise it joins the first that it meets.
+    /// Cores that pass sessions to each other must all belong to one cluster.
+    pub fn bind_to(&mut self, cluster: ClusterId) {
+        assert!(self.view().is_none(), "it has joined a cluster already");
+        self.peers.join(cluster);
+        self.subscription.cluster = Some(cluster);
     }
 
     /// Makes this the client of one restore. It must not have sent a request yet.

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use tidemark_dpr::{ShardId, Stamp, Time, Version, WorldLine};
+use tidemark_dpr::{ClusterId, ShardId, Stamp, Time, Version, WorldLine};
 use tidemark_wire::{Feed, Link, Links, Message, Point, View};
 
 use super::peers::reconnect_delay;
@@ -38,6 +38,8 @@ pub struct Subscription {
     pub stamp: Stamp,
     /// Of the view.
     pub point: Point,
+    /// The only cluster whose view it takes, once that is known.
+    pub cluster: Option<ClusterId>,
     seeds: Vec<SocketAddr>,
     source: Option<Source>,
     /// When to give up the source, or if there is none, to find one.
@@ -162,7 +164,9 @@ impl Subscription {
     pub fn follow(&mut self, feed: Feed) -> Result<News, &'static str> {
         let source = self.source.as_mut().expect("the item came from it");
         let has_layout = match (&feed, &self.view) {
-            (Feed::Whole(whole), Some(view)) if whole.cluster != view.cluster => {
+            (Feed::Whole(whole), _)
+                if whole.cluster != *self.cluster.get_or_insert(whole.cluster) =>
+            {
                 return Err("it belongs to a different cluster than the one first met");
             }
             (Feed::Whole(whole), Some(view))

@@ -173,6 +173,8 @@ pub struct Worker {
     links: Links,
     /// By link index.
     visitors: Vec<Option<Visitor>>,
+    /// The clients that named their cluster before this worker knew its own.
+    early_hellos: BTreeMap<Link, (ClientId, ClusterId)>,
     view: Option<View>,
     uplink: Uplink,
     shows: Shows,
@@ -218,6 +220,7 @@ impl Worker {
         Worker {
             links: Links::default(),
             visitors: Vec::new(),
+            early_hellos: BTreeMap::new(),
             view: None,
             uplink: Uplink::new(&config.coordinators),
             shows: Shows::default(),
@@ -429,6 +432,7 @@ impl Worker {
     /// so its visitor is cleared whenever this worker connects, and set whenever it accepts.
     fn close(&mut self, now: Time, link: Link) {
         self.links.close(link);
+        self.early_hellos.remove(&link);
         self.subscribers.remove(link);
         self.shows.forget(link);
         self.remove_taps(link);
@@ -499,11 +503,25 @@ impl Worker {
 
     fn handle_hello(&mut self, link: Link, client: ClientId, cluster: Option<ClusterId>) {
         let ours = self.view.as_ref().map(|view| view.cluster);
-        if cluster.zip(ours).is_some_and(|(theirs, ours)| theirs != ours) {
+        if let (Some(theirs), None) = (cluster, ours) {
+            self.early_hellos.insert(link, (client, theirs));
+        }
+        let is_foreign = cluster.zip(ours).is_some_and(|(theirs, ours)| theirs != ours);
+        if is_foreign {
             let reason = format!("{} belongs to another cluster", self.config.member.address);
             self.links.send(link, &Message::Refused(reason));
-        } else if let Some(visitor) = &mut self.visitors[link.index()] {
-            visitor.client = Some(receipt_id(client, visitor.trust));
+        }
+        if let Some(visitor) = &mut self.visitors[link.index()] {
+            visitor.client = (!is_foreign).then(|| receipt_id(client, visitor.trust));
+        }
+    }
+
+    /// A worker listens before it has a view, and serves nobody until then.
+    fn check_early_hellos(&mut self) {
+        for (link, (client, cluster)) in std::mem::take(&mut self.early_hellos) {
+            if self.links.is_open(link) {
+                self.handle_hello(link, client, Some(cluster));
+            }
         }
     }
 

@@ -25,7 +25,10 @@ impl Worker {
         let worldline = self.view.as_ref().map(|view| view.frontier.worldline);
         match (&mut self.view, feed) {
             (Some(view), _) => view.follow(feed),
-            (None, Feed::Whole(view)) => self.view = Some(View::clone(view)),
+            (None, Feed::Whole(view)) => {
+                self.view = Some(View::clone(view));
+                self.check_early_hellos();
+            }
             (None, Feed::Step(_)) => return,
         }
         // First, because the cut of a shard that has changed hands is another owner's.

@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 use tidemark_dpr::probe::planted;
 use tidemark_dpr::{Caller, ClientId, Now, SessionId, ShardId, Sweep, Time, Version};
 use tidemark_store::reply::{Item, Reader};
-use tidemark_store::{Command, CommandError, Hint};
+use tidemark_store::{Command, CommandError, Hint, Route, shard_of};
 use tidemark_wire::{Event, Frame, Frames, Link, Outcome, Release, Request, Trust};
 
 use super::budget::Budget;
@@ -66,6 +66,15 @@ impl<'a> Run<'a> {
     fn import(may_grow: bool) -> Run<'a> {
         let run = Run::parse(b"\x01\x04ping").expect("that is a command");
         Run { is_write: true, may_grow, is_import: true, ..run }
+    }
+
+    /// Whether a key is another shard's, where nobody else would look for it. Keys in several slots
+    /// are not checked: only a gateway sends those, once it has divided them by shard.
+    #[inline]
+    fn is_misrouted(&self, shard: ShardId, shards: usize) -> bool {
+        self.commands().any(|command| {
+            matches!(command.route(), Ok(Route::Slot(slot)) if shard_of(slot, shards) != shard)
+        })
     }
 
     #[inline]
@@ -199,7 +208,11 @@ impl Worker {
             true => Ok(Run::import(self.is_too_full_to_import())),
             false => Run::parse(request.commands),
         };
+        let shards = self.view.as_ref().map_or(1, |view| view.settings.shards);
         match run {
+            Ok(run) if run.is_misrouted(request.shard, shards) => {
+                self.reject(link, &request, "ERR the key belongs to another shard");
+            }
             Ok(run) => {
                 if run.is_write && request.token.is_none() {
                     shard.receipts.prefetch(client, request.slot);

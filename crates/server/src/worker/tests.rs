@@ -37,6 +37,13 @@ struct Rig {
 
 impl Rig {
     fn serving(max_uncommitted_bytes: usize) -> Rig {
+        let mut rig = Rig::without_a_view(max_uncommitted_bytes);
+        rig.serve();
+        rig.tell(rig.visitor, Message::Hello { client: ClientId(1), cluster: None });
+        rig
+    }
+
+    fn without_a_view(max_uncommitted_bytes: usize) -> Rig {
         let address = SocketAddr::from(([127, 0, 0, 1], 1));
         let member = Member { address, incarnation: Incarnation(1) };
         let config = WorkerConfig {
@@ -59,7 +66,7 @@ impl Rig {
         let visitor = worker.links().accept();
         worker.handle_event(Now::default(), Event::Accepted(visitor, Trust::Peer));
 
-        let mut rig = Rig {
+        Rig {
             worker,
             view: founded(member),
             coordinator,
@@ -70,7 +77,11 @@ impl Rig {
             has_token: true,
             made_in: None,
             stamp: Stamp(1),
-        };
+        }
+    }
+
+    fn serve(&mut self) {
+        let (coordinator, rig) = (self.coordinator, self);
         rig.tell(coordinator, Message::Lead(Revision(1)));
         rig.announce();
         rig.worker.tick(Now::default());
@@ -81,8 +92,6 @@ impl Rig {
         rig.view.layout.shards[0].phase = Phase::Serving;
         rig.announce();
         rig.tell(coordinator, Message::Grant(Beat { number: 0, sent: Time(0), is_urgent: false }));
-        rig.tell(visitor, Message::Hello { client: ClientId(1), cluster: None });
-        rig
     }
 
     fn tell(&mut self, link: Link, message: Message) {
@@ -307,6 +316,27 @@ fn a_password_neither_learns_the_token_key_nor_speaks_for_a_token() {
         let keys: Vec<_> = Frames(&rig.heard()).map(|frame| has_key(&frame.unwrap())).collect();
         assert_eq!(keys, [trust == Trust::Peer; 2]);
     }
+}
+
+#[test]
+fn another_clusters_client_is_refused_even_if_it_came_before_the_first_view() {
+    for (cluster, reply) in [(ClusterId(1), Some(Reply::Int(1))), (ClusterId(2), None)] {
+        let mut rig = Rig::without_a_view(usize::MAX);
+        rig.tell(rig.visitor, Message::Hello { client: ClientId(1), cluster: Some(cluster) });
+        rig.serve();
+        assert_eq!(rig.heard().is_empty(), reply.is_some(), "only a stranger is told anything");
+        assert_eq!(rig.ask(1, "incr coins"), reply);
+    }
+}
+
+#[test]
+fn a_run_with_a_key_of_another_shard_is_refused_whole() {
+    let mut rig = Rig::serving(usize::MAX);
+    // Of two shards, the first has the tag {b}, and the second has {a}.
+    rig.worker.view.as_mut().unwrap().settings.shards = 2;
+    assert_eq!(rig.ask(1, "incr {a}"), None);
+    assert_eq!(rig.ask(1, "incr {b};incr {a}"), None);
+    assert_eq!(rig.ask(1, "incr {b}"), Some(Reply::Int(1)));
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! One worker whose disk answers at once, and whose logs must be kept short and sound.
 
 use tidemark_log::Volume;
+use tidemark_store::{shard_of, slot_of};
 
 use super::*;
 
@@ -75,12 +76,17 @@ impl Bench {
         (0..seconds * 200).for_each(|_| self.step());
     }
 
-    /// Sends a command until it runs, for up to two seconds. Says whether it did.
+    /// Sends a command until it runs, for up to two seconds. Says whether it did. Its key is given
+    /// a tag of that shard.
     fn run(&mut self, shard: usize, words: &[&[u8]]) -> bool {
         self.serial += 1;
         let (template, mut commands, mut bytes) = (self.rig.request(1, "ping"), vec![], vec![]);
         let Some(Ok(Frame::Request(template))) = Frames(&template).next() else { unreachable!() };
-        encode_command(&mut commands, words);
+        let is_here =
+            |tag: &String| shard_of(slot_of(tag.as_bytes()), self.disks.len()).index() == shard;
+        let tag = (0..).map(|number| format!("{{{number}}}")).find(is_here).unwrap();
+        let key = [tag.as_bytes(), words[1]].concat();
+        encode_command(&mut commands, &[&[words[0], &key], &words[2..]].concat());
         let (shard, serial) = (ShardId(shard as u16), self.serial);
         Request { shard, serial, token: None, commands: &commands, ..template }.encode(&mut bytes);
         (0..400).any(|_| {

@@ -44,7 +44,8 @@ struct Client {
 impl Client {
     fn submit(&mut self, now: Now, session: Session, step: Step) {
         let mut commands = Vec::new();
-        encode_command(&mut commands, &[&b"INCR"[..], b"key"]);
+        let key = if matches!(step, Step::Load) { b"{a}" } else { b"{b}" };
+        encode_command(&mut commands, &[&b"INCR"[..], key]);
         let (shard, mode) = (ShardId(u16::from(matches!(step, Step::Load))), Mode::Native);
         let call = Call { shard, commands: &commands, operations: 1, mode, deadline: None };
         self.core.submit(now, session, call, step);
