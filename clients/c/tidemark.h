@@ -28,7 +28,8 @@ typedef enum tidemark_status {
     TIDEMARK_UNRESOLVED = 7,
     // It did not run: the token is not valid, or the session has expired.
     TIDEMARK_BAD_TOKEN = 8,
-    // It was not sent: the session was handed over, or the handle is from before a `fork`.
+    // It was not sent: the session was handed over or left in a final doubt. Or connect again: the
+    // handle is from before a `fork`, or another cluster has taken the place of its own.
     TIDEMARK_ENDED = 9,
     // No command is in doubt, or no completion is ready.
     TIDEMARK_NOTHING = 10,
@@ -82,7 +83,8 @@ typedef struct tidemark_bytes {
 } tidemark_bytes;
 
 // A reply belongs to its session. It is good until that is freed or given another command, wait
-// or resolve. Members that its type does not use are zero.
+// or resolve. A blocking call's reply also stays good until the same thread next makes a blocking
+// call or asks for a token or a rollback, whoever frees the session. Members that its type does not use are zero.
 typedef struct tidemark_reply {
     enum tidemark_type type;
     int64_t integer;

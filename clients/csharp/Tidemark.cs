@@ -7,6 +7,7 @@ using System.Globalization;
 using System.Linq;
 using System.Runtime.InteropServices;
 using System.Text;
+using System.Threading;
 using System.Threading.Tasks;
 
 namespace Tidemark
@@ -27,7 +28,7 @@ namespace Tidemark
 
     public sealed class RefusedException : TidemarkException { internal RefusedException(Status s) : base(s) { } }
     public sealed class UnavailableException : TidemarkException { internal UnavailableException(Status s) : base(s) { } }
-    public sealed class UnresolvedException : TidemarkException { internal UnresolvedException(Status s) : base(s) { } }
+    public sealed class UnresolvedException : TidemarkException { internal UnresolvedException(Status s, string message = null) : base(s, message) { } }
     public sealed class BadTokenException : TidemarkException { internal BadTokenException(Status s) : base(s) { } }
     public sealed class SessionEndedException : TidemarkException { internal SessionEndedException(Status s) : base(s) { } }
 
@@ -110,6 +111,8 @@ namespace Tidemark
         readonly ulong handle;
         readonly object gate = new object();
         bool isBusy, isDisposed;
+        // The outcome of a command whose thread was aborted before it had that. It awaits a Resolve.
+        Outcome unseen;
 
         internal Session(ulong handle) => this.handle = handle;
         ~Session() => Dispose();
@@ -124,19 +127,20 @@ namespace Tidemark
             }
         }
 
-        public object Execute(params object[] command) => Use(it =>
+        public object Execute(params object[] command) => Deliver(it =>
         {
+            CheckSeen();
             var reply = IntPtr.Zero;
-            Native.Check(Native.WithArgs(command, (args, count) => Native.tidemark_execute(it, args, count, out reply)), it);
-            return Native.Copy(reply);
+            var status = Native.WithArgs(command, (args, count) => Native.tidemark_execute(it, args, count, out reply));
+            return new Outcome(status, it, reply);
         });
 
         /// <summary>If no command is in doubt, it throws with the status Nothing.</summary>
-        public object Resolve() => Use(it => Native.Copy(Checked(Native.tidemark_resolve(it, out var reply), reply)));
-        public void WaitCommitted() => Use(it => Checked(Native.tidemark_wait_committed(it), 0));
+        public object Resolve() => Deliver(it => unseen ?? new Outcome(Native.tidemark_resolve(it, out var reply), it, reply));
+        public void WaitCommitted() => UseResolved(it => Checked(Native.tidemark_wait_committed(it), 0));
         public void Acknowledge() => Use(it => Checked(Native.tidemark_acknowledge(it), 0));
         public void SetTimeout(uint timeoutMs) => Use(it => Checked(Native.tidemark_set_timeout(it, timeoutMs), 0));
-        public string Token() => Use(it => Marshal.PtrToStringAnsi(Checked(Native.tidemark_token(it, out var token), token)));
+        public string Token() => UseResolved(it => Marshal.PtrToStringAnsi(Checked(Native.tidemark_token(it, out var token), token)));
         public long Issued => Use(it => Checked(Native.tidemark_issued(it, out var number), number));
         public long Committed => Use(it => Checked(Native.tidemark_committed(it, out var number), number));
 
@@ -146,11 +150,37 @@ namespace Tidemark
             return value;
         }
 
-        T Use<T>(Func<ulong, T> call)
+        T Use<T>(Func<ulong, T> call) => Native.Unaborted(() =>
         {
             Enter();
             try { return call(handle); } finally { Leave(); }
+        });
+
+        T UseResolved<T>(Func<ulong, T> call) => Use(it => { CheckSeen(); return call(it); });
+
+        // The C library ends the doubt when it returns, which is just when an abort is raised.
+        object Deliver(Func<ulong, Outcome> call)
+        {
+            Outcome outcome = null;
+            try
+            {
+                Use(it => unseen = (outcome = call(it)).MayHaveRun ? outcome : null);
+                Interlocked.CompareExchange(ref unseen, null, outcome);
+                return outcome.Error == null ? outcome.Reply : throw outcome.Error;
+            }
+            catch (ThreadAbortException)
+            {
+                if (outcome != null && outcome.MayHaveRun) unseen = outcome;
+                throw;
+            }
         }
+
+        internal void CheckSeen()
+        {
+            if (unseen != null) throw new UnresolvedException(Status.Unresolved, "an earlier command was aborted and may have run; call Resolve for its outcome");
+        }
+
+        internal Outcome TakeUnseen() => Interlocked.Exchange(ref unseen, null);
 
         // A call lasts until its reply has been copied, which another call or Dispose would overwrite.
         internal ulong Enter()
@@ -174,10 +204,36 @@ namespace Tidemark
         }
     }
 
+    /// <summary>A copy of what the C library said of a call.</summary>
+    sealed class Outcome
+    {
+        public readonly Exception Error;
+        public readonly object Reply;
+        /// <summary>Whether it tells of a command that ran or may have, and the C library will not tell it again.</summary>
+        public readonly bool MayHaveRun;
+
+        public Outcome(Status status, ulong session, IntPtr reply)
+        {
+            Error = Native.ErrorOf(status, session);
+            Reply = Native.Copy(reply);
+            MayHaveRun = status == Status.Ok || status == Status.CommandError || status == Status.InDoubtFinal;
+        }
+    }
+
     /// <summary>Keeps many sessions' calls in flight for one thread. Their tasks complete inside Poll.</summary>
     public sealed class CompletionQueue : IDisposable
     {
-        sealed class Call : TaskCompletionSource<object> { public Session Session; }
+        sealed class Call : TaskCompletionSource<object>
+        {
+            public Session Session;
+
+            public Task<object> Complete(Outcome outcome)
+            {
+                Session.Leave();
+                if (outcome.Error == null) SetResult(outcome.Reply); else SetException(outcome.Error);
+                return Task;
+            }
+        }
 
         readonly ulong handle;
         readonly Dictionary<ulong, Call> started = new Dictionary<ulong, Call>();
@@ -205,14 +261,14 @@ namespace Tidemark
         public Task<object> Execute(Session session, params object[] command) => Start(session, (it, tag) =>
             Native.WithArgs(command, (args, count) => Native.tidemark_start_execute(handle, it, args, count, tag)));
         public Task WaitCommitted(Session session) => Start(session, (it, tag) => Native.tidemark_start_wait_committed(handle, it, tag));
-        public Task<object> Resolve(Session session) => Start(session, (it, tag) => Native.tidemark_start_resolve(handle, it, tag));
+        public Task<object> Resolve(Session session) => Start(session, (it, tag) => Native.tidemark_start_resolve(handle, it, tag), isResolve: true);
 
         /// <summary>Does the I/O, and completes the tasks of the calls that have finished. Returns how many had.</summary>
         public int Poll(uint timeoutMs = 0)
         {
             Native.Check(Native.tidemark_poll(handle, timeoutMs, out var ready));
             int taken = 0;
-            while (taken < (int)ready && CompleteNext()) taken++;
+            while (taken < (int)ready && Native.Unaborted(CompleteNext)) taken++;
             return taken;
         }
 
@@ -226,19 +282,18 @@ namespace Tidemark
                 call = started[next.Tag];
                 started.Remove(next.Tag);
             }
-            var error = Native.ErrorOf(next.Status, next.Session);
-            var reply = Native.Copy(next.Reply);
-            call.Session.Leave();
-            if (error == null) call.SetResult(reply); else call.SetException(error);
+            call.Complete(new Outcome(next.Status, next.Session, next.Reply));
             return true;
         }
 
-        Task<object> Start(Session session, Func<ulong, ulong, Status> start)
+        Task<object> Start(Session session, Func<ulong, ulong, Status> start, bool isResolve = false) => Native.Unaborted(() =>
         {
             if (session == null) throw new TidemarkException(Status.BadHandle, "the session is null");
             var it = session.Enter();
+            if (isResolve && session.TakeUnseen() is Outcome unseen) return new Call { Session = session }.Complete(unseen);
             try
             {
+                session.CheckSeen();
                 lock (started)
                 {
                     Native.Check(start(it, ++lastTag));
@@ -250,7 +305,7 @@ namespace Tidemark
                 session.Leave();
                 throw;
             }
-        }
+        });
     }
 
     /// <summary>`tidemark.h`. On 64-bit Linux, a struct of one integer is passed as that integer is.</summary>
@@ -292,6 +347,14 @@ namespace Tidemark
         static readonly Encoding StrictUtf8 = new UTF8Encoding(false, true);
 
         internal static string Message() => Marshal.PtrToStringUTF8(tidemark_message());
+
+        // Thread.Abort waits for a finally block to end.
+        internal static T Unaborted<T>(Func<T> work)
+        {
+            T result;
+            try { } finally { result = work(); }
+            return result;
+        }
 
         internal static void Check(Status status, ulong session = 0)
         {
@@ -336,10 +399,21 @@ namespace Tidemark
         {
             if (arg is byte[] bytes) return bytes;
             if (arg is string text) return StrictUtf8.GetBytes(text);
-            bool isReal = arg is double || arg is float;
-            if (!isReal && !(arg is int || arg is long || arg is uint || arg is ulong || arg is short || arg is ushort || arg is decimal))
+            if (arg is double real) return StrictUtf8.GetBytes(Exactly(real, "G15", "G17", it => it == real));
+            if (arg is float single) return StrictUtf8.GetBytes(Exactly(single, "G7", "G9", it => (float)it == single));
+            if (!(arg is int || arg is long || arg is uint || arg is ulong || arg is short || arg is ushort || arg is decimal))
                 throw new TidemarkException(Status.BadArgument, "an argument must be a string, a byte[] or a number");
-            return StrictUtf8.GetBytes(((IFormattable)arg).ToString(isReal ? "R" : null, CultureInfo.InvariantCulture));
+            return StrictUtf8.GetBytes(((IFormattable)arg).ToString(null, CultureInfo.InvariantCulture));
+        }
+
+        // On Mono and .NET Framework, neither the format "R" nor double.Parse is always exact. But dividing 15 digits
+        // by a small power of ten is rounded correctly, so it shows whether a brief form, such as 0.1, names the number.
+        static string Exactly(IFormattable number, string briefFormat, string fullFormat, Func<double, bool> isNumber)
+        {
+            var brief = number.ToString(briefFormat, CultureInfo.InvariantCulture);
+            double scale = brief.SkipWhile(it => it != '.').Skip(1).Aggregate(1.0, (power, _) => power * 10);
+            bool isPlain = long.TryParse(brief.Replace(".", ""), NumberStyles.AllowLeadingSign, CultureInfo.InvariantCulture, out var digits);
+            return isPlain && isNumber(digits / scale) ? brief : number.ToString(fullFormat, CultureInfo.InvariantCulture);
         }
 
         internal static object Copy(IntPtr pointer)

@@ -4,6 +4,7 @@ import errno
 import json
 import os
 import random
+import shutil
 import signal
 import socket
 import subprocess
@@ -63,11 +64,15 @@ class Cluster:
         if password is not None:
             Path(self._dir.name, "password").write_text(password)
             command += ["--password-file", f"{self._dir.name}/password"]
+        self._command = command
+        self._start()
+
+    def _start(self) -> None:
         self.supervisor = subprocess.Popen(
-            command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True
+            self._command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True
         )
         if not any(line.startswith("ready") for line in self.supervisor.stdout):
-            raise RuntimeError(f"{' '.join(command)} ended before it was ready")
+            raise RuntimeError(f"{' '.join(self._command)} ended before it was ready")
 
     def processes(self, role: str) -> list[dict[str, Any]]:
         """By node."""
@@ -96,6 +101,13 @@ class Cluster:
 
     def get(self, key: str) -> bytes | None:
         return self.call(("GET", key))
+
+    def replace(self) -> None:
+        """Puts a new, empty cluster at the same addresses, as a restore begins by doing."""
+        self.supervisor.send_signal(signal.SIGTERM)
+        self.supervisor.communicate()
+        shutil.rmtree(self._data)
+        self._start()
 
     def stop(self) -> None:
         self.supervisor.send_signal(signal.SIGTERM)

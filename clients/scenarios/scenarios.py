@@ -210,6 +210,26 @@ class Scenarios(unittest.TestCase):
                 ann.execute("GET", "other")
         self.assertEqual((ann.resolve(), self.cluster.get("counter")), (2, b"2"))
 
+    def test_no_session_goes_on_in_a_cluster_that_has_taken_the_place_of_its_own(self):
+        ann = self.start()
+        bob = Session(self.driver, "bob")
+        self.assertEqual(ann.execute("INCR", "n"), 1)
+        self.cluster.replace()
+        with self.assertRaises(Failed) as first:
+            bob.execute("INCR", "n")
+        # Only a command that was sent before the library knew can be in doubt, and then for good.
+        if first.exception.kind not in ("bad token", "ended"):
+            self.assertEqual((first.exception.kind, first.exception.answer["is_final"]), ("in doubt", True))
+            with self.fails("ended"):
+                bob.resolve()
+        with self.fails("bad token", "ended"):
+            bob.execute("INCR", "n")
+        with self.fails("bad token", "ended"):
+            ann("wait")
+        self.assertIsNone(self.cluster.get("n"))
+        self.connect(self.driver)
+        self.assertEqual(Session(self.driver, "ann").execute("INCR", "n"), 1)
+
     @needs("fork")
     def test_a_forked_child_shares_no_session_and_no_connection(self):
         ann = self.start()

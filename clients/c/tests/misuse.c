@@ -90,6 +90,23 @@ static void a_session_is_busy_until_its_completion_is_taken_even_if_it_is_freed(
     GIVES(OK, tidemark_poll(queue, -1, NULL)); // Nothing is under way, so it does not wait.
 }
 
+// Another thread may free a session at any moment, so it must not matter that one has by now.
+static void what_a_call_has_just_given_outlives_its_session(void) {
+    tidemark_session it;
+    const tidemark_reply *reply;
+    const char *token;
+    GIVES(OK, tidemark_session_new(client, &it));
+    GIVES(OK, tidemark_execute(it, (tidemark_bytes[]){WORD("ECHO"), WORD("hello")}, 2, &reply));
+    GIVES(OK, tidemark_session_free(it));
+    EXPECT(reply->type == TIDEMARK_BYTES && reply->length == 5 && memcmp(reply->bytes, "hello", 5) == 0);
+
+    GIVES(OK, tidemark_session_new(client, &it));
+    GIVES(OK, tidemark_token(it, &token));
+    GIVES(OK, tidemark_session_free(it));
+    GIVES(OK, tidemark_resume(client, token, &it));
+    GIVES(OK, tidemark_session_free(it));
+}
+
 static void a_reply_that_was_never_taken_must_be_resolved(void) {
     tidemark_queue dropped;
     const tidemark_reply *reply;
@@ -172,6 +189,7 @@ int main(int argc, char **argv) {
     freed_and_foreign_handles_are_refused();
     a_session_is_busy_until_its_completion_is_taken_even_if_it_is_freed();
     a_reply_that_was_never_taken_must_be_resolved();
+    what_a_call_has_just_given_outlives_its_session();
     nested_arrays_keep_their_shape();
     a_child_forked_among_contending_threads_is_refused_and_can_connect_again();
     return atexit(a_session_outlives_its_client_and_works_while_the_process_exits);

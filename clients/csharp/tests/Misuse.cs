@@ -1,8 +1,11 @@
-// What only the C# wrapper can get wrong: `Misuse.exe GATEWAY PASSWORD`.
+// What only the C# wrapper can get wrong: `Misuse.exe GATEWAY PASSWORD WORKER_PID`. The worker has the tag {b}.
 
 using System;
 using System.Globalization;
+using System.IO;
+using System.Runtime.InteropServices;
 using System.Text;
+using System.Threading;
 using Tidemark;
 
 static class Misuse
@@ -18,6 +21,50 @@ static class Misuse
         Expect(status, Status.Ok);
     }
 
+    const int Continue = 18, Stop = 19;
+    [DllImport("libc")] static extern int kill(int pid, int signal);
+
+    static bool IsBusy(Session session)
+    {
+        try { return session.Issued < 0; } catch (TidemarkException error) { return error.Status == Status.Busy; }
+    }
+
+    // Aborts a thread while it waits for a stopped worker to answer its command.
+    static void AbortDuring(Session session, int worker, params object[] command)
+    {
+        kill(worker, Stop);
+        while (!File.ReadAllText($"/proc/{worker}/stat").Contains(") T ")) Thread.Sleep(1);
+        var thread = new Thread(() =>
+        {
+            // It is busy only while the other thread looks at it.
+            while (true)
+                try { session.Execute(command); return; } catch (TidemarkException error) when (error.Status == Status.Busy) { }
+        });
+        thread.Start();
+        while (!IsBusy(session)) Thread.Sleep(1);
+        Thread.Sleep(20);
+        thread.Abort();
+        kill(worker, Continue);
+        thread.Join();
+    }
+
+    static void AnAbortedCommandIsInDoubtUntilItIsResolved(Session session, int worker)
+    {
+        AbortDuring(session, worker, "INCRBY", "aborted{b}", 7);
+        Gives(Status.Unresolved, () => session.Execute("PING"));
+        Gives(Status.Unresolved, session.WaitCommitted);
+        Gives(Status.Unresolved, () => session.Token());
+        Expect(7L, session.Resolve());
+        Gives(Status.Nothing, () => session.Resolve());
+
+        AbortDuring(session, worker, "DEBIT", "aborted{b}", 8);
+        using (var queue = new CompletionQueue())
+        {
+            Gives(Status.Unresolved, () => queue.Execute(session, "PING"));
+            Gives(Status.CommandError, () => queue.Resolve(session).GetAwaiter().GetResult());
+        }
+    }
+
     static void Main(string[] args)
     {
         Gives(Status.BadArgument, () => new Client(null));
@@ -31,6 +78,15 @@ static class Misuse
         CultureInfo.CurrentCulture = new CultureInfo("de-DE"); // It writes 0,1.
         session.Execute("ZADD", "csharp", 0.1, "a", double.NegativeInfinity, "b");
         Expect(0.1, session.Execute("ZSCORE", "csharp", "a"));
+        Expect("0.1", Encoding.UTF8.GetString((byte[])session.Execute("ECHO", 0.1)));
+        Expect("0.1", Encoding.UTF8.GetString((byte[])session.Execute("ECHO", 0.1f)));
+        foreach (var score in new[] { 0.84551240822557006, -0.84551240822557006, 1e15, 1e-5, double.MaxValue, double.Epsilon })
+        {
+            session.Execute("ZADD", "csharp", score, "a");
+            Expect(score, session.Execute("ZSCORE", "csharp", "a"));
+        }
+
+        AnAbortedCommandIsInDoubtUntilItIsResolved(session, int.Parse(args[2]));
 
         var queue = new CompletionQueue();
         var echo = queue.Execute(session, "ECHO", "épée");

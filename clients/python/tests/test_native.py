@@ -12,8 +12,8 @@ PASSWORD = "the-password-of-this-cluster"
 
 
 class Native(unittest.TestCase):
-    def start(self, **options) -> str:
-        cluster = Cluster(**options)
+    def start(self, *flags, **options) -> str:
+        self.cluster = cluster = Cluster(*flags, **options)
         self.addCleanup(cluster.stop)
         return cluster.urls[0].removeprefix("redis://")
 
@@ -29,7 +29,9 @@ class Native(unittest.TestCase):
         self.run_program(BUILD / "misuse-cpp", self.start())
 
     def test_misuse_of_the_csharp_wrapper_throws(self):
-        self.run_program("mono", BUILD / "misuse.exe", self.start(password=PASSWORD), PASSWORD)
+        gateway = self.start("--lease-ms", "5000", password=PASSWORD)  # It stops the worker for a moment.
+        worker = str(self.cluster.pid("worker", 0))
+        self.run_program("mono", BUILD / "misuse.exe", gateway, PASSWORD, worker)
 
     def test_the_rate_program_gets_right_answers(self):
         gateway = self.start()

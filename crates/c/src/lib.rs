@@ -22,7 +22,7 @@ use ::tidemark_client::{Client, Config, Security, TlsFiles};
 use pollster::block_on;
 
 use queue::{Finished, Queue, with_queue};
-use session::{Call, Lease, Slot, lease};
+use session::{Call, Lease, Slot, keep_for_thread, lease};
 use status::tidemark_status::{self, *};
 use status::{Checked, explain, fail, status_of};
 use values::{optional_text, output, text, tidemark_bytes, tidemark_reply};
@@ -243,7 +243,9 @@ pub extern "C" fn tidemark_token(
         let mut lease = lease(session.id)?;
         lease.check_seen().map_err(explain)?;
         let token = block_on(lease.session.token()).map_err(explain)?;
-        *out = lease.token.insert(CString::new(token).expect("a token is base64")).as_ptr();
+        let token = lease.token.insert(Arc::new(CString::new(token).expect("a token is base64")));
+        *out = token.as_ptr();
+        keep_for_thread(Some(token.clone()));
         Ok(())
     })
 }
@@ -376,7 +378,9 @@ fn block(
 ) -> tidemark_status {
     let result = lease.and_then(|mut lease| {
         let outcome = block_on(lease.perform(call));
-        lease.deliver(outcome)
+        // First, so that the session can use the reply's buffers again.
+        keep_for_thread(None);
+        lease.deliver(outcome).inspect(|_| keep_for_thread(Some(lease.reply.clone())))
     });
     reply.map(|reply| reply.write(result.unwrap_or(null())));
     status_of(|| result.map(drop))

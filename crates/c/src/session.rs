@@ -1,5 +1,7 @@
 //! A session behind a handle. A call takes it out of its slot, so a second call finds it busy.
 
+use std::any::Any;
+use std::cell::Cell;
 use std::ffi::CString;
 use std::ops::{Deref, DerefMut};
 use std::sync::{Arc, Mutex};
@@ -12,6 +14,23 @@ use crate::status::tidemark_status::*;
 use crate::status::{Checked, explain, fail};
 use crate::values::{Command, Reply, tidemark_reply};
 
+// Owns what this thread's latest call gave it, so that no other thread can free that meanwhile.
+thread_local!(static GIVEN: Cell<Option<Arc<dyn Any>>> = const { Cell::new(None) });
+
+/// Lets go of what this thread was last given, and keeps `given` instead.
+pub fn keep_for_thread(given: Option<Arc<dyn Any>>) {
+    // A thread that is ending has nowhere to keep it, and relies on the session.
+    let _ = GIVEN.try_with(|kept| kept.set(given));
+}
+
+/// The reply itself if no thread still keeps it, and otherwise a new one.
+fn writable(reply: &mut Arc<Reply>) -> &mut Reply {
+    if Arc::get_mut(reply).is_none() {
+        *reply = Arc::default();
+    }
+    Arc::get_mut(reply).expect("it is not shared")
+}
+
 pub struct Slot(Mutex<Option<Box<State>>>);
 
 pub struct State {
@@ -22,9 +41,9 @@ pub struct State {
     pub unseen: Option<Replies>,
     /// The one that the caller has been told of, and has not acknowledged.
     pub rollback: Option<Box<Rollback>>,
-    pub token: Option<CString>,
-    reply: Reply,
-    lost: Option<Box<Reply>>,
+    pub token: Option<Arc<CString>>,
+    pub reply: Arc<Reply>,
+    lost: Option<Arc<Reply>>,
 }
 
 #[derive(Clone, Copy)]
@@ -117,7 +136,9 @@ impl State {
                     return Err(fail(TIDEMARK_COMMAND_ERROR, text));
                 }
                 let unreadable = "the command ran, but its reply is unreadable; check the versions";
-                self.reply.set(encoded).ok_or_else(|| fail(TIDEMARK_IN_DOUBT_FINAL, unreadable))
+                writable(&mut self.reply)
+                    .set(encoded)
+                    .ok_or_else(|| fail(TIDEMARK_IN_DOUBT_FINAL, unreadable))
             }
             Outcome::Committed => Ok(std::ptr::null()),
             Outcome::NothingInDoubt => Err(fail(TIDEMARK_NOTHING, "no command is in doubt")),
@@ -145,6 +166,9 @@ impl State {
             ReplyItem::Bulk(&args[0].to_ascii_uppercase()).encode(&mut encoded);
             args[1..].iter().for_each(|arg| ReplyItem::Bulk(arg).encode(&mut encoded));
         }
-        self.lost.get_or_insert_default().set(encoded.into()).expect("it was encoded above")
+        let lost = self.lost.get_or_insert_default();
+        let root = writable(lost).set(encoded.into()).expect("it was encoded above");
+        keep_for_thread(Some(lost.clone()));
+        root
     }
 }

@@ -32,7 +32,8 @@ pub enum tidemark_status {
     TIDEMARK_UNRESOLVED = 7,
     /// It did not run: the token is not valid, or the session has expired.
     TIDEMARK_BAD_TOKEN = 8,
-    /// It was not sent: the session was handed over, or the handle is from before a `fork`.
+    /// It was not sent: the session was handed over or left in a final doubt. Or connect again: the
+    /// handle is from before a `fork`, or another cluster has taken the place of its own.
     TIDEMARK_ENDED = 9,
     /// No command is in doubt, or no completion is ready.
     TIDEMARK_NOTHING = 10,

@@ -34,7 +34,8 @@ pub enum tidemark_type {
 }
 
 /// A reply belongs to its session. It is good until that is freed or given another command, wait
-/// or resolve. Members that its type does not use are zero.
+/// or resolve. A blocking call's reply also stays good until the same thread next makes a blocking
+/// call or asks for a token or a rollback, whoever frees the session. Members that its type does not use are zero.
 #[repr(C)]
 #[derive(Clone, Copy)]
 pub struct tidemark_reply {
@@ -142,6 +143,8 @@ pub struct Reply {
 
 // SAFETY: its pointers lead only to what it owns, and Rust never follows them.
 unsafe impl Send for Reply {}
+// SAFETY: as above, and nothing changes it while it is shared.
+unsafe impl Sync for Reply {}
 
 impl Reply {
     /// Returns the root, or `None` if the bytes are not a reply.

@@ -12,13 +12,15 @@ use std::time::Duration;
 
 use pollster::block_on;
 use tidemark_client::{
-    Client, Config, Error, Options, Reactor, Reply, Security, Session, discover, seeds_in,
+    Client, Config, Error, ErrorKind, Options, Reactor, Reply, Security, Session, discover,
+    seeds_in,
 };
-use tidemark_dpr::{ClusterId, Recovery, Version, WallTime};
+use tidemark_dpr::{ClientId, ClusterId, Recovery, Version, WallTime};
 use tidemark_store::{Changes, Command, Store};
 use tidemark_wire::net::Hub;
 use tidemark_wire::{
-    BadToken, Change, Event, Feed, Frame, Frames, Link, Links, Message, Outcome, Phase, Trust, View,
+    BadToken, Change, EraId, Eras, Event, Feed, Frame, Frames, Link, Links, Message, Outcome,
+    Phase, TokenKey, Trust, View,
 };
 
 /// Runs every shard in one version, which commits or rolls back when the test says so.
@@ -27,6 +29,16 @@ struct Worker {
     store: Store,
     open: Version,
     is_busy: bool,
+    /// Whether it ignores requests.
+    is_silent: bool,
+    /// Whether it gives no news either.
+    is_gone: bool,
+    /// Whether it has dropped every receipt.
+    is_forgetful: bool,
+    /// Who has greeted it, and on which link, oldest first.
+    clients: Vec<(Link, ClientId)>,
+    /// Whether only the first of them is told of changes.
+    feeds_only_first: bool,
     subscribers: Vec<Link>,
     /// It becomes this cluster's worker as soon as it has fed one subscriber.
     next_cluster: Option<ClusterId>,
@@ -35,19 +47,29 @@ struct Worker {
 impl Worker {
     fn handle(&mut self, link: Link, frame: Frame, links: &mut Links) {
         match frame {
+            Frame::Request(_) if self.is_silent => {}
             Frame::Request(request) => request.reply(links.out(link), |out| {
                 if self.is_busy || request.worldline != self.view.frontier.worldline {
                     return Outcome::Busy;
+                }
+                if self.is_forgetful {
+                    return Outcome::Stale;
                 }
                 let (command, _) = Command::parse(request.commands).unwrap();
                 self.store.execute(command, WallTime(1), &mut Changes::default(), out);
                 Outcome::Ran(self.open)
             }),
-            Frame::Message(message) if matches!(*message, Message::Subscribe) => {
-                self.subscribers.push(link);
-            }
-            _ => {}
+            Frame::Message(message) => match *message {
+                Message::Hello { client, .. } => self.clients.push((link, client)),
+                Message::Subscribe => self.subscribers.push(link),
+                _ => {}
+            },
+            Frame::Reply(_) => {}
         }
+    }
+
+    fn is_fed(&self, link: Link) -> bool {
+        !self.feeds_only_first || self.clients.contains(&(link, self.clients[0].1))
     }
 }
 
@@ -63,9 +85,19 @@ impl Cluster {
         let (mut view, store) = (common::view_of(&[address], 4), Store::new(1));
         // Nothing commits by itself here, so a slow test must not be held back for it.
         view.settings.max_loss = Duration::from_secs(3600);
-        let (is_busy, subscribers, next_cluster) = Default::default();
-        let open = Version(1);
-        let worker = Worker { view, store, open, is_busy, subscribers, next_cluster };
+        let worker = Worker {
+            view,
+            store,
+            open: Version(1),
+            is_busy: false,
+            is_silent: false,
+            is_gone: false,
+            is_forgetful: false,
+            clients: Vec::new(),
+            feeds_only_first: false,
+            subscribers: Vec::new(),
+            next_cluster: None,
+        };
         let worker = Arc::new(Mutex::new(worker));
         let shared = Arc::downgrade(&worker);
         std::thread::spawn(move || {
@@ -79,12 +111,13 @@ impl Cluster {
                     Frames(&bytes)
                         .for_each(|frame| worker.handle(link, frame.unwrap(), &mut links));
                 }
-                worker.view.revision.0 += 1;
-                for news in
-                    [Message::Feed(Feed::Whole(worker.view.clone().into())), Message::Confirmed(0)]
-                {
-                    links.broadcast(worker.subscribers.iter().copied(), &news);
+                if worker.is_gone {
+                    continue;
                 }
+                worker.view.revision.0 += 1;
+                let fed = worker.subscribers.iter().copied().filter(|&link| worker.is_fed(link));
+                links.broadcast(fed, &Message::Feed(Feed::Whole(worker.view.clone().into())));
+                links.broadcast(worker.subscribers.iter().copied(), &Message::Confirmed(0));
                 if let Some(next) = worker.next_cluster.filter(|_| !worker.subscribers.is_empty()) {
                     worker.view.cluster = next;
                 }
@@ -161,6 +194,55 @@ fn a_rollback_names_the_lost_commands_until_it_is_acknowledged() {
         cluster.commit();
         session.wait_committed().await.unwrap();
         assert_eq!((session.issued(), session.known_committed()), (2, 2));
+    });
+}
+
+fn on_a_new_thread<T: Send>(future: impl Future<Output = T> + Send) -> T {
+    std::thread::scope(|scope| scope.spawn(|| block_on(future)).join().unwrap())
+}
+
+#[test]
+fn a_rollback_that_was_told_is_repeated_and_acknowledged_on_any_thread() {
+    let (cluster, client) = Cluster::with_client();
+    let (mut session, soon) = (client.session(), Duration::from_millis(20));
+    block_on(session.incrby("gold", 1)).unwrap();
+    // Threads take the two drivers in turn, and the second never hears of the rollback.
+    cluster.worker.lock().unwrap().feeds_only_first = true;
+    cluster.roll_back();
+    let rollback = loop {
+        if let Err(Error::Rollback(it)) = on_a_new_thread(session.within(soon).wait_committed()) {
+            break it;
+        }
+    };
+    for _ in 0..20 {
+        let again = on_a_new_thread(session.within(soon).wait_committed());
+        assert_eq!(again, Err(Error::Rollback(rollback.clone())));
+    }
+    assert_eq!(on_a_new_thread(session.acknowledge(&rollback)), Ok(()));
+    cluster.worker.lock().unwrap().feeds_only_first = false;
+    assert!(block_on(session.get("gold")).is_ok());
+    assert_eq!((block_on(session.acknowledge(&rollback)), session.issued()), (Ok(()), 1));
+}
+
+#[test]
+fn after_a_final_doubt_no_other_call_is_said_to_be_in_doubt() {
+    let (cluster, client) = Cluster::with_client();
+    let mut session = client.session();
+    // The command goes unanswered when the shard changes hands, and its receipt is not found.
+    cluster.worker.lock().unwrap().is_silent = true;
+    let soon = Duration::from_millis(20);
+    while block_on(session.within(soon).incrby("gold", 1)) != Err(Error::TimedOut) {}
+    {
+        let worker = &mut *cluster.worker.lock().unwrap();
+        (worker.is_silent, worker.is_forgetful) = (false, true);
+        worker.view.layout.shards.iter_mut().for_each(|placement| placement.tenure.0 += 1);
+    }
+    block_on(async {
+        assert_eq!(session.resolve().await, Some(Err(Error::InDoubt)));
+        assert_eq!(session.debit("gold", 1).await.unwrap_err().kind(), ErrorKind::Ended);
+        assert_eq!(session.wait_committed().await.unwrap_err().kind(), ErrorKind::Ended);
+        assert_eq!(session.token().await.unwrap_err().kind(), ErrorKind::Ended);
+        assert_eq!(session.resolve().await.unwrap().unwrap_err().kind(), ErrorKind::Ended);
     });
 }
 
@@ -344,6 +426,61 @@ fn a_client_finds_the_workers_through_a_gateway_with_one_password_for_both() {
     let address = gateway(vec![(question.leak(), format!("*1\r\n${}\r\n{seed}\r\n", seed.len()))]);
     let client = block_on(Client::connect_with(&address, Config { security, ..Config::default() }));
     assert_eq!(block_on(client.unwrap().session().get("k")), Ok(None));
+}
+
+/// A gateway that always names the worker that it was last given.
+fn moving_gateway(worker: SocketAddr) -> (String, Arc<Mutex<SocketAddr>>) {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (address, worker) = (listener.local_addr().unwrap(), Arc::new(Mutex::new(worker)));
+    let named = worker.clone();
+    std::thread::spawn(move || {
+        for mut socket in listener.incoming().flatten() {
+            let _ = socket.read_exact(&mut [0; SEEDS.len()]);
+            let seed = named.lock().unwrap().to_string();
+            let _ = write!(socket, "*1\r\n${}\r\n{seed}\r\n", seed.len());
+        }
+    });
+    (address.to_string(), worker)
+}
+
+/// A session that has written once, and whose gateway then leads to a new worker with this view.
+fn after_a_move(change: impl FnOnce(&mut View)) -> (Cluster, Cluster, Client, Session) {
+    let [old, new] = [(); 2].map(|()| Cluster::start(&Security::default()));
+    let (gateway, named) = moving_gateway(old.address);
+    let config = Config { timeout: Some(Duration::from_secs(30)), ..Config::default() };
+    let client = block_on(Client::connect_with(&gateway, config)).unwrap();
+    let mut session = client.session();
+    block_on(session.incrby("gold", 1)).unwrap();
+    {
+        let (old, new) = (&mut old.worker.lock().unwrap(), &mut new.worker.lock().unwrap());
+        (old.is_silent, old.is_gone) = (true, true);
+        new.view.revision.0 += old.view.revision.0;
+        change(&mut new.view);
+    }
+    new.commit();
+    *named.lock().unwrap() = new.address;
+    (old, new, client, session)
+}
+
+#[test]
+fn a_client_asks_its_gateway_again_when_the_workers_have_moved() {
+    let (_old, _new, _client, mut session) = after_a_move(|_| {});
+    assert_eq!(block_on(session.wait_committed()), Ok(()));
+    assert!(block_on(session.get("gold")).is_ok());
+}
+
+#[test]
+fn a_client_says_so_when_its_gateway_leads_to_another_cluster_or_to_a_copy_of_its_own() {
+    let changes: [fn(&mut View); 3] = [
+        |view| view.cluster = ClusterId(8),
+        |view| view.token_key = TokenKey([8; 32]),
+        |view| view.eras = Eras::only(EraId(8)),
+    ];
+    for change in changes {
+        let (_old, _new, client, mut session) = after_a_move(change);
+        assert_eq!(block_on(session.wait_committed()), Err(Error::Replaced));
+        assert_eq!(block_on(client.session().get("gold")), Err(Error::Replaced));
+    }
 }
 
 #[test]

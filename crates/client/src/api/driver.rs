@@ -28,6 +28,8 @@ pub const UNLED_AFTER: Duration = Duration::from_millis(1);
 const POLLS_PER_SPIN: u32 = 8;
 /// The next leader is one of this many newest calls, which have the longest to wait.
 const CANDIDATES: usize = 16;
+/// Abandoned waits are ended once there may be this many, and they may be half of all the calls.
+const MIN_ABANDONED: usize = 64;
 /// An empty buffer larger than this is given back.
 const MAX_IDLE_BYTES: usize = 1 << 20;
 
@@ -44,7 +46,10 @@ pub enum Outcome {
     Done(Result<Replies, Failure>),
     /// Its time is up, and it may have run. It goes on, and will be done later.
     Overdue,
+    /// The driver stopped while it was under way, and it may have run.
     Stopped,
+    /// The driver had stopped before it came.
+    NotSent,
 }
 
 /// Names a call from when it is submitted until it is done or abandoned.
@@ -74,6 +79,8 @@ struct Calls {
     leader: Option<Key>,
     newest: [usize; CANDIDATES],
     submitted: usize,
+    /// How many calls have been abandoned since the waits among them were last ended.
+    abandoned: usize,
     is_stopped: bool,
 }
 
@@ -224,7 +231,10 @@ impl Driver {
         let mut calls = lock(&self.calls);
         let left = match &calls.slots[key.0] {
             Slot::Done(..) | Slot::Stopped if is_abandoned => Some(calls.slots.remove(key.0)),
-            _ if is_abandoned => Some(std::mem::replace(&mut calls.slots[key.0], Slot::Abandoned)),
+            _ if is_abandoned => {
+                calls.abandoned += 1;
+                Some(std::mem::replace(&mut calls.slots[key.0], Slot::Abandoned))
+            }
             Slot::Waiting(_) => {
                 Some(std::mem::replace(&mut calls.slots[key.0], Slot::Waiting(None)))
             }
@@ -275,18 +285,22 @@ impl Driver {
     /// Starts the jobs that have come, and hands out results. The `leader` looks for its own.
     fn turn(&self, io: &mut Io, now: Now, leader: Option<Key>, uses_couriers: bool) {
         let Io { reactor, inbox, woken, commands_running, active_at } = io;
-        {
+        let has_many_abandoned = {
             let mut calls = lock(&self.calls);
             if calls.is_stopped {
                 return;
             }
             std::mem::swap(&mut calls.inbox, inbox);
-        }
+            calls.abandoned >= MIN_ABANDONED.max(calls.slots.len() / 2)
+        };
         if !inbox.jobs.is_empty() {
             *active_at = now.time;
             self.jobs_started.store(self.jobs_started() + inbox.jobs.len() as u64, Relaxed);
             reactor.use_couriers(uses_couriers);
             *commands_running += inbox.start(reactor.core(), now);
+        }
+        if has_many_abandoned {
+            self.end_abandoned_waits(reactor.core(), now);
         }
         if let Err(error) = reactor.turn(Some(Duration::ZERO)) {
             tracing::error!("the Tidemark client has stopped: {error}");
@@ -320,6 +334,14 @@ impl Driver {
         drop(calls);
         drop(own_waker);
         woken.drain(..).for_each(Waker::wake);
+    }
+
+    /// A session may begin and drop any number of waits while nothing commits.
+    #[cold]
+    fn end_abandoned_waits(&self, core: &mut Core<Tag>, now: Now) {
+        let mut calls = lock(&self.calls);
+        calls.abandoned = 0;
+        core.end_waits(now.time, |tag| matches!(calls.slots[tag.key.0], Slot::Abandoned));
     }
 }
 
@@ -395,5 +417,29 @@ impl Inbox {
         self.commands.clear();
         self.commands.shrink_to(MAX_IDLE_BYTES);
         count
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_dpr::SessionId;
+
+    use super::*;
+    use crate::Options;
+
+    #[test]
+    fn dropped_waits_do_not_pile_up_in_an_outage_and_the_others_go_on() {
+        let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let options = Options { seeds: vec![silent.local_addr().unwrap()], ..Options::default() };
+        let driver = Driver::new(Reactor::new(&options).unwrap(), Duration::ZERO).unwrap();
+        let (mut session, waker) = (Session::new(SessionId(1)), Waker::noop());
+        let wait = Job { shard: None, timeout: None, only_confirms: false };
+        let wanted = driver.submit(&session, wait, &[], waker).unwrap();
+        for _ in 0..10 * MIN_ABANDONED {
+            driver.leave(driver.submit(&session, wait, &[], waker).unwrap(), true);
+            assert!(driver.poll(wanted, &mut session, waker, false).0.is_pending());
+        }
+        assert!(driver.with_core(|core, _| core.pending()) <= MIN_ABANDONED);
+        assert!(lock(&driver.calls).slots.len() <= MIN_ABANDONED);
     }
 }

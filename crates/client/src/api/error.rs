@@ -58,12 +58,21 @@ pub enum Error {
     /// Nothing was sent. The parent's copy of the session is unharmed.
     #[error("this client was made before the process forked; connect again in the child")]
     Forked,
+    /// Nothing was sent. What survives of the session is whatever the other cluster was given.
+    #[error(
+        "another cluster has taken the place of this client's, as after a restore; connect again"
+    )]
+    Replaced,
     /// The cluster was out of reach for so long that it has dropped the command's receipt, or its
-    /// record of a rollback.
+    /// record of a rollback. Or it was replaced while the command was under way.
     #[error("whether the session's last command ran can no longer be known; start a new session")]
     InDoubt,
     #[error("the client's thread has stopped; the session's last command may or may not have run")]
     Stopped,
+    /// Nothing was sent. An earlier call failed with [`InDoubt`](Self::InDoubt), or the client has
+    /// [stopped](Self::Stopped).
+    #[error("the session is over, and this call was not sent; start a new one")]
+    Ended,
 }
 
 /// The kinds of error that the libraries of all languages share. Each says what became of the command.
@@ -100,7 +109,7 @@ impl Error {
             Error::InDoubt | Error::Stopped => ErrorKind::InDoubt { is_final: true },
             Error::Unresolved => ErrorKind::Unresolved,
             Error::BadToken(_) | Error::Expired => ErrorKind::BadToken,
-            Error::Exported | Error::Forked => ErrorKind::Ended,
+            Error::Exported | Error::Forked | Error::Replaced | Error::Ended => ErrorKind::Ended,
             Error::Unexpected(_) => ErrorKind::Unexpected,
         }
     }

@@ -11,6 +11,7 @@ mod fork;
 mod old_names;
 mod pool;
 mod replies;
+mod search;
 mod session;
 mod uncommitted;
 
@@ -67,6 +68,9 @@ impl Default for Config {
 /// Requests are sent and replies read by the tasks that wait for them, on any executor. A task that
 /// waits goes on asking to be polled for up to 150 µs, and then leaves the waiting to a thread.
 ///
+/// If another cluster takes the place of its own, as after a restore, calls fail with
+/// [`Error::Replaced`], and the application must connect again.
+///
 /// It does not survive `fork`. In a child, its sessions fail with [`Error::Forked`].
 #[derive(Clone)]
 pub struct Client {
@@ -76,14 +80,18 @@ pub struct Client {
 
 impl Client {
     /// Connects to the cluster that has a gateway at `host:port`. The gateway only says where the
-    /// workers are, and is not needed afterwards.
+    /// workers are, and is asked again only while none of them answers.
     pub async fn connect(gateway: &str) -> Result<Client, ConnectError> {
         Client::connect_with(gateway, Config::default()).await
     }
 
     pub async fn connect_with(gateway: &str, config: Config) -> Result<Client, ConnectError> {
         let gateway = gateway.to_owned();
-        unblock(move || Client::start(discover(&gateway, &config.security)?, config)).await
+        unblock(move || {
+            let seeds = discover(&gateway, &config.security)?;
+            Client::start(Some(gateway), seeds, config)
+        })
+        .await
     }
 
     /// Connects with no gateway, given the address of at least one worker.
@@ -91,16 +99,20 @@ impl Client {
         seeds: Vec<SocketAddr>,
         config: Config,
     ) -> Result<Client, ConnectError> {
-        unblock(move || Client::start(seeds, config)).await
+        unblock(move || Client::start(None, seeds, config)).await
     }
 
-    fn start(mut seeds: Vec<SocketAddr>, config: Config) -> Result<Client, ConnectError> {
+    fn start(
+        gateway: Option<String>,
+        mut seeds: Vec<SocketAddr>,
+        config: Config,
+    ) -> Result<Client, ConnectError> {
         let Config { security, source_ip, threads, connect_timeout, timeout } = config;
         // Or every game server would take its feed from the same worker.
         rand::seq::SliceRandom::shuffle(&mut seeds[..], &mut os_rng());
         let options = Options { seeds, source_ip, security };
         Ok(Client {
-            pool: Arc::new(Pool::start(options, threads.get(), connect_timeout)?),
+            pool: Arc::new(Pool::start(gateway, options, threads.get(), connect_timeout)?),
             timeout,
         })
     }
@@ -116,6 +128,7 @@ impl Client {
     /// The token must not be used again, nor have a command in doubt.
     pub async fn resume(&self, token: &str) -> Result<Session, Error> {
         self.pool.check_process()?;
+        self.pool.check_cluster()?;
         let (state, basis) = match self.read_token(token, 0) {
             // That view may only lack the newest era.
             Err(error) if error == BadToken::OtherHistory.into() => {

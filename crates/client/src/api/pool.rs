@@ -13,13 +13,15 @@ use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use rustix::event::{EventfdFlags, PollFd, PollFlags, eventfd};
-use tidemark_dpr::{ClusterId, Session};
+use tidemark_dpr::Session;
 use tidemark_wire::Trust;
 use tidemark_wire::net::Clock;
 
 use super::Error;
 use super::driver::{Driver, Help, Job, Key, Outcome, UNLED_AFTER};
 use super::fork::Process;
+use super::search::{Finding, Origin, SEARCH_AFTER, Search};
+use crate::core::Lineage;
 use crate::{ConnectError, Options, Reactor, Switchboard};
 
 /// About a round trip to a worker on the same machine or rack.
@@ -57,6 +59,8 @@ struct Shared {
     /// Whether the thread has stopped watching, because no calls were being made.
     is_asleep: AtomicBool,
     is_closed: AtomicBool,
+    /// Whether the thread has ended because another cluster has taken this one's place.
+    is_replaced: AtomicBool,
 }
 
 /// A call that has been submitted, and is not done.
@@ -74,8 +78,13 @@ fn thread_number() -> usize {
 }
 
 impl Pool {
-    /// Blocks until `fewest` drivers have a view.
-    pub fn start(options: Options, fewest: usize, timeout: Duration) -> Result<Pool, ConnectError> {
+    /// Blocks until `fewest` drivers have a view. `gateway` is where the seeds came from.
+    pub fn start(
+        gateway: Option<String>,
+        options: Options,
+        fewest: usize,
+        timeout: Duration,
+    ) -> Result<Pool, ConnectError> {
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
         let most = fewest.max((cores / CORES_PER_DRIVER).min(MAX_DEFAULT_DRIVERS));
         let trust = options.security.peer_secret.as_ref().map_or(Trust::Client, |_| Trust::Peer);
@@ -93,13 +102,15 @@ impl Pool {
                 .map_err(std::io::Error::from)?,
             is_asleep: AtomicBool::new(false),
             is_closed: AtomicBool::new(false),
+            is_replaced: AtomicBool::new(false),
         });
         (0..fewest).try_for_each(|index| shared.make_driver(index, Some(timeout)))?;
         let shards = shared.driver(0).with_core(|core, _| core.view().map(|it| it.settings.shards));
+        let origin = Origin { gateway, options: shared.options.clone(), trust };
         let guard = StopOnExit(shared.clone());
         std::thread::Builder::new().name("tidemark-client".into()).spawn(move || {
             let guard = guard;
-            guard.0.watch();
+            guard.0.watch(Search::new(origin));
         })?;
         Ok(Pool { shards: shards.expect("it was waited for"), shared, process: Process::current() })
     }
@@ -110,14 +121,18 @@ impl Pool {
         if self.process.is_current() { Ok(()) } else { Err(Error::Forked) }
     }
 
+    #[inline]
+    pub fn check_cluster(&self) -> Result<(), Error> {
+        if self.shared.is_replaced.load(Acquire) { Err(Error::Replaced) } else { Ok(()) }
+    }
+
     pub fn driver(&self, index: usize) -> &Driver {
         self.shared.driver(index)
     }
 
     /// The driver whose view is the newest.
     pub fn newest_driver(&self) -> &Driver {
-        let revision = |it: &&Driver| it.with_core(|core, _| core.view().map(|view| view.revision));
-        self.shared.made().max_by_key(revision).expect("there is always one")
+        self.shared.newest_driver().expect("there is always one")
     }
 
     /// Submits a job when first polled, and keeps its ticket in `ticket` until it is done. If the
@@ -133,7 +148,7 @@ impl Pool {
         let (shared, mut guard) = (&*self.shared, LeaveOnDrop(self, None));
         poll_fn(|context| {
             if !self.process.is_current() {
-                return Poll::Ready(Outcome::Stopped);
+                return Poll::Ready(ticket.map_or(Outcome::NotSent, |_| Outcome::Stopped));
             }
             let in_use = shared.in_use.load(Acquire);
             if let Some((job, command)) = job.take() {
@@ -144,7 +159,7 @@ impl Pool {
                 if shared.is_asleep.load(SeqCst) && shared.is_asleep.swap(false, SeqCst) {
                     shared.wake();
                 }
-                return key.map_or(Poll::Ready(Outcome::Stopped), |_| Poll::Pending);
+                return key.map_or(Poll::Ready(Outcome::NotSent), |_| Poll::Pending);
             }
             let Ticket { driver, key } = ticket.expect("a call is under way");
             let (outcome, help) = shared.driver(driver).poll(
@@ -211,8 +226,14 @@ impl Shared {
         self.drivers.iter().map_while(OnceLock::get)
     }
 
-    fn cluster(&self) -> ClusterId {
-        self.driver(0).with_core(|core, _| core.view().expect("it began with one").cluster)
+    fn newest_driver(&self) -> Option<&Driver> {
+        let revision = |it: &&Driver| it.with_core(|core, _| core.view().map(|view| view.revision));
+        self.made().max_by_key(revision)
+    }
+
+    /// `None` until the first driver has been made.
+    fn lineage(&self) -> Option<Lineage> {
+        self.newest_driver()?.with_core(|core, _| core.view().map(Lineage::of))
     }
 
     fn make_driver(&self, index: usize, timeout: Option<Duration>) -> Result<(), ConnectError> {
@@ -221,10 +242,14 @@ impl Shared {
             None => Reactor::connecting_as(self.trust, &self.options)?,
         };
         // Sessions move between drivers, and keys are routed by the first one's number of shards.
-        if index > 0 {
-            reactor.core().bind_to(self.cluster());
+        if let Some(lineage) = self.lineage() {
+            reactor.core().bind_to(lineage);
         }
         timeout.map_or(Ok(()), |timeout| reactor.wait_for_view(timeout))?;
+        if index == 0 {
+            let lineage = Lineage::of(reactor.core().view().expect("the first is waited for"));
+            reactor.core().bind_to(lineage);
+        }
         let driver = Driver::new(reactor, self.spin)?;
         self.drivers[index].get_or_init(|| driver);
         Ok(())
@@ -236,11 +261,21 @@ impl Shared {
     }
 
     /// The thread's whole life.
-    fn watch(&self) {
+    fn watch(&self, mut search: Search) {
         let jobs_started = || self.made().map(Driver::jobs_started).sum::<u64>();
         let (mut resized_at, mut jobs_then, mut is_quiet) = (Instant::now(), 0, true);
         let (mut ready, clock) = (Vec::new(), Clock::new());
+        let is_cut_off = |it: &Driver| it.with_core(|core, now| core.silence(now) >= SEARCH_AFTER);
         while !self.is_closed.load(SeqCst) {
+            match search.poll(|| self.made().any(is_cut_off).then(|| self.lineage())?) {
+                Some(Finding::Moved(seeds)) => {
+                    self.made().for_each(|it| it.with_core(|core, _| core.reseed(seeds.clone())));
+                }
+                Some(Finding::Replaced) if self.made().all(is_cut_off) => {
+                    return self.is_replaced.store(true, Release);
+                }
+                _ => {}
+            }
             // Said before the drivers are looked at, so a new call is either seen or wakes it.
             self.is_asleep.store(is_quiet, SeqCst);
             let uses_couriers = self.in_use.load(Relaxed) >= MIN_SHARING_DRIVERS;

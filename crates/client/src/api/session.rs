@@ -5,7 +5,7 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_dpr::{AckError, ShardId, WorldLine};
+use tidemark_dpr::{AckError, ShardId, Time, WorldLine};
 use tidemark_store::command::CommandWriter;
 use tidemark_store::{Command, Reply, Route, encode_command, shard_of};
 use tidemark_wire::{Basis, Token};
@@ -40,8 +40,11 @@ pub struct Session {
     uncommitted: Uncommitted,
     /// The command under way, or one whose outcome nobody has seen.
     unresolved: Option<Ticket>,
-    /// The driver of its last call. That one knows of any rollback that the session was told of.
+    /// The driver of its last call.
     driver: usize,
+    /// The loss that it has been told of, and has not acknowledged. Its next call may go to a
+    /// driver that has not heard of that rollback yet.
+    loss: Option<Box<Rollback>>,
     timeout: Option<Duration>,
     next_timeout: Option<Duration>,
     ended: Option<Box<Error>>,
@@ -70,13 +73,15 @@ impl Session {
         state: tidemark_dpr::Session,
         timeout: Option<Duration>,
     ) -> Session {
-        let (uncommitted, unresolved, driver, next_timeout, ended, basis) = Default::default();
+        let (uncommitted, unresolved, driver, loss, next_timeout, ended, basis) =
+            Default::default();
         Session {
             pool,
             state,
             uncommitted,
             unresolved,
             driver,
+            loss,
             timeout,
             next_timeout,
             ended,
@@ -136,7 +141,7 @@ impl Session {
     #[inline]
     pub(super) async fn send(&mut self, command: impl Args) -> Result<Replies, Error> {
         let timeout = self.next_timeout.take().or(self.timeout);
-        self.check_usable()?;
+        self.check_current()?;
         let shard = self.prepare(&command)?;
         let job = Some((
             Job { shard: Some(shard), timeout, only_confirms: false },
@@ -156,7 +161,7 @@ impl Session {
     }
 
     /// The outcome of the command that timed out or whose future was dropped, or `None` if there is
-    /// none. It has no timeout, but its own future may be dropped.
+    /// none. It has no timeout, but its own future may be dropped. A session that is over fails.
     pub async fn resolve(&mut self) -> Option<Result<Reply, Error>> {
         Some(self.resolve_encoded().await?.and_then(|encoded| convert(&encoded)))
     }
@@ -164,10 +169,10 @@ impl Session {
     /// Like [`resolve`](Self::resolve), with the reply as [`command_encoded`](Self::command_encoded)
     /// gives it.
     pub async fn resolve_encoded(&mut self) -> Option<Result<Replies, Error>> {
-        self.unresolved?;
-        if let Err(forked) = self.pool.check_process() {
-            return Some(Err(forked));
+        if let Err(over) = self.check_alive() {
+            return Some(Err(over));
         }
+        self.unresolved?;
         loop {
             match self
                 .pool
@@ -193,12 +198,12 @@ impl Session {
     }
 
     async fn wait(&mut self, job: Job) -> Result<(), Error> {
-        self.check_usable()?;
+        self.check_current()?;
         let mut wait = Wait(&self.pool, None);
         let outcome =
             self.pool.call(&mut self.state, Some((job, &[])), &mut wait.1, &mut self.driver).await;
         drop(wait);
-        let Outcome::Done(result) = outcome else { return Err(Error::Stopped) };
+        let Outcome::Done(result) = outcome else { return Err(self.end_stopped()) };
         self.uncommitted.drop_through(self.state.committed());
         result.map(drop).map_err(|failure| self.explain(failure))
     }
@@ -207,6 +212,13 @@ impl Session {
     /// Repeating it does nothing, and never accepts a later loss.
     pub async fn acknowledge(&mut self, rollback: &Rollback) -> Result<(), Error> {
         self.check_usable()?;
+        if let Some(loss) = self.loss.take_if(|loss| loss.worldline == rollback.worldline) {
+            let id = self.state.id();
+            self.state = tidemark_dpr::Session::restore(id, loss.worldline, loss.kept, [], Time(0));
+            self.uncommitted = Uncommitted::default();
+            return Ok(());
+        }
+        // It is a repeat or a mistake, or else an earlier holder of the session was told.
         let (issued, state) = (self.issued(), &mut self.state);
         let outcome = self.pool.driver(self.driver).with_core(|core, _| {
             state.acknowledge(rollback.worldline, &core.view().expect("it is in use").frontier)
@@ -263,18 +275,30 @@ impl Session {
                 result.map_err(|failure| self.explain(failure))
             }
             Outcome::Overdue => Err(Error::TimedOut),
-            Outcome::Stopped => Err(self.end(Error::Stopped)),
+            Outcome::Stopped => match self.end_stopped() {
+                Error::Replaced => Err(Error::InDoubt),
+                _ => Err(Error::Stopped),
+            },
+            Outcome::NotSent => Err(self.end_stopped()),
         }
     }
 
     #[inline]
-    fn check_usable(&self) -> Result<(), Error> {
+    fn check_alive(&self) -> Result<(), Error> {
         self.pool.check_process()?;
-        match &self.ended {
-            Some(why) => Err(Error::clone(why)),
-            None if self.unresolved.is_some() => Err(Error::Unresolved),
-            None => Ok(()),
-        }
+        self.ended.as_ref().map_or(Ok(()), |why| Err(Error::clone(why)))
+    }
+
+    #[inline]
+    fn check_usable(&self) -> Result<(), Error> {
+        self.check_alive()?;
+        self.unresolved.map_or_else(|| self.pool.check_cluster(), |_| Err(Error::Unresolved))
+    }
+
+    #[inline]
+    fn check_current(&self) -> Result<(), Error> {
+        self.check_usable()?;
+        self.loss.as_ref().map_or(Ok(()), |loss| Err(Error::Rollback(Rollback::clone(loss))))
     }
 
     fn shard_for(&self, encoded: &[u8]) -> Result<ShardId, Error> {
@@ -291,16 +315,26 @@ impl Session {
         match failure {
             Failure::Lost(tidemark_dpr::Rollback { worldline, kept, issued }) => {
                 let lost = self.uncommitted.operations();
-                Error::Rollback(Rollback { worldline, kept, issued, lost })
+                let loss = self.loss.insert(Box::new(Rollback { worldline, kept, issued, lost }));
+                Error::Rollback(Rollback::clone(loss))
             }
             Failure::Expired => Error::Expired,
-            Failure::InDoubt => self.end(Error::InDoubt),
+            Failure::InDoubt => {
+                // A doubt is only ever said of the call's own command, so later calls fail otherwise.
+                self.end(Error::Ended);
+                Error::InDoubt
+            }
             Failure::OutOfMemory => Error::OutOfMemory,
             Failure::NotRun => Error::Unavailable,
             Failure::Stale | Failure::TooLong(_) | Failure::Invalid(_) => {
                 Error::Invalid(failure.to_string())
             }
         }
+    }
+
+    /// Ends the session because its client has stopped. Returns what later calls will fail with.
+    fn end_stopped(&mut self) -> Error {
+        self.end(self.pool.check_cluster().err().unwrap_or(Error::Ended))
     }
 
     fn end(&mut self, why: Error) -> Error {

@@ -24,7 +24,7 @@ use std::time::Duration;
 
 use siphasher::sip128::SipHasher24;
 use tidemark_dpr::cache::prefetch_bytes;
-use tidemark_dpr::{ClientId, ClusterId, Now, Session, SessionId, ShardId, Stamp, Time, WorldLine};
+use tidemark_dpr::{ClientId, Now, Session, SessionId, ShardId, Stamp, Time, WorldLine};
 use tidemark_wire::{
     Event, Frame, Frames, Link, Links, MAX_REQUEST_BYTES, Message, Point, Release, ReplyLimit,
     RestoreId, View,
@@ -35,6 +35,7 @@ use lane::{Lane, Route};
 use lists::{Chains, Groups};
 use meter::Meter;
 use peers::Peers;
+pub(crate) use subscription::Lineage;
 use subscription::{News, Subscription};
 use table::{Goal, Key, Kind, Pending, Place, Run, Table, Until};
 
@@ -100,10 +101,19 @@ impl<T> Core<T> {
 
     /// Makes it refuse the view of any other cluster. Otherwise it joins the first that it meets.
     /// Cores that pass sessions to each other must all belong to one cluster.
-    pub fn bind_to(&mut self, cluster: ClusterId) {
-        assert!(self.view().is_none(), "it has joined a cluster already");
-        self.peers.join(cluster);
-        self.subscription.cluster = Some(cluster);
+    pub(crate) fn bind_to(&mut self, lineage: Lineage) {
+        self.peers.join(lineage.cluster);
+        self.subscription.lineage = Some(lineage);
+    }
+
+    /// How long it is since any worker of its cluster gave it news.
+    pub(crate) fn silence(&self, now: Now) -> Duration {
+        self.subscription.heard_at.map_or(Duration::ZERO, |at| now.time - at)
+    }
+
+    /// Replaces the workers that it turns to first for its view.
+    pub(crate) fn reseed(&mut self, seeds: Vec<SocketAddr>) {
+        self.subscription.seeds = seeds;
     }
 
     /// Makes this the client of one restore. It must not have sent a request yet.
@@ -443,7 +453,7 @@ impl<T> Core<T> {
             };
             match *message {
                 Message::Feed(feed) => {
-                    let news = self.subscription.follow(feed)?;
+                    let news = self.subscription.follow(now, feed)?;
                     self.handle_news(now, news);
                 }
                 Message::Confirmed(number) => {

@@ -322,6 +322,19 @@ impl<T> Core<T> {
         self.parked.insert(until, key);
     }
 
+    /// Fails the waits for commit that nobody wants any more. It looks at every wait that there is.
+    pub(crate) fn end_waits(&mut self, now: Time, is_unwanted: impl Fn(&T) -> bool) {
+        let may_hold_waits = |until| matches!(until, Until::Decided | Until::Committed(..));
+        for key in self.parked.take_from(Until::Decided, may_hold_waits) {
+            match &self.table[key] {
+                Pending { goal: Goal::Commit, tag, .. } if is_unwanted(tag) => {
+                    self.complete(key, Err(Failure::NotRun));
+                }
+                _ => self.advance(now, key),
+            }
+        }
+    }
+
     /// Fails an entry whose deadline has passed. Returns the lane that may now have room.
     pub(super) fn expire(&mut self, now: Time, key: Key) -> Option<ShardId> {
         let Pending { goal, place, deadline, .. } = &mut self.table[key];

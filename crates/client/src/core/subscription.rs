@@ -8,7 +8,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use tidemark_dpr::{ClusterId, ShardId, Stamp, Time, Version, WorldLine};
-use tidemark_wire::{Feed, Link, Links, Message, Point, View};
+use tidemark_wire::{Eras, Feed, Link, Links, Message, Point, TokenKey, View};
 
 use super::peers::reconnect_delay;
 
@@ -25,6 +25,32 @@ pub struct News {
     pub has_fence: bool,
 }
 
+/// What tells one history from another. A copy of a cluster, or one that has been rewound, keeps its
+/// id, but has a new key for tokens. One that was started from a snapshot of its disks lacks some eras.
+#[derive(Clone)]
+pub struct Lineage {
+    pub(super) cluster: ClusterId,
+    token_key: TokenKey,
+    eras: Eras,
+    point: Point,
+}
+
+impl Lineage {
+    pub fn of(view: &View) -> Lineage {
+        let (token_key, eras) = (view.token_key.clone(), view.eras.clone());
+        Lineage { cluster: view.cluster, token_key, eras, point: view.point() }
+    }
+
+    /// Whether the view is an earlier or a later one of the same history.
+    pub fn has(&self, view: &View) -> bool {
+        self.names(view) && (view.eras.include(self.point) || self.eras.include(view.point()))
+    }
+
+    fn names(&self, view: &View) -> bool {
+        (view.cluster, &view.token_key) == (self.cluster, &self.token_key)
+    }
+}
+
 struct Source {
     link: Link,
     /// Steps and confirmations mean nothing without the whole view that they follow.
@@ -38,9 +64,11 @@ pub struct Subscription {
     pub stamp: Stamp,
     /// Of the view.
     pub point: Point,
-    /// The only cluster whose view it takes, once that is known.
-    pub cluster: Option<ClusterId>,
-    seeds: Vec<SocketAddr>,
+    /// If it has one, it takes no view of any other.
+    pub lineage: Option<Lineage>,
+    pub seeds: Vec<SocketAddr>,
+    /// When a worker of its cluster last spoke, or else when it first called one.
+    pub heard_at: Option<Time>,
     source: Option<Source>,
     /// When to give up the source, or if there is none, to find one.
     due: Time,
@@ -81,6 +109,7 @@ impl Subscription {
 
     /// Moves on to the next worker.
     pub fn switch(&mut self, now: Time, hello: &Message, links: &mut Links) {
+        self.heard_at.get_or_insert(now);
         let was_silent = self.source.take().map(|source| links.close(source.link)).is_some();
         let Some(address) = self.choose(was_silent) else { return };
         let link = links.connect(address);
@@ -153,6 +182,7 @@ impl Subscription {
         if !self.source.as_ref().is_some_and(|source| source.has_whole) || number > self.asked {
             return false;
         }
+        self.heard_at = Some(now);
         (self.due, self.failures, self.failed_rounds) = (now + MAX_SILENCE, 0, 0);
         self.tried.retain(|&address| Some(address) == self.latest);
         let is_new = number > self.confirmed;
@@ -161,11 +191,17 @@ impl Subscription {
     }
 
     /// Takes an item of the source's feed, or says why the source is not to be believed.
-    pub fn follow(&mut self, feed: Feed) -> Result<News, &'static str> {
+    pub fn follow(&mut self, now: Time, feed: Feed) -> Result<News, &'static str> {
         let source = self.source.as_mut().expect("the item came from it");
         let has_layout = match (&feed, &self.view) {
-            (Feed::Whole(whole), _)
-                if whole.cluster != *self.cluster.get_or_insert(whole.cluster) =>
+            (Feed::Whole(whole), None)
+                if self.lineage.as_ref().is_some_and(|it| !it.has(whole)) =>
+            {
+                return Err("it belongs to a different cluster than the one first met");
+            }
+            (Feed::Whole(whole), Some(view))
+                if whole.cluster != view.cluster
+                    || self.lineage.as_ref().is_some_and(|it| !it.names(whole)) =>
             {
                 return Err("it belongs to a different cluster than the one first met");
             }
@@ -182,7 +218,7 @@ impl Subscription {
             (Feed::Step(step), _) if source.has_whole => step.changes_layout(),
             (Feed::Step(_), _) => return Err("its feed did not begin with a whole view"),
         };
-        source.has_whole = true;
+        (source.has_whole, self.heard_at) = (true, Some(now));
         let before = self.view.as_ref().map(|view| (view.frontier.worldline, view.frontier.fenced));
         match (&mut self.view, feed) {
             (Some(view), feed) => view.follow(&feed),

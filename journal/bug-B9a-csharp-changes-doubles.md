@@ -1,0 +1,12 @@
+# B9a. C# changes some doubles
+
+**How it showed.** A score of 0.84551240822557006 came back as 0.84551240822556994.
+
+**Cause.** On Mono and .NET Framework, the format `R` does not always name the same double.
+
+**Fix.** A number is sent with 17 digits, or a float with 9, unless a correctly rounded division shows that its brief form is exact. So 0.1 is still
+stored as `0.1`.
+
+**Test.** `clients/csharp/tests/Misuse.cs`. The shared scenarios give a driver only bytes, so they cannot show it.
+
+**Cost.** None to speak of.

@@ -1,0 +1,14 @@
+# B9b. After `Thread.Abort` a command has run, and nothing is in doubt
+
+**How it showed.** A thread was aborted while its `INCR` waited. The command ran, `Resolve` said that nothing was in doubt, and the next command was
+let through.
+
+**Cause.** The abort is raised as the C call returns, when the C library has already ended the doubt.
+
+**Fix.** The call and the copying of its reply run in a `finally` block, which an abort waits for. The session keeps the outcome until it is returned,
+and until then everything but `Resolve` fails as unresolved. A queue starts and completes its calls in the same way. An abort in the caller's own
+code, after the call has returned, is beyond the library; `Issued` then tells whether the command ran.
+
+**Test.** `AnAbortedCommandIsInDoubtUntilItIsResolved` in `clients/csharp/tests/Misuse.cs`.
+
+**Cost.** A few small allocations for each call. An abort also waits for the continuations that one completion runs.
