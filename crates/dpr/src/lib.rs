@@ -25,9 +25,9 @@ pub use ids::{
     ClientId, ClusterId, Incarnation, NodeId, Position, ShardId, Tenure, Version, WorldLine,
 };
 pub use receipts::{
-    Attempt, Caller, Claim, CorruptReceipts, LARGE_REPLIES_BYTES, Losses, MAX_SLOTS,
-    MIN_TOMBSTONE_LIFE, Receipts, ReceiptsCursor, ReceiptsUndo, Stamp, Sweep, TombstoneLimits,
-    Verdict,
+    Attempt, Caller, Claim, CorruptReceipts, INLINE_REPLIES_BYTES, LARGE_REPLIES_BYTES, Losses,
+    MAX_SLOTS, MIN_TOMBSTONE_LIFE, Receipts, ReceiptsCursor, ReceiptsUndo, Stamp, Sweep,
+    TombstoneLimits, Verdict,
 };
 pub use session::{AckError, Edge, Rollback, Session, SessionId, Standing};
 pub use time::{Now, Time, WallTime};

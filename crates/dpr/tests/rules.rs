@@ -233,6 +233,18 @@ fn in_slot(slot: u16, serial: u64) -> Claim {
 }
 
 #[test]
+fn a_slot_drops_its_replies_when_that_request_or_a_later_one_is_over() {
+    let (mut receipts, write) = (Receipts::default(), in_slot(0, 5));
+    receipts.record(&write, Version(1), &[0; 1000]);
+    let full = receipts.memory_bytes();
+    receipts.release(write.caller, 4, Version(1));
+    assert_eq!(receipts.memory_bytes(), full);
+    receipts.release(write.caller, 9, Version(1));
+    assert!(receipts.memory_bytes() <= full - 1000);
+    assert_eq!(receipts.check(&write, Version(1)), Verdict::Stale);
+}
+
+#[test]
 fn a_slot_is_logged_once_a_version_with_its_last_reply() {
     let log_of = |serials: std::ops::RangeInclusive<u64>| {
         let (mut receipts, mut log) = (Receipts::default(), Vec::new());

@@ -22,6 +22,17 @@ pub struct Route {
     pub peer: PeerId,
 }
 
+/// Whether the shard may be keeping a slot's replies in memory of their own.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Kept {
+    Never,
+    /// It has had such replies since the slots were last tidied.
+    Fresh,
+    Idle,
+    /// The shard has been told to drop them, though that message may be lost.
+    Released,
+}
+
 #[derive(Default)]
 pub struct Lane {
     pub route: Option<Route>,
@@ -32,6 +43,8 @@ pub struct Lane {
     refusals: u32,
     serial: u64,
     slots: Vec<Option<Key>>,
+    /// By slot.
+    kept: Vec<Kept>,
     /// Reused newest first, so that few slots, and so few receipts, are ever in use.
     free: Vec<u16>,
     /// Requests that hold a slot and are to be sent again, by serial, which is to say oldest first.
@@ -139,6 +152,7 @@ impl Lane {
     pub fn take_ticket(&mut self, key: Key) -> Ticket {
         let slot = self.free.pop().unwrap_or_else(|| {
             self.slots.push(None);
+            self.kept.push(Kept::Never);
             self.slots.len() as u16 - 1
         });
         self.slots[usize::from(slot)] = Some(key);
@@ -159,6 +173,33 @@ impl Lane {
 
     pub fn slots(&self) -> std::ops::Range<u16> {
         0..self.slots.len() as u16
+    }
+
+    #[inline]
+    pub fn note_kept(&mut self, slot: u16) {
+        self.kept[usize::from(slot)] = Kept::Fresh;
+    }
+
+    /// What was sent to the shard may not have arrived. Returns whether a slot is to be released.
+    pub fn doubt_releases(&mut self) -> bool {
+        let used = self.kept.iter_mut().filter(|kept| **kept != Kept::Never);
+        used.map(|kept| *kept = Kept::Fresh).count() > 0
+    }
+
+    /// Releases each free slot that has had no such replies since the last call, giving it with a
+    /// serial that none of its requests so far exceeds. Returns whether any slot is left to release.
+    pub fn tidy(&mut self, mut release: impl FnMut(Route, Ticket)) -> bool {
+        for ((slot, kept), holder) in (0..).zip(&mut self.kept).zip(&self.slots) {
+            match (*kept, holder, self.route) {
+                (Kept::Fresh, ..) => *kept = Kept::Idle,
+                (Kept::Idle, None, Some(route)) => {
+                    *kept = Kept::Released;
+                    release(route, Ticket { slot, serial: self.serial });
+                }
+                _ => {}
+            }
+        }
+        self.kept.contains(&Kept::Idle)
     }
 
     /// The shard said `Busy`. Returns how long to pause, unless the lane is paused already.

@@ -61,6 +61,8 @@ pub struct Core<T> {
     parked: Groups<Until>,
     /// When the oldest deferred request of each shard is next sent again.
     turn_at: Option<Time>,
+    /// When shards are next told to drop the replies in idle slots.
+    tidy_at: Option<Time>,
     deadlines: Groups<Time>,
     /// A session stays in the table until it is polled, which spares it one move.
     completions: VecDeque<(Key, Result<Answer, Failure>)>,
@@ -89,6 +91,7 @@ impl<T> Core<T> {
             pauses: BTreeSet::new(),
             parked: Groups::new(),
             turn_at: None,
+            tidy_at: None,
             deadlines: Groups::new(),
             completions: VecDeque::new(),
             overdue: None,
@@ -340,7 +343,7 @@ impl<T> Core<T> {
         let deadline = self.deadlines.first().map(|(deadline, _)| deadline);
         let pause = self.pauses.first().map(|&(until, _)| until);
         let links = [self.subscription.next_deadline(), self.peers.next_deadline()];
-        [deadline, pause, self.turn_at].into_iter().chain(links).flatten().min()
+        [deadline, pause, self.turn_at, self.tidy_at].into_iter().chain(links).flatten().min()
     }
 
     pub fn tick(&mut self, now: Now) {
@@ -358,6 +361,9 @@ impl<T> Core<T> {
         freed.into_iter().for_each(|shard| self.pump(now, shard));
         if self.turn_at.take_if(|at| *at <= now).is_some() {
             self.give_turns(now);
+        }
+        if self.tidy_at.take_if(|at| *at <= now).is_some() {
+            self.tidy_slots(now);
         }
         if self.subscription.is_due(now) {
             self.subscription.switch(now, &self.peers.hello(), &mut self.links);
@@ -521,7 +527,7 @@ impl<T> Core<T> {
             let lane = &mut self.lanes[shard.index()];
             lane.reopen();
             if std::mem::replace(&mut lane.route, route) != route || is_new_worldline {
-                self.recall(shard);
+                self.recall(now, shard);
             }
             if is_new_worldline {
                 self.reconsider(now, shard);
@@ -538,7 +544,7 @@ impl<T> Core<T> {
         let until = now + self.peers.disconnect(peer, &mut self.links);
         for shard in ShardId::all(self.lanes.len()) {
             if self.lanes[shard.index()].route.is_some_and(|route| route.peer == peer) {
-                self.recall(shard);
+                self.recall(now, shard);
                 self.pause(shard, until);
             }
         }

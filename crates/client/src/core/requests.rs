@@ -7,10 +7,12 @@
 use std::time::Duration;
 
 use tidemark_dpr::probe::{planted, reached};
-use tidemark_dpr::{Attempt, Edge, LARGE_REPLIES_BYTES, ShardId, Standing, Time, Version};
+use tidemark_dpr::{
+    Attempt, Edge, INLINE_REPLIES_BYTES, LARGE_REPLIES_BYTES, ShardId, Standing, Time, Version,
+};
 use tidemark_wire::{Link, Message, Outcome, Reply, Request, TokenClaim};
 
-use super::table::{Goal, Held, Key, Kind, Pending, Place, Ticket, Until};
+use super::table::{Goal, Held, Key, Kind, Pending, Place, Run, Ticket, Until};
 use super::{Answer, Core, Failure, Mode, Replies, Returned};
 
 /// A refused request is not sent again this close to its deadline. It is known not to have run, and
@@ -18,6 +20,8 @@ use super::{Answer, Core, Failure, Mode, Replies, Returned};
 const LAST_CALL: Duration = Duration::from_millis(20);
 /// How often a shard is offered one of the requests that it has deferred.
 const TURN_EVERY: Duration = Duration::from_millis(10);
+/// A slot's replies are dropped once it has been idle for between one and two of these.
+const TIDY_EVERY: Duration = Duration::from_secs(1);
 
 impl<T> Core<T> {
     /// Takes an entry that is in no queue as far as it can go: out, into flight, or to wait.
@@ -204,8 +208,11 @@ impl<T> Core<T> {
                 let at = Edge { shard, version };
                 session.record(at, run.operations.into(), now);
                 self.meter.count(at, run.operations);
-                if body.len() >= LARGE_REPLIES_BYTES && run.kind == Kind::Native {
-                    self.links.send(link, &Message::Received { shard, slot, serial });
+                if body.len() > INLINE_REPLIES_BYTES && run.kind == Kind::Native {
+                    self.note_kept(now, shard, slot);
+                    if body.len() >= LARGE_REPLIES_BYTES {
+                        self.links.send(link, &Message::Received { shard, slot, serial });
+                    }
                 }
                 self.complete(key, Ok(Answer { at: Some(at), replies: Replies::from_slice(body) }));
             }
@@ -276,6 +283,27 @@ impl<T> Core<T> {
         }
     }
 
+    #[inline]
+    fn note_kept(&mut self, now: Time, shard: ShardId, slot: u16) {
+        self.lanes[shard.index()].note_kept(slot);
+        self.tidy_at.get_or_insert(now + TIDY_EVERY);
+    }
+
+    /// Slots are used again newest first, so those that one burst took may never be. A shard would
+    /// keep their replies for as long as this client writes to it.
+    #[cold]
+    pub(super) fn tidy_slots(&mut self, now: Time) {
+        for (shard, lane) in ShardId::all(self.lanes.len()).zip(&mut self.lanes) {
+            let has_more = lane.tidy(|route, Ticket { slot, serial }| {
+                let link = self.peers.link(now, route.peer, &mut self.links);
+                self.links.send(link, &Message::Received { shard, slot, serial });
+            });
+            if has_more {
+                self.tidy_at = Some(now + TIDY_EVERY);
+            }
+        }
+    }
+
     /// Sends what the lane now has room for.
     #[inline]
     pub(super) fn pump(&mut self, now: Time, shard: ShardId) {
@@ -285,7 +313,7 @@ impl<T> Core<T> {
     }
 
     /// Gives up on the replies to all that is in flight to a shard.
-    pub(super) fn recall(&mut self, shard: ShardId) {
+    pub(super) fn recall(&mut self, now: Time, shard: ShardId) {
         let lane = &mut self.lanes[shard.index()];
         for slot in lane.slots() {
             let Some(key) = lane.holder(slot) else { continue };
@@ -297,6 +325,9 @@ impl<T> Core<T> {
             }
         }
         lane.in_flight = 0;
+        if lane.doubt_releases() {
+            self.tidy_at.get_or_insert(now + TIDY_EVERY);
+        }
     }
 
     /// Looks again at all that waits in a lane, so that a session hears of its loss even while
@@ -376,6 +407,12 @@ impl<T> Core<T> {
             }
             _ => Failure::NotRun,
         };
+        // It may have run, and nobody will say how large its replies are.
+        if let Goal::Run(Run { shard, kind: Kind::Native, ticket: Some(ticket), .. }) = pending.goal
+            && failure == Failure::InDoubt
+        {
+            self.note_kept(now, shard, ticket.slot);
+        }
         self.complete(key, Err(failure));
         shard
     }

@@ -275,3 +275,35 @@ fn a_request_that_is_always_refused_keeps_out_no_other_however_often_commits_com
     }
     assert_eq!(Vec::from_iter(probes), [1, 2, 3, 4]);
 }
+
+#[test]
+fn a_shard_is_told_to_drop_the_replies_in_slots_that_a_burst_has_left_idle() {
+    let mut script = Script::new();
+    let released_within = |script: &mut Script, ms| -> Vec<(u16, u64)> {
+        script.messages.clear();
+        script.pass(ms);
+        let released = script.messages.iter().filter_map(|(_, message)| match *message {
+            Message::Received { shard: ShardId(1), slot, serial } => Some((slot, serial)),
+            _ => None,
+        });
+        released.collect()
+    };
+    (0..3).for_each(|_| script.start(1, Mode::Native, None));
+    script.start(1, Mode::Native, script.in_ms(5));
+    let burst = script.sent();
+    script.answer(burst[0], ran(1));
+    script.answer_with(burst[1], ran(1), &[0; 3900]);
+    script.pass(5);
+    script.answer_with(burst[3], ran(1), &[0; 3900]);
+    script.answer_with(burst[2], ran(1), &[0; 3900]);
+    // Slot 0 kept next to nothing, slot 2 is now in use again, and slot 3 was answered too late.
+    script.start(1, Mode::Native, None);
+    let again = script.one_sent();
+    assert_eq!(released_within(&mut script, 2100), [(1, 5), (3, 5)]);
+    script.answer(again, ran(1));
+    assert_eq!(released_within(&mut script, 2100), [(2, 5)]);
+    assert_eq!(released_within(&mut script, 2100), []);
+
+    script.cut_link(again.link);
+    assert_eq!(released_within(&mut script, 2100), [(1, 5), (2, 5), (3, 5)]);
+}

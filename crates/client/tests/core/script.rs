@@ -171,9 +171,13 @@ impl Script {
     }
 
     pub fn answer(&mut self, sent: Sent, outcome: Outcome) {
+        self.answer_with(sent, outcome, b"reply");
+    }
+
+    pub fn answer_with(&mut self, sent: Sent, outcome: Outcome, replies: &[u8]) {
         let mut frame = Vec::new();
         sent.request.reply(&mut frame, |body| {
-            body.extend_from_slice(b"reply");
+            body.extend_from_slice(replies);
             outcome
         });
         self.core.handle_event(self.now, Event::Received(sent.link, frame.into()));

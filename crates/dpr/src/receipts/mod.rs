@@ -31,7 +31,7 @@ use postcard::fixint;
 use serde::{Deserialize, Serialize};
 
 pub use self::losses::Losses;
-pub use self::replies::LARGE_REPLIES_BYTES;
+pub use self::replies::{INLINE_REPLIES_BYTES, LARGE_REPLIES_BYTES};
 use self::sessions::{Changes, Receipt, Sessions};
 pub use self::slots::MAX_SLOTS;
 use self::slots::{Filled, Slot, Slots};

@@ -5,12 +5,14 @@ use smallvec::SmallVec;
 
 /// A native client says when it has received this much, so that its slot need not keep it.
 pub const LARGE_REPLIES_BYTES: usize = 4 << 10;
+/// This much takes no memory outside its receipt. A slot keeps more only while it is in use.
+pub const INLINE_REPLIES_BYTES: usize = 16;
 /// About what the allocator adds to each block.
 const BLOCK_OVERHEAD_BYTES: usize = 16;
 
 /// Every request has a reply, so empty ones are those that have been dropped since they arrived.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-pub(super) struct Replies(SmallVec<[u8; 16]>);
+pub(super) struct Replies(SmallVec<[u8; INLINE_REPLIES_BYTES]>);
 
 impl Replies {
     #[inline]

@@ -167,10 +167,11 @@ impl Slots {
         self.fill(id, index, slot, Slot::new(claim.number, open, replies));
     }
 
-    /// Drops the replies to a request that is over. The slot still refuses a late attempt at it.
+    /// Drops the replies to a slot's requests up to `serial`, which are over. The slot still refuses
+    /// a late attempt at them.
     pub fn release(&mut self, id: ClientId, slot: u16, serial: u64, open: Version) {
-        let is_held = |held: &Slot| held.serial == serial && held.replies.heap_bytes() > 0;
-        if self.get(id, slot).is_some_and(is_held) {
+        let is_held = |held: &Slot| held.serial <= serial && held.replies.heap_bytes() > 0;
+        if let Some(&Slot { serial, .. }) = self.get(id, slot).filter(|held| is_held(held)) {
             let index = self.clients.get_index_of(&id).expect("it has a slot");
             self.fill(id, index, slot, Slot { serial, version: open, replies: Replies::default() });
         }
