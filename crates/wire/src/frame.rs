@@ -117,7 +117,7 @@ pub enum Outcome {
     /// A worker queues nothing. The client waits a little, or for a newer view, and asks again.
     Busy,
     /// Not now, though the shard serves others: this request is long, and long ones have had their
-    /// share of the worker's time.
+    /// share of the worker's time. Or it would write, and the shard's disks would not take that.
     Deferred,
     /// It says nothing of any other attempt.
     OutOfMemory,

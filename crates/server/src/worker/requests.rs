@@ -302,17 +302,21 @@ impl Worker {
                 || planted("accept another world-line"))
             && out.len() < MAX_UNSENT_BYTES;
         let (max_age, max_bytes) = (view.settings.max_loss, tuning.max_uncommitted_bytes);
+        let mut refusal = Outcome::Busy;
         let shard = self.shards.get_mut(request.shard).and_then(|shard| {
-            let is_admitted = is_welcome
-                && shard.is_serving()
-                && !shard.is_paused
-                && shard.can_log(run, request.commands.len())
-                && shard.admits(now.time, request.versions_waited, max_age, max_bytes);
+            let is_open = is_welcome && shard.is_serving() && !shard.is_paused;
+            if is_open && !shard.can_log(run, request.commands.len()) {
+                // `Busy` would make the client hold back its reads and deletions too.
+                refusal = Outcome::Deferred;
+                return None;
+            }
+            let is_admitted =
+                is_open && shard.admits(now.time, request.versions_waited, max_age, max_bytes);
             is_admitted.then_some(shard)
         });
         let unsent_bytes = out.len();
         request.reply(out, |out| {
-            let Some(shard) = shard else { return Outcome::Busy };
+            let Some(shard) = shard else { return refusal };
             if request.after.is_some_and(|after| {
                 after.shard.index() >= view.settings.shards
                     || after.version.0 > self.highest.0 + MAX_JUMP
@@ -333,7 +337,7 @@ impl Worker {
             let mut outcome = shard.execute(now, *client, request, run, &mut self.budget, out);
             if aside.is_some_and(|earlier| !shard.end_unlogged(*earlier)) {
                 out.truncate(start);
-                outcome = Outcome::Busy;
+                outcome = Outcome::Deferred;
             }
             // Only now, since the open version's changes may have been set aside.
             if request.asks_last_change && !run.is_write && matches!(outcome, Outcome::Ran(_)) {

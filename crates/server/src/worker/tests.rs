@@ -340,6 +340,15 @@ fn a_run_with_a_key_of_another_shard_is_refused_whole() {
 }
 
 #[test]
+fn a_shard_that_can_only_read_defers_writes_so_that_they_hold_up_no_read() {
+    let mut rig = Rig::serving(usize::MAX);
+    rig.worker.shards.get_mut(SHARD).unwrap().is_writable = false;
+    let frames = [rig.request(1, "incr coins"), rig.request(2, "get coins")];
+    let outcomes = rig.turn(Time(0), &frames);
+    assert!(matches!(outcomes[..], [(Outcome::Deferred, _), (Outcome::Ran(_), _)]), "{outcomes:?}");
+}
+
+#[test]
 fn a_password_cannot_send_what_only_peers_may() {
     let backup = BackupAsk::Begin(SHARD, WorldLine(1), Tenure(1));
     let messages = [
