@@ -392,6 +392,19 @@ class Scenarios(unittest.TestCase):
         resumed("acknowledge")
         self.assertEqual((resumed.execute("INCR", "{a}"), resumed("issued")), (2, 2))
 
+    def test_a_loss_that_has_not_been_told_cannot_be_acknowledged(self):
+        ann = self.start(*RARE_COMMITS)
+        roll_back = self.ready_a_rollback(ann)
+        ann.execute("INCR", "{a}")
+        token = ann("token")
+        roll_back()
+        with self.fails("rollback"):
+            self.resume_elsewhere(token)("wait")  # So the cluster knows by now.
+        resumed = self.resume_elsewhere(token)
+        resumed("acknowledge")
+        with self.fails("rollback", kept=1, lost=[[2, None]]):
+            resumed.execute("GET", "{a}")
+
     def test_a_rollback_settles_a_command_in_doubt(self):
         ann = self.start(*RARE_COMMITS)
         roll_back = self.ready_a_rollback(ann)

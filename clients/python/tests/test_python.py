@@ -5,6 +5,7 @@ import itertools
 import pickle
 import runpy
 import signal
+import subprocess
 import sys
 import threading
 import time
@@ -225,6 +226,14 @@ class Python(unittest.TestCase):
         for error in errors:
             copy = pickle.loads(pickle.dumps(error))
             self.assertEqual((repr(copy), vars(copy)), (repr(error), vars(error)))
+
+    def test_the_first_connection_takes_no_import_lock_for_a_forked_child_to_inherit(self):
+        program = (
+            "import sys, tidemark; known = set(sys.modules);"
+            "tidemark.Client(sys.argv[1]).session().ping(); print(sorted(set(sys.modules) - known))"
+        )
+        imported = subprocess.check_output([sys.executable, "-c", program, self.cluster.urls[0]])
+        self.assertEqual(imported, b"[]\n")
 
     def test_no_keys_have_no_values(self):
         session = self.connect().session()

@@ -1,10 +1,15 @@
 """What the blocking and asyncio connections share: settings, requests, and how a request fails."""
 
+import email.parser  # noqa: F401
+import encodings.idna  # noqa: F401
 from typing import Any, NamedTuple
 
 from redis import ConnectionPool, Redis, exceptions
 
 from ._errors import Command
+
+# The first connection would import the two modules above, to read redis-py's version and to encode a
+# host's name. A child that another thread forked meanwhile would wait for ever for their locks.
 
 # A gateway's limits on one request.
 MAX_REQUEST_BYTES = 64 << 20

@@ -127,8 +127,10 @@ class SessionState:
 
     def resume(self, token: str | bytes) -> Steps[None]:
         self.progress = Progress(token.decode() if isinstance(token, bytes) else token)
-        with suppress(RollbackError):  # The first call will raise it again.
+        with suppress(RollbackError):
             yield from self._refresh(self._patience_s)
+        # The first call will hear of it again. Until that has raised it, it cannot be acknowledged.
+        self.progress = self.progress._replace(rolled_back_to=None)
 
     def execute(self, command: Command, options: Options | None) -> Steps[Outcome]:
         self._check_usable()

@@ -154,9 +154,10 @@ impl Driver {
                 None => return Ok(json!({"error": "nothing"})),
             },
             (["wait", _], _, Some(session)) => example::wait(session).await.map(|()| true)?.into(),
-            (["acknowledge", _], _, Some(session)) => {
-                session.acknowledge(self.rollback.as_ref().unwrap()).await?.into()
-            }
+            (["acknowledge", _], _, Some(session)) => match &self.rollback {
+                Some(rollback) => session.acknowledge(rollback).await?.into(),
+                None => Value::Null,
+            },
             (["token", _], _, Some(session)) => session.token().await?.into(),
             (["issued", _], _, Some(session)) => session.issued().into(),
             (["trade", _, payer, payee, amount], _, Some(session)) => {

@@ -105,8 +105,9 @@ export class Session {
   static async open(gateways: Gateways, patienceMs: number, token?: string): Promise<Session> {
     const session = new Session(gateways, patienceMs);
     session.#token = token ?? String(await session.#ask(["NEW"]));
-    // The first call will throw a rollback again.
     if (token !== undefined) await session.#refresh().catch(ignoring(RollbackError));
+    // The first call will hear of it again. Until that has thrown it, it cannot be acknowledged.
+    session.#rolledBackTo = undefined;
     return session;
   }
 

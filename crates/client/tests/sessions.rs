@@ -328,6 +328,28 @@ fn a_future_may_move_on_from_a_task_that_only_its_waker_keeps_alive() {
 }
 
 #[test]
+fn a_task_that_runs_as_it_is_woken_may_use_the_client() {
+    struct Inline(Client, std::sync::mpsc::Sender<()>);
+    impl Wake for Inline {
+        fn wake(self: Arc<Self>) {
+            block_on(self.0.session().token()).unwrap();
+            let _ = self.1.send(());
+        }
+    }
+    let cluster = Cluster::start(&Security::default());
+    let client = Client::connect_to_workers(vec![cluster.address], Config::default());
+    let client = block_on(client).unwrap();
+    let (mut session, (woke, wakes)) = (client.session(), std::sync::mpsc::channel());
+    let task = Waker::from(Arc::new(Inline(client, woke)));
+    let mut call = pin!(session.incrby("gold", 1));
+    assert!(call.as_mut().poll(&mut Context::from_waker(&task)).is_pending());
+    // It is woken once to lead, and once for its result.
+    for _ in 0..2 {
+        assert_eq!(wakes.recv_timeout(Duration::from_secs(20)), Ok(()), "it has deadlocked");
+    }
+}
+
+#[test]
 fn sessions_that_move_between_threads_and_are_cancelled_at_random_get_their_own_answers() {
     let cluster = Cluster::start(&Security::default());
     let config = Config { threads: 4.try_into().unwrap(), ..Config::default() };

@@ -95,6 +95,7 @@ struct Io {
     reactor: Reactor<Tag>,
     /// Swapped for the full one, so that tasks need not wait while that is read.
     inbox: Inbox,
+    /// Woken only once the lock is released, since a waker may run its task at once.
     woken: Vec<Waker>,
     commands_running: usize,
     /// When it last had a job to start or a result to give.
@@ -207,7 +208,9 @@ impl Driver {
                     now = io.reactor.now();
                     self.turn(&mut io, now, Some(key), uses_couriers);
                 }
-                io.commands_running > 0 && now.time - io.active_at < self.spin
+                let is_active = io.commands_running > 0 && now.time - io.active_at < self.spin;
+                unlock_and_wake(io);
+                is_active
             }
             Err(error) => matches!(error, TryLockError::WouldBlock),
         };
@@ -254,7 +257,9 @@ impl Driver {
         let mut io = lock(&self.io);
         lock(&self.calls).leader = None;
         self.turn(&mut io, now, None, uses_couriers);
-        Some(io.reactor.prepare_to_wait().unwrap_or(Duration::MAX))
+        let timeout = io.reactor.prepare_to_wait().unwrap_or(Duration::MAX);
+        unlock_and_wake(io);
+        Some(timeout)
     }
 
     pub fn jobs_started(&self) -> u64 {
@@ -271,6 +276,11 @@ impl Driver {
     /// Ends every call, and refuses new ones.
     pub fn stop(&self) {
         let mut woken = Vec::new();
+        self.stop_calls(&mut woken);
+        woken.into_iter().for_each(Waker::wake);
+    }
+
+    fn stop_calls(&self, woken: &mut Vec<Waker>) {
         let mut calls = lock(&self.calls);
         calls.is_stopped = true;
         for (_, slot) in &mut calls.slots {
@@ -278,8 +288,6 @@ impl Driver {
                 woken.extend(slot.fill(Slot::Stopped));
             }
         }
-        drop(calls);
-        woken.into_iter().for_each(Waker::wake);
     }
 
     /// Starts the jobs that have come, and hands out results. The `leader` looks for its own.
@@ -304,7 +312,7 @@ impl Driver {
         }
         if let Err(error) = reactor.turn(Some(Duration::ZERO)) {
             tracing::error!("the Tidemark client has stopped: {error}");
-            return self.stop();
+            return self.stop_calls(woken);
         }
         let core = reactor.core();
         if !core.has_completions() && !core.has_overdue() {
@@ -333,7 +341,6 @@ impl Driver {
         }
         drop(calls);
         drop(own_waker);
-        woken.drain(..).for_each(Waker::wake);
     }
 
     /// A session may begin and drop any number of waits while nothing commits.
@@ -343,6 +350,13 @@ impl Driver {
         calls.abandoned = 0;
         core.end_waits(now.time, |tag| matches!(calls.slots[tag.key.0], Slot::Abandoned));
     }
+}
+
+#[inline]
+fn unlock_and_wake(mut io: MutexGuard<Io>) {
+    let woken = std::mem::take(&mut io.woken);
+    drop(io);
+    woken.into_iter().for_each(Waker::wake);
 }
 
 /// If `key` leads, it no longer does, and another waiting call is woken to take its place.
