@@ -12,11 +12,12 @@ it is confirmed first, since it may only be behind a failover. A client or gatew
 `rewind` reads the directory's own list of processes, unless the store is in etcd and so is the original's.
 
 **What would not do.** An id for each cold start only: a coordinator cannot tell one from a restart beside a paused worker. The stamp as the measure of
-progress: it is one shard's version, and another shard can commit without it. Progress is the world-line plus the sum of the cut.
+progress: it is one shard's version, and another shard can commit without it. Progress is the world-line plus the sum of the cut. The first gateway waited for its confirmation
+under a deadline that moved with each try, which the simulator found as a stuck connection (seed 6713). The deadline is now fixed when it asks.
 
 **Tests.** `an_old_copy_in_the_originals_place_takes_only_the_tokens_that_it_has_the_past_of` and `a_copy_is_rewound_while_its_original_runs` (`wrong_disks.rs`);
 `a_token_from_an_unknown_era_is_refused_only_by_a_confirmed_view` and `a_gateway_that_lags_does_not_make_a_token_forget_how_far_it_has_seen` (the gateway's);
-`the_view_of_a_cluster_that_has_gone_back_to_a_snapshot_is_never_taken` (the client's).
+`the_view_of_a_cluster_that_has_gone_back_to_a_snapshot_is_never_taken` and `a_token_from_an_unknown_era_is_resumed_only_if_a_confirmed_view_has_that_era` (the client's).
 
 **Cost.** Tokens have format 3, and are 7 to 14 characters longer. Formats 1 and 2 are still read, and count as the start of the first era. The store has an optional entry, `eras`,
 of about 10 bytes an era. A token that is idle through 1,024 changes of leader is refused.

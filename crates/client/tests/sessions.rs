@@ -42,6 +42,8 @@ struct Worker {
     subscribers: Vec<Link>,
     /// It becomes this cluster's worker as soon as it has fed one subscriber.
     next_cluster: Option<ClusterId>,
+    /// One that begins only when a client asks whether its view is up to date.
+    unannounced_era: Option<EraId>,
 }
 
 impl Worker {
@@ -62,6 +64,13 @@ impl Worker {
             Frame::Message(message) => match *message {
                 Message::Hello { client, .. } => self.clients.push((link, client)),
                 Message::Subscribe => self.subscribers.push(link),
+                Message::Confirm(number) => {
+                    let Some(era) = self.unannounced_era else { return };
+                    self.view.eras.begin(era, &self.view.frontier);
+                    self.view.revision.0 += 1;
+                    links.send(link, &Message::Feed(Feed::Whole(self.view.clone().into())));
+                    links.send(link, &Message::Confirmed(number));
+                }
                 _ => {}
             },
             Frame::Reply(_) => {}
@@ -97,6 +106,7 @@ impl Cluster {
             feeds_only_first: false,
             subscribers: Vec::new(),
             next_cluster: None,
+            unannounced_era: None,
         };
         let worker = Arc::new(Mutex::new(worker));
         let shared = Arc::downgrade(&worker);
@@ -562,5 +572,21 @@ fn the_children_of_a_fork_share_no_id_and_no_nonce() {
     let client_id = || format!("{:?}", new_session().id());
     for draw in [&client_id as &dyn Fn() -> String, &session_id, &greeting] {
         assert_ne!(in_a_child(draw), in_a_child(draw));
+    }
+}
+
+#[test]
+fn a_token_from_an_unknown_era_is_resumed_only_if_a_confirmed_view_has_that_era() {
+    let original = Cluster::start(&Security::default());
+    {
+        let view = &mut original.worker.lock().unwrap().view;
+        view.eras.begin(EraId(1), &view.frontier);
+    }
+    let client = Client::connect_to_workers(vec![original.address], Config::default());
+    let token = block_on(block_on(client).unwrap().session().token()).unwrap();
+    for (era, refusal) in [(1, None), (2, Some(BadToken::OtherHistory.into()))] {
+        let (cluster, client) = Cluster::with_client();
+        cluster.worker.lock().unwrap().unannounced_era = Some(EraId(era));
+        assert_eq!(block_on(client.resume(&token)).err(), refusal);
     }
 }
