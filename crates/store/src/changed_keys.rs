@@ -3,21 +3,31 @@
 //! The undo already names them. So writes keep no other record, and the first read that asks
 //! indexes as much of the undo as is new. A shard that is never asked pays nothing.
 
+use std::hash::{BuildHasher, RandomState};
+
 use hashbrown::HashTable;
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::command::{Command, Keys};
 use crate::effect::{Effect, Reader};
 use crate::keyspace::Displaced;
 
-#[derive(Default)]
 pub(crate) struct ChangedKeys {
+    /// Random, or a client could choose names that collide. No answer depends on it.
+    seed: u64,
     /// Two names with one hash only make a read wait when it need not.
     hashes: HashTable<u64>,
     has_all: bool,
     /// How much of the undo has been indexed.
     inverse_bytes: usize,
     moved: usize,
+}
+
+impl Default for ChangedKeys {
+    fn default() -> Self {
+        let (seed, hashes) = (RandomState::new().hash_one(()), HashTable::new());
+        ChangedKeys { seed, hashes, has_all: false, inverse_bytes: 0, moved: 0 }
+    }
 }
 
 impl ChangedKeys {
@@ -39,14 +49,14 @@ impl ChangedKeys {
     }
 
     fn insert(&mut self, key: &[u8]) {
-        let hash = xxh3_64(key);
+        let hash = xxh3_64_with_seed(key, self.seed);
         self.hashes.entry(hash, |&other| other == hash, |&other| other).or_insert(hash);
     }
 
     /// Whether the command may have seen one of them.
     pub fn has_any_of(&self, command: Command) -> bool {
         let has = |key| {
-            let hash = xxh3_64(key);
+            let hash = xxh3_64_with_seed(key, self.seed);
             self.has_all || self.hashes.find(hash, |&other| other == hash).is_some()
         };
         let mut args = command.args();
@@ -59,5 +69,20 @@ impl ChangedKeys {
             Keys::Shard => self.has_all || !self.hashes.is_empty(),
             Keys::Nested => command.nested().any(|inner| self.has_any_of(inner)),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn nobody_can_foresee_which_names_collide() {
+        let hash_of_a_name = || {
+            let mut keys = ChangedKeys::default();
+            keys.insert(b"player:1");
+            keys.hashes.into_iter().next()
+        };
+        assert_ne!(hash_of_a_name(), hash_of_a_name());
     }
 }

@@ -105,6 +105,12 @@ impl<'s> Db<'s> {
         Ok(())
     }
 
+    /// [`charge`](Self::charge), for a sorted set to call before it orders tied members.
+    #[inline(always)]
+    pub fn payer(&self) -> impl Fn(usize) -> bool {
+        |work| self.charge(work).is_ok()
+    }
+
     /// Counts work that is done, and is no reason to refuse the request unless more follows.
     #[inline(always)]
     pub fn count(&self, work: usize) {
@@ -280,7 +286,10 @@ impl<'s> Db<'s> {
             }
             _ => 0,
         };
+        // What an undo or a replay has left there is not this request's.
+        self.keyspace.unpaid_work = 0;
         let bytes = self.changes.make(self.keyspace, at, effect);
+        let extra = extra + self.keyspace.unpaid_work;
         self.count(cost::EFFECT + extra + cost::reading(2 * at.key.name.len()) + bytes);
         self.charge(0)
     }

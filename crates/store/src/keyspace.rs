@@ -8,7 +8,7 @@
 use crate::changes::Forgotten;
 use crate::data::{
     Collection, Deadline, Entries, Entry, EntryMut, FieldTable, Key, Kind, Leads, Packed, Place,
-    Region, Scalar, Score, Table, Timers, Value,
+    Region, Scalar, Score, Table, Timers, Value, Zset,
 };
 use crate::effect::Effect;
 
@@ -52,11 +52,18 @@ pub struct Keyspace {
     entries: Entries,
     timers: Timers,
     leads: Leads,
+    /// What sorted sets have spent on changes, beyond the usual price.
+    pub unpaid_work: usize,
 }
 
 impl Keyspace {
     pub fn new(seed: u64) -> Self {
-        Keyspace { entries: Entries::new(seed), timers: Timers::default(), leads: Leads::default() }
+        Keyspace {
+            entries: Entries::new(seed),
+            timers: Timers::default(),
+            leads: Leads::default(),
+            unpaid_work: 0,
+        }
     }
 
     #[inline]
@@ -207,7 +214,10 @@ impl Keyspace {
     #[inline(always)]
     fn score(&mut self, at: Located, member: &[u8], score: Option<Score>, past: &mut impl Past) {
         let Some(place) = self.open(at, Kind::Zset, score.is_some(), past) else { return };
-        let old = self.entries.edit_zset(place, |zset| zset.assign(member, score, &self.leads));
+        let assign =
+            |zset: &mut Zset| (zset.assign(member, score, &self.leads), zset.take_unpaid_work());
+        let (old, work) = self.entries.edit_zset(place, assign);
+        self.unpaid_work += work;
         past.record(at.key.name, Effect::Score(member, old));
     }
 

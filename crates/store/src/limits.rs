@@ -24,6 +24,10 @@ pub(crate) mod cost {
     pub const VISIT: usize = 40;
     /// Passing an empty slot of a table.
     pub const SLOT: usize = 3;
+    /// Passing a segment of a table that has no items, on the way to one that has.
+    pub const EMPTY_SEGMENT: usize = 12;
+    /// Trying one slot of a table at random.
+    pub const TRY: usize = 50;
     /// Drawing an element at random.
     pub const PICK: usize = 200;
     /// An element's share of a sort.
@@ -55,6 +59,11 @@ pub(crate) mod cost {
     #[inline(always)]
     pub fn search(fields: Fields) -> usize {
         5 * fields.searched()
+    }
+
+    /// Sorting `count` members that have one score and begin alike, and have this many bytes in all.
+    pub const fn breaking_ties(count: usize, bytes: usize) -> usize {
+        count.ilog2() as usize * (10 * count + bytes / 8)
     }
 
     /// Hashing, comparing or moving bytes, which takes no new memory.

@@ -27,8 +27,9 @@ For all of them:
 - Numbers are decimal and shorter than 5 KiB, and an argument is read whole.
   Redis also happens to accept hexadecimal
   floats, a space before a bound on scores, and an option that goes on after a zero byte.
-- The order of a hash's fields or a set's members can change in a rollback or a restart, and a
-  cursor of `SCAN` or its relatives is not good across a restart or a move of its shard.
+- The order of a hash's fields or a set's members can change in a rollback or a restart. A cursor
+  of `SCAN` or its relatives stays good across both, and across a move of its shard. It means
+  nothing to a cluster that was restored, copied or rewound.
 
 Not supported: blocking commands, scripts and functions, `WATCH` (use `SET … IFEQ` or `DEBIT`),
 streams, pub/sub, bitmaps, HyperLogLog, geo commands, `SORT`, `LCS`, `OBJECT`, `DUMP` and

@@ -97,7 +97,7 @@ pub(crate) fn describe(entry: &Entry, mut emit: impl FnMut(Effect)) {
     emit(Effect::Open(collection.kind()));
     match collection {
         // Nothing moves meanwhile, and a copy is built fastest in order.
-        Collection::Zset(zset) => zset.visit(0..zset.len(), false, |item| {
+        Collection::Zset(zset) => zset.visit(0..zset.len(), false, &|_| true, |item| {
             emit(Effect::Score(item.member.as_bytes(), Some(item.score)));
         }),
         _ => {

@@ -27,14 +27,21 @@ pub struct Store {
 }
 
 impl Store {
-    /// The seed decides hashing and random commands. Redo and snapshots do not depend on it, so
-    /// draw it afresh in each process, and keep it from clients.
+    /// The seed decides hashing, and at first random commands too. Redo and snapshots do not depend
+    /// on it, but cursors do. So give a shard the same one wherever it is loaded, and keep it from
+    /// clients, who could otherwise choose names that collide.
     pub fn new(seed: u64) -> Self {
         Store::holding(Keyspace::new(seed))
     }
 
     pub(crate) fn holding(keyspace: Keyspace) -> Self {
         Store { dice: Dice::new(keyspace.table().seed()), keyspace, garbage: Garbage::default() }
+    }
+
+    /// Gives random commands a seed of their own. They would otherwise repeat their draws after
+    /// every load, and tell clients something of the seed for hashing.
+    pub fn seed_draws(&mut self, seed: u64) {
+        self.dice = Dice::new(seed);
     }
 
     /// Runs a command with no limits, and appends exactly one reply. One that fails changes nothing.
@@ -225,9 +232,11 @@ fn digest(entry: &Entry) -> u64 {
             list.range(span.clone())
                 .for_each(|(at, text)| add(&(at - span.start).to_le_bytes(), text));
         }
-        Value::Boxed(Collection::Zset(zset)) => zset.visit(0..zset.len(), false, |item| {
-            add(item.member.as_bytes(), &item.score.get().to_le_bytes());
-        }),
+        Value::Boxed(Collection::Zset(zset)) => {
+            zset.visit(0..zset.len(), false, &|_| true, |item| {
+                add(item.member.as_bytes(), &item.score.get().to_le_bytes());
+            })
+        }
     }
     let rest = [cells, entry.kind() as u64, entry.deadline().unwrap_or(0) as u64];
     xxh3_64_with_seed(rest.map(u64::to_le_bytes).as_flattened(), xxh3_64_with_seed(entry.key(), 0))

@@ -45,8 +45,7 @@ pub const FAMILY: Family = Family {
             .differs(EACH_SHARD),
         read("scan", -2, scan)
             .keys(Keys::Shard)
-            .doc("cursor [MATCH pattern] [COUNT n] [TYPE type]", "Lists keys a few at a time.")
-            .differs("A walk may miss keys if its shard restarts or moves meanwhile."),
+            .doc("cursor [MATCH pattern] [COUNT n] [TYPE type]", "Lists keys a few at a time."),
         read("randomkey", 1, randomkey).keys(Keys::Shard).doc("", "Returns some key."),
         write("flushall", -1, flush)
             .keys(Keys::Shard)
@@ -138,13 +137,17 @@ fn keys(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     let (pattern, table, mut names) = (args.bytes(), db.table(), Vec::new());
     db.charge(table.len().max(1) * cost::step(table.spread()))?;
     let mut result = Ok(());
-    table.scan(0, |entry| {
-        result = scan::matches(db, pattern, entry.key()).and_then(|is_match| {
-            names.extend(is_match.then(|| db.copy(entry.key())).transpose()?);
-            Ok(())
-        });
-        result.is_ok()
-    });
+    table.scan(
+        0,
+        || (),
+        |entry| {
+            result = scan::matches(db, pattern, entry.key()).and_then(|is_match| {
+                names.extend(is_match.then(|| db.copy(entry.key())).transpose()?);
+                Ok(())
+            });
+            result.is_ok()
+        },
+    );
     result?;
     keep_live(db, &mut names)?;
     Ok(out.bulks(Item::Array, &names))
@@ -162,14 +165,16 @@ fn scan(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     let cursor = scan::cursor(args.bytes())?;
     let mut scan = Scan::parse(args, true)?;
     let (mut names, spread) = (Vec::new(), db.table().spread());
-    // The last step may find nothing.
-    db.charge(cost::step(spread))?;
-    let next = db.table().scan(cursor, |entry| {
-        if scan.wants(db, spread, entry.key()) && scan.wants_kind(entry.kind()) {
-            names.extend(db.copy(entry.key()));
-        }
-        scan.goes_on(db)
-    });
+    let next = db.table().scan(
+        cursor,
+        || db.count(cost::EMPTY_SEGMENT),
+        |entry| {
+            if scan.wants(db, spread, entry.key()) && scan.wants_kind(entry.kind()) {
+                names.extend(db.copy(entry.key()));
+            }
+            scan.goes_on(db)
+        },
+    );
     keep_live(db, &mut names)?;
     scan::begin_reply(out, next);
     Ok(out.bulks(Item::Array, &names))
@@ -178,8 +183,8 @@ fn scan(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
 fn randomkey(db: &mut Db, _: Args, out: &mut Out) -> Outcome {
     // Each turn that finds an expired key deletes it, so this ends.
     loop {
-        db.charge(pick::sample_work(db.table().spread()))?;
-        let Some(entry) = db.table().sample(|| db.dice.roll()) else { return Ok(out.nil()) };
+        db.charge(pick::SAMPLE_WORK)?;
+        let Some(entry) = db.table().sample(|| pick::roll(db)) else { return Ok(out.nil()) };
         let name = db.copy(entry.key())?;
         if is_live(db, &name) {
             return Ok(out.bulk(&name));

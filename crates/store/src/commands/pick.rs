@@ -12,6 +12,8 @@ use crate::limits::{Refusal, cost};
 /// A negative count asks for a reply of any size from one element, so it has a bound.
 const MAX_REPEATED_PICKS: i64 = 1 << 20;
 pub const BOUNDED: &str = "A negative count is limited to 1,048,576 picks.";
+/// The work of sampling a table, besides its [tries](roll).
+pub const SAMPLE_WORK: usize = cost::PICK + cost::LOOKUP;
 
 /// `count [WORD]`, and whether the word was there. A negative count allows repeats.
 pub fn count_and_flag(mut args: Args, flag: Option<&[u8]>) -> Result<(i64, bool), Fail> {
@@ -60,7 +62,8 @@ pub fn fields<'a>(
     count: i64,
 ) -> Result<Vec<(&'a [u8], Scalar<'a>)>, Refusal> {
     let (picks, step) = (picks(fields.len(), count), cost::step(fields.spread()));
-    if picks >= fields.len() / 4 || fields.searched() > 0 {
+    let is_sparse = picks * fields.tries_per_sample() * cost::TRY >= fields.len() * step;
+    if picks >= fields.len() / 4 || is_sparse || fields.searched() > 0 {
         db.charge(fields.len() * step)?;
         let mut all = Vec::with_capacity(fields.len());
         fields.for_each(|field| all.push(field));
@@ -70,14 +73,16 @@ pub fn fields<'a>(
     // A field is known by its name's address, since names may be long.
     let (mut seen, mut picked) = (HashSet::new(), Vec::new());
     while picked.len() < picks {
-        db.charge(sample_work(fields.spread()))?;
-        let field = fields.sample(|| db.dice.roll()).expect("it has more fields than picks");
+        db.charge(SAMPLE_WORK)?;
+        let field = fields.sample(|| roll(db)).expect("it has more fields than picks");
         picked.extend((count < 0 || seen.insert(field.0.as_ptr())).then_some(field));
     }
     Ok(picked)
 }
 
-/// The work of sampling a table, which takes more tries the emptier it is.
-pub fn sample_work(spread: usize) -> usize {
-    cost::PICK + cost::LOOKUP * spread.min(64) + 2 * cost::SLOT * spread
+/// A random number for sampling a table, which pays for one try. The emptier the table is, the more
+/// it takes.
+pub fn roll(db: &Db) -> u64 {
+    db.count(cost::TRY);
+    db.dice.roll()
 }

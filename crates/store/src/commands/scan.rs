@@ -64,13 +64,17 @@ pub fn fields(db: &mut Db, mut args: Args, out: &mut Out, kind: Kind) -> Outcome
     let (mut found, mut next) = (Vec::new(), None);
     if fields.len() > 0 {
         let mut scan = Scan::parse(args, false)?;
-        next = fields.scan(cursor, |(name, value)| {
-            if scan.wants(db, fields.spread(), name) {
-                found.push(Scalar::Bytes(name));
-                found.extend((kind == Kind::Hash).then_some(value));
-            }
-            scan.goes_on(db)
-        });
+        next = fields.scan(
+            cursor,
+            || db.count(cost::EMPTY_SEGMENT),
+            |(name, value)| {
+                if scan.wants(db, fields.spread(), name) {
+                    found.push(Scalar::Bytes(name));
+                    found.extend((kind == Kind::Hash).then_some(value));
+                }
+                scan.goes_on(db)
+            },
+        );
     }
     begin_reply(out, next);
     let done = out.item(Item::Array(found.len()));

@@ -206,16 +206,20 @@ fn combine<'d>(db: &'d Db, keys: &[Key], op: Op, most: usize) -> Result<Vec<&'d 
         sets.sort_by_key(|set| set.len());
     }
     let (mut members, step) = (Vec::new(), cost::step(sets[0].spread()));
-    sets[0].scan(0, |(member, _)| {
-        let agrees = |set: &Fields| {
-            db.charge(lookup_work(cost::search(*set), member)).is_ok()
-                && set.get(member).is_some() == (op == Op::Inter)
-        };
-        if members.len() < most && db.charge(step).is_ok() && sets[1..].iter().all(agrees) {
-            members.push(member);
-        }
-        members.len() < most && !db.is_refused()
-    });
+    sets[0].scan(
+        0,
+        || db.count(cost::EMPTY_SEGMENT),
+        |(member, _)| {
+            let agrees = |set: &Fields| {
+                db.charge(lookup_work(cost::search(*set), member)).is_ok()
+                    && set.get(member).is_some() == (op == Op::Inter)
+            };
+            if members.len() < most && db.charge(step).is_ok() && sets[1..].iter().all(agrees) {
+                members.push(member);
+            }
+            members.len() < most && !db.is_refused()
+        },
+    );
     Ok(members)
 }
 

@@ -81,7 +81,7 @@ impl<'d> Source<'d> {
         match self {
             Source::Sorted(zset) => {
                 db.charge(zset.len() * cost::VISIT)?;
-                zset.try_visit(0..zset.len(), |item| {
+                zset.try_visit(0..zset.len(), &db.payer(), |item| {
                     visit(item.member.as_bytes(), item.score.get())
                 })
             }

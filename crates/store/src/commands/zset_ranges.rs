@@ -174,7 +174,7 @@ fn range(db: &mut Db, mut args: Args, out: &mut Out, fixed: Option<(By, bool)>) 
     let ranks = query.ranks(db, zset);
     db.charge(ranks.len() * (cost::VISIT << u8::from(query.with_scores)))?;
     let done = out.members(ranks.len(), query.with_scores);
-    zset.visit(ranks, query.down, |item| out.member(item, query.with_scores));
+    zset.visit(ranks, query.down, &db.payer(), |item| out.member(item, query.with_scores));
     Ok(done)
 }
 

@@ -71,7 +71,7 @@ pub const WRITE_WORK: usize = cost::WRITE + cost::REORDER;
 pub fn copy(db: &Db, zset: &Zset, ranks: Range<usize>) -> Result<Vec<Scored>, Refusal> {
     db.expect_work(ranks.len() * (cost::VISIT + WRITE_WORK))?;
     let mut items = Vec::with_capacity(ranks.len());
-    zset.try_visit(ranks, |item| {
+    zset.try_visit(ranks, &db.payer(), |item| {
         db.charge(cost::VISIT + item.member.as_bytes().len()).map(|()| items.push(item.clone()))
     })?;
     Ok(items)
@@ -276,9 +276,14 @@ fn zrandmember(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     if let Some(zset) = db.zset(key)? {
         let ranks = pick::positions(db, zset.len(), count)?;
         db.charge(ranks.len() * cost::descent(zset.len()))?;
-        for rank in ranks {
-            zset.visit(rank..rank + 1, false, |item| items.push(item));
+        // They are fetched in order of rank, so that each leaf is sorted once.
+        let mut picks: Vec<_> = ranks.into_iter().zip(0..).collect();
+        picks.sort_unstable();
+        let mut found = vec![None; picks.len()];
+        for (rank, pick) in picks {
+            zset.visit(rank..rank + 1, false, &db.payer(), |item| found[pick] = Some(item));
         }
+        items.extend(found.into_iter().flatten());
     }
     if !counted {
         return Ok(out.string(items.first().map(|item| Scalar::Bytes(item.member.as_bytes()))));
@@ -297,13 +302,19 @@ fn zscan(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
             (scan.wants(db, zset.spread(), item.member.as_bytes()), scan.goes_on(db))
         };
         if zset.len() <= SCANNED_WHOLE {
-            zset.visit(0..zset.len(), false, |item| items.extend(offer(item).0.then_some(item)));
-        } else {
-            next = zset.scan(cursor, |item| {
-                let (is_wanted, goes_on) = offer(item);
-                items.extend(is_wanted.then_some(item));
-                goes_on
+            zset.visit(0..zset.len(), false, &db.payer(), |item| {
+                items.extend(offer(item).0.then_some(item))
             });
+        } else {
+            next = zset.scan(
+                cursor,
+                || db.count(cost::EMPTY_SEGMENT),
+                |item| {
+                    let (is_wanted, goes_on) = offer(item);
+                    items.extend(is_wanted.then_some(item));
+                    goes_on
+                },
+            );
         }
     }
     db.charge(items.len() * PRINT_WORK)?;

@@ -43,6 +43,22 @@ impl<T, const CHUNK: usize> Arena<T, CHUNK> {
         self.capacity += more;
     }
 
+    /// Gives back the chunks that this empties, and half of the first once a quarter is left.
+    pub fn truncate(&mut self, len: usize) {
+        self.len = self.len.min(len);
+        self.chunks.truncate(self.len.div_ceil(CHUNK).max(1));
+        let before_last = (self.chunks.len() - 1) * CHUNK;
+        self.chunks[before_last / CHUNK].truncate(self.len - before_last);
+        self.capacity = self.capacity.min(before_last + CHUNK);
+        if self.len <= self.capacity / 4 {
+            self.capacity = (2 * self.len).next_power_of_two().min(self.capacity);
+            self.chunks[0].shrink_to(self.capacity);
+        }
+        if self.chunks.len() <= self.chunks.capacity() / 4 {
+            self.chunks.shrink_to(2 * self.chunks.len());
+        }
+    }
+
     #[inline(always)]
     pub fn get(&self, index: u32) -> Option<&T> {
         self.chunks.get(index as usize / CHUNK)?.get(index as usize % CHUNK)

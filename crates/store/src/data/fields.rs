@@ -84,6 +84,14 @@ impl<'a> Fields<'a> {
         }
     }
 
+    /// See [`Table::tries_per_sample`].
+    pub fn tries_per_sample(self) -> usize {
+        match self {
+            Fields::Small(_) => 1,
+            Fields::Large(fields) => fields.table.tries_per_sample(),
+        }
+    }
+
     /// How many fields a look-up passes, other than by their hashes.
     #[inline]
     pub fn searched(self) -> usize {
@@ -105,10 +113,14 @@ impl<'a> Fields<'a> {
 
     #[inline(always)]
     pub fn for_each(self, mut visit: impl FnMut(Field<'a>)) {
-        self.scan(0, |field| {
-            visit(field);
-            true
-        });
+        self.scan(
+            0,
+            || (),
+            |field| {
+                visit(field);
+                true
+            },
+        );
     }
 
     /// Visits every field, unless `visit` fails.
@@ -118,24 +130,35 @@ impl<'a> Fields<'a> {
         mut visit: impl FnMut(Field<'a>) -> Result<(), E>,
     ) -> Result<(), E> {
         let mut result = Ok(());
-        self.scan(0, |field| {
-            if result.is_ok() {
-                result = visit(field);
-            }
-            result.is_ok()
-        });
+        self.scan(
+            0,
+            || (),
+            |field| {
+                if result.is_ok() {
+                    result = visit(field);
+                }
+                result.is_ok()
+            },
+        );
         result
     }
 
     /// See [`Table::scan`]. A small value is visited whole.
     #[inline(always)]
-    pub fn scan(self, cursor: u64, mut visit: impl FnMut(Field<'a>) -> bool) -> Option<u64> {
+    pub fn scan(
+        self,
+        cursor: u64,
+        pass_empty: impl Fn(),
+        mut visit: impl FnMut(Field<'a>) -> bool,
+    ) -> Option<u64> {
         match self {
             Fields::Small(packed) => {
                 packed.iter().for_each(|field| _ = visit(field));
                 None
             }
-            Fields::Large(fields) => fields.table.scan(cursor, |entry| visit(field(entry))),
+            Fields::Large(fields) => {
+                fields.table.scan(cursor, pass_empty, |entry| visit(field(entry)))
+            }
         }
     }
 

@@ -3,7 +3,7 @@
 //! A hash's top bits choose a segment through a directory. Its low 16 bits are a *tag*, which is
 //! kept in the slot and chooses a home within the segment. A segment is probed linearly, never
 //! wraps, and stays sorted by tag. So a miss stops early, a segment grows or shrinks in one pass
-//! without following a pointer, and (top bits, tag) is a cursor that survives every resize.
+//! without following a pointer, and (segment, tag) is a cursor that survives every resize.
 //! Segments split but never merge; an empty one costs some tens of bytes.
 
 mod walk;
@@ -68,6 +68,8 @@ pub struct Table<T> {
     directory: Vec<u32>,
     segments: Vec<Segment<T>>,
     depth: u8,
+    /// No segment has more slots than this.
+    widest: u32,
     seed: u64,
     len: usize,
     slots: usize,
@@ -87,7 +89,7 @@ struct Segment<T> {
 impl<T: Slot> Table<T> {
     pub fn new(seed: u64, region: &Region) -> Self {
         let segments = vec![Segment { slots: no_slots(region), homes: 0, len: 0, depth: 0 }];
-        Table { directory: vec![0], segments, depth: 0, seed, len: 0, slots: 0 }
+        Table { directory: vec![0], segments, depth: 0, widest: 0, seed, len: 0, slots: 0 }
     }
 
     pub fn region(&self) -> &Region {
@@ -215,7 +217,9 @@ impl<T: Slot> Table<T> {
         self.slots -= segment.slots.len();
         let items = segment.slots.iter_mut().filter_map(Option::take);
         *segment = Segment::of(items, len, segment.depth, region);
-        self.slots += segment.slots.len();
+        let width = segment.slots.len();
+        self.slots += width;
+        self.widest = if self.segments.len() == 1 { 0 } else { self.widest }.max(width as u32);
     }
 
     /// Divides the segment that holds `hash` by the next bit of its items' hashes.
@@ -243,6 +247,7 @@ impl<T: Slot> Table<T> {
             Segment::of(items.into_iter(), len, depth, region.clone())
         });
         self.slots = self.slots - old.len() + low.slots.len() + high.slots.len();
+        self.widest = self.widest.max(low.slots.len().max(high.slots.len()) as u32);
         let high_start = ((hash >> (64 - depth)) as usize | 1) << (self.depth - depth);
         self.directory[high_start..][..1 << (self.depth - depth)].fill(self.segments.len() as u32);
         self.segments[index] = low;
@@ -258,14 +263,27 @@ impl<T: Slot> Table<T> {
     }
 
     /// Visits items from `cursor`, first 0, until soon after `visit` returns false. Returns the
-    /// next cursor, which fits 48 bits and is not 0, or `None` at the end. An item that is there
-    /// for a whole walk is visited at least once, whatever changes between the calls.
-    pub fn scan<'a>(&'a self, cursor: u64, mut visit: impl FnMut(&'a T) -> bool) -> Option<u64> {
-        let (mut top, mut from) = (cursor >> 16, cursor as u16);
+    /// next cursor, which is not 0, or `None` at the end. An item that is there for a whole walk is
+    /// visited at least once, whatever changes between the calls, even if the walk goes on in
+    /// another table with the same seed. `pass_empty` is called for each segment that has no items.
+    pub fn scan<'a>(
+        &'a self,
+        cursor: u64,
+        pass_empty: impl Fn(),
+        mut visit: impl FnMut(&'a T) -> bool,
+    ) -> Option<u64> {
+        let Cursor { mut top, depth, mut from } = Cursor::decode(cursor);
         let mut wanted = true;
         while top < 1 << 32 {
             let segment = &self.segments[self.segment_of(top << 32)];
-            let slots = &segment.slots[segment.home(from)..];
+            if segment.depth < depth {
+                // It is wider than the cursor's, and in the rest of it no tag has been passed.
+                from = 0;
+            }
+            if segment.len == 0 {
+                pass_empty();
+            }
+            let slots = if segment.len == 0 { &[] } else { &segment.slots[segment.home(from)..] };
             slots.iter().take(LOOK_AHEAD).flatten().for_each(T::prefetch);
             let mut last_tag = None;
             for (slot, item) in slots.iter().enumerate() {
@@ -274,7 +292,8 @@ impl<T: Slot> Table<T> {
                 }
                 let Some(item) = item.as_ref().filter(|item| item.tag() >= from) else { continue };
                 if !wanted && last_tag != Some(item.tag()) {
-                    return Some(top << 16 | last_tag.map_or(0, |tag| u64::from(tag) + 1));
+                    let from = last_tag.map_or(0, |tag| tag + 1);
+                    return Some(Cursor { top, depth: segment.depth, from }.encode());
                 }
                 wanted &= visit(item);
                 last_tag = Some(item.tag());
@@ -284,29 +303,66 @@ impl<T: Slot> Table<T> {
         None
     }
 
-    /// An item drawn nearly uniformly.
+    /// An item drawn uniformly. The time that it takes is in proportion to its calls of `random`.
     pub fn sample(&self, mut random: impl FnMut() -> u64) -> Option<&T> {
-        const TRIES: usize = 64;
-        let mut draw = || {
-            let hash = random();
-            let slots = &self.segments[self.segment_of(hash)].slots;
-            slots.get(hash as u32 as usize % slots.len().max(1))?.as_ref()
+        if self.len == 0 {
+            return None;
+        }
+        // Every segment counts as being as wide as the widest, so that every slot is as likely.
+        let try_slot = |_| {
+            let roll = random();
+            let below =
+                |bound: usize, bits: u64| ((u64::from(bits as u32) * bound as u64) >> 32) as usize;
+            let segment = &self.segments[below(self.segments.len(), roll >> 32)];
+            segment.slots.get(below(self.widest as usize, roll))?.as_ref()
         };
-        if let Some(item) = (0..TRIES).find_map(|_| draw()) {
+        if let Some(item) = (0..self.most_tries()).find_map(try_slot) {
             return Some(item);
         }
-        // Nearly every segment is empty, so take the next item after a random point.
-        let mut found = None;
-        for cursor in [random() >> 16, 0] {
-            self.scan(cursor, |item| {
-                found.get_or_insert(item);
-                false
-            });
-            if found.is_some() {
-                break;
+        let mut rank = random() as usize % self.len;
+        for segment in &self.segments {
+            match rank.checked_sub(segment.len as usize) {
+                Some(rest) => rank = rest,
+                None => return segment.slots.iter().flatten().nth(rank),
             }
         }
-        found
+        unreachable!("the segments' counts add up to the table's")
+    }
+
+    /// About how many random numbers a [sample](Self::sample) takes.
+    pub fn tries_per_sample(&self) -> usize {
+        (self.segments.len() * self.widest as usize / self.len.max(1)).min(self.most_tries())
+    }
+
+    /// So many tries take about as long as counting through the segments.
+    fn most_tries(&self) -> usize {
+        16 + self.segments.len() / 8
+    }
+}
+
+/// Where a scan goes on: at the tag `from`, in the segment for the first `depth` bits of `top`.
+struct Cursor {
+    top: u64,
+    depth: u8,
+    from: u16,
+}
+
+impl Cursor {
+    /// A one, those bits, and the tag. So a small table has small cursors.
+    fn encode(self) -> u64 {
+        (1 << 32 | self.top) >> (32 - self.depth) << 16 | u64::from(self.from)
+    }
+
+    /// A number that no scan has given means the start, as 0 does.
+    fn decode(cursor: u64) -> Cursor {
+        let path = cursor >> 16;
+        match path.checked_ilog2() {
+            Some(depth @ ..=32) => {
+                let top = (path << (32 - depth)) % (1 << 32);
+                Cursor { top, depth: depth as u8, from: cursor as u16 }
+            }
+            _ => Cursor { top: 0, depth: 0, from: 0 },
+        }
     }
 }
 

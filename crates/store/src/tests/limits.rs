@@ -1,7 +1,9 @@
 //! What a request may take. Every refusal here is also checked to leave no trace.
 
+use tidemark_dpr::WallTime;
+
 use super::{Shard, bulk, encode, load, words};
-use crate::{Limits, MAX_WORK, Refusal, Reply};
+use crate::{Command, Execution, Limits, MAX_WORK, Refusal, Reply};
 
 const WORKER: Limits = Limits { work: MAX_WORK, ..Limits::NONE };
 
@@ -185,4 +187,53 @@ fn a_step_of_expiry_ends_early_among_long_names() {
     assert!(shard.expire(100) && shard.store.len() > 15);
     while shard.expire(100) {}
     assert!(load(1, &[shard.changes.redo()]).is_empty());
+}
+
+/// Takes no digest first, which would sort the leaves that the command should.
+fn execute_cold(shard: &mut Shard, encoded: &[u8], limits: Limits) -> Execution {
+    let (command, _) = Command::parse(encoded).unwrap();
+    shard.store.execute_within([command], WallTime(1), &mut shard.changes, &mut Vec::new(), limits)
+}
+
+#[test]
+fn whatever_orders_long_members_with_tied_scores_pays_for_comparing_them() {
+    let work_with = |is_tied: bool, lines: &[String]| {
+        let mut shard = Shard::new(0);
+        shard.say("zadd z 99 short");
+        for n in 0..40 {
+            let (score, member) = (if is_tied { 0 } else { n }, "m".repeat(50_000));
+            shard.say(&format!("zadd z {score} {member}{}", n * 7 % 40));
+        }
+        let command = transaction(lines.iter().cloned());
+        execute_cold(&mut shard, &command, Limits::NONE).work
+    };
+    let shorts = (0..8).map(|n| format!("zadd z -{} s{n}", n + 1));
+    for lines in [
+        vec!["zrange z -1 -1".into()],
+        vec!["zrandmember z".into()],
+        vec!["zscan z 0 match x".into()],
+        vec!["zpopmax z".into()],
+        vec!["zintercard 1 z".into()],
+        shorts.collect(),
+    ] {
+        let (tied, apart) = (work_with(true, &lines), work_with(false, &lines));
+        assert!(tied > apart + 10_000, "{}: {tied} and {apart}", lines[0]);
+    }
+}
+
+#[test]
+fn a_read_that_is_refused_among_tied_scores_leaves_their_order_right() {
+    let mut shard = Shard::new(0);
+    let member = |n: usize| format!("{}{n}", "m".repeat(50_000));
+    [3, 1, 2, 0].into_iter().for_each(|n| _ = shard.say(&format!("zadd z 0 {}", member(n))));
+    let (first, limits) = (words("zrange z 0 0"), Limits { work: 10_000, ..Limits::NONE });
+    assert_eq!(execute_cold(&mut shard, &first, limits).refusal, Some(Refusal::Work));
+    assert_eq!(shard.execute(&first), Reply::Array(vec![bulk(member(0))]));
+}
+
+#[test]
+fn many_draws_among_tied_scores_sort_each_leaf_once() {
+    let mut shard = filled(200, "player:");
+    let work = shard.execute_within(&words("zrandmember z -5000"), Limits::NONE).0.work;
+    assert!(work < 5000 * 420, "{work}");
 }

@@ -7,6 +7,7 @@ mod generate;
 mod limits;
 mod model;
 mod recovery;
+mod shrinking;
 mod snapshots;
 mod stories;
 

@@ -3,16 +3,22 @@
 //! within a leaf is worked out by whoever asks for it, from a few adjacent cache lines.
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::mem::replace;
 use std::num::NonZero;
 
-use super::Link;
+use super::{Link, Moved};
 use crate::data::arena::Arena;
 use crate::data::{Region, Scored, prefetch};
+use crate::limits::cost;
 
 pub const LEAF_ITEMS: usize = if cfg!(test) { 8 } else { 32 };
 const PLACES: u32 = LEAF_ITEMS as u32;
 const CHUNK_LEAVES: usize = if cfg!(test) { 4 } else { 32 };
+
+/// Is asked for the work of ordering tied members, which may be long, before that is done. If it
+/// refuses, they are left in no order.
+pub type Pay<'a> = &'a dyn Fn(usize) -> bool;
 
 /// Where an item is: a leaf, and a place in it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -76,16 +82,19 @@ impl Head {
     }
 }
 
-/// A freed leaf is used again, and its memory goes back only with the whole tree.
+/// A freed leaf is used again. Memory goes back only from the end, so the tree moves its last leaves
+/// into free ones when it has too many of those.
 pub struct Leaves {
     pub heads: Arena<Head, { 32 * CHUNK_LEAVES }>,
     /// While there is only one leaf, it has no more places than it has needed.
     items: Arena<Scored, { LEAF_ITEMS * CHUNK_LEAVES }>,
-    free: Vec<u32>,
+    free: BTreeSet<u32>,
     /// The two leaves that were sorted last and have not changed since, newest first, and their
     /// orders. The top of a leaderboard is read far more often than it changes.
     known: Cell<[u32; 2]>,
     orders: Box<[Cell<Order>; 2]>,
+    /// What changes have spent on the members that they did not name.
+    pub unpaid_work: usize,
 }
 
 /// A leaf's places in the order of their items, and then anything.
@@ -98,7 +107,14 @@ impl Leaves {
         let mut heads = Arena::new(region);
         heads.push(Head { link: Link::ROOT, used: 0 });
         let (known, orders) = (Cell::new([NO_LEAF; 2]), Default::default());
-        Leaves { heads, items: Arena::new(region), free: Vec::new(), known, orders }
+        Leaves {
+            heads,
+            items: Arena::new(region),
+            free: BTreeSet::new(),
+            known,
+            orders,
+            unpaid_work: 0,
+        }
     }
 
     pub fn region(&self) -> &Region {
@@ -106,7 +122,7 @@ impl Leaves {
     }
 
     pub fn add(&mut self) -> u32 {
-        self.free.pop().unwrap_or_else(|| {
+        self.free.pop_first().unwrap_or_else(|| {
             self.heads.push(Head { link: Link::ROOT, used: 0 });
             let places = self.heads.len() * LEAF_ITEMS;
             assert!(places < u32::MAX as usize, "a sorted set has under four billion places");
@@ -116,7 +132,28 @@ impl Leaves {
     }
 
     pub fn release(&mut self, leaf: u32) {
-        self.free.push(leaf);
+        self.free.insert(leaf);
+    }
+
+    /// A few are kept, so that a set whose size is steady seldom moves one.
+    #[inline(always)]
+    pub fn has_too_many_free(&self) -> bool {
+        self.free.len() > self.heads.len() / 32
+    }
+
+    /// Gives back the memory of the last leaf. If it was in use, a free one takes its link and its
+    /// items, and is returned.
+    pub fn drop_last(&mut self, moved: &mut Moved) -> Option<u32> {
+        let last = self.heads.len() as u32 - 1;
+        let successor = (!self.free.remove(&last)).then(|| {
+            let leaf = self.free.pop_first().expect("some leaf is free");
+            self.heads[leaf].link = self.heads[last].link;
+            moved.extend(self.handles(last).map(|from| self.transfer(from, leaf)));
+            leaf
+        });
+        self.heads.truncate(last as usize);
+        self.items.truncate(last as usize * LEAF_ITEMS);
+        successor
     }
 
     #[inline]
@@ -197,20 +234,41 @@ impl Leaves {
 
     /// The handle of the item at each rank of a leaf.
     #[inline]
-    pub fn sorted(&self, leaf: u32) -> impl Fn(usize) -> Handle + use<> {
+    pub fn sorted(&self, leaf: u32, pay: Pay) -> impl Fn(usize) -> Handle + use<> {
         let order = match self.known.get() {
             [newest, _] if newest == leaf => self.orders[0].get(),
             [_, older] if older == leaf => self.orders[1].get(),
             [newest, _] => {
-                self.known.set([leaf, newest]);
-                self.orders[1].set(self.orders[0].replace(self.sort(leaf)));
-                self.orders[0].get()
+                let (order, is_exact) = self.sort(leaf, pay);
+                if is_exact {
+                    self.known.set([leaf, newest]);
+                    self.orders[1].set(self.orders[0].replace(order));
+                }
+                order
             }
         };
         move |rank| Handle::new(leaf, order[rank].into())
     }
 
-    fn sort(&self, leaf: u32) -> Order {
+    /// The same, for a change that cannot stop half way, and so is paid for afterwards.
+    pub fn sorted_for_change(&mut self, leaf: u32) -> impl Fn(usize) -> Handle + use<> {
+        let unpaid = Cell::new(self.unpaid_work);
+        let at = self.sorted(leaf, &|work| {
+            unpaid.update(|sum| sum + work);
+            true
+        });
+        self.unpaid_work = unpaid.get();
+        at
+    }
+
+    /// A copy of an item, to be a branch's floor.
+    pub fn copy_for_change(&mut self, handle: Handle) -> Scored {
+        self.unpaid_work += self.item(handle).member.heap_bytes();
+        self.item(handle).clone()
+    }
+
+    /// Also returns whether all ties were paid for, and so broken.
+    fn sort(&self, leaf: u32, pay: Pay) -> (Order, bool) {
         // A digest leaves its lowest byte free, and numbers sort much faster than items.
         let (mut keys, mut len) = ([0; LEAF_ITEMS], 0);
         for (place, item) in self.items_of(leaf) {
@@ -219,11 +277,18 @@ impl Leaves {
         }
         let name = |key: u128| self.item(Handle::new(leaf, (key as u8).into())).member.as_bytes();
         keys[..len].sort_unstable();
+        let mut is_exact = true;
         if !keys[..len].is_sorted_by(|a, b| a >> 8 != b >> 8) {
             let ties = keys[..len].chunk_by_mut(|a, b| a >> 8 == b >> 8);
-            ties.for_each(|tied| tied.sort_unstable_by_key(|&key| name(key)));
+            for tied in ties.filter(|tied| tied.len() > 1) {
+                let bytes = tied.iter().map(|&key| name(key).len()).sum();
+                is_exact = is_exact && pay(cost::breaking_ties(tied.len(), bytes));
+                if is_exact {
+                    tied.sort_unstable_by_key(|&key| name(key));
+                }
+            }
         }
-        keys.map(|key| key as u8)
+        (keys.map(|key| key as u8), is_exact)
     }
 }
 

@@ -9,11 +9,12 @@ mod leaves;
 mod reshape;
 mod scout;
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use self::inner::{BRANCHES, Columns, Inner, Link};
-pub use self::leaves::Handle;
 use self::leaves::Leaves;
+pub use self::leaves::{Handle, Pay};
 use super::{Region, Scored};
 
 /// Items that changed places: the handle that each had, and the one that it has.
@@ -34,12 +35,12 @@ pub struct Tree {
     root: Node,
     leaves: Leaves,
     inners: Vec<Inner>,
-    free_inners: Vec<u32>,
+    free_inners: BTreeSet<u32>,
 }
 
 impl Tree {
     pub fn new(region: &Region) -> Tree {
-        let (inners, free_inners) = (Vec::new(), Vec::new());
+        let (inners, free_inners) = (Vec::new(), BTreeSet::new());
         Tree { root: Node::default(), leaves: Leaves::new(region), inners, free_inners }
     }
 
@@ -104,6 +105,12 @@ impl Tree {
         item
     }
 
+    /// The work of the changes since the last call, as far as it depends on other items' lengths.
+    #[inline(always)]
+    pub fn take_unpaid_work(&mut self) -> usize {
+        std::mem::take(&mut self.leaves.unpaid_work)
+    }
+
     /// Climbs until it has met the floor below the leaf and the one above.
     #[inline(always)]
     fn belongs_in(&self, leaf: u32, item: &Scored) -> bool {
@@ -158,10 +165,11 @@ impl Tree {
         &'a self,
         ranks: Range<usize>,
         down: bool,
+        pay: Pay,
         visit: &mut impl FnMut(&'a Scored),
     ) {
         if !ranks.is_empty() {
-            self.visit_under(self.root, ranks, down, visit);
+            self.visit_under(self.root, ranks, down, pay, visit);
         }
     }
 
@@ -170,10 +178,11 @@ impl Tree {
         node: Node,
         ranks: Range<usize>,
         down: bool,
+        pay: Pay,
         visit: &mut impl FnMut(&'a Scored),
     ) {
         if node.height == 0 {
-            let items = ranks.map(self.leaves.sorted(node.id)).map(|handle| self.get(handle));
+            let items = ranks.map(self.leaves.sorted(node.id, pay)).map(|handle| self.get(handle));
             return if down { items.rev().for_each(visit) } else { items.for_each(visit) };
         }
         let inner = &self.inners[node.id as usize];
@@ -195,7 +204,7 @@ impl Tree {
                     self.prefetch_for_visit(self.child(node, nth(step + 1)));
                 }
                 let inside = ranks.start.saturating_sub(start)..ranks.end.min(end) - start;
-                self.visit_under(child, inside, down, visit);
+                self.visit_under(child, inside, down, pay, visit);
             }
             if is_last {
                 break;

@@ -1,5 +1,6 @@
 //! Keeping nodes well filled. A full leaf spills into a neighbour or splits, and a sparse one merges.
-//! Inner nodes are never merged: one is freed when its last branch goes.
+//! Inner nodes are never merged: one is freed when its last branch goes. Free nodes are
+//! filled from the end, so that a tree that shrinks gives its memory back.
 
 use super::inner::{BRANCHES, Branch, Inner, Link};
 use super::leaves::LEAF_ITEMS;
@@ -43,12 +44,12 @@ impl Tree {
         let (count, other) = inner.smaller_neighbour(branch).filter(|it| it.0 <= TAKER_ITEMS)?;
         let (neighbour, given) = (inner.columns.children[other], (LEAF_ITEMS - count as usize) / 2);
         self.leaves.prefetch_items(neighbour);
-        let (at, kept) = (self.leaves.sorted(leaf), LEAF_ITEMS - given);
+        let (at, kept) = (self.leaves.sorted_for_change(leaf), LEAF_ITEMS - given);
         let (ranks, floor, lower, upper) = match other < branch {
             true => (0..given, given, neighbour, leaf),
             false => (kept..LEAF_ITEMS, kept, leaf, neighbour),
         };
-        let floor = self.leaves.item(at(floor)).clone();
+        let floor = self.leaves.copy_for_change(at(floor));
         let home = if item.precedes(&floor) { lower } else { upper };
         inner.set_floor(branch.max(other), floor);
         inner.columns.counts[branch] -= given as u32;
@@ -64,10 +65,10 @@ impl Tree {
         }
         let upper = self.leaves.add();
         self.leaves.prefetch_items(upper);
-        let (at, len) = (self.leaves.sorted(leaf), LEAF_ITEMS);
+        let (at, len) = (self.leaves.sorted_for_change(leaf), LEAF_ITEMS);
         let is_append = self.get(at(len - 1)).precedes(item);
         let kept = if is_append { ROOMY_ITEMS } else { len / 2 };
-        let floor = self.get(at(kept)).clone();
+        let floor = self.leaves.copy_for_change(at(kept));
         let half = if item.precedes(&floor) { leaf } else { upper };
         moved.extend((kept..len).map(|rank| self.leaves.transfer(at(rank), upper)));
         let branch = Branch { floor, child: upper, count: (len - kept) as u32 };
@@ -112,7 +113,7 @@ impl Tree {
     }
 
     fn add_inner(&mut self, inner: Inner) -> u32 {
-        if let Some(id) = self.free_inners.pop() {
+        if let Some(id) = self.free_inners.pop_first() {
             self.inners[id as usize] = inner;
             return id;
         }
@@ -161,14 +162,51 @@ impl Tree {
         inner.remove(branch);
         if inner.len() == 0 {
             let (id, branch) = inner.link.get().expect("the root has two branches or more");
-            self.free_inners.push(node.id);
+            self.free_inners.insert(node.id);
             return self.drop_branch(Node { id, height: node.height + 1 }, branch);
         }
         self.relink(node, branch);
         while self.root.height > 0 && self.inners[self.root.id as usize].len() == 1 {
-            self.free_inners.push(self.root.id);
+            self.free_inners.insert(self.root.id);
             self.root = self.child(self.root, 0);
             *self.link(self.root) = Link::ROOT;
+        }
+    }
+
+    /// Whether [`compact`](Self::compact) has anything to do.
+    #[inline(always)]
+    pub fn is_fragmented(&self) -> bool {
+        self.leaves.has_too_many_free() || !self.free_inners.is_empty()
+    }
+
+    /// Gives back the memory of one leaf and one inner node at most.
+    #[cold]
+    pub fn compact(&mut self, moved: &mut Moved) {
+        if self.leaves.has_too_many_free()
+            && let Some(id) = self.leaves.drop_last(moved)
+        {
+            self.rehang(Node { id, height: 0 });
+        }
+        let Some(id) = self.free_inners.pop_last() else { return };
+        self.inners.swap_remove(id as usize);
+        if self.inners.len() <= self.inners.capacity() / 4 {
+            self.inners.shrink_to(2 * self.inners.len());
+        }
+        // It was the last free one, so a node that has taken its place is in use.
+        if let Some(&Inner { link, .. }) = self.inners.get(id as usize) {
+            let node = Node { id, height: self.root.height - self.climb(link).count() as u32 };
+            self.rehang(node);
+            self.relink(node, 0);
+        }
+    }
+
+    /// Tells a node's parent the id that the node now has.
+    fn rehang(&mut self, node: Node) {
+        match self.link(node).get() {
+            Some((parent, branch)) => {
+                self.inners[parent as usize].columns.children[branch] = node.id
+            }
+            None => self.root = node,
         }
     }
 

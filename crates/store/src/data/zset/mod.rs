@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use self::pile::Pile;
 use super::table::Slot;
-use super::tree::{Handle, Lead, Moved, Tree};
+use super::tree::{Handle, Lead, Moved, Pay, Tree};
 use super::{Key, Place, Region, Score, Scored, Table, Text, Walk, prefetch, same};
 
 /// Enough that the members of one batch of commands seldom share a lead.
@@ -120,20 +120,27 @@ impl Zset {
         self.order.count_while(before)
     }
 
-    pub fn visit<'a>(&'a self, ranks: Range<usize>, down: bool, mut visit: impl FnMut(&'a Scored)) {
-        self.order.visit(ranks, down, &mut visit);
+    pub fn visit<'a>(
+        &'a self,
+        ranks: Range<usize>,
+        down: bool,
+        pay: Pay,
+        mut visit: impl FnMut(&'a Scored),
+    ) {
+        self.order.visit(ranks, down, pay, &mut visit);
     }
 
     /// Visits members upward, until `visit` fails.
     pub fn try_visit<'a, E>(
         &'a self,
         ranks: Range<usize>,
+        pay: Pay,
         mut visit: impl FnMut(&'a Scored) -> Result<(), E>,
     ) -> Result<(), E> {
         const AT_ONCE: usize = if cfg!(test) { 5 } else { 1024 };
         ranks.clone().step_by(AT_ONCE).try_for_each(|start| {
             let mut result = Ok(());
-            self.visit(start..ranks.end.min(start + AT_ONCE), false, |item| {
+            self.visit(start..ranks.end.min(start + AT_ONCE), false, pay, |item| {
                 if result.is_ok() {
                     result = visit(item);
                 }
@@ -151,9 +158,10 @@ impl Zset {
     pub fn scan<'a>(
         &'a self,
         cursor: u64,
+        pass_empty: impl Fn(),
         mut visit: impl FnMut(&'a Scored) -> bool,
     ) -> Option<u64> {
-        self.members.scan(cursor, |member| visit(self.order.get(member.handle)))
+        self.members.scan(cursor, pass_empty, |member| visit(self.order.get(member.handle)))
     }
 
     /// See [`Table::walk`].
@@ -186,8 +194,21 @@ impl Zset {
         } else {
             self.heap_bytes -= member.heap_bytes();
             self.members.remove(place);
+            // More than a removal can free, so that it keeps up.
+            for _ in 0..2 {
+                if self.order.is_fragmented() {
+                    self.order.compact(&mut moved);
+                    self.follow(&mut moved);
+                }
+            }
         }
         Some(old)
+    }
+
+    /// See [`Tree::take_unpaid_work`].
+    #[inline(always)]
+    pub fn take_unpaid_work(&mut self) -> usize {
+        self.order.take_unpaid_work()
     }
 
     #[inline(never)]
