@@ -29,7 +29,7 @@ For all of them:
   floats, a space before a bound on scores, and an option that goes on after a zero byte.
 - The order of a hash's fields or a set's members can change in a rollback or a restart. A cursor
   of `SCAN` or its relatives stays good across both, and across a move of its shard. It means
-  nothing to a cluster that was restored, copied or rewound.
+  nothing to a cluster that was restored, copied or rewound, or that has a new key for tokens.
 
 Not supported: blocking commands, scripts and functions, `WATCH` (use `SET … IFEQ` or `DEBIT`),
 streams, pub/sub, bitmaps, HyperLogLog, geo commands, `SORT`, `LCS`, `OBJECT`, `DUMP` and

@@ -8,7 +8,9 @@ use std::time::Duration;
 use base64_simd::{AsOut, URL_SAFE_NO_PAD as BASE64};
 use serde::{Deserialize, Serialize};
 use siphasher::sip128::SipHasher24;
-use tidemark_dpr::{Edge, Now, Session, SessionId, ShardId, Stamp, Version, WallTime, WorldLine};
+use tidemark_dpr::{
+    Edge, Incarnation, Now, Session, SessionId, ShardId, Stamp, Time, Version, WallTime, WorldLine,
+};
 
 use crate::Point;
 
@@ -41,6 +43,24 @@ impl TokenKey {
     /// to each other with it, but no gateway accepts what it signs.
     pub fn for_clients(&self) -> TokenKey {
         TokenKey(blake3::derive_key("tidemark native clients' token key", &self.0))
+    }
+
+    /// Keys a shard's hash tables. It is the same wherever the shard is loaded, so that a scan's
+    /// cursor stays good, and no client can work it out.
+    pub fn hash_seed(&self, shard: ShardId) -> u64 {
+        self.seed("tidemark seed of a shard's hashes", &[shard.0.into()])
+    }
+
+    /// Seeds the random commands of a shard that this process begins to serve at `now`.
+    pub fn draw_seed(&self, shard: ShardId, incarnation: Incarnation, now: Time) -> u64 {
+        self.seed("tidemark seed of a shard's draws", &[shard.0.into(), incarnation.0, now.0])
+    }
+
+    fn seed(&self, purpose: &str, words: &[u64]) -> u64 {
+        let mut hasher = blake3::Hasher::new_derive_key(purpose);
+        hasher.update(&self.0);
+        words.iter().for_each(|word| _ = hasher.update(&word.to_le_bytes()));
+        u64::from_le_bytes(*hasher.finalize().as_bytes().first_chunk().expect("a hash is longer"))
     }
 
     /// The first byte is the format. It is signed too, so neither kind of MAC passes for the other.

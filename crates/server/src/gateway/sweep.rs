@@ -12,8 +12,11 @@ use super::conversation::{Conversation, Dispatch, Keyword, Pending, Step, Turn, 
 use super::deadlines::with_grace;
 use super::refusal::Refusal;
 
-/// A `SCAN` cursor is a shard's own cursor, with the shard above it.
-const SHARD_CURSOR_BITS: u32 = 48;
+/// A `SCAN` cursor is a shard's own cursor, in this many bits, with the shard above it. Some clients
+/// keep the whole in a double. The most shards leave 39 bits, enough for a billion keys in each.
+fn shard_cursor_bits(shards: usize) -> u32 {
+    (f64::MANTISSA_DIGITS - shards.next_power_of_two().ilog2()).min(48)
+}
 
 pub struct Sweep {
     goal: Goal,
@@ -47,8 +50,8 @@ impl Sweep {
                 (Goal::RandomKey, scattered as usize % shards)
             }
             b"SCAN" => {
-                let split =
-                    |cursor: u64| (cursor >> SHARD_CURSOR_BITS, cursor % (1 << SHARD_CURSOR_BITS));
+                let bits = shard_cursor_bits(shards);
+                let split = |cursor: u64| (cursor >> bits, cursor % (1 << bits));
                 let cursor = integer(args[1]).ok().map(split);
                 let cursor = cursor.filter(|&(shard, _)| shard < shards as u64);
                 let (shard, within) = cursor.ok_or_else(|| Refusal::other("invalid cursor"))?;
@@ -115,11 +118,12 @@ impl Sweep {
     }
 
     fn next_cursor(&self, within: u64) -> Result<u64, Malformed> {
-        if within >> SHARD_CURSOR_BITS != 0 {
+        let bits = shard_cursor_bits(self.shards);
+        if within >> bits != 0 {
             return Err(Malformed);
         }
         let shard = if within == 0 { (self.first + 1) % self.shards } else { self.first };
-        Ok((shard as u64) << SHARD_CURSOR_BITS | within)
+        Ok((shard as u64) << bits | within)
     }
 }
 
@@ -161,5 +165,19 @@ impl Conversation {
         turn.scratch.clone_from(&sweep.command);
         let to = Dispatch { shard, operations: 1, mode: Mode::Native, deadline };
         self.submit(turn, session, to, Pending::Sweep(sweep));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_cursor_is_exact_as_a_double() {
+        for shards in [1, 32, 33, 128, 1000, 16_384] {
+            let (goal, command, first) = (Goal::Scan, Vec::new(), shards - 1);
+            let sweep = Sweep { goal, command, first, visited: 0, shards, due: Time(0) };
+            assert!(sweep.next_cursor((1 << 39) - 1).unwrap() < 1 << 53, "{shards} shards");
+        }
     }
 }

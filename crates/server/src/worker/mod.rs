@@ -141,13 +141,6 @@ pub struct WorkerConfig {
     pub tuning: Tuning,
 }
 
-impl WorkerConfig {
-    /// Keys the shard's hash tables.
-    fn seed_for(&self, shard: ShardId) -> u64 {
-        self.member.incarnation.0 ^ u64::from(shard.0)
-    }
-}
-
 /// Why a worker has finished.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Exit {

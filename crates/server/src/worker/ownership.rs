@@ -131,7 +131,7 @@ impl Worker {
             self.disk.push_back(DiskTask { cluster, shard, work: Work::LetGo(view.revision) });
         }
         for (shard, tenure, position) in self.loads.poll_reads(now) {
-            let seed = self.config.seed_for(shard);
+            let seed = view.token_key.hash_seed(shard);
             let has_peers = placements[shard.index()].copies.len() > 1;
             let recent_bytes = if has_peers { RECENT_BYTES } else { 0 };
             let work = Work::Load { tenure, position, seed, recent_bytes };
@@ -173,6 +173,7 @@ impl Worker {
         if loaded.is_only_in_memory {
             writer = writer.with_nothing_on_disk();
         }
+        loaded.store.seed_draws(view.token_key.draw_seed(id, self.config.member.incarnation, now));
         let data = (loaded.store, loaded.receipts);
         let mut shard = Shard::new(id, placement.tenure, data, versions, writer);
         shard.losses = Losses::since(view.frontier.worldline);

@@ -42,7 +42,7 @@ impl Worker {
         let heirs = placements.filter_map(|(shard, at)| Some((shard, at.owner, at.heir?)));
         let mine = heirs.filter(|(_, node, heir)| (*node, heir.index) == (me.node, me.index));
         let wanted: BTreeMap<_, _> = mine.map(|(shard, _, heir)| (shard, heir.position)).collect();
-        let cluster = view.cluster;
+        let (cluster, key) = (view.cluster, view.token_key.clone());
         self.rehearsals.0.retain(|&shard, rehearsal| {
             let is_wanted = wanted.get(&shard) == Some(&rehearsal.position);
             if !is_wanted && !self.loads.is_given(shard) {
@@ -53,7 +53,7 @@ impl Worker {
         });
         for (shard, position) in wanted {
             self.rehearsals.0.entry(shard).or_insert_with(|| {
-                let work = Work::Rehearse { position, seed: self.config.seed_for(shard) };
+                let work = Work::Rehearse { position, seed: key.hash_seed(shard) };
                 self.disk.push_back(DiskTask { cluster, shard, work });
                 Rehearsal { position, outcome: None }
             });

@@ -37,15 +37,24 @@ struct Rig {
 
 impl Rig {
     fn serving(max_uncommitted_bytes: usize) -> Rig {
-        let mut rig = Rig::without_a_view(max_uncommitted_bytes);
+        Rig::serving_as(Incarnation(1), TokenKey([0; 32]), max_uncommitted_bytes)
+    }
+
+    fn serving_as(incarnation: Incarnation, key: TokenKey, max_uncommitted_bytes: usize) -> Rig {
+        let mut rig = Rig::started_as(incarnation, max_uncommitted_bytes);
+        rig.view.token_key = key;
         rig.serve();
         rig.tell(rig.visitor, Message::Hello { client: ClientId(1), cluster: None });
         rig
     }
 
     fn without_a_view(max_uncommitted_bytes: usize) -> Rig {
+        Rig::started_as(Incarnation(1), max_uncommitted_bytes)
+    }
+
+    fn started_as(incarnation: Incarnation, max_uncommitted_bytes: usize) -> Rig {
         let address = SocketAddr::from(([127, 0, 0, 1], 1));
-        let member = Member { address, incarnation: Incarnation(1) };
+        let member = Member { address, incarnation };
         let config = WorkerConfig {
             worker: WorkerId { node: NodeId(0), index: 0 },
             member,
@@ -231,6 +240,22 @@ fn a_release_hint_from_an_old_world_line_is_ignored() {
     };
     assert_eq!(count_after_a_hint_from(WorldLine(1)), Some(Reply::Int(1)));
     assert_eq!(count_after_a_hint_from(WorldLine(2)), None, "only a tombstone is left");
+}
+
+#[test]
+fn the_order_of_a_scan_outlives_a_worker_and_is_secret_but_random_draws_are_new() {
+    let scan_and_draws = |incarnation, key| {
+        let mut rig = Rig::serving_as(Incarnation(incarnation), TokenKey([key; 32]), usize::MAX);
+        let keys: String = (0..50).map(|n| format!(" {{k}}{n} v")).collect();
+        rig.ask(1, &format!("mset{keys}"));
+        let scan = rig.ask(2, "scan 0 count 10");
+        rig.ask(3, "zadd z 1 a 2 b");
+        (scan.unwrap(), rig.ask(4, "zrandmember z -64").unwrap())
+    };
+    let (first, successor) = (scan_and_draws(1, 1), scan_and_draws(2, 1));
+    assert_eq!(first.0, successor.0, "a cursor must be good for the successor");
+    assert_ne!(first.1, successor.1, "the successor repeats the same draws");
+    assert_ne!(first.0, scan_and_draws(1, 2).0, "the seed follows from what clients are told");
 }
 
 #[test]

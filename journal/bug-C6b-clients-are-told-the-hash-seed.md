@@ -1,0 +1,12 @@
+# C6b. Clients are told the hash seed, and can freeze a worker
+
+**How it showed.** One `SADD` of 60,000 colliding members got its worker killed as stuck.
+
+**Cause.** The seed was the worker's incarnation and the shard's number, and both are in the view that any client may have.
+
+**Fix.** The seed is derived with BLAKE3 from the token key, which only peers have. Clients get another key, from which that one does not follow.
+Random commands have a separate seed, so their draws say nothing of it. As in Redis, a scan still shows the order of some names' hashes.
+
+**Test.** `the_order_of_a_scan_outlives_a_worker_and_is_secret_but_random_draws_are_new` in the worker's tests.
+
+**Cost.** None.
