@@ -12,4 +12,11 @@ that has been idle for 20 s, so they seldom need to.
 and the model in `crates/dpr/tests/model/retry.rs`, which now drops tombstones under a repeat. The simulator's token players send answered `DO`s again at any later time,
 and some runs keep tombstones for under 100 ms. It catches the planted bug "trust a token from before a dropped tombstone", which is the old behaviour.
 
-**Cost.** A new entry in the log and in snapshots, which older releases cannot read.
+**Cost.** A new entry in the log and in snapshots, which older releases cannot read. A doubt costs its session one `INDOUBT` and one commit, and leaves a pin
+of 95 bytes until the session expires. With a pin there, that shard does not doubt the session for its age again. On a shard that took 20,000 token writes a second, 200 tokens of each age gave:
+
+| The token's age | 10 s | 20 s | 29 s | 31 s | 35 s | 45 s | 45 s, and then renewed |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Writes that got `INDOUBT` | 0 | 0 | 0 | 200 | 200 | 200 | 0 |
+
+The libraries do not know the age of a token that they resume, so its first write may take a retry, which the application does not see.
