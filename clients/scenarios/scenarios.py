@@ -479,7 +479,8 @@ class Scenarios(unittest.TestCase):
             with self.fails("command"):
                 ann("trade", "b", payee, 30)
         self.fill("{a}")
-        with self.fails("refused"):
+        # For a token, running out of memory is the command's own error.
+        with self.fails("command", code="OOM") if "gateways" in self.traits else self.fails("refused"):
             ann("trade", "b", "a", 30)
         self.assert_purses(100, 0)
 
