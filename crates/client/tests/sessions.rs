@@ -31,6 +31,7 @@ struct Worker {
     is_busy: bool,
     /// Whether it ignores requests.
     is_silent: bool,
+    has_ignored_one: bool,
     /// Whether it gives no news either.
     is_gone: bool,
     /// Whether it has dropped every receipt.
@@ -49,7 +50,7 @@ struct Worker {
 impl Worker {
     fn handle(&mut self, link: Link, frame: Frame, links: &mut Links) {
         match frame {
-            Frame::Request(_) if self.is_silent => {}
+            Frame::Request(_) if self.is_silent => self.has_ignored_one = true,
             Frame::Request(request) => request.reply(links.out(link), |out| {
                 if self.is_busy || request.worldline != self.view.frontier.worldline {
                     return Outcome::Busy;
@@ -100,6 +101,7 @@ impl Cluster {
             open: Version(1),
             is_busy: false,
             is_silent: false,
+            has_ignored_one: false,
             is_gone: false,
             is_forgetful: false,
             clients: Vec::new(),
@@ -242,6 +244,9 @@ fn after_a_final_doubt_no_other_call_is_said_to_be_in_doubt() {
     cluster.worker.lock().unwrap().is_silent = true;
     let soon = Duration::from_millis(20);
     while block_on(session.within(soon).incrby("gold", 1)) != Err(Error::TimedOut) {}
+    while !cluster.worker.lock().unwrap().has_ignored_one {
+        std::thread::sleep(soon);
+    }
     {
         let worker = &mut *cluster.worker.lock().unwrap();
         (worker.is_silent, worker.is_forgetful) = (false, true);
