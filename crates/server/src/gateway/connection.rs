@@ -255,8 +255,6 @@ impl Connection {
             Err(error) => return Err(error),
         };
         shed.into_iter().for_each(|shed| self.shed.push(shed));
-        // A confirmation speaks only for the command that asked for it.
-        self.conversation.confirming = None;
         let bytes = self.parser.finish();
         self.take_input(bytes);
         self.finish_skipping()?;
