@@ -70,7 +70,7 @@ pub struct Request<'a> {
 }
 
 /// The most that a request's sender has room for in replies. It is a power of two.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct ReplyLimit(u8);
 
 impl ReplyLimit {

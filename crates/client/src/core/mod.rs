@@ -491,7 +491,7 @@ impl<T> Core<T> {
             Until::Decided => news.has_worldline || news.has_fence,
             Until::Committed(shard, version) => news.has_worldline || cut.covers(shard, version),
             Until::Confirmed(_) => false,
-            Until::Turn(_) => news.has_worldline,
+            Until::Turn(..) => news.has_worldline,
         });
         woken.into_iter().for_each(|key| self.advance(now, key));
     }

@@ -4,13 +4,14 @@
 //! that says it ran, a refusal that the shard has recorded, or a rollback that says it is lost,
 //! settles it.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{
     Attempt, Edge, INLINE_REPLIES_BYTES, LARGE_REPLIES_BYTES, ShardId, Standing, Time, Version,
 };
-use tidemark_wire::{Link, Message, Outcome, Reply, Request, TokenClaim};
+use tidemark_wire::{Link, Message, Outcome, Reply, ReplyLimit, Request, TokenClaim};
 
 use super::table::{Goal, Held, Key, Kind, Pending, Place, Run, Ticket, Until};
 use super::{Answer, Core, Failure, Mode, Replies, Returned};
@@ -193,7 +194,7 @@ impl<T> Core<T> {
             return;
         }
         lane.served();
-        let was_deferred = run.was_deferred;
+        let queue = run.was_deferred.then_some(Until::Turn(shard, Reverse(run.reply_limit)));
         match outcome {
             Outcome::Ran(version) if run.kind == Kind::Retry => {
                 let (at, replies) = (Edge { shard, version }, Replies::from_slice(body));
@@ -229,9 +230,9 @@ impl<T> Core<T> {
             Outcome::Busy | Outcome::Deferred => unreachable!("it waits to be sent again"),
         }
         self.pump(now, shard);
-        if was_deferred {
+        if let Some(queue) = queue {
             // Two for one, so that a queue drains quickly once the worker has time.
-            (0..2).for_each(|_| self.give_turn(now, Until::Turn(shard)));
+            (0..2).for_each(|_| self.give_turn(now, queue));
         }
     }
 
@@ -262,8 +263,10 @@ impl<T> Core<T> {
     /// crowd of long requests holds up the rest.
     #[cold]
     fn defer(&mut self, now: Time, shard: ShardId, key: Key) {
-        self.table[key].run().was_deferred = true;
-        self.park(key, Until::Turn(shard));
+        let run = self.table[key].run();
+        run.was_deferred = true;
+        let queue = Until::Turn(shard, Reverse(run.reply_limit));
+        self.park(key, queue);
         self.turn_at.get_or_insert(now + TURN_EVERY);
         self.lanes[shard.index()].served();
         self.pump(now, shard);
@@ -271,7 +274,8 @@ impl<T> Core<T> {
 
     #[cold]
     pub(super) fn give_turns(&mut self, now: Time) {
-        let queues: Vec<_> = self.parked.groups_from(Until::Turn(ShardId(0))).collect();
+        let first = Until::Turn(ShardId(0), Reverse(ReplyLimit::NONE));
+        let queues: Vec<_> = self.parked.groups_from(first).collect();
         self.turn_at = (!queues.is_empty()).then(|| now + TURN_EVERY);
         queues.into_iter().for_each(|queue| self.give_turn(now, queue));
     }

@@ -1,10 +1,10 @@
 //! Sending, slots, and being held back.
 
-use tidemark_client::{Failure, Mode};
+use tidemark_client::{Call, Failure, Mode};
 use tidemark_dpr::{
     Attempt, ClusterId, Edge, Position, SessionId, ShardId, Stamp, Version, WorldLine,
 };
-use tidemark_wire::{Message, Outcome, Phase, Release, TokenClaim};
+use tidemark_wire::{Message, Outcome, Phase, Release, ReplyLimit, TokenClaim};
 
 use crate::script::{Script, ran, worker};
 
@@ -107,6 +107,21 @@ fn long_requests_that_are_deferred_take_turns_and_hold_up_no_short_one() {
     let offered = script.one_sent();
     script.answer(offered, ran(1));
     assert_eq!(script.sent().len(), 2);
+}
+
+#[test]
+fn a_long_request_with_room_for_its_reply_does_not_wait_behind_a_crowd_without() {
+    let mut script = Script::new();
+    let (small, large) = (ReplyLimit::at_least(64 << 10), ReplyLimit::at_least(1 << 20));
+    for limit in [small; 100].into_iter().chain([large]) {
+        let (shard, mode, session) = (ShardId(0), Mode::Native, script.core.new_session());
+        let call = Call { shard, commands: b"op", operations: 1, mode, deadline: None };
+        script.core.submit_within(script.now, session, call, limit, 0);
+    }
+    script.sent().into_iter().for_each(|sent| script.answer(sent, Outcome::Deferred));
+    script.pass(10);
+    let offered: Vec<_> = script.sent().iter().map(|sent| sent.request.reply_limit).collect();
+    assert_eq!(offered, [large, small]);
 }
 
 #[test]
