@@ -307,21 +307,23 @@ def whatever_dies_is_restarted_and_nothing_outlives_up(cluster):
 def a_shard_or_store_that_is_gone_never_starts_empty(cluster):
     c = cluster.connect()
     same([c.call("SET", A, 1), c.call("SESSION", "WAIT", 5000)], ["OK", 1])
-    for part in ("node-0", "coordinator"):
-        cluster.stop()
-        os.rename(f"{cluster.dir}/{part}", f"{cluster.dir}/away")
-        up = subprocess.Popen(cluster.command(), stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
-        time.sleep(3)
-        up.terminate()
-        said = up.communicate(timeout=30)[0]
-        assert not re.search("^ready", said, re.M) and re.search("restore this disk|is missing", said), said
-        shutil.rmtree(f"{cluster.dir}/{part}", ignore_errors=True)
-        os.rename(f"{cluster.dir}/away", f"{cluster.dir}/{part}")
-        same(cluster.start().connect().call("GET", A), "1")
+    cluster.stop()
+    os.rename(f"{cluster.dir}/node-0", f"{cluster.dir}/away")
+    up = subprocess.Popen(cluster.command(), stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+    time.sleep(4)
+    up.terminate()
+    said = up.communicate(timeout=30)[0]
+    assert not re.search("^ready", said, re.M) and re.search("restore this disk|has lost its record", said), said
+    shutil.rmtree(f"{cluster.dir}/node-0", ignore_errors=True)
+    os.rename(f"{cluster.dir}/away", f"{cluster.dir}/node-0")
+    same(cluster.start().connect().call("GET", A), "1")
+    cluster.stop()
+    shutil.rmtree(f"{cluster.dir}/coordinator")
+    same(cluster.start().connect().call("GET", A), "1")
 
 
 @rule(nodes=3, workers=3)
-def a_store_that_lacks_one_commit_is_refused(cluster):
+def a_store_that_lacks_one_commit_is_written_again(cluster):
     c, store, old = cluster.connect(), f"{cluster.dir}/coordinator", f"{cluster.dir}/old"
     same([c.call("SET", A, 1), c.call("SESSION", "WAIT", 5000)], ["OK", 1])
     time.sleep(1)
@@ -329,12 +331,8 @@ def a_store_that_lacks_one_commit_is_refused(cluster):
     pids = [cluster.up.pid] + [p["pid"] for p in cluster.status()["processes"]]
     same([c.call("SET", A, 2), c.call("SESSION", "WAIT", 5000)], ["OK", 2])
     kill(pids)
-    os.rename(store, f"{cluster.dir}/newest")
-    os.rename(old, store)
-    refused = subprocess.run(cluster.command(), capture_output=True, text=True, timeout=30)
-    assert refused.returncode and "old copy" in refused.stderr and "ready" not in refused.stdout, refused
     shutil.rmtree(store)
-    os.rename(f"{cluster.dir}/newest", store)
+    os.rename(old, store)
     same(cluster.start().connect().call("GET", A), "2")
 
 

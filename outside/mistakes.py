@@ -3,7 +3,6 @@
 import os
 import shutil
 import signal
-import subprocess
 import time
 
 from cluster import Cluster, kill, pause, send_signal, sh, until
@@ -33,20 +32,16 @@ class Mistakes(Faults):
         send_signal(processes, signal.SIGCONT)
 
     def old_store(self):
-        """The store comes back as it was one announced commit ago, or a little more."""
-        store, old, newest = (f"{self.cluster.dir}/{name}" for name in ("coordinator", "old", "newest"))
+        """The store comes back as it was one announced commit ago, or a little more. The witnesses have the rest."""
+        store, old = (f"{self.cluster.dir}/{name}" for name in ("coordinator", "old"))
         self.cluster.wait_healthy()
         self.copy(store, old)
         self.commit()
         self.cluster.destroy()
-        os.rename(store, newest)
-        os.rename(old, store)
-        refused = subprocess.run(self.cluster.command(), capture_output=True, text=True, timeout=60)
-        assert refused.returncode and "old copy" in refused.stderr and "ready" not in refused.stdout, refused
-        self.counts["old stores refused"] += 1
         shutil.rmtree(store)
-        os.rename(newest, store)
+        os.rename(old, store)
         self.cluster.start()
+        self.counts["old stores written again"] += 1
 
     def delete_store(self):
         """The leader writes it again from memory, and what it wrote is good for a restart."""

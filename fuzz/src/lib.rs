@@ -10,7 +10,7 @@ use tidemark_dpr::{ClientId, Incarnation, NodeId, Now, ShardId, Time, WallTime};
 use tidemark_log::MemDisk;
 use tidemark_server::coordinator::{Contents, Coordinator, CoordinatorConfig, CoordinatorStore};
 use tidemark_server::gateway::{ConnectionId, Gateway, GatewayConfig, Port, Ports, Tag};
-use tidemark_server::worker::{ShardDisk, Tuning, Worker, WorkerConfig};
+use tidemark_server::worker::{MarkFile, ShardDisk, Tuning, Worker, WorkerConfig};
 use tidemark_wire::{Action, Event, Link, Links, Member, Settings, TokenKey, Trust, WorkerId};
 
 pub const SHARDS: usize = 2;
@@ -37,6 +37,7 @@ pub struct Cluster {
     store: Contents,
     core: Core<Tag>,
     disks: Vec<ShardDisk>,
+    marks: MarkFile,
     far_ends: BTreeMap<(Process, Link), (Process, Link)>,
     /// What the worker has sent on links that a target made.
     pub overheard: Vec<u8>,
@@ -97,6 +98,7 @@ impl Cluster {
         let mut cluster = Cluster {
             now: START,
             worker: worker(),
+            marks: MarkFile::new(std::sync::Arc::new(MemDisk::new()), 0, Incarnation(1)),
             gateway: Gateway::new(GatewayConfig {
                 op_timeout,
                 password: None,
@@ -180,8 +182,9 @@ impl Cluster {
             done.into_iter().for_each(|done| self.worker.handle_disk(now, shard, done));
             is_busy = true;
         }
-        while self.worker.poll_show().is_some() {
-            self.worker.handle_verdict(tidemark_wire::Verdict::Accepted);
+        while let Some(question) = self.worker.poll_question() {
+            let (link, verdict) = self.marks.answer(question);
+            self.worker.handle_verdict(link, verdict);
             is_busy = true;
         }
         while self.worker.take_garbage().is_some() {}

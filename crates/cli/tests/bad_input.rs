@@ -118,13 +118,15 @@ fn a_missing_store_is_never_taken_for_a_new_cluster() {
     let mut cluster = with_data();
     let (store, aside) = (cluster.dir().join("coordinator"), cluster.scratch().join("aside"));
     fs::rename(&store, &aside).unwrap();
+    let records = cluster.scratch().join("records");
+    move_records(&cluster.dir().join("node-0"), &records);
     assert_says(&cluster.refusal(""), "is missing, but");
-    fs::rename(&aside, &store).unwrap();
+    move_records(&records, &cluster.dir().join("node-0"));
     assert_intact(&mut cluster);
 }
 
 #[test]
-fn an_old_store_is_refused_though_every_worker_has_restarted() {
+fn an_old_store_is_written_again_though_every_worker_has_restarted() {
     let mut cluster = with_data();
     let (store, scratch) = (cluster.dir().join("coordinator"), cluster.scratch().to_owned());
     let (old, newest) = (scratch.join("old"), scratch.join("newest"));
@@ -137,9 +139,6 @@ fn an_old_store_is_refused_though_every_worker_has_restarted() {
 
     fs::rename(&store, &newest).unwrap();
     fs::rename(&old, &store).unwrap();
-    (0..20).for_each(|_| assert_says(&cluster.refusal(""), "it is an old copy"));
-    fs::rename(&store, &old).unwrap();
-    fs::rename(&newest, &store).unwrap();
     cluster.start("");
     assert_eq!(cluster.connect().counters(2), [4; 2]);
 }

@@ -220,7 +220,7 @@ fn an_etcd_that_asks_for_no_certificate_needs_only_its_authority_named() {
 }
 
 #[test]
-fn an_etcd_that_is_emptied_is_written_again_by_the_leader_and_otherwise_founds_nothing() {
+fn an_etcd_that_is_emptied_is_written_again_from_the_witnesses_and_founds_nothing() {
     let Some(etcd) = Etcd::start() else { return };
     let fleet = Fleet(Cluster::stopped());
     fleet.configure(&format!("founders = 1\netcd = {:?}", etcd.urls), 2);
@@ -238,23 +238,21 @@ fn an_etcd_that_is_emptied_is_written_again_by_the_leader_and_otherwise_founds_n
 
     // The only founder holds no shard, and starts first.
     etcd.wipe();
-    let has_refused = |node: &Running, words: &str| {
-        eventually("a refusal", || node.output().contains(words));
-        assert!(!node.has_said_ready());
-    };
     nodes[0] = fleet.spawn(0);
-    has_refused(&nodes[0], "store is empty, but node 0");
+    fleet.wait_for_problem("waits for witnesses");
+    assert!(!nodes[0].has_said_ready());
     // Its disk is lost too.
     nodes[0].stop();
     fs::remove_dir_all(fleet.0.dir().join("node-0")).unwrap();
     nodes[0] = fleet.spawn(0);
     eventually("a wait", || fleet.status().0["problems"].to_string().contains("waits for node 1"));
     nodes[1] = fleet.spawn(1);
-    has_refused(&nodes[0], "store is empty, but node 1");
+    nodes[1].wait_until_ready();
+    assert_eq!(Client::connect(&fleet.0.gateway(1)).counters(SHARDS), [rounds; SHARDS]);
 }
 
 #[test]
-fn an_old_etcd_is_refused_until_it_is_rewound_though_a_witness_is_gone_for_good() {
+fn an_old_etcd_is_rewound_though_a_witness_is_gone_for_good() {
     use tidemark_server::coordinator::etcd::{EtcdOptions, EtcdStore};
     use tidemark_server::coordinator::{CoordinatorStore, StoreReply, StoreRequest, Swap};
 
@@ -282,7 +280,7 @@ fn an_old_etcd_is_refused_until_it_is_rewound_though_a_witness_is_gone_for_good(
     assert_eq!(store.call(StoreRequest::Swap(swap)), StoreReply::Swapped);
 
     let mut node = fleet.spawn(1);
-    eventually("a refusal", || node.output().contains("it is an old copy"));
+    fleet.wait_for_problem("waits for witnesses");
     node.stop();
     fleet.configure(&top, 2);
     assert!(fleet.run("rewind --yes").contains("Rewound"));

@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use common::*;
+use tidemark_server::coordinator::embedded::EmbeddedStore;
 
 const SHARDS: usize = 2;
 /// Tests share their cores, and a starved worker must not be taken for a dead one.
@@ -47,7 +48,7 @@ fn assert_no_rewind(cluster: &Cluster, answer: &str, words: &str) {
 }
 
 #[test]
-fn a_store_that_lacks_only_a_rollback_is_refused() {
+fn a_store_that_lacks_only_a_rollback_is_written_again() {
     let mut cluster = Cluster::up(SMALL);
     count_and_commit(&cluster);
     cluster.crash();
@@ -57,7 +58,60 @@ fn a_store_that_lacks_only_a_rollback_is_refused() {
     assert_eq!(cluster.status().worldline(), 2);
     cluster.crash();
     copy(&old, &store(&cluster));
-    assert!(cluster.refusal("").contains("it is an old copy"));
+    cluster.start("");
+    assert_eq!(cluster.status().worldline(), 3);
+    assert!(cluster.running().output().contains("writing it again"));
+}
+
+#[test]
+fn with_two_copies_the_store_may_be_lost_or_damaged_along_with_the_first_nodes_disk() {
+    let harms: [fn(&Path); 4] = [
+        |file| fs::remove_dir_all(file.parent().unwrap()).unwrap(),
+        |file| fs::remove_file(file).unwrap(),
+        |file| fs::write(file, [0x5a; 10_000]).unwrap(),
+        |file| {
+            // This makes redb panic, since it trusts a file that was closed cleanly.
+            drop(EmbeddedStore::open(file.parent().unwrap()).unwrap());
+            let mut bytes = fs::read(file).unwrap();
+            bytes.chunks_mut(4096).skip(1).for_each(|page| page[0] = 0x5a);
+            fs::write(file, bytes).unwrap();
+        },
+    ];
+    let mut cluster = Cluster::up("--shards 2 --copies 2 --workers 3 --lease-ms 3000");
+    for harm in harms {
+        let counters = count_and_commit(&cluster);
+        cluster.wait_until_healthy();
+        cluster.crash();
+        harm(&store(&cluster).join("store.redb"));
+        fs::remove_dir_all(cluster.dir().join("node-0")).unwrap();
+        cluster.start("");
+        assert_eq!(cluster.connect().counters(SHARDS), counters);
+    }
+}
+
+#[test]
+fn an_old_store_is_not_taken_when_the_only_witness_is_damaged_until_it_is_rewound() {
+    let mut cluster = Cluster::up(SMALL);
+    let kept = count_and_commit(&cluster);
+    cluster.stop();
+    let (old, disk) = (cluster.scratch().join("old"), cluster.dir().join("node-0"));
+    copy(&store(&cluster), &old);
+    cluster.start("");
+    count_and_commit(&cluster);
+    cluster.stop();
+    copy(&old, &store(&cluster));
+    move_records(&disk, &cluster.scratch().join("records"));
+    fs::write(disk.join("marks"), [0xa5; 4096]).unwrap();
+
+    let mut up = Running::spawn(cluster.command(&format!("up --port {}", cluster.ports.first)));
+    eventually("a wait", || {
+        assert!(!up.has_said_ready(), "the old store has been taken");
+        up.output().contains("node 0 has lost its record")
+    });
+    up.stop();
+    assert!(rewind(&cluster, "rewind").0);
+    cluster.start("");
+    assert_eq!(cluster.connect().counters(SHARDS), kept);
 }
 
 #[test]
@@ -110,7 +164,6 @@ fn a_rewind_asks_first_and_then_uses_no_world_line_or_token_again() {
 
         copy(&old, &store(&cluster));
         assert_no_rewind(&cluster, "yes", "nothing has been changed");
-        assert!(cluster.refusal("").contains("tidemark rewind"));
         let (has_worked, said) = rewind(&cluster, "rewind");
         assert!(has_worked && said.contains("went on at least to change"), "{said}");
 
@@ -126,6 +179,28 @@ fn a_rewind_asks_first_and_then_uses_no_world_line_or_token_again() {
         assert_eq!(cluster.connect().counters(SHARDS), counters);
         cluster.stop();
     }
+}
+
+#[test]
+fn a_rewound_store_does_not_give_way_to_the_record_of_an_earlier_rewind() {
+    let mut cluster = Cluster::up(SMALL);
+    let kept = count_and_commit(&cluster);
+    cluster.stop();
+    let (old, twin) = (cluster.scratch().join("old"), cluster.scratch().join("twin"));
+    copy(&store(&cluster), &old);
+    assert!(rewind(&cluster, "rewind").0);
+    copy(&store(&cluster), &twin);
+    copy(&old, &store(&cluster));
+    assert!(rewind(&cluster, "rewind").0);
+    cluster.start("");
+    count_and_commit(&cluster);
+    cluster.stop();
+
+    copy(&twin, &store(&cluster));
+    assert!(cluster.refusal("").contains("run `tidemark rewind` again"));
+    assert!(rewind(&cluster, "rewind").0);
+    cluster.start("");
+    assert_eq!(cluster.connect().counters(SHARDS), kept);
 }
 
 #[test]

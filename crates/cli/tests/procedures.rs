@@ -58,8 +58,7 @@ fn wait_until_it_says(node: &Running, words: &str) {
 }
 
 #[test]
-fn the_only_coordinator_is_moved_and_the_copy_that_is_left_behind_is_refused_until_the_newest_is_back()
- {
+fn the_only_coordinator_is_moved_and_the_copy_that_is_left_behind_is_brought_up_to_date() {
     let fleet = configured("", 3);
     let mut nodes = fleet.start(3);
     count(&fleet);
@@ -75,12 +74,8 @@ fn the_only_coordinator_is_moved_and_the_copy_that_is_left_behind_is_refused_unt
 
     stop_all(&mut nodes);
     fs::write(fleet.config(), before).unwrap();
-    nodes = (0..3).map(|id| fleet.spawn(id)).collect();
-    wait_until_it_says(&nodes[0], "it is an old copy");
-    nodes[0].stop();
-    copy(&other.join("coordinator"), &fleet.0.dir());
-    nodes[0] = fleet.spawn(0);
-    nodes.iter_mut().for_each(Running::wait_until_ready);
+    nodes = fleet.start(3);
+    wait_until_it_says(&nodes[0], "writing it again");
     assert_eq!(count(&fleet), 3);
 }
 
@@ -158,6 +153,25 @@ fn a_drain_goes_on_when_its_command_is_interrupted_and_the_emptied_disk_suits_an
 
 #[test]
 fn a_coordinator_that_waits_for_witnesses_takes_an_empty_machine_for_one_that_is_gone() {
+    let fleet = configured("", 3);
+    let mut nodes = fleet.start(3);
+    count(&fleet);
+    fleet.wait_until_healthy();
+    // None is dropped as a witness, however long the others take to die.
+    let pids = fleet.status().pids_where(|it| it["role"] == "coordinator");
+    pids.into_iter().for_each(|pid| signal(pid, Signal::STOP));
+    nodes.iter_mut().for_each(crash);
+    fs::remove_dir_all(disk_of(&fleet, 2)).unwrap();
+    nodes = (0..2).map(|id| fleet.spawn(id)).collect();
+    fleet.wait_for_problem("node 1 has restarted, node 2 has not answered");
+    fleet.wait_for_problem("start a node with its id and an empty disk");
+    nodes.push(fleet.spawn(2));
+    fleet.wait_until_healthy();
+    assert_eq!(count(&fleet), 2);
+}
+
+#[test]
+fn with_one_copy_a_coordinator_waits_for_both_of_two_witnesses_with_their_own_disks() {
     let fleet = configured("", 2);
     let mut nodes = fleet.start(2);
     count(&fleet);
@@ -166,15 +180,15 @@ fn a_coordinator_that_waits_for_witnesses_takes_an_empty_machine_for_one_that_is
     let aside = fleet.0.scratch().join("aside");
     fs::rename(disk_of(&fleet, 1), &aside).unwrap();
     nodes[0] = fleet.spawn(0);
-    fleet.wait_for_problem("waits for witnesses");
+    fleet.wait_for_problem("with its own disk");
     nodes[1] = fleet.spawn(1);
-    fleet.wait_for_problem("restore this disk");
-    assert_eq!(fleet.0.connect().call(&format!("GET {}", key_on(0, SHARDS))), Ok(1));
+    fleet.wait_for_problem("node 1 has lost its record");
 
     nodes[1].stop();
     fs::remove_dir_all(disk_of(&fleet, 1)).unwrap();
     fs::rename(aside, disk_of(&fleet, 1)).unwrap();
     nodes[1] = fleet.spawn(1);
+    fleet.wait_until_healthy();
     assert_eq!(count(&fleet), 2);
 }
 
@@ -187,15 +201,16 @@ fn a_shard_whose_reachable_copies_fall_short_serves_when_the_node_with_another_i
     stop_all(&mut nodes);
     fs::remove_dir_all(disk_of(&fleet, 0).join("shard-0")).unwrap();
 
+    // Node 2 is one of only two witnesses, so it is waited for before any shard is loaded.
     nodes = (0..2).map(|id| fleet.spawn(id)).collect();
-    fleet.wait_for_problem("restore this disk");
+    fleet.wait_for_problem("node 2 has not answered");
     nodes.push(fleet.spawn(2));
     fleet.wait_until_healthy();
     assert_eq!(count(&fleet), 2);
 }
 
 #[test]
-fn a_missing_store_is_put_back_and_deleting_all_the_data_starts_a_new_cluster() {
+fn a_missing_store_is_written_again_or_put_back_and_deleting_all_the_data_starts_a_new_cluster() {
     let fleet = configured("", 2);
     let mut nodes = fleet.start(2);
     count(&fleet);
@@ -207,13 +222,21 @@ fn a_missing_store_is_put_back_and_deleting_all_the_data_starts_a_new_cluster() 
         wait_until_it_says(&nodes[1], "gateway started");
         stop_all(&mut nodes);
     };
-    fs::rename(&store, &aside).unwrap();
-    see_it_refused();
-    copy(&aside.join("."), &store);
+    fs::remove_dir_all(&store).unwrap();
     nodes = fleet.start(2);
     assert_eq!(count(&fleet), 2);
 
     stop_all(&mut nodes);
+    let records = |id| fleet.0.scratch().join(format!("records-{id}"));
+    (0..2).for_each(|id| move_records(&disk_of(&fleet, id), &records(id)));
+    fs::rename(&store, &aside).unwrap();
+    see_it_refused();
+    copy(&aside.join("."), &store);
+    nodes = fleet.start(2);
+    assert_eq!(count(&fleet), 3);
+
+    stop_all(&mut nodes);
+    (0..2).for_each(|id| move_records(&disk_of(&fleet, id), &records(id)));
     fs::remove_dir_all(&store).unwrap();
     see_it_refused();
     (0..2).for_each(|id| fs::remove_dir_all(disk_of(&fleet, id)).unwrap());

@@ -123,10 +123,18 @@ fn a_disk_is_not_labelled_while_another_node_is_away_whose_disk_it_may_be() {
     let mut cluster = counted("--copies 2");
     cluster.stop();
     let label = node_dir(&cluster, 1).join("label");
-    fs::remove_file(&label).unwrap();
     let mut nodes: Vec<_> =
-        (0..2).map(|id| spawn_node(&cluster, &format!("n{id}"), id, "")).collect();
-    wait_until_it_says(&nodes[0], "gateway started");
+        (0..3).map(|id| spawn_node(&cluster, &format!("n{id}"), id, "")).collect();
+    nodes.iter_mut().for_each(Running::wait_until_ready);
+    // Node 1 can restart without node 2 once that is no longer a witness.
+    nodes.pop().unwrap().stop();
+    count_once(&cluster);
+    wait_until_it_says(&nodes[0], "the witnesses of the store are now nodes [0, 1]\n");
+    count_once(&cluster);
+    nodes[1].stop();
+    fs::remove_file(&label).unwrap();
+    nodes[1] = spawn_node(&cluster, "n1", 1, "");
+    nodes[1].wait_until_ready();
     count_once(&cluster);
     // A worker asks once a second whether it may label its disk.
     std::thread::sleep(std::time::Duration::from_secs(3));
@@ -219,7 +227,11 @@ fn with_one_copy_a_node_that_starts_before_its_disk_is_mounted_waits_for_it() {
     assert!(contents(&dir).is_empty());
     let disk = bind(&aside, &dir);
     up.wait_until_ready();
-    up.stop();
+    // With the coordinator paused, all three stay witnesses, so any one may come back empty.
+    let status = cluster.wait_until_healthy();
+    signal(status.pids("coordinator")[0], Signal::STOP);
+    status.pids("").into_iter().for_each(|pid| signal(pid, Signal::KILL));
+    up.wait_for_exit();
 
     drop(disk);
     fs::remove_file(cluster.dir().join("run/node-1.mount")).unwrap();
@@ -432,7 +444,7 @@ fn a_node_of_a_clone_that_has_gone_further_does_not_keep_the_originals_coordinat
 }
 
 #[test]
-fn a_copy_whose_store_was_taken_before_its_disks_is_refused_until_it_is_rewound() {
+fn a_copy_whose_store_was_taken_before_its_disks_takes_the_record_from_those_disks() {
     let (original, mut clone) = (counted(""), Cluster::stopped());
     let coordinator = original.wait_until_healthy().pids("coordinator")[0];
     signal(coordinator, Signal::STOP);
@@ -443,10 +455,8 @@ fn a_copy_whose_store_was_taken_before_its_disks_is_refused_until_it_is_rewound(
         fs::remove_dir_all(node_dir(&clone, node)).unwrap();
         copy(&node_dir(&original, node), &node_dir(&clone, node));
     }
-    assert!(clone.refusal(THREE_NODES).contains("it is an old copy"));
-    assert!(clone.command("rewind --yes").status().unwrap().success());
     clone.start(THREE_NODES);
-    assert_eq!(clone.connect().counters(SHARDS), [1; SHARDS]);
+    assert_eq!(clone.connect().counters(SHARDS), [2; SHARDS]);
     assert_eq!(original.connect().counters(SHARDS), [2; SHARDS]);
 }
 

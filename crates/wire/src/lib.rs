@@ -23,7 +23,7 @@ pub use frame::{
     Request, TokenClaim, whole_frames,
 };
 pub use links::{Action, Event, Link, Links, Trust};
-pub use mark::{Mark, Show, Verdict};
+pub use mark::{Answer, Ask, Edition, Kept, Mark, Run, Show, Term, Verdict};
 pub use message::{
     BackupAsk, BackupPart, Beat, ClusterStatus, Deletions, Detour, DiskOrigin, Join, LogCheck,
     Message, Pulse, Release, RestoreStep, ShardReport, ShardState, ShardStatus, Stage,

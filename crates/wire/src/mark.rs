@@ -1,10 +1,13 @@
-//! How a coordinator and its witnesses make sure that the store has not gone back.
+//! What a coordinator and its witnesses say to each other, so that the record never goes back.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_dpr::probe::planted;
-use tidemark_dpr::{ClusterId, Time, Version, WallTime};
+use tidemark_dpr::{ClusterId, Incarnation, Version, WallTime};
 
-/// Names one change to the coordinator's record. Claims and heartbeats are not changes.
+use crate::Revision;
+
+/// Names one change to the coordinator's record. A claim keeps the mark, and changes the term.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Mark {
     pub cluster: ClusterId,
@@ -28,34 +31,149 @@ impl Mark {
     /// Whether this mark names a change that a record with the mark `stored` lacks.
     pub fn refutes(&self, stored: &Mark) -> bool {
         self.cluster == stored.cluster
-            && !planted("trust any store")
             && (self.age_order() > stored.age_order()
                 || (self.count == stored.count && self.id != stored.id))
     }
 }
 
-/// A coordinator shows a witness the mark that is in its store.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Show {
+/// Names one attempt to lead. It is zero in a record that was written before there were terms.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Term {
+    pub number: u64,
+    /// Random, since two coordinators may take the same number.
+    pub id: u64,
+}
+
+/// Names one state of the record: the term of the coordinator that wrote it, and its last change.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Edition {
+    pub term: Term,
     pub mark: Mark,
-    /// Whether a node that has no mark may take this one. It may if the coordinator already knows that
-    /// its store is current, or if the store says that this node has never had one.
-    pub may_be_first: bool,
-    /// By the coordinator's clock.
-    pub sent: Time,
+}
+
+impl Edition {
+    /// Sorts the editions of one cluster from oldest to newest.
+    pub fn age_order(&self) -> (Term, (u64, Version)) {
+        (self.term, self.mark.age_order())
+    }
+
+    /// Whether this edition may have an announced change that `other` lacks.
+    pub fn refutes(&self, other: &Edition) -> bool {
+        self.mark.cluster == other.mark.cluster
+            && !planted("trust any store")
+            && (self.age_order() > other.age_order()
+                || (self.term == other.term && self.mark.refutes(&other.mark)))
+    }
+}
+
+/// A whole record, as a witness keeps it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Kept {
+    /// The store's entries. They come first, with those that change most often last, so that one
+    /// edition's encoding begins with most of the one before.
+    pub entries: Vec<(String, Bytes)>,
+    pub edition: Edition,
+    pub revision: Revision,
+}
+
+/// A stretch of time in which a worker's disk cannot have gone back. It ends with the process, or
+/// when the worker finds that its files have been lost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Run {
+    pub incarnation: Incarnation,
+    pub losses: u32,
+}
+
+/// A coordinator's question to a witness.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Show {
+    /// Unknown to a coordinator whose store is empty.
+    pub cluster: Option<ClusterId>,
+    pub term: Term,
+    /// It never goes down, so an answer shows after which of the coordinator's steps it was given.
+    pub round: u64,
+    pub ask: Ask,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Ask {
+    /// What have you promised?
+    Confirm,
+    /// The same, and which record do you hold? Send it if it is newer than `known`.
+    Report { known: Option<Edition> },
+    /// Refuse every lower term from now on.
+    Promise,
+    /// Keep this record. An entry with no value is as it was in the last one on this link.
+    Accept {
+        entries: Vec<(String, Option<Bytes>)>,
+        mark: Mark,
+        revision: Revision,
+        /// A suspect run accepts only a record that names it here.
+        cleared: Option<Run>,
+    },
+}
+
+impl Ask {
+    /// Whether the answer may have to wait for a sync.
+    pub fn writes(&self) -> bool {
+        matches!(self, Ask::Promise | Ask::Accept { .. })
+    }
 }
 
 /// A witness's answer to a [`Show`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Verdict {
-    /// It knows of nothing newer, and has the mark on its disk.
-    Accepted,
-    /// It has just started, and found nothing newer. Another verdict follows when its disk answers.
-    Undisputed,
-    /// It has no mark, so it may have lost a newer one.
-    Empty,
-    /// It has this mark, which refutes the one shown or is another cluster's.
-    Holds(Mark),
+pub struct Verdict {
+    /// These three are the question's.
+    pub term: Term,
+    pub round: u64,
+    pub writes: bool,
+    pub run: Run,
+    /// Whether this run has yet to accept a record, so that its disk may have gone back.
+    pub is_suspect: bool,
+    /// The highest term that its node has promised.
+    pub promised: Term,
+    pub answer: Answer,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Answer {
+    Confirmed,
+    /// `held` is the newest edition that the node knows itself to have accepted. Its files may be
+    /// too damaged to give that record.
+    Report {
+        held: Option<Edition>,
+        record: Option<Box<Kept>>,
+    },
+    Promised,
+    /// It has synced the record with this count.
+    Accepted(u64),
+    /// It has promised a higher term, or is suspect.
+    Refused,
     /// Its disk gave this error.
     Failed(String),
+}
+
+impl Verdict {
+    /// From a stand-in for a witness, which keeps nothing and agrees to everything.
+    pub fn agreeing(
+        &Show { term, round, ref ask, .. }: &Show,
+        incarnation: Incarnation,
+    ) -> Verdict {
+        let answer = match ask {
+            Ask::Confirm => Answer::Confirmed,
+            Ask::Report { known } => Answer::Report { held: *known, record: None },
+            Ask::Promise => Answer::Promised,
+            Ask::Accept { mark, .. } => Answer::Accepted(mark.count),
+        };
+        let run = Run { incarnation, losses: 0 };
+        Verdict {
+            term,
+            round,
+            writes: ask.writes(),
+            run,
+            is_suspect: false,
+            promised: term,
+            answer,
+        }
+    }
 }

@@ -13,8 +13,8 @@ use tidemark_dpr::{
 use tidemark_log::{Ack, CopyStatus, Job};
 
 use crate::{
-    Bundle, Feed, Mark, Member, Outline, Phase, Placement, Readings, RestoreId, Revision, Settings,
-    Show, Verdict, WorkerId,
+    Bundle, Edition, Feed, Member, Outline, Phase, Placement, Readings, RestoreId, Revision,
+    Settings, Show, Verdict, WorkerId,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -122,7 +122,7 @@ pub enum Message {
 
     /// A coordinator to a worker of a witness, and back.
     Show(Show),
-    Verdict(Show, Verdict),
+    Verdict(Verdict),
 
     /// A worker to the leader: it would like to delete these files.
     AskToDelete(Deletions),
@@ -252,8 +252,9 @@ pub struct Join {
     pub disk: DiskOrigin,
     /// The cluster that it has heard from, and the newest revision that it heard.
     pub seen: Option<(ClusterId, Revision)>,
-    /// The newest mark that it knows its node to have. Unlike `seen`, this outlives the process.
-    pub mark: Option<Mark>,
+    /// The newest record that it knows its node to have accepted.
+    /// Unlike `seen`, this outlives the process.
+    pub mark: Option<Edition>,
     /// The tenures of its dead predecessor whose uncommitted versions it has, every one.
     pub tails: Vec<(ClusterId, ShardId, Tenure)>,
 }

@@ -99,7 +99,10 @@ impl StandIn {
             Message::Lead(_) => ensure!(self.revision.is_none(), "the coordinator began again"),
             Message::Outline(_) => return Ok(Some(Message::GetView)),
             // A real witness would take a sync's time over it.
-            Message::Show(show) => return Ok(Some(Message::Verdict(*show, Verdict::Accepted))),
+            Message::Show(show) => {
+                let incarnation = self.join().member.incarnation;
+                return Ok(Some(Message::Verdict(Verdict::agreeing(show, incarnation))));
+            }
             Message::Feed(Feed::Step(_)) if self.revision.is_none() => {}
             Message::Highest(_, version) => {
                 self.highest = self.highest.max(*version);

@@ -297,3 +297,13 @@ impl Status {
         self.shards().iter().map(|shard| shard[field].as_u64().unwrap()).collect()
     }
 }
+
+/// Moves the records that a node keeps as a witness to another directory.
+pub fn move_records(from: &std::path::Path, to: &std::path::Path) {
+    std::fs::create_dir_all(to).unwrap();
+    for entry in std::fs::read_dir(from).unwrap().map(Result::unwrap) {
+        if entry.file_name().to_string_lossy().starts_with("record.") {
+            std::fs::rename(entry.path(), to.join(entry.file_name())).unwrap();
+        }
+    }
+}

@@ -56,7 +56,7 @@ impl DiskVolume {
         clusters.next().filter(|&first| clusters.all(|other| other == first))
     }
 
-    /// These three are as in [`Volume`](super::Volume).
+    /// These four are as in [`Volume`](super::Volume).
     pub fn read_file(&self, name: &str) -> io::Result<Vec<u8>> {
         match fs::read(self.0.join(name)) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
@@ -74,6 +74,10 @@ impl DiskVolume {
         }
         file.write_all_at(bytes, offset as u64)?;
         file.sync_data()
+    }
+
+    pub fn overwrite_unsynced(&self, name: &str, offset: usize, bytes: &[u8]) -> io::Result<()> {
+        File::options().write(true).open(self.0.join(name))?.write_all_at(bytes, offset as u64)
     }
 
     pub fn rename(&self, from: &str, to: &str) -> io::Result<()> {

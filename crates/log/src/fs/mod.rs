@@ -58,6 +58,11 @@ pub trait Volume: Send + Sync {
     /// file already has, this needs no free space.
     fn overwrite(&self, name: &str, offset: usize, bytes: &[u8]) -> io::Result<()>;
 
+    /// The same for a file that exists, except that the write may be lost with the power.
+    fn overwrite_unsynced(&self, name: &str, offset: usize, bytes: &[u8]) -> io::Result<()> {
+        self.overwrite(name, offset, bytes)
+    }
+
     /// Durably gives such a file another name, in place of any file that has it.
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
 }

@@ -6,7 +6,7 @@ use std::net::{TcpStream, UdpSocket};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_dpr::{NodeId, ShardId, WorldLine};
+use tidemark_dpr::{Incarnation, NodeId, ShardId, WorldLine};
 use tidemark_log::{LoadError, Volume};
 use tidemark_wire::net::Clock;
 use tidemark_wire::{LogCheck, Mark};
@@ -70,7 +70,10 @@ impl Plan {
             .filter(|(_, dir)| is_its_own(dir))
             .map(|(node, dir)| (node, Arc::new(dir) as _))
             .collect();
-        let marks = disks.values().filter_map(|disk| MarkFile::new(disk.clone(), 0).newest());
+        let marks = disks
+            .values()
+            .filter_map(|disk| MarkFile::new(disk.clone(), 0, Incarnation(0)).newest());
+        let marks = marks.map(|edition| edition.mark);
         let seen = marks.filter(|it| it.cluster == mark.cluster).max_by_key(Mark::age_order);
         let nodes: Vec<NodeId> = cluster.config.nodes.iter().map(|node| node.id).collect();
         let unchecked = check_logs(&rewind, &disks, &nodes)?;

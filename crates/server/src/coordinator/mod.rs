@@ -1,12 +1,12 @@
 //! The coordinator finds the cut, notices failures, orders rollbacks and places shards.
 //!
 //! [`Coordinator`] is a state machine, and is either a standby or the leader. It becomes the leader
-//! by a swap in the store, and stays so until a swap fails. Nothing is announced before the store
-//! has it, so a leader can be dropped at any moment: workers resend whatever the next one lacks.
+//! by a swap in the store, and stays so until a swap fails or a witness has promised a higher term. Nothing
+//! is announced before both have it, so a leader can be dropped at any moment: workers resend whatever the next one lacks.
 //! [`run()`] drives it with real sockets and a real store.
 //!
 //! `standby` and `leader` are the two roles, `store` is where they write, and `record` is what.
-//! `witnesses` keep a store that has gone back from being used, and `site` and `wrong_disk` keep
+//! `witnesses` keep the record too, in case the store goes back, and `site` and `wrong_disk` keep
 //! out clones and other nodes' disks.
 
 mod colleagues;
@@ -30,8 +30,7 @@ use std::time::Duration;
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{NodeId, Now, Time};
 use tidemark_wire::{
-    Bundle, Event, Frame, Frames, Join, Link, Links, Message, Settings, Show, Strands, Trust,
-    Verdict,
+    Bundle, Event, Frame, Frames, Join, Link, Links, Message, Settings, Strands, Trust, Verdict,
 };
 
 use self::colleagues::Colleagues;
@@ -41,7 +40,7 @@ pub use self::rewind::Rewind;
 pub use self::run::{CoordinatorError, CoordinatorOptions, run};
 pub use self::sealing::SealingKey;
 pub use self::site::Site;
-use self::standby::{Progress, Setbacks, Standby};
+use self::standby::{Setbacks, Standby};
 pub use self::store::{Contents, CoordinatorStore, StoreReply, StoreRequest, Swap, embedded, etcd};
 use self::write_failure::WriteFailure;
 
@@ -103,10 +102,6 @@ pub struct Coordinator {
     request: Option<StoreRequest>,
     /// Whether the store has a request of ours. It is given one at a time.
     is_store_busy: bool,
-    /// What the store holds, while this coordinator leads. A store that loses it is written again.
-    written: Option<Contents>,
-    /// The leader's swap that is on its way there.
-    writing: Option<Swap>,
     may_abdicate_at: Time,
     setbacks: Setbacks,
     log_checks: LogChecks,
@@ -129,8 +124,6 @@ impl Coordinator {
             role: Role::Standby(Box::new(Standby::new(now.time, None))),
             request: None,
             is_store_busy: false,
-            written: None,
-            writing: None,
             may_abdicate_at: now.time,
             setbacks: Setbacks::default(),
             log_checks: LogChecks::default(),
@@ -203,14 +196,8 @@ impl Coordinator {
         self.is_store_busy = false;
         self.write_failure.handle_reply(now.time, &reply);
         let reply = self.hold_back_unchecked(reply);
-        if let (Some(swap), Some(written), StoreReply::Swapped) =
-            (self.writing.take(), &mut self.written, &reply)
-        {
-            written.call(StoreRequest::Swap(swap));
-        }
         match (&mut self.role, reply) {
-            (Role::Leader(_), StoreReply::Swapped)
-                if planted("announce before the store has it") => {}
+            (Role::Leader(_), StoreReply::Swapped) if planted("announce before it is durable") => {}
             (Role::Leader(leader), StoreReply::Swapped) => {
                 leader.handle_swapped(now.time, &mut self.links);
             }
@@ -223,20 +210,8 @@ impl Coordinator {
                 );
             }
             (Role::Standby(standby), reply) => {
-                match standby.handle_store(now, &self.config, self.setbacks, reply) {
-                    Progress::None => {}
-                    Progress::Refuse(reason) => self.refusal = Some(reason),
-                    Progress::Lead(record, written, vigil) => {
-                        self.written = Some(written);
-                        reached("coordinator: takes the lead");
-                        tracing::info!(revision = record.view.revision.0, "leading");
-                        let leader = Leader::new(self.config.clone(), *record, vigil, now);
-                        self.role = Role::Leader(Box::new(leader));
-                        for (link, join) in self.visitors.clone() {
-                            join.into_iter().for_each(|join| self.welcome(now.time, link, join));
-                        }
-                    }
-                }
+                let outcome = standby.handle_store(now, &self.config, self.setbacks, reply);
+                self.refusal = self.refusal.take().or(outcome.err());
             }
         }
     }
@@ -253,16 +228,33 @@ impl Coordinator {
         }
     }
 
+    fn lead_if_accepted(&mut self, now: Now) {
+        let Role::Standby(standby) = &mut self.role else { return };
+        let Some((record, witnesses, vigil)) = standby.poll_lead(now.time) else {
+            return;
+        };
+        reached("coordinator: takes the lead");
+        tracing::info!(revision = record.view.revision.0, "leading");
+        let leader = Leader::new(self.config.clone(), record, witnesses, vigil, now);
+        self.role = Role::Leader(Box::new(leader));
+        for (link, join) in self.visitors.clone() {
+            join.into_iter().for_each(|join| self.welcome(now.time, link, join));
+        }
+    }
+
     /// Does whatever is due. Call it after each batch of events.
     pub fn tick(&mut self, now: Now) {
         if self.is_stopping && self.exit_at.is_none() {
             self.review_stop(now.time);
         }
         let may_ask = !self.is_store_busy && self.refusal.is_none();
+        if may_ask && self.exit_at.is_none() {
+            self.lead_if_accepted(now);
+        }
         let request = match &mut self.role {
             _ if self.exit_at.is_some() => None,
             Role::Standby(standby) if may_ask => {
-                standby.poll_store(now.time, self.visitors.values().flatten())
+                standby.poll_store(now.time, &self.config, self.visitors.values().flatten())
             }
             Role::Standby(_) => None,
             Role::Leader(leader)
@@ -279,16 +271,18 @@ impl Coordinator {
             Role::Leader(leader) => {
                 leader.tick(now, &self.signs, &mut self.links);
                 let swap = may_ask.then(|| leader.poll_swap(now.time)).flatten();
-                if swap.is_some() && planted("announce before the store has it") {
+                if swap.is_some() && planted("announce before it is durable") {
                     leader.handle_swapped(now.time, &mut self.links);
                 }
-                self.writing = swap.clone().or(self.writing.take());
+                if swap.is_some() {
+                    leader.ask_witnesses(now.time, &mut self.links);
+                }
                 swap.map(StoreRequest::Swap)
             }
         };
         if let Role::Standby(standby) = &mut self.role {
             standby.turn_away_wrong_disks(&mut self.visitors, &mut self.links);
-            standby.show_mark(now.time, &self.visitors, &mut self.links);
+            standby.ask_witnesses(now.time, &self.visitors, &mut self.links);
         }
         if request.is_some() {
             (self.request, self.is_store_busy) = (request, true);
@@ -335,7 +329,7 @@ impl Coordinator {
                     self.links.send(link, &Message::MayDelete(allowed));
                 }
             }
-            (Message::Verdict(show, verdict), _) => self.handle_verdict(now, link, show, verdict),
+            (Message::Verdict(verdict), _) => self.handle_verdict(now, link, verdict),
             (Message::LogChecked(check, outcome), _) => {
                 if let Some(Some(join)) = self.visitors.get(&link) {
                     self.log_checks.handle_answer(join.worker.node, check, outcome);
@@ -382,26 +376,27 @@ impl Coordinator {
         }
     }
 
-    fn handle_verdict(&mut self, now: Time, link: Link, show: Show, verdict: Verdict) {
+    fn handle_verdict(&mut self, now: Time, link: Link, verdict: Verdict) {
         let Some(Some(join)) = self.visitors.get(&link) else { return };
-        let from = (join.worker.node, link);
-        if let (Role::Leader(leader), Verdict::Holds(mark)) = (&self.role, &verdict)
-            && leader.is_refuted_by(mark)
-        {
-            self.step_down(now, "a witness has a mark that this coordinator never wrote");
-        }
         match &mut self.role {
-            Role::Leader(leader) => {
-                leader.handle_verdict(now, from, show, verdict, &mut self.links)
+            Role::Leader(leader) if verdict.promised > leader.witnessed_term() => {
+                reached("coordinator: a witness has promised a higher term");
+                self.step_down(now, "a witness has made a promise to another coordinator");
+                if let Role::Standby(standby) = &mut self.role {
+                    standby.note_promise(verdict.promised);
+                }
             }
-            Role::Standby(standby) => standby.handle_verdict(now, from, show, verdict),
+            Role::Leader(leader) => {
+                leader.handle_verdict(now, (join.worker.node, link), &verdict, &mut self.links);
+            }
+            Role::Standby(standby) => standby.handle_verdict(now, (join, link), verdict),
         }
     }
 
     fn welcome(&mut self, now: Time, link: Link, join: Join) {
         let leader = match &mut self.role {
             Role::Leader(leader) => leader,
-            Role::Standby(standby) => return standby.handle_join(join.worker.node),
+            Role::Standby(standby) => return standby.handle_join(join.worker.node, link),
         };
         if let Some(reason) = leader.refusal(now, &join) {
             self.visitors.insert(link, None);
@@ -422,7 +417,11 @@ impl Coordinator {
         if matches!(&self.role, Role::Leader(leader) if leader.is_crowd()) {
             self.setbacks.note(now);
         }
-        self.role = Role::Standby(Box::new(Standby::new(now, self.written.take())));
+        let led = match &self.role {
+            Role::Leader(leader) => Some(leader.cluster()),
+            Role::Standby(_) => None,
+        };
+        self.role = Role::Standby(Box::new(Standby::new(now, led)));
         // Workers join again, and so start afresh with whoever leads next.
         std::mem::take(&mut self.visitors).into_keys().for_each(|link| self.links.close(link));
     }

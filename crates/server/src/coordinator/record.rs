@@ -9,6 +9,7 @@ use tidemark_dpr::{ClusterId, Cut, Frontier, NodeId, Position, ShardId, Time, Wo
 use tidemark_wire::{
     Change, Copies, EraId, Eras, Layout, Node, Phase, Placement, Revision, Settings, TokenKey, View,
 };
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::sealing::SealedKey;
 use super::witnesses::Marking;
@@ -31,6 +32,9 @@ const ERAS: &str = "eras";
 const UNCHECKED: &str = "unchecked";
 /// An earlier release had the key in the head, in the clear.
 const TOKEN_KEY: &str = "token-key";
+/// One from before there were terms lacks these two.
+const TERM: &str = "term";
+const LINEAGE: &str = "lineage";
 const RECOVERY_PREFIX: &str = "recovery/";
 const NO_KEY: TokenKey = TokenKey([0; 32]);
 
@@ -50,6 +54,15 @@ struct Head {
     leader: CoordinatorId,
 }
 
+/// The points at which a record's history was made to part from another's.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Lineage {
+    /// The ids of the marks that `tidemark rewind` has made.
+    pub rewinds: Vec<u64>,
+    /// If the cluster is a copy, the coordinator that first claimed it as one.
+    pub copied_by: Option<CoordinatorId>,
+}
+
 pub(super) struct Record {
     pub view: View,
     /// Where each shard's log ends at the cut. It is how an old or damaged disk is recognised.
@@ -60,6 +73,7 @@ pub(super) struct Record {
     /// The key for tokens as it is stored. The view has it only once it has been
     /// [opened](Record::open_token_key). `None` for an earlier release's.
     pub sealed_key: Option<SealedKey>,
+    pub lineage: Lineage,
 }
 
 impl CoordinatorConfig {
@@ -81,6 +95,10 @@ impl CoordinatorConfig {
 
     pub(super) fn mark_seed(&self) -> u64 {
         self.derive_id("tidemark mark ids") as u64
+    }
+
+    pub(super) fn term_id(&self, now: Time) -> u64 {
+        xxh3_64_with_seed(&now.0.to_le_bytes(), self.derive_id("tidemark term ids") as u64)
     }
 
     pub(super) fn process_id(&self) -> CoordinatorId {
@@ -116,7 +134,14 @@ impl Record {
         };
         let (positions, marking) = (vec![Position::default(); shards], Marking::first(&view));
         let sealed_key = Some(config.seal(&view.token_key, view.cluster));
-        Record { view, positions, leader: config.process_id(), marking, sealed_key }
+        Record {
+            view,
+            positions,
+            leader: config.process_id(),
+            marking,
+            sealed_key,
+            lineage: Lineage::default(),
+        }
     }
 
     pub fn decode(contents: &Contents) -> Result<Record, String> {
@@ -158,13 +183,18 @@ impl Record {
             eras,
         };
         let has_mark = contents.entries.contains_key(MARK);
-        let marking = if has_mark { read(contents, MARK)? } else { Marking::first(&view) };
+        let mut marking = if has_mark { read(contents, MARK)? } else { Marking::first(&view) };
+        let has_term = contents.entries.contains_key(TERM);
+        let mut lineage = Lineage::default();
+        if has_term {
+            (marking.term, lineage) = (read(contents, TERM)?, read(contents, LINEAGE)?);
+        }
         let is_sealed = contents.entries.contains_key(TOKEN_KEY);
         if !is_sealed && view.token_key == NO_KEY {
             return Err(format!("`{TOKEN_KEY}` is missing"));
         }
         let sealed_key = is_sealed.then(|| read(contents, TOKEN_KEY)).transpose()?;
-        Ok(Record { view, positions, leader, marking, sealed_key })
+        Ok(Record { view, positions, leader, marking, sealed_key, lineage })
     }
 
     /// Gives the view its key for tokens, and seals that under the present peer secret. If no secret
@@ -192,7 +222,7 @@ impl Record {
 
     /// The swap that puts this record, at its own revision, in the place of `found`.
     pub fn replace(&self, found: &Contents) -> Swap {
-        let Record { view, positions, leader, marking, sealed_key } = self;
+        let Record { view, positions, leader, marking, sealed_key, lineage } = self;
         let mut entries = BTreeMap::from([
             head(view, *leader),
             entry(CUT, &(&view.frontier.cut, positions)),
@@ -202,6 +232,8 @@ impl Record {
             entry(MARK, marking),
             entry(ERAS, &view.eras),
             entry(TOKEN_KEY, sealed_key.as_ref().expect("a key is sealed before it is written")),
+            entry(TERM, &marking.term),
+            entry(LINEAGE, lineage),
         ]);
         let recoveries = view.frontier.recoveries.iter();
         entries.extend(recoveries.map(|(ended, it)| entry(&recovery_name(ended), it)));

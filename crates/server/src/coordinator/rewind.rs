@@ -1,11 +1,12 @@
 //! Making an old copy of the store the newest, when the one that came after it is lost.
 //!
-//! Nobody knows all that the lost history used, so the record leaps past it: its mark, its revision,
-//! its world-line and every tenure. They leap together. So if the witnesses accept the new mark, they
-//! have seen no earlier rewind that could have used the same numbers.
+//! Nobody knows all that the lost history used, so the record leaps past it: its term, its mark, its
+//! revision, its world-line and every tenure. They leap together. So if no witness has a newer record,
+//! they have seen no earlier rewind that could have used the same numbers. If one has, the store is
+//! refused, since it names a rewind that the witness's record lacks.
 
 use tidemark_dpr::{NodeId, Position, ShardId, WallTime, WorldLine};
-use tidemark_wire::{Copies, EraId, Eras, Mark, Phase};
+use tidemark_wire::{Copies, EraId, Eras, Mark, Phase, Term};
 
 use super::record::{Record, write_unchecked};
 use super::sealing::SealedKey;
@@ -74,13 +75,17 @@ impl Rewind {
             |node: &NodeId| view.layout.nodes.get(node).is_none_or(|it| it.is_draining);
         let mut nodes = in_turn(nodes.iter().copied());
         nodes.sort_by_key(is_draining);
-        let witnesses = nodes.into_iter().take(MAX_WITNESSES).collect();
+        let witnesses: Nodes = nodes.into_iter().take(MAX_WITNESSES).collect();
         let id = blake3::derive_key("tidemark mark ids", &entropy);
         let id = u64::from_le_bytes(*id.first_chunk().expect("a key is longer"));
         view.eras = Eras::only(EraId(id as u32));
         let count = (mark.count / LEAP_CHANGES + leaps) * LEAP_CHANGES;
         let mark = Mark { count, id, at: now, ..mark };
-        record.marking = Marking { mark, witnesses, former: Nodes::new(), unmarked: Nodes::new() };
+        // The operator has vouched for the store, so a witness that has lost its record is no obstacle.
+        let (term, former, unmarked) =
+            (Term { number: count, id }, Nodes::new(), witnesses.clone());
+        record.marking = Marking { term, mark, witnesses, former, unmarked };
+        record.lineage.rewinds.push(id);
         let mut swap = record.replace(&found);
         write_unchecked(&mut swap, unchecked);
         swap

@@ -260,6 +260,11 @@ impl Volume for DataDir {
         DiskVolume(root.path()).overwrite(name, offset, bytes)
     }
 
+    fn overwrite_unsynced(&self, name: &str, offset: usize, bytes: &[u8]) -> io::Result<()> {
+        let root = self.create_root().map_err(io::Error::other)?;
+        DiskVolume(root.path()).overwrite_unsynced(name, offset, bytes)
+    }
+
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
         let root = self.create_root().map_err(io::Error::other)?;
         DiskVolume(root.path()).rename(from, to)

@@ -146,7 +146,9 @@ fn serve_shards(
 
 fn coordinate(cluster: &Cluster, node: NodeId) -> Result<(), Failure> {
     let (machine, config) = (cluster.machine(node)?, &cluster.config);
-    let store = open_store(cluster, machine, EmbeddedStore::open)?;
+    // With two copies, damage to any one disk must not need an operator.
+    let open = if config.copies() > 1 { open_or_set_aside } else { EmbeddedStore::open };
+    let store = open_store(cluster, machine, open)?;
     let workers_on = |id: usize| {
         let node = config.nodes.iter().find(|node| usize::from(node.id.0) == id);
         node.and_then(|node| node.workers).unwrap_or(config.workers)
@@ -230,6 +232,29 @@ fn open_embedded(dir: &Path, open: OpenEmbedded) -> Result<EmbeddedStore, Embedd
     let store = open(dir);
     set_hook(usual_hook);
     store
+}
+
+/// The witnesses keep the record too, so a damaged store can make way for an empty one.
+fn open_or_set_aside(dir: &Path) -> Result<EmbeddedStore, EmbeddedError> {
+    let (refusing_hook, named) = (take_hook(), dir.to_owned());
+    set_hook(Box::new(move |panic| {
+        // The process cannot go on, so it starts again with the same orders.
+        let mut arguments = std::env::args_os();
+        if EmbeddedStore::set_aside(&named, &"redb panicked on reading it").is_ok()
+            && rustix::fs::seek(io::stdin(), rustix::fs::SeekFrom::Start(0)).is_ok()
+        {
+            let name = arguments.next().unwrap_or_default();
+            let _ = Command::new("/proc/self/exe").arg0(name).args(arguments).exec();
+        }
+        refusing_hook(panic);
+    }));
+    match EmbeddedStore::open(dir) {
+        Err(error) if error.is_damage() => {
+            EmbeddedStore::set_aside(dir, &error).map_err(|_| error)?;
+            EmbeddedStore::open(dir)
+        }
+        opened => opened,
+    }
 }
 
 fn serve_redis(cluster: &Cluster, node: NodeId) -> Result<(), Failure> {

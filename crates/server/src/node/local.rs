@@ -21,6 +21,7 @@ use super::config::{DEFAULT_SHARDS, require};
 use super::{Cluster, Config, Knobs, NodeConfig, NodeError, ProcessList, Scribe, TlsPaths};
 use super::{MountNote, Process, State, preflight, supervisor};
 use crate::coordinator::embedded::EmbeddedStore;
+use crate::worker::RECORD_PREFIX;
 
 pub const DEFAULT_DIR: &str = "tidemark-data";
 pub(crate) const PROCESS_LIST_NAME: &str = "up";
@@ -207,10 +208,15 @@ fn unchanged(
     }
 }
 
-/// The coordinator would refuse too, but only after leaving an empty store where the real one goes.
+/// Unless a witness has the record, the coordinator could only wait, beside an empty store where the
+/// real one goes.
 fn check_store(dir: &Path, config: &Config) -> Result<(), NodeError> {
     let store = dir.join("coordinator");
-    if !config.etcd.is_empty() || EmbeddedStore::exists_in(&store) {
+    let has_record = |node: fs::DirEntry| children(&node.path(), RECORD_PREFIX).next().is_some();
+    if !config.etcd.is_empty()
+        || EmbeddedStore::exists_in(&store)
+        || children(dir, "node-").any(has_record)
+    {
         return Ok(());
     }
     match children(dir, "node-").find(|node| children(&node.path(), "shard-").next().is_some()) {

@@ -57,8 +57,8 @@ pub enum NodeError {
     #[error("{dir} is already in use by {by}; stop that first, or choose another directory")]
     DirInUse { dir: PathBuf, by: String },
     #[error(
-        "the coordinator's store in {store} is missing, but {data} holds data. Only the store \
-         knows what is committed: put it back, or delete the data too to start a new cluster"
+        "the coordinator's store in {store} is missing, but {data} holds data. No node has the \
+         record of what is committed, so put the store back, or delete the data too to start a new cluster"
     )]
     MissingStore { store: PathBuf, data: PathBuf },
     #[error("the coordinator would not start: {0}")]

@@ -42,8 +42,8 @@ use tidemark_dpr::{
 };
 use tidemark_log::{Limits, SpoolLimits};
 use tidemark_wire::{
-    DiskOrigin, Event, Link, Links, LogCheck, Mark, Member, Message, Phase, RestoreId, Trust, View,
-    WorkerId,
+    DiskOrigin, Edition, Event, Link, Links, LogCheck, Member, Message, Phase, RestoreId, Trust,
+    View, WorkerId,
 };
 
 use self::budget::Budget;
@@ -60,8 +60,9 @@ pub use self::tail::{SharedMemory, TailMemory};
 use self::taps::Backups;
 pub use self::uplink::Lifeline;
 use self::uplink::Uplink;
-pub use self::witness::MarkFile;
+pub(crate) use self::witness::RECORD_PREFIX;
 use self::witness::Shows;
+pub use self::witness::{MarkFile, Question};
 use crate::cores::Backlog;
 
 /// How often to look at timeouts, expiry and compaction while any shard has work outstanding.
@@ -137,7 +138,7 @@ pub struct WorkerConfig {
     pub on_disk: Vec<ShardId>,
     pub disk: DiskOrigin,
     /// The newest mark that this node is known to have.
-    pub mark: Option<Mark>,
+    pub mark: Option<Edition>,
     pub tuning: Tuning,
 }
 

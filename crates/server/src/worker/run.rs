@@ -1,10 +1,10 @@
 //! The worker as a process: one thread for the event loop, a few for its disk, one that frees large
-//! things, the lifeline, and one that syncs marks while its node is a witness.
+//! things, the lifeline, and two that answer coordinators while its node is a witness.
 
 use std::fs::File;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
-use std::sync::mpsc::{Receiver, Sender, channel};
+use std::sync::mpsc::{Sender, channel};
 use std::time::Duration;
 use std::{io, thread};
 
@@ -12,11 +12,13 @@ use mio::Waker;
 use tidemark_dpr::{Incarnation, Time};
 use tidemark_wire::net::{Clock, Hub, Security};
 use tidemark_wire::trunk::Trunks;
-use tidemark_wire::{Member, Show, Trust, Verdict, WorkerId};
+use tidemark_wire::{Link, Member, Trust, Verdict, WorkerId};
 
 use super::disk::DiskThreads;
 use super::log_checks::LogChecker;
-use super::{Disks, Exit, Lifeline, MarkFile, SharedMemory, Tuning, Worker, WorkerConfig};
+use super::{
+    Disks, Exit, Lifeline, MarkFile, Question, SharedMemory, Tuning, Worker, WorkerConfig,
+};
 use crate::cores::{Seating, Slice};
 use crate::data_dir::{DataDir, DataDirError};
 use crate::signals::StopSignal;
@@ -62,7 +64,7 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
     let stop = StopSignal::watch(hub.waker())?;
     let volume = Arc::new(dir.clone());
     let (disk, on_disk) = dir.survey()?;
-    let marks = MarkFile::new(volume.clone(), worker.index);
+    let marks = MarkFile::new(volume.clone(), worker.index, options.incarnation);
     Lifeline::new(worker, &coordinators, &relays, options.lease)
         .spawn(options.source_ip, &options.security)?;
     let member = Member { address: options.advertise, incarnation: options.incarnation };
@@ -83,8 +85,9 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
     let mut log_checker = LogChecker::new(volume.clone(), hub.waker());
     let disks = Disks::new(volume, &config);
     let (meter, disks) = (disks.meter(), DiskThreads::start(disks, hub.waker())?);
-    let (shows, verdicts) = judge_marks(marks, hub.waker())?;
-    let mut is_judging = false;
+    let (answer, verdicts) = channel();
+    let start = |name| answer_coordinators(name, marks.clone(), answer.clone(), hub.waker());
+    let (reader, writer) = (start("witness-read")?, start("witness")?);
     let mut worker = Worker::new(config, clock.now());
     match options.tail.map(SharedMemory::map) {
         Some(Ok(memory)) => worker = worker.with_tail(Box::new(memory), clock.now()),
@@ -116,13 +119,14 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
         while let Some(thing) = worker.take_garbage() {
             dustbin.send(thing).expect("the freeing thread lives as long as the process");
         }
-        if is_judging && let Ok(verdict) = verdicts.try_recv() {
-            worker.handle_verdict(verdict);
-            is_judging = false;
+        while worker.awaits_verdict()
+            && let Ok((link, verdict)) = verdicts.try_recv()
+        {
+            worker.handle_verdict(link, verdict);
         }
-        if let Some(show) = worker.poll_show() {
-            shows.send(show).expect("the witness's thread lives as long as the process");
-            is_judging = true;
+        while let Some(question) = worker.poll_question() {
+            let thread = if question.writes() { &writer } else { &reader };
+            thread.send(question).expect("the witness's threads live as long as the process");
         }
         log_checker.turn(&mut worker)?;
         match worker.exit() {
@@ -153,21 +157,23 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
     }
 }
 
-/// Starts the thread that waits on the file of marks. Every commit waits for it, so it queues behind
-/// no other disk work.
-fn judge_marks(
-    mut marks: MarkFile,
+/// Starts a thread that waits on the witness's files. Every commit or lease waits for it, so it queues
+/// behind no other disk work.
+fn answer_coordinators(
+    name: &str,
+    marks: MarkFile,
+    answer: Sender<(Link, Verdict)>,
     waker: Arc<Waker>,
-) -> io::Result<(Sender<Show>, Receiver<Verdict>)> {
-    let ((ask, shows), (answer, verdicts)) = (channel(), channel());
-    thread::Builder::new().name("witness".to_owned()).spawn(move || {
-        for show in shows {
+) -> io::Result<Sender<Question>> {
+    let (ask, questions) = channel();
+    thread::Builder::new().name(name.to_owned()).spawn(move || {
+        for question in questions {
             // Neither fails unless the event loop has ended.
-            let _ = answer.send(marks.judge(show));
+            let _ = answer.send(marks.answer(question));
             let _ = waker.wake();
         }
     })?;
-    Ok((ask, verdicts))
+    Ok(ask)
 }
 
 /// Chooses between sleeping and spinning. When requests come microseconds apart, a sleep saves

@@ -69,8 +69,8 @@ pub struct Store {
     pub failing_until: Time,
     /// Its contents before each of the last few changes, newest first.
     past: VecDeque<Contents>,
-    /// What it should hold, while it has gone back.
-    newest: Option<Contents>,
+    /// Whether it has gone back, and no coordinator has claimed it since.
+    is_old: bool,
 }
 
 impl Store {
@@ -88,12 +88,10 @@ impl Store {
             && !swap.puts.is_empty()
         {
             let is_founded = !self.contents.entries.is_empty();
-            if self.newest.take_if(|newest| swap.next > newest.revision).is_some() {
-                self.past.clear();
-            } else if self.newest.is_none()
-                && is_founded
-                && swap.puts.iter().any(|(name, _)| name == "mark")
-            {
+            let puts = |entry: &str| swap.puts.iter().any(|(name, _)| name == entry);
+            if self.is_old && puts("term") {
+                (self.is_old, self.past) = (false, VecDeque::new());
+            } else if !self.is_old && is_founded && puts("mark") {
                 self.past.truncate(MAX_PAST_STORES - 1);
                 self.past.push_front(self.contents.clone());
             }
@@ -110,24 +108,18 @@ impl Store {
         Some(())
     }
 
-    #[cfg(test)]
     pub fn copy(&self) -> Contents {
         self.contents.clone()
     }
 
     pub fn put(&mut self, now: Time, old: Contents) {
-        self.newest = Some(std::mem::replace(&mut self.contents, old));
+        (self.contents, self.is_old) = (old, true);
         self.stalled_until = self.stalled_until.max(now + STORE_DOWNTIME);
         self.late.clear();
     }
 
-    /// Whether it has gone back, and no coordinator has written it again.
     pub fn is_old(&self) -> bool {
-        self.newest.is_some()
-    }
-
-    pub fn put_newest_back(&mut self) {
-        self.newest.take().into_iter().for_each(|newest| self.contents = newest);
+        self.is_old
     }
 }
 
@@ -152,8 +144,10 @@ pub struct Env {
     pub status: Option<(Time, ClusterStatus)>,
     /// The node that the operator wants drained.
     pub draining: Option<NodeId>,
-    /// A node that will never come back.
+    /// A node that will never come back, unless the cluster asks for an empty one in its place.
     pub lost: Option<Host>,
+    /// When a coordinator last did ask.
+    pub replacement_asked_at: Option<Time>,
 }
 
 impl Env {
@@ -192,6 +186,7 @@ impl Env {
             status: None,
             draining: None,
             lost: None,
+            replacement_asked_at: None,
             dice,
             shape,
         }

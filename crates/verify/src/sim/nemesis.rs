@@ -6,6 +6,7 @@ use std::time::Duration;
 use tidemark_dpr::probe::{reached, times_reached};
 use tidemark_dpr::{NodeId, Time};
 use tidemark_log::DiskImage;
+use tidemark_server::coordinator::Contents;
 use tidemark_server::node::OnCrash;
 
 use super::env::{
@@ -142,8 +143,6 @@ enum Cure {
     HealDisk(Host),
     SetClock(Host, i64),
     Undrain,
-    /// Unless a coordinator has written the store again.
-    PutStoreBack,
 }
 
 #[derive(Default)]
@@ -157,8 +156,8 @@ pub struct Nemesis {
     is_harm_silent: bool,
     /// When the last of the faults so far ends.
     calm_at: Time,
-    /// Disks as they once were.
-    backups: BTreeMap<Host, DiskImage>,
+    /// Disks as they once were, each with the store of that moment.
+    backups: BTreeMap<Host, (DiskImage, Contents)>,
 }
 
 impl Nemesis {
@@ -233,7 +232,7 @@ impl Nemesis {
         let env = &mut world.env;
         let (host, until) = (env.dice.within(0..env.nodes), env.now + env.dice.millis(8..4000));
         if env.dice.chance(0.3) {
-            self.backups.insert(host, env.machines[host].disk.image());
+            self.backups.insert(host, (env.machines[host].disk.image(), env.store.copy()));
         }
         let Some(cure) = self.begin(world, fault, host, until) else { return };
         let env = &mut world.env;
@@ -326,33 +325,21 @@ impl Nemesis {
     fn put_old_store(&mut self, world: &mut World) -> Option<Cure> {
         let env = &mut world.env;
         let changes = env.dice.pick(&[Some(2), Some(2), Some(3), Some(8), None]);
-        self.harmed.is_none().then(|| env.store.go_back(env.now, changes))??;
+        env.store.go_back(env.now, changes)?;
         if env.dice.chance(0.6)
             && let Cure::Boot(hosts) = power_off(world, 0..world.env.nodes)
         {
             hosts.into_iter().for_each(|host| world.boot(host));
         }
-        Some(Cure::PutStoreBack)
+        Some(Cure::Nothing)
     }
 
-    /// Gives one of a node's files a bad sector. If that is its marks, the store does not go back
-    /// until the cluster has been healthy again, which is what the contract assumes.
-    #[cfg(test)]
-    pub fn break_sector(&mut self, world: &mut World, host: Host) {
-        let env = &mut world.env;
-        let is_marks = env.dice.chance(0.25) && !env.store.is_old();
-        if is_marks {
-            (self.harmed, self.is_harm_silent) = (Some(host), true);
-            self.calm_at = self.calm_at.max(env.now);
-        }
-        env.machines[host].disk.break_sector(env.dice.bits(), |dir, _| dir.is_empty() == is_marks);
-    }
-
-    /// The node loses power, and comes back with an empty, old or damaged disk.
+    /// The node loses power, and comes back with an empty, old or damaged disk. An embedded store is on
+    /// that disk. A shared one may go back with it, as when a member of etcd votes with an old disk.
     fn harm_disk(&mut self, world: &mut World, host: Host) -> Option<Cure> {
         let env = &world.env;
         let is_off = env.network.powered_off.contains(&host);
-        if env.shape.settings.copies < 2 || self.harmed.is_some() || is_off || env.store.is_old() {
+        if env.shape.settings.copies < 2 || self.harmed.is_some() || is_off {
             return None;
         }
         self.harmed = Some(host);
@@ -364,9 +351,12 @@ impl Nemesis {
             reached("node: never comes back");
             env.lost = Some(host);
         }
+        let has_store = has_only_store || (env.shape.coordinators > 1 && env.dice.chance(0.5));
         let (disk, dice) = (&world.env.machines[host].disk, &mut world.env.dice);
+        let mut store = Contents::default();
         match (dice.within(0..3), self.backups.get(&host)) {
-            (0, Some(backup)) => {
+            (0, Some((backup, then))) => {
+                store = then.clone();
                 reached("disk: comes back old");
                 disk.restore(backup.clone());
                 disk.power_loss(dice.bits());
@@ -384,6 +374,10 @@ impl Nemesis {
                 reached("disk: comes back empty");
                 disk.wipe();
             }
+        }
+        if has_store && is_founded {
+            reached("store: goes back with a node's disk");
+            world.env.store.put(world.env.now, store);
         }
         Some(cure)
     }
@@ -531,6 +525,5 @@ fn apply(world: &mut World, cure: Cure) {
         Cure::HealDisk(host) => env.machines[host].disk.heal(),
         Cure::SetClock(host, offset_ms) => env.machines[host].wall_offset_ms = offset_ms,
         Cure::Undrain => env.draining = None,
-        Cure::PutStoreBack => env.store.put_newest_back(),
     }
 }

@@ -189,7 +189,17 @@ fn audit(world: &mut World, reads: bool) -> Result<(), String> {
 
 /// Under load, unless the limits drawn let a copy be outrun and one is. Then the writes pause.
 pub fn await_health(world: &mut World) -> Result<Duration, String> {
+    let began = world.env.now;
     match wait_until_healthy(world) {
+        Err(_) if is_replacement_asked_for(&world.env) => {
+            reached("sim: an empty machine replaces a witness that the cluster waits for");
+            let host = world.env.lost.take().expect("it was named");
+            world.env.machines[host].disk.wipe();
+            world.boot(host);
+            let (what, ended) = ("too few witnesses are left".into(), world.env.now);
+            world.env.history.faults.push(Fault { what, began, ended, may_roll_back: true });
+            Ok(PATIENCE + await_health(world)?)
+        }
         Err(_) if !world.env.is_settling && is_only_outrun(&world.env) => {
             reached("sim: the writes stop for a copy that is outrun");
             settle(world)?;
@@ -200,6 +210,12 @@ pub fn await_health(world: &mut World) -> Result<Duration, String> {
         }
         result => result,
     }
+}
+
+/// A machine that is lost for good may be one of too few witnesses, if others restart or are lost first.
+fn is_replacement_asked_for(env: &Env) -> bool {
+    let is_recent = |at: Time| env.now - at < Duration::from_secs(1);
+    env.lost.is_some() && env.replacement_asked_at.is_some_and(is_recent)
 }
 
 /// Whether all that is wrong is slow copies, of shards whose owners have such limits.

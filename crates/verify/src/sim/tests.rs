@@ -71,7 +71,7 @@ mod planted {
         a_skipped_directory_fsync_is_caught: "skip a directory's fsync",
         a_skipped_fsync_of_the_spool_is_caught: "skip the spool's fsync",
         a_spool_dropped_before_it_is_filed_is_caught: "drop the spool before it is filed",
-        a_cut_announced_before_it_is_durable_is_caught: "announce before the store has it",
+        a_cut_announced_before_it_is_durable_is_caught: "announce before it is durable",
         a_session_judged_by_the_current_cut_is_caught: "judge a session by the current cut",
         an_old_world_line_accepted_is_caught: "accept another world-line",
         a_retry_applied_twice_is_caught: "apply a retry twice",
@@ -296,12 +296,14 @@ fn losing_the_leaders_machine_costs_one_wait_and_not_two() {
         world.power_off(host);
         world.env.store.late.retain(|_| may_write_land);
         // A write that was on its way may land until a standby leads. Nobody can tell it from a
-        // live leader's, which could have granted leases, so a lease must then run from there.
+        // live leader's, so the standby's patience then begins again.
         let (died, landing) = (world.env.now, world.env.store.late.last().map(|&(at, _)| at));
         let led = play_until(world, "coordinator: takes the lead");
         let quiet = landing.filter(|&at| at < led).unwrap_or(died);
-        // 50 ms to see that write, 675 for the lease, and 50 to act.
-        let due = (died + Duration::from_millis(900)).max(quiet + Duration::from_millis(775));
+        // 50 ms to see that write, 570 of patience at the most, and 30 to claim.
+        assert!(led <= quiet + Duration::from_millis(650), "seed {seed}");
+        // The old leader may have granted leases until then. 675 ms for those, and 50 to act.
+        let due = led + Duration::from_millis(725);
         let fenced = play_until(world, "coordinator: fences a world-line");
         assert!(fenced <= due, "seed {seed}");
         world.run_for(due - fenced);

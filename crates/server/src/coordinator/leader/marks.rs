@@ -1,29 +1,39 @@
-//! The leader's side of [witnessing](crate::coordinator::witnesses): it marks each change, holds the
-//! change back until the witnesses have its mark, and chooses who they are.
+//! The leader's side of [witnessing](crate::coordinator::witnesses): it marks each change, holds changes
+//! and leases back until the witnesses have answered, and chooses who they are.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{NodeId, Now, Time, Version, WallTime};
-use tidemark_wire::{Link, Links, Mark, Phase, Placement, Show, Step, Verdict};
+use tidemark_wire::{Edition, Link, Links, Mark, Message, Phase, Placement, Step, Term, Verdict};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::Leader;
+use super::{Leader, Requests};
+use crate::coordinator::Swap;
 use crate::coordinator::witnesses::{MAX_WITNESSES, Marking, Nodes, Witnesses, in_turn};
 
 /// A change that has waited this long for its witnesses is worth an operator's attention.
 const NOTABLE_WAIT: Duration = Duration::from_secs(1);
+/// So is a round that has taken this long. An operator who waits for it gives up after a second.
+const NOTABLE_ROUND: Duration = Duration::from_millis(600);
+/// The fewest that can do without any one of them.
+const ENOUGH_WITNESSES: usize = 3;
 
 pub(super) struct Marks {
     /// As in the store. Only this is ever shown.
     stored: Marking,
     /// The stored change, and since when it has waited for the witnesses. No other is written
-    /// meanwhile: a second could pass over a witness's rival mark by having a higher count.
+    /// meanwhile, so that a change of witnesses is never passed over.
     held: Option<(Time, Step)>,
-    witnesses: Witnesses,
+    /// The requests that the store has allowed, and since when each has waited for its round.
+    requests: VecDeque<(Time, Requests)>,
+    /// Since when some have waited, and no round has been confirmed.
+    unconfirmed_since: Option<Time>,
+    pub witnesses: Witnesses,
     /// Who should be the witnesses from the next change on.
     wanted: Nodes,
-    /// Other nodes that are shown marks, so that each has one before it becomes a witness.
+    /// Other nodes that are shown the record, so that each has it before it becomes a witness.
     candidates: Nodes,
     seed: u64,
     wall: WallTime,
@@ -31,10 +41,20 @@ pub(super) struct Marks {
 
 impl Marks {
     /// `seed` must be random.
-    pub fn new(stored: Marking, seed: u64, now: Now) -> Marks {
-        let (witnesses, wanted) = (Witnesses::once_checked(now.time), stored.witnesses.clone());
-        let (candidates, wall) = (Nodes::new(), now.wall);
-        Marks { stored, held: None, witnesses, wanted, candidates, seed, wall }
+    pub fn new(stored: Marking, witnesses: Witnesses, seed: u64, now: Now) -> Marks {
+        let (wanted, candidates, wall) = (stored.witnesses.clone(), Nodes::new(), now.wall);
+        let (held, requests, unconfirmed_since) = Default::default();
+        Marks {
+            stored,
+            held,
+            requests,
+            unconfirmed_since,
+            witnesses,
+            wanted,
+            candidates,
+            seed,
+            wall,
+        }
     }
 
     pub fn is_holding(&self) -> bool {
@@ -52,25 +72,26 @@ impl Marks {
         let Marking { witnesses, former, unmarked, .. } = &self.stored;
         self.wanted != *witnesses
             || !former.is_empty()
-            || unmarked.iter().any(|&node| self.witnesses.has_written_a_mark(node))
+            || unmarked.iter().any(|&node| self.witnesses.has_a_record(node))
     }
 
     /// For the next change, whose cut reaches `highest`.
     pub fn next(&self, now: Time, highest: Version) -> Marking {
-        let Marking { mark, witnesses, .. } = &self.stored;
+        let Marking { term, mark, witnesses, .. } = &self.stored;
         let id = xxh3_64_with_seed(&now.0.to_le_bytes(), self.seed);
         let mark = Mark { count: mark.count + 1, id, highest, at: self.wall, ..*mark };
         let former = if self.wanted == *witnesses { Nodes::new() } else { witnesses.clone() };
         let is_unmarked = |node: &&NodeId| {
             (self.stored.unmarked.contains(node) || !witnesses.contains(node))
-                && !self.witnesses.has_written_a_mark(**node)
+                && !self.witnesses.has_a_record(**node)
         };
         let unmarked = self.wanted.union(&former).filter(is_unmarked).copied().collect();
-        Marking { mark, witnesses: self.wanted.clone(), former, unmarked }
+        Marking { term: *term, mark, witnesses: self.wanted.clone(), former, unmarked }
     }
 
-    /// The store now has `step`, under `marking`.
-    pub fn hold(&mut self, now: Time, marking: Marking, step: Step) {
+    /// The store now has `step`, by `swap`, under `marking`.
+    pub fn hold(&mut self, now: Time, (marking, swap): (Marking, Swap), step: Step) {
+        self.witnesses.offer(marking.mark, swap);
         if !marking.former.is_empty() {
             reached("coordinator: changes its witnesses");
             let ids: Vec<u16> = marking.witnesses.iter().map(|node| node.0).collect();
@@ -81,46 +102,93 @@ impl Marks {
 
     /// The held change, if it may now be announced.
     pub fn release(&mut self) -> Option<Step> {
-        let is_synced =
-            self.witnesses.have_synced(&self.stored) || planted("announce before the witnesses");
+        let is_synced = self.witnesses.have_synced(&self.stored)
+            || planted("announce before the witnesses")
+            || planted("announce before it is durable");
         self.held.take_if(|_| is_synced).map(|(_, step)| step)
     }
 
-    pub fn handle_join(&mut self, node: NodeId) {
-        self.witnesses.handle_join(node);
+    pub fn hold_requests(&mut self, now: Time, requests: Requests) {
+        self.requests.push_back((now, requests));
+        self.unconfirmed_since.get_or_insert(now);
+    }
+
+    /// The next that may be answered.
+    pub fn release_requests(&mut self) -> Option<Requests> {
+        let Marks { stored, requests, witnesses, .. } = self;
+        requests.front().filter(|it| witnesses.have_confirmed(stored, it.1.round))?;
+        let (_, released) = requests.pop_front()?;
+        self.unconfirmed_since = requests.front().map(|it| it.0);
+        Some(released)
+    }
+
+    /// How long requests have waited for the witnesses.
+    pub fn round_wait(&self, now: Time) -> Duration {
+        now - self.unconfirmed_since.unwrap_or(now)
     }
 }
 
 impl Leader {
+    /// While no round is confirmed, operators are told why, and requests too old to be of use are dropped.
+    pub(super) fn refuse_unconfirmed(&mut self, now: Time, links: &mut Links) {
+        if self.marks.round_wait(now) <= NOTABLE_ROUND {
+            return;
+        }
+        let mut askers = Vec::new();
+        for (_, requests) in &mut self.marks.requests {
+            askers.extend(std::mem::take(&mut requests.askers));
+            askers.extend(std::mem::take(&mut requests.health_askers).into_keys());
+        }
+        if !askers.is_empty() {
+            links.broadcast(askers, &Message::Refused(self.witness_excuse(now)));
+        }
+        // The last stays, so that the wait ends when its round is confirmed.
+        let (requests, lease) = (&mut self.marks.requests, self.view.settings.lease);
+        while requests.len() > 1 && now - requests[0].0 > 2 * lease {
+            requests.pop_front();
+        }
+    }
+
+    fn witness_excuse(&self, now: Time) -> String {
+        let excuses = self.marks.witnesses.excuses(now, &self.marks.stored);
+        format!("nothing commits until the store's witnesses answer: {excuses}")
+    }
+
     pub fn handle_verdict(
         &mut self,
         now: Time,
         from: (NodeId, Link),
-        show: Show,
-        verdict: Verdict,
+        verdict: &Verdict,
         links: &mut Links,
     ) {
-        self.marks.witnesses.handle_verdict(now, from, show, verdict);
+        let Marks { stored, witnesses, .. } = &mut self.marks;
+        witnesses.handle_verdict(now, from, verdict);
+        witnesses.clear_suspects(stored);
+        self.answer_confirmed(now, links);
         self.announce_witnessed(now, links);
+        self.ask_witnesses(now, links);
     }
 
-    /// Whether a node's mark names a change that this leader never wrote. Another worker of the node
-    /// may be ahead of an answer, so it is held against the newest mark, and not the one shown.
-    pub fn is_refuted_by(&self, mark: &Mark) -> bool {
-        mark.refutes(&self.marks.stored.mark)
+    pub fn witnessed_term(&self) -> Term {
+        self.marks.stored.term
     }
 
-    pub(super) fn show_mark(&mut self, now: Time, links: &mut Links) {
+    /// Whether a node's record has a change that this leader never wrote.
+    pub fn is_refuted_by(&self, edition: &Edition) -> bool {
+        edition.refutes(&self.marks.stored.edition())
+    }
+
+    pub fn ask_witnesses(&mut self, now: Time, links: &mut Links) {
         let Marks { stored, witnesses, candidates, .. } = &mut self.marks;
         let audience = stored.audience().chain(candidates.iter().copied());
-        witnesses.show(now, stored, audience, |node| self.roster.links_to(node), links);
+        let links_to = |node| self.roster.links_to(node);
+        witnesses.ask(now, Some(stored.edition()), audience, links_to, links);
     }
 
     /// Keeps the witnesses that answer, and fills their number up with other nodes that do.
     ///
     /// Failing that, the witnesses become fewer, so that the cluster can outlast one failure after
-    /// another. But they stay as many as a shard's copies: a cluster that can lose any one machine for
-    /// good must not come to depend on a certain one.
+    /// another. But with two copies they stay two, so that the record outlives any one disk.
     pub(super) fn review_witnesses(&mut self, now: Now) {
         self.marks.wall = now.wall;
         let (layout, marks, now) = (&self.view.layout, &self.marks, now.time);
@@ -128,8 +196,13 @@ impl Leader {
         let is_draining = |node: NodeId| layout.nodes.get(&node).is_none_or(|it| it.is_draining);
         let is_drained = |node| is_draining(node) && !has_any(&|at| at.copies.contains(&node));
         // A node that is stopping lingers after its last shard, for long enough to be replaced.
+        // If they all stop, they all stay witnesses, so that the next start can do without any one.
+        let is_going =
+            |&it: &NodeId| self.roster.is_stopping(it) || self.roster.links_to(it).is_empty();
+        let are_all_stopping = layout.nodes.keys().all(is_going);
         let is_leaving = |node| {
             self.roster.is_stopping(node)
+                && !are_all_stopping
                 && !has_any(&|at| at.owner == node && !matches!(at.phase, Phase::Loading(_)))
         };
         let is_overdue = |node| marks.witnesses.is_overdue(now, node);
@@ -148,11 +221,11 @@ impl Leader {
                 candidates.insert(node);
                 if !is_overdue(node) {
                     vacancies -= 1;
-                    wanted.extend(marks.witnesses.has_a_mark(node).then_some(node));
+                    wanted.extend(marks.witnesses.has_a_record(node).then_some(node));
                 }
             }
         }
-        let fewest = self.view.settings.full_copies();
+        let fewest = self.view.settings.copies;
         let mut spare: Vec<_> =
             current.difference(&wanted).filter(|&&it| !is_drained(it)).collect();
         spare.sort_by_key(|&&node| (is_overdue(node), is_leaving(node)));
@@ -176,17 +249,27 @@ impl Leader {
 
     /// What an operator should know about the witnesses, and whether it holds everything else up.
     pub(super) fn witness_problem(&self, now: Time) -> Option<(String, bool)> {
-        let Marks { stored, held, witnesses, .. } = &self.marks;
-        if held.as_ref().is_some_and(|(since, _)| now - *since > NOTABLE_WAIT) {
-            let excuses = witnesses.excuses(stored);
-            let problem = format!("nothing commits until the store's witnesses answer: {excuses}");
-            return Some((problem, true));
+        let Marks { stored, held, witnesses, candidates, .. } = &self.marks;
+        let is_held = held.as_ref().is_some_and(|(since, _)| now - *since > NOTABLE_WAIT);
+        if is_held || self.marks.round_wait(now) > NOTABLE_ROUND {
+            return Some((self.witness_excuse(now), true));
         }
         // An operator who sees no problem may take the next disk away.
         let is_blank = |node: &&NodeId| {
-            !witnesses.has_a_mark(**node) && !self.roster.links_to(**node).is_empty()
+            !witnesses.has_a_record(**node) && !self.roster.links_to(**node).is_empty()
         };
-        let excuse = witnesses.excuse(*stored.witnesses.iter().find(is_blank)?);
-        Some((format!("a witness of the store does not have its mark yet: {excuse}"), false))
+        // The same goes while there are too few to do without any one of them.
+        let fewest = stored.former.len().min(stored.witnesses.len());
+        let size = if stored.former.is_empty() { stored.witnesses.len() } else { fewest };
+        let is_short = size < ENOUGH_WITNESSES;
+        let added = stored.witnesses.difference(&stored.former).filter(|_| fewest > 0);
+        let has_copies = self.view.settings.copies > 1;
+        let candidates =
+            candidates.iter().filter(|&&it| has_copies || !witnesses.is_overdue(now, it));
+        let problem = match stored.witnesses.iter().find(is_blank) {
+            Some(&node) => format!("lacks the record: {}", witnesses.excuse(node, stored)),
+            None => format!("is being added: node {}", added.chain(candidates).find(|_| is_short)?),
+        };
+        Some((format!("a witness of the store {problem}"), false))
     }
 }

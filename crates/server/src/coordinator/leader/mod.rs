@@ -1,9 +1,9 @@
 //! The leader's loop: take reports, decide, write the store, show the witnesses, and only then announce.
 //!
 //! It keeps two views. `view` has every decision so far, and `announced` has those that the store
-//! holds and the witnesses know of. One swap at a time carries the difference, along with the lease
-//! requests that came before it began: its success is the proof that this coordinator still led after
-//! they were made. While a change waits for its witnesses (`marks`), swaps carry only such requests.
+//! and the witnesses hold. One swap at a time carries the difference, along with the lease requests that
+//! came before it began. A round of the witnesses begins with it, and proves that this coordinator still
+//! led after they were made. While a change waits for them (`marks`), swaps carry only such requests.
 //!
 //! This file is that loop. What comes in is handled in `admission`, `pulses`, `deletion` and
 //! `operator`. Each *review* then asks the `roster` who is alive, and decides on a `rollback` or
@@ -31,7 +31,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidemark_dpr::probe::reached;
-use tidemark_dpr::{CutFinder, Deps, NodeId, Now, Position, ShardId, Time, Version};
+use tidemark_dpr::{ClusterId, CutFinder, Deps, NodeId, Now, Position, ShardId, Time, Version};
 use tidemark_wire::{
     Change, Feed, Link, Links, Message, Phase, Readings, Revision, ShardState, Step, View, WorkerId,
 };
@@ -48,7 +48,7 @@ use self::rollback::Failure;
 use self::roster::Roster;
 pub(super) use self::roster::{SignsOfLife, Vigil};
 use super::record::{self, Record};
-use super::witnesses::Marking;
+use super::witnesses::{Marking, Witnesses};
 use super::{CoordinatorConfig, Swap};
 
 const REVIEW_EVERY: Duration = Duration::from_millis(25);
@@ -71,11 +71,25 @@ const ABDICATE_AFTER: Duration = Duration::from_secs(1);
 struct Batch {
     changes: Vec<Change>,
     /// If it changes the record.
-    marking: Option<Marking>,
+    marking: Option<(Marking, Swap)>,
+    requests: Requests,
+}
+
+/// What only the current leader may answer.
+#[derive(Default)]
+struct Requests {
     leases: BTreeMap<WorkerId, LeaseRequest>,
     /// Operators who have asked for the status.
     askers: BTreeSet<Link>,
     health_askers: BTreeMap<Link, NodeId>,
+    /// The round of the witnesses that began after they were made.
+    round: u64,
+}
+
+impl Requests {
+    fn is_empty(&self) -> bool {
+        self.leases.is_empty() && self.askers.is_empty() && self.health_askers.is_empty()
+    }
 }
 
 /// What a shard's owner has said lately.
@@ -114,7 +128,7 @@ pub(super) struct Leader {
     marks: Marks,
     next: Batch,
     writing: Option<(Revision, Batch)>,
-    /// Leases that a swap has earned, and when they stop waiting to share a packet with its change.
+    /// Leases that have been confirmed, and when they stop waiting to share a packet with a change.
     grants: Option<(Time, Vec<LeaseRequest>)>,
     /// When the latest swap began.
     wrote_at: Time,
@@ -142,10 +156,11 @@ impl Leader {
     pub fn new(
         config: CoordinatorConfig,
         Record { view, positions, marking, .. }: Record,
+        witnesses: Witnesses,
         vigil: Vigil,
         now: Now,
     ) -> Leader {
-        let marks = Marks::new(marking, config.mark_seed(), now);
+        let marks = Marks::new(marking, witnesses, config.mark_seed(), now);
         let now = now.time;
         let mut finder = CutFinder::new(view.frontier.cut.clone(), positions);
         for (shard, placement) in ShardId::all(view.settings.shards).zip(&view.layout.shards) {
@@ -197,6 +212,10 @@ impl Leader {
         self.config.is_store_shared
             && self.roster.isolated_for(now) > ABDICATE_AFTER
             && !self.must_lead_through_stops(now)
+    }
+
+    pub fn cluster(&self) -> ClusterId {
+        self.view.cluster
     }
 
     pub fn is_crowd(&self) -> bool {
@@ -277,7 +296,8 @@ impl Leader {
             self.forget_old_recoveries(now);
             self.review_witnesses(now);
             self.review_stops(now.time, links);
-            self.show_mark(now.time, links);
+            self.answer_confirmed(now.time, links);
+            self.ask_witnesses(now.time, links);
             self.announce_fence(now.time, links);
         } else if self.announced.frontier.fenced < self.announced.frontier.worldline {
             self.announce_fence(now.time, links);
@@ -330,7 +350,7 @@ impl Leader {
             }
         }
         self.write_by.take_if(|by| *by <= now)?;
-        self.next.health_askers = self.health_askers.take_due(now, self.gathering_time());
+        self.next.requests.health_askers = self.health_askers.take_due(now, self.gathering_time());
         self.write_for_health_askers(now);
         let mut batch = std::mem::take(&mut self.next);
         let expected = self.stored;
@@ -341,12 +361,14 @@ impl Leader {
             let marking = self.marks.next(now, self.view.frontier.cut.highest());
             let (positions, leader) = (self.finder.positions(), self.config.process_id());
             record::write(&mut swap, &self.view, positions, leader, &marking, &batch.changes);
-            batch.marking = Some(marking);
+            swap.next = Revision(expected.0 + 1);
+            batch.marking = Some((marking, swap.clone()));
+        }
+        if !batch.requests.is_empty() {
+            batch.requests.round = self.marks.witnesses.begin_lease_round();
         }
         if self.config.is_store_shared {
             self.write_within(now, WRITE_EVERY);
-        }
-        if self.config.is_store_shared || batch.marking.is_some() {
             swap.next = Revision(expected.0 + 1);
         }
         (self.writing, self.wrote_at) = (Some((swap.next, batch)), now);
@@ -354,26 +376,25 @@ impl Leader {
     }
 
     pub fn handle_swapped(&mut self, now: Time, links: &mut Links) {
-        let (revision, Batch { changes, marking, leases, askers, health_askers }) =
+        let (revision, Batch { changes, marking, mut requests }) =
             self.writing.take().expect("a swap was out");
         self.delays.note_swap(now, now - self.wrote_at);
         self.stored = revision;
-        self.send_grants(links);
-        // A leader's cost is in packets, so grants wait a moment for the change, but never for a disk.
-        let may_wait = marking.is_some() && leases.values().all(|it| !it.beat.is_urgent);
-        self.grants = Some((now + self.gathering_time(), leases.into_values().collect()));
+        // The only coordinator cannot have been deposed, so its status is never out of date.
+        let health_askers = match self.config.is_store_shared {
+            true => BTreeMap::new(),
+            false => std::mem::take(&mut requests.health_askers),
+        };
+        if !requests.is_empty() {
+            self.marks.hold_requests(now, requests);
+        }
         if let Some(marking) = marking {
             let fenced = self.announced.frontier.fenced;
             self.marks.hold(now, marking, Step { revision, changes, fenced });
-            self.show_mark(now, links);
-            self.announce_witnessed(now, links);
+            self.ask_witnesses(now, links);
         }
-        if !may_wait {
-            self.send_grants(links);
-        }
-        if !askers.is_empty() {
-            links.broadcast(askers, &Message::Status(Box::new(self.status(now))));
-        }
+        self.answer_confirmed(now, links);
+        self.announce_witnessed(now, links);
         self.tell_health(now, health_askers, links);
         self.announce_fence(now, links);
     }
@@ -388,6 +409,31 @@ impl Leader {
         self.announce_fence(now, links);
         if !self.next.changes.is_empty() {
             self.write_within(now, Duration::ZERO);
+        }
+    }
+
+    fn answer_confirmed(&mut self, now: Time, links: &mut Links) {
+        let mut requests = Vec::new();
+        while let Some(Requests { leases, askers, health_askers, .. }) =
+            self.marks.release_requests()
+        {
+            requests.extend(leases.into_values());
+            if !askers.is_empty() {
+                links.broadcast(askers, &Message::Status(Box::new(self.status(now))));
+            }
+            self.tell_health(now, health_askers, links);
+        }
+        self.refuse_unconfirmed(now, links);
+        if requests.is_empty() {
+            return;
+        }
+        reached("coordinator: grants a lease");
+        // A leader's cost is in packets, so grants wait a moment for a change, but never for a disk.
+        let may_wait = self.marks.is_holding() && requests.iter().all(|it| !it.beat.is_urgent);
+        let by = now + self.gathering_time();
+        self.grants.get_or_insert((by, Vec::new())).1.extend(requests);
+        if !may_wait {
+            self.send_grants(links);
         }
     }
 

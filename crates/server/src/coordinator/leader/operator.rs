@@ -17,10 +17,11 @@ pub enum OrderError {
 }
 
 impl Leader {
-    /// A deposed leader would show an old cut, so one that could be deposed answers after a swap.
+    /// A deposed leader would show an old cut, so one that could be deposed answers after a swap and
+    /// a round of the witnesses.
     pub fn handle_get_status(&mut self, now: Time, link: Link, links: &mut Links) {
         if self.config.is_store_shared {
-            self.next.askers.insert(link);
+            self.next.requests.askers.insert(link);
             self.write_within(now, BEAT_PATIENCE);
         } else {
             links.send(link, &Message::Status(Box::new(self.status(now))));

@@ -13,7 +13,7 @@ use tidemark_wire::{
 use super::rollback::Failure;
 use super::{BEAT_PATIENCE, Leader};
 
-/// A swap that has taken this long may hold up grants for long enough to worry workers.
+/// A swap or a round that has taken this long may hold up grants for long enough to worry workers.
 const SLOW_WRITE: Duration = Duration::from_millis(20);
 
 pub(super) struct LeaseRequest {
@@ -43,7 +43,7 @@ impl Leader {
         links.share(link, self.greetings.outline(&self.announced));
         self.repeat_orders(link, links);
         self.review_soon();
-        self.marks.handle_join(join.worker.node);
+        self.marks.witnesses.handle_join(join.worker.node, link);
         self.roster.join(now, link, join)
     }
 
@@ -143,7 +143,7 @@ impl Leader {
         }
     }
 
-    /// The grant follows the next swap. `seen` is the revision of the worker's view.
+    /// The grant follows the next swap, and a round of the witnesses. `seen` is the revision of the worker's view.
     fn ask_for_lease(
         &mut self,
         now: Time,
@@ -152,12 +152,13 @@ impl Leader {
         seen: Revision,
         links: &mut Links,
     ) {
-        if self.writing.is_some() && now - self.wrote_at > SLOW_WRITE {
-            // The store may be slow. The worker must not conclude that its link is dead.
+        let is_store_slow = self.writing.is_some() && now - self.wrote_at > SLOW_WRITE;
+        if is_store_slow || self.marks.round_wait(now) > SLOW_WRITE {
+            // The worker must not conclude that its link is dead.
             links.send(request.link, &Message::Noted);
         }
         let is_urgent = request.beat.is_urgent || seen <= self.term;
-        self.next.leases.insert(worker, request);
+        self.next.requests.leases.insert(worker, request);
         self.write_within(now, if is_urgent { Duration::ZERO } else { self.beat_patience() });
     }
 

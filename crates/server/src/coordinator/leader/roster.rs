@@ -40,8 +40,8 @@ pub type SignsOfLife = BTreeMap<WorkerId, Time>;
 pub struct Vigil {
     /// Since when it has listened for signs of life.
     pub began: Time,
-    /// When it first saw the revision that it claimed. Every lease of an earlier leader's was asked
-    /// for before some swap began, and each swap moves the revision, so all were asked for by then.
+    /// When the witnesses had accepted its claim. They confirm no round that an earlier leader begins
+    /// after that, so every lease of an earlier leader's was asked for by then.
     pub leases_asked_by: Time,
 }
 

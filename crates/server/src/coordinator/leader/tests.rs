@@ -6,12 +6,13 @@ use std::time::Duration;
 use tidemark_dpr::{Cut, Deps, Incarnation, NodeId, Now, Position, Report, ShardId, Version};
 use tidemark_wire::{
     Bundle, Event, Feed, Frame, Frames, Join, Link, Links, Member, Message, Phase, Pulse, Settings,
-    ShardReport, ShardState, Show, Stage, Strand, Strands, Verdict, View, WorkerId,
+    ShardReport, ShardState, Stage, Strand, Strands, Term, Verdict, View, WorkerId,
 };
 
 use super::{Leader, Vigil};
-use crate::coordinator::CoordinatorConfig;
 use crate::coordinator::record::Record;
+use crate::coordinator::witnesses::{MAX_WITNESSES, Witnesses};
+use crate::coordinator::{Contents, CoordinatorConfig};
 
 const WORKERS: u16 = 1000;
 const SHARDS: usize = 8192;
@@ -22,8 +23,11 @@ struct Rig {
     links: Links,
     strands: Strands,
     workers: Vec<(Link, WorkerId)>,
-    /// Nodes that accept no mark.
+    /// Nodes that do not answer as witnesses.
     frozen: Vec<NodeId>,
+    /// The nodes that have been asked as witnesses, and how many bytes that took.
+    asked: BTreeSet<NodeId>,
+    witness_bytes: usize,
     now: Now,
 }
 
@@ -56,10 +60,13 @@ impl Rig {
         Rig::leading(config.clone(), Record::found(&config))
     }
 
-    fn leading(config: CoordinatorConfig, record: Record) -> Rig {
+    fn leading(config: CoordinatorConfig, mut record: Record) -> Rig {
         let (mut links, now) = (Links::default(), Now::default());
         let vigil = Vigil { began: now.time, leases_asked_by: now.time };
-        let mut leader = Leader::new(config, record, vigil, now);
+        record.marking.term = Term { number: 1, id: 1 };
+        let mut witnesses = Witnesses::new(record.marking.term, config.settings.copies);
+        witnesses.offer(record.marking.mark, record.replace(&Contents::default()));
+        let mut leader = Leader::new(config, record, witnesses, vigil, now);
         let join = |node: u16| {
             let (link, worker) = (links.accept(), WorkerId { node: NodeId(node), index: 0 });
             let address = ([10, 0, 0, 1], node).into();
@@ -79,7 +86,8 @@ impl Rig {
             (link, worker)
         };
         let workers = (0..WORKERS).map(join).collect();
-        Rig { leader, links, strands: Strands::default(), workers, frozen: Vec::new(), now }
+        let (strands, frozen, asked) = Default::default();
+        Rig { leader, links, strands, workers, frozen, asked, witness_bytes: 0, now }
     }
 
     /// Every worker joins again, through one of 32 relays.
@@ -115,13 +123,14 @@ impl Rig {
     }
 
     /// For `ms` milliseconds, each worker persists a version every 50, `lag` ms after it ends.
-    /// Returns the cuts that were announced, and the bytes that were sent.
+    /// Returns the cuts that were announced, and the bytes that were sent apart from the witnesses' record.
     fn report_for(&mut self, ms: u64, lag: impl Fn(WorkerId) -> u64) -> (Vec<Cut>, usize) {
         let mut owned = vec![Vec::new(); self.workers.len()];
         for (shard, at) in ShardId::all(SHARDS).zip(&self.leader.announced.layout.shards) {
             owned[usize::from(at.owner.0)].push((shard, at.tenure));
         }
         let (mut cuts, mut bytes) = (vec![self.leader.announced.frontier.cut.clone()], 0);
+        self.witness_bytes = 0;
         for at in (0..ms).step_by(5) {
             self.now.time = self.now.time + Duration::from_millis(5);
             for (&(link, worker), shards) in self.workers.iter().zip(&owned) {
@@ -141,33 +150,71 @@ impl Rig {
                 }
             }
             self.swap();
-            cuts.push(self.leader.announced.frontier.cut.clone());
             bytes += self.sent().values().map(Vec::len).sum::<usize>();
+            cuts.push(self.leader.announced.frontier.cut.clone());
         }
         cuts.dedup();
-        (cuts, bytes)
+        // The record's positions and a ragged cut, and never its layout.
+        let each = self.witness_bytes / MAX_WITNESSES / cuts.len();
+        assert!(each < 10 * SHARDS, "a witness is sent {each} bytes for a cut");
+        (cuts, bytes - self.witness_bytes)
     }
 
-    /// The store takes the next swap, if one is due, and the witnesses accept its mark.
+    /// The store takes the next swap, if one is due.
     fn swap(&mut self) {
-        let now = self.now.time;
-        if self.leader.poll_swap(now).is_none() {
-            return;
-        }
-        let marking = self.leader.writing.as_ref().and_then(|(_, batch)| batch.marking.clone());
-        self.leader.handle_swapped(now, &mut self.links);
-        let Some(marking) = marking else { return };
-        let show = Show { mark: marking.mark, may_be_first: true, sent: now };
-        for node in marking.audience().filter(|node| !self.frozen.contains(node)) {
-            let from = (node, self.workers[usize::from(node.0)].0);
-            self.leader.handle_verdict(now, from, show, Verdict::Accepted, &mut self.links);
+        if self.leader.poll_swap(self.now.time).is_some() {
+            self.leader.handle_swapped(self.now.time, &mut self.links);
         }
     }
 
+    /// All that is sent. Questions to witnesses are answered at once.
     fn sent(&mut self) -> BTreeMap<Link, Vec<u8>> {
-        self.strands.send(&mut self.links);
-        let next = || self.links.poll_output().map(|(link, out)| (link, std::mem::take(out)));
-        std::iter::from_fn(next).collect()
+        let mut sent = BTreeMap::<Link, Vec<u8>>::new();
+        loop {
+            self.strands.send(&mut self.links);
+            let next = || self.links.poll_output().map(|(link, out)| (link, std::mem::take(out)));
+            let outputs: Vec<_> = std::iter::from_fn(next).collect();
+            if outputs.is_empty() {
+                return sent;
+            }
+            for (link, bytes) in outputs {
+                let witness_bytes = self.answer(link, &bytes);
+                self.witness_bytes += witness_bytes;
+                sent.entry(link).or_default().extend(bytes);
+            }
+        }
+    }
+
+    /// Returns how many of the bytes were questions to witnesses.
+    fn answer(&mut self, link: Link, bytes: &[u8]) -> usize {
+        let mut asked_bytes = 0;
+        for message in messages(bytes) {
+            match &message {
+                Message::Bundle(bundle) => {
+                    for (strand, bytes) in bundle.deliveries() {
+                        asked_bytes += self.answer(self.workers[strand.0 as usize].0, bytes);
+                    }
+                }
+                Message::Show(show) => {
+                    let &(_, worker) = self.workers.iter().find(|it| it.0 == link).unwrap();
+                    self.asked.insert(worker.node);
+                    asked_bytes += postcard::to_stdvec(&message).unwrap().len();
+                    if !self.frozen.contains(&worker.node) {
+                        let (from, verdict) =
+                            ((worker.node, link), Verdict::agreeing(show, Incarnation(0)));
+                        self.leader.handle_verdict(self.now.time, from, &verdict, &mut self.links);
+                    }
+                }
+                _ => {}
+            }
+        }
+        asked_bytes
+    }
+
+    /// Since this was last called, a turn ago. Each is sent the whole record twice at most.
+    fn take_witness_bytes(&mut self) -> usize {
+        assert!(self.witness_bytes < 2 * MAX_WITNESSES * 25 * SHARDS, "{}", self.witness_bytes);
+        std::mem::take(&mut self.witness_bytes)
     }
 
     fn serving(&self) -> usize {
@@ -187,7 +234,7 @@ fn messages(bytes: &[u8]) -> impl Iterator<Item = Message> {
 fn a_cold_start_sends_at_most_ten_megabytes_in_a_tenth_of_a_second() {
     let mut rig = Rig::founded();
     for _ in 0..150 {
-        let bytes: usize = rig.turn().values().map(Vec::len).sum();
+        let bytes = rig.turn().values().map(Vec::len).sum::<usize>() - rig.take_witness_bytes();
         assert!(bytes < 10_000_000, "{bytes} bytes, with {} shards serving", rig.serving());
     }
     assert_eq!(rig.serving(), SHARDS);
@@ -228,7 +275,7 @@ fn workers_that_all_ask_for_the_whole_view_get_it_a_few_at_a_time() {
     for _ in 0..60 {
         let sent = rig.turn();
         // The first turn also carries what was sent before it began.
-        assert!(sent.values().map(Vec::len).sum::<usize>() < 18_000_000);
+        assert!(sent.values().map(Vec::len).sum::<usize>() - rig.take_witness_bytes() < 18_000_000);
         served += sent.values().filter(|bytes| messages(bytes).any(is_whole)).count();
     }
     assert_eq!(served, usize::from(WORKERS));
@@ -243,7 +290,10 @@ fn workers_behind_relays_all_get_the_whole_view_at_once_from_one_copy_for_each_r
     let sent = rig.turn();
     assert!(sent.len() == 32 && sent.values().map(Vec::len).sum::<usize>() < 8_000_000);
     let views_in = |message| match message {
-        Message::Bundle(bundle) => bundle.deliveries().filter(|it| it.1.len() > SHARDS).count(),
+        Message::Bundle(bundle) => {
+            let is_view = |message| matches!(message, Message::Feed(Feed::Whole(_)));
+            bundle.deliveries().filter(|it| messages(it.1).any(is_view)).count()
+        }
         other => panic!("{other:?} is not a bundle"),
     };
     let views = sent.values().flat_map(|bytes| messages(bytes)).map(views_in);
@@ -349,23 +399,10 @@ fn a_version_commits_once_the_shard_that_it_waits_for_leaves_service() {
 fn a_crowd_has_nine_witnesses_and_replaces_four_whose_disks_freeze_at_once() {
     let mut rig = Rig::founded();
     (0..150).for_each(|_| drop(rig.turn()));
-    // Returns the nodes that were shown a mark. All but the frozen accept it.
-    let turn = |rig: &mut Rig| {
-        let (sent, mut shown) = (rig.turn(), Vec::new());
-        for (link, worker) in rig.workers.clone() {
-            for message in sent.get(&link).into_iter().flat_map(|bytes| messages(bytes)) {
-                let Message::Show(show) = message else { continue };
-                shown.push(worker.node);
-                if !rig.frozen.contains(&worker.node) {
-                    let (now, from) = (rig.now.time, (worker.node, link));
-                    rig.leader.handle_verdict(now, from, show, Verdict::Accepted, &mut rig.links);
-                }
-            }
-        }
-        shown
-    };
     let shown_for = |rig: &mut Rig, turns: usize| -> BTreeSet<NodeId> {
-        (0..turns).flat_map(|_| turn(rig)).collect()
+        rig.asked.clear();
+        (0..turns).for_each(|_| drop(rig.turn()));
+        rig.asked.clone()
     };
     shown_for(&mut rig, 10);
     let witnesses = Vec::from_iter(shown_for(&mut rig, 5));

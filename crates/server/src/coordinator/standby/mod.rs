@@ -1,28 +1,34 @@
 //! Waiting to lead: watching the store for a leader that has gone quiet, and claiming it.
 //!
-//! Before it claims, it shows the store's mark to the witnesses. So a store that has gone back is
-//! refused untouched, unless this coordinator led last and can write it again from memory.
+//! It claims with the newest record of the store and the witnesses, so a store that has gone back is
+//! written again. `claim` has the steps.
 //!
-//! Timing here is only a courtesy. Two coordinators that both think it is their turn meet at the
-//! swap, and one loses.
+//! Timing here is only a courtesy. Of two coordinators that both think it is their turn, one loses at
+//! the witnesses or at the swap.
+
+mod claim;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidemark_dpr::probe::reached;
 use tidemark_dpr::{ClusterId, NodeId, Now, Time};
-use tidemark_wire::{Join, Link, Links, Mark, Message, Revision, Show, Verdict};
+use tidemark_wire::{
+    Answer, Edition, Join, Kept, Link, Links, Mark, Message, Revision, Term, Verdict,
+};
 
+use self::claim::{Claim, Draft};
 use super::leader::Vigil;
-use super::record::Record;
+use super::record::{Lineage, Record};
 use super::witnesses::Witnesses;
 use super::wrong_disk;
-use super::{Contents, CoordinatorConfig, CoordinatorStore, StoreReply, StoreRequest, Swap};
+use super::{Contents, CoordinatorConfig, StoreReply, StoreRequest};
 
 const WATCH_EVERY: Duration = Duration::from_millis(50);
 const FOUND_EVERY: Duration = Duration::from_millis(10);
-/// No store can be stopped, put back and started again between two reads as close as this.
-const MAX_WATCH_GAP: Duration = Duration::from_millis(300);
+/// How long an empty store waits for half the nodes to show which cluster they are of.
+const SEARCH_PATIENCE: Duration = Duration::from_secs(5);
+/// A claim that has waited this long for its witnesses is worth an operator's attention.
+const NOTABLE_WAIT: Duration = Duration::from_secs(2);
 /// How long a leader may go without writing. Each rank waits a little longer than the one before.
 const PATIENCE: Duration = Duration::from_millis(450);
 const PATIENCE_PER_RANK: Duration = Duration::from_millis(60);
@@ -56,13 +62,6 @@ impl Setbacks {
     }
 }
 
-pub(super) enum Progress {
-    None,
-    /// With what the store now holds.
-    Lead(Box<Record>, Contents, Vigil),
-    Refuse(String),
-}
-
 /// What workers had said before the store was last asked. Anything said later could be the work
 /// of a leader that the answer does not show yet.
 #[derive(Default)]
@@ -70,18 +69,32 @@ struct Evidence {
     joined: BTreeSet<NodeId>,
     has_data: Option<NodeId>,
     newest: Option<(ClusterId, Revision)>,
-    marks: BTreeMap<NodeId, Mark>,
+    marks: BTreeMap<NodeId, Edition>,
+    /// The cluster that each node's disk is of.
+    clusters: BTreeMap<NodeId, ClusterId>,
 }
 
 impl Evidence {
-    fn note_mark(&mut self, node: NodeId, mark: Mark) {
+    fn note_mark(&mut self, node: NodeId, mark: Edition) {
         self.has_data = Some(node);
+        self.clusters.insert(node, mark.mark.cluster);
         let known = self.marks.entry(node).or_insert(mark);
-        *known = std::cmp::max_by_key(*known, mark, Mark::age_order);
+        *known = std::cmp::max_by_key(*known, mark, Edition::age_order);
     }
 
-    fn refuting(&self, stored: &Mark) -> Option<(&NodeId, &Mark)> {
-        self.marks.iter().find(|(_, mark)| mark.refutes(stored))
+    /// The marks, if they are all from before there were terms. No witness has a record then.
+    fn bare_marks(&self) -> impl Iterator<Item = (&NodeId, &Edition)> {
+        let are_bare = self.marks.values().all(|it| it.term == Term::default());
+        self.marks.iter().filter(move |_| are_bare)
+    }
+
+    /// The cluster that more disks are of than any other.
+    fn likeliest_cluster(&self) -> Option<ClusterId> {
+        let mut counts = BTreeMap::<ClusterId, usize>::new();
+        self.clusters.values().for_each(|&cluster| *counts.entry(cluster).or_default() += 1);
+        let most = counts.values().copied().max()?;
+        let mut leading = counts.into_iter().filter(|&(_, count)| count == most);
+        Some(leading.next().filter(|_| leading.next().is_none())?.0)
     }
 
     /// The newest revision of this cluster's that a worker has heard.
@@ -98,21 +111,29 @@ enum Step {
     Check(Revision),
     /// The claim has been sent.
     Claim,
+    /// The store has it, and the witnesses have yet to accept it.
+    Accept,
 }
 
-/// A claim that waits for the witnesses.
-struct Claim {
-    record: Box<Record>,
-    found: Contents,
-    swap: Swap,
-    witnesses: Witnesses,
-    has_objection: bool,
+/// What to do about the store's contents.
+enum Plan {
+    Wait,
+    /// Ask every node for its record, since the store has lost its own.
+    Search,
+    Claim(Box<Draft>),
 }
 
-impl Claim {
-    fn is_founding(&self) -> bool {
-        self.record.view.revision == Revision(1)
-    }
+/// The other coordinators' claims, as the witnesses' promises show them.
+#[derive(Default)]
+struct Rivals {
+    /// The highest term that a witness has promised.
+    promised: Term,
+    /// The highest that is no claim under way: it is on a record, or this coordinator's own, or has
+    /// been waited for.
+    settled: Term,
+    /// How many it has waited for. Each gets twice as long, so that one finishes on slow disks too.
+    count: u32,
+    until: Time,
 }
 
 pub(super) struct Standby {
@@ -127,25 +148,24 @@ pub(super) struct Standby {
     has_seen_leader: bool,
     /// Whether the record, when last read, showed the cluster at other addresses.
     is_elsewhere: bool,
-    has_seen_a_record: bool,
-    /// When the request that is out was made. A reply without one is to a request made as leader.
-    asked_at: Option<Time>,
-    /// When the request before it was made, if that was answered.
-    watched_at: Option<Time>,
-    /// Whether it has seen a leader write to the store, and has not looked away since. Such a store
-    /// has not gone back, since every leader checks it first.
-    has_watched: bool,
-    /// What the store held when this coordinator stopped leading.
-    written: Option<Contents>,
+    /// That of the last record that this process found in the store, or wrote.
+    cluster: Option<ClusterId>,
+    /// Whether a request is out. A reply without one is to a request made as leader.
+    has_asked: bool,
     claim: Option<Claim>,
-    /// Witnesses' objections, which become evidence when the store is next asked.
-    objections: BTreeMap<NodeId, Mark>,
+    rivals: Rivals,
+    /// The newest record of each cluster that a witness has given.
+    records: BTreeMap<ClusterId, Kept>,
+    /// Witnesses' marks, which become evidence when the store is next asked.
+    reported: BTreeMap<NodeId, Edition>,
     evidence: Evidence,
     excuse: String,
+    /// The last that was logged for a claim that waits.
+    logged: String,
 }
 
 impl Standby {
-    pub fn new(now: Time, written: Option<Contents>) -> Standby {
+    pub fn new(now: Time, cluster: Option<ClusterId>) -> Standby {
         let excuse = "this coordinator is reading its store".to_owned();
         Standby {
             step: Step::Read,
@@ -155,15 +175,15 @@ impl Standby {
             shown: None,
             has_seen_leader: false,
             is_elsewhere: false,
-            has_seen_a_record: false,
-            asked_at: None,
-            watched_at: None,
-            has_watched: false,
-            written,
+            cluster,
+            has_asked: false,
             claim: None,
-            objections: BTreeMap::new(),
+            rivals: Rivals::default(),
+            records: BTreeMap::new(),
+            reported: BTreeMap::new(),
             evidence: Evidence::default(),
             excuse,
+            logged: String::new(),
         }
     }
 
@@ -193,13 +213,18 @@ impl Standby {
         if !join.is_blank || join.disk.cluster.is_some() || join.seen.is_some() {
             evidence.has_data = Some(join.worker.node);
         }
+        evidence.clusters.extend(join.disk.cluster.map(|cluster| (join.worker.node, cluster)));
         join.mark.into_iter().for_each(|mark| evidence.note_mark(join.worker.node, mark));
         let both = evidence.newest.into_iter().chain(join.seen);
         evidence.newest = both.max_by_key(|&(_, revision)| revision);
     }
 
-    pub fn handle_join(&mut self, node: NodeId) {
-        self.claim.iter_mut().for_each(|claim| claim.witnesses.handle_join(node));
+    pub fn note_promise(&mut self, term: Term) {
+        self.rivals.promised = self.rivals.promised.max(term);
+    }
+
+    pub fn handle_join(&mut self, node: NodeId, link: Link) {
+        self.claim.iter_mut().for_each(|claim| claim.witnesses.handle_join(node, link));
     }
 
     /// A wrong disk must neither be written to nor speak for its node. But while a cluster is being
@@ -209,9 +234,8 @@ impl Standby {
         visitors: &mut BTreeMap<Link, Option<Join>>,
         links: &mut Links,
     ) {
-        let Some(Claim { record, .. }) = self.claim.as_ref().filter(|it| !it.is_founding()) else {
-            return;
-        };
+        let draft = self.claim.as_ref().and_then(|claim| claim.draft.as_ref());
+        let Some(Draft { record, .. }) = draft.filter(|it| !it.is_founding()) else { return };
         for (&link, visitor) in visitors {
             let refusal = |join| wrong_disk::refusal(&record.view, &record.positions, join);
             if let Some(reason) = visitor.as_ref().and_then(refusal) {
@@ -221,60 +245,94 @@ impl Standby {
         }
     }
 
-    pub fn show_mark(
+    pub fn ask_witnesses(
         &mut self,
         now: Time,
         visitors: &BTreeMap<Link, Option<Join>>,
         links: &mut Links,
     ) {
-        if let Some(Claim { record, witnesses, .. }) = &mut self.claim {
-            let links_to = |node: NodeId| {
-                let is_its = |join: &Join| join.worker.node == node;
-                let its = visitors.iter().filter(|(_, join)| join.as_ref().is_some_and(is_its));
-                its.map(|(&link, _)| link).collect()
-            };
-            witnesses.show(now, &record.marking, record.marking.audience(), links_to, links);
-        }
+        self.claim.iter_mut().for_each(|claim| claim.ask(now, visitors, links));
     }
 
-    pub fn handle_verdict(
-        &mut self,
-        now: Time,
-        from: (NodeId, Link),
-        show: Show,
-        verdict: Verdict,
-    ) {
-        if let Verdict::Holds(mark) = verdict {
-            self.objections.insert(from.0, mark);
-        }
+    pub fn handle_verdict(&mut self, now: Time, (join, link): (&Join, Link), verdict: Verdict) {
+        let node = join.worker.node;
         let Some(claim) = &mut self.claim else { return };
-        let stored = &claim.record.marking.mark;
-        let is_founding = claim.is_founding();
-        if matches!(&verdict, Verdict::Holds(mark) if is_founding || mark.refutes(stored)) {
-            (claim.has_objection, self.ask_at) = (true, now);
+        let draft = claim.draft.as_ref();
+        // Without a record, nothing shows whether a copied disk speaks for its node.
+        if join.disk.is_copy && draft.is_none() {
+            return;
         }
-        claim.witnesses.handle_verdict(now, from, show, verdict);
+        let (is_founding, own) = (draft.is_some_and(Draft::is_founding), draft.map(Draft::edition));
+        claim.witnesses.handle_verdict(now, (node, link), &verdict);
+        self.rivals.promised = self.rivals.promised.max(verdict.promised);
+        let Answer::Report { held, record } = verdict.answer else { return };
+        let mut is_news = false;
+        if let Some(held) = held {
+            self.rivals.settled = self.rivals.settled.max(held.term);
+            self.reported.insert(node, held);
+            let is_bare = held.term == Term::default();
+            is_news = is_founding || (is_bare && own.is_some_and(|own| held.refutes(&own)));
+        }
+        if let Some(record) = record {
+            let (edition, cluster) = (record.edition, record.edition.mark.cluster);
+            is_news |= is_founding || own.is_none_or(|own| edition.refutes(&own));
+            if self.records.get(&cluster).is_none_or(|known| edition.refutes(&known.edition)) {
+                self.records.insert(cluster, *record);
+            }
+        }
+        if is_news && matches!(self.step, Step::Check(_)) {
+            (claim.is_stale, self.ask_at) = (true, now);
+        }
     }
 
-    /// The claim, once the witnesses allow it. One who has watched the store needs only as many of
-    /// them as a leader does, which is how one node of two takes over from the other.
-    fn allowed_claim(&self) -> Option<&Claim> {
-        self.claim.as_ref().filter(|Claim { record, witnesses, has_objection, .. }| {
-            !has_objection
-                && (witnesses.vouch_for(&record.marking)
-                    || (self.has_watched && witnesses.have_synced(&record.marking)))
-        })
+    /// Takes a claim as far as the witnesses allow, and gives its swap when it is time.
+    fn advance_claim(&mut self, now: Time, config: &CoordinatorConfig) -> Option<StoreRequest> {
+        let (claim, rivals) = (self.claim.as_mut()?, &mut self.rivals);
+        let is_outranked = claim.has_term() && rivals.promised > claim.witnesses.term();
+        let is_vouched_for = matches!(self.step, Step::Check(_)) && claim.is_vouched_for();
+        if !is_outranked && !is_vouched_for {
+            return None;
+        }
+        let stored = claim.draft.as_ref().map_or(Term::default(), |it| it.record.marking.term);
+        if config.is_store_shared && (is_outranked || rivals.promised > rivals.settled.max(stored))
+        {
+            let patience = PATIENCE + PATIENCE_PER_RANK * config.rank as u32;
+            rivals.until = now + patience * (1 << rivals.count.min(MAX_SETBACKS));
+            (rivals.count, rivals.settled) = (rivals.count + 1, rivals.promised);
+        }
+        if is_outranked {
+            (self.claim, self.step, self.ask_at) = (None, Step::Read, now);
+        } else if claim.has_term() {
+            self.step = Step::Claim;
+            return Some(StoreRequest::Swap(claim.seal()));
+        } else if now >= rivals.until {
+            let number = rivals.promised.max(stored).number + 1;
+            let term = Term { number, id: config.term_id(now) };
+            (rivals.promised, rivals.settled) = (term, term);
+            claim.witnesses = Witnesses::new(term, config.settings.copies);
+        }
+        None
+    }
+
+    /// What it leads with, once the witnesses have accepted its claim.
+    pub fn poll_lead(&mut self, now: Time) -> Option<(Record, Witnesses, Vigil)> {
+        let is_written = matches!(self.step, Step::Accept);
+        let is_done = |it: &mut Claim| {
+            is_written && self.rivals.promised <= it.witnesses.term() && it.is_accepted()
+        };
+        let Claim { draft, witnesses, .. } = self.claim.take_if(is_done)?;
+        Some((draft?.record, witnesses, Vigil { began: self.began, leases_asked_by: now }))
     }
 
     pub fn poll_store<'a>(
         &mut self,
         now: Time,
+        config: &CoordinatorConfig,
         joins: impl Iterator<Item = &'a Join>,
     ) -> Option<StoreRequest> {
-        self.has_watched &= self.watched_at.is_some_and(|at| now - at <= MAX_WATCH_GAP);
-        if let Some(swap) = self.allowed_claim().map(|claim| claim.swap.clone()) {
-            (self.step, self.asked_at) = (Step::Claim, Some(now));
-            return Some(StoreRequest::Swap(swap));
+        if let Some(swap) = self.advance_claim(now, config) {
+            self.has_asked = true;
+            return Some(swap);
         } else if now < self.ask_at {
             return None;
         }
@@ -286,50 +344,65 @@ impl Standby {
                 false => self.note(join),
             }
         }
-        for (node, mark) in std::mem::take(&mut self.objections) {
+        for (node, mark) in std::mem::take(&mut self.reported) {
             self.evidence.note_mark(node, mark);
         }
-        self.asked_at = Some(now);
+        self.has_asked = true;
         Some(match self.step {
-            Step::Watch => StoreRequest::ReadRevision,
+            Step::Watch | Step::Accept => StoreRequest::ReadRevision,
             _ => StoreRequest::Read,
         })
     }
 
+    /// An error is a reason never to lead.
     pub fn handle_store(
         &mut self,
         now: Now,
         config: &CoordinatorConfig,
         setbacks: Setbacks,
         reply: StoreReply,
-    ) -> Progress {
-        let Some(asked_at) = self.asked_at.take() else { return Progress::None };
+    ) -> Result<(), String> {
+        if !std::mem::take(&mut self.has_asked) {
+            return Ok(());
+        }
         let now = now.time;
         self.ask_at = now + WATCH_EVERY;
-        self.note_watch(now, asked_at, &reply);
         let claim = self.claim.take();
         match (std::mem::replace(&mut self.step, Step::Read), reply) {
             (Step::Claim, StoreReply::Swapped) => {
-                let Claim { record, mut found, swap, .. } = claim.expect("it was sent");
+                let mut claim = claim.expect("it was sent");
                 if self.is_elsewhere && config.site.is_copy {
                     tracing::warn!("this is a copy of a cluster, whose tokens it will not accept");
                 } else if self.is_elsewhere {
                     tracing::info!("the cluster has new addresses, and has forgotten the old ones");
                 }
-                // A leader that has the store to itself grants leases without moving its revision.
-                let shown_at = self.note_revision(now, found.revision);
-                let leases_asked_by = if config.is_store_shared { shown_at } else { now };
-                found.call(StoreRequest::Swap(swap));
-                return Progress::Lead(record, found, Vigil { began: self.began, leases_asked_by });
+                claim.handle_swapped();
+                self.shown = Some((claim.found.revision, now));
+                (self.step, self.claim) = (Step::Accept, Some(claim));
+            }
+            (Step::Accept, StoreReply::Revision(revision))
+                if claim.as_ref().is_some_and(|it| it.found.revision == revision) =>
+            {
+                (self.step, self.claim) = (Step::Accept, claim);
+                self.explain_claim(now);
             }
             (step, StoreReply::Contents(contents)) => {
                 self.note_revision(now, contents.revision);
                 let is_quiet = matches!(step, Step::Check(at) if at == contents.revision);
-                match self.consider(now, config, &contents, is_quiet) {
-                    Ok(Some(record)) => self.prepare_claim(now, record, contents, claim),
-                    Ok(None) => {}
-                    Err(reason) => return Progress::Refuse(reason),
-                }
+                let draft = match self.consider(now, config, &contents, is_quiet)? {
+                    Plan::Wait => return Ok(()),
+                    Plan::Search => None,
+                    Plan::Claim(draft) => Some(*draft),
+                };
+                // The witnesses' answers still count if the store has not moved since.
+                self.step = Step::Check(contents.revision);
+                let earlier = claim.filter(|it| it.found == contents);
+                let mut claim =
+                    earlier.unwrap_or_else(|| Claim::new(now, contents, config.settings.copies));
+                claim.is_stale = draft.as_ref().is_some_and(|it| self.has_heard_more(it));
+                claim.draft = draft;
+                self.claim = Some(claim);
+                self.explain_claim(now);
             }
             (_, StoreReply::Revision(revision)) => {
                 let patience = if self.resigned_at == Some(revision) {
@@ -356,65 +429,81 @@ impl Standby {
             }
             (_, StoreReply::Swapped | StoreReply::Conflict) => {}
         }
-        Progress::None
+        Ok(())
     }
 
     /// Returns when the store first showed this revision.
     fn note_revision(&mut self, now: Time, revision: Revision) -> Time {
-        self.has_seen_a_record |= revision > Revision::default();
         self.has_seen_leader |= self.shown.take_if(|(shown, _)| *shown != revision).is_some();
         self.shown.get_or_insert((revision, now)).1
     }
 
-    fn note_watch(&mut self, now: Time, asked_at: Time, reply: &StoreReply) {
-        let revision = match reply {
-            StoreReply::Revision(revision) => Some(*revision),
-            StoreReply::Contents(contents) => Some(contents.revision),
-            _ => None,
-        };
-        let before = std::mem::replace(&mut self.watched_at, revision.map(|_| asked_at));
-        let is_unbroken = before.is_some_and(|before| now - before <= MAX_WATCH_GAP);
-        self.has_watched = match revision.zip(self.shown) {
-            Some((revision, (shown, _))) if is_unbroken && revision >= shown => {
-                self.has_watched || revision > shown
-            }
-            _ => false,
-        };
+    /// Whether a node has told of something that the draft lacks, and that no record can make good.
+    fn has_heard_more(&self, draft: &Draft) -> bool {
+        let (own, heard) = (draft.edition(), self.evidence.heard(draft.record.view.cluster));
+        let is_ahead =
+            |it: &Edition| draft.is_founding() || (it.term == Term::default() && it.refutes(&own));
+        self.reported.values().chain(self.evidence.marks.values()).any(is_ahead)
+            || heard > draft.record.view.revision
     }
 
-    /// Decides what to do about the store's contents, and gives the record to claim it with, if it is
-    /// time. An error is a reason never to lead.
+    fn explain_claim(&mut self, now: Time) {
+        let Some(Claim { draft: Some(Draft { record, .. }), witnesses, began, .. }) = &self.claim
+        else {
+            return;
+        };
+        let excuses = witnesses.excuses(now, &record.marking);
+        let (Revision(stored), Revision(heard)) =
+            (record.view.revision, self.evidence.heard(record.view.cluster));
+        self.excuse = if heard > stored {
+            format!(
+                "the coordinator's store is at revision {stored} but workers have heard {heard}, so \
+                 it waits for witnesses that have a newer record: {excuses}"
+            )
+        } else {
+            format!(
+                "the coordinator waits for witnesses, to be sure that it has the newest record: \
+                 {excuses}"
+            )
+        };
+        if now - *began > NOTABLE_WAIT && self.logged != self.excuse {
+            tracing::warn!("{}", self.excuse);
+            self.logged.clone_from(&self.excuse);
+        }
+    }
+
+    /// An error is a reason never to lead.
     fn consider(
         &mut self,
         now: Time,
         config: &CoordinatorConfig,
         contents: &Contents,
         is_quiet: bool,
-    ) -> Result<Option<Record>, String> {
-        let decode = |contents| {
-            Record::decode(contents).map_err(|reason| {
-                format!("the coordinator's store cannot be used: {reason}; restore it, or run the version that wrote it")
-            })
-        };
+    ) -> Result<Plan, String> {
         let is_empty = contents.revision == Revision::default();
         let found = (!is_empty).then(|| decode(contents)).transpose()?;
-        let mut record = match (self.lost_record(found.as_ref()), found) {
-            (Some(mut lost), _) => {
-                lost.view.revision = lost.view.revision.max(self.evidence.heard(lost.view.cluster));
-                lost
+        if let Some(found) = &found {
+            self.cluster = Some(found.view.cluster);
+            self.check_site(config, found)?;
+            self.check(config, found)?;
+            if config.is_store_shared && !is_quiet && found.leader != config.process_id() {
+                self.excuse = "this coordinator is a standby".to_owned();
+                self.step = Step::Watch;
+                return Ok(Plan::Wait);
             }
+        }
+        let (mut record, source) = match (self.newer_record(now, config, found.as_ref()), found) {
+            (Some(source), found) => {
+                let record = decode(&source)?;
+                found.map_or(Ok(()), |found| check_lineage(&found.lineage, &record.lineage))?;
+                self.check_site(config, &record)?;
+                self.check(config, &record)?;
+                (record, source)
+            }
+            (None, Some(found)) => (found, contents.clone()),
             (None, None) => return self.consider_founding(now, config),
-            (None, Some(found)) => {
-                self.check_site(config, &found)?;
-                self.check(config, &found)?;
-                if config.is_store_shared && !is_quiet && found.leader != config.process_id() {
-                    self.excuse = "this coordinator is a standby".to_owned();
-                    self.step = Step::Watch;
-                    return Ok(None);
-                }
-                found
-            }
         };
+        record.view.revision = record.view.revision.max(contents.revision);
         // A shorter lease would not cover those that are out, so it can only grow.
         let lease = record.view.settings.lease.max(config.settings.lease);
         record.view.settings = config.settings.clone();
@@ -427,9 +516,10 @@ impl Standby {
             if config.site.is_copy {
                 // A token says what is committed, and from here on the two clusters disagree.
                 record.set_token_key(config, config.token_key());
+                record.lineage.copied_by = Some(config.process_id());
             }
         }
-        Ok(Some(record))
+        Ok(Plan::Claim(Box::new(Draft { record, source })))
     }
 
     /// An embedded store is copied along with its cluster, but one in etcd stays the original's.
@@ -450,74 +540,61 @@ impl Standby {
         }
     }
 
-    /// The record that this coordinator wrote as leader, if the store has gone back to before that and
-    /// no node is known to have seen a later one.
-    fn lost_record(&mut self, found: Option<&Record>) -> Option<Record> {
-        let written = self.written.as_ref().and_then(|it| Record::decode(it).ok());
-        let lost = written.filter(|Record { view, marking, .. }| {
-            let is_older = |found: &Record| {
-                found.view.cluster == view.cluster
-                    && found.view.revision < view.revision
-                    && !found.marking.mark.refutes(&marking.mark)
-            };
-            found.is_none_or(is_older) && self.evidence.refuting(&marking.mark).is_none()
-        });
-        self.written.take_if(|_| lost.is_none());
-        lost
-    }
-
-    /// The witnesses' answers to an `earlier` claim still count if the store has not moved since.
-    fn prepare_claim(
-        &mut self,
-        now: Time,
-        mut record: Record,
-        found: Contents,
-        earlier: Option<Claim>,
-    ) {
-        let is_same = |it: &Claim| it.found == found && it.record.marking == record.marking;
-        let earlier = earlier.filter(is_same);
-        if earlier.is_none() && record.view.revision > found.revision {
-            reached("coordinator: writes a store again that has gone back");
-            tracing::warn!(
-                "the coordinator's store has been emptied or put back; writing it again"
-            );
-        }
-        let has_objection = earlier.as_ref().is_some_and(|it| it.has_objection);
-        let witnesses = earlier.map_or(Witnesses::to_check(now), |it| it.witnesses);
-        self.excuse = format!(
-            "the coordinator waits for witnesses, to be sure that its store is not an old copy: {}",
-            witnesses.excuses(&record.marking)
-        );
-        record.view.revision.0 += 1;
-        let (swap, record) = (record.replace(&found), Box::new(record));
-        self.step = Step::Check(found.revision);
-        self.claim = Some(Claim { record, found, swap, witnesses, has_objection });
-    }
-
-    fn consider_founding(
+    /// A witness's record, if it is newer than the one `found` in the store.
+    fn newer_record(
         &mut self,
         now: Time,
         config: &CoordinatorConfig,
-    ) -> Result<Option<Record>, String> {
+        found: Option<&Record>,
+    ) -> Option<Contents> {
+        // The first node to join may have another cluster's disk.
+        let are_many =
+            2 * self.evidence.joined.len() > config.founders.len() + config.latecomers.len();
+        let may_choose = are_many || now - self.began > SEARCH_PATIENCE;
+        let cluster = self.cluster.or(self.evidence.likeliest_cluster().filter(|_| may_choose))?;
+        let is_newer =
+            |it: &&Kept| found.is_none_or(|own| it.edition.refutes(&own.marking.edition()));
+        let Kept { entries, revision, .. } = self.records.get(&cluster).filter(is_newer)?;
+        let entries = entries.iter().map(|(name, value)| (name.clone(), value.to_vec())).collect();
+        Some(Contents { revision: *revision, entries })
+    }
+
+    fn consider_founding(&mut self, now: Time, config: &CoordinatorConfig) -> Result<Plan, String> {
+        let used = |node: NodeId| {
+            format!("the coordinator's store is empty, but node {node} has been part of a cluster")
+        };
+        let remedy = "restore the store, or delete every node's data to start a new cluster";
+        if let Some((&node, _)) = self.evidence.bare_marks().next() {
+            return Err(format!("{}; {remedy}", used(node)));
+        }
         if let Some(node) = self.evidence.has_data {
-            return Err(format!(
-                "the coordinator's store is empty, but node {node} has been part of a cluster; restore \
-                 the store, or delete every node's data to start a new cluster"
-            ));
+            let excuse = format!(
+                "{}. It waits for witnesses that have the record, so start every node. If none has \
+                 it, {remedy}",
+                used(node)
+            );
+            if self.excuse != excuse && now - self.began > PATIENCE {
+                tracing::warn!("{excuse}");
+                self.excuse = excuse;
+            }
+            return Ok(Plan::Search);
         }
         // The joins that a standby keeps may be from before the cluster was founded.
-        if self.has_seen_a_record {
-            return Err("the coordinator's store has been emptied; restore it".to_owned());
+        if self.cluster.is_some() {
+            let is_over = now - self.note_revision(now, Revision::default()) > SEARCH_PATIENCE;
+            let refusal = "the coordinator's store has been emptied; restore it".to_owned();
+            return if is_over { Err(refusal) } else { Ok(Plan::Search) };
         }
         let founders = (0..config.founders.len() as u16).map(NodeId);
         // However late it is, any node might hold the data of an earlier cluster.
         let mut awaited = founders.chain(config.latecomers.iter().copied());
         let Some(node) = awaited.find(|node| !self.evidence.joined.contains(node)) else {
-            return Ok(Some(Record::found(config)));
+            let (record, source) = (Record::found(config), Contents::default());
+            return Ok(Plan::Claim(Box::new(Draft { record, source })));
         };
         self.excuse = format!("the cluster is new, and waits for node {node} to join");
         self.ask_at = now + if config.is_store_shared { WATCH_EVERY } else { FOUND_EVERY };
-        Ok(None)
+        Ok(Plan::Wait)
     }
 
     fn check(
@@ -532,23 +609,41 @@ impl Standby {
                 stored.shards, stored.copies, asked.shards, asked.copies
             ));
         }
-        if let Some((node, mark)) = self.evidence.refuting(&marking.mark) {
-            let Mark { count, highest, .. } = marking.mark;
+        let refuting = self.evidence.bare_marks().find(|(_, it)| it.refutes(&marking.edition()));
+        if let Some((node, mark)) = refuting {
+            let (mark, Mark { count, highest, .. }) = (mark.mark, marking.mark);
             return Err(format!(
                 "the coordinator's store ends at change {count} (version {highest}), and lacks change \
                  {} (version {}), which node {node} has seen; {OLD_COPY}",
                 mark.count, mark.highest
             ));
         }
-        let (Revision(stored), Revision(heard)) =
-            (view.revision, self.evidence.heard(view.cluster));
-        if heard > stored {
-            return Err(format!(
-                "the coordinator's store is at revision {stored} but workers have heard {heard}; {OLD_COPY}"
-            ));
-        }
         Ok(())
     }
+}
+
+fn decode(contents: &Contents) -> Result<Record, String> {
+    Record::decode(contents).map_err(|reason| {
+        format!("the coordinator's store cannot be used: {reason}; restore it, or run the version that wrote it")
+    })
+}
+
+/// A witness's `newer` record takes the place of the one `found` only if it is of the same history.
+fn check_lineage(found: &Lineage, newer: &Lineage) -> Result<(), String> {
+    if found.rewinds.iter().any(|id| !newer.rewinds.contains(id)) {
+        return Err("the coordinator's store has been rewound, but it is an old copy that was \
+                    rewound once before. Stop every node, and run `tidemark rewind` again"
+            .to_owned());
+    }
+    if found.copied_by != newer.copied_by {
+        return Err(
+            "a witness has the record of a copy of this cluster, or the store is from before \
+                    this cluster was copied. Give each node its own disk, or an empty one. If the \
+                    store is the old one, delete it, and it will be written again"
+                .to_owned(),
+        );
+    }
+    Ok(())
 }
 
 #[cfg(test)]

@@ -2,6 +2,7 @@ use tidemark_dpr::Incarnation;
 use tidemark_wire::{DiskOrigin, Member, Settings, WorkerId};
 
 use super::*;
+use crate::coordinator::CoordinatorStore;
 
 pub(in crate::coordinator) fn config() -> CoordinatorConfig {
     let second = Duration::from_secs(1);
@@ -49,12 +50,15 @@ fn is_refused(is_copy: bool) -> bool {
     let join = Join {
         is_blank: false,
         disk: DiskOrigin { is_copy, ..DiskOrigin::default() },
-        mark: Some(Mark { count: 9, ..record.marking.mark }),
+        mark: Some(Edition {
+            term: Term::default(),
+            mark: Mark { count: 9, ..record.marking.mark },
+        }),
         ..blank_join()
     };
     let (now, mut standby) = (Now::default(), Standby::new(Time::default(), None));
-    let reply = store.call(standby.poll_store(now.time, [&join].into_iter()).unwrap());
-    matches!(standby.handle_store(now, &config, Setbacks::default(), reply), Progress::Refuse(_))
+    let reply = store.call(standby.poll_store(now.time, &config, [&join].into_iter()).unwrap());
+    standby.handle_store(now, &config, Setbacks::default(), reply).is_err()
 }
 
 #[test]
@@ -69,8 +73,11 @@ fn no_cluster_is_founded_while_a_node_in_the_config_is_away_however_long_that_is
     let (mut standby, mut store) = (Standby::new(Time::default(), None), Contents::default());
     for hours in 0..3 {
         let time = Time::default() + Duration::from_secs(3600 * hours);
-        let reply = store.call(standby.poll_store(time, [&blank_join()].into_iter()).unwrap());
-        standby.handle_store(Now { time, ..Now::default() }, &config, Setbacks::default(), reply);
+        let reply =
+            store.call(standby.poll_store(time, &config, [&blank_join()].into_iter()).unwrap());
+        standby
+            .handle_store(Now { time, ..Now::default() }, &config, Setbacks::default(), reply)
+            .unwrap();
         assert!(standby.excuse().contains("waits for node 1"), "{}", standby.excuse());
     }
 }

@@ -27,7 +27,7 @@ use std::{io, mem, thread};
 use redb::backends::InMemoryBackend;
 use redb::{Database, ReadableDatabase, ReadableTable, StorageBackend, TableDefinition};
 use rustix::fs::{Advice, fadvise, inotify};
-use tidemark_log::{DiskFs, Fs};
+use tidemark_log::{DiskFs, Fs, is_media_error};
 use tidemark_wire::Revision;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -35,6 +35,7 @@ use super::reserve::Reserve;
 use super::{Contents, CoordinatorStore, StoreReply, StoreRequest, Swap};
 
 const STORE_FILE: &str = "store.redb";
+const DAMAGED_FILE: &str = "store.redb.damaged";
 const FRESH_FILE: &str = "store.redb.new";
 /// Its name is older than the nodes that are called witnesses.
 const REVISION_FILE: &str = "witness";
@@ -54,8 +55,8 @@ pub enum EmbeddedError {
     #[error("the coordinator's store in {0} is in use by another process")]
     InUse(PathBuf),
     #[error(
-        "the coordinator's store in {dir} is damaged: {why}. It records what is committed, so \
-         the cluster will not start without it; put the intact directory back"
+        "the coordinator's store in {dir} is damaged: {why}. Put the intact directory back, or \
+         move this one away, and the store will be written again from the witnesses' record"
     )]
     Damaged { dir: PathBuf, why: String },
     #[error(
@@ -66,6 +67,16 @@ pub enum EmbeddedError {
     Behind { dir: PathBuf, found: u64, known: u64 },
     #[error("cannot use the coordinator's store in {dir}: {error}; check the disk and its space")]
     Disk { dir: PathBuf, error: redb::Error },
+}
+
+impl EmbeddedError {
+    /// Whether the fault is in the store's own files.
+    pub fn is_damage(&self) -> bool {
+        match self {
+            EmbeddedError::Disk { error: redb::Error::Io(error), .. } => is_media_error(error),
+            other => matches!(other, EmbeddedError::Damaged { .. } | EmbeddedError::Behind { .. }),
+        }
+    }
 }
 
 pub struct EmbeddedStore {
@@ -107,6 +118,19 @@ impl EmbeddedStore {
     /// Whether a store was ever made in `dir`.
     pub fn exists_in(dir: &Path) -> bool {
         dir.join(STORE_FILE).exists()
+    }
+
+    /// Leaves an empty store in the place of a damaged one, which is kept under another name.
+    pub fn set_aside(dir: &Path, why: &dyn std::fmt::Display) -> io::Result<()> {
+        let (path, aside) = (dir.join(STORE_FILE), dir.join(DAMAGED_FILE));
+        tracing::warn!(
+            "moving the store to {}, to take the witnesses' record: {why}",
+            aside.display()
+        );
+        if path.try_exists()? {
+            fs::rename(path, aside)?;
+        }
+        fs::remove_file(dir.join(REVISION_FILE))
     }
 
     /// Opens the store in `dir`, or makes an empty one if there has never been one.

@@ -1,4 +1,4 @@
-//! The coordinator's store: read, and compare-and-swap. All of its safety rests on the swap.
+//! The coordinator's store: read, and compare-and-swap. The swap decides which coordinator leads.
 //!
 //! It is `embedded` for a coordinator that has it to itself, and in `etcd` for several.
 
@@ -15,6 +15,22 @@ use tidemark_wire::Revision;
 pub struct Contents {
     pub revision: Revision,
     pub entries: BTreeMap<String, Vec<u8>>,
+}
+
+impl Contents {
+    /// The swap that turns these contents into `wanted`.
+    pub(super) fn swap_to(&self, wanted: &Contents) -> Swap {
+        let changed =
+            wanted.entries.iter().filter(|&(name, new)| self.entries.get(name) != Some(new));
+        let puts = changed.map(|(name, value)| (name.clone(), value.clone())).collect();
+        let gone = self.entries.keys().filter(|&name| !wanted.entries.contains_key(name));
+        Swap {
+            expected: self.revision,
+            next: wanted.revision,
+            puts,
+            deletes: gone.cloned().collect(),
+        }
+    }
 }
 
 /// Atomic and durable: if the store is at `expected`, make these changes and move it to `next`.

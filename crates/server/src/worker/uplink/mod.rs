@@ -279,7 +279,7 @@ impl Worker {
             Message::Echo(_) => self.handle_echo(now.time, link),
             Message::Show(show) => {
                 uplink.route_of(link).into_iter().for_each(|route| route.handle_show(now.time));
-                return self.handle_show(link, show);
+                return self.handle_show(now.time, link, show);
             }
             Message::CheckLog(check) => self.log_checks.push((link, check)),
             _ if uplink.leader != Some(link) => {}

@@ -34,6 +34,17 @@ impl Operator {
         let line = self.lines.iter_mut().flatten().find(|(open, _)| *open == link);
         let Some(asked) = line.and_then(|(_, asked)| asked.take()) else { return };
         let Some(Ok(Frame::Message(message))) = Frames(bytes).next() else { return };
+        let problem = match &*message {
+            Message::Refused(excuse) => Some(excuse),
+            Message::Status(status) => status.shards[0].problem.as_ref(),
+            _ => None,
+        };
+        if let Some((problem, lost)) = problem.zip(env.lost)
+            && problem.contains(&format!("node {lost} has not answered"))
+            && problem.contains("an empty disk")
+        {
+            env.replacement_asked_at = Some(env.now);
+        }
         let Message::Status(status) = *message else { return };
 
         let committed: Vec<_> = status.shards.iter().map(|shard| shard.committed).collect();

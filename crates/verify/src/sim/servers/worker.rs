@@ -8,9 +8,9 @@ use tidemark_dpr::{Incarnation, ShardId, Time};
 use tidemark_log::Volume;
 use tidemark_server::node::OnCrash;
 use tidemark_server::worker::{
-    Disks, Errand, Exit, Finished, Lifeline, MarkFile, Worker, WorkerConfig,
+    Disks, Errand, Exit, Finished, Lifeline, MarkFile, Question, Worker, WorkerConfig,
 };
-use tidemark_wire::{Member, Show, Verdict, WorkerId};
+use tidemark_wire::{Link, Member, Verdict, WorkerId};
 
 use crate::sim::env::{Env, worker_address};
 use crate::sim::network::{Arrival, Me, Socket};
@@ -47,8 +47,8 @@ enum DiskThread {
     /// It has this many bytes of a load still to read, as far as anyone else can tell.
     Reading(Finished, u64),
     Returning(Finished),
-    Judging(Show),
-    Judged(Verdict),
+    Judging(Question),
+    Judged(Link, Verdict),
 }
 
 impl WorkerProcess {
@@ -58,7 +58,7 @@ impl WorkerProcess {
             machine.disk.shard(*shard).list().is_ok_and(|files| !files.is_empty())
         };
         let dead = machine.dead.iter().filter(|(id, _)| *id == worker);
-        let marks = MarkFile::new(Arc::new(machine.disk.clone()), worker.index);
+        let marks = MarkFile::new(Arc::new(machine.disk.clone()), worker.index, incarnation);
         let config = WorkerConfig {
             worker,
             member: Member { address, incarnation },
@@ -128,6 +128,17 @@ impl WorkerProcess {
         let due: Vec<_> = self.threads.extract_if(.., |(due, _)| *due <= env.now).collect();
         for (_, thread) in due {
             match thread {
+                // What the witness reads is in the page cache.
+                DiskThread::Judging(question) if !question.writes() => {
+                    let (link, verdict) = self.marks.answer(question);
+                    self.threads.push((
+                        env.now + env.dice.micros(5..50),
+                        DiskThread::Judged(link, verdict),
+                    ));
+                }
+                DiskThread::Judged(link, verdict) if !verdict.writes => {
+                    self.worker.handle_verdict(link, verdict);
+                }
                 _ if env.now < stalled_until => self.threads.push((stalled_until, thread)),
                 DiskThread::Starting(errand) => {
                     let (meter, before) = (self.disks.meter(), self.disks.meter().bytes());
@@ -135,11 +146,12 @@ impl WorkerProcess {
                     self.read_on(env, me, finished, meter.bytes() - before);
                 }
                 DiskThread::Reading(finished, bytes) => self.read_on(env, me, finished, bytes),
-                DiskThread::Judging(show) => {
-                    let thread = DiskThread::Judged(self.marks.judge(show));
+                DiskThread::Judging(question) => {
+                    let (link, verdict) = self.marks.answer(question);
+                    let thread = DiskThread::Judged(link, verdict);
                     self.threads.push((env.now + env.disk_time() / 2, thread));
                 }
-                DiskThread::Judged(verdict) => self.worker.handle_verdict(verdict),
+                DiskThread::Judged(link, verdict) => self.worker.handle_verdict(link, verdict),
                 DiskThread::Returning(finished) => {
                     for (shard, done) in self.disks.handle_finished(finished) {
                         self.worker.handle_disk(env.clock(me), shard, done);
@@ -168,10 +180,13 @@ impl WorkerProcess {
         if self.countdown.is_over() {
             return;
         }
-        if let Some(show) = self.worker.poll_show() {
+        while let Some(question) = self.worker.poll_question() {
             // It is one write and one sync, where an errand may be many.
-            let due = env.now + env.disk_time() / 2 + env.machines[me.host].disk_delay;
-            self.threads.push((due, DiskThread::Judging(show)));
+            let time = match question.writes() {
+                true => env.disk_time() / 2 + env.machines[me.host].disk_delay,
+                false => env.dice.micros(5..50),
+            };
+            self.threads.push((env.now + time, DiskThread::Judging(question)));
         }
         while let Some(errand) = self.disks.poll_errand() {
             let due = env.now + env.disk_time() + env.machines[me.host].disk_delay;

@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tidemark_dpr::{NodeId, WorldLine, probe};
-use tidemark_log::{Limits, SpoolLimits};
+use tidemark_dpr::{NodeId, ShardId, WorldLine, probe};
+use tidemark_log::{Limits, SpoolLimits, Volume};
 use tidemark_server::worker::Tuning;
 use tidemark_wire::Phase;
 
@@ -206,7 +206,9 @@ fn a_shard_whose_new_disk_fails_as_it_moves_goes_back_to_the_memory_that_it_left
         play_to_path(world, "worker: releases a shard that is moving");
         // They are slow for a moment, or the old owner might fill them again before it lets go.
         for machine in &mut world.env.machines[..2] {
-            machine.disk.wipe();
+            let mut files = machine.disk.shard(ShardId(0));
+            files.list().unwrap().iter().for_each(|(name, _)| files.remove(name).unwrap());
+            files.sync_dir().ok();
             machine.disk_delay = Duration::from_millis(100);
         }
         play(world, 500);
@@ -304,8 +306,10 @@ fn a_shard_that_must_wait_for_a_long_refill_keeps_its_owner() {
         allow_rollbacks(world);
         black_out(world);
         // Node 1 has the log too, but too slow a disk to be of any help. Node 2 has nothing.
-        world.env.machines[1].disk_stalled_until = world.env.now + Duration::from_secs(40);
+        // A claim needs both of the witnesses that have a record, so the stall begins after it.
         world.env.machines[2].disk.wipe();
+        super::play_until(world, "coordinator: takes the lead");
+        world.env.machines[1].disk_stalled_until = world.env.now + Duration::from_secs(40);
         world.env.machines[2].disk_delay = Duration::from_millis(250);
         play(world, 2000);
         let (began, mut tenures) = (world.env.now, BTreeSet::new());
@@ -343,7 +347,8 @@ fn a_drain_waits_for_a_long_refill_and_a_long_load() {
 /// cluster must heal with its disks still that slow.
 #[test]
 fn every_promise_holds_through_random_faults_when_every_job_is_long() {
-    for seed in 0..24 {
+    // On the last two the store once went back while a witness had a bad sector in its marks.
+    for seed in (0..24).chain([6300, 8907]) {
         let (nodes, copies) = [(2, 1), (3, 2), (4, 2)][seed as usize % 3];
         let world = &mut cluster_with(seed, nodes, copies, 1, |shape| {
             one_large_shard(shape);
@@ -362,10 +367,8 @@ fn every_promise_holds_through_random_faults_when_every_job_is_long() {
             nemesis.lurk(world, Duration::from_secs(3));
             nemesis.strike(world);
             // An only copy may be misread, and is then repaired while the faults go on.
-            if copies == 1 {
-                let host = world.env.dice.within(0..nodes);
-                nemesis.break_sector(world, host);
-            }
+            let (host, bits) = (world.env.dice.within(0..nodes), world.env.dice.bits());
+            world.env.machines[host].disk.break_sector(bits, |_, _| copies == 1);
         }
         world.env.machines.iter().for_each(|machine| machine.disk.mend_sectors());
         world.env.is_storming = false;

@@ -3,7 +3,8 @@
 use super::*;
 use crate::sim::run::settle;
 
-const REFUSES: &str = "coordinator: refuses an old store";
+const REPAIRS: &str = "coordinator: writes a store again that has gone back";
+const CLAIMS: &str = "coordinator: claims the store";
 const LEADS: &str = "coordinator: takes the lead";
 
 fn with_a_shard_each(seed: u64, nodes: usize, copies: usize, coordinators: usize) -> World {
@@ -17,6 +18,11 @@ fn with_a_shard_each(seed: u64, nodes: usize, copies: usize, coordinators: usize
 
 fn does_within(world: &mut World, millis: u64, path: &str) -> bool {
     probe::observe(None, || play(world, millis)).1.contains_key(path)
+}
+
+/// It stops at once if so, since the bug may go on to fail the run in other ways.
+fn does_with(bug: Option<&'static str>, world: &mut World, millis: u64, path: &str) -> bool {
+    (0..millis).any(|_| probe::observe(bug, || play(world, 1)).1.contains_key(path))
 }
 
 fn stall_disk(world: &mut World, host: Host, millis: u64) {
@@ -76,22 +82,50 @@ fn leads_with_a_lagging_witness(bug: Option<&'static str>, is_second_empty: bool
         world.env.machines[1].disk.wipe();
         world.boot(1);
     }
-    if probe::observe(bug, || play(world, 3000)).1.contains_key(LEADS) {
+    if does_with(bug, world, 3000, CLAIMS) {
         return true;
     }
     (1 + usize::from(is_second_empty)..3).for_each(|host| world.boot(host));
-    assert!(does_within(world, 2000, REFUSES) && world.env.store.is_old());
-    world.env.store.put_newest_back();
+    assert!(does_within(world, 2000, REPAIRS));
     end(world);
     false
 }
 
 #[test]
 fn a_witness_that_lagged_does_not_vouch_for_an_old_store_even_beside_an_empty_one() {
-    for (bug, is_empty) in [("take the word of one witness", false), ("an empty disk counts", true)]
-    {
+    for is_empty in [false, true] {
         assert!(!leads_with_a_lagging_witness(None, is_empty));
-        assert!(!cfg!(debug_assertions) || leads_with_a_lagging_witness(Some(bug), is_empty));
+        let bug = Some("take the word of one witness");
+        assert!(!cfg!(debug_assertions) || leads_with_a_lagging_witness(bug, is_empty));
+    }
+}
+
+/// With one copy, either of two witnesses may be all that has a change.
+fn leads_beside_an_empty_witness(bug: Option<&'static str>, nodes: usize) -> bool {
+    let world = &mut with_a_shard_each(0, nodes, 1, 1);
+    (1..nodes).for_each(|host| stall_disk(world, host, 500));
+    play(world, 500);
+    power_off_all(world);
+    world.env.store.go_back(world.env.now, Some(2)).unwrap();
+    let disk = world.env.machines[0].disk.image();
+    world.env.machines[0].disk.wipe();
+    (0..nodes).for_each(|host| world.boot(host));
+    if does_with(bug, world, 3000, CLAIMS) {
+        return true;
+    }
+    world.power_off(0);
+    world.env.machines[0].disk.restore(disk);
+    world.boot(0);
+    end(world);
+    false
+}
+
+#[test]
+fn an_old_store_is_not_taken_while_the_only_witness_or_one_of_two_is_empty() {
+    for nodes in 1..=2 {
+        assert!(!leads_beside_an_empty_witness(None, nodes));
+        let bug = Some("an empty disk counts");
+        assert!(!cfg!(debug_assertions) || leads_beside_an_empty_witness(bug, nodes));
     }
 }
 
@@ -108,9 +142,8 @@ fn an_old_store_is_held_back_by_nodes_that_have_since_been_drained() {
     for contents in [old, Default::default()] {
         world.env.store.put(world.env.now, contents);
         world.boot(0);
-        assert!(does_within(world, 2000, REFUSES) && world.env.store.is_old());
+        assert!(!does_within(world, 2000, LEADS) && world.env.store.is_old());
         world.power_off(0);
-        world.env.store.put_newest_back();
     }
     (0..2).for_each(|host| world.boot(host));
     end(world);
@@ -144,10 +177,12 @@ fn one_frozen_disk_stops_no_commit_and_no_lease() {
 }
 
 #[test]
-fn either_of_two_nodes_goes_on_without_the_other_and_then_restarts_without_it() {
-    for lost in 0..2 {
-        let (world, survivor) = (&mut with_a_shard_each(0, 2, 1, 2), 1 - lost);
+fn the_leader_of_two_nodes_goes_on_without_the_other_and_then_restarts_without_it() {
+    for seed in 0..2 {
+        let world = &mut with_a_shard_each(seed, 2, 1, 2);
         play(world, 500);
+        let survivor = usize::from(status(world).leader.0);
+        let lost = 1 - survivor;
         world.power_off(lost);
         assert!(time_to_rollback(world) < Duration::from_millis(1000), "node {lost}");
         play(world, 2000);
@@ -171,7 +206,6 @@ fn one_of_two_nodes_that_was_down_first_does_not_start_alone_from_an_old_store()
     world.env.store.put(world.env.now, old);
     world.boot(1);
     assert!(!does_within(world, 3000, LEADS));
-    world.env.store.put_newest_back();
     world.boot(0);
     end(world);
 }
@@ -201,4 +235,184 @@ fn with_one_copy_nodes_may_fail_one_after_another_down_to_the_last() {
     assert!(commits_on(world, 0));
     (1..3).for_each(|host| world.boot(host));
     end(world);
+}
+
+/// The standby cannot tell this from a store that was put back after the other node went on alone.
+#[test]
+fn a_standby_does_not_take_over_with_one_of_two_witnesses() {
+    let world = &mut with_a_shard_each(0, 2, 1, 2);
+    play(world, 500);
+    let leader = usize::from(status(world).leader.0);
+    // The standby's disk misses the last changes, and the store loses them between two of its reads.
+    stall_disk(world, 1 - leader, 400);
+    play(world, 400);
+    world.power_off(leader);
+    world.env.store.go_back(world.env.now, Some(2)).unwrap();
+    world.env.store.stalled_until = world.env.now;
+    assert!(!does_within(world, 3000, LEADS));
+    world.boot(leader);
+    end(world);
+}
+
+/// Node 1 misses some commits. Then node 0 and the store go back to before them, while node 2 is away.
+fn leads_with_an_old_disk(bug: Option<&'static str>, coordinators: usize, lag_ms: u64) -> bool {
+    let world = &mut with_a_shard_each(0, 3, 2, coordinators);
+    world.power_off(1);
+    play(world, lag_ms);
+    let (disk, store) = (world.env.machines[0].disk.image(), world.env.store.copy());
+    play(world, 800);
+    power_off_all(world);
+    world.env.machines[0].disk.restore(disk);
+    world.env.store.put(world.env.now, store);
+    (0..2).for_each(|host| world.boot(host));
+    if does_with(bug, world, 3000, CLAIMS) {
+        return true;
+    }
+    world.boot(2);
+    end(world);
+    false
+}
+
+#[test]
+fn a_node_with_an_old_disk_and_one_that_lagged_do_not_outvote_the_third() {
+    for coordinators in [1, 3] {
+        // By the later time, node 1 is no longer a witness.
+        [0, 3000]
+            .into_iter()
+            .for_each(|lag| assert!(!leads_with_an_old_disk(None, coordinators, lag)));
+    }
+    for bug in ["a check strikes out no suspect", "a restart is not suspect"] {
+        assert!(!cfg!(debug_assertions) || leads_with_an_old_disk(Some(bug), 1, 0), "{bug}");
+    }
+}
+
+#[test]
+fn the_cluster_returns_by_itself_when_the_machine_with_the_store_comes_back_empty() {
+    for (coordinators, lag_ms) in [(1, 0), (1, 500), (1, 3000), (3, 0), (3, 500), (3, 3000)] {
+        let world = &mut with_a_shard_each(0, 3, 2, coordinators);
+        world.power_off(1);
+        play(world, lag_ms);
+        world.power_off(0);
+        world.env.machines[0].disk.wipe();
+        world.env.store.put(world.env.now, Default::default());
+        (0..2).for_each(|host| world.boot(host));
+        end(world);
+    }
+}
+
+/// Node 0 and its leader are cut off, and the leader is paused. Another takes over, and the store is
+/// then put back to the first one's last write. Returns whether node 0's worker gets a lease.
+fn deposed_leader_grants_a_lease(bug: Option<&'static str>) -> bool {
+    let world = &mut with_a_shard_each(0, 3, 2, 3);
+    settle(world).unwrap();
+    play(world, 500);
+    let leader = usize::from(status(world).leader.0);
+    let pid = coordinator_on(world, leader);
+    let others = (0..3).filter(|&host| host != leader);
+    world.env.network.cuts.extend(others.flat_map(|host| [(host, leader), (leader, host)]));
+    world.pause(pid, world.env.now + Duration::from_secs(3));
+    let old = world.env.store.copy();
+    assert!(does_within(world, 2990, LEADS));
+    let others = world.processes().filter(|it| it.role == Role::Coordinator && it.me.pid != pid);
+    for other in others.map(|it| it.me.pid).collect::<Vec<_>>() {
+        world.pause(other, world.env.now + Duration::from_secs(1));
+    }
+    world.env.store.put(world.env.now, old);
+    if does_with(bug, world, 1000, "coordinator: grants a lease") {
+        return true;
+    }
+    world.env.network.cuts.clear();
+    end(world);
+    false
+}
+
+#[test]
+fn a_deposed_leader_grants_no_lease_from_a_store_that_was_put_back() {
+    needs_the_rule("leases skip the witnesses", deposed_leader_grants_a_lease);
+}
+
+/// Requires that the story ends well, and that it does not with the bug.
+fn needs_the_rule(bug: &'static str, goes_wrong: impl Fn(Option<&'static str>) -> bool) {
+    assert!(!goes_wrong(None));
+    assert!(!cfg!(debug_assertions) || goes_wrong(Some(bug)), "the story misses: {bug}");
+}
+
+/// Stops before the claim's swap can have reached the store.
+fn play_to_claim(bug: Option<&'static str>, world: &mut World) {
+    let mut step = || probe::observe(bug, || world.run_for(Duration::from_micros(40))).1;
+    assert!((0..22_000).any(|_| step().contains_key(CLAIMS)));
+}
+
+fn coordinator_on(world: &World, host: Host) -> Pid {
+    let is_it = |it: &&Process| (it.me.host, it.role) == (host, Role::Coordinator);
+    world.processes().find(is_it).unwrap().me.pid
+}
+
+/// The standby has read the record. Whatever the leader did from here on would be missing from it.
+#[test]
+fn a_leader_is_deposed_by_a_check_even_if_the_claim_has_yet_to_be_written() {
+    needs_the_rule("no promises", |bug| {
+        let world = &mut with_a_shard_each(0, 3, 2, 3);
+        let leader = usize::from(status(world).leader.0);
+        let until = world.env.now + Duration::from_secs(1);
+        world.pause(coordinator_on(world, leader), until);
+        play_to_claim(bug, world);
+        for host in (0..3).filter(|&host| host != leader) {
+            world.pause(coordinator_on(world, host), until + Duration::from_secs(1));
+        }
+        let path = "coordinator: a witness has promised a higher term";
+        let is_deposed = does_with(bug, world, 1400, path);
+        if is_deposed {
+            end(world);
+        }
+        !is_deposed
+    });
+}
+
+#[test]
+fn a_coordinator_serves_only_once_the_witnesses_have_accepted_its_claim() {
+    needs_the_rule("a claim is no change", |bug| {
+        let world = &mut with_a_shard_each(0, 3, 2, 1);
+        world.kill(coordinator_on(world, 0), true, Duration::from_millis(1));
+        play_to_claim(bug, world);
+        (1..3).for_each(|host| stall_disk(world, host, 1000));
+        let has_led = does_with(bug, world, 900, LEADS);
+        end(world);
+        has_led
+    });
+}
+
+/// Node 2 may have promised a higher term together with node 1, whose old disk has forgotten that.
+#[test]
+fn a_leader_does_not_count_on_a_witness_that_has_restarted_until_another_vouches_for_it() {
+    needs_the_rule("clear a suspect unchecked", |bug| {
+        let world = &mut with_a_shard_each(0, 3, 2, 1);
+        (1..3).for_each(|host| world.power_off(host));
+        world.boot(1);
+        probe::observe(bug, || play(world, 20));
+        let has_granted = does_with(bug, world, 3000, "coordinator: grants a lease");
+        let problem = status(world).shards[0].problem.clone().unwrap_or_default();
+        assert!(has_granted || problem.contains("node 1 has restarted, node 2 has not answered"));
+        world.boot(2);
+        end(world);
+        has_granted
+    });
+}
+
+#[test]
+fn with_two_copies_no_change_is_announced_that_only_one_of_two_witnesses_has() {
+    needs_the_rule("half may accept", |bug| {
+        let world = &mut with_a_shard_each(0, 3, 2, 1);
+        world.power_off(2);
+        play(world, 3000);
+        stall_disk(world, 1, 2000);
+        let before = status(world).worldline;
+        world.kill(worker_on(world, 0), true, Duration::from_millis(1));
+        // The restarted worker is cleared without a sync on node 1.
+        probe::observe(bug, || play(world, 1900));
+        let is_announced = status(world).worldline > before;
+        world.boot(2);
+        end(world);
+        is_announced
+    });
 }

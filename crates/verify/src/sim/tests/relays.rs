@@ -138,7 +138,13 @@ fn workers_do_without_relays_that_cannot_reach_the_coordinator_and_then_go_back_
             let client = (PLAYER_HOSTS[0], Role::Client, Trust::Client);
             world.spawn(client, |env, _, _| GameServer::new(env, 8).keeping_to(shard));
         }
-        world.env.network.cuts.extend(relays.iter().flat_map(|&host| [(host, 0), (0, host)]));
+        // They are half of the witnesses, so the last is cut off once the others have been dropped.
+        let cut = |world: &mut World, hosts: &[Host], from: Host| {
+            world.env.network.cuts.extend(hosts.iter().flat_map(|&it| [(it, from), (from, it)]));
+        };
+        [0, relays[2]].into_iter().for_each(|from| cut(world, &relays[..2], from));
+        play(world, 5000);
+        cut(world, &relays[2..], 0);
         play(world, 9000);
         // Long enough for the relays to be tried again.
         for _ in 0..12 {

@@ -42,10 +42,14 @@ fn mix_up(seed: u64, nodes: usize, copies: usize) -> Result<(), String> {
 
 #[test]
 fn disks_that_change_places_lose_nothing() {
-    for (nodes, copies) in [(3, 1), (6, 2)] {
+    for (nodes, copies) in [(3, 1), (4, 1), (6, 2)] {
         for seed in 0..12 {
             mix_up(seed, nodes, copies)
                 .unwrap_or_else(|why| panic!("{seed}, {nodes} nodes: {why}"));
+        }
+        // Three nodes start only all together, and then no view calls a lost shard served.
+        if nodes == 3 {
+            continue;
         }
         let bug = Some("delete on the view's word");
         let is_lost = |seed| probe::observe(bug, || mix_up(seed, nodes, copies).is_err()).0;

@@ -1,0 +1,163 @@
+use std::sync::Arc;
+
+use tidemark_dpr::{Incarnation, Version};
+use tidemark_log::{MemDisk, Volume};
+use tidemark_wire::{Links, Mark, Revision};
+
+use super::slots::{FILE, OLD_FILE};
+use super::*;
+
+const CLUSTER: ClusterId = ClusterId(u128::MAX);
+
+fn term(number: u64) -> Term {
+    Term { number, id: u64::MAX }
+}
+
+fn edition(number: u64, count: u64) -> Edition {
+    Edition { term: term(number), mark: Mark { cluster: CLUSTER, count, ..Mark::default() } }
+}
+
+fn record(edition: Edition) -> Kept {
+    let (layout, cut) = (vec![7; 10_000], edition.mark.count.to_le_bytes().to_vec());
+    let entries = vec![("layout".to_owned(), layout.into()), ("cut".to_owned(), cut.into())];
+    Kept { entries, edition, revision: Revision(1) }
+}
+
+/// One process.
+struct Witness(MarkFile);
+
+impl Witness {
+    fn start(disk: &MemDisk, worker: u16) -> Witness {
+        Witness(MarkFile::new(Arc::new(disk.clone()), worker, Incarnation(rand::random())))
+    }
+
+    fn ask(&self, term: Term, job: Job) -> Verdict {
+        let link = Links::default().accept();
+        self.0.answer(Question { link, cluster: Some(CLUSTER), term, round: 0, job }).1
+    }
+
+    fn offer(&self, edition: Edition, cleared: Option<Run>) -> Answer {
+        self.ask(edition.term, Job::Accept { record: record(edition), cleared }).answer
+    }
+
+    /// As from a coordinator whose check has passed.
+    #[track_caller]
+    fn accept(&self, edition: Edition) {
+        let run = self.ask(edition.term, Job::Promise).run;
+        assert_eq!(self.offer(edition, Some(run)), Answer::Accepted(edition.mark.count));
+    }
+
+    /// The editions that it says it has accepted, and that it can give.
+    fn report(&self) -> [Option<Edition>; 2] {
+        let answer = self.ask(Term::default(), Job::Report { known: None }).answer;
+        let Answer::Report { held, record: given } = answer else { panic!("{answer:?}") };
+        assert!(given.as_ref().is_none_or(|it| **it == record(it.edition)));
+        [held, given.map(|it| it.edition)]
+    }
+}
+
+#[test]
+fn every_worker_of_a_node_gives_the_newest_record_that_any_of_them_accepted() {
+    let disk = &MemDisk::new();
+    Witness::start(disk, 0).accept(edition(1, 9));
+    Witness::start(disk, 17).accept(edition(2, 5));
+    assert_eq!(Witness::start(disk, 3).report(), [Some(edition(2, 5)); 2]);
+
+    let (link, cluster) = (Links::default().accept(), Some(ClusterId(1)));
+    let foreign = Question { link, cluster, term: term(9), round: 0, job: Job::Promise };
+    assert!(matches!(Witness::start(disk, 0).0.answer(foreign).1.answer, Answer::Failed(_)));
+}
+
+#[test]
+fn a_promise_by_one_worker_binds_the_others_and_their_successors() {
+    let disk = &MemDisk::new();
+    let first = Witness::start(disk, 0);
+    first.accept(edition(1, 1));
+    Witness::start(disk, 1).ask(term(2), Job::Promise);
+    assert_eq!(first.ask(term(1), Job::Confirm).promised, term(2));
+    assert_eq!(first.offer(edition(1, 2), None), Answer::Refused);
+    assert_eq!(Witness::start(disk, 0).ask(term(1), Job::Promise).promised, term(2));
+}
+
+#[test]
+fn a_suspect_accepts_only_a_record_that_names_its_own_run() {
+    let disk = &MemDisk::new();
+    let earlier = Witness::start(disk, 0).ask(term(1), Job::Promise).run;
+    let witness = Witness::start(disk, 0);
+    for cleared in [None, Some(earlier)] {
+        assert_eq!(witness.offer(edition(1, 1), cleared), Answer::Refused);
+    }
+    assert_eq!(witness.report(), [None; 2]);
+    witness.accept(edition(1, 1));
+    assert_eq!(witness.offer(edition(1, 2), None), Answer::Accepted(2));
+}
+
+#[test]
+fn damage_to_the_newest_record_does_not_pass_for_a_torn_write() {
+    let disk = &MemDisk::new();
+    let witness = Witness::start(disk, 0);
+    (1..=3).for_each(|count| witness.accept(edition(1, count)));
+    disk.overwrite("record.0.1", 21, &[0x5a]).unwrap();
+    assert_eq!(Witness::start(disk, 0).report(), [3, 2].map(|count| Some(edition(1, count))));
+    disk.overwrite(FILE, 0, &[0x5a; 4096]).unwrap();
+    assert_eq!(Witness::start(disk, 0).report()[0], None);
+}
+
+#[test]
+fn a_torn_write_leaves_the_record_before() {
+    let disk = &MemDisk::new();
+    let witness = Witness::start(disk, 0);
+    (1..=3).for_each(|count| witness.accept(edition(1, count)));
+    disk.overwrite("record.0.0", 21, &[0x5a]).unwrap();
+    assert_eq!(Witness::start(disk, 0).report(), [Some(edition(1, 3)); 2]);
+}
+
+#[test]
+fn marks_with_a_bad_sector_end_the_run_and_are_not_read_again_if_they_mend() {
+    let disk = &MemDisk::new();
+    let witness = Witness::start(disk, 0);
+    witness.accept(edition(1, 4));
+    for (count, file) in [(5, FILE), (6, "marks.1"), (7, "marks.2")] {
+        assert!(disk.break_sector(0, |_, name| name == file));
+        assert_eq!(witness.offer(edition(1, count), None), Answer::Refused);
+        assert_eq!(witness.report(), [Some(edition(1, count - 1)); 2]);
+        witness.accept(edition(1, count));
+    }
+    disk.mend_sectors();
+    assert_eq!(Witness::start(disk, 1).0.newest(), Some(edition(1, 7)));
+}
+
+#[test]
+fn a_worker_whose_files_are_deleted_is_suspect_and_writes_them_again() {
+    let disk = &MemDisk::new();
+    let witness = Witness::start(disk, 0);
+    witness.accept(edition(2, 4));
+    disk.wipe();
+    assert!(witness.ask(term(1), Job::Confirm).is_suspect);
+    assert_eq!(witness.ask(term(1), Job::Promise).promised, term(2));
+    assert_eq!(Witness::start(disk, 1).report(), [Some(edition(2, 4)); 2]);
+}
+
+#[test]
+fn a_witness_goes_on_when_its_disk_is_full() {
+    let disk = &MemDisk::new();
+    Witness::start(disk, 0).accept(edition(1, 1));
+    disk.set_full(true);
+    let witness = Witness::start(disk, 0);
+    (2..5).for_each(|count| witness.accept(edition(2, count)));
+}
+
+#[test]
+fn the_marks_of_earlier_releases_are_reported_and_outlast_a_promise_on_a_full_disk() {
+    let mark = Mark { highest: Version(9), ..edition(0, 0).mark };
+    for (file, bytes) in [(OLD_FILE, encode(&(CLUSTER, Version(9)))), (FILE, encode(&mark))] {
+        let disk = &MemDisk::new();
+        disk.overwrite(file, 0, &bytes).unwrap();
+        disk.set_full(true);
+        for number in 1..4 {
+            let witness = Witness::start(disk, 0);
+            assert_eq!(witness.report(), [Some(Edition { term: Term::default(), mark }), None]);
+            assert_eq!(witness.ask(term(number), Job::Promise).answer, Answer::Promised);
+        }
+    }
+}

@@ -1,0 +1,20 @@
+# A2. One lost disk takes the whole cluster, though there are two copies
+
+**How it showed.** Node 0 came back empty, with the embedded store. Or an emptied member of etcd voted the store back. The other two disks held
+every key, and nothing served again.
+
+**Cause.** Only the store held the record. The witnesses had marks, with which they could refuse a store but not repair it.
+
+**Fix.** Witnesses keep all of the store's entries, and a claim takes the newest record of the store and their reports ([A1](bug-A1-old-disk-votes.md)).
+With two copies a damaged embedded store is set aside. A store that names a rewind which the newer record lacks is refused, and so is a clone's record.
+
+**Tests.** `the_cluster_returns_by_itself_when_the_machine_with_the_store_comes_back_empty` in the simulator, and
+`with_two_copies_the_store_may_be_lost_or_damaged_along_with_the_first_nodes_disk` on real processes. Tests that wanted an old store refused now want it
+written again, with nothing lost.
+
+**Cost.** A commit still waits for one round trip and one sync on a majority of the witnesses. But each is sent the cut and every shard's position, and
+writes them: about 13 bytes a shard, so 1.7 kB at 128 shards and 106 kB at 8,192, where a mark was 128 bytes. The layout is sent and written only when it
+changes. Each worker of a witness has two files, `record.N.0` and `.1`, of twice the record's size and at least 8 KiB. So the first start after an upgrade
+needs that much room on a majority of the disks. The store has two more entries, `term` and `lineage`.
+
+Under `up`, the secret that seals the key for tokens lies beside the store. If that whole directory is lost, the data returns and tokens get `BADTOKEN`.
