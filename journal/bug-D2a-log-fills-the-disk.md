@@ -4,14 +4,17 @@
 
 **Cause.** Compaction waited for the files to reach 2.5 times the data, whatever the free space. By then no snapshot fitted, and a deletion is a write.
 
-**Fix.** Copies tell their free space with their acks. Each disk keeps a reserve for a snapshot of the worker's largest shard, and a quarter more
+**Fix.** Copies tell their free space with their acks. Each disk keeps a reserve for a snapshot of its largest shard, and a quarter more
 (`worker/copies/space.rs`). Near the reserve, a shard is due as soon as a snapshot would free a quarter of its size. At the reserve, writes that may add data
 wait, and deletions go on. A snapshot begins only where an upper bound on its size fits, since one that cannot end fills the disk again and again.
 A copy refuses a large write that would leave it full, so workers that share a disk and compact together cannot fill it either. The guide says how large a disk must be.
 
-**Tests.** In `crates/server/src/worker/tests/logs.rs`: `overwrites_never_fill_a_disk_that_holds_the_data_and_a_snapshot` and
-`a_disk_that_the_data_has_filled_takes_deletions_and_then_writes_again`.
+At first a worker knew only its own shards, so small ones that grew could take the room that another worker's large shard needed. The leader now tells
+a worker, each second, of any shard on its disks that is larger than its own (`leader/space.rs`).
 
-**Cost.** One `statvfs` for each write to a shard's own files, and a subtraction for each request that may add data. Data can no longer use the reserve, which
+**Tests.** In `crates/server/src/worker/tests/logs.rs`: `overwrites_never_fill_a_disk_that_holds_the_data_and_a_snapshot`,
+`a_worker_leaves_room_for_a_snapshot_of_another_workers_larger_shard` and `a_disk_that_the_data_has_filled_takes_deletions_and_then_writes_again`.
+
+**Cost.** One new message. One `statvfs` for each write to a shard's own files, and a subtraction for each request that may add data. Data can no longer use the reserve, which
 with one shard is over half of the disk. A disk that is short of space writes four bytes of snapshot for each byte of log, and more once it is at the reserve.
 A disk that something else has filled to its last megabyte still takes no deletions.

@@ -128,6 +128,9 @@ pub enum Message {
     AskToDelete(Deletions),
     /// The part of that which is proved to be safe.
     MayDelete(Deletions),
+    /// The leader to a worker, each second while it matters: one of its disks must keep room for a
+    /// snapshot of this size, which is of another worker's shard.
+    KeepRoomFor(u64),
 
     /// A client to the worker that feeds it: a session waits for this version to commit. It is only
     /// a hint, and may be lost.

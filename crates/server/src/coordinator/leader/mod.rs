@@ -22,6 +22,7 @@ mod resignation;
 mod retention;
 mod rollback;
 mod roster;
+mod space;
 mod status;
 mod stops;
 #[cfg(test)]
@@ -146,6 +147,7 @@ pub(super) struct Leader {
     level_watch: LevelWatch,
     reviewed_at: Time,
     review_at: Time,
+    review_space_at: Time,
     search_at: Time,
     /// When a crowd may next be sent a ragged cut.
     ragged_at: Time,
@@ -198,6 +200,7 @@ impl Leader {
             level_watch: LevelWatch::default(),
             reviewed_at: Time::default(),
             review_at: now,
+            review_space_at: now,
             search_at: now,
             ragged_at: now,
             write_by: config.is_store_shared.then_some(now + WRITE_EVERY),
@@ -293,6 +296,7 @@ impl Leader {
                 self.review_placement(now.time);
                 self.review_balance(now.time);
             }
+            self.review_space(now.time, links);
             self.forget_old_recoveries(now);
             self.review_witnesses(now);
             self.review_stops(now.time, links);

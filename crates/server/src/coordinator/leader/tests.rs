@@ -415,3 +415,27 @@ fn a_crowd_has_nine_witnesses_and_replaces_four_whose_disks_freeze_at_once() {
     assert!(now_witnesses.len() == 9 && rig.frozen.iter().all(|it| !now_witnesses.contains(it)));
     assert!(!rig.leader.marks.needs_change() && !rig.leader.marks.is_holding());
 }
+
+#[test]
+fn only_the_workers_that_share_a_disk_with_a_larger_shard_are_told_to_keep_room_for_it() {
+    let mut rig = Rig::founded();
+    for (shard, heard) in ShardId::all(SHARDS).zip(&mut rig.leader.heard) {
+        let bytes = if shard == ShardId(0) { 1 << 30 } else { 100 << 20 };
+        let (memory_bytes, disk_bytes) = (bytes, 2 * bytes);
+        heard.state = Some(ShardState { shard, memory_bytes, disk_bytes, ..ShardState::default() });
+    }
+    let signs = rig.workers.iter().map(|&(_, worker)| (worker, rig.now.time)).collect();
+    rig.leader.tick(rig.now, &signs, &mut rig.links);
+    let sent = rig.sent();
+    let is_told = |link| {
+        messages(&sent[link])
+            .any(|it| matches!(it, Message::KeepRoomFor(bytes) if bytes == 1 << 30))
+    };
+    let told = rig.workers.iter().filter(|(link, _)| is_told(link)).map(|(_, it)| it.node);
+
+    let [large, others @ ..] = &rig.leader.view.layout.shards[..] else { unreachable!() };
+    let beside =
+        others.iter().filter(|it| it.copies.iter().any(|node| large.copies.contains(node)));
+    let owners = beside.map(|it| it.owner).filter(|&owner| owner != large.owner);
+    assert_eq!(told.collect::<BTreeSet<_>>(), owners.collect());
+}

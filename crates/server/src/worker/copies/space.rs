@@ -1,7 +1,7 @@
 //! Keeping the logs from filling a disk.
 //!
 //! A log is cut only by a snapshot, and a snapshot needs room. So each disk keeps a *reserve* for a
-//! snapshot of this worker's largest shard. Near it, compaction starts early. At it, writes that
+//! snapshot of its largest shard. Near it, compaction starts early. At it, writes that
 //! may add data wait. Deletions go on, and the snapshot that follows gives their space back.
 
 use std::collections::BTreeMap;
@@ -22,6 +22,8 @@ const SMALL_REQUEST_BYTES: u64 = 256 << 10;
 const SMALL_SHARD_BYTES: u64 = 1 << 20;
 /// How often the free space is measured while writes wait for it.
 const MEASURE_EVERY: Duration = Duration::from_millis(50);
+/// How long the leader's word of another worker's shard stands. It is repeated while it is true.
+const KEEP_ROOM_FOR: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(in crate::worker) struct Space {
@@ -32,10 +34,16 @@ pub(in crate::worker) struct Space {
     going_bytes: u64,
     pub largest_bytes: u64,
     total_bytes: u64,
+    /// The size of a larger shard that shares a disk with these, and until when to believe it.
+    neighbour: (u64, Time),
     measure_at: Time,
 }
 
 impl Space {
+    pub fn keep_room_for(&mut self, snapshot_bytes: u64, now: Time) {
+        self.neighbour = (snapshot_bytes, now + KEEP_ROOM_FOR);
+    }
+
     fn free_bytes(&self, node: NodeId) -> u64 {
         self.free.get(&node).map_or(u64::MAX, |&(_, bytes)| bytes)
     }
@@ -94,7 +102,9 @@ impl Worker {
     pub(in crate::worker) fn review_space(&mut self, now: Time) {
         let Some(view) = &self.view else { return };
         let space = &mut self.space;
-        *space = Space { measure_at: space.measure_at, ..Space::default() };
+        let Space { neighbour, measure_at, .. } = *space;
+        let largest_bytes = if now < neighbour.1 { neighbour.0 } else { 0 };
+        *space = Space { neighbour, measure_at, largest_bytes, ..Space::default() };
         for shard in self.shards.iter() {
             let words = shard.writer.free_space().filter_map(|(node, word)| Some((node, word?)));
             for (node, word) in words {

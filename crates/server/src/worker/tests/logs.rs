@@ -194,6 +194,21 @@ fn a_disk_that_the_data_has_filled_takes_deletions_and_then_writes_again() {
 }
 
 #[test]
+fn a_worker_leaves_room_for_a_snapshot_of_another_workers_larger_shard() {
+    let mut bench = Bench::new(8, Tuning::default());
+    bench.disk.set_capacity(Some(24 * MIB));
+    let is_taken = |&key: &usize| {
+        bench.tell(bench.rig.coordinator, Message::KeepRoomFor(10 * MIB));
+        bench.step();
+        bench.set(key % 8, key, 32 * KIB)
+    };
+    assert!((0..).take_while(is_taken).count() > 200);
+    assert!(bench.disk.bytes_used() < 12 * MIB);
+    bench.wait(2);
+    assert!(bench.set(0, 0, 32 * KIB), "that shard may have gone");
+}
+
+#[test]
 fn the_scrub_reads_half_a_megabyte_a_second_however_unevenly_the_shards_are_filled() {
     let mut bench = Bench::new(16, Tuning::default());
     (0..128).for_each(|key| assert!(bench.set(0, key, 64 * KIB)));

@@ -291,6 +291,7 @@ impl Worker {
             Message::ReleaseShards(shards) => self.pause_for_release(&shards),
             Message::StillNeeded => self.handle_still_needed(now.time),
             Message::MayExit => self.may_exit = self.stop_at.is_some(),
+            Message::KeepRoomFor(bytes) => self.space.keep_room_for(bytes, now.time),
             Message::Noted => uplink.unanswered_since = None,
             Message::Highest(..) if planted("ignore the highest version") => {}
             Message::Highest(of, version) if Some(of) == worldline => {

@@ -1,0 +1,50 @@
+//! Telling workers of a larger shard that shares their disks.
+//!
+//! A worker keeps room on each disk for a snapshot of the largest shard that it knows of. If that
+//! were only its own, it could take the room that another's needs, and that log could never be cut.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidemark_dpr::{NodeId, ShardId, Time};
+use tidemark_wire::{Links, Message, WorkerId};
+
+use super::Leader;
+
+const TELL_EVERY: Duration = Duration::from_secs(1);
+/// A worker's own reserve has this much to spare, and an eighth of its largest shard.
+const SLACK_BYTES: u64 = 256 << 10;
+
+impl Leader {
+    pub(super) fn review_space(&mut self, now: Time, links: &mut Links) {
+        if now < self.review_space_at {
+            return;
+        }
+        self.review_space_at = now + TELL_EVERY;
+        let layout = &self.view.layout;
+        let shards = ShardId::all(layout.shards.len()).zip(&self.heard).map(|(shard, heard)| {
+            let bytes = heard.state.as_ref().map_or(0, |it| it.disk_bytes.min(it.memory_bytes));
+            (shard, &layout.shards[shard.index()].copies, bytes)
+        });
+        let mut on_node = BTreeMap::<NodeId, u64>::new();
+        for (_, nodes, bytes) in shards.clone() {
+            for &node in nodes {
+                let largest = on_node.entry(node).or_default();
+                *largest = bytes.max(*largest);
+            }
+        }
+        // Each worker's largest shard, and the largest on any disk that it writes to.
+        let mut of_worker = BTreeMap::<WorkerId, (u64, u64)>::new();
+        for (shard, nodes, bytes) in shards {
+            let (own, any) = of_worker.entry(layout.owner(shard)).or_default();
+            *own = bytes.max(*own);
+            *any = nodes.iter().map(|node| on_node[node]).fold(*any, u64::max);
+        }
+        for (worker, (own, any)) in of_worker {
+            let link = self.roster.workers.get(&worker).and_then(|presence| presence.link);
+            if let Some(link) = link.filter(|_| any - own > own / 8 + SLACK_BYTES) {
+                links.send(link, &Message::KeepRoomFor(any));
+            }
+        }
+    }
+}
