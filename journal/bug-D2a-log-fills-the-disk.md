@@ -12,7 +12,11 @@ A copy refuses a large write that would leave it full, so workers that share a d
 At first a worker knew only its own shards, so small ones that grew could take the room that another worker's large shard needed. The leader now tells
 a worker, each second, of any shard on its disks that is larger than its own (`leader/space.rs`).
 
+A run with four workers on one disk then stuck just past the reserve. Each had counted only its own writes in flight, and had counted on a snapshot to free as much as
+it took, though the data had grown. Both are now allowed for. And once writes have waited for a second, a snapshot is tried every few seconds even if its upper bound does not fit.
+
 **Tests.** In `crates/server/src/worker/tests/logs.rs`: `overwrites_never_fill_a_disk_that_holds_the_data_and_a_snapshot`,
+`a_snapshot_that_may_not_fit_is_tried_when_nothing_else_would_free_the_disk`,
 `a_worker_leaves_room_for_a_snapshot_of_another_workers_larger_shard` and `a_disk_that_the_data_has_filled_takes_deletions_and_then_writes_again`.
 
 **Cost.** One new message. One `statvfs` for each write to a shard's own files, and a subtraction for each request that may add data. Data can no longer use the reserve, which

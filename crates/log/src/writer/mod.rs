@@ -362,10 +362,12 @@ impl Writer {
         self.copies.iter_mut().for_each(Follower::measure_room);
     }
 
-    /// The size so far of a snapshot that has yet to replace older files.
-    pub fn pending_snapshot_bytes(&self) -> u64 {
+    /// For a snapshot that has yet to replace older files: its size so far, and theirs.
+    pub fn pending_snapshot_bytes(&self) -> Option<(u64, u64)> {
         let finishing = self.finishing.as_ref().map(|finishing| finishing.compaction);
-        self.producing.or(finishing).map_or(0, |compaction| compaction.snapshot_bytes)
+        let Compaction { snapshot_bytes, log_bytes_since, .. } = self.producing.or(finishing)?;
+        let files = self.footprint.snapshot_bytes + self.footprint.log_bytes;
+        Some((snapshot_bytes, files.saturating_sub(log_bytes_since)))
     }
 
     /// Whether `node` missed the last compaction, so that its files exceed the footprint.

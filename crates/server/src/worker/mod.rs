@@ -567,6 +567,7 @@ impl Worker {
         self.review_stop(now);
         let is_quiet = self.stop_at.is_none()
             && self.uplink.has_leader()
+            && !self.space.is_any_short()
             && self.shards.iter().all(|shard| shard.is_quiet(now.wall, IDLE_CHORES_EVERY));
         self.tend_at = now.time;
         self.chores_at = now.time

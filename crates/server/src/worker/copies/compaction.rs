@@ -16,7 +16,7 @@ use tidemark_dpr::{ReceiptsCursor, ShardId, Tenure, Time, Version};
 use tidemark_log::{RunningHash, SnapshotPhase};
 use tidemark_store::SnapshotCursor;
 
-use super::space::{Space, nodes_of, snapshot_bytes};
+use super::space::{Space, nodes_of};
 use crate::worker::payload::pack;
 use crate::worker::shard::{Shard, Shards};
 use crate::worker::{Tuning, Worker};
@@ -159,7 +159,8 @@ impl Worker {
         let logged = self.logged_bytes();
         let shard = self.shards.get_mut(id).expect("it has just been chosen");
         let (share, step_at) = (share_of_growth(files_and_live_bytes(shard)), now + BLOCKED_RETRY);
-        let bytes = snapshot_bytes(shard);
+        let bytes = self.space.bytes_to_begin(shard, now);
+        self.space.note_snapshot(shard, self.config.worker.index, now);
         let has_room = |node| self.space.has_room_for(bytes, node);
         shard.writer.begin_snapshot_within(is_refill, has_room, now);
         shard.due_since.take_if(|_| !is_refill);
@@ -219,11 +220,12 @@ impl Worker {
                 && shard.writer.footprint().log_bytes > 0;
             // However short it is: a few bytes of log can pad a string with megabytes of zeros.
             let is_slow = is_slow_to_load(shard, tuning);
-            let is_in_the_way = is_in_the_way(shard, space, shards);
+            let bytes = space.bytes_to_begin(shard, now);
+            let is_in_the_way = is_in_the_way(shard, bytes, space, shards);
             let is_due = is_long || is_slow || is_in_the_way;
             shard.due_since = is_due.then(|| shard.due_since.unwrap_or(now));
             if ((is_long && is_triggered) || is_slow || is_in_the_way)
-                && nodes_of(shard).any(|node| space.has_room_for(snapshot_bytes(shard), node))
+                && nodes_of(shard).any(|node| space.has_room_for(bytes, node))
             {
                 let is_for_effects = is_slow && !(is_long && is_triggered);
                 let place = (shard.due_since, shard.id, is_for_effects);
@@ -289,7 +291,7 @@ impl Worker {
 }
 
 /// Whether a disk that is short of space would gain by a snapshot of this one of `shards`.
-fn is_in_the_way(shard: &Shard, space: &Space, shards: usize) -> bool {
+fn is_in_the_way(shard: &Shard, snapshot_bytes: u64, space: &Space, shards: usize) -> bool {
     nodes_of(shard).filter(|&node| space.is_short(node)).any(|node| {
         let (files, live) = files_and_live_bytes(shard);
         let mut least_gain = live * SHORT_GAIN;
@@ -298,7 +300,7 @@ fn is_in_the_way(shard: &Shard, space: &Space, shards: usize) -> bool {
             least_gain = least_gain.min(space.largest_bytes as f64 / (8 * shards) as f64);
         }
         let has_changed = shard.writer.footprint().log_bytes > 0;
-        space.has_room_for(snapshot_bytes(shard), node)
+        space.has_room_for(snapshot_bytes, node)
             && ((has_changed && files - live > least_gain.max(MIN_GAIN_BYTES))
                 || shard.writer.has_missed_snapshot(node))
     })

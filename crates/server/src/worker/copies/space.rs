@@ -20,10 +20,14 @@ const MIN_RESERVE_BYTES: u64 = 3 << 19;
 const SMALL_REQUEST_BYTES: u64 = 256 << 10;
 /// Until a shard is this large, no request is refused for its size: any disk has room for its snapshot.
 const SMALL_SHARD_BYTES: u64 = 1 << 20;
-/// How often the free space is measured while writes wait for it.
+/// How often the free space is measured while it is short. Other workers use it too.
 const MEASURE_EVERY: Duration = Duration::from_millis(50);
 /// How long the leader's word of another worker's shard stands. It is repeated while it is true.
 const KEEP_ROOM_FOR: Duration = Duration::from_secs(3);
+/// Once writes have waited this long, a snapshot is tried now and then that may not fit. Its size is
+/// only an upper bound, and nothing else would ever free the disk.
+const TRY_AFTER: Duration = Duration::from_secs(1);
+const TRY_EVERY: Duration = Duration::from_secs(4);
 
 #[derive(Default)]
 pub(in crate::worker) struct Space {
@@ -37,6 +41,7 @@ pub(in crate::worker) struct Space {
     /// The size of a larger shard that shares a disk with these, and until when to believe it.
     neighbour: (u64, Time),
     measure_at: Time,
+    try_at: Time,
 }
 
 impl Space {
@@ -68,8 +73,25 @@ impl Space {
         self.headroom_bytes(node) == 0
     }
 
+    pub fn is_any_short(&self) -> bool {
+        self.free.keys().any(|&node| self.is_short(node))
+    }
+
     pub fn has_room_for(&self, snapshot_bytes: u64, node: NodeId) -> bool {
         self.free_bytes(node) >= room_for(snapshot_bytes)
+    }
+
+    /// The size for which a disk must have room, for a snapshot of the shard to begin there.
+    pub fn bytes_to_begin(&self, shard: &Shard, now: Time) -> u64 {
+        let is_stuck = shard.full_since.is_some_and(|since| now - since > TRY_AFTER);
+        snapshot_bytes(shard) / if is_stuck && now >= self.try_at { 4 } else { 1 }
+    }
+
+    /// Workers that share a disk try at different times, or none might find room.
+    pub fn note_snapshot(&mut self, shard: &Shard, worker_index: u16, now: Time) {
+        if !nodes_of(shard).all(|node| self.has_room_for(snapshot_bytes(shard), node)) {
+            self.try_at = now + TRY_EVERY + TRY_EVERY * u32::from(worker_index % 16) / 8;
+        }
     }
 
     /// How much a shard may be sent in requests that add data, if `needed` copies must take it.
@@ -93,7 +115,7 @@ pub(super) fn nodes_of(shard: &Shard) -> impl Iterator<Item = NodeId> + Clone {
 }
 
 /// About the most that a snapshot of the shard would take.
-pub(super) fn snapshot_bytes(shard: &Shard) -> u64 {
+fn snapshot_bytes(shard: &Shard) -> u64 {
     let footprint = shard.writer.footprint();
     (footprint.snapshot_bytes + footprint.log_bytes).min(shard.memory_bytes() as u64)
 }
@@ -102,9 +124,11 @@ impl Worker {
     pub(in crate::worker) fn review_space(&mut self, now: Time) {
         let Some(view) = &self.view else { return };
         let space = &mut self.space;
-        let Space { neighbour, measure_at, .. } = *space;
+        let Space { neighbour, measure_at, try_at, .. } = *space;
         let largest_bytes = if now < neighbour.1 { neighbour.0 } else { 0 };
-        *space = Space { neighbour, measure_at, largest_bytes, ..Space::default() };
+        *space = Space { neighbour, measure_at, try_at, largest_bytes, ..Space::default() };
+        // Each of those that write to a disk is taken to have as much on its way as this one.
+        let writers = u64::from(self.config.node_workers) * view.settings.full_copies() as u64;
         for shard in self.shards.iter() {
             let words = shard.writer.free_space().filter_map(|(node, word)| Some((node, word?)));
             for (node, word) in words {
@@ -114,13 +138,17 @@ impl Worker {
             let bytes = snapshot_bytes(shard);
             space.largest_bytes = space.largest_bytes.max(bytes);
             space.total_bytes += bytes;
-            space.coming_bytes += shard.uncommitted_bytes() as u64;
-            space.going_bytes += shard.writer.pending_snapshot_bytes();
+            space.coming_bytes += writers * shard.uncommitted_bytes() as u64;
+            if let Some((written, replaced)) = shard.writer.pending_snapshot_bytes() {
+                space.going_bytes += written;
+                // If the data has grown, the snapshot takes more than it frees.
+                space.coming_bytes += bytes.saturating_sub(replaced);
+            }
         }
         for shard in self.shards.iter_mut() {
             shard.room_bytes = space.room_bytes(shard, view.settings.copies);
             shard.full_since = (shard.room_bytes == 0).then(|| shard.full_since.unwrap_or(now));
-            if shard.room_bytes == 0 && now >= space.measure_at {
+            if now >= space.measure_at && nodes_of(shard).any(|node| space.is_short(node)) {
                 shard.writer.measure_room();
                 space.measure_at = now + MEASURE_EVERY;
             }

@@ -193,6 +193,25 @@ fn a_disk_that_the_data_has_filled_takes_deletions_and_then_writes_again() {
     }
 }
 
+/// Small keys take much more memory than their snapshot does.
+#[test]
+fn a_snapshot_that_may_not_fit_is_tried_when_nothing_else_would_free_the_disk() {
+    let mut bench = Bench::new(1, Tuning { min_log_bytes: u64::MAX, ..Tuning::default() });
+    for turn in 0..6 {
+        for hundred in 0..400 {
+            let words: Vec<_> = (0..100).map(|n| format!("{hundred}:{n}")).collect();
+            let value = [turn; 8];
+            let pairs = words.iter().flat_map(|key| [key.as_bytes(), &value]);
+            assert!(bench.run(0, &[&b"mset"[..]].into_iter().chain(pairs).collect::<Vec<_>>()));
+        }
+        bench.wait(1);
+    }
+    let (before, shard) = (bench.disk.bytes_used(), bench.rig.worker.shards.get(SHARD).unwrap());
+    bench.disk.set_capacity(Some(before + before.min(shard.memory_bytes() as u64)));
+    bench.wait(5);
+    assert!(bench.disk.bytes_used() < before / 2 && bench.set(0, 0, 10));
+}
+
 #[test]
 fn a_worker_leaves_room_for_a_snapshot_of_another_workers_larger_shard() {
     let mut bench = Bench::new(8, Tuning::default());
