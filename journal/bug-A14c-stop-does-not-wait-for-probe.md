@@ -7,7 +7,10 @@
 **Fix.** The question is a numbered job, so only a later answer counts. The worker neither releases the shard nor exits until a copy says that it is whole,
 or none that is within reach has yet to answer. An only copy that is evicted meanwhile is treated as being only in memory.
 
-**Tests.** The story `a_worker_that_is_told_to_stop_waits_for_a_slow_disk_to_say_that_its_files_are_gone`, and
+A random run then found such a worker waiting for ever. Its shard had been tried on a node with no copy yet, and nothing is given to a worker that is stopping.
+So while a shard is only in its memory, a worker does not say that it is stopping.
+
+**Tests.** The stories `a_worker_that_is_told_to_stop_waits_for_a_slow_disk_to_say_that_its_files_are_gone` and `a_stopping_worker_is_given_back_a_shard_that_is_only_in_its_memory`, and
 `a_probe_is_waited_for_however_long_it_takes_and_no_older_answer_will_do` in `crates/log/tests/repairs.rs`.
 
 **Cost.** With one copy, a clean stop waits for as long as the disk is frozen. A second signal still kills the worker.

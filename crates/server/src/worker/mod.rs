@@ -374,7 +374,11 @@ impl Worker {
         let is_wanted =
             (self.is_stop_put_off || self.stop_at.is_some()) && !self.copies.is_closing();
         let is_probing = || self.shards.iter().any(Shard::is_probing);
-        if is_wanted && (self.only_in_memory().is_some() || is_probing()) {
+        if is_wanted && self.only_in_memory().is_some() {
+            // The leader is told that it stays, so it must ask again.
+            self.may_exit = false;
+            return self.handle_still_needed(now.time);
+        } else if is_wanted && is_probing() {
             return;
         }
         if self.is_stop_put_off {

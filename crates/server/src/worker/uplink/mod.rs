@@ -374,6 +374,8 @@ impl Worker {
         // The leader may have admitted this process already, and would take its word for the tail.
         let is_all_reported = self.collect_reports(now)
             && (!self.is_yet_to_adopt() || planted("flush without the tail"));
+        // It cannot go while a shard is only in its memory, and may have to be given that shard back.
+        let is_stopping = self.stop_at.is_some() && self.only_in_memory().is_none();
         let work_done = (now >= self.uplink.states_at).then(|| self.work_done());
         let (Some(view), uplink) = (&self.view, &mut self.uplink) else { return };
         let logged_bytes = || self.shards.iter().map(|shard| shard.logged_bytes).sum();
@@ -390,7 +392,7 @@ impl Worker {
             beat: uplink.poll_beat(now, view.settings.lease, has_news),
             highest: self.highest,
             is_flushed,
-            is_stopping: self.stop_at.is_some(),
+            is_stopping,
             awaited: uplink.demand.awaited,
             load_per_s: uplink.load.per_s,
             ..Pulse::default()

@@ -192,6 +192,31 @@ fn a_worker_that_is_told_to_stop_waits_for_a_slow_disk_to_say_that_its_files_are
 }
 
 #[test]
+fn a_stopping_worker_is_given_back_a_shard_that_is_only_in_its_memory() {
+    for seed in 0..3 {
+        let world = &mut cluster_with(seed, 3, 1, 1, one_large_shard);
+        play(world, GROW_MS);
+        allow_rollbacks(world);
+        // The copy that a drain has begun gives the coordinator another node to try.
+        world.env.machines[1..]
+            .iter_mut()
+            .for_each(|it| it.disk_delay = Duration::from_millis(120));
+        world.env.draining = Some(NodeId(0));
+        play_until(world, 5, |world| status(world).shards[0].placement.copies.len() == 2);
+        let mut files = world.env.machines[0].disk.fs("shard-0");
+        files.list().unwrap().iter().for_each(|(name, _)| files.remove(name).unwrap());
+        world.env.machines[0].disk_delay = Duration::from_millis(120);
+        let worker = worker_on(world, 0);
+        world.stop(worker);
+        play(world, 300);
+        world.pause(worker, world.env.now + Duration::from_secs(3));
+        play_until(world, 120, |world| world.is_done(worker));
+        world.env.draining = None;
+        finish_quickly(world).unwrap();
+    }
+}
+
+#[test]
 fn a_shard_whose_new_disk_fails_as_it_moves_goes_back_to_the_memory_that_it_left() {
     guards_against("drop a shard that is out of service", |seed| {
         let world = &mut cluster_with(seed, 2, 1, 1, |shape| {
