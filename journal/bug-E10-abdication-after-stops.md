@@ -10,4 +10,4 @@ No standby could do better then.
 
 **Test.** The simulator's `a_leader_goes_on_leading_once_most_nodes_have_been_stopped`.
 
-**Cost.** A leader that really is cut off gives way later if a worker on its side is stopping, by about the 4 s that the worker waits.
+**Cost.** A leader that really is cut off gives way later if a worker on its side is stopping, by the 4 s that the worker waits and 3 s more.

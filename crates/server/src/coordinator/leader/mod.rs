@@ -115,6 +115,8 @@ pub(super) struct Leader {
     ailments: Ailments,
     failure: Option<Failure>,
     resignation: Option<Resignation>,
+    /// When a worker was last seen stopping, or this leader last led the few nodes that stops have left.
+    stop_seen_at: Option<Time>,
     plans: Plans,
     balance: Balance,
     readings: Readings,
@@ -175,6 +177,7 @@ impl Leader {
             heard: vec![Heard::default(); view.settings.shards],
             failure: None,
             resignation: None,
+            stop_seen_at: None,
             balance: Balance::default(),
             plans: Plans::default(),
             readings: Readings::default(),

@@ -146,7 +146,9 @@ impl Roster {
             self.leases.remove(&Some(dead));
         }
         let presence = self.workers.entry(join.worker).or_default();
-        (presence.join, presence.heard, presence.is_stopping) = (Some(join), now, false);
+        // A process that is stopping may join again, as when its relay has stopped first.
+        presence.is_stopping &= presence.join.as_ref().is_some_and(|it| it.member == join.member);
+        (presence.join, presence.heard) = (Some(join), now);
         presence.has_answered = false;
         presence.link.replace(link).filter(|&replaced| replaced != link)
     }

@@ -26,6 +26,8 @@ use crate::coordinator::witnesses::Nodes;
 
 /// A shard that has persisted nothing for this long has a failed disk, and nobody stays for it.
 const STALLED_AFTER: Duration = Duration::from_secs(3);
+/// A worker that exits may take a relay with it. Those that used it have found another way by then.
+const REROUTED_WITHIN: Duration = Duration::from_secs(3);
 
 fn is_in_service(placement: &Placement) -> bool {
     !matches!(placement.phase, Phase::Loading(_))
@@ -34,6 +36,11 @@ fn is_in_service(placement: &Placement) -> bool {
 impl Leader {
     pub(super) fn review_stops(&mut self, now: Time, links: &mut Links) {
         let stopping: BTreeMap<_, _> = self.roster.stopping().collect();
+        // After a lease, those that a partition has cut off no longer seem to be up.
+        let leads_few = self.roster.isolated_for(now) > self.view.settings.lease;
+        if !stopping.is_empty() || (leads_few && self.can_commit(now)) {
+            self.stop_seen_at = Some(now);
+        }
         let is_last = self.is_last_leader(now);
         if stopping.is_empty() && !is_last {
             return;
@@ -161,14 +168,21 @@ impl Leader {
     /// Clean stops may leave under half of the nodes, and perhaps no standby. So that is no reason to
     /// give up the lead while a stop is under way, or while the nodes that are left can commit.
     pub(super) fn must_lead_through_stops(&self, now: Time) -> bool {
+        // A crowd's last leader may have stopped together with its relays.
+        let seen_at = self.stop_seen_at.or(self.is_crowd().then_some(self.since));
+        self.resignation.is_some()
+            || seen_at.is_some_and(|at| now - at < REROUTED_WITHIN)
+            || self.can_commit(now)
+    }
+
+    /// Whether some shard is in service, and it hears all their owners and enough of the witnesses.
+    fn can_commit(&self, now: Time) -> bool {
         let layout = &self.announced.layout;
         let placements = ShardId::all(layout.shards.len()).zip(&layout.shards);
         let in_service = placements.filter(|(_, placement)| is_in_service(placement));
         let mut owners = in_service.map(|(shard, _)| layout.owner(shard)).peekable();
-        self.resignation.is_some()
-            || self.roster.stopping().next().is_some()
-            || (owners.peek().is_some()
-                && owners.all(|owner| self.stays(now, owner))
-                && self.marks.groups().all(|group| self.do_enough_stay(now, group)))
+        owners.peek().is_some()
+            && owners.all(|owner| self.stays(now, owner))
+            && self.marks.groups().all(|group| self.do_enough_stay(now, group))
     }
 }

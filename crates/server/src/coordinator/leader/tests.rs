@@ -396,6 +396,15 @@ fn a_version_commits_once_the_shard_that_it_waits_for_leaves_service() {
 }
 
 #[test]
+fn a_worker_that_is_stopping_is_still_so_when_it_joins_by_another_relay() {
+    let mut rig = Rig::founded();
+    let ((link, worker), pulse) = (rig.workers[5], Pulse { is_stopping: true, ..Pulse::default() });
+    rig.leader.handle_pulse(rig.now.time, link, worker, pulse, &mut rig.links);
+    rig.take_relays();
+    assert!(rig.leader.roster.is_stopping(worker.node));
+}
+
+#[test]
 fn a_crowd_has_nine_witnesses_and_replaces_four_whose_disks_freeze_at_once() {
     let mut rig = Rig::founded();
     (0..150).for_each(|_| drop(rig.turn()));

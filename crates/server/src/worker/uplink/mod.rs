@@ -179,8 +179,14 @@ impl Worker {
         self.leave_silent_leader(now);
         for index in 0..self.uplink.routes.len() {
             self.review_trial(now, index);
-            let (has_leader, relays) = (self.uplink.has_leader(), &self.config.relays);
+            let has_leader = self.uplink.has_leader();
+            // The relays may have been stopped too, and a stopping worker has no time to try each.
+            let is_hurried = self.stop_at.is_some() && !has_leader;
+            let relays = if is_hurried { &[] } else { &self.config.relays[..] };
             let route = &mut self.uplink.routes[index];
+            if let Some(indirect) = is_hurried.then(|| route.take_indirect()).flatten() {
+                self.links.close(indirect);
+            }
             if let Some(stale) = route.take_stale(now, has_leader, !relays.is_empty()) {
                 self.links.close(stale);
                 self.uplink.leader.take_if(|leader| *leader == stale);

@@ -176,6 +176,13 @@ impl Route {
         self.link.take()
     }
 
+    /// Takes the link unless it leads straight to the coordinator, so that the next one may.
+    pub fn take_indirect(&mut self) -> Option<Link> {
+        let link = self.link.take_if(|_| self.way != Way::Direct)?;
+        self.dials = 0;
+        Some(link)
+    }
+
     pub fn is_due(&self, now: Time) -> bool {
         self.link.is_none() && now >= self.connect_at
     }

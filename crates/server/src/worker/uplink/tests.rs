@@ -76,6 +76,17 @@ fn a_workers_links_take_different_relays_whichever_of_them_have_been_made_again(
 }
 
 #[test]
+fn a_stopping_worker_that_has_no_leader_passes_over_the_relays() {
+    let mut worker = new_worker();
+    worker.config.relays = vec![([10, 0, 0, 1], 10).into()];
+    worker.connect_to_coordinators(Time(0));
+    assert_eq!(worker.uplink.routes[0].dialled, worker.config.relays[0]);
+    worker.stop(Now::default());
+    worker.connect_to_coordinators(Time(0));
+    assert_eq!(worker.uplink.routes[0].dialled, worker.config.coordinators[0]);
+}
+
+#[test]
 fn a_link_on_which_no_leader_speaks_is_made_again_within_a_lease_and_then_less_often() {
     let mut worker = new_worker();
     let dials = |ms: &u64| {

@@ -58,7 +58,7 @@ fn start_again(world: &mut World, hosts: impl IntoIterator<Item = Host>) -> Resu
 }
 
 /// Three to eight nodes, of which usually all are stopped.
-fn stop_at_random(seed: u64) -> Result<(), String> {
+fn stop_at_random(seed: u64, is_crowd: bool) -> Result<(), String> {
     let dice = &mut Dice::new(!seed);
     let (nodes, copies, coordinators) =
         (3 + seed as usize % 6, dice.pick(&[1, 2, 2, 2]), dice.pick(&[1, 3]));
@@ -68,7 +68,7 @@ fn stop_at_random(seed: u64) -> Result<(), String> {
         shape.roaming = dice.pick(&[1, shape.settings.shards]);
         shape.on_crash = dice.pick(&[OnCrash::Rollback, OnCrash::Recover]);
         shape.evict_stalled_after = Some(Duration::from_secs(4));
-        shape.is_crowd = dice.chance(0.15);
+        shape.is_crowd = dice.chance(0.15) || is_crowd;
     });
     let mut order: Vec<Host> = (0..nodes).collect();
     order.sort_by_cached_key(|_| dice.bits());
@@ -88,13 +88,15 @@ fn stop_at_random(seed: u64) -> Result<(), String> {
 
 #[test]
 fn nodes_may_be_stopped_in_any_order_and_at_any_interval() {
-    const SEEDS: u64 = 120;
+    const SEEDS: u64 = 150;
+    const CROWDS: u64 = 30;
     let threads = cores().min(8);
     std::thread::scope(|scope| {
         for first in 0..threads as u64 {
             scope.spawn(move || {
                 for seed in (first..SEEDS).step_by(threads) {
-                    stop_at_random(seed).unwrap_or_else(|why| panic!("seed {seed}: {why}"));
+                    stop_at_random(seed, seed >= SEEDS - CROWDS)
+                        .unwrap_or_else(|why| panic!("seed {seed}: {why}"));
                 }
             });
         }
