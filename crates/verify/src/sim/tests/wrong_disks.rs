@@ -21,7 +21,11 @@ fn pass_disks_on(world: &mut World, step: usize) {
 
 /// The nodes start one by one with the wrong disks, and later all together with the right ones.
 fn mix_up(seed: u64, nodes: usize, copies: usize) -> Result<(), String> {
-    let world = &mut cluster_with(seed, nodes, copies, 1, |shape| shape.settings.shards = nodes);
+    let world = &mut cluster_with(seed, nodes, copies, 1, |shape| {
+        shape.settings.shards = nodes;
+        // A key that expired would be committed on the wrong disks, which are then taken away.
+        shape.extras.has_expiry = false;
+    });
     settle(world)?;
     allow_rollbacks(world);
     let step = world.env.dice.within(1..nodes);
