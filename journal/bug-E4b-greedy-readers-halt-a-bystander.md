@@ -9,6 +9,7 @@ A reservation must leave eight times its size free, up to 32 MiB, so shorter rep
 
 That was not enough for collections, which a worker must walk to learn their length. 600 `LRANGE`s of 40 MB were all `Deferred`, and a bystander's `GET` of 200 kB timed out behind them.
 So a client now keeps a queue of deferred requests for each limit on replies, and one that has room reserved does not wait behind the crowd that has none.
+The queues take turns to go first. With the larger limits always first, transactions that read 120 MB kept the bystander out instead.
 
 **Tests.** `a_long_request_with_room_for_its_reply_does_not_wait_behind_a_crowd_without` in `crates/client/tests/core/lanes.rs`, and
 `clients_that_ask_for_much_and_read_nothing_do_not_occupy_a_worker` in `crates/server/tests/gateway/replies.rs`.

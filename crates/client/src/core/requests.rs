@@ -4,7 +4,6 @@
 //! that says it ran, a refusal that the shard has recorded, or a rollback that says it is lost,
 //! settles it.
 
-use std::cmp::Reverse;
 use std::time::Duration;
 
 use tidemark_dpr::probe::{planted, reached};
@@ -194,7 +193,7 @@ impl<T> Core<T> {
             return;
         }
         lane.served();
-        let queue = run.was_deferred.then_some(Until::Turn(shard, Reverse(run.reply_limit)));
+        let queue = run.was_deferred.then_some(Until::Turn(shard, run.reply_limit));
         match outcome {
             Outcome::Ran(version) if run.kind == Kind::Retry => {
                 let (at, replies) = (Edge { shard, version }, Replies::from_slice(body));
@@ -265,7 +264,7 @@ impl<T> Core<T> {
     fn defer(&mut self, now: Time, shard: ShardId, key: Key) {
         let run = self.table[key].run();
         run.was_deferred = true;
-        let queue = Until::Turn(shard, Reverse(run.reply_limit));
+        let queue = Until::Turn(shard, run.reply_limit);
         self.park(key, queue);
         self.turn_at.get_or_insert(now + TURN_EVERY);
         self.lanes[shard.index()].served();
@@ -274,8 +273,12 @@ impl<T> Core<T> {
 
     #[cold]
     pub(super) fn give_turns(&mut self, now: Time) {
-        let first = Until::Turn(ShardId(0), Reverse(ReplyLimit::NONE));
-        let queues: Vec<_> = self.parked.groups_from(first).collect();
+        let first = Until::Turn(ShardId(0), ReplyLimit::at_least(0));
+        let mut queues: Vec<_> = self.parked.groups_from(first).collect();
+        // The first request to arrive may take all the time that a worker has, so each queue leads in turn.
+        let round = (u128::from(now.0) / TURN_EVERY.as_nanos()) as usize;
+        let share_a_shard = |a: &Until, b: &Until| matches!((a, b), (Until::Turn(a, _), Until::Turn(b, _)) if a == b);
+        queues.chunk_by_mut(share_a_shard).for_each(|it| it.rotate_left(round % it.len()));
         self.turn_at = (!queues.is_empty()).then(|| now + TURN_EVERY);
         queues.into_iter().for_each(|queue| self.give_turn(now, queue));
     }

@@ -2,7 +2,6 @@
 //!
 //! Entries are reused newest first, and keep their command buffers, so a request allocates nothing.
 
-use std::cmp::Reverse;
 use std::num::NonZeroU32;
 use std::ops::{Index, IndexMut};
 
@@ -109,9 +108,8 @@ pub enum Until {
     Committed(ShardId, Version),
     Confirmed(u64),
     /// Its turn among the requests that this shard had no time for.
-    /// Each limit on replies has a queue, and the larger go first. Only a few requests have room
-    /// reserved for long replies, and they must not wait behind a crowd that has yet to find its own.
-    Turn(ShardId, Reverse<ReplyLimit>),
+    /// Each limit on replies has a queue, so a crowd with one size of reply holds up no other.
+    Turn(ShardId, ReplyLimit),
 }
 
 impl<T> Pending<T> {

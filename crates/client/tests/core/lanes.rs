@@ -119,9 +119,15 @@ fn a_long_request_with_room_for_its_reply_does_not_wait_behind_a_crowd_without()
         script.core.submit_within(script.now, session, call, limit, 0);
     }
     script.sent().into_iter().for_each(|sent| script.answer(sent, Outcome::Deferred));
-    script.pass(10);
-    let offered: Vec<_> = script.sent().iter().map(|sent| sent.request.reply_limit).collect();
-    assert_eq!(offered, [large, small]);
+    let mut leaders = [(); 2].map(|()| {
+        script.pass(10);
+        let offered = script.sent();
+        assert_eq!(offered.len(), 2);
+        offered.iter().for_each(|&sent| script.answer(sent, Outcome::Deferred));
+        offered[0].request.reply_limit
+    });
+    leaders.sort();
+    assert_eq!(leaders, [small, large]);
 }
 
 #[test]
