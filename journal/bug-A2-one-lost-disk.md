@@ -13,8 +13,9 @@ With two copies a damaged embedded store is set aside. A store that names a rewi
 written again, with nothing lost.
 
 **Cost.** A commit still waits for one round trip and one sync on a majority of the witnesses. But each is sent the cut and every shard's position, and
-writes them: about 13 bytes a shard, so 1.7 kB at 128 shards and 106 kB at 8,192, where a mark was 128 bytes. The layout is sent and written only when it
-changes. Each worker of a witness has two files, `record.N.0` and `.1`, of twice the record's size and at least 8 KiB. So the first start after an upgrade
+writes them: about 13 bytes a shard, so 1.7 kB at 128 shards and 106 kB at 8,192, where a mark was 128 bytes. The layout is sent only when it changes,
+and a sector that has not changed is not written. With `strace`, a change was one write of 0.5 kB at 4 shards or 2.9 kB at 128, one of 128 bytes, and one sync.
+Each worker of a witness has two files, `record.N.0` and `.1`, of twice the record's size and at least 8 KiB. So the first start after an upgrade
 needs that much room on a majority of the disks. The store has two more entries, `term` and `lineage`.
 
 Under `up`, the secret that seals the key for tokens lies beside the store. If that whole directory is lost, the data returns and tokens get `BADTOKEN`.

@@ -243,13 +243,16 @@ fn a_standby_does_not_take_over_with_one_of_two_witnesses() {
     let world = &mut with_a_shard_each(0, 2, 1, 2);
     play(world, 500);
     let leader = usize::from(status(world).leader.0);
-    // The standby's disk misses the last changes, and the store loses them between two of its reads.
-    stall_disk(world, 1 - leader, 400);
-    play(world, 400);
+    // The standby's node misses the last changes, and the store loses them between two of its reads.
+    let old = world.env.store.copy();
+    world.pause(coordinator_on(world, 1 - leader), world.env.now + Duration::from_millis(200));
+    world.env.network.cuts.extend([(0, 1), (1, 0)]);
+    play(world, 199);
     world.power_off(leader);
-    world.env.store.go_back(world.env.now, Some(2)).unwrap();
+    world.env.store.put(world.env.now, old);
     world.env.store.stalled_until = world.env.now;
-    assert!(!does_within(world, 3000, LEADS));
+    assert!(!does_with(None, world, 3000, LEADS));
+    world.env.network.cuts.clear();
     world.boot(leader);
     end(world);
 }
