@@ -10,7 +10,7 @@ the thread's 256 MiB when they are first in line. Limits of up to 64 KiB are not
 
 **Tests.** `every_value_that_a_pipeline_pops_is_delivered` in `crates/server/tests/gateway/replies.rs`, and `a_request_whose_replies_pass_its_limit_changes_nothing` among the worker's.
 
-**Cost.** A request is one byte longer, and there is one more outcome. A reply that is larger than its connection's recent ones and over 64 KiB takes a second round trip, as does any over about 1 MiB
+**Cost.** A request carries its limit in five spare bits, and there is one more outcome. A reply that is larger than its connection's recent ones and over 64 KiB takes a second round trip, as does any over about 1 MiB
 that could not be reserved ahead, and the worker walks the value twice. With thousands of requests in flight the 64 KiB falls to 4 KiB. A command whose reply finds no room within its timeout gets `TRYAGAIN`.
 Input, running commands and replies now have a bound each, so one thread may hold about 700 MiB at worst, where it held about 400.
 

@@ -21,6 +21,9 @@ const TOKEN_REQUEST: u8 = 2;
 const REPLY: u8 = 3;
 /// Only on a trunk: the frames that follow belong to the channel that this one names.
 const CHANNEL: u8 = 4;
+/// Above its kind, a request says how many times [`ReplyLimit::NONE`] is halved to give its limit.
+const LIMIT_SHIFT: u8 = 3;
+const KIND_MASK: u8 = (1 << LIMIT_SHIFT) - 1;
 /// Set beside a request's attempt.
 const ASKS_LAST_CHANGE: u8 = 0x80;
 /// The versions waited lie between that bit and the attempt.
@@ -156,7 +159,6 @@ struct RequestHead {
     head: Head,
     after_shard: U16,
     stamp: U64,
-    reply_limit: u8,
 }
 
 #[derive(FromBytes, IntoBytes, KnownLayout, Immutable, Unaligned)]
@@ -174,9 +176,10 @@ impl<'a> Request<'a> {
     pub fn encode(&self, out: &mut Vec<u8>) {
         let claim_bytes = self.token.map_or(0, |_| size_of::<ClaimTail>());
         let length = size_of::<RequestHead>() - LENGTH_BYTES + claim_bytes + self.commands.len();
+        let kind = if self.token.is_some() { TOKEN_REQUEST } else { REQUEST };
         let head = Head {
             length: (length as u32).into(),
-            kind: if self.token.is_some() { TOKEN_REQUEST } else { REQUEST },
+            kind: kind | (ReplyLimit::NONE.0 - self.reply_limit.0) << LIMIT_SHIFT,
             code: self.attempt as u8
                 | (self.versions_waited << WAITED_SHIFT)
                 | if self.asks_last_change { ASKS_LAST_CHANGE } else { 0 },
@@ -187,8 +190,8 @@ impl<'a> Request<'a> {
             version: self.after.map_or(0, |edge| edge.version.0).into(),
         };
         let after_shard = self.after.map_or(0, |edge| edge.shard.0).into();
-        let (stamp, reply_limit) = (self.stamp.0.into(), self.reply_limit.0);
-        out.extend_from_slice(RequestHead { head, after_shard, stamp, reply_limit }.as_bytes());
+        let stamp = self.stamp.0.into();
+        out.extend_from_slice(RequestHead { head, after_shard, stamp }.as_bytes());
         if let Some(TokenClaim { session, number, made_in }) = self.token {
             let (session, made_in) = (session.0.into(), made_in.0.into());
             let tail = ClaimTail { session, number: number.into(), made_in };
@@ -199,10 +202,10 @@ impl<'a> Request<'a> {
 
     #[inline]
     fn decode(frame: &'a [u8]) -> Option<Request<'a>> {
-        let (RequestHead { head, after_shard, stamp, reply_limit }, mut commands) =
+        let (RequestHead { head, after_shard, stamp }, mut commands) =
             RequestHead::ref_from_prefix(frame).ok()?;
         let mut token = None;
-        if head.kind == TOKEN_REQUEST {
+        if head.kind & KIND_MASK == TOKEN_REQUEST {
             let (tail, rest) = ClaimTail::ref_from_prefix(commands).ok()?;
             let (session, made_in) = (SessionId(tail.session.get()), WorldLine(tail.made_in.get()));
             let claim = TokenClaim { session, number: tail.number.get(), made_in };
@@ -221,7 +224,7 @@ impl<'a> Request<'a> {
                 .get(usize::from(head.code & ATTEMPT_MASK))?,
             versions_waited: (head.code & !ASKS_LAST_CHANGE) >> WAITED_SHIFT,
             asks_last_change: head.code & ASKS_LAST_CHANGE != 0,
-            reply_limit: ReplyLimit(ReplyLimit::NONE.0.min(*reply_limit)),
+            reply_limit: ReplyLimit(ReplyLimit::NONE.0 - (head.kind >> LIMIT_SHIFT)),
             token,
             commands,
         })
@@ -383,7 +386,9 @@ impl<'a> Iterator for Frames<'a> {
         let decoded = frame_bytes(bytes).and_then(|size| {
             let (frame, rest) = bytes.split_at_checked(size)?;
             let frame = match *frame.get(LENGTH_BYTES)? {
-                REQUEST | TOKEN_REQUEST => Frame::Request(Request::decode(frame)?),
+                kind if matches!(kind & KIND_MASK, REQUEST | TOKEN_REQUEST) => {
+                    Frame::Request(Request::decode(frame)?)
+                }
                 REPLY => Frame::Reply(Reply::decode(frame)?),
                 MESSAGE => Frame::Message(postcard::from_bytes(&frame[LENGTH_BYTES + 1..]).ok()?),
                 _ => return None,
