@@ -443,6 +443,10 @@ impl Connection {
         conversation.is_over && has_sent_all() && requests() == 0
     }
 
+    pub fn is_abandoned(&self) -> bool {
+        self.abandoned_requests.is_some()
+    }
+
     /// When it next needs a turn, even if nothing happens.
     #[inline]
     pub fn alarm(&self) -> Option<Time> {

@@ -305,7 +305,8 @@ impl Driver {
             self.fail(key);
         }
         let client = &mut self.clients[key];
-        if self.gateway.is_finished(id) && (client.is_broken || !client.stream.has_unsent()) {
+        let is_owed_records = || client.stream.has_unsent() && !self.gateway.is_abandoned(id);
+        if self.gateway.is_finished(id) && !is_owed_records() {
             self.gateway.remove(id);
             if client.has_ended || client.stream.socket().shutdown(Shutdown::Write).is_err() {
                 return self.close(key);
@@ -356,8 +357,10 @@ impl Driver {
 mod tests {
     use std::net::{TcpListener, TcpStream};
 
+    use socket2::SockRef;
     use tidemark_client::Options;
     use tidemark_wire::Trust;
+    use tidemark_wire::net::TlsFiles;
 
     use super::*;
     use crate::gateway::{GatewayConfig, Ports};
@@ -409,5 +412,37 @@ mod tests {
             driver.turn().unwrap();
         }
         assert!(driver.clients.capacity() <= 2 * MAX_STRANGERS, "{}", driver.clients.capacity());
+    }
+
+    #[test]
+    fn a_stranger_whose_time_is_up_is_let_go_though_tls_has_records_for_it() {
+        let dir = tempfile::tempdir().unwrap();
+        let made = rcgen::generate_simple_self_signed(["tidemark".to_owned()]).unwrap();
+        let (cert, key) = (dir.path().join("cert"), dir.path().join("key"));
+        std::fs::write(&cert, made.cert.pem()).unwrap();
+        std::fs::write(&key, made.signing_key.serialize_pem()).unwrap();
+        let files = TlsFiles { ca: cert.clone(), cert, key };
+        let (mut driver, mut callers) = behind(1);
+        driver.tls = Some(Tls::server(&files).unwrap());
+        callers[0].set_nonblocking(true).unwrap();
+        let socket = mio::net::TcpStream::from_std(callers.remove(0));
+        let mut stranger = Stream::new(socket, Some(&Tls::client(&files).unwrap())).unwrap();
+        let waker = driver.reactor.hub().waker();
+        let turn = |driver: &mut Driver| waker.wake().and_then(|()| driver.turn()).unwrap();
+        stranger.write_all(b"x\n").unwrap();
+        while stranger.read(&mut [0]).is_err() {
+            turn(&mut driver);
+        }
+        // It reads no more, and so the socket fills.
+        while driver.clients[0].stream.write(&[0; 1 << 16]).is_ok() {}
+        // With a smaller buffer it stays full, though some of its bytes are still being acknowledged.
+        SockRef::from(&*driver.clients[0].stream.socket()).set_send_buffer_size(0).unwrap();
+        assert!(driver.clients[0].stream.has_unsent());
+
+        let mut later = driver.reactor.now();
+        later.time = later.time + Duration::from_secs(31);
+        driver.gateway.advance(later, driver.reactor.core());
+        turn(&mut driver);
+        assert!(driver.clients.get(0).is_none_or(|client| client.linger_until.is_some()));
     }
 }

@@ -192,6 +192,11 @@ impl Gateway {
         self.connection(id).is_finished()
     }
 
+    /// Whether it has been given up, so that nothing more need reach it.
+    pub fn is_abandoned(&self, id: ConnectionId) -> bool {
+        self.connection(id).is_abandoned()
+    }
+
     /// Whether it has yet to give the password.
     pub fn is_stranger(&self, id: ConnectionId) -> bool {
         self.connection(id).is_stranger()

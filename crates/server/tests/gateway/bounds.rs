@@ -187,6 +187,26 @@ fn a_stranger_gets_little_room_and_little_time() {
 }
 
 #[test]
+fn strangers_that_read_nothing_take_no_room_from_a_client_with_the_password() {
+    let mut rig = Rig::without_view(Some("sesame"));
+    rig.publish();
+    let (known, junk) = (rig.connect(), b"x      \n".repeat(4096));
+    assert_eq!(rig.say(known, "AUTH sesame"), "+OK");
+    for _ in 0..2500 {
+        let stranger = rig.connect();
+        while rig.gateway.wants_input(stranger) {
+            rig.gateway.handle_input(stranger, &junk);
+            (0..8).for_each(|_| rig.turn());
+        }
+    }
+    let value = "x".repeat(8 << 20);
+    let echo = format!("*2\r\n$4\r\nECHO\r\n${}\r\n{value}\r\n", value.len());
+    rig.gateway.handle_input(known, echo.as_bytes());
+    rig.turn();
+    assert!(rig.hear(known).contains(&value), "it was dropped or refused");
+}
+
+#[test]
 fn a_request_from_a_web_page_runs_nothing() {
     let mut rig = Rig::new();
     let id = rig.connect();
