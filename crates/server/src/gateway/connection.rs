@@ -33,6 +33,9 @@ const MAX_CORK: Duration = Duration::from_millis(2);
 /// How often a command that waits for the view to be confirmed is offered again.
 const CONFIRM_POLL: Duration = Duration::from_millis(5);
 const MAX_CORKED_BYTES: usize = 16 << 10;
+/// A command is shed before it is whole only once it holds this much, by when its kind is known. A
+/// shorter one could yet be `MULTI`, `EXEC` or a token's, and fits the connection's allowance.
+const MIN_PARTIAL_SHED_BYTES: usize = LARGE_INPUT_BYTES / 2;
 
 pub struct Connection {
     input: Buffer,
@@ -245,9 +248,10 @@ impl Connection {
         let input = self.input.bytes();
         let whole = self.parser.parse(input, Limits::TRUSTED);
         let whole = whole.map(|args| args.map(|it| (!it.is_empty()).then(|| Shed::of(&it, true))));
+        let is_long = input.len() + self.parser.held_bytes() >= MIN_PARTIAL_SHED_BYTES;
         let shed = match whole {
             Ok(Some(shed)) => shed,
-            Ok(None) if !even_if_partial => return Ok(false),
+            Ok(None) if !(even_if_partial && is_long) => return Ok(false),
             Ok(None) | Err(ProtocolError::TooLarge) => match self.parser.first_args(input) {
                 Some(args) => Some(Shed::of(&args, false)),
                 None => return Ok(false),

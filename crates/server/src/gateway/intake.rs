@@ -233,6 +233,8 @@ impl Conversation {
         }
         let is_data = shed == Shed::Data || self.transaction.is_some();
         self.transaction.take_if(|_| matches!(shed, Shed::Exec | Shed::TokenExec));
+        // `EXECABORT` would say that it never ran, and with a token an earlier attempt may have.
+        self.transaction.iter_mut().for_each(|transaction| transaction.shed());
         let refusal = if matches!(shed, Shed::Token | Shed::TokenExec) {
             Refusal::InDoubt
         } else if is_data && self.port == Port::Session {

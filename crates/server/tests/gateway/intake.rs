@@ -150,3 +150,62 @@ fn a_large_command_that_waits_for_room_is_read_meanwhile_and_refused_in_time() {
     write(&mut rig, late, &[&set[SOCKET_BYTES..], b"PING\r\n"].concat(), None);
     assert_eq!(rig.read(late), ["-TRYAGAIN", "+PONG"]);
 }
+
+/// Has other connections take the thread past its room for input, with 30 MiB each.
+fn crowd(rig: &mut Rig) {
+    let unfinished = [&b"*2\r\n$4\r\nECHO\r\n$60000000\r\n"[..], &vec![0; 30 << 20]].concat();
+    for _ in 0..8 {
+        let id = rig.connect();
+        rig.gateway.handle_input(id, &unfinished);
+        rig.settle();
+    }
+}
+
+#[test]
+fn a_short_command_that_has_arrived_in_part_is_not_taken_for_another_kind() {
+    let large = encode(&["SET", "{a}", &"x".repeat(40 << 20)]);
+    let (multi, exec) = (encode(&["MULTI"]), encode(&["EXEC"]));
+    // The rest of its first command comes after all before that has been shed.
+    let play = |before: &[&[u8]], after: &dyn Fn(&str) -> Vec<u8>| {
+        let mut rig = Rig::new();
+        let id = rig.connect_to(Port::Fast);
+        let token = rig.new_token(id);
+        let after = after(&token);
+        rig.send(id, &format!("SESSION DO {token} GET {{a}}"));
+        rig.gateway.handle_input(id, &[&before.concat(), &after[..10]].concat());
+        rig.settle();
+        crowd(&mut rig);
+        rig.gateway.handle_input(id, &after[10..]);
+        rig.serve_all(|name| Some(&Reply::Int(1)).inspect(|_| assert_ne!(name, "debit")));
+        rig.pass_ms(5);
+        let mut heard = rig.read(id);
+        heard.retain(|line| !line.starts_with(['*', '$']));
+        heard[1..].join(" ")
+    };
+    let transaction = |_: &str| [&multi[..], &encode(&["DEBIT", "{a}", "1"]), &exec].concat();
+    assert_eq!(play(&[&large], &transaction), "-TRYAGAIN +OK +QUEUED :1");
+    let end = |_: &str| [&exec[..], &encode(&["PING"])].concat();
+    assert_eq!(play(&[&multi, &large], &end), "+OK +QUEUED -TRYAGAIN +PONG");
+    let retry = |token: &str| encode(&["SESSION", "DO", token, "INCR", "{a}"]);
+    assert_eq!(play(&[&large], &retry), "-TRYAGAIN :1");
+}
+
+#[test]
+fn a_tokens_transaction_that_loses_a_command_is_in_doubt() {
+    let mut rig = Rig::new();
+    let id = rig.connect_to(Port::Fast);
+    let token = rig.new_token(id);
+    let set = encode(&["SET", "{a}", &"x".repeat(40 << 20)]);
+    rig.send(id, "MULTI");
+    // While three large requests are in flight, a fourth command waits and is then shed.
+    for _ in 0..4 {
+        let other = rig.connect();
+        rig.gateway.handle_input(other, &set);
+        rig.settle();
+    }
+    rig.gateway.handle_input(id, &encode(&["SET", "{a}", &"x".repeat(200_000)]));
+    rig.settle();
+    rig.pass_ms_without_timeouts(OP_TIMEOUT_MS + 1);
+    let heard = rig.say_codes(id, &format!("SESSION RETRY {token} EXEC;PING"));
+    assert_eq!(heard, "+OK -TRYAGAIN -INDOUBT +PONG", "an earlier attempt may have run");
+}
