@@ -6,6 +6,7 @@
 //! recovery path and it runs all the time.
 
 use std::slice;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -77,6 +78,13 @@ impl Job {
     /// while the copy's disk reads, so that the owner can tell a long read from a stuck one.
     pub fn interim_ack(&self, bytes_read: u64) -> Option<Ack> {
         self.is_open().then_some(Ack { stream: self.stream, reply: Reply::Reading { bytes_read } })
+    }
+
+    /// An interim answer from a keeper whose disk last made [progress](crate::DiskProgress) so long
+    /// `ago`. It is given to the jobs that an owner repeats, however much else is unanswered.
+    pub fn progress_ack(&self, ago: Duration) -> Option<Ack> {
+        matches!(self.work, Work::Open { .. } | Work::Probe)
+            .then_some(Ack { stream: self.stream, reply: Reply::Working { ago } })
     }
 
     /// Whether a commit may be waiting for it.
@@ -261,6 +269,8 @@ pub(crate) enum Reply {
     Failed(String),
     /// The copy's files cannot be read back, so it may have lost what it held.
     Damaged(String),
+    /// See [`Job::progress_ack`].
+    Working { ago: Duration },
 }
 
 /// A copy can recover every position on the chain from `floor` to `tip`.

@@ -24,8 +24,8 @@ mod writer;
 
 pub use format::Footprint;
 pub use fs::{
-    DiskFs, DiskImage, DiskVolume, Fs, MemDisk, ReadFile, ReadMeter, SECTOR_BYTES, Stamp, Stat,
-    Volume, WriteFile, is_media_error,
+    DiskFs, DiskImage, DiskProgress, DiskVolume, Fs, MemDisk, ReadFile, ReadMeter, SECTOR_BYTES,
+    Stamp, Stat, Volume, WriteFile, is_media_error,
 };
 pub use job::{Ack, Hashed, Job, Recent, RunningHash};
 pub use replica::{LoadError, Replica, room_for};

@@ -5,6 +5,7 @@ mod buffers;
 mod disk;
 mod memory;
 mod meter;
+mod progress;
 
 use std::io;
 
@@ -14,6 +15,7 @@ use tidemark_dpr::{ClusterId, ShardId};
 pub use disk::{DiskFs, DiskVolume};
 pub use memory::{DiskImage, MemDisk};
 pub use meter::ReadMeter;
+pub use progress::DiskProgress;
 
 /// Every write is a multiple of this. So no sector is written twice, and a torn write cannot
 /// damage what an earlier sync made safe.

@@ -137,6 +137,11 @@ impl Replica {
         self.directory.load(target, apply)
     }
 
+    /// Whether the job may have it read all its files. An `Open` that is only a repeat does not.
+    pub fn may_read_for(&self, job: &Job) -> bool {
+        job.is_open() && self.stream.as_ref().is_none_or(|stream| stream.id != job.stream)
+    }
+
     /// Verifies the files now, and not when a stream opens. That is also when any error is reported.
     pub fn read_files(&mut self) {
         if self.stream.is_none() {

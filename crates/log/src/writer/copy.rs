@@ -31,7 +31,7 @@ const MIN_REPEAT: Duration = Duration::from_millis(100);
 const MAX_REPEAT: Duration = Duration::from_secs(1);
 /// Busy or not: a write that succeeds says nothing about the files that came before it.
 const PROBE_EVERY: Duration = Duration::from_secs(1);
-/// A copy that has work and acknowledges none for this long is reported as failed.
+/// A copy that has work, and for this long neither acknowledges any nor makes progress, is reported as failed.
 const FROZEN_AFTER: Duration = Duration::from_secs(3);
 
 /// How one copy is doing.
@@ -74,6 +74,8 @@ pub(super) struct Follower {
     /// Its last interim answer, and when one last showed that it had read more.
     bytes_read: Option<u64>,
     read_at: Option<Time>,
+    /// When its disk last made progress while it had jobs to answer.
+    worked_at: Time,
     /// Grows while it reads its files or takes what it is sent, unless it has been failing.
     pub work_done: u64,
     trouble: Option<String>,
@@ -111,6 +113,7 @@ impl Follower {
             unwritable: None,
             bytes_read: None,
             read_at: None,
+            worked_at: Time::default(),
             work_done: 0,
             trouble: None,
             backoff: Duration::ZERO,
@@ -174,6 +177,20 @@ impl Follower {
         self.unwritable.is_some()
     }
 
+    /// When it last came closer to taking new blocks. One that fails or needs a refill never does.
+    pub fn worked_at(&self) -> Time {
+        let is_sound = self.trouble.is_none()
+            && !self.is_unwritable()
+            && self.stream().is_none_or(|stream| stream.floor.is_some());
+        if is_sound && !planted("time a disk") { self.worked_at } else { Time::default() }
+    }
+
+    /// For how long it has had jobs, and has neither answered one nor made progress.
+    pub fn silent_for(&self, now: Time) -> Duration {
+        let waiting = self.stream().filter(|stream| stream.is_waiting());
+        now - waiting.map_or(now, |stream| stream.heard_at.max(self.worked_at))
+    }
+
     pub fn status(&self, tail: &Tail, now: Time) -> CopyStatus {
         let settled = |stream: &Stream| stream.floor.is_some_and(|floor| floor <= tail.committed());
         let state = match (self.stream(), self.unwritable.as_ref().or(self.trouble.as_ref())) {
@@ -182,11 +199,9 @@ impl Follower {
                 CopyState::Reading
             }
             (None, _) => CopyState::Opening,
-            (Some(stream), _) if stream.is_waiting() && now - stream.heard_at > FROZEN_AFTER => {
-                CopyState::Failed(
-                    "it has stopped acknowledging writes; check its disk and its link".to_owned(),
-                )
-            }
+            (Some(_), _) if self.silent_for(now) > FROZEN_AFTER => CopyState::Failed(
+                "it has stopped acknowledging writes; check its disk and its link".to_owned(),
+            ),
             (Some(stream), _) if settled(stream) => CopyState::Current,
             (Some(_), _) => CopyState::Refilling,
         };
@@ -238,6 +253,11 @@ impl Follower {
                     self.work_done += u64::from(self.trouble.is_none());
                 }
             }
+            Reply::Working { ago } if self.stream().is_none_or(Stream::is_waiting) => {
+                let ago_ns = u64::try_from(ago.as_nanos()).unwrap_or(u64::MAX);
+                self.worked_at = self.worked_at.max(Time(now.0.saturating_sub(ago_ns)));
+            }
+            Reply::Working { .. } => {}
             Reply::Reopen => self.close(now),
             Reply::Changed => {
                 self.is_whole = Some(false);
@@ -281,7 +301,13 @@ impl Follower {
                 false
             }
             Link::Open { stream, .. } if stream.found == found => {
-                stream.acknowledge(sequence, tail, now)
+                let piece_bytes = stream.unacked_piece_bytes;
+                let wrote = stream.acknowledge(sequence, tail, now);
+                // Blocks wait while a large payload crosses the link, and no disk works on it yet.
+                if stream.unacked_piece_bytes < piece_bytes {
+                    self.worked_at = now;
+                }
+                wrote
             }
             // The log moved on while it answered, or it has answered twice from different disks.
             _ => return self.close(now),

@@ -256,6 +256,25 @@ impl Writer {
         self.copies.iter().map(|copy| copy.work_done).sum()
     }
 
+    /// When all the copies that are still needed to persist something past `position` had last made
+    /// progress. They may be reading their files, or writing what was ahead of it, for any shard.
+    pub fn worked_at(&self, position: Position) -> Time {
+        let is_past = |copy: &&Follower| {
+            let whole = copy.stream().filter(|stream| stream.floor.is_some());
+            whole.and_then(|it| it.progress).is_some_and(|at| at.synced.offset > position.offset)
+        };
+        let lacking = self.needed.saturating_sub(self.copies.iter().filter(is_past).count());
+        let others = self.copies.iter().filter(|copy| !is_past(copy));
+        let times = others.map(Follower::worked_at);
+        let have_enough = |at: &Time| times.clone().filter(|other| other >= at).count() >= lacking;
+        times.clone().filter(|at| lacking > 0 && have_enough(at)).max().unwrap_or_default()
+    }
+
+    /// When the copy on `node` last made progress on jobs that it had yet to answer.
+    pub fn copy_worked_at(&self, node: NodeId) -> Time {
+        self.copy(node).map(Follower::worked_at).unwrap_or_default()
+    }
+
     /// Whether `node` is known to be able to recover exactly `position`.
     pub fn holds(&self, node: NodeId, position: Position) -> bool {
         self.copy(node).and_then(Follower::stream).is_some_and(|stream| stream.holds(position))
@@ -322,9 +341,9 @@ impl Writer {
             let is_needed = wanting == 1 || copy.snapshots_owed > 1;
             let patience = if is_needed { LONE_SNAPSHOT_PATIENCE } else { SNAPSHOT_PATIENCE };
             let stalled = |stream: &Stream| {
-                stream.blocks_snapshot(&self.limits)
-                    && stream.is_waiting()
-                    && now - stream.heard_at > patience
+                // One that is needed is waited for as long as its disk makes progress.
+                let waited = if is_needed { copy.silent_for(now) } else { now - stream.heard_at };
+                stream.blocks_snapshot(&self.limits) && stream.is_waiting() && waited > patience
             };
             if copy.stream().is_some_and(stalled) {
                 reached("log: a stalled copy is left out of a snapshot");

@@ -37,7 +37,7 @@ pub(super) struct Stream {
     remainder: Option<(Work, Unacked)>,
     unacked: VecDeque<Unacked>,
     pub unacked_log_bytes: u64,
-    unacked_piece_bytes: u64,
+    pub unacked_piece_bytes: u64,
     /// Snapshot jobs, queued or unacknowledged.
     snapshot_bytes: u64,
     /// Checks, queued or unacknowledged.

@@ -16,7 +16,7 @@ use super::ownership::place;
 use super::shard::Shard;
 use super::tail::Inheritance;
 
-/// How long copies may neither read their files nor take a block. Every commit waits meanwhile.
+/// How long copies may neither make progress nor take a block. Every commit waits meanwhile.
 const PATIENCE: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy)]
@@ -45,7 +45,7 @@ impl Adoption {
     pub fn awaits_own_disk(&self, shard: &Shard, node: NodeId, now: Time) -> bool {
         shard.writer.copies().any(|copy| copy.node == node && !is_out(&copy))
             && !shard.writer.holds(node, shard.writer.committed())
-            && now - shard.reported.1 <= PATIENCE
+            && now - shard.reported.1.max(shard.writer.copy_worked_at(node)) <= PATIENCE
     }
 }
 

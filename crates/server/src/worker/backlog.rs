@@ -2,7 +2,8 @@
 //!
 //! Memory takes writes many times faster than a disk does, so one second of them can leave a sound
 //! disk with ten seconds of work. Its last shard persists nothing for all that time, and would be
-//! rolled back as if the disk had stopped.
+//! rolled back as if the disk had stopped. A disk's [progress](tidemark_log::DiskProgress) usually
+//! shows that it has not. But none shows in a long sync, or while jobs queue on a link.
 
 use std::time::Duration;
 

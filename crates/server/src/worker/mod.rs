@@ -180,6 +180,8 @@ pub struct Worker {
     loads: Loads,
     /// What its disk threads have read for loads and to open copies.
     bytes_read: u64,
+    /// The count of its disk's progress, and when that last grew.
+    disk_progress: (u64, Option<Time>),
     rehearsals: Rehearsals,
     copies: Copies,
     compactor: Compactor,
@@ -224,6 +226,7 @@ impl Worker {
             tail: None,
             loads: Loads::default(),
             bytes_read: 0,
+            disk_progress: (0, None),
             rehearsals: Rehearsals::default(),
             copies: Copies::new(&config.on_disk),
             compactor: Compactor::default(),
@@ -292,6 +295,13 @@ impl Worker {
     /// Takes the count of [`Disks::meter`], which grows while errands are still running.
     pub fn handle_bytes_read(&mut self, bytes: u64) {
         self.bytes_read = bytes;
+    }
+
+    /// Takes the count of [`Disks::progress`].
+    pub fn handle_disk_progress(&mut self, now: Now, count: u64) {
+        if count != self.disk_progress.0 {
+            self.disk_progress = (count, Some(now.time));
+        }
     }
 
     /// Does whatever is due. Call it after each batch of events; it is cheap when nothing is.

@@ -2,7 +2,7 @@
 
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{Losses, Position, ShardId, Tenure, Time, Versions};
-use tidemark_log::{CopyState, Writer};
+use tidemark_log::Writer;
 use tidemark_wire::{Feed, Phase, Placement, Revision, View};
 
 use super::Worker;
@@ -221,6 +221,10 @@ impl Worker {
             if is_repairing && !(is_stopping && planted("stop with a shard only in memory")) {
                 shard.reported.1 = shard.reported.1.max(repaired_at.unwrap_or_default());
             }
+            // Disks that make progress have not stalled, however long they take over a block.
+            if shard.unpersisted_bytes() > 0 {
+                shard.reported.1 = shard.reported.1.max(shard.writer.worked_at(shard.reported.0));
+            }
             let committed = shard.versions.committed_position();
             let is_committed = shard.versions.oldest_uncommitted().is_none();
             shard.duty = match shard.duty {
@@ -235,10 +239,6 @@ impl Worker {
                     Duty::Released
                 }
                 Duty::Adopted => {
-                    // Copies that are reading their files make progress, however long it takes.
-                    if shard.writer.copies().any(|copy| copy.state == CopyState::Reading) {
-                        shard.reported.1 = now;
-                    }
                     let node = self.config.worker.node;
                     let waits =
                         shard.adoption.is_some_and(|it| it.awaits_own_disk(shard, node, now));

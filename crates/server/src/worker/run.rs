@@ -84,7 +84,8 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
     let clock = Clock::new();
     let mut log_checker = LogChecker::new(volume.clone(), hub.waker());
     let disks = Disks::new(volume, &config);
-    let (meter, disks) = (disks.meter(), DiskThreads::start(disks, hub.waker())?);
+    let (meter, progress) = (disks.meter(), disks.progress());
+    let disks = DiskThreads::start(disks, hub.waker())?;
     let (answer, verdicts) = channel();
     let start = |name| answer_coordinators(name, marks.clone(), answer.clone(), hub.waker());
     let (reader, writer) = (start("witness-read")?, start("witness")?);
@@ -111,6 +112,7 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
             worker.handle_disk(now, shard, done);
         }
         worker.handle_bytes_read(meter.bytes());
+        worker.handle_disk_progress(now, progress.count());
         if stop.take() {
             worker.stop(now);
         }

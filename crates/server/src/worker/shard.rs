@@ -97,7 +97,7 @@ pub(super) struct Shard {
     pub due_since: Option<Time>,
     /// When its files are next scrubbed, counted in passes over all the worker's files.
     pub scrub_turn: f64,
-    /// The end of the log as last reported, and when it last moved.
+    /// The end of the log as last reported, and when it last moved or its disks made progress.
     pub reported: (Position, Time),
     pub retiring: Option<Retiring>,
     pub tap: Option<Tap>,

@@ -49,6 +49,8 @@ pub struct Machine {
     pub disk_delay: Duration,
     /// How long its disk takes over each KiB of a load, so that a small shard can stand for a large one.
     pub read_time_per_kib: Duration,
+    /// How long an errand that syncs takes, while the disk makes progress, as over a large value.
+    pub write_time: Duration,
     /// Until then, its workers are at their memory limit.
     pub memory_full_until: Time,
     pub wall_offset_ms: i64,

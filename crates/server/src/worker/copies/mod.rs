@@ -27,6 +27,8 @@ use super::disk::{DiskTask, Work};
 const TIDY_EVERY: Duration = Duration::from_secs(1);
 /// How long a stopping worker waits for its spool to be filed. Nothing is lost if it is not.
 const CLOSE_PATIENCE: Duration = Duration::from_millis(500);
+/// Owners ask every second, so they have heard of any older progress.
+const RECENT_PROGRESS: Duration = Duration::from_secs(2);
 
 pub(super) struct Copies {
     /// The links that this worker has opened to keepers.
@@ -75,9 +77,8 @@ impl Worker {
     fn send_job(&mut self, now: Time, shard: ShardId, node: NodeId, job: Job) {
         let view = self.view.as_ref().expect("a shard is loaded only under a view");
         if node == self.config.worker.node {
-            if let Some((owned, ack)) =
-                self.shards.get_mut(shard).zip(job.interim_ack(self.bytes_read))
-            {
+            for ack in self.interim_acks(now, &job).into_iter().flatten() {
+                let owned = self.shards.get_mut(shard).expect("it has just made a job");
                 owned.writer.handle_ack(node, ack, now);
             }
             let work = Work::Job { origin: None, job };
@@ -160,13 +161,19 @@ impl Worker {
         // The owner's view may be ahead of ours. If it is behind, the copy may be gone for good.
         if revision > view.revision || view.layout.shards[shard.index()].copies.contains(&me.node) {
             let cluster = view.cluster;
-            if let Some(ack) = job.interim_ack(self.bytes_read) {
+            for ack in self.interim_acks(now, &job).into_iter().flatten() {
                 self.links.send(link, &Message::Ack(shard, ack));
             }
             let work = Work::Job { origin: Some(link), job };
             self.disk.push_back(DiskTask { cluster, shard, work });
             self.copies.note_files(shard, revision);
         }
+    }
+
+    /// What the owner is told at once, since the job may have to wait long for the disk.
+    fn interim_acks(&self, now: Time, job: &Job) -> [Option<Ack>; 2] {
+        let ago = self.disk_progress.1.map(|at| now - at).filter(|&ago| ago < RECENT_PROGRESS);
+        [job.interim_ack(self.bytes_read), ago.and_then(|ago| job.progress_ack(ago))]
     }
 
     /// After a start, reads the copies that it keeps for others. Their owners cannot serve until it

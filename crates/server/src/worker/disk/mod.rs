@@ -57,11 +57,6 @@ pub(super) enum Work {
 }
 
 impl DiskTask {
-    /// Whether it may have to read all of a shard's files.
-    fn may_read(&self) -> bool {
-        !matches!(&self.work, Work::Job { job, .. } if !job.is_open())
-    }
-
     fn job(&self) -> Option<(Option<Link>, &Job)> {
         if let Work::Job { origin, job } = &self.work { Some((*origin, job)) } else { None }
     }
@@ -99,6 +94,12 @@ impl ShardDisk {
     /// Gives it what all of a worker's shards share.
     fn sharing(self, shelf: Shelf, meter: ReadMeter) -> ShardDisk {
         ShardDisk { shelf: Some(shelf), meter, ..self }
+    }
+
+    /// Whether the task may have to read all of the shard's files.
+    fn may_read(&self, task: &DiskTask) -> bool {
+        let Some((_, job)) = task.job() else { return true };
+        self.replica.as_ref().map_or(job.is_open(), |replica| replica.may_read_for(job))
     }
 
     /// Whether the tasks are all jobs from one owner that may go through the spool.

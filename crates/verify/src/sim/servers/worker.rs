@@ -22,6 +22,8 @@ use crate::sim::tail::{Countdown, MappedTail, TailBytes};
 const TAIL_BYTES: [usize; 2] = [256 << 10, 2 << 10];
 /// A countdown that has not run out by then ends all the same.
 const LONGEST_COUNTDOWN: Duration = Duration::from_millis(150);
+/// How often a long write makes progress.
+const WRITE_STEP: Duration = Duration::from_millis(100);
 
 pub struct WorkerProcess {
     worker: Worker,
@@ -36,6 +38,8 @@ pub struct WorkerProcess {
     disks: Disks,
     /// The part of the disks' count of bytes read that has had its time.
     bytes_read: u64,
+    /// The steps that long reads and writes have taken.
+    progress: u64,
     marks: MarkFile,
     /// Each with the time of its next step.
     threads: Vec<(Time, DiskThread)>,
@@ -46,6 +50,8 @@ enum DiskThread {
     Starting(Errand),
     /// It has this many bytes of a load still to read, as far as anyone else can tell.
     Reading(Finished, u64),
+    /// It is in a long write until then.
+    Writing(Finished, Time),
     Returning(Finished),
     Judging(Question),
     Judged(Link, Verdict),
@@ -85,6 +91,7 @@ impl WorkerProcess {
             lifeline_wires: Wires::default(),
             disks: Disks::new(Arc::new(machine.disk.clone()), &config),
             bytes_read: 0,
+            progress: 0,
             marks,
             worker: Worker::new(config, env.clock(me)),
             wires: Wires::default(),
@@ -142,8 +149,21 @@ impl WorkerProcess {
                 _ if env.now < stalled_until => self.threads.push((stalled_until, thread)),
                 DiskThread::Starting(errand) => {
                     let (meter, before) = (self.disks.meter(), self.disks.meter().bytes());
-                    let finished = errand.run();
-                    self.read_on(env, me, finished, meter.bytes() - before);
+                    let machine = &env.machines[me.host];
+                    let (syncs, finished) = (machine.disk.syncs(), errand.run());
+                    if machine.write_time.is_zero() || machine.disk.syncs() == syncs {
+                        self.read_on(env, me, finished, meter.bytes() - before);
+                    } else {
+                        let thread = DiskThread::Writing(finished, env.now + machine.write_time);
+                        self.threads.push((env.now + WRITE_STEP, thread));
+                    }
+                }
+                DiskThread::Writing(finished, until) if env.now >= until => {
+                    self.read_on(env, me, finished, 0);
+                }
+                DiskThread::Writing(..) => {
+                    self.progress += 1;
+                    self.threads.push((env.now + WRITE_STEP, thread));
                 }
                 DiskThread::Reading(finished, bytes) => self.read_on(env, me, finished, bytes),
                 DiskThread::Judging(question) => {
@@ -160,6 +180,7 @@ impl WorkerProcess {
             }
         }
         self.worker.handle_bytes_read(self.bytes_read);
+        self.worker.handle_disk_progress(env.clock(me), self.progress);
     }
 
     /// Lets an errand read the next KiB of the `bytes` that it has left, or all if reads are quick.
@@ -167,6 +188,7 @@ impl WorkerProcess {
         let time = env.machines[me.host].read_time_per_kib;
         let step = if time.is_zero() { bytes } else { bytes.min(1024) };
         self.bytes_read += step;
+        self.progress += u64::from(step > 0 && !time.is_zero());
         self.threads.push(match bytes - step {
             0 => (env.now + env.disk_time(), DiskThread::Returning(finished)),
             left => (env.now + time, DiskThread::Reading(finished, left)),

@@ -258,7 +258,7 @@ fn a_shard_that_another_worker_of_its_node_cannot_load_goes_back_to_the_memory_t
 }
 
 /// Makes each disk take about `seconds` to read what it has.
-fn slow_down_reads(world: &mut World, seconds: u64) {
+pub(super) fn slow_down_reads(world: &mut World, seconds: u64) {
     for machine in &mut world.env.machines {
         // A block of a hundred bytes or so takes a sector, and only the block is counted.
         let kib = (machine.disk.bytes_used() / 8 / 1024).max(1);

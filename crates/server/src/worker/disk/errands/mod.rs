@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use tidemark_dpr::ShardId;
 use tidemark_dpr::probe::reached;
-use tidemark_log::{ReadMeter, Shelf, Spool, SpoolId, SpoolLimits, Tidying, Volume};
+use tidemark_log::{DiskProgress, ReadMeter, Shelf, Spool, SpoolId, SpoolLimits, Tidying, Volume};
 
 use super::{DiskDone, DiskTask, ShardDisk, Work, run_spooled};
 use crate::worker::WorkerConfig;
@@ -23,6 +23,7 @@ pub struct Disks {
     volume: Arc<dyn Volume>,
     config: WorkerConfig,
     meter: ReadMeter,
+    progress: DiskProgress,
     /// Made when the first task says whose cluster this is.
     shelf: Option<Shelf>,
     /// `None` while it is out on an errand.
@@ -146,8 +147,10 @@ impl Errand {
 
 impl Disks {
     pub fn new(volume: Arc<dyn Volume>, config: &WorkerConfig) -> Disks {
+        let progress = DiskProgress::default();
         Disks {
-            volume,
+            volume: progress.watch(volume),
+            progress,
             config: config.clone(),
             meter: ReadMeter::default(),
             shelf: None,
@@ -165,6 +168,11 @@ impl Disks {
     /// Counts what errands read in order to load shards or open copies, while they run.
     pub fn meter(&self) -> ReadMeter {
         self.meter.clone()
+    }
+
+    /// Follows all errands while they run.
+    pub fn progress(&self) -> DiskProgress {
+        self.progress.clone()
     }
 
     pub fn handle_task(&mut self, task: DiskTask) {
@@ -261,7 +269,7 @@ impl Disks {
             self.slots.len() > 1 && self.spool_bytes < 2 * self.spool_budget_bytes();
         Some(match &slot.tasks {
             tasks if is_worthwhile && !slot.must_file && disk.can_spool(tasks) => Lane::Spool,
-            tasks if tasks.iter().any(DiskTask::may_read) => Lane::Read,
+            tasks if tasks.iter().any(|task| disk.may_read(task)) => Lane::Read,
             _ => Lane::Write,
         })
     }

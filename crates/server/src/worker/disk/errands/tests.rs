@@ -133,3 +133,30 @@ fn blocks_are_saved_from_memory_when_the_spool_is_deleted() {
         tidemark_log::Replica::new(rig.disk.shard(ShardId(4)), ClusterId(1), ShardId(4));
     replica.load(rig.writers[4].tip(), &mut |_| Ok(())).unwrap();
 }
+
+#[test]
+fn a_block_does_not_wait_behind_other_shards_loads_because_its_open_was_repeated() {
+    let mut rig = Rig::new(0, SpoolLimits::default());
+    let mut writer = Writer::new(Tenure(1), Position::default(), Footprint::default(), 1);
+    writer.set_copies(&[NODE], Time(0));
+    let task = |shard, work| DiskTask { cluster: ClusterId(1), shard: ShardId(shard), work };
+    let job = |job| task(0, Work::Job { origin: None, job });
+    let finish = |disks: &mut Disks, writer: &mut Writer, errand: Errand| {
+        for (_, done) in disks.handle_finished(errand.run()) {
+            let Done::Acks { acks, .. } = done.0 else { panic!("no load is run") };
+            acks.into_iter().for_each(|ack| writer.handle_ack(NODE, ack, Time(0)));
+        }
+    };
+    let (tip, (_, open)) = (writer.append(vec![7; 100].into()), writer.poll_job().unwrap());
+    rig.disks.handle_task(job(open.clone()));
+    let opening = rig.disks.poll_errand().unwrap();
+    rig.disks.handle_task(job(open));
+    (1..=2 * MAX_ERRANDS as u16).for_each(|shard| rig.disks.handle_task(task(shard, Work::Read)));
+    while rig.disks.poll_errand().is_some() {}
+
+    finish(&mut rig.disks, &mut writer, opening);
+    rig.disks.handle_task(job(writer.poll_job().unwrap().1));
+    let errand = rig.disks.poll_errand().unwrap();
+    finish(&mut rig.disks, &mut writer, errand);
+    assert!(writer.is_persisted(tip));
+}
