@@ -328,7 +328,8 @@ fn a_cluster_on_one_full_disk_is_read_and_backed_up_even_after_a_crash() {
 }
 
 #[test]
-fn a_worker_that_has_the_only_copy_of_a_shard_is_not_killed_for_a_pause_and_puts_off_its_stop() {
+fn a_worker_that_has_the_only_copy_of_a_shard_is_resumed_and_not_killed_after_a_pause_and_puts_off_its_stop()
+ {
     ["rollback", "recover"].into_iter().for_each(pause_and_stop_a_worker_with_the_only_copy);
 }
 
@@ -355,7 +356,8 @@ fn pause_and_stop_a_worker_with_the_only_copy(on_crash: &str) {
     // A supervisor kills a worker that has stood still for 17 leases, or for half a second.
     signal(worker, Signal::STOP);
     std::thread::sleep(Duration::from_secs(5));
-    signal(worker, Signal::CONT);
+    let stat = || fs::read_to_string(format!("/proc/{worker}/stat")).expect("it is not killed");
+    eventually("its supervisor to resume it", || !stat().contains(") T "));
     signal(worker, Signal::TERM);
     std::thread::sleep(Duration::from_secs(1));
     disk.empty();

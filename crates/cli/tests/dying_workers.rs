@@ -32,6 +32,21 @@ fn a_killed_worker_loses_nothing() {
 }
 
 #[test]
+fn a_worker_that_is_ended_by_other_signals_time_after_time_loses_nothing() {
+    count_through("--workers 1", Signal::USR1, 1);
+    count_through("--workers 1", Signal::ABORT, 1);
+}
+
+#[test]
+fn a_workers_core_dump_would_hold_neither_its_data_nor_its_tail() {
+    const ANONYMOUS_MEMORY: u32 = 0b11;
+    let cluster = Cluster::up("--shards 1 --workers 1");
+    let worker = cluster.wait_until_healthy().pids("worker")[0];
+    let filter = std::fs::read_to_string(format!("/proc/{worker}/coredump_filter")).unwrap();
+    assert_eq!(u32::from_str_radix(filter.trim(), 16).unwrap() & ANONYMOUS_MEMORY, 0);
+}
+
+#[test]
 fn every_worker_killed_at_once_loses_nothing_with_two_copies() {
     count_through("--nodes 3 --workers 3 --copies 2", Signal::KILL, 3);
 }

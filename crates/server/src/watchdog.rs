@@ -4,7 +4,8 @@
 //! counter as it turns, and the supervisor empties it at each check. Neither call can block.
 //!
 //! A worker adds far more while it has a shard that no disk holds. Killing it would then lose that
-//! shard for good, whereas a pause may end.
+//! shard for good, whereas a pause may end. It adds a third amount once it is done with the tail that
+//! it inherited, which can then not be the cause of its death.
 //!
 //! Silence alone does not show that a loop is stuck. It may be in a long command or a rollback's undo,
 //! or waiting for a processor or for memory. So the supervisor asks the kernel what it is doing.
@@ -24,8 +25,17 @@ const FEED_EVERY: Duration = Duration::from_millis(50);
 const CHECKS_FOR_STUCK: u32 = 5;
 /// Processor time in one turn, in hundredths of a second. The longest command takes a fifth of it.
 const MAX_TURN_TICKS: u64 = 300;
-/// What a worker adds in place of 1 while it must not be killed.
-const ONLY_COPY: u64 = 1 << 32;
+
+/// What a worker adds as its loop turns. Each is more than hours of the one before add up to.
+#[derive(Clone, Copy)]
+#[repr(u64)]
+pub(crate) enum Condition {
+    /// It still has shards from its predecessor's tail.
+    Adopting = 1,
+    Ordinary = 1 << 20,
+    /// It must not be killed.
+    OnlyCopy = 1 << 40,
+}
 
 /// The supervisor's end.
 pub(crate) struct Watchdog {
@@ -35,6 +45,7 @@ pub(crate) struct Watchdog {
     missed_checks: u32,
     has_only_copy: bool,
     has_started: bool,
+    has_adopted: bool,
     /// The checks in a row that found the silent loop paused or asleep, and not having run.
     blocked_checks: u32,
     /// Its processor time at the first and the last look during this silence.
@@ -74,6 +85,7 @@ impl Watchdog {
             missed_checks: 0,
             has_only_copy: false,
             has_started: false,
+            has_adopted: false,
             blocked_checks: 0,
             ticks: None,
         };
@@ -86,18 +98,26 @@ impl Watchdog {
 
     pub fn tick(&mut self, now: Instant, pid: u32) {
         if now >= self.check_at {
-            let mut sum = [0; 8];
-            let was_fed = rustix::io::read(&self.counter, &mut sum).is_ok();
-            if was_fed {
-                self.has_only_copy = u64::from_ne_bytes(sum) >= ONLY_COPY;
-                (self.has_started, self.blocked_checks, self.ticks) = (true, 0, None);
-            }
+            let was_fed = self.listen();
             self.missed_checks = if was_fed { 0 } else { self.missed_checks.saturating_add(1) };
             if self.missed_checks > 1 {
                 self.look_at(pid);
             }
             self.check_at = now + CHECK_EVERY;
         }
+    }
+
+    /// Empties the counter, and says whether the loop has turned since the last time.
+    pub fn listen(&mut self) -> bool {
+        let mut sum = [0; 8];
+        let was_fed = rustix::io::read(&self.counter, &mut sum).is_ok();
+        if was_fed {
+            let sum = u64::from_ne_bytes(sum);
+            self.has_only_copy = sum >= Condition::OnlyCopy as u64;
+            self.has_adopted |= sum >= Condition::Ordinary as u64;
+            (self.has_started, self.blocked_checks, self.ticks) = (true, 0, None);
+        }
+        was_fed
     }
 
     fn look_at(&mut self, pid: u32) {
@@ -128,6 +148,11 @@ impl Watchdog {
         self.has_started
     }
 
+    /// Whether the worker is done with its predecessor's tail.
+    pub fn has_adopted(&self) -> bool {
+        self.has_adopted
+    }
+
     /// Whether, when it last spoke, the worker had a shard that no disk holds.
     pub fn has_only_copy(&self) -> bool {
         self.has_only_copy
@@ -147,10 +172,10 @@ pub(crate) struct WatchdogFeeder {
 
 impl WatchdogFeeder {
     #[inline]
-    pub fn tick(&mut self, now: Time, has_only_copy: impl FnOnce() -> bool) {
+    pub fn tick(&mut self, now: Time, condition: impl FnOnce() -> Condition) {
         if now >= self.feed_at {
             self.feed_at = now + FEED_EVERY;
-            let amount = if has_only_copy() { ONLY_COPY } else { 1 };
+            let amount = condition() as u64;
             // It fails only if the counter is full, which shows life as well.
             let _ = rustix::io::write(io::stdout(), &amount.to_ne_bytes());
         }

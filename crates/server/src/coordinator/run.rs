@@ -10,7 +10,7 @@ use tidemark_wire::net::{Clock, Hub, Security};
 
 use super::{Coordinator, CoordinatorConfig, CoordinatorStore};
 use crate::signals::StopSignal;
-use crate::watchdog::WatchdogFeeder;
+use crate::watchdog::{Condition, WatchdogFeeder};
 
 /// A whole view for each of a thousand workers is hundreds of megabytes, and is rarely sent.
 const SHRINK_EVERY: Duration = Duration::from_secs(1);
@@ -59,7 +59,7 @@ pub fn run(
     let mut watchdog = WatchdogFeeder::default();
     while !coordinator.has_stopped(clock.now()) {
         let now = clock.now();
-        watchdog.tick(now.time, || false);
+        watchdog.tick(now.time, || Condition::Ordinary);
         events.drain(..).for_each(|event| coordinator.handle_event(now, event));
         replies.try_iter().for_each(|reply| coordinator.handle_store(clock.now(), reply));
         if stop.take() {

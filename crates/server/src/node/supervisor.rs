@@ -8,6 +8,7 @@
 
 use std::collections::VecDeque;
 use std::fs::File;
+use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::ExitStatusExt;
 use std::process::{Child, ExitStatus, Stdio};
 use std::sync::Arc;
@@ -17,7 +18,10 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
-use signal_hook::consts::{SIGCHLD, SIGHUP, SIGINT, SIGKILL, SIGTERM};
+use signal_hook::consts::{
+    SIGABRT, SIGBUS, SIGCHLD, SIGFPE, SIGHUP, SIGILL, SIGINT, SIGKILL, SIGSEGV, SIGSYS, SIGTERM,
+    SIGTRAP, SIGXCPU, SIGXFSZ,
+};
 use signal_hook::iterator::Signals;
 use tidemark_dpr::{Incarnation, NodeId};
 use tidemark_wire::WorkerId;
@@ -38,13 +42,17 @@ const MAX_EXIT_REASON_CHARS: usize = 500;
 /// A process that fails by itself twice in a row waits this long, and then ever twice as long.
 const FIRST_BACKOFF: Duration = Duration::from_millis(100);
 const MAX_BACKOFF: Duration = Duration::from_secs(3);
+/// The leader waits 3 s for a successor, so one that has a sound tail to save waits no longer than this.
+const MAX_BACKOFF_WITH_A_TAIL: Duration = Duration::from_millis(500);
 /// One that ran for this long starts with a clean record.
 const STEADY_AFTER: Duration = Duration::from_secs(10);
 /// A worker whose event loop stands still for this many leases is killed. The coordinator has given
-/// up on it by then, so this costs no rollback of its own. One that has the only copy of a shard is spared.
+/// up on it by then, so this costs no rollback of its own. One that has the only copy of a shard is only resumed.
 const LEASES_FOR_A_HUNG_WORKER: u32 = 17;
-/// A worker that fails by itself this many times in a row gets an empty tail, in case its own is the cause.
+/// Once this many successors in a row may have died of a tail, the next gets an empty one.
 const FAILURES_FOR_A_BAD_TAIL: u32 = 3;
+/// A successor that is killed while it reads a tail this large may have been killed for its memory.
+const LARGE_TAIL_BYTES: u64 = 16 << 20;
 
 /// Gateways go first, so that no new work comes; coordinators last, since the workers' last
 /// versions need one to commit. Each kind has this long before it is killed. A worker or a coordinator
@@ -88,6 +96,8 @@ struct Post {
     dead: VecDeque<Incarnation>,
     /// The memory that a worker's processes hand on. Each starts only once the last has ended.
     tail: Option<File>,
+    /// How many successors in a row may have died of it.
+    tail_failures: u32,
     last_successor: LastSuccessor,
     /// Workers that have ended while a debugger held them.
     unreaped: Vec<Child>,
@@ -250,7 +260,18 @@ impl Post {
         let process = Process::new(role, Some(node), address);
         let start_at = Some(Instant::now());
         let (running, failures, dead, tail, last_successor, unreaped) = Default::default();
-        Post { node, process, running, start_at, failures, dead, tail, last_successor, unreaped }
+        Post {
+            node,
+            process,
+            running,
+            start_at,
+            failures,
+            dead,
+            tail,
+            tail_failures: 0,
+            last_successor,
+            unreaped,
+        }
     }
 
     fn due(&self) -> Option<Instant> {
@@ -276,7 +297,9 @@ impl Post {
         let is_replaceable = self.tail.is_some() && self.start_at.is_some();
         let is_hung =
             watchdog.silent_for() >= hung_after || (is_replaceable && watchdog.is_stuck());
-        if is_hung && !watchdog.has_only_copy() {
+        if is_hung && watchdog.has_only_copy() {
+            self.signal(Signal::CONT);
+        } else if is_hung {
             *was_killed_as_hung = true;
             self.signal(Signal::KILL);
         }
@@ -318,11 +341,12 @@ impl Post {
         let is_worker = matches!(orders.role, Role::Worker(_));
         if is_worker
             && cluster.config.tuning.on_crash == OnCrash::Recover
-            && (self.tail.is_none() || self.failures >= FAILURES_FOR_A_BAD_TAIL)
+            && (self.tail.is_none() || self.tail_failures >= FAILURES_FOR_A_BAD_TAIL)
         {
             let name = self.process.name();
             let warn = |error: &_| tracing::warn!("{name}'s death would cost a rollback: {error}");
             self.tail = SharedMemory::create_file().inspect_err(warn).ok();
+            self.tail_failures = 0;
         }
         let started = std::io::pipe().and_then(|(output, stderr)| {
             let last_words = scribe.follow(self.process.name(), output)?;
@@ -343,7 +367,9 @@ impl Post {
                 self.process.runs_as(running.child.id());
                 self.running = Some(running);
             }
-            Err(error) => self.start_again(format!("it could not be started: {error}"), true),
+            Err(error) => {
+                self.start_again(format!("it could not be started: {error}"), Some(MAX_BACKOFF))
+            }
         }
     }
 
@@ -360,7 +386,7 @@ impl Post {
         else {
             return;
         };
-        let Running { child, since, last_words, was_killed_as_hung, .. } =
+        let Running { child, since, last_words, mut watchdog, was_killed_as_hung } =
             self.running.take().expect("it was running");
         self.unreaped.extend(reaped.is_none().then_some(child));
         self.process.state = State::Gone;
@@ -374,20 +400,36 @@ impl Post {
         } else if self.start_at.is_none() {
             return;
         }
+        watchdog.iter_mut().for_each(|watchdog| _ = watchdog.listen());
+        let has_adopted = watchdog.as_ref().is_some_and(Watchdog::has_adopted);
+        let has_started = watchdog.as_ref().is_some_and(Watchdog::has_started);
+        let is_blamed =
+            self.tail.as_ref().is_some_and(|it| may_have_died_of(it, status, has_started));
+        self.tail_failures =
+            if has_adopted { 0 } else { self.tail_failures + u32::from(is_blamed) };
         if was_killed_as_hung {
-            return self.start_again("it hung or stayed paused, and was killed".into(), false);
+            return self.start_again("it hung or stayed paused, and was killed".into(), None);
         }
         if was_ended_from_outside(status) {
-            return self.start_again(format!("it was ended ({status})"), false);
+            return self.start_again(format!("it was ended ({status})"), None);
         }
         let last_words = last_words.join().unwrap_or_default();
         let why = last_words.strip_prefix("error: ").map(str::to_owned);
-        self.start_again(why.unwrap_or(format!("it failed ({status}) {last_words}")), true);
+        // One that exits with an error, as when it is refused, would only do so again.
+        let has_crashed_with_a_tail =
+            has_adopted && self.tail.is_some() && status.signal().is_some();
+        let max_backoff =
+            if has_crashed_with_a_tail { MAX_BACKOFF_WITH_A_TAIL } else { MAX_BACKOFF };
+        self.start_again(
+            why.unwrap_or(format!("it failed ({status}) {last_words}")),
+            Some(max_backoff),
+        );
     }
 
-    fn start_again(&mut self, why: String, is_own_fault: bool) {
-        self.failures = if is_own_fault { self.failures + 1 } else { 0 };
-        let backoff = backoff(self.failures);
+    /// `max_backoff` is `None` if the process was not at fault.
+    fn start_again(&mut self, why: String, max_backoff: Option<Duration>) {
+        self.failures = if max_backoff.is_some() { self.failures + 1 } else { 0 };
+        let backoff = backoff(self.failures).min(max_backoff.unwrap_or_default());
         let when = if backoff.is_zero() { "at once".into() } else { format!("in {backoff:?}") };
         tracing::warn!("{} is gone, and starts again {when}: {why}", self.process.name());
         self.start_at = Some(Instant::now() + backoff);
@@ -396,12 +438,57 @@ impl Post {
     }
 }
 
+/// Whether its tail may be why a worker ended before it had saved it.
+fn may_have_died_of(tail: &File, status: ExitStatus, has_started: bool) -> bool {
+    let is_large = tail.metadata().is_ok_and(|it| it.blocks() * 512 > LARGE_TAIL_BYTES);
+    !was_ended_from_outside(status) || (is_large && !has_started)
+}
+
 /// A child exits with success only when it is told to stop.
 fn was_ended_from_outside(status: ExitStatus) -> bool {
-    status.success() || matches!(status.signal(), Some(SIGKILL | SIGTERM | SIGINT))
+    const FAULTS: [i32; 9] =
+        [SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGSEGV, SIGSYS, SIGTRAP, SIGXCPU, SIGXFSZ];
+    status.success() || status.signal().is_some_and(|signal| !FAULTS.contains(&signal))
 }
 
 fn backoff(failures: u32) -> Duration {
     let doubled = |times| FIRST_BACKOFF.saturating_mul(2u32.saturating_pow(times));
-    failures.checked_sub(2).map_or(Duration::ZERO, doubled).min(MAX_BACKOFF)
+    failures.checked_sub(2).map_or(Duration::ZERO, doubled)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::FileExt;
+    use std::process::Command;
+
+    use super::*;
+
+    /// Has a process that never feeds its watchdog fill the post, and kills it.
+    fn kill_a_successor(post: &mut Post) {
+        let (child, watchdog) = (Command::new("sleep").arg("60").spawn(), Watchdog::new());
+        post.running = Some(Running {
+            child: child.unwrap(),
+            since: Instant::now(),
+            last_words: thread::spawn(String::new),
+            watchdog: Some(watchdog.unwrap().0),
+            was_killed_as_hung: false,
+        });
+        post.signal(Signal::KILL);
+        while post.running.is_some() {
+            thread::sleep(Duration::from_millis(1));
+            post.reap();
+        }
+    }
+
+    #[test]
+    fn successors_that_are_killed_while_they_read_a_large_tail_end_with_an_empty_one() {
+        let is_given_up = |bytes: usize| {
+            let mut post = Post::new(NodeId(0), Role::Worker(0), ([127, 0, 0, 1], 1).into());
+            let tail = post.tail.insert(SharedMemory::create_file().unwrap());
+            tail.write_all_at(&vec![1; bytes], 0).unwrap();
+            (0..3).for_each(|_| kill_a_successor(&mut post));
+            post.tail_failures >= FAILURES_FOR_A_BAD_TAIL
+        };
+        assert_eq!([1 << 20, 20 << 20].map(is_given_up), [false, true]);
+    }
 }

@@ -81,6 +81,10 @@ impl Worker {
         self.uplink.send_states_soon();
     }
 
+    pub(super) fn is_adopting(&self) -> bool {
+        self.is_yet_to_adopt() || self.shards.iter().any(|shard| shard.adoption.is_some())
+    }
+
     /// Whether shards may be in service in this worker's name that it has yet to take on.
     pub(super) fn is_yet_to_adopt(&self) -> bool {
         self.tail.as_ref().is_some_and(|tail| tail.has_inheritance())

@@ -22,7 +22,7 @@ use super::{
 use crate::cores::{Seating, Slice};
 use crate::data_dir::{DataDir, DataDirError};
 use crate::signals::StopSignal;
-use crate::watchdog::WatchdogFeeder;
+use crate::watchdog::{Condition, WatchdogFeeder};
 
 pub struct WorkerOptions {
     pub worker: WorkerId,
@@ -91,7 +91,10 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
     let (reader, writer) = (start("witness-read")?, start("witness")?);
     let mut worker = Worker::new(config, clock.now());
     match options.tail.map(SharedMemory::map) {
-        Some(Ok(memory)) => worker = worker.with_tail(Box::new(memory), clock.now()),
+        Some(Ok(memory)) => {
+            keep_core_dumps_small();
+            worker = worker.with_tail(Box::new(memory), clock.now());
+        }
         Some(Err(error)) => tracing::warn!(
             "cannot map shared memory, so this worker's death would cost a rollback. Check the \
              limits on file size and address space: {error}"
@@ -107,7 +110,7 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
     let mut watchdog = WatchdogFeeder::default();
     loop {
         let now = clock.now();
-        watchdog.tick(now.time, || worker.only_in_memory().is_some());
+        watchdog.tick(now.time, || condition(&worker));
         for (shard, done) in disks.finished() {
             worker.handle_disk(now, shard, done);
         }
@@ -157,6 +160,24 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
         hub.flush(worker.links());
         events.clear();
     }
+}
+
+fn condition(worker: &Worker) -> Condition {
+    if worker.only_in_memory().is_some() {
+        Condition::OnlyCopy
+    } else if worker.is_adopting() {
+        Condition::Adopting
+    } else {
+        Condition::Ordinary
+    }
+}
+
+/// No successor can start until a core dump ends, and the leader waits only 3 s for one. So a dump
+/// gets the threads' registers and the binaries' headers, and none of the gigabytes of data.
+fn keep_core_dumps_small() {
+    const ELF_HEADERS_ONLY: &str = "0x10";
+    // A kernel that dumps no cores has no such file.
+    let _ = std::fs::write("/proc/self/coredump_filter", ELF_HEADERS_ONLY);
 }
 
 /// Starts a thread that waits on the witness's files. Every commit or lease waits for it, so it queues

@@ -16,6 +16,7 @@ use super::*;
 
 mod attempts;
 mod logs;
+mod tails;
 
 const SHARD: ShardId = ShardId(0);
 const SESSION: SessionId = SessionId(7);

@@ -8,13 +8,15 @@
 //! A tail may always be lost, cleared or refused. The successor then covers less than its
 //! predecessor served, and the coordinator rolls back as it would for a lost machine.
 //!
-//! [`records`] are kept in a [`queue`], in the [`memory`] that the supervisor holds.
+//! [`records`] are kept in a [`queue`], in the [`memory`] that the supervisor holds. One shard that
+//! cannot commit keeps everything after its records in the queue, so the queue is then compacted.
 
 mod memory;
 mod queue;
 mod records;
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use tidemark_dpr::probe::{planted, reached};
@@ -29,6 +31,8 @@ use super::shard::{OpenVersion, Shard, Shards};
 
 /// More than this goes to the queue straight from where it is, and no buffer stays larger.
 const MAX_BUFFERED_BYTES: usize = 64 << 10;
+/// Committed records may take this fraction of the queue, and as much again as the uncommitted ones.
+const SLACK_DIVISOR: u64 = 64;
 const TRIM_EVERY: Duration = Duration::from_secs(1);
 
 /// What the last process left, until this one is admitted in its place.
@@ -44,6 +48,8 @@ pub(super) struct Tail {
     inheritance: Option<Inheritance>,
     /// The records of one publication.
     buffer: Vec<u8>,
+    /// What the queue held after the last attempt to compact it.
+    compacted: Range<u64>,
     trim_at: Time,
 }
 
@@ -98,8 +104,9 @@ impl Tail {
     /// Reads what the last process left in `memory`, if it is whole.
     pub fn open(memory: Box<dyn TailMemory>, now: Time) -> Tail {
         let (queue, found) = Queue::open(memory);
+        let (buffer, compacted) = (Vec::new(), 0..0);
         let mut tail =
-            Tail { queue, generation: 0, inheritance: None, buffer: Vec::new(), trim_at: now };
+            Tail { queue, generation: 0, inheritance: None, buffer, compacted, trim_at: now };
         let Some((manifest, saved)) = records::read(&found) else { return tail };
         let Manifest { cluster, worldline, cluster_shards, copies, generation, .. } = manifest;
         tail.generation = generation + 1;
@@ -154,7 +161,39 @@ impl Tail {
             self.flush_buffer()?;
             self.queue.publish(start);
         }
+        if has_moved_on && self.is_mostly_committed(shards) {
+            self.compact(shards);
+        }
         Ok(())
+    }
+
+    /// The queue must also have doubled since the last compaction, so that their cost stays linear.
+    fn is_mostly_committed(&self, shards: &Shards) -> bool {
+        let (held, last) = (self.queue.published(), &self.compacted);
+        let slack_bytes = self.queue.capacity_bytes() / SLACK_DIVISOR;
+        let is_far_past = |bytes: u64| held.end - held.start > slack_bytes + 2 * bytes;
+        is_far_past(if held.start == last.start { last.end - last.start } else { 0 })
+            && is_far_past(shards.iter().map(|shard| shard.uncommitted_bytes() as u64).sum())
+    }
+
+    /// Writes the uncommitted records again at the end, and in one store drops all before them.
+    #[cold]
+    fn compact(&mut self, shards: &mut Shards) {
+        let start = self.queue.published().end;
+        let is_needed = |id, version| {
+            let shard = shards.get(id).filter(|_| !planted("compact a tail to nothing"));
+            shard.is_some_and(|shard| version > shard.versions.committed().0)
+        };
+        let kept = self.queue.read_published().and_then(|all| records::retain(&all, is_needed));
+        if kept.is_some_and(|kept| self.queue.push(&kept).is_ok()) {
+            reached("tail: is compacted");
+            self.queue.publish(start);
+            shards.for_each_untouched(|shard| {
+                let pins = shard.tail.iter_mut().flat_map(|part| &mut part.pins);
+                pins.for_each(|(_, at)| *at = start);
+            });
+        }
+        self.compacted = self.queue.published();
     }
 
     /// Returns whether there was anything to save.

@@ -94,8 +94,13 @@ impl Queue {
             (usize::from(segment) < self.segments).then(|| self.used.push_back(segment))?;
         }
         (self.published, self.end) = (span.clone(), span.end);
-        let (mut found, mut at) = (Vec::new(), span.start);
-        while at < span.end {
+        self.read_published()
+    }
+
+    /// The published frames, joined together, unless one is damaged.
+    pub fn read_published(&self) -> Option<Vec<u8>> {
+        let (mut found, mut at) = (Vec::new(), self.published.start);
+        while at < self.published.end {
             let mut header = Vec::new();
             let bytes_at = self.read(at, FRAME_HEADER_BYTES, &mut header)?;
             let (len, checksum) = header.split_first_chunk()?;
@@ -146,6 +151,11 @@ impl Queue {
         self.published.clone()
     }
 
+    pub fn capacity_bytes(&self) -> u64 {
+        self.segments as u64 * self.segment_bytes
+    }
+
+    /// If it fails, the queue is as it was.
     pub fn push(&mut self, bytes: &[u8]) -> Result<(), Full> {
         let len = u32::try_from(bytes.len()).map_err(|_| Full)?;
         let first = self.published.start / self.segment_bytes;

@@ -104,25 +104,64 @@ impl Gathered<'_> {
     }
 }
 
+enum Record<'a> {
+    Manifest(&'a [u8]),
+    Work { of: (ShardId, Version), effects: &'a [u8], receipts: &'a [u8] },
+    Seal { of: (ShardId, Version), end: Position, rest: &'a [u8] },
+}
+
+fn take_record<'a>(bytes: &mut &'a [u8]) -> Option<Record<'a>> {
+    let kind = bytes.try_get_u8().ok()?;
+    if kind == MANIFEST {
+        let len = bytes.try_get_u32_le().ok()? as usize;
+        return Some(Record::Manifest(bytes.split_off(..len)?));
+    }
+    let of = (ShardId(bytes.try_get_u16_le().ok()?), Version(bytes.try_get_u64_le().ok()?));
+    if kind == WORK {
+        let (effects, receipts) = (bytes.try_get_u32_le().ok()?, bytes.try_get_u32_le().ok()?);
+        let effects = bytes.split_off(..effects as usize)?;
+        return Some(Record::Work { of, effects, receipts: bytes.split_off(..receipts as usize)? });
+    }
+    let (offset, checksum) = (bytes.try_get_u64_le().ok()?, bytes.try_get_u64_le().ok()?);
+    let len = bytes.try_get_u32_le().ok()? as usize;
+    Some(Record::Seal { of, end: Position { offset, checksum }, rest: bytes.split_off(..len)? })
+}
+
+/// The records of the versions that are `needed`, and then the last manifest.
+pub(super) fn retain(
+    mut bytes: &[u8],
+    needed: impl Fn(ShardId, Version) -> bool,
+) -> Option<Vec<u8>> {
+    let (mut kept, mut manifest) = (Vec::new(), None);
+    while !bytes.is_empty() {
+        let (from, record) = (bytes, take_record(&mut bytes)?);
+        let encoded = &from[..from.len() - bytes.len()];
+        match record {
+            Record::Manifest(_) => manifest = Some(encoded),
+            Record::Work { of, .. } | Record::Seal { of, .. } if needed(of.0, of.1) => {
+                kept.extend_from_slice(encoded);
+            }
+            _ => {}
+        }
+    }
+    kept.extend_from_slice(manifest?);
+    Some(kept)
+}
+
 /// The last manifest, and for each of its shards the uncommitted versions in order.
 pub(super) fn read(mut bytes: &[u8]) -> Option<(Manifest, Vec<Vec<SavedVersion>>)> {
     let (mut manifest, mut versions) = (None, BTreeMap::<_, Gathered>::new());
-    while let Ok(kind) = bytes.try_get_u8() {
-        if kind == MANIFEST {
-            let len = bytes.try_get_u32_le().ok()? as usize;
-            manifest = Some(bytes.split_off(..len)?);
-            continue;
-        }
-        let key = (ShardId(bytes.try_get_u16_le().ok()?), Version(bytes.try_get_u64_le().ok()?));
-        let gathered = versions.entry(key).or_default();
-        if kind == WORK {
-            let (effects, receipts) = (bytes.try_get_u32_le().ok()?, bytes.try_get_u32_le().ok()?);
-            gathered.effects.push(bytes.split_off(..effects as usize)?);
-            gathered.receipts.push(bytes.split_off(..receipts as usize)?);
-        } else {
-            let (offset, checksum) = (bytes.try_get_u64_le().ok()?, bytes.try_get_u64_le().ok()?);
-            let len = bytes.try_get_u32_le().ok()? as usize;
-            gathered.seal = Some((Position { offset, checksum }, bytes.split_off(..len)?));
+    while !bytes.is_empty() {
+        match take_record(&mut bytes)? {
+            Record::Manifest(encoded) => manifest = Some(encoded),
+            Record::Work { of, effects, receipts } => {
+                let gathered = versions.entry(of).or_default();
+                gathered.effects.push(effects);
+                gathered.receipts.push(receipts);
+            }
+            Record::Seal { of, end, rest } => {
+                versions.entry(of).or_default().seal = Some((end, rest));
+            }
         }
     }
     let manifest: Manifest = postcard::from_bytes(manifest?).ok()?;

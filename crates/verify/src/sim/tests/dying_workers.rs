@@ -38,7 +38,12 @@ fn every_promise_holds_through_random_faults() {
     let campaign = Campaign { on_crash: OnCrash::Recover, ..Campaign::default() };
     let results = campaign.run(0..SEEDS_PER_CORE * cores() as u64);
     assert!(results.failures.is_empty(), "{results}");
-    for path in ["tail: a shard is adopted", "tail: a write is torn", "tail: overflows"] {
+    for path in [
+        "tail: a shard is adopted",
+        "tail: a write is torn",
+        "tail: overflows",
+        "tail: is compacted",
+    ] {
         assert!(results.reached.contains_key(path), "no run reaches `{path}`");
     }
 }
@@ -135,6 +140,7 @@ mod planted {
         a_tail_without_reads_is_caught: "save no reads",
         a_tail_without_receipts_is_caught: "save no receipts",
         a_tail_that_overflowed_and_is_trusted_is_caught: "trust a tail that overflowed",
+        a_compaction_that_drops_uncommitted_records_is_caught: "compact a tail to nothing",
         a_tail_adopted_without_dependencies_is_caught: "adopt no dependencies",
         a_tail_adopted_into_a_later_world_line_is_caught: "adopt into the view's world-line",
         a_tail_released_before_it_commits_is_caught: "release a tail once it is persisted",
