@@ -119,6 +119,9 @@ pub enum Message {
     /// The leader to their owner: clean stops are about to leave these shards unable to commit.
     /// Take no more requests for them, and release each once it is committed.
     ReleaseShards(Vec<(ShardId, Tenure)>),
+    /// The leader, over and over, to the keeper to which a shard is about to move: load your copy
+    /// ahead of time. This position is committed.
+    Preload(ShardId, Position),
 
     /// A coordinator to a worker of a witness, and back.
     Show(Show),

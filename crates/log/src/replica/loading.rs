@@ -33,6 +33,16 @@ impl Directory {
         let newest = known.files.keys().rfind(|name| name.kind == FileKind::Segment).copied();
         known.files.retain(|&name, file| Some(name) != newest && file.extent().is_some());
         self.survey(&listing, known, &mut |_, _, _| {})?;
+        self.replay_after(base, target, apply)
+    }
+
+    /// The same, if the index is true of the disk.
+    pub fn replay_after(
+        &mut self,
+        base: Position,
+        target: Position,
+        apply: Apply<'_>,
+    ) -> Result<Footprint> {
         let no_route = |stranded| self.no_route(target, stranded);
         let whole = self.index.route(target).map_err(no_route)?;
         let blocks = self.index.path(base, target).map_err(no_route)?;

@@ -55,6 +55,8 @@ struct Stream {
     has_committed: bool,
     /// The offset that `tip` must reach before the copy is swept. `None` once it has been.
     whole_at: Option<u64>,
+    /// A prune that was put off because the directory is shared.
+    owed_prune: Option<Position>,
 }
 
 struct Snapshot {
@@ -232,6 +234,7 @@ impl Replica {
             unwritable: None,
             has_committed,
             whole_at: Some(owners_tip),
+            owed_prune: None,
         });
         stream.sweep_if_whole(&mut self.directory);
         stream.check_writable(&mut self.directory);
@@ -327,7 +330,10 @@ impl Stream {
             }
             (Work::Prune { committed }, _) => {
                 self.flush(directory)?;
-                directory.prune(committed)?;
+                self.owed_prune = directory.is_shared.then_some(committed);
+                if !directory.is_shared {
+                    directory.prune(committed)?;
+                }
                 directory.measure_room();
                 self.has_committed = self.has_committed || directory.index.route(committed).is_ok();
             }

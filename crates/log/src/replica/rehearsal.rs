@@ -27,6 +27,37 @@ impl Replica {
         self.directory.load_after(rehearsed, target, apply).inspect_err(|_| self.let_go())
     }
 
+    /// Files what it has spooled, so that another replica of this process can rehearse from its
+    /// directory, and prunes nothing until that ends. Says whether its log reaches `position` yet.
+    pub fn share(&mut self, position: Position) -> bool {
+        self.directory.is_shared = true;
+        // If this fails, so does the rehearsal.
+        let _ = self.file_spooled();
+        self.directory.index.extent() >= position.offset
+    }
+
+    pub fn end_sharing(&mut self) {
+        self.directory.is_shared = false;
+        if let Some(committed) = self.stream.as_mut().and_then(|stream| stream.owed_prune.take())
+            && self.directory.prune(committed).is_err()
+        {
+            // The next stream prunes again, and its owner hears what is wrong.
+            self.close();
+        }
+    }
+
+    /// Like [`load_after`](Self::load_after), for the replica that has kept the copy meanwhile.
+    pub fn load_after_sharing(
+        &mut self,
+        rehearsed: Position,
+        target: Position,
+        apply: Apply<'_>,
+    ) -> Result<Footprint, LoadError> {
+        self.close();
+        self.directory.refresh_changed()?;
+        self.directory.replay_after(rehearsed, target, apply)
+    }
+
     /// Closes the files and forgets what they hold, so that another process may take them over.
     pub fn let_go(&mut self) {
         self.close();

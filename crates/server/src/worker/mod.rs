@@ -19,6 +19,7 @@ mod loads;
 mod log_checks;
 mod ownership;
 mod payload;
+mod preloads;
 mod rehearsals;
 mod requests;
 mod reserve;
@@ -51,6 +52,7 @@ use self::copies::{Compactor, Copies, Scrubber, Space};
 pub use self::disk::{DiskDone, DiskTask, Disks, Errand, Finished, ShardDisk};
 use self::loads::Loads;
 pub(crate) use self::log_checks::LogReader;
+use self::preloads::Preloads;
 use self::rehearsals::Rehearsals;
 pub use self::run::{WorkerError, WorkerOptions, run};
 use self::shard::{Shard, Shards};
@@ -183,6 +185,7 @@ pub struct Worker {
     /// The count of its disk's progress, and when that last grew.
     disk_progress: (u64, Option<Time>),
     rehearsals: Rehearsals,
+    preloads: Preloads,
     copies: Copies,
     compactor: Compactor,
     space: Space,
@@ -228,6 +231,7 @@ impl Worker {
             bytes_read: 0,
             disk_progress: (0, None),
             rehearsals: Rehearsals::default(),
+            preloads: Preloads::default(),
             copies: Copies::new(&config.on_disk),
             compactor: Compactor::default(),
             space: Space::default(),
@@ -286,6 +290,8 @@ impl Worker {
             disk::Done::Rehearsal { position, has_worked } => {
                 self.finish_rehearsal(shard, position, has_worked);
             }
+            disk::Done::Share { has_position } => self.finish_sharing(shard, has_position),
+            disk::Done::Preload(loaded) => self.finish_preload(shard, loaded),
             disk::Done::LetGo(revision) => self.finish_vacating(shard, revision),
             disk::Done::Close => self.finish_close(now.time),
         }
@@ -338,7 +344,7 @@ impl Worker {
 
     fn backlog(&self, now: Time) -> Backlog {
         let mut sealed = self.shards.iter().filter_map(|shard| shard.versions.oldest_unpersisted());
-        if self.loads.is_reading() || self.rehearsals.is_loading() {
+        if self.loads.is_reading() || self.rehearsals.is_loading() || self.preloads.is_loading() {
             Backlog::Loads
         } else if sealed.any(|at| now - at >= DISK_AT_EASE) {
             Backlog::Writes
@@ -567,6 +573,7 @@ impl Worker {
     fn do_chores(&mut self, now: Now) {
         self.connect_to_coordinators(now.time);
         self.start_loads(now.time);
+        self.drop_unasked_preloads(now.time);
         self.read_copies();
         self.tidy_spools(now.time);
         let has_more_to_expire = self.expire(now);

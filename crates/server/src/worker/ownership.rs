@@ -134,7 +134,8 @@ impl Worker {
             let seed = view.token_key.hash_seed(shard);
             let has_peers = placements[shard.index()].copies.len() > 1;
             let recent_bytes = if has_peers { RECENT_BYTES } else { 0 };
-            let work = Work::Load { tenure, position, seed, recent_bytes };
+            let preloaded = self.preloads.take(shard);
+            let work = Work::Load { tenure, position, seed, recent_bytes, preloaded };
             self.disk.push_back(DiskTask { cluster, shard, work });
             self.copies.note_files(shard, view.revision);
         }

@@ -297,6 +297,7 @@ impl Leader {
             self.review_resignation(now.time, links);
             if self.failure.is_none() {
                 self.review_placement(now.time);
+                self.ask_for_preloads(links);
                 self.review_balance(now.time);
             }
             self.review_space(now.time, links);

@@ -8,7 +8,7 @@ mod recovered;
 mod threads;
 
 use tidemark_dpr::{ClusterId, Position, ShardId, Tenure};
-use tidemark_log::{Ack, Footprint, Fs, Job, ReadMeter, Replica, Shelf, Spool};
+use tidemark_log::{Ack, Fs, Job, ReadMeter, Replica, Shelf, Spool};
 use tidemark_wire::{Link, Revision};
 
 pub use self::errands::{Disks, Errand, Finished};
@@ -34,9 +34,20 @@ pub(super) enum Work {
         seed: u64,
         /// How much of the end of the log to hand over as well.
         recent_bytes: u64,
+        /// What a `Preload` gave, and its position.
+        preloaded: Option<(Position, Box<Recovered>)>,
     },
     /// Loads a committed position from files that another worker owns, ready for a `Load`.
     Rehearse {
+        position: Position,
+        seed: u64,
+    },
+    /// Gets a copy's files ready for a `Preload` of this position.
+    Share(Position),
+    /// Undoes that. So does a `Load`.
+    EndSharing,
+    /// Like `Rehearse`, from a copy that this worker keeps. The copy's jobs go on beside it.
+    Preload {
         position: Position,
         seed: u64,
     },
@@ -72,6 +83,8 @@ pub(super) enum Done {
     Acks { origin: Option<Link>, acks: Vec<Ack> },
     Load { tenure: Tenure, result: Result<Box<Recovered>, String> },
     Rehearsal { position: Position, has_worked: bool },
+    Share { has_position: bool },
+    Preload(Option<(Position, Box<Recovered>)>),
     LetGo(Revision),
     Close,
 }
@@ -141,21 +154,36 @@ impl ShardDisk {
                     jobs.extend(std::iter::from_fn(|| tasks.next_if(is_alike)?.into_job()));
                     done.push(DiskDone(Done::Acks { origin, acks: replica.run(jobs) }));
                 }
-                Work::Load { tenure, position, seed, recent_bytes } => {
-                    let result = load(replica, rehearsed, position, seed, recent_bytes);
+                Work::Load { tenure, position, seed, recent_bytes, preloaded } => {
+                    let finished = match (rehearsed, preloaded) {
+                        (Some((base, it)), _) => {
+                            it.finish(|apply| replica.load_after(base, position, apply))
+                        }
+                        (None, Some((base, it))) => {
+                            it.finish(|apply| replica.load_after_sharing(base, position, apply))
+                        }
+                        (None, None) => None,
+                    };
+                    let result = load(replica, finished, position, seed, recent_bytes);
+                    replica.end_sharing();
                     done.push(DiskDone(Done::Load { tenure, result }));
                 }
                 Work::Rehearse { position, seed } => {
-                    let built = Recovered::build(seed, |apply| {
-                        replica.rehearse(position, apply).map(|()| Footprint::default())
-                    });
-                    match built {
-                        Ok(recovered) => self.rehearsed = Some((position, recovered)),
-                        Err(_) => replica.let_go(),
+                    match Recovered::rehearse(replica, position, seed) {
+                        Some(recovered) => self.rehearsed = Some((position, recovered)),
+                        None => replica.let_go(),
                     }
                     let has_worked = self.rehearsed.is_some();
                     done.push(DiskDone(Done::Rehearsal { position, has_worked }));
                 }
+                Work::Share(position) => {
+                    done.push(DiskDone(Done::Share { has_position: replica.share(position) }));
+                }
+                Work::Preload { position, seed } => {
+                    let loaded = Recovered::rehearse(replica, position, seed);
+                    done.push(DiskDone(Done::Preload(loaded.map(|it| (position, it)))));
+                }
+                Work::EndSharing => replica.end_sharing(),
                 Work::Read => replica.read_files(),
                 Work::Forget => {}
                 Work::LetGo(revision) => {

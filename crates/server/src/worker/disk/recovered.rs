@@ -2,7 +2,7 @@
 
 use tidemark_dpr::probe::reached;
 use tidemark_dpr::{Position, Receipts};
-use tidemark_log::{Footprint, Recent, Replica};
+use tidemark_log::{Footprint, LoadError, Recent, Replica};
 use tidemark_store::{Corrupt, Loader, Store};
 
 use crate::worker::payload::unpack;
@@ -30,16 +30,25 @@ impl Recovered {
         Ok(Box::new(Recovered { store, receipts, footprint, recent, is_only_in_memory: false }))
     }
 
-    /// Brings what was rehearsed from `base` to `target`, unless the log between has been pruned.
-    fn finish(
-        mut self: Box<Self>,
+    /// Loads a committed position from files that another replica may be writing to.
+    pub(super) fn rehearse(
         replica: &mut Replica,
-        base: Position,
-        target: Position,
+        position: Position,
+        seed: u64,
+    ) -> Option<Box<Self>> {
+        let read = |apply: Apply| replica.rehearse(position, apply).map(|()| Footprint::default());
+        Recovered::build(seed, read).ok()
+    }
+
+    /// Adds the payloads that `read` gives to what was rehearsed, unless it fails, as it does if the
+    /// log since then has been pruned.
+    pub(super) fn finish(
+        mut self: Box<Self>,
+        read: impl FnOnce(Apply) -> Result<Footprint, LoadError>,
     ) -> Option<Box<Self>> {
         let Recovered { store, receipts, footprint, .. } = &mut *self;
         let mut apply = |payload: &[u8]| apply(payload, receipts, |it| store.apply(it));
-        *footprint = replica.load_after(base, target, &mut apply).ok()?;
+        *footprint = read(&mut apply).ok()?;
         reached("worker: finishes a load that it has rehearsed");
         Some(self)
     }
@@ -55,15 +64,14 @@ fn apply(
     receipts.apply(entries).map_err(|error| error.to_string())
 }
 
-/// Loads `position`: from where a rehearsal left off if it can, and otherwise from the start.
+/// Loads `position` from the start, unless a rehearsal has been `finished`.
 pub(super) fn load(
     replica: &mut Replica,
-    rehearsed: Option<(Position, Box<Recovered>)>,
+    finished: Option<Box<Recovered>>,
     position: Position,
     seed: u64,
     recent_bytes: u64,
 ) -> Result<Box<Recovered>, String> {
-    let finished = rehearsed.and_then(|(base, it)| it.finish(replica, base, position));
     let mut recovered = finished.map_or_else(|| recover(replica, position, seed), Ok)?;
     recovered.recent = replica.recent(position, recent_bytes);
     Ok(recovered)

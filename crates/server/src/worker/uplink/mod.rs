@@ -295,6 +295,7 @@ impl Worker {
             Message::Grant(beat) => self.handle_grant(now.time, beat),
             Message::MayDelete(allowed) => self.handle_may_delete(allowed),
             Message::ReleaseShards(shards) => self.pause_for_release(&shards),
+            Message::Preload(shard, committed) => self.handle_preload(now.time, shard, committed),
             Message::StillNeeded => self.handle_still_needed(now.time),
             Message::MayExit => self.may_exit = self.stop_at.is_some(),
             Message::KeepRoomFor(bytes) => self.space.keep_room_for(bytes, now.time),
@@ -408,7 +409,8 @@ impl Worker {
             let full_copies = view.settings.full_copies();
             self.shards.iter_mut().for_each(|shard| shard.effort.review(now, shard.is_serving()));
             let kept = self.loads.in_memory().map(|(shard, position, _)| (shard, Some(position)));
-            pulse.rehearsed = Some(self.rehearsals.outcomes().into_iter().chain(kept).collect());
+            let rehearsed = self.rehearsals.outcomes().into_iter().chain(self.preloads.outcomes());
+            pulse.rehearsed = Some(rehearsed.chain(kept).collect());
             pulse.states.extend(self.shards.iter().map(|shard| shard.state(now, full_copies)));
             pulse.states.extend(self.loads.states());
             pulse.work_done = work_done;

@@ -368,6 +368,31 @@ fn a_drain_waits_for_a_long_refill_and_a_long_load() {
     }
 }
 
+#[test]
+fn a_shard_that_moves_serves_while_its_next_owner_loads_it() {
+    guards_against("move with no preload", |seed| {
+        let (nodes, copies) = [(2, 1), (4, 2), (2, 1)][seed as usize];
+        let world = &mut cluster_with(seed, nodes, copies, 1, |shape| {
+            one_large_shard(shape);
+            // Any load reads the last megabytes of the log again, so most data must be in a snapshot.
+            shape.retune = |_| Tuning { min_log_bytes: 20_000, ..slow_snapshots() };
+        });
+        play(world, GROW_MS);
+        settle(world)?;
+        let time = Duration::from_millis(300);
+        world.env.machines.iter_mut().for_each(|machine| machine.read_time_per_kib = time);
+        world.env.draining = Some(NodeId(0));
+        let is_serving = |world: &World| status(world).shards[0].placement.phase == Phase::Serving;
+        let served =
+            play_until(world, 600, |world| status(world).shards[0].placement.owner != NodeId(0));
+        let stopped = play_until(world, 600, is_serving);
+        if stopped > Duration::from_secs(1) || served < Duration::from_secs(5) {
+            return Err(format!("it served for {served:?}, and stopped for {stopped:?}"));
+        }
+        finish_quickly(world)
+    });
+}
+
 /// Random faults strike while loads take tens of seconds, and refills and snapshots many. Then the
 /// cluster must heal with its disks still that slow.
 #[test]

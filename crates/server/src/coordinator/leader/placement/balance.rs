@@ -22,7 +22,7 @@ const MIN_RELIEF: f64 = 0.05;
 /// Each rehearsal takes a core.
 const MAX_REHEARSALS: usize = 4;
 /// How long a rehearsal may make no progress.
-const REHEARSAL_PATIENCE: Duration = Duration::from_secs(60);
+pub(super) const REHEARSAL_PATIENCE: Duration = Duration::from_secs(60);
 /// A shift makes one shard wait for a commit or two. So however the traffic drifts, a node makes
 /// only one in this long, beyond a burst.
 const SHIFT_EVERY: Duration = Duration::from_secs(3);
@@ -61,6 +61,12 @@ impl Balance {
 
     pub fn note_rehearsed(&mut self, worker: WorkerId, shards: Vec<(ShardId, Option<Position>)>) {
         self.rehearsed.insert(worker, shards);
+    }
+
+    /// Once `worker` has ended a rehearsal of `shard`, the position that it loaded unless it failed.
+    pub fn outcome(&self, worker: WorkerId, shard: ShardId) -> Option<Option<Position>> {
+        let mut rehearsed = self.rehearsed.get(&worker)?.iter();
+        rehearsed.find(|(id, _)| *id == shard).map(|(_, position)| *position)
     }
 
     /// The workers that last said that they have `shard` in memory at `position`.
@@ -113,8 +119,7 @@ impl Leader {
         };
         let worker = WorkerId { node, index: heir.index };
         let since = *self.balance.rehearsing_since.entry(shard).or_insert(now);
-        let mut rehearsed = self.balance.rehearsed.get(&worker).into_iter().flatten();
-        let outcome = rehearsed.find(|(id, _)| *id == shard).map(|(_, position)| *position);
+        let outcome = self.balance.outcome(worker, shard);
         if outcome == Some(None)
             || is_backing_up
             || now - since.max(self.roster.worked_at(worker)) > REHEARSAL_PATIENCE

@@ -61,6 +61,9 @@ impl Attempt {
 pub(super) struct Plans {
     attempts: BTreeMap<ShardId, Attempt>,
     moves: BTreeMap<ShardId, NodeId>,
+    /// When the next owner of each of those was first asked to preload it, and the offset in its log
+    /// past which that is not waited for.
+    preloads: BTreeMap<ShardId, (Time, u64)>,
     leaving_since: BTreeMap<ShardId, Time>,
     /// The revision that began each retirement. An owner's word from before it is about another.
     retiring_since: BTreeMap<ShardId, Revision>,

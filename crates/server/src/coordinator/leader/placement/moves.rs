@@ -3,11 +3,12 @@
 
 use std::time::Duration;
 
-use tidemark_dpr::probe::reached;
+use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{NodeId, ShardId, Time};
-use tidemark_wire::Phase;
+use tidemark_wire::{Links, Message, Phase};
 
 use super::Leader;
+use super::balance::REHEARSAL_PATIENCE;
 use super::census::Census;
 
 /// How long a shard may refuse requests while it waits to be handed over.
@@ -60,7 +61,7 @@ impl Leader {
         }
     }
 
-    /// A move: make the next owner a copy, wait for it to catch up, and ask the owner to leave.
+    /// A move: make the next owner a copy, wait for it to catch up and to preload, and ask the owner to leave.
     pub(super) fn review_move(&mut self, now: Time, shard: ShardId, census: &mut Census) {
         let placement = self.placement(shard);
         if let Phase::Leaving { to } = placement.phase {
@@ -78,8 +79,33 @@ impl Leader {
             self.plans.moves.remove(&shard);
         } else if !placement.copies.contains(&to) {
             self.update(shard, |placement| placement.copies.push(to));
-        } else if self.vouched_state(shard, to).is_some_and(|state| state.holders.contains(&to)) {
-            self.update(shard, |placement| placement.phase = Phase::Leaving { to });
+        } else if let Some(state) =
+            self.vouched_state(shard, to).filter(|it| it.holders.contains(&to))
+        {
+            let worker = self.view.layout.worker_on(to, shard);
+            // If writes outrun the preload, waiting for it only leaves more to replay afterwards.
+            let offset = self.finder.positions()[shard.index()].offset;
+            let begun = (now, offset + state.memory_bytes / 2);
+            let (since, outrun_at) = *self.plans.preloads.entry(shard).or_insert(begun);
+            if self.balance.outcome(worker, shard).is_some()
+                || offset > outrun_at
+                || now - since.max(self.roster.worked_at(worker)) > REHEARSAL_PATIENCE
+                || planted("move with no preload")
+            {
+                self.update(shard, |placement| placement.phase = Phase::Leaving { to });
+            }
+        }
+    }
+
+    /// A worker keeps what it has preloaded for as long as it is asked to.
+    pub fn ask_for_preloads(&mut self, links: &mut Links) {
+        let (layout, plans) = (&self.view.layout, &mut self.plans);
+        plans.preloads.retain(|shard, _| plans.moves.contains_key(shard));
+        for &shard in plans.preloads.keys() {
+            let worker = layout.worker_on(plans.moves[&shard], shard);
+            if let Some(link) = self.roster.admitted(layout, worker).and_then(|it| it.link) {
+                links.send(link, &Message::Preload(shard, self.finder.positions()[shard.index()]));
+            }
         }
     }
 

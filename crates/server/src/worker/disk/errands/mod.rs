@@ -16,7 +16,7 @@ use tidemark_log::{DiskProgress, ReadMeter, Shelf, Spool, SpoolId, SpoolLimits, 
 use super::{DiskDone, DiskTask, ShardDisk, Work, run_spooled};
 use crate::worker::WorkerConfig;
 
-/// Errands out at once in each [`Lane`]. With the spool's and a tidying, this bounds the threads.
+/// Errands out at once in each [`Lane`]. With the spool's, a tidying and a few preloads, this bounds the threads.
 const MAX_ERRANDS: usize = 32;
 
 pub struct Disks {
@@ -32,6 +32,8 @@ pub struct Disks {
     /// The shards that are at home and have something to do, by the lane that they wait in.
     waiting: [VecDeque<ShardId>; 3],
     out: [usize; 3],
+    /// Each has a replica of its own, which only reads, so that no job waits for it.
+    preloads: VecDeque<(Box<ShardDisk>, DiskTask)>,
     tidy: Option<Tidy>,
     is_tidying: bool,
     is_spool_damaged: bool,
@@ -98,6 +100,7 @@ enum Task {
         tidy: Tidy,
         node_workers: u16,
     },
+    Preload(Box<ShardDisk>, DiskTask),
 }
 
 pub struct Finished(Outcome);
@@ -106,6 +109,7 @@ enum Outcome {
     Shard { lane: Lane, home: Homecoming },
     Spool { spool: Spool, homes: Vec<Homecoming> },
     Tidy { is_whole: bool },
+    Preload(ShardId, Vec<DiskDone>),
 }
 
 type Homecoming = (ShardId, Box<ShardDisk>, Vec<DiskDone>);
@@ -129,6 +133,7 @@ impl Errand {
                     homes.map(|((shard, disk, _), done)| (shard, disk, vec![done])).collect();
                 Outcome::Spool { spool, homes }
             }
+            Task::Preload(mut disk, task) => Outcome::Preload(task.shard, disk.run(vec![task])),
             Task::Tidy { tidying, tidy, node_workers } => {
                 if tidy.is_periodic {
                     tidying.drop_cache();
@@ -158,6 +163,7 @@ impl Disks {
             slots: BTreeMap::new(),
             waiting: Default::default(),
             out: [0; 3],
+            preloads: VecDeque::new(),
             tidy: None,
             is_tidying: false,
             is_spool_damaged: false,
@@ -192,10 +198,15 @@ impl Disks {
             }
             return self.tidy = Some(Tidy { is_periodic: true, collect });
         }
+        let new_disk = || {
+            let disk = ShardDisk::new(self.volume.shard(shard));
+            Box::new(disk.sharing(shelf.clone(), self.meter.clone()))
+        };
+        if let Work::Preload { .. } = task.work {
+            return self.preloads.push_back((new_disk(), task));
+        }
         let slot = self.slots.entry(shard).or_insert_with(|| Slot {
-            disk: Some(Box::new(
-                ShardDisk::new(self.volume.shard(shard)).sharing(shelf.clone(), self.meter.clone()),
-            )),
+            disk: Some(new_disk()),
             tasks: Vec::new(),
             pin: None,
             must_file: false,
@@ -210,6 +221,7 @@ impl Disks {
         let task = self.poll_tidy().or_else(|| self.poll_spool());
         task.or_else(|| self.poll_lane(Lane::Write))
             .or_else(|| self.poll_lane(Lane::Read))
+            .or_else(|| self.preloads.pop_front().map(|(disk, task)| Task::Preload(disk, task)))
             .map(Errand)
     }
 
@@ -231,6 +243,7 @@ impl Disks {
                     self.file_oldest(1 + (2 * grown_bytes / self.limits().share_bytes) as usize);
                 }
             }
+            Outcome::Preload(shard, done) => results.extend(done.into_iter().map(|it| (shard, it))),
             Outcome::Tidy { is_whole } => {
                 self.is_tidying = false;
                 if !is_whole {
