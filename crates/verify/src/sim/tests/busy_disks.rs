@@ -115,8 +115,8 @@ fn a_disk_that_stalls_in_a_long_write_is_given_up_on_as_soon_as_any_other() {
 #[test]
 #[should_panic(expected = "open bug E3:")]
 fn with_one_copy_a_stalled_disk_holds_back_no_other_disks_commits() {
-    let commits_through_a_stall = |copies| {
-        let world = &mut evicting(0, 3, copies);
+    let commits_through_a_stall = |seed, copies| {
+        let world = &mut evicting(seed, 3, copies);
         allow_waits(world);
         world.env.machines[2].disk_stalled_until = world.env.now + Duration::from_secs(3);
         play(world, 1000);
@@ -127,6 +127,8 @@ fn with_one_copy_a_stalled_disk_holds_back_no_other_disks_commits() {
         end_with_no_rollback(world, 1000).unwrap();
         has_committed
     };
-    assert!(commits_through_a_stall(2));
-    assert!(commits_through_a_stall(1), "open bug E3: a shard on a sound disk committed nothing");
+    assert!(commits_through_a_stall(0, 2));
+    // On any one seed, no session need go from the stalled shard to that one.
+    let commits = (0..5).all(|seed| commits_through_a_stall(seed, 1));
+    assert!(commits, "open bug E3: a shard on a sound disk committed nothing");
 }
