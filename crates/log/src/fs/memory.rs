@@ -29,6 +29,14 @@ pub struct DiskImage {
     removed: BTreeMap<Path, File>,
 }
 
+impl DiskImage {
+    /// Copies the files of `dir` from another disk, over those of the same name.
+    pub fn copy_dir(&mut self, from: &DiskImage, dir: &str) {
+        let files = from.files.iter().filter(|((its_dir, _), _)| its_dir == dir);
+        self.files.extend(files.map(|(path, file)| (path.clone(), file.clone())));
+    }
+}
+
 /// A directory and a name.
 type Path = (String, String);
 

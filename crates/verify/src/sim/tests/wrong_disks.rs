@@ -1,11 +1,14 @@
 //! Disks that an operator has mixed up. The simulator's disks have no labels, like those of 13c9553,
 //! so only the rule that nothing is deleted without fresh proof protects them.
 
-use tidemark_dpr::{NodeId, probe};
+use std::collections::BTreeSet;
+
+use tidemark_dpr::{NodeId, ShardId, Time, probe};
+use tidemark_wire::{Phase, ShardStatus, Stage};
 
 use super::long_jobs::guards_against;
 use super::{allow_rollbacks, cluster_with, play, status};
-use crate::sim::run::{finish, note_fault, settle};
+use crate::sim::run::{await_health, finish, note_fault, settle};
 use crate::sim::world::World;
 
 /// With the power off, each node is given the disk of the one `step` places on.
@@ -19,27 +22,64 @@ fn pass_disks_on(world: &mut World, step: usize) {
     }
 }
 
+/// Plays on, and notes the shards that are seen in service.
+fn watch(world: &mut World, millis: u64, since: Time, served: &mut BTreeSet<ShardId>) {
+    for _ in 0..millis / 10 {
+        play(world, 10);
+        let statuses = world.env.status.iter().filter(|(asked, _)| *asked > since);
+        let states = statuses.flat_map(|(_, status)| &status.shards).flat_map(|it| &it.state);
+        served.extend(states.filter(|it| it.stage == Stage::Serving).map(|it| it.shard));
+    }
+}
+
+/// A shard that was served from the wrong disks may have committed there, if only a key's expiry. Its
+/// newest files have then left with those disks, and an operator must copy them back.
+fn fetch_files(world: &mut World, step: usize, served: &BTreeSet<ShardId>) {
+    let nodes = world.env.nodes;
+    let stranded = status(world).shards.iter().filter(|shard| {
+        served.contains(&shard.shard) && matches!(shard.placement.phase, Phase::Loading(_))
+    });
+    let stranded: Vec<_> = stranded.map(|it| (it.shard, it.placement.copies.clone())).collect();
+    note_fault(world, "files are copied back");
+    (0..nodes).for_each(|host| world.power_off(host));
+    let images: Vec<_> = (0..nodes).map(|host| world.env.machines[host].disk.image()).collect();
+    for (shard, copies) in stranded {
+        for host in copies.iter().map(|node| usize::from(node.0)) {
+            let (disk, from) = (&world.env.machines[host].disk, &images[(host + step) % nodes]);
+            let mut image = disk.image();
+            image.copy_dir(from, &format!("shard-{shard}"));
+            image.copy_dir(from, "spool");
+            disk.restore(image);
+        }
+    }
+    (0..nodes).for_each(|host| world.boot(host));
+}
+
 /// The nodes start one by one with the wrong disks, and later all together with the right ones.
 fn mix_up(seed: u64, nodes: usize, copies: usize) -> Result<(), String> {
-    let world = &mut cluster_with(seed, nodes, copies, 1, |shape| {
-        shape.settings.shards = nodes;
-        // A key that expired would be committed on the wrong disks, which are then taken away.
-        shape.extras.has_expiry = false;
-    });
+    let world = &mut cluster_with(seed, nodes, copies, 1, |shape| shape.settings.shards = nodes);
     settle(world)?;
     allow_rollbacks(world);
     let step = world.env.dice.within(1..nodes);
     pass_disks_on(world, step);
+    let (since, mut served) = (world.env.now, BTreeSet::new());
     for host in 0..nodes {
         world.boot(host);
         let gap = world.env.dice.pick(&[0, 100, 2000]);
-        play(world, gap);
+        watch(world, gap, since, &mut served);
     }
-    play(world, 3000);
+    watch(world, 3000, since, &mut served);
     // Where the wrong disks would do, the cluster has made them right, and they must stay.
     if !super::status(world).healthy {
         pass_disks_on(world, nodes - step);
         (0..nodes).for_each(|host| world.boot(host));
+        if let Err(why) = await_health(world) {
+            let is_stranded = |it: &ShardStatus| served.contains(&it.shard) || it.problem.is_none();
+            if !status(world).shards.iter().all(is_stranded) {
+                return Err(why);
+            }
+            fetch_files(world, step, &served);
+        }
     }
     finish(world).map(drop)
 }
