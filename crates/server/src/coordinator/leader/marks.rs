@@ -235,6 +235,7 @@ impl Leader {
 
         // A leader that is cut off must not leave its successor with only the witnesses on its side.
         let may_change = !wanted.is_empty()
+            && self.may_count_on(now, &wanted)
             && [current, &wanted].iter().all(|nodes| marks.witnesses.are_prompt(now, nodes));
         let wanted = if may_change { wanted } else { current.clone() };
 

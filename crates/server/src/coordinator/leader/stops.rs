@@ -2,12 +2,14 @@
 //!
 //! To commit, a shard needs its owner, enough of its copies, the witnesses and a leader. A worker
 //! that is told to stop says so, and goes on keeping its copies and its marks. The leader then keeps
-//! three rules:
+//! four rules:
 //!
 //! 1. A shard that could not commit with only the processes that stay is released. It commits all
 //!    that it ran while the others are still there, and leaves service with no rollback.
 //! 2. A shard enters service only if it can commit with the processes that stay.
 //! 3. A stopping worker may exit once no shard in service needs it.
+//! 4. That is never taken back. So while a shard is in service, the witnesses are changed only to a
+//!    group of which enough stay.
 //!
 //! So a cluster that has stopped has no shard in service, and its next start needs no new world-line.
 //! The rules look only at how things stand, so a new leader carries on where the last one left off.
@@ -152,8 +154,20 @@ impl Leader {
 
     /// False if some witness has been stopped, and too few stay for a change to be announced.
     fn do_witnesses_stay(&self, now: Time) -> bool {
-        let is_any_stopped = |it: &&Nodes| it.iter().any(|&node| self.roster.is_any_stopping(node));
-        self.marks.groups().filter(is_any_stopped).all(|group| self.do_enough_stay(now, group))
+        self.marks.groups().all(|group| self.outlasts_stops(now, group))
+    }
+
+    fn outlasts_stops(&self, now: Time, witnesses: &Nodes) -> bool {
+        !witnesses.iter().any(|&node| self.roster.is_any_stopping(node))
+            || self.do_enough_stay(now, witnesses)
+    }
+
+    /// Whether the witnesses may be changed to these. One that is stopping may have been let go already.
+    pub(super) fn may_count_on(&self, now: Time, witnesses: &Nodes) -> bool {
+        let layouts = [&self.view.layout, &self.announced.layout];
+        self.outlasts_stops(now, witnesses)
+            || !layouts.iter().flat_map(|layout| &layout.shards).any(is_in_service)
+            || planted("count on witnesses that are stopping")
     }
 
     fn do_enough_stay(&self, now: Time, witnesses: &Nodes) -> bool {

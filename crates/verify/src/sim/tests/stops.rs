@@ -135,6 +135,24 @@ fn the_keepers_of_copies_stay_until_the_owner_has_committed() {
     long_jobs::guards_against("stop without the leader's word", stop_with_blocks_on_their_way);
 }
 
+/// Nodes 2 to 4 own nothing. They are let go, and have yet to exit when the owners are told to stop.
+fn stop_the_owners_last(seed: u64) -> Result<(), String> {
+    let world = &mut cluster_with(seed, 5, 1, 1, |shape| {
+        (shape.max_disk_us, shape.max_latency_us, shape.max_store_us) = (400, 1000, 400);
+        shape.retune = |_| Tuning::default();
+        shape.is_crowd = false;
+    });
+    world.env.machines[1].disk_delay = Duration::from_millis(800);
+    play(world, 100);
+    stop_nodes(world, &[(2, 0), (3, 25), (4, 50), (0, 75), (1, 75)]);
+    start_again(world, 0..5)
+}
+
+#[test]
+fn nodes_that_have_been_let_go_are_not_made_witnesses_again_while_a_shard_is_in_service() {
+    long_jobs::guards_against("count on witnesses that are stopping", stop_the_owners_last);
+}
+
 #[test]
 fn workers_that_die_as_the_cluster_stops_lose_nothing_however_long_their_copies_read() {
     for seed in 0..3 {
