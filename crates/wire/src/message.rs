@@ -151,12 +151,24 @@ pub enum Message {
     StillNeeded,
     /// No shard in service needs it to commit, and none that does will be put in service.
     MayExit,
+
+    /// A coordinator to a worker that is of another cluster, which is no fault of the worker's if
+    /// this coordinator has only taken an old address.
+    Foreign(String),
+    /// A coordinator to the others that it knows, each second: it listens at this address.
+    Colleague(ClusterId, SocketAddr),
+    /// A coordinator to a worker, a lifeline or a relay, whose config may lack some of these.
+    Coordinators(ClusterId, Vec<SocketAddr>),
+
+    /// A client to the worker that feeds it: its links to this process keep breaking, with nothing
+    /// answered. Only a peer is believed.
+    Unreachable(Incarnation),
 }
 
 impl Message {
     /// Whether `encoded` begins with a kind of message that a client may send. Each has a fixed size.
     pub(crate) fn is_for_clients_to_send(encoded: &[u8]) -> bool {
-        static KINDS: LazyLock<[u8; 6]> = LazyLock::new(|| {
+        static KINDS: LazyLock<[u8; 7]> = LazyLock::new(|| {
             let examples = [
                 Message::Hello { client: ClientId(0), cluster: None },
                 Message::Subscribe,
@@ -164,6 +176,7 @@ impl Message {
                 Message::Received { shard: ShardId(0), slot: 0, serial: 0 },
                 Message::Readings(Box::default()),
                 Message::Awaited(WorldLine(0), Version(0)),
+                Message::Unreachable(Incarnation(0)),
             ];
             // There are fewer than 128 kinds, so the first byte tells them apart.
             examples.map(|it| postcard::to_stdvec(&it).expect("a vector takes any write")[0])
@@ -316,6 +329,10 @@ pub struct Pulse {
     pub load_per_s: u64,
     /// A copy that commits do not wait for is falling behind the others.
     pub is_copy_behind: bool,
+    /// For some time it has had no lease, and its round trips to the leader have been too long for one.
+    pub is_link_slow: bool,
+    /// The processes that the gateways which it feeds have failed to reach since it last said.
+    pub unreachable: Vec<Incarnation>,
 }
 
 /// The part of a [`Pulse`] that commits wait for. It may come late, twice or out of order.

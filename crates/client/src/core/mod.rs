@@ -541,6 +541,9 @@ impl<T> Core<T> {
             return self.subscription.abandon(now, &mut self.links);
         }
         let Some(peer) = self.peers.at(link) else { return };
+        if let Some(process) = self.peers.note_failure(now, peer) {
+            self.subscription.send(&Message::Unreachable(process), &mut self.links);
+        }
         let until = now + self.peers.disconnect(peer, &mut self.links);
         for shard in ShardId::all(self.lanes.len()) {
             if self.lanes[shard.index()].route.is_some_and(|route| route.peer == peer) {

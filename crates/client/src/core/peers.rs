@@ -22,6 +22,8 @@ const MAX_RELEASES: usize = 1024;
 /// A request that is given up stays in its link's buffer, though its slot goes to the next. So a
 /// link is left once this much has been given up on it with no answer in between.
 const MAX_FORSAKEN_BYTES: usize = 4 << 20;
+/// A worker is unreachable once its links have broken for this long with no answer, and no longer gap.
+const UNREACHABLE_AFTER: Duration = Duration::from_secs(3);
 /// About what a request takes beyond its commands.
 const REQUEST_HEAD_BYTES: usize = 64;
 
@@ -39,6 +41,9 @@ struct Peer {
     /// Of the kind that new requests do not take.
     resting: Option<Link>,
     failures: u32,
+    incarnation: Incarnation,
+    /// When the first and the last of a run of those failures came.
+    failed: (Time, Time),
     forsaken_bytes: usize,
     releases: Vec<Release>,
     releases_ride_at: Time,
@@ -94,6 +99,8 @@ impl Peers {
                 link: None,
                 resting: None,
                 failures: 0,
+                incarnation,
+                failed: Default::default(),
                 forsaken_bytes: 0,
                 releases: Vec::new(),
                 releases_ride_at: Time(0),
@@ -173,6 +180,15 @@ impl Peers {
         let peer = self.peer(id);
         peer.forsaken_bytes += REQUEST_HEAD_BYTES + command_bytes;
         peer.forsaken_bytes > MAX_FORSAKEN_BYTES
+    }
+
+    /// Call it before each [`disconnect`](Self::disconnect). Returns the process if it is unreachable.
+    pub fn note_failure(&mut self, now: Time, id: PeerId) -> Option<Incarnation> {
+        let peer = self.peer(id);
+        let (first, last) = peer.failed;
+        let is_run = peer.failures > 0 && now - last < UNREACHABLE_AFTER;
+        peer.failed = (if is_run { first } else { now }, now);
+        (now - peer.failed.0 >= UNREACHABLE_AFTER).then_some(peer.incarnation)
     }
 
     /// Gives up the peer's links. Returns how long to wait before making another.

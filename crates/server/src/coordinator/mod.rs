@@ -28,7 +28,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use tidemark_dpr::probe::{planted, reached};
-use tidemark_dpr::{NodeId, Now, Time};
+use tidemark_dpr::{ClusterId, NodeId, Now, Time};
 use tidemark_wire::{
     Bundle, Event, Frame, Frames, Join, Link, Links, Message, Settings, Strands, Trust, Verdict,
 };
@@ -44,8 +44,8 @@ use self::standby::{Setbacks, Standby};
 pub use self::store::{Contents, CoordinatorStore, StoreReply, StoreRequest, Swap, embedded, etcd};
 use self::write_failure::WriteFailure;
 
-/// A leader that hears from few nodes gives way to a standby, but no more often than this. If the
-/// next one hears no better, the nodes really are down.
+/// A leader that hears from few nodes gives way to a standby, but no more often than this, unless
+/// it has led enough of them in between. If the next one hears no better, the nodes really are down.
 const ABDICATE_AT_MOST_EVERY: Duration = Duration::from_secs(30);
 /// How long a leader that has resigned stays, for its last messages to leave.
 const RESIGNED_LINGER: Duration = Duration::from_millis(50);
@@ -155,6 +155,23 @@ impl Coordinator {
         self.exit_at.is_some_and(|at| now.time >= at)
     }
 
+    /// Known once it has read its store.
+    fn cluster(&self) -> Option<ClusterId> {
+        match &self.role {
+            Role::Leader(leader) => Some(leader.cluster()),
+            Role::Standby(standby) => standby.cluster(),
+        }
+    }
+
+    /// A copy of a cluster has the original's id, and may still name its nodes, so it keeps quiet.
+    fn introduce(&mut self, now: Time) {
+        let CoordinatorConfig { site, is_store_shared, .. } = &self.config;
+        let may = *is_store_shared && !site.is_copy && self.refusal.is_none() && !self.is_stopping;
+        if let Some((cluster, address)) = self.cluster().zip(site.address).filter(|_| may) {
+            self.colleagues.introduce(now, cluster, address, &mut self.links);
+        }
+    }
+
     fn review_stop(&mut self, now: Time) {
         let Role::Leader(leader) = &mut self.role else { return self.exit_at = Some(now) };
         if let Some(revision) = leader.has_resigned(now) {
@@ -247,6 +264,7 @@ impl Coordinator {
         if self.is_stopping && self.exit_at.is_none() {
             self.review_stop(now.time);
         }
+        self.introduce(now.time);
         let may_ask = !self.is_store_busy && self.refusal.is_none();
         if may_ask && self.exit_at.is_none() {
             self.lead_if_accepted(now);
@@ -262,7 +280,7 @@ impl Coordinator {
             {
                 reached("coordinator: abdicates");
                 self.may_abdicate_at = now.time + ABDICATE_AT_MOST_EVERY;
-                self.step_down(now.time, "it hears from under half the nodes");
+                self.step_down(now.time, "it hears from too few nodes");
                 if let Role::Standby(standby) = &mut self.role {
                     standby.stand_aside();
                 }
@@ -270,6 +288,9 @@ impl Coordinator {
             }
             Role::Leader(leader) => {
                 leader.tick(now, &self.signs, &mut self.links);
+                if leader.hears_enough() {
+                    self.may_abdicate_at = now.time;
+                }
                 let swap = may_ask.then(|| leader.poll_swap(now.time)).flatten();
                 if swap.is_some() && planted("announce before it is durable") {
                     leader.handle_swapped(now.time, &mut self.links);
@@ -305,9 +326,18 @@ impl Coordinator {
     }
 
     fn handle_message(&mut self, now: Time, link: Link, message: Message) {
+        let cluster = self.cluster();
         match (message, &mut self.role) {
             (Message::Alive(_), _) if planted("ignore the lifeline") => {}
-            (Message::Alive(worker), _) => drop(self.signs.insert(worker, now)),
+            (Message::Alive(worker), _) => {
+                self.signs.insert(worker, now);
+                self.colleagues.add_listener(link, cluster, &mut self.links);
+            }
+            (Message::Colleague(of, address), _) => {
+                if Some(of) == cluster && self.config.is_store_shared {
+                    self.colleagues.handle_introduction(now, of, address, &mut self.links);
+                }
+            }
             (echo @ Message::Echo(_), _) => self.links.send(link, &echo),
             (Message::Join(join), _) => {
                 let worker = join.worker;
@@ -315,6 +345,7 @@ impl Coordinator {
                 self.welcome(now, link, join);
                 if self.visitors.get(&link).is_some_and(Option::is_some) {
                     self.signs.insert(worker, now);
+                    self.colleagues.add_listener(link, cluster, &mut self.links);
                 }
             }
             (Message::Pulse(pulse), Role::Leader(leader)) => {
@@ -400,7 +431,7 @@ impl Coordinator {
         };
         if let Some(reason) = leader.refusal(now, &join) {
             self.visitors.insert(link, None);
-            self.links.send(link, &Message::Refused(reason));
+            self.links.send(link, &wrong_disk::answer(leader.cluster(), &join, reason));
         } else if leader.is_behind(&join) {
             self.step_down(now, "a worker has heard from a newer coordinator");
             // Kept as evidence, in case it is the store that has gone back.
@@ -423,11 +454,15 @@ impl Coordinator {
         };
         self.role = Role::Standby(Box::new(Standby::new(now, led)));
         // Workers join again, and so start afresh with whoever leads next.
-        std::mem::take(&mut self.visitors).into_keys().for_each(|link| self.links.close(link));
+        for link in std::mem::take(&mut self.visitors).into_keys() {
+            self.links.close(link);
+            self.colleagues.remove_listener(link);
+        }
     }
 
     fn close(&mut self, link: Link) {
         self.links.close(link);
+        self.colleagues.remove_listener(link);
         if let (Some(Some(join)), Role::Leader(leader)) =
             (self.visitors.remove(&link), &mut self.role)
         {

@@ -17,6 +17,8 @@ pub struct Site {
     pub nodes: BTreeMap<NodeId, SocketAddr>,
     /// The nodes that run a coordinator.
     pub coordinators: Vec<NodeId>,
+    /// Where others reach this coordinator.
+    pub address: Option<SocketAddr>,
     /// Whether this node's disk is a copy of one that ran at another address.
     pub is_copy: bool,
 }

@@ -1,12 +1,15 @@
 //! Whether a joining worker's disk is wrong for it, as far as the record shows. A standby asks before
 //! it shows a mark, and a leader before it admits anyone, so nothing is written to such a disk.
 
-use tidemark_dpr::{NodeId, Position, ShardId};
-use tidemark_wire::{Join, Layout, Member, View, WorkerId};
+use tidemark_dpr::{ClusterId, NodeId, Position, ShardId};
+use tidemark_wire::{Join, Layout, Member, Message, View, WorkerId};
 
 /// What to tell its operator. `positions` are the shards' committed ones.
 pub(super) fn refusal(view: &View, positions: &[Position], join: &Join) -> Option<String> {
     let node = join.worker.node;
+    if join.seen.is_some_and(|(cluster, _)| cluster != view.cluster) {
+        return Some("it belongs to another cluster".to_owned());
+    }
     if let Some(theirs) = join.disk.cluster.filter(|&cluster| cluster != view.cluster) {
         return Some(format!(
             "its disk belongs to another cluster, {theirs}. Nothing on it has been changed; \
@@ -25,6 +28,12 @@ pub(super) fn refusal(view: &View, positions: &[Position], join: &Join) -> Optio
          and this one replaces it, delete the file `label` from this disk",
         member.address
     ))
+}
+
+/// The message that turns it away from `cluster`.
+pub(super) fn answer(cluster: ClusterId, join: &Join, reason: String) -> Message {
+    let mut theirs = join.disk.cluster.into_iter().chain(join.seen.map(|(cluster, _)| cluster));
+    if theirs.any(|it| it != cluster) { Message::Foreign(reason) } else { Message::Refused(reason) }
 }
 
 /// The workers on record for the same node, at another address.

@@ -171,6 +171,7 @@ fn coordinate(cluster: &Cluster, node: NodeId) -> Result<(), Failure> {
             coordinators: (cluster.machines.iter())
                 .filter_map(|(&id, it)| it.runs_coordinator.then_some(id))
                 .collect(),
+            address: Some(machine.address(Role::Coordinator)),
             is_copy: machine.is_copy,
         },
         settings: config.settings(),

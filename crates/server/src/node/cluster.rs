@@ -19,7 +19,7 @@ use crate::relay;
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Cluster {
     pub config: Config,
-    /// Lacks any node whose name did not resolve, unless that runs a coordinator.
+    /// Lacks any node whose name did not resolve. At least one runs a coordinator.
     pub machines: BTreeMap<NodeId, Machine>,
     /// Every node is on this machine, under one supervisor.
     pub is_local: bool,
@@ -118,16 +118,23 @@ impl Cluster {
 
     pub fn new(config: Config) -> Result<Cluster, NodeError> {
         config.validate()?;
-        let mut machines = BTreeMap::new();
+        let (mut machines, mut unresolved_coordinator) = (BTreeMap::new(), None);
         for node in &config.nodes {
             match Machine::resolve(&config, node) {
                 Ok(machine) => drop(machines.insert(node.id, machine)),
                 // A dead machine's name may be gone, and must not keep the others from starting.
-                Err(error @ NodeError::Resolve { .. }) if !config.runs_coordinator(node) => {
+                // If it comes back, its coordinator introduces itself.
+                Err(error @ NodeError::Resolve { .. }) => {
                     tracing::warn!("node {}: {error}", node.id);
+                    if config.runs_coordinator(node) {
+                        unresolved_coordinator = Some(error);
+                    }
                 }
                 Err(error) => return Err(error),
             }
+        }
+        if !machines.values().any(|machine| machine.runs_coordinator) {
+            unresolved_coordinator.map_or(Ok(()), Err)?;
         }
         let peer_secret = config.peer_secret_file.as_deref().map(read_secret).transpose()?;
         let password = config.password_file.as_deref().map(read_secret).transpose()?;
@@ -253,4 +260,29 @@ fn read_secret(path: &Path) -> Result<String, NodeError> {
     let secret = text.trim_end_matches(['\r', '\n']);
     require(!secret.is_empty(), format!("{} is empty; put a secret in it", path.display()))?;
     Ok(secret.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A name with an empty label fails to resolve without a query.
+    fn with_names_gone(gone: &[u16]) -> Result<Cluster, NodeError> {
+        let mut text = "dir = 'data'\nshards = 3\netcd = ['http://127.0.0.1:2379']\n".to_owned();
+        for id in 0..4 {
+            let address = if gone.contains(&id) {
+                format!("gone..{id}")
+            } else {
+                format!("127.0.0.{}", id + 1)
+            };
+            text += &format!("[[node]]\nid = {id}\naddress = '{address}'\n");
+        }
+        Cluster::new(toml::from_str(&text).unwrap())
+    }
+
+    #[test]
+    fn a_config_can_be_used_while_the_name_of_any_coordinator_resolves() {
+        assert_eq!(with_names_gone(&[2]).unwrap().coordinators().len(), 2);
+        assert!(matches!(with_names_gone(&[0, 1, 2]), Err(NodeError::Resolve { .. })));
+    }
 }

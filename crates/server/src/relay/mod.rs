@@ -42,6 +42,7 @@ pub struct Relay {
     visitors: BTreeMap<Link, Visitor>,
     /// One to each coordinator.
     lines: Vec<Line>,
+    lease: Duration,
     next_strand: Strand,
 }
 
@@ -51,6 +52,7 @@ impl Relay {
             links: Links::default(),
             visitors: BTreeMap::new(),
             lines: coordinators.iter().map(|&address| Line::new(address, lease)).collect(),
+            lease,
             next_strand: Strand(0),
         }
     }
@@ -124,6 +126,13 @@ impl Relay {
                 Some(Message::Bundle(bundle)) => {
                     let closed = self.lines[line].deliver(&bundle, &mut self.links);
                     closed.into_iter().for_each(|link| self.close(link));
+                }
+                Some(Message::Coordinators(_, addresses)) => {
+                    for address in addresses {
+                        if self.lines.iter().all(|known| known.address != address) {
+                            self.lines.push(Line::new(address, self.lease));
+                        }
+                    }
                 }
                 Some(Message::Echo(sent)) => {
                     self.lines[line].handle_echo(sent);

@@ -483,6 +483,10 @@ impl Worker {
                 self.handle_awaited(now.time, worldline, version)
             }
             Message::Readings(readings) => self.subscribers.readings.add(&readings),
+            Message::Unreachable(process) if visitor.trust == Trust::Peer => {
+                self.subscribers.unreachable.insert(process);
+            }
+            Message::Unreachable(_) => {}
             Message::Confirm(number) => {
                 self.subscribers.await_grant(link, number, self.uplink.request_beat());
                 self.tend_at = now.time;

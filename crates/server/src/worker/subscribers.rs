@@ -2,8 +2,9 @@
 //!
 //! The key that gateways sign tokens with is in the view, and goes no further than peers.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use tidemark_dpr::Incarnation;
 use tidemark_wire::{Beat, Feed, Link, Links, Message, Readings, Trust, View};
 
 /// A question that has waited this many beats is dropped. Its client has gone elsewhere by then.
@@ -14,6 +15,8 @@ pub(super) struct Subscribers {
     links: BTreeMap<Link, Trust>,
     /// What they have measured, until the coordinator is next told.
     pub readings: Readings,
+    /// The processes that they could not reach, likewise.
+    pub unreachable: BTreeSet<Incarnation>,
     /// The newest `Confirm` of each link, by the beat whose grant will answer it.
     confirms: BTreeMap<(u64, Link), u64>,
 }

@@ -150,6 +150,8 @@ pub struct Env {
     pub lost: Option<Host>,
     /// When a coordinator last did ask.
     pub replacement_asked_at: Option<Time>,
+    /// The nodes whose config is from when node 0 had the only coordinator.
+    pub old_configs: Vec<Host>,
 }
 
 impl Env {
@@ -189,6 +191,7 @@ impl Env {
             draining: None,
             lost: None,
             replacement_asked_at: None,
+            old_configs: Vec::new(),
             dice,
             shape,
         }
@@ -219,6 +222,12 @@ impl Env {
 
     pub fn coordinators(&self) -> Vec<SocketAddr> {
         (0..self.shape.coordinators).map(|host| address(host, COORDINATOR_PORT)).collect()
+    }
+
+    /// Those that a node's config names.
+    pub fn coordinators_for(&self, host: Host) -> Vec<SocketAddr> {
+        let count = if self.old_configs.contains(&host) { 1 } else { usize::MAX };
+        self.coordinators().into_iter().take(count).collect()
     }
 
     /// The nodes whose relays workers use.

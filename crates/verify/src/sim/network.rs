@@ -89,9 +89,13 @@ pub struct Network {
     alarms: BinaryHeap<Reverse<(Time, Socket, Alarm)>>,
     /// Nothing passes from the first to the second.
     pub cuts: Vec<(Host, Host)>,
+    /// Nothing passes from the first to the second on connections that it dialled to this port.
+    pub firewalls: Vec<(Host, Host, u16)>,
     pub powered_off: BTreeSet<Host>,
     /// The most that is added to each packet to or from a host.
     pub delays: BTreeMap<Host, Duration>,
+    /// What is added to every packet from the first host to the second.
+    pub lags: BTreeMap<(Host, Host), Duration>,
     /// The second host has been given the address that the first one had.
     pub readdressed: BTreeMap<Host, Host>,
     max_latency_us: u64,
@@ -210,7 +214,8 @@ impl Network {
         }
         let sent_at = end.outbound.front()?.0;
         let to = self.ends[socket.peer().0].host;
-        let is_cut = self.is_cut(end.host, to);
+        let is_walled = |at: SocketAddr| self.firewalls.contains(&(end.host, to, at.port()));
+        let is_cut = self.is_cut(end.host, to) || end.dialled.is_some_and(is_walled);
         if is_cut || now < end.held_until {
             let retry_at = if is_cut { now + dice.millis(20..200) } else { end.held_until };
             self.alarms.push(Reverse((retry_at, socket, Alarm::Carry)));
@@ -278,6 +283,8 @@ impl Network {
     fn schedule(&mut self, socket: Socket, now: Time, dice: &mut Dice) {
         let Some(&(sent_at, _)) = self.ends[socket.0].outbound.front() else { return };
         let mut due = sent_at + dice.micros(20..self.max_latency_us);
+        let path = (self.ends[socket.0].host, self.ends[socket.peer().0].host);
+        due = due + self.lags.get(&path).copied().unwrap_or_default();
         for end in [socket, socket.peer()] {
             if let Some(&most) = self.delays.get(&self.ends[end.0].host) {
                 due = due + most * dice.within(1..17) as u32 / 16;

@@ -32,6 +32,7 @@ macro_rules! are_caught {
 }
 
 mod bad_disks;
+mod bad_links;
 mod busy_disks;
 mod compaction;
 mod demand;

@@ -16,9 +16,6 @@ const REPLACE_AFTER: Duration = Duration::from_secs(5);
 impl Leader {
     /// Why this process must not join, for its operator.
     pub fn refusal(&self, now: Time, join: &Join) -> Option<String> {
-        if join.seen.is_some_and(|(cluster, _)| cluster != self.view.cluster) {
-            return Some("it belongs to another cluster".to_owned());
-        }
         if join.worker.index >= join.node_workers {
             return Some("its index is out of range".to_owned());
         }
@@ -37,7 +34,9 @@ impl Leader {
     fn may_be_running(&self, now: Time, worker: WorkerId, member: Member) -> bool {
         let latest = self.roster.workers.get(&worker).and_then(|presence| presence.join.as_ref());
         // Once a successor has been let in, what is heard from this worker is the successor's word.
+        // Hearing few nodes is no excuse here, since the rest may be those that are turned away.
         latest.is_none_or(|join| join.member.address == member.address)
-            && self.roster.silent_for(now, worker) < REPLACE_AFTER.max(self.view.settings.lease * 2)
+            && self.roster.unheard_for(now, worker)
+                < REPLACE_AFTER.max(self.view.settings.lease * 2)
     }
 }

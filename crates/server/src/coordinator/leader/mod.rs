@@ -18,6 +18,7 @@ mod marks;
 mod operator;
 mod placement;
 mod pulses;
+mod reach;
 mod resignation;
 mod retention;
 mod rollback;
@@ -43,6 +44,7 @@ use self::demand::Demand;
 use self::marks::Marks;
 use self::placement::{Ailments, Balance, Plans};
 use self::pulses::LeaseRequest;
+use self::reach::Complaints;
 use self::resignation::Resignation;
 use self::retention::Retention;
 use self::rollback::Failure;
@@ -113,6 +115,7 @@ pub(super) struct Leader {
     roster: Roster,
     heard: Vec<Heard>,
     ailments: Ailments,
+    complaints: Complaints,
     failure: Option<Failure>,
     resignation: Option<Resignation>,
     /// When a worker was last seen stopping, or this leader last led the few nodes that stops have left.
@@ -174,6 +177,7 @@ impl Leader {
             finder,
             roster: Roster::new(&view, vigil, now),
             ailments: Ailments::default(),
+            complaints: Complaints::default(),
             heard: vec![Heard::default(); view.settings.shards],
             failure: None,
             resignation: None,
@@ -218,6 +222,22 @@ impl Leader {
         self.config.is_store_shared
             && self.roster.isolated_for(now) > ABDICATE_AFTER
             && !self.must_lead_through_stops(now)
+    }
+
+    pub fn hears_enough(&self) -> bool {
+        self.roster.hears_enough()
+    }
+
+    /// Half the nodes are too few if nothing can commit with them, and a standby might hear more.
+    fn look(&mut self, now: Time, signs: &SignsOfLife) {
+        let is_half_enough = |heard: &BTreeSet<NodeId>| {
+            let has_majority = |group: &BTreeSet<NodeId>| {
+                let is_pair = group.len() == 2 && self.view.settings.copies == 1;
+                is_pair || 2 * group.intersection(heard).count() > group.len()
+            };
+            !self.config.is_store_shared || self.marks.groups().all(has_majority)
+        };
+        self.roster.look(now, &self.view.layout, signs, is_half_enough);
     }
 
     pub fn cluster(&self) -> ClusterId {
@@ -288,7 +308,8 @@ impl Leader {
         self.review_demand(now.time, links);
         if now.time >= self.review_at {
             (self.reviewed_at, self.review_at) = (now.time, now.time + REVIEW_EVERY);
-            self.roster.look(now.time, &self.view.layout, signs);
+            self.look(now.time, signs);
+            self.complaints.expire(now.time);
             let connections = self.roster.links().map(|link| links.connection_of(link));
             self.connections = connections.collect::<BTreeSet<_>>().len();
             self.allowance.renew(now.time);

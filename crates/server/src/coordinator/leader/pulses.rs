@@ -101,6 +101,7 @@ impl Leader {
         let presence = self.roster.workers.get_mut(&worker).filter(|p| p.link == Some(link));
         let Some(presence) = presence else { return };
         (presence.heard, presence.is_stopping) = (now, pulse.is_stopping);
+        presence.slow_since = pulse.is_link_slow.then(|| presence.slow_since.unwrap_or(now));
         if let Some(count) = pulse.work_done.filter(|&count| count != presence.work_done.0) {
             presence.work_done = (count, now);
         }
@@ -116,6 +117,7 @@ impl Leader {
             let request = LeaseRequest { link, holder: member.incarnation, beat, arrived: now };
             self.ask_for_lease(now, worker, request, pulse.revision, links);
         }
+        pulse.unreachable.iter().for_each(|&it| self.handle_unreachable(now, worker.node, it));
         pulse.readings.iter().for_each(|readings| self.readings.add(readings));
         pulse.states.into_iter().for_each(|state| self.handle_state(pulse.revision, state));
         if let Some(shards) = pulse.rehearsed {

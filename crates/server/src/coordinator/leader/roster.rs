@@ -23,6 +23,9 @@ const LEASES_FOR_A_LIVE_NODE: u32 = 3;
 const SUPERVISOR_PATIENCE: Duration = Duration::from_secs(3);
 /// And while its process is known to run. A long command ends by then; a wedged loop does not.
 const LEASES_FOR_A_LIVE_PROCESS: u32 = 15;
+/// And while its link is too slow for a lease. If the leader's own is the slow one, the other workers
+/// have said so by then.
+const LEASES_FOR_A_SLOW_LINK: u32 = 5;
 /// However long a worker has been silent, it gets this part of a lease to answer a new leader.
 const WELCOME_SHARE_OF_LEASE: u32 = 4;
 /// A worker that has not failed for this long starts with a clean sheet.
@@ -59,6 +62,8 @@ pub(super) struct Presence {
     /// When it was last heard of by way of a standby.
     pub detoured: Option<Time>,
     pub is_stopping: bool,
+    /// Since when it has said that its link is too slow to bring a lease.
+    pub slow_since: Option<Time>,
     /// Its count of the work done on loads, and when that last changed.
     pub work_done: (u64, Time),
     /// The first revision that records that process.
@@ -85,8 +90,12 @@ pub(super) struct Roster {
     /// Silence before this is not held against anyone.
     amnesty: Time,
     began: Time,
+    /// When the leader last came back from being held up.
+    resumed_at: Time,
     looked_at: Time,
     isolated_since: Option<Time>,
+    /// Whether another node can take a lost one's shards.
+    has_copies: bool,
 }
 
 impl Roster {
@@ -106,8 +115,10 @@ impl Roster {
             lease,
             amnesty: vigil.began,
             began: now,
+            resumed_at: now,
             looked_at: now,
             isolated_since: None,
+            has_copies: view.settings.copies > 1,
         }
     }
 
@@ -147,7 +158,9 @@ impl Roster {
         }
         let presence = self.workers.entry(join.worker).or_default();
         // A process that is stopping may join again, as when its relay has stopped first.
-        presence.is_stopping &= presence.join.as_ref().is_some_and(|it| it.member == join.member);
+        let is_same = presence.join.as_ref().is_some_and(|it| it.member == join.member);
+        presence.is_stopping &= is_same;
+        presence.slow_since.take_if(|_| !is_same);
         (presence.join, presence.heard) = (Some(join), now);
         presence.has_answered = false;
         presence.link.replace(link).filter(|&replaced| replaced != link)
@@ -173,7 +186,16 @@ impl Roster {
     }
 
     /// Works out whether silence is the workers' fault or the leader's. Call it often.
-    pub fn look(&mut self, now: Time, layout: &Layout, signs: &SignsOfLife) {
+    ///
+    /// It is the leader's if under half the nodes are heard, or just half and `is_half_enough` denies that
+    /// those will do. A worker is not heard if its link is too slow for a lease, or it cannot make one.
+    pub fn look(
+        &mut self,
+        now: Time,
+        layout: &Layout,
+        signs: &SignsOfLife,
+        is_half_enough: impl FnOnce(&BTreeSet<NodeId>) -> bool,
+    ) {
         for (&worker, &at) in signs {
             if worker == WorkerId::supervisor(worker.node) {
                 self.supervisors.insert(worker.node, at);
@@ -182,16 +204,37 @@ impl Roster {
             }
         }
         if now - std::mem::replace(&mut self.looked_at, now) > OWN_PAUSE.min(self.lease / 2) {
-            self.amnesty = self.amnesty.max(now);
+            (self.amnesty, self.resumed_at) = (self.amnesty.max(now), now);
         }
         let recent =
             self.workers.iter().filter(|(_, p)| p.join.is_some() && now - p.alive < self.lease / 2);
-        let heard: BTreeSet<NodeId> = recent.map(|(worker, _)| worker.node).collect();
-        if heard.len() * 2 >= layout.nodes.values().filter(|node| !node.is_draining).count() {
+        let prompt = recent.filter(|(_, p)| {
+            let may_rejoin = now - p.heard < self.lease * LEASES_FOR_A_LIVE_NODE;
+            p.slow_since.is_none() && (p.link.is_some() || may_rejoin)
+        });
+        let heard: BTreeSet<NodeId> = prompt.map(|(worker, _)| worker.node).collect();
+        let nodes = layout.nodes.values().filter(|node| !node.is_draining).count();
+        if heard.len() * 2 > nodes || (heard.len() * 2 == nodes && is_half_enough(&heard)) {
             self.isolated_since = None;
         } else if now - *self.isolated_since.get_or_insert(now) < ISOLATION_PATIENCE {
             self.amnesty = now + RECONNECT_GRACE;
         }
+    }
+
+    pub fn hears_enough(&self) -> bool {
+        self.isolated_since.is_none()
+    }
+
+    pub fn is_link_slow(&self, worker: WorkerId) -> bool {
+        self.workers.get(&worker).is_some_and(|presence| presence.slow_since.is_some())
+    }
+
+    /// Whether its link has been too slow for so long that another node should have its shards.
+    fn is_out_of_reach(&self, now: Time, worker: WorkerId) -> bool {
+        let since = self.workers.get(&worker).and_then(|presence| presence.slow_since);
+        let is_long =
+            |since: Time| now - since.max(self.amnesty) > self.lease * LEASES_FOR_A_SLOW_LINK;
+        self.has_copies && self.hears_enough() && since.is_some_and(is_long)
     }
 
     pub fn isolated_for(&self, now: Time) -> Duration {
@@ -201,6 +244,12 @@ impl Roster {
     pub fn silent_for(&self, now: Time, worker: WorkerId) -> Duration {
         let heard = self.workers.get(&worker).map_or(Time::default(), |presence| presence.heard);
         now - heard.max(self.amnesty).max(self.began)
+    }
+
+    /// How long the leader has listened for it in vain, whether or not it has heard other nodes.
+    pub fn unheard_for(&self, now: Time, worker: WorkerId) -> Duration {
+        let heard = self.workers.get(&worker).map_or(Time::default(), |presence| presence.heard);
+        now - heard.max(self.resumed_at)
     }
 
     /// When its loads were last seen to make progress.
@@ -218,6 +267,8 @@ impl Roster {
         let lifeless = now - alive.max(self.amnesty);
         if now - self.began < self.lease / WELCOME_SHARE_OF_LEASE {
             false
+        } else if self.is_out_of_reach(now, worker) {
+            true
         } else if lifeless <= self.lease {
             self.silent_for(now, worker) > self.lease * LEASES_FOR_A_LIVE_PROCESS
         } else {
@@ -258,7 +309,8 @@ impl Roster {
         self.admitted(layout, worker).is_some_and(|presence| {
             // A join that a standby kept counts as heard when it takes over, however old it is.
             let is_talking = now - presence.heard.min(presence.alive) < self.lease;
-            presence.link.is_some() && !presence.is_stopping && is_talking
+            let is_prompt = presence.slow_since.is_none();
+            presence.link.is_some() && !presence.is_stopping && is_talking && is_prompt
         })
     }
 

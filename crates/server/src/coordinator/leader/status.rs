@@ -120,6 +120,11 @@ impl Leader {
     pub(super) fn problem(&self, now: Time, shard: ShardId) -> Option<String> {
         let layout = &self.view.layout;
         let (placement, worker) = (&layout.shards[shard.index()], layout.owner(shard));
+        if self.roster.is_link_slow(worker) {
+            return Some(format!(
+                "waiting for {worker}, whose link to the coordinator is too slow for a lease"
+            ));
+        }
         if !self.roster.is_up(now, layout, worker) {
             return Some(format!("waiting for {worker}, which is down"));
         }
@@ -156,7 +161,8 @@ impl Leader {
             let why = why.map(|why| format!(": {why}")).unwrap_or_default();
             return Some(format!("about to move to node {to}{why}"));
         }
-        self.durability_problem(now, shard, state)
+        let both = [self.durability_problem(now, shard, state), self.reach_problem(worker)];
+        both.into_iter().flatten().reduce(|first, second| format!("{first}; {second}"))
     }
 
     /// What is wrong with the copies of a shard that serves.

@@ -448,3 +448,32 @@ fn only_the_workers_that_share_a_disk_with_a_larger_shard_are_told_to_keep_room_
     let owners = beside.map(|it| it.owner).filter(|&owner| owner != large.owner);
     assert_eq!(told.collect::<BTreeSet<_>>(), owners.collect());
 }
+
+#[test]
+fn a_node_takes_its_id_to_a_new_address_after_five_seconds_though_few_others_are_heard() {
+    let mut rig = Rig::founded();
+    (0..20).for_each(|_| drop(rig.turn()));
+    let mut moved = rig.leader.roster.workers[&rig.workers[0].1].join.clone().unwrap();
+    moved.member = Member { address: ([10, 0, 0, 2], 1).into(), incarnation: Incarnation(1) };
+    let mut is_refused_after = |turns| {
+        for _ in 0..turns {
+            rig.now.time = rig.now.time + TURN;
+            rig.leader.tick(rig.now, &BTreeMap::new(), &mut rig.links);
+        }
+        rig.leader.refusal(rig.now.time, &moved).is_some()
+    };
+    assert_eq!([45, 10].map(&mut is_refused_after), [true, false]);
+}
+
+#[test]
+fn a_leader_gives_way_if_only_lifelines_reach_it() {
+    let mut rig = Rig::founded();
+    (0..40).for_each(|_| drop(rig.turn()));
+    rig.workers.iter().for_each(|&(link, worker)| rig.leader.handle_closed(link, worker));
+    for _ in 0..50 {
+        rig.now.time = rig.now.time + TURN;
+        let signs = rig.workers.iter().map(|&(_, worker)| (worker, rig.now.time)).collect();
+        rig.leader.tick(rig.now, &signs, &mut rig.links);
+    }
+    assert!(rig.leader.is_isolated(rig.now.time));
+}

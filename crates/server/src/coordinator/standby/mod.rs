@@ -12,9 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidemark_dpr::{ClusterId, NodeId, Now, Time};
-use tidemark_wire::{
-    Answer, Edition, Join, Kept, Link, Links, Mark, Message, Revision, Term, Verdict,
-};
+use tidemark_wire::{Answer, Edition, Join, Kept, Link, Links, Mark, Revision, Term, Verdict};
 
 use self::claim::{Claim, Draft};
 use super::leader::Vigil;
@@ -193,6 +191,10 @@ impl Standby {
         self.ask_at = self.began;
     }
 
+    pub fn cluster(&self) -> Option<ClusterId> {
+        self.cluster
+    }
+
     /// Why it is not leading, for an operator.
     pub fn excuse(&self) -> &str {
         &self.excuse
@@ -238,8 +240,8 @@ impl Standby {
         let Some(Draft { record, .. }) = draft.filter(|it| !it.is_founding()) else { return };
         for (&link, visitor) in visitors {
             let refusal = |join| wrong_disk::refusal(&record.view, &record.positions, join);
-            if let Some(reason) = visitor.as_ref().and_then(refusal) {
-                links.send(link, &Message::Refused(reason));
+            if let Some((join, reason)) = visitor.as_ref().and_then(|it| Some((it, refusal(it)?))) {
+                links.send(link, &wrong_disk::answer(record.view.cluster, join, reason));
                 *visitor = None;
             }
         }

@@ -35,7 +35,7 @@ impl Worker {
         let (Some(since), Some(view)) = (self.uplink.unanswered_since, &self.view) else {
             return self.uplink.detoured = Detoured::default();
         };
-        if self.config.coordinators.len() == 1 {
+        if self.uplink.routes.len() == 1 {
             return;
         }
         let mut due = since + PATIENCE;

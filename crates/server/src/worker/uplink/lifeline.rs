@@ -17,7 +17,7 @@ use std::{io, thread};
 use tidemark_dpr::Time;
 use tidemark_dpr::probe::reached;
 use tidemark_wire::net::{Clock, Hub, Security};
-use tidemark_wire::{Event, Link, Links, Message, Trust, WorkerId};
+use tidemark_wire::{Event, Frame, Frames, Link, Links, Message, Trust, WorkerId};
 
 const SIGNS_PER_LEASE: u32 = 4;
 const RELAYS: usize = 2;
@@ -115,6 +115,16 @@ impl Lifeline {
         }
         for relay in &mut self.relays {
             self.is_relayed |= relay.handle_event(event, &mut self.links);
+        }
+        let Event::Received(_, bytes) = event else { return };
+        for frame in Frames(bytes).map_while(Result::ok) {
+            let Frame::Message(message) = frame else { continue };
+            let Message::Coordinators(_, addresses) = *message else { continue };
+            for address in addresses {
+                if self.coordinators.iter().all(|known| known.address != address) {
+                    self.coordinators.push(Hearer::new(&address));
+                }
+            }
         }
     }
 

@@ -6,6 +6,7 @@
 
 mod demand;
 mod detour;
+mod lag;
 mod lifeline;
 mod route;
 #[cfg(test)]
@@ -15,11 +16,12 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use tidemark_dpr::probe::{planted, reached};
-use tidemark_dpr::{Now, Time, Version, WorldLine};
+use tidemark_dpr::{ClusterId, Now, Time, Version, WorldLine};
 use tidemark_wire::{Beat, Feed, Join, Link, Message, Outline, Pulse, Revision, ShardReport};
 
 use self::demand::{Demand, Load};
 use self::detour::Detoured;
+use self::lag::Lag;
 pub use self::lifeline::Lifeline;
 use self::route::{Route, Way};
 use super::backlog::Backlog;
@@ -40,6 +42,8 @@ const REPORT_PATIENCE: Duration = Duration::from_millis(3);
 /// word is cheap and idle shards are waiting for it; in a large one it is a thousand packets.
 const HIGHEST_PATIENCE_PER_NODE: Duration = Duration::from_micros(20);
 const MAX_HIGHEST_PATIENCE: Duration = Duration::from_millis(15);
+/// How long a new worker that one coordinator calls foreign waits for another to take it.
+const FOREIGN_PATIENCE: Duration = Duration::from_secs(2);
 /// A message that is leaving anyway carries a beat that is due within this share of a lease.
 const EARLY_BEAT_SHARE_OF_LEASE: u32 = 10;
 
@@ -53,6 +57,9 @@ pub(super) struct Uplink {
     /// Whether the leader's whole view has come. Nothing is said to it before.
     is_in_step: bool,
     lease_until: Time,
+    /// When a coordinator first said that this worker is of another cluster, and in what words.
+    called_foreign: Option<(Time, String)>,
+    lag: Lag,
     /// When the oldest beat was sent that the leader has answered none since. Its other messages
     /// do not count, for a link can stall one way only.
     unanswered_since: Option<Time>,
@@ -139,6 +146,7 @@ impl Uplink {
     fn note_hold_up(&mut self, now: Time) {
         if now - std::mem::replace(&mut self.chores_done_at, now) > HELD_UP_AFTER {
             (self.resumed_at, self.unanswered_since) = (now, None);
+            self.lag.note_hold_up();
         }
     }
 
@@ -177,6 +185,7 @@ impl Worker {
     pub(super) fn connect_to_coordinators(&mut self, now: Time) {
         self.uplink.note_hold_up(now);
         self.leave_silent_leader(now);
+        self.review_foreign(now);
         for index in 0..self.uplink.routes.len() {
             self.review_trial(now, index);
             let has_leader = self.uplink.has_leader();
@@ -199,6 +208,35 @@ impl Worker {
                 let taken: Vec<_> = linked.map(|other| other.dialled).collect();
                 self.uplink.routes[index].dial(now, relays, &taken);
                 self.uplink.routes[index].link = Some(self.open_route(now, index));
+            }
+        }
+    }
+
+    /// Another cluster's coordinator may have the address of a lost one. So its refusal stands only
+    /// if there is no other to ask, or if none has given this process a view in time.
+    fn review_foreign(&mut self, now: Time) {
+        let Some((since, reason)) = &self.uplink.called_foreign else { return };
+        let is_unclaimed = self.view.is_none() && !self.uplink.has_leader();
+        if self.uplink.routes.len() == 1 || (is_unclaimed && now - *since >= FOREIGN_PATIENCE) {
+            self.exit = Some(Exit::Refused(reason.clone()));
+        }
+    }
+
+    fn handle_foreign(&mut self, now: Time, link: Link, reason: String) {
+        if let Some(Route { coordinator, .. }) = self.uplink.route_of(link) {
+            tracing::warn!("the coordinator at {coordinator} is not of this worker's cluster");
+        }
+        self.uplink.called_foreign.get_or_insert((now, reason));
+        self.review_foreign(now);
+    }
+
+    /// Adds the coordinators that its config lacks.
+    fn handle_coordinators(&mut self, cluster: ClusterId, addresses: Vec<SocketAddr>) {
+        let own = self.view.as_ref().map(|view| view.cluster).or(self.config.disk.cluster);
+        for address in addresses.into_iter().filter(|_| own.is_none_or(|own| own == cluster)) {
+            if self.uplink.routes.iter().all(|route| route.coordinator != address) {
+                tracing::info!("there is a coordinator at {address}, which the config lacked");
+                self.uplink.routes.push(Route::new(address));
             }
         }
     }
@@ -239,7 +277,11 @@ impl Worker {
         }
     }
 
-    fn handle_echo(&mut self, now: Time, link: Link) {
+    fn handle_echo(&mut self, now: Time, link: Link, sent: Time) {
+        let is_timed = self.uplink.leader == Some(link) && self.config.relays.is_empty();
+        if let Some(view) = self.view.as_ref().filter(|_| is_timed) {
+            self.uplink.lag.handle_echo(now, sent, view.settings.lease);
+        }
         if let Some(direct) = self.uplink.routes.iter_mut().find_map(|it| it.end_trial(now, link)) {
             self.close(now, direct);
             self.join(link);
@@ -266,7 +308,9 @@ impl Worker {
     /// notice. So one that brings no answers is replaced while there is still time to use the next.
     fn leave_silent_leader(&mut self, now: Time) {
         let Some((leader, view)) = self.uplink.leader.zip(self.view.as_ref()) else { return };
-        if now - self.uplink.unanswered_since.unwrap_or(now) > view.settings.lease / 2 {
+        let patience = self.uplink.lag.patience(view.settings.lease);
+        if now - self.uplink.unanswered_since.unwrap_or(now) > patience {
+            self.uplink.lag.note_replaced();
             reached("worker: replaces a silent link to the leader");
             self.close(now, leader);
         }
@@ -277,12 +321,17 @@ impl Worker {
         let uplink = &mut self.uplink;
         match message {
             Message::Refused(reason) => self.exit = Some(Exit::Refused(reason)),
+            Message::Foreign(reason) => self.handle_foreign(now.time, link, reason),
+            Message::Coordinators(cluster, all) => self.handle_coordinators(cluster, all),
             Message::Lead(term) if term >= uplink.term => {
+                if term > uplink.term {
+                    uplink.lag = Lag::default();
+                }
                 (uplink.term, uplink.leader, uplink.is_in_step) = (term, Some(link), false);
                 uplink.unanswered_since = None;
             }
             Message::Relaying => uplink.route_of(link).into_iter().for_each(Route::handle_relaying),
-            Message::Echo(_) => self.handle_echo(now.time, link),
+            Message::Echo(sent) => self.handle_echo(now.time, link, sent),
             Message::Show(show) => {
                 uplink.route_of(link).into_iter().for_each(|route| route.handle_show(now.time));
                 return self.handle_show(now.time, link, show);
@@ -343,6 +392,8 @@ impl Worker {
             }
             // A leader that still wants a shard released asks again.
             self.shards.iter_mut().for_each(|shard| shard.is_paused = false);
+            // What gateways said while there was no leader may be long out of date.
+            self.subscribers.unreachable.clear();
             self.uplink.is_in_step = true;
             self.uplink.start_afresh();
             if !planted("never resend reports") {
@@ -356,6 +407,7 @@ impl Worker {
         let (Some(view), uplink) = (&self.view, &mut self.uplink) else { return };
         uplink.lease_until = uplink.lease_until.max(beat.sent + view.settings.lease);
         uplink.unanswered_since = None;
+        uplink.lag.handle_grant(now - beat.sent, view.settings.lease);
         uplink.is_urgent_beat_out &= beat.number + 1 < uplink.next_beat;
         let is_keepalive_due = now >= uplink.keepalive_at;
         if is_keepalive_due {
@@ -402,8 +454,13 @@ impl Worker {
             is_stopping,
             awaited: uplink.demand.awaited,
             load_per_s: uplink.load.per_s,
+            is_link_slow: uplink.lag.is_slow(view.settings.lease),
             ..Pulse::default()
         };
+        // Through a relay, an echo would not show whose link is slow.
+        if pulse.beat.is_some() && uplink.lag.wants_echoes() && self.config.relays.is_empty() {
+            self.links.send(leader, &Message::Echo(now));
+        }
         let is_leaving = has_news || pulse.beat.is_some();
         if is_leaving && now >= uplink.states_at {
             let full_copies = view.settings.full_copies();
@@ -415,6 +472,7 @@ impl Worker {
             pulse.states.extend(self.loads.states());
             pulse.work_done = work_done;
             pulse.readings = self.subscribers.readings.take();
+            pulse.unreachable.extend(std::mem::take(&mut self.subscribers.unreachable));
             let unpersisted_bytes = self.shards.iter().map(|shard| shard.unpersisted_bytes()).sum();
             let longest = pulse.states.iter().map(|state| state.stalled_for).max();
             let allowance =

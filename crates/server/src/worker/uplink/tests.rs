@@ -147,3 +147,27 @@ fn a_link_to_a_standby_does_not_wait_at_a_dead_relay_until_it_is_needed() {
         assert_eq!([500, 1000].map(is_left_at), [false, !is_answered]);
     }
 }
+
+#[test]
+fn another_clusters_coordinator_ends_only_a_worker_that_no_other_has_taken() {
+    let exits_within = |coordinators: u16, is_taken: bool, seconds: u64| {
+        let (mut worker, now) = (new_worker(), Now::default());
+        let addresses: Vec<_> =
+            (0..coordinators).map(|port| ([10, 0, 0, 1], port).into()).collect();
+        worker.uplink = Uplink::new(&addresses);
+        worker.tick(now);
+        let links: Vec<_> = worker.uplink.routes.iter().filter_map(|route| route.link).collect();
+        worker.handle_coordinator(now, links[0], Message::Foreign("it is another's".into()));
+        if is_taken {
+            worker.handle_coordinator(now, links[1], Message::Lead(Revision(1)));
+            worker.handle_coordinator(now, links[1], view_without_members());
+        }
+        for second in 1..=seconds {
+            worker.tick(Now { time: now.time + Duration::from_secs(second), ..now });
+        }
+        worker.exit().is_some()
+    };
+    assert!(!exits_within(3, true, 10));
+    assert!(!exits_within(3, false, 1) && exits_within(3, false, 3));
+    assert!(exits_within(1, false, 0));
+}

@@ -32,9 +32,10 @@ impl CoordinatorProcess {
             rank: me.host,
             site: Site {
                 coordinators: (0..env.shape.coordinators as u16).map(NodeId).collect(),
+                address: (!env.old_configs.is_empty()).then(|| address(me.host, COORDINATOR_PORT)),
                 ..Site::default()
             },
-            colleagues: (0..env.shape.coordinators)
+            colleagues: (0..env.coordinators_for(me.host).len())
                 .filter(|&host| host != me.host)
                 .map(|host| address(host, COORDINATOR_PORT))
                 .collect(),

@@ -16,7 +16,7 @@ pub struct RelayProcess {
 impl RelayProcess {
     pub fn new(env: &mut Env, me: Me) -> RelayProcess {
         env.network.listen(address(me.host, RELAY_PORT), me.pid);
-        let relay = Relay::new(&env.coordinators(), env.shape.settings.lease);
+        let relay = Relay::new(&env.coordinators_for(me.host), env.shape.settings.lease);
         RelayProcess { relay, wires: Wires::default() }
     }
 }

@@ -18,7 +18,7 @@ impl SupervisorProcess {
     pub fn new(env: &Env, me: Me) -> SupervisorProcess {
         let name = WorkerId::supervisor(NodeId(me.host as u16));
         let (relays, lease) = (env.relays_for(name), env.shape.settings.lease);
-        let lifeline = Lifeline::new(name, &env.coordinators(), &relays, lease);
+        let lifeline = Lifeline::new(name, &env.coordinators_for(me.host), &relays, lease);
         SupervisorProcess { lifeline, wires: Wires::default() }
     }
 }

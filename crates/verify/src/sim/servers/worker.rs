@@ -70,7 +70,7 @@ impl WorkerProcess {
             member: Member { address, incarnation },
             node_workers: machine.workers,
             dead: dead.map(|&(_, incarnation)| incarnation).collect(),
-            coordinators: env.coordinators(),
+            coordinators: env.coordinators_for(me.host),
             relays: env.relays_for(worker),
             on_disk: ShardId::all(env.shape.settings.shards).filter(has_files).collect(),
             disk: Default::default(),

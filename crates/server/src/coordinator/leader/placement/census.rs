@@ -22,6 +22,8 @@ pub(super) struct Tally {
     pub is_willing: bool,
     /// It is draining, or has been away for long.
     pub is_going: bool,
+    /// Gateways on other nodes cannot reach it, so its shards are to move away.
+    pub is_unreachable: bool,
     /// Its disk has lately failed a copy, and no drain has to make do with it.
     pub is_shunned: bool,
 }
@@ -75,7 +77,9 @@ impl Leader {
                 || workers
                     .clone()
                     .any(|worker| self.roster.silent_for(now, worker) > REBUILD_AFTER);
+            tally.is_unreachable = workers.clone().any(|worker| self.is_unreachable(worker));
             tally.is_willing = !record.is_draining
+                && !tally.is_unreachable
                 && workers.all(|worker| {
                     self.roster.is_up(now, layout, worker)
                         && self.roster.has_sat_out(now, worker, penalty_times)

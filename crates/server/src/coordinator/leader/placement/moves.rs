@@ -29,7 +29,7 @@ impl Leader {
             let has_surplus = |node: NodeId| {
                 let tally = census.get(node);
                 (tally.is_willing && tally.owned > emptiest.owned + 1)
-                    || (tally.owned > 0 && is_draining(node))
+                    || (tally.owned > 0 && (is_draining(node) || tally.is_unreachable))
             };
             if !layout.nodes.keys().any(|&node| has_surplus(node)) {
                 return;

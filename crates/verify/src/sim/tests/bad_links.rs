@@ -1,0 +1,218 @@
+//! One machine is badly connected, or does not know every coordinator.
+
+use tidemark_wire::WorkerId;
+
+use super::*;
+use crate::sim::env::worker_address;
+
+const NODES: usize = 4;
+
+fn four_nodes(seed: u64) -> World {
+    cluster_with(seed, NODES, 2, 3, |shape| {
+        (shape.settings.shards, shape.roaming, shape.max_think_us) = (8, 1, 400_000);
+        shape.evict_stalled_after = Some(Duration::from_secs(4));
+    })
+}
+
+fn leader(world: &World) -> Host {
+    usize::from(status(world).leader.0)
+}
+
+fn others(host: Host) -> impl Iterator<Item = Host> {
+    (0..NODES).filter(move |&other| other != host)
+}
+
+fn cut(world: &mut World, host: Host, from: impl IntoIterator<Item = Host>) {
+    world.env.network.cuts.extend(from.into_iter().flat_map(|it| [(host, it), (it, host)]));
+}
+
+fn slow_down(world: &mut World, host: Host, each_way_ms: u64) {
+    let paths = others(host).flat_map(|it| [(host, it), (it, host)]);
+    world.env.network.lags.extend(paths.map(|path| (path, Duration::from_millis(each_way_ms))));
+}
+
+/// Whether every shard serves, on a worker that is up, and commits over the next two seconds.
+fn does_all_commit(world: &mut World) -> bool {
+    let before: Vec<_> = status(world).shards.iter().map(|shard| shard.committed).collect();
+    play(world, 2000);
+    let ClusterStatus { shards, workers, .. } = status(world);
+    let is_up = |id| workers.iter().any(|it| it.worker == id && it.is_up);
+    shards.iter().zip(before).all(|(it, old)| it.serves() && is_up(it.worker) && it.committed > old)
+}
+
+fn heal_and_finish(world: &mut World) {
+    world.env.network.cuts.clear();
+    world.env.network.lags.clear();
+    world.env.network.firewalls.clear();
+    world.env.history.faults[0].ended = world.env.now;
+    finish(world).unwrap();
+}
+
+#[test]
+fn a_node_follows_a_leader_that_its_config_does_not_name() {
+    for (seed, is_crowd) in [(0, false), (1, false), (2, true)] {
+        let world = &mut cluster_with(seed, 3, 2, 3, |shape| {
+            (shape.settings.shards, shape.is_crowd) = (3, is_crowd);
+        });
+        allow_rollbacks(world);
+        world.env.old_configs.push(0);
+        (0..3).for_each(|host| world.power_off(host));
+        (0..3).for_each(|host| world.boot(host));
+        await_health(world).unwrap();
+        play(world, 2000);
+        let before = status(world).worldline;
+        let known = world.processes().find(|it| (it.me.host, it.role) == (0, Role::Coordinator));
+        world.kill(known.unwrap().me.pid, true, Duration::from_secs(6));
+        play(world, 3000);
+        if !is_crowd {
+            // Only its lifeline now shows that it lives.
+            world.hold(worker_on(world, 0), world.env.now + Duration::from_millis(1500));
+        }
+        play(world, 2500);
+        assert!(status(world).healthy && leader(world) != 0, "seed {seed}");
+        assert_eq!(status(world).worldline, before, "seed {seed}");
+        heal_and_finish(world);
+    }
+}
+
+#[test]
+fn a_link_that_is_slow_but_can_bring_a_lease_is_kept() {
+    for seed in 0..3 {
+        let world = &mut four_nodes(seed);
+        slow_down(world, 3, 175);
+        play(world, 6000);
+        let (is_committing, reached) = probe::observe(None, || does_all_commit(world));
+        assert!(!reached.contains_key("worker: replaces a silent link to the leader"));
+        assert!(is_committing, "seed {seed}");
+        heal_and_finish(world);
+    }
+}
+
+#[test]
+fn a_machine_too_slow_for_a_lease_loses_its_shards_once() {
+    for (seed, is_leader, each_way_ms) in [(0, false, 280), (1, false, 400), (2, true, 300)] {
+        let world = &mut four_nodes(seed);
+        allow_rollbacks(world);
+        let slow = if is_leader { leader(world) } else { 3 };
+        slow_down(world, slow, each_way_ms);
+        play(world, 18_000);
+        for _ in 0..8 {
+            assert!(does_all_commit(world), "seed {seed}");
+            let mut owners = status(world).shards.iter().map(|shard| shard.placement.owner);
+            assert!(owners.all(|owner| usize::from(owner.0) != slow), "seed {seed}");
+        }
+        assert_eq!(status(world).worldline, WorldLine(2), "seed {seed}");
+        heal_and_finish(world);
+    }
+}
+
+#[test]
+fn a_leader_whose_links_are_slow_gives_way() {
+    for (seed, each_way_ms) in [(0, 145), (1, 200)] {
+        let world = &mut four_nodes(seed);
+        let slow = leader(world);
+        slow_down(world, slow, each_way_ms);
+        play(world, 10_000);
+        assert!(leader(world) != slow && does_all_commit(world), "seed {seed}");
+        heal_and_finish(world);
+    }
+}
+
+#[test]
+fn a_slow_store_is_not_taken_for_slow_links() {
+    let world = &mut four_nodes(0);
+    for _ in 0..20 {
+        world.env.store.stalled_until = world.env.now + Duration::from_millis(550);
+        play(world, 560);
+    }
+    heal_and_finish(world);
+}
+
+#[test]
+fn a_leader_that_hears_half_the_nodes_gives_way() {
+    for seed in 0..3 {
+        let world = &mut four_nodes(seed);
+        allow_rollbacks(world);
+        let old = leader(world);
+        let heard = others(old).nth(seed as usize).unwrap();
+        cut(world, old, others(old).filter(|&host| host != heard));
+        play(world, 15_000);
+        assert!(
+            leader(world) != old && does_all_commit(world),
+            "seed {seed}: {:?}",
+            problems(world)
+        );
+        heal_and_finish(world);
+    }
+}
+
+#[test]
+fn a_leader_gives_way_each_time_that_it_is_cut_off() {
+    let world = &mut four_nodes(0);
+    allow_rollbacks(world);
+    // There are three coordinators, so one of them has a second turn.
+    for turn in 0..4 {
+        let old = leader(world);
+        cut(world, old, others(old));
+        play(world, 3000);
+        assert_ne!(leader(world), old, "turn {turn}");
+        world.env.network.cuts.clear();
+        await_health(world).unwrap();
+    }
+    heal_and_finish(world);
+}
+
+fn owners(world: &World) -> Vec<NodeId> {
+    status(world).shards.iter().map(|shard| shard.placement.owner).collect()
+}
+
+/// Clients use every shard through every gateway. Those are on the first three nodes.
+fn busy_nodes(seed: u64) -> World {
+    cluster_with(seed, NODES, 2, 1, |shape| {
+        (shape.settings.shards, shape.roaming, shape.op_timeout) = (4, 4, Duration::from_secs(1));
+    })
+}
+
+fn wall_off(world: &mut World, from: Host, to: Host) {
+    let port = worker_address(WorkerId { node: NodeId(to as u16), index: 0 }).port();
+    world.env.network.firewalls.push((from, to, port));
+}
+
+#[test]
+fn shards_leave_a_node_that_no_other_can_call_with_no_rollback() {
+    for seed in 0..3 {
+        let world = &mut busy_nodes(seed);
+        (0..3).for_each(|_| add_players(world));
+        others(3).for_each(|host| wall_off(world, host, 3));
+        play(world, 15_000);
+        for _ in 0..10 {
+            assert!(!owners(world).contains(&NodeId(3)), "seed {seed}");
+            play(world, 500);
+        }
+        heal_and_finish(world);
+    }
+}
+
+#[test]
+fn a_cluster_is_not_healthy_while_one_gateway_cannot_reach_a_shard() {
+    let world = &mut busy_nodes(0);
+    (0..3).for_each(|_| add_players(world));
+    let before = owners(world);
+    others(1).for_each(|host| wall_off(world, 1, host));
+    play(world, 9000);
+    for _ in 0..10 {
+        let mut problems = status(world).shards.iter().filter_map(|shard| shard.problem.as_ref());
+        assert!(problems.any(|problem| problem.contains("a gateway cannot reach")));
+        // Its word alone takes no shard from the others.
+        assert!(before.iter().zip(owners(world)).all(|(&old, new)| old == new || old == NodeId(1)));
+        play(world, 500);
+    }
+    heal_and_finish(world);
+}
+
+fn problems(world: &World) -> (Host, Vec<&String>) {
+    (
+        leader(world),
+        status(world).shards.iter().filter_map(|shard| shard.problem.as_ref()).collect(),
+    )
+}
