@@ -11,8 +11,8 @@ use tidemark_dpr::{
     WallTime, WorldLine,
 };
 use tidemark_wire::{
-    BadToken, Basis, Change, Feed, Frame, FrameError, Frames, Message, Outcome, Release, Reply,
-    ReplyLimit, Request, Revision, Step, Token, TokenClaim, TokenKey, whole_frames,
+    BadToken, Basis, Change, EraId, Feed, Frame, FrameError, Frames, Message, Outcome, Point,
+    Release, Reply, ReplyLimit, Request, Revision, Step, Token, TokenClaim, TokenKey, whole_frames,
 };
 
 const KEY: TokenKey = TokenKey([7; 32]);
@@ -160,12 +160,13 @@ proptest! {
     }
 
     #[test]
-    fn a_token_gives_back_its_session(session in session(), receipt in option::of(any::<(u16, u64)>())) {
+    fn a_token_gives_back_its_session(session in session(), receipt in option::of(any::<(u16, u64)>()), era: u32, progress: u64) {
         let receipt = receipt.map(|(shard, number)| (ShardId(shard), number));
-        let text = Token::encode(&session, receipt, STAMP, Basis::default(), &KEY, NOW);
+        let point = Point { era: EraId(era), progress };
+        let text = Token::encode(&session, receipt, STAMP, Basis::default().seen_from(point), &KEY, NOW);
         prop_assert!(text.bytes().all(|byte| byte.is_ascii_graphic()));
         let token = Token::decode(text.as_bytes(), &KEY, TTL, NOW);
-        prop_assert_eq!(token.map(|it| (it.session, it.stamp, it.receipt)), Ok((session, STAMP, receipt)));
+        prop_assert_eq!(token.map(|it| (it.session, it.stamp, it.receipt, it.basis.point)), Ok((session, STAMP, receipt, point)));
     }
 
     #[test]

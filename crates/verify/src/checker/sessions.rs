@@ -1,6 +1,6 @@
 //! Replays one session's dialogue, keeping the count that the cluster should have kept.
 
-use tidemark_dpr::{Rollback, Time, WorldLine};
+use tidemark_dpr::{Rollback, ShardId, Time, WorldLine};
 
 use super::{At, Checker, Fate, Op, OpIndex, Rule};
 use crate::history::{Action, Ask, OpId, Outcome, SessionKind, Value};
@@ -21,6 +21,8 @@ pub(super) struct Dialogue {
     has_expired: bool,
     /// Its newest token was made no earlier than this.
     token_asked_at: Time,
+    /// The shards at which a `RETRY` has pinned its receipt.
+    pins: Vec<ShardId>,
     /// The failure that halted a connection's session.
     halted_by: Option<At>,
 }
@@ -39,7 +41,7 @@ impl Checker<'_> {
     pub(super) fn replay(&mut self, session: u32) -> Dialogue {
         let log = &self.history.sessions[session as usize];
         let events = (0..log.events.len() as u32).map(|event| At { session, event });
-        let mut dialogue = Dialogue::default();
+        let mut dialogue = Dialogue { token_asked_at: log.began, ..Dialogue::default() };
         events.clone().for_each(|at| self.step(&mut dialogue, at));
         events.clone().for_each(|at| self.compare_stray(at));
 
@@ -102,11 +104,14 @@ impl Checker<'_> {
     }
 
     /// A shard doubts a write whose token is older than a rollback, or than a dropped tombstone.
+    /// The second needs the session to have no receipt there, and a pinned one stays until it expires.
     fn may_doubt(&self, dialogue: &Dialogue, index: OpIndex, at: At) -> bool {
         let is_old = self.may_roll_back(dialogue.token_asked_at, self.event(at).replied);
+        let Op { id, action, .. } = self.op(index);
+        let is_pinned = dialogue.pins.contains(&id.shard) && !self.history.may_expire;
         self.kind_of(at) == SessionKind::Token
-            && self.op(index).action.is_write()
-            && (is_old || self.history.may_forget)
+            && action.is_write()
+            && (is_old || (self.history.may_forget && !is_pinned))
     }
 
     /// After an operation of a connection's session fails, no other and no wait may be served.
@@ -151,6 +156,9 @@ impl Checker<'_> {
         }
         if let Ask::Retry(_) = event.ask {
             self.report.tally.retries_answered += 1;
+            // `OOM` may have left no receipt.
+            let Op { id, action, .. } = self.op(index);
+            dialogue.pins.extend((action.is_write() && !is_refused).then_some(id.shard));
             self.commit(dialogue, dialogue.issued(), at);
         }
     }

@@ -128,6 +128,54 @@ fn the_answer_to_a_retry_is_a_commit() {
     });
 }
 
+/// Long after the fault, a write is doubted, and its retry is answered.
+fn doubt_late(s: &mut Story) {
+    let [push] = s.on_one_key([Push]);
+    s.sleep(10_000);
+    s.say(0, Ask::Do(push), Outcome::Unknown);
+    s.say(0, Ask::Retry(push), Outcome::Value(Int(1)));
+    s.ends_with(push, &[push.value()]);
+}
+
+#[test]
+fn only_a_token_from_before_a_rollback_is_doubted_for_it() {
+    guards(Rule::Progress, &[Token], |s, broken| {
+        doubt_late(s);
+        if broken {
+            doubt_late(s);
+        }
+    });
+    guards(Rule::Progress, &[Token], |s, broken| {
+        s.sleep(10_000);
+        if broken {
+            s.history.sessions[0].began = s.now;
+        }
+        doubt_late(s);
+    });
+}
+
+#[test]
+fn a_shard_that_drops_tombstones_doubts_a_session_only_once() {
+    guards(Rule::Progress, &[Token], |s, broken| {
+        s.sleep(10_000);
+        (s.history.may_forget, s.history.sessions[0].began) = (true, s.now);
+        doubt_late(s);
+        if broken {
+            doubt_late(s);
+        }
+    });
+}
+
+#[test]
+fn a_tokens_write_that_got_oom_does_not_survive() {
+    guards(Rule::ToldExactly, &[Token], |s, broken| {
+        let [push] = s.on_one_key([Push]);
+        s.run(0, push, Value::OutOfMemory);
+        s.commit(0, 1);
+        s.ends_with(push, &[push.value()][..usize::from(broken)]);
+    });
+}
+
 #[test]
 fn a_session_that_was_never_told_still_keeps_a_prefix() {
     guards(Rule::ExactPrefix, &[Connection], |s, broken| {

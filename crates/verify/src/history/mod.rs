@@ -150,11 +150,13 @@ pub struct SessionLog {
     /// Set it if the session can be told nothing more, as when its connection or its client died.
     /// Any other session must end with all that it issued committed.
     pub is_over: bool,
+    /// Its first token was asked for no earlier than this.
+    pub began: Time,
 }
 
 impl SessionLog {
     pub fn new(kind: SessionKind) -> SessionLog {
-        SessionLog { kind, events: Vec::new(), is_over: false }
+        SessionLog { kind, events: Vec::new(), is_over: false, began: Time(0) }
     }
 
     /// `replied` is when the outcome became known, even if that was by giving up.

@@ -29,7 +29,8 @@ pub fn run(shared: &Shared, rng: SmallRng, stock: Option<Client>) -> Vec<Session
     let mut pool = Pool { shared, rng, stock, gateways, abandoned: VecDeque::new() };
     let mut logs = Vec::new();
     while !shared.is_stopping() {
-        let (_, Ok(Reply::Bulk(token))) = pool.call(session_command(["NEW"]), IMPATIENCE) else {
+        let (began, Ok(Reply::Bulk(token))) = pool.call(session_command(["NEW"]), IMPATIENCE)
+        else {
             sleep(Duration::from_millis(20));
             continue;
         };
@@ -37,7 +38,7 @@ pub fn run(shared: &Shared, rng: SmallRng, stock: Option<Client>) -> Vec<Session
             habit: Habit::new(&mut pool.rng, shared.workload.shards()),
             pool: &mut pool,
             token: String::from_utf8_lossy(&token).into(),
-            log: SessionLog::new(SessionKind::Token),
+            log: SessionLog { began, ..SessionLog::new(SessionKind::Token) },
             told: None,
             overdue: VecDeque::new(),
             issued: 0,

@@ -56,7 +56,7 @@ impl Player {
         let all = ShardId::all(env.shape.settings.shards);
         let home = env.dice.within(0..env.shape.settings.shards);
         let reach = env.dice.pick(&[1, 2, env.shape.roaming, env.shape.roaming]);
-        env.history.sessions.push(SessionLog::new(kind));
+        env.history.sessions.push(SessionLog { began: env.now, ..SessionLog::new(kind) });
         Player {
             kind,
             log: env.history.sessions.len() - 1,
