@@ -21,3 +21,5 @@ under a deadline that moved with each try, which the simulator found as a stuck 
 
 **Cost.** Tokens have format 3, and are 7 to 14 characters longer. Formats 1 and 2 are still read, and count as the start of the first era. The store has an optional entry, `eras`,
 of about 10 bytes an era. A token that is idle through 1,024 changes of leader is refused.
+
+**An independent attempt to break it.** A review of lagging gateways, claims that fail and copies of a stopped cluster found nothing. The round-trip test of tokens did not compare the point, and now does.

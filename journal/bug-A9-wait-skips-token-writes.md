@@ -10,3 +10,5 @@ Tokens' replies come in any order, so each shard keeps its highest version and n
 **Tests.** `a_wait_covers_the_writes_of_tokens_too` and the two after it, in `crates/server/tests/gateway/plain.rs`. All three fail without the fix.
 
 **Cost.** One lookup in a small table for each token's write on those two ports.
+
+**An independent attempt to break it.** A review of repeats, retries, and replies that arrive with a rollback found nothing.

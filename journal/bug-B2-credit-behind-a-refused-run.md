@@ -11,3 +11,5 @@ A first attempt records it too. That also settles the suspicion that a client mi
 **Test.** `a_run_that_is_too_much_together_is_undone_whole`, in the worker. It used to require the wrong answer of a repeat.
 
 **Cost.** One slot is logged for each such refusal.
+
+**An independent attempt to break it.** A review followed a recorded refusal through a rollback, a tail's adoption and a reused slot, and found nothing.

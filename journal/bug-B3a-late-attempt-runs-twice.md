@@ -20,3 +20,5 @@ of 95 bytes until the session expires. With a pin there, that shard does not dou
 | Writes that got `INDOUBT` | 0 | 0 | 0 | 200 | 200 | 200 | 0 |
 
 The libraries do not know the age of a token that they resume, so its first write may take a retry, which the application does not see.
+
+**An independent attempt to break it.** A review of dropped tombstones through snapshots, loads and renewals found nothing. The checker excused every `INDOUBT` of a token's write in runs that drop tombstones early. It now excuses none at a shard where the session has a pin.

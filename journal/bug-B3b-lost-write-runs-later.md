@@ -13,3 +13,5 @@ The checkers no longer excuse a lost write that survives, and a token's command 
 
 **Cost.** Four bytes in a token's request. After a rollback, a token's first write gets one `INDOUBT` if it goes to a shard that was loaded again, or one that undid that session's
 work. Any other reply renews the token first. A shard remembers up to 16,384 sessions, in about half a mebibyte that does not count against the memory limit.
+
+**An independent attempt to break it.** A review of loads, moves and skipped world-lines found nothing. Nor did late repeats of pops in the runs described under [A12](bug-A12-pops-lose-their-replies.md). The checker took a session's first token to be as old as the run, and now dates it from the session's start. Its allowance has tests.

@@ -13,3 +13,5 @@ With one closed stamp, a stream of refused writes would keep every token from de
 
 **Cost.** The reply changes from `-OOM` to `[token, -OOM]`, which Python and TypeScript raise as `CommandError`. Each refusal is logged. After a shortage that used up the reserve,
 a token from before its end gets `OOM` on that shard once more, or until the next commit, though there is memory.
+
+**An independent attempt to break it.** A review of closed stamps through rollbacks, adoption and moves found nothing. Two runs on real processes gave tokens 20,000 `OOM`s among killed workers and cut links, and every later reply matched a model.

@@ -19,3 +19,5 @@ redis-py 4.6, ioredis 4.31 and 5.3, `redis-cli` and `redis-benchmark` do not, so
 
 **Cost.** With unmodified redis-py on a busy machine, a write took 5.5 ms and a read 2.7 ms, where each took under 0.2 ms. A pipeline of 50,000 writes took
 2.6 s, against 2.5 s. While commits are stalled, such a connection gets `INDOUBT` and is halted, for a read too. Tokens and other connections pay a few tests of a flag.
+
+**An independent attempt to break it.** A review of withheld replies with shedding, deferred replies, sweeps and rollbacks found nothing. Reads on a full disk were answered. See also the runs described under [A12](bug-A12-pops-lose-their-replies.md).

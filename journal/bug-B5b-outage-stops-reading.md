@@ -13,3 +13,5 @@ A large command waits for room only until its timeout. When a thread holds too m
 **Cost.** Shedding also refuses commands for shards that are well, and some before their own timeout. A command's time runs from when it is read, so those read far ahead have only a quarter of it left for a second fault.
 
 **A wrong turn.** Any backlog restarted the commands' time, as the client's own delay. With a backlog of only 64 KiB, the errors themselves did that, and 12,000 commands were answered 900 at a time. A backlog that is read at once no longer counts.
+
+**An independent attempt to break it.** A review found that a command could be shed before its kind was known, which is [B15](bug-B15-partial-command-shed-as-data.md). It also checked that shedding always frees enough input to end.

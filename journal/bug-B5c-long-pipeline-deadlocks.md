@@ -10,3 +10,5 @@ That halts a connection's own session. `MULTI` and `DISCARD` still take effect, 
 **Tests.** The first three in `crates/server/tests/gateway/intake.rs`.
 
 **Cost.** A client that streams more than 64 MiB of commands, and stops reading for the whole timeout, now gets errors where it used to wait. The gateway cannot tell it from one that is stuck in a write.
+
+**An independent attempt to break it.** A review of shedding inside `MULTI` found [B16](bug-B16-shed-transaction-aborts-a-repeat.md), and one of what shedding keeps found [D24](bug-D24-notes-of-shed-commands-pile-up.md). Both are fixed.

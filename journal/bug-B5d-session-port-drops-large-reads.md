@@ -9,3 +9,5 @@
 **Test.** `a_run_that_is_sent_singly_waits_for_its_client_to_read` in `crates/server/tests/gateway/replies.rs`.
 
 **Cost.** None.
+
+**An independent attempt to break it.** A review of a run that is sent singly, through a halt, a rollback and withheld replies, found nothing. Nor did the runs described under [A12](bug-A12-pops-lose-their-replies.md).

@@ -13,3 +13,5 @@ the wall clock dates the token. Native sessions that are resumed and handed on d
 **Test.** `a_reply_ages_truly_whichever_clock_ticks_while_each_command_runs` (`wire/tests/encodings.rs`).
 
 **Cost.** Eight bytes for each command under way. The token's layout did not have to change for this.
+
+**An independent attempt to break it.** A review of the arithmetic, with the wall clock ahead of the token, behind it and set, found nothing.

@@ -10,3 +10,5 @@ One that is further ahead than any session can be is refused. Lowering the stamp
 **Test.** `no_receipt_gets_a_stamp_that_its_own_commit_does_not_reach`, in the worker.
 
 **Cost.** One comparison for each write. A client that keeps changing its id can still take memory past the limit until its receipts expire.
+
+**An independent attempt to break it.** A review looked for an honest stamp that would be refused, as at an idle worker or after a load. It found none, since every worker follows the highest version.

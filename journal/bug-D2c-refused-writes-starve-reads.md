@@ -12,3 +12,5 @@ lane, and offers one every 10 ms.
 `long_requests_that_are_deferred_take_turns_and_hold_up_no_short_one`.
 
 **Cost.** Every write to such a shard is now sent once, where most used to wait in the lane.
+
+**An independent attempt to break it.** A review found that a write in doubt after a broken link still pauses its lane until its deadline, though reads pass between the pauses. It found no wrong answer. A named library's reads were served on a full disk.

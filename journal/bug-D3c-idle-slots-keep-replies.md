@@ -17,3 +17,5 @@ used it meanwhile and left no receipt.
 
 **What is left.** A client that dies within two seconds of a burst leaves those replies until its receipts expire. A shard that can log nothing
 ignores the message, until the next time that it is told.
+
+**An independent attempt to break it.** A review looked for a `Received` that could drop the reply to a request still in doubt. It found none, since such a request keeps its slot and any later one has a higher serial.

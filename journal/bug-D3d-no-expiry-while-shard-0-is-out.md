@@ -10,3 +10,5 @@ since a shard that has closed the current stamp refuses tokens until the stamp m
 **Test.** `receipts_expire_while_another_shard_commits_nothing`, in `crates/dpr/tests/receipts.rs`.
 
 **Cost.** A client passes over the cut once more for each view that it is fed, and keeps the result.
+
+**An independent attempt to break it.** A review of old releases' stamps and of lagging gateways found nothing.

@@ -12,3 +12,5 @@ new outcome `Refused`. Every other attempt finds the record. A client that has s
 "believe OOM of a doubtful request" is replaced with "keep no receipt of a refused repeat", which breaks the same promise.
 
 **Cost.** A new outcome on the wire. A refused repeat is logged, and takes its slot's 40 bytes past the limit.
+
+**An independent attempt to break it.** A review found nothing. In two runs at the memory limit, with killed workers and cut links, every repeat ended.

@@ -15,3 +15,5 @@ The queues take turns to go first. With the larger limits always first, transact
 `clients_that_ask_for_much_and_read_nothing_do_not_occupy_a_worker` in `crates/server/tests/gateway/replies.rs`.
 
 **Cost.** Clients that read nothing can keep another's reply of about their own size waiting, for up to a minute. They are then dropped.
+
+**An independent attempt to break it.** A review of the deferred queues found nothing. A client that only writes could still keep a bystander's replies out, which is [D24](bug-D24-notes-of-shed-commands-pile-up.md).

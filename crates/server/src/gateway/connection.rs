@@ -436,7 +436,7 @@ impl Connection {
         let has_room = self.is_starved || self.intake.wants_more(self.input.bytes().len());
         !self.has_input_ended
             && self.abandoned_requests.is_none()
-            && (has_room || self.conversation.is_over)
+            && ((has_room && !self.shed.is_full()) || self.conversation.is_over)
     }
 
     #[inline]

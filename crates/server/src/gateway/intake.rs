@@ -23,6 +23,9 @@ use super::resp::ProtocolError;
 
 const USUAL_READ_AHEAD_BYTES: usize = 64 << 10;
 const MAX_READ_AHEAD_BYTES: usize = 64 << 20;
+/// Reading stops at this many runs of shed commands, or a client that only writes would add to them
+/// without end. They then take 16 MiB.
+const MAX_SHED_RUNS: usize = 3 << 20;
 /// Commands have stalled if less than this much of them has started in that time. A peer can write
 /// again only once a good part of its socket's buffer is free, so a trickle is no better than a stop.
 const PROGRESS_BYTES: usize = 512 << 10;
@@ -163,6 +166,11 @@ impl ShedCommands {
     #[inline]
     pub fn is_empty(&self) -> bool {
         self.runs.is_empty() && self.error.is_none()
+    }
+
+    #[inline]
+    pub fn is_full(&self) -> bool {
+        self.runs.len() >= MAX_SHED_RUNS
     }
 
     pub fn push(&mut self, shed: Shed) {

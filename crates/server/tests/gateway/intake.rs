@@ -209,3 +209,23 @@ fn a_tokens_transaction_that_loses_a_command_is_in_doubt() {
     let heard = rig.say_codes(id, &format!("SESSION RETRY {token} EXEC;PING"));
     assert_eq!(heard, "+OK -TRYAGAIN -INDOUBT +PONG", "an earlier attempt may have run");
 }
+
+#[test]
+fn a_client_that_only_ever_writes_takes_no_room_from_others() {
+    let (mut rig, large) = (Rig::new(), Reply::Bulk(vec![b'x'; 1 << 20]));
+    let id = rig.connect_to(Port::Fast);
+    write(&mut rig, id, &encode(&["ECHO", &"x".repeat(60_000)]).repeat(300), None);
+    // No two in a row are of one kind, so each that is shed leaves a note of its own.
+    let commands = b"TIME\nX\n".repeat(10_000);
+    for _ in 0..3000 {
+        if rig.gateway.wants_input(id) {
+            rig.gateway.handle_input(id, &commands);
+        }
+        rig.pass_ms(10);
+    }
+    let bystander = rig.connect();
+    rig.send(bystander, "GET {a}");
+    rig.serve_all(|_| Some(&large));
+    assert_eq!(rig.read(bystander), ["$1048576"]);
+    assert!(!rig.gateway.wants_input(id) && !rig.gateway.is_finished(id));
+}
