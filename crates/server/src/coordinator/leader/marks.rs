@@ -206,7 +206,13 @@ impl Leader {
                 && !has_any(&|at| at.owner == node && !matches!(at.phase, Phase::Loading(_)))
         };
         let is_overdue = |node| marks.witnesses.is_overdue(now, node);
-        let is_fit = |node: NodeId| !is_draining(node) && !is_leaving(node);
+        // Two witnesses need each other, so a drained node that still runs is better than no third.
+        let needs_the_drained = self.view.settings.copies > 1
+            && layout.nodes.values().filter(|it| !it.is_draining).count() < ENOUGH_WITNESSES;
+        let is_fit = |node: NodeId| {
+            let is_needed = needs_the_drained && layout.nodes.contains_key(&node);
+            (is_needed || !is_draining(node)) && !is_leaving(node)
+        };
 
         let current = &marks.stored.witnesses;
         let mut wanted: Nodes =

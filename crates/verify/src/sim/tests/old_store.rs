@@ -419,3 +419,24 @@ fn with_two_copies_no_change_is_announced_that_only_one_of_two_witnesses_has() {
         is_announced
     });
 }
+
+#[test]
+fn three_nodes_of_which_one_is_drained_can_still_do_without_either_of_the_others() {
+    for (seed, lost) in [(0, 1), (1, 2), (2, 1), (3, 2)] {
+        let world = &mut with_a_shard_each(seed, 3, 2, 3);
+        world.env.draining = Some(NodeId(0));
+        let owns_shards =
+            |world: &World, node| status(world).shards.iter().any(|it| it.worker.node == node);
+        while owns_shards(world, NodeId(0)) {
+            play(world, 100);
+        }
+        play(world, 2000);
+        world.power_off(lost);
+        assert!(does_within(world, 4000, "coordinator: fences a world-line"), "seed {seed}");
+        world.boot(lost);
+        world.env.history.faults[0].ended = world.env.now;
+        // With only three nodes, node 0 keeps a spare copy, and so the drain would never be whole.
+        world.env.draining = None;
+        finish(world).unwrap();
+    }
+}
