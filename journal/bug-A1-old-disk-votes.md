@@ -27,3 +27,9 @@ model's other flaws. Random runs now put the store back together with a node's d
   after at most 1.4 s, where it was 0.9 s.
 
 **What failed.** A stop of the whole cluster dropped the witnesses one by one, so that the next start depended on whichever was last. None is dropped now while all are stopping.
+
+**An independent attempt.** The code was compared with each of the model's rules and flaws, and no departure was unsafe. On real processes, with three to five nodes, with and
+without etcd, one machine's files came back old, empty, cut short or garbled over 200 times, while others lagged, were paused or restarted. No confirmed write was lost, and
+it always healed. Clusters of 253b789 with one, two, three and five nodes were upgraded after stops and crashes. All served, except three nodes with one long down: 253b789 never
+dropped that witness, so the first start waits for it, and the guide now says so. Rival claims finish with syncs of three seconds, and took 85 s with six. It found
+[D22](bug-D22-lost-disk-strands-the-other-node.md). The simulator had excused any refusal by a coordinator that had met an old store, and now excuses only that of an emptied store.

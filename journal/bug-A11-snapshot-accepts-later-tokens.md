@@ -23,3 +23,6 @@ under a deadline that moved with each try, which the simulator found as a stuck 
 of about 10 bytes an era. A token that is idle through 1,024 changes of leader is refused.
 
 **An independent attempt to break it.** A review of lagging gateways, claims that fail and copies of a stopped cluster found nothing. The round-trip test of tokens did not compare the point, and now does.
+
+**Another, from the witnesses' side.** By reading, every claim begins an era, also from a witness's record, and the witnesses have it before it is announced. No token that is
+wrongly accepted was found. But the witnesses' repair ignored the eras, which was [A16](bug-A16-disk-from-an-abandoned-history.md).

@@ -14,3 +14,6 @@ every copy falls short it refuses to lead. No witness or log has been touched by
 `a_rewind_goes_ahead_if_the_only_log_on_its_machine_lags` (`old_store.rs`).
 
 **Cost.** Two messages, and an optional entry in the store, `unchecked`. The first start after a rewind reads those logs once more, and no shard serves until each has been read.
+
+**An independent attempt.** By reading, against the witnesses' terms: a rewind of an earlier rewind, a newer store put back before and after the claim, and a witness
+that was away. Those hold. Its refusal did leave [D22](bug-D22-lost-disk-strands-the-other-node.md) with no way out. `rewind` now also says that the witnesses may make it needless.

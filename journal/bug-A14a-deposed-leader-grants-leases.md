@@ -14,3 +14,6 @@ request. The round runs beside the swap. A second thread answers it from the pag
 **Cost.** A grant waits for the slower of the swap and one round trip to the witnesses. With an embedded store, whose idle swap takes no time, that
 round trip is added to each answer that needs a fresh lease. Each round is two small messages for each witness. Without a majority of the witnesses,
 shards now stop answering within a lease, where they used to stop only at their bounds.
+
+**An independent attempt.** By reading: a suspect's confirmation is not counted, a round begins after its requests, both groups confirm during a change of
+witnesses, and a new leader waits from when its claim was accepted. On real processes, leaders were paused while another node's disk went back. Nothing was found.

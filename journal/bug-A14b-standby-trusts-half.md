@@ -10,3 +10,5 @@ witnesses. If that one lagged, and the store went back between two reads, announ
 **Test.** `a_standby_does_not_take_over_with_one_of_two_witnesses`.
 
 **Cost.** With two nodes, losing the leader's machine stops the other until it returns. Losing the standby's does not.
+
+**An independent attempt.** By reading, every path to a claim goes through a check, and a check needs more than half of each group. Nothing was found.

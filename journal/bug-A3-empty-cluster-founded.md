@@ -20,3 +20,6 @@ A sibling: an embedded store that was still empty wrote itself over the real one
 
 **Cost.** A new cluster does not begin while a node in its config is away. One small file is written outside `dir`. An operator who
 means to do without the disk deletes that note, or the mount point.
+
+**An independent attempt.** By reading, against witnesses that are empty, that hold only a record or a promise, or that stand in for an unmounted disk, and with two
+coordinators that found at once. On real processes the machine with the store came back empty while the others were paused or down. No cluster was founded.

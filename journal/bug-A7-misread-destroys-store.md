@@ -12,3 +12,6 @@ A store that is refused has not been written to, so a fault that passes costs on
 `a_read_is_believed_only_if_another_agrees_with_it` (`embedded.rs`).
 
 **Cost.** A coordinator's start reads the file, of a few megabytes, twice.
+
+**An independent attempt.** On real processes the store's files were garbled, cut short and deleted along with the node's, with two copies. Each time it was set aside or
+found old, and written again. Nothing was found here, but see [E5a](bug-E5a-store-copied-file-by-file.md).

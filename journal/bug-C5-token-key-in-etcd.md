@@ -14,3 +14,6 @@ seals the key again under the present one. If none opens it, the claim draws a n
 `only_the_peer_secret_or_a_former_one_gives_the_key_for_tokens` (`sealing.rs`).
 
 **Cost.** An entry of 61 bytes in the store, written at each claim, and a file in `run/`. `ring` was already built for TLS.
+
+**An independent attempt.** By reading, no witness is given the key in the clear, and a record from a witness is opened and sealed like the store's. The guide's way to
+replace a leaked key did nothing if it was done in the same stop as the upgrade, and now says to start once first.

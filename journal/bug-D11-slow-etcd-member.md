@@ -10,3 +10,6 @@ Simply moving on after each slow answer would wait out the long timeout at a dea
 **Test.** `a_member_that_has_grown_slow_is_left_though_it_answers_within_the_timeout` (`etcd/api.rs`).
 
 **Cost.** While every member is slow, up to two calls a second are sent twice, and take that short wait longer.
+
+**An independent attempt.** By reading only: a swap that goes to two members takes effect once and is known by its nonce, and a rival that is down costs one short wait
+in half a second. Nothing was found.

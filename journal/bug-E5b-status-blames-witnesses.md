@@ -9,3 +9,5 @@
 **Test.** `status_quotes_an_etcd_that_is_out_of_space_and_goes_on_doing_so` (`machines.rs`).
 
 **Cost.** None.
+
+**An independent attempt.** By reading only, against the new steps of a claim: the failed write is still what `status` gives. Nothing was found.

@@ -23,7 +23,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let (kept, worldline) = plan.kept;
     println!("The store ends at {}, in world-line {worldline}.", describe(kept));
     match plan.seen.filter(|seen| seen.refutes(&kept)) {
-        Some(seen) => println!("The cluster went on at least to {}.", describe(seen)),
+        Some(seen) => println!(
+            "The cluster went on at least to {}. If the witnesses still have their record, starting \
+             every node with no rewind loses none of that.",
+            describe(seen)
+        ),
         None => println!("No node on this machine has seen a later change, so it may not be old."),
     }
     println!(
@@ -37,6 +41,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             "Shards {} are on other machines, so their logs were not checked. The nodes will read \
              them as they start, and change nothing if one falls short.\n",
             runs(&plan.unchecked)
+        );
+    }
+    if !plan.lost.is_empty() {
+        println!(
+            "Shards {} have lost their only disk, and stay out of service until it is put back.\n",
+            runs(&plan.lost)
         );
     }
     if !args.yes {

@@ -235,6 +235,33 @@ fn a_store_that_was_copied_file_by_file_is_rewound_and_refused_until_then() {
     assert_eq!(cluster.connect().counters(SHARDS), kept);
 }
 
+#[test]
+fn with_two_copies_a_store_that_was_copied_file_by_file_is_kept_until_it_has_been_written_again() {
+    let mut cluster = Cluster::up("--shards 2 --copies 2 --workers 3 --lease-ms 3000");
+    let kept = count_and_commit(&cluster);
+    cluster.stop();
+    let (file, old) = (store(&cluster).join("store.redb"), cluster.scratch().join("old"));
+    fs::copy(&file, &old).unwrap();
+    cluster.start("");
+    let newest = count_and_commit(&cluster);
+    cluster.stop();
+    fs::copy(&old, &file).unwrap();
+    cluster.start("");
+    assert_eq!(cluster.connect().counters(SHARDS), newest);
+    cluster.stop();
+
+    // The witnesses of an earlier release have only marks.
+    fs::copy(&old, &file).unwrap();
+    let records = cluster.scratch().join("records");
+    (0..3).for_each(|node| move_records(&cluster.dir().join(format!("node-{node}")), &records));
+    let mut up = Running::spawn(cluster.command(&format!("up --port {}", cluster.ports.first)));
+    eventually("a wait", || up.output().contains("waits for witnesses"));
+    up.stop();
+    assert!(rewind(&cluster, "rewind").0);
+    cluster.start("");
+    assert_eq!(cluster.connect().counters(SHARDS), kept);
+}
+
 /// Runs `rewind` as if `nodes` were on other machines.
 fn rewind_without(cluster: &Cluster, nodes: &[u16]) -> (bool, String) {
     let paths =

@@ -193,6 +193,50 @@ fn with_one_copy_a_coordinator_waits_for_both_of_two_witnesses_with_their_own_di
 }
 
 #[test]
+fn with_one_copy_a_rewind_lets_one_of_two_nodes_serve_when_the_others_disk_is_lost() {
+    let fleet = configured("", 2);
+    let mut nodes = fleet.start(2);
+    count(&fleet);
+    fleet.wait_until_healthy();
+    nodes.iter_mut().for_each(crash);
+    let aside = fleet.0.scratch().join("aside");
+    fs::rename(disk_of(&fleet, 1), &aside).unwrap();
+    nodes = (0..2).map(|id| fleet.spawn(id)).collect();
+    fleet.wait_for_problem("`tidemark rewind` starts from it");
+    stop_all(&mut nodes);
+    let said = fleet.run("rewind --yes");
+    assert!(said.contains("have lost their only disk") && said.contains("Rewound"), "{said}");
+    nodes = (0..2).map(|id| fleet.spawn(id)).collect();
+    fleet.wait_for_problem("restore this disk");
+    assert_eq!(fleet.0.connect().call(&format!("GET {}", key_on(0, SHARDS))), Ok(1));
+
+    nodes[1].stop();
+    fs::remove_dir_all(disk_of(&fleet, 1)).unwrap();
+    fs::rename(aside, disk_of(&fleet, 1)).unwrap();
+    nodes[1] = fleet.spawn(1);
+    fleet.wait_until_healthy();
+    assert_eq!(count(&fleet), 2);
+}
+
+#[test]
+fn a_shard_whose_reachable_copies_fall_short_serves_when_a_node_that_is_no_witness_is_started() {
+    let fleet = configured("", 3);
+    let mut nodes = fleet.start(3);
+    count(&fleet);
+    fleet.wait_until_healthy();
+    nodes[2].stop();
+    wait_until_it_says(&nodes[0], "the witnesses of the store are now nodes [0, 1]\n");
+    stop_all(&mut nodes[..2]);
+    (0..2).for_each(|id| fs::remove_dir_all(disk_of(&fleet, id).join("shard-0")).unwrap());
+
+    nodes = (0..2).map(|id| fleet.spawn(id)).collect();
+    fleet.wait_for_problem("restore this disk");
+    nodes.push(fleet.spawn(2));
+    fleet.wait_until_healthy();
+    assert_eq!(count(&fleet), 2);
+}
+
+#[test]
 fn a_shard_whose_reachable_copies_fall_short_serves_when_the_node_with_another_is_started() {
     let fleet = configured("", 3);
     let mut nodes = fleet.start(3);

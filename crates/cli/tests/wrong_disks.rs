@@ -573,3 +573,84 @@ fn a_copy_is_rewound_while_its_original_runs() {
     original.start(THREE_NODES);
     assert!(clone.command("rewind --yes").status().unwrap().success());
 }
+
+/// Its workers have not restarted since their disks were copies, and still say so.
+#[test]
+fn a_clone_outlives_the_disk_with_its_store_whether_that_comes_back_empty_or_as_it_was_copied() {
+    let mut original = counted("--copies 2");
+    original.stop();
+    for is_emptied in [true, false] {
+        let clone = Cluster::stopped();
+        copy(&original.dir(), &clone.dir());
+        let (config, ports) = (clone.dir().join("cluster.toml"), [&original, &clone]);
+        let [old, new] = ports.map(|it| format!("port = {}", it.ports.first));
+        fs::write(&config, fs::read_to_string(&config).unwrap().replace(&old, &new)).unwrap();
+        let mut nodes: Vec<_> =
+            (0..3).map(|id| spawn_node(&clone, &format!("n{id}"), id, "")).collect();
+        nodes.iter_mut().for_each(Running::wait_until_ready);
+        count_once(&clone);
+        nodes[0].stop();
+        let store = clone.dir().join("coordinator");
+        fs::remove_dir_all(node_dir(&clone, 0)).unwrap();
+        ["store.redb", "witness"].iter().for_each(|it| fs::remove_file(store.join(it)).unwrap());
+        if !is_emptied {
+            copy(&node_dir(&original, 0), &node_dir(&clone, 0));
+            copy(&original.dir().join("coordinator/store.redb"), &store);
+        }
+        nodes[0] = spawn_node(&clone, "n0", 0, "");
+        nodes[0].wait_until_ready();
+        assert_eq!(clone.connect().counters(SHARDS), [2; SHARDS]);
+        nodes.iter_mut().for_each(Running::stop);
+    }
+}
+
+#[test]
+fn a_clone_that_lacks_its_store_takes_the_record_from_its_disks() {
+    let (mut original, mut clone) = (counted("--copies 2"), Cluster::stopped());
+    original.stop();
+    copy(&original.dir(), &clone.dir());
+    fs::remove_file(clone.dir().join("coordinator/store.redb")).unwrap();
+    clone.start(THREE_NODES);
+    assert_eq!(clone.connect().counters(SHARDS), [1; SHARDS]);
+}
+
+/// The disks are put back from a snapshot, and the cluster goes on. The history that was given up had
+/// more leaders, so its record has the higher term.
+#[test]
+fn a_disk_from_a_history_that_was_given_up_does_not_replace_the_one_that_went_on() {
+    let mut cluster = counted("--copies 2");
+    cluster.stop();
+    let [snapshot, later] = ["snapshot", "later"].map(|name| cluster.scratch().join(name));
+    copy(&cluster.dir(), &snapshot);
+    for _ in 0..3 {
+        cluster.start(THREE_NODES);
+        (0..3).for_each(|_| count_once(&cluster));
+        cluster.wait_until_healthy();
+        cluster.stop();
+    }
+    fs::rename(cluster.dir(), &later).unwrap();
+    fs::rename(&snapshot, cluster.dir()).unwrap();
+    cluster.start(THREE_NODES);
+    count_once(&cluster);
+    cluster.wait_until_healthy();
+    cluster.stop();
+
+    swap(&node_dir(&cluster, 1), &later.join("node-1"));
+    assert!(cluster.refusal(THREE_NODES).contains("node 1 has the record of another history"));
+    fs::remove_dir_all(node_dir(&cluster, 1)).unwrap();
+    cluster.start(THREE_NODES);
+    assert_eq!(cluster.connect().counters(SHARDS), [2; SHARDS]);
+
+    // Once its term is the lower, that history's store is only an old one, and two nodes say so.
+    for _ in 0..3 {
+        cluster.wait_until_healthy();
+        cluster.stop();
+        cluster.start(THREE_NODES);
+    }
+    cluster.wait_until_healthy();
+    cluster.stop();
+    swap(&node_dir(&cluster, 0), &later.join("node-0"));
+    swap(&cluster.dir().join("coordinator"), &later.join("coordinator"));
+    cluster.start(THREE_NODES);
+    assert_eq!(cluster.connect().counters(SHARDS), [2; SHARDS]);
+}

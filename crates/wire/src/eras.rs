@@ -72,6 +72,18 @@ impl Eras {
         Point { era: self.current, progress }
     }
 
+    /// Whether these eras, which have got to `frontier`, made progress in one that `other` never had.
+    /// A claim that came to nothing leaves an era too, but one with no progress.
+    pub fn have_parted_from(&self, frontier: &Frontier, other: &Eras) -> bool {
+        let ends: Vec<_> = self.ended.iter().copied().chain([self.point(frontier)]).collect();
+        let Some(&[_, last]) = ends.windows(2).rfind(|it| it[1].progress > it[0].progress) else {
+            return false;
+        };
+        let is_forgotten =
+            other.ended.len() == MAX_ENDED && other.ended[0].progress >= last.progress;
+        !is_forgotten && !other.include(Point { progress: 0, ..last })
+    }
+
     /// Whether `point` is in this history. If these eras are stale, it may be in a later one.
     #[inline]
     pub fn include(&self, point: Point) -> bool {
@@ -100,5 +112,23 @@ mod tests {
         let points = [shared, later, original.point(&frontier)];
         assert_eq!(points.map(|it| original.include(it)), [true; 3]);
         assert_eq!(points.map(|it| copy.include(it)), [true, false, false]);
+    }
+
+    #[test]
+    fn histories_part_only_by_progress_in_an_era_that_the_other_would_remember() {
+        let (mut one, mut frontier) = (Eras::default(), Frontier::new(1));
+        let mut other = one.clone();
+        one.begin(EraId(1), &frontier);
+        other.begin(EraId(2), &frontier);
+        assert!(!one.have_parted_from(&frontier, &other));
+        frontier.cut[ShardId(0)] = Version(1);
+        one.begin(EraId(3), &frontier);
+        assert!(one.have_parted_from(&frontier, &other));
+
+        let mut later = one.clone();
+        for era in 4..2 * MAX_ENDED as u32 {
+            later.begin(EraId(era), &frontier);
+            assert!(!one.have_parted_from(&frontier, &later));
+        }
     }
 }

@@ -44,6 +44,8 @@ pub struct Plan {
     pub seen: Option<Mark>,
     /// The shards whose logs could not be checked, since they are on other machines.
     pub unchecked: Vec<ShardId>,
+    /// The shards whose only disk is empty. No store would bring them back.
+    pub lost: Vec<ShardId>,
     nodes: Vec<NodeId>,
     rewind: Rewind,
     store: Box<dyn CoordinatorStore>,
@@ -76,14 +78,22 @@ impl Plan {
         let marks = marks.map(|edition| edition.mark);
         let seen = marks.filter(|it| it.cluster == mark.cluster).max_by_key(Mark::age_order);
         let nodes: Vec<NodeId> = cluster.config.nodes.iter().map(|node| node.id).collect();
-        let unchecked = check_logs(&rewind, &disks, &nodes)?;
-        Ok(Plan { kept: (mark, rewind.worldline()), seen, unchecked, nodes, rewind, store })
+        let is_empty = |node: &NodeId| {
+            let has_no_mark = |disk| MarkFile::new(disk, 0, Incarnation(0)).newest().is_none();
+            disks.get(node).cloned().is_some_and(has_no_mark)
+                && cluster.data_dir(*node).survey().is_ok_and(|(_, shards)| shards.is_empty())
+        };
+        let lost =
+            lost_shards(&rewind, &nodes.iter().copied().filter(is_empty).collect::<Vec<_>>());
+        let unchecked = check_logs(&rewind, &disks, &nodes, &lost)?;
+        Ok(Plan { kept: (mark, rewind.worldline()), seen, unchecked, lost, nodes, rewind, store })
     }
 
     pub fn carry_out(mut self) -> Result<(), RewindError> {
         let now = Clock::new().now().wall;
-        let swap =
-            self.rewind.into_swap(self.seen, &self.nodes, &self.unchecked, now, rand::random());
+        // A lost shard's disk may be put back before the cluster starts.
+        let unchecked = [self.unchecked, self.lost].concat();
+        let swap = self.rewind.into_swap(self.seen, &self.nodes, &unchecked, now, rand::random());
         match self.store.call(StoreRequest::Swap(swap)) {
             StoreReply::Swapped => Ok(()),
             other => Err(failure(other)),
@@ -124,17 +134,25 @@ fn failure(reply: StoreReply) -> RewindError {
     })
 }
 
+/// With one copy, the shards of the nodes whose disks are `empty`, if that leaves any others.
+fn lost_shards(rewind: &Rewind, empty: &[NodeId]) -> Vec<ShardId> {
+    let lost = rewind.shards().filter(|(.., copies)| copies.iter().all(|it| empty.contains(it)));
+    let lost: Vec<_> = lost.map(|(shard, ..)| shard).collect();
+    if rewind.has_one_copy() && lost.len() < rewind.shards().count() { lost } else { Vec::new() }
+}
+
 /// Fails if some shard falls short here. Returns those of which this machine has nothing to say.
 fn check_logs(
     rewind: &Rewind,
     disks: &BTreeMap<NodeId, Arc<dyn Volume>>,
     nodes: &[NodeId],
+    lost: &[ShardId],
 ) -> Result<Vec<ShardId>, RewindError> {
     let cluster = rewind.mark().cluster;
     let reader = |disk: &Arc<dyn Volume>| LogReader::new(disk.clone(), cluster);
     let readers: BTreeMap<_, _> = disks.iter().map(|(node, disk)| (node, reader(disk))).collect();
     let mut unchecked = Vec::new();
-    for (shard, position, copies) in rewind.shards() {
+    for (shard, position, copies) in rewind.shards().filter(|it| !lost.contains(&it.0)) {
         let (check, mut errors) = (LogCheck { cluster, shard, position }, Vec::new());
         let mut here = copies.iter().filter_map(|node| readers.get(node));
         if here.any(|reader| reader.check(check).map_err(|error| errors.push(error)).is_ok()) {

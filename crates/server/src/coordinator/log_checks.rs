@@ -4,11 +4,13 @@
 //! Once that store is claimed, the witnesses refuse every newer one and the shards drop their newer
 //! files. So the standby is not shown it until some node has read each listed shard's log. If none
 //! can, nothing on the nodes has changed, and a newer store can still be put back.
+//!
+//! A shard whose only disk has come back empty is passed over, since no store would bring it back.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidemark_dpr::{NodeId, ShardId};
-use tidemark_wire::{Join, Link, Links, LogCheck, Message};
+use tidemark_wire::{Join, Link, Links, LogCheck, Message, Placement};
 
 use super::record::{self, Record};
 use super::{Contents, Site};
@@ -36,6 +38,12 @@ impl LogChecks {
         let unchecked = Some(record::unchecked(contents)).filter(|it| !it.is_empty())?;
         let Record { view, positions, .. } = Record::decode(contents).ok()?;
         let joined = visitors.iter().rev().filter_map(|(&link, it)| Some((it.as_ref()?, link)));
+        let empty = joined.clone().filter(|(it, _)| it.is_blank && it.mark.is_none());
+        let empty: BTreeSet<_> = empty.map(|(it, _)| it.worker.node).collect();
+        let is_lost = |at: &Placement| {
+            view.settings.copies == 1 && at.copies.iter().all(|node| empty.contains(node))
+        };
+        let is_any_left = !view.layout.shards.iter().all(is_lost);
         let node_links: BTreeMap<_, _> = joined.map(|(it, link)| (it.worker.node, link)).collect();
         let mut awaited: Option<(ShardId, NodeId)> = None;
         for shard in unchecked {
@@ -44,7 +52,9 @@ impl LogChecks {
             let copies = view.layout.shards[shard.index()].copies.iter().copied();
             let copies = copies.filter(|node| site.nodes.contains_key(node));
             let answer = |node: NodeId| self.answers.get(&(node, check));
-            if copies.clone().any(|node| answer(node).is_some_and(Result::is_ok)) {
+            if copies.clone().any(|node| answer(node).is_some_and(Result::is_ok))
+                || (is_any_left && is_lost(&view.layout.shards[shard.index()]))
+            {
                 continue;
             }
             let silent: Vec<_> = copies.clone().filter(|&node| answer(node).is_none()).collect();

@@ -420,7 +420,9 @@ impl Coordinator {
             Role::Leader(leader) => {
                 leader.handle_verdict(now, (join.worker.node, link), &verdict, &mut self.links);
             }
-            Role::Standby(standby) => standby.handle_verdict(now, (join, link), verdict),
+            Role::Standby(standby) => {
+                standby.handle_verdict(now, &self.config, (join, link), verdict)
+            }
         }
     }
 

@@ -37,6 +37,10 @@ impl Rewind {
         self.record.view.frontier.worldline
     }
 
+    pub fn has_one_copy(&self) -> bool {
+        self.record.view.settings.copies == 1
+    }
+
     /// What each shard goes back to, and which nodes kept its log then.
     pub fn shards(&self) -> impl Iterator<Item = (ShardId, Position, &Copies)> {
         let (placements, positions) = (&self.record.view.layout.shards, &self.record.positions);

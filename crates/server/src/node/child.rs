@@ -250,6 +250,8 @@ fn open_or_set_aside(dir: &Path) -> Result<EmbeddedStore, EmbeddedError> {
         refusing_hook(panic);
     }));
     match EmbeddedStore::open(dir) {
+        // It is only old. It stays for `rewind`, since an earlier release's witnesses have no record.
+        Err(EmbeddedError::Behind { .. }) => EmbeddedStore::open_to_rewind(dir),
         Err(error) if error.is_damage() => {
             EmbeddedStore::set_aside(dir, &error).map_err(|_| error)?;
             EmbeddedStore::open(dir)

@@ -12,11 +12,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidemark_dpr::{ClusterId, NodeId, Now, Time};
-use tidemark_wire::{Answer, Edition, Join, Kept, Link, Links, Mark, Revision, Term, Verdict};
+use tidemark_wire::{
+    Answer, Edition, Join, Kept, Link, Links, Mark, Revision, Term, Verdict, View,
+};
 
 use self::claim::{Claim, Draft};
 use super::leader::Vigil;
-use super::record::{Lineage, Record};
+use super::record::Record;
 use super::witnesses::Witnesses;
 use super::wrong_disk;
 use super::{Contents, CoordinatorConfig, StoreReply, StoreRequest};
@@ -116,7 +118,7 @@ enum Step {
 /// What to do about the store's contents.
 enum Plan {
     Wait,
-    /// Ask every node for its record, since the store has lost its own.
+    /// Ask every node for its record, since the store has lost its own or is in doubt.
     Search,
     Claim(Box<Draft>),
 }
@@ -256,12 +258,17 @@ impl Standby {
         self.claim.iter_mut().for_each(|claim| claim.ask(now, visitors, links));
     }
 
-    pub fn handle_verdict(&mut self, now: Time, (join, link): (&Join, Link), verdict: Verdict) {
+    pub fn handle_verdict(
+        &mut self,
+        now: Time,
+        config: &CoordinatorConfig,
+        (join, link): (&Join, Link),
+        verdict: Verdict,
+    ) {
         let node = join.worker.node;
         let Some(claim) = &mut self.claim else { return };
         let draft = claim.draft.as_ref();
-        // Without a record, nothing shows whether a copied disk speaks for its node.
-        if join.disk.is_copy && draft.is_none() {
+        if join.disk.is_copy && draft.is_none() && !is_of_this_copy(config, join, &verdict) {
             return;
         }
         let (is_founding, own) = (draft.is_some_and(Draft::is_founding), draft.map(Draft::edition));
@@ -497,7 +504,11 @@ impl Standby {
         let (mut record, source) = match (self.newer_record(now, config, found.as_ref()), found) {
             (Some(source), found) => {
                 let record = decode(&source)?;
-                found.map_or(Ok(()), |found| check_lineage(&found.lineage, &record.lineage))?;
+                if let Some(found) = &found
+                    && !self.may_replace(now, config, found, &record)?
+                {
+                    return Ok(Plan::Search);
+                }
                 self.check_site(config, &record)?;
                 self.check(config, &record)?;
                 (record, source)
@@ -556,9 +567,57 @@ impl Standby {
         let cluster = self.cluster.or(self.evidence.likeliest_cluster().filter(|_| may_choose))?;
         let is_newer =
             |it: &&Kept| found.is_none_or(|own| it.edition.refutes(&own.marking.edition()));
-        let Kept { entries, revision, .. } = self.records.get(&cluster).filter(is_newer)?;
-        let entries = entries.iter().map(|(name, value)| (name.clone(), value.to_vec())).collect();
-        Some(Contents { revision: *revision, entries })
+        self.records.get(&cluster).filter(is_newer).map(contents_of)
+    }
+
+    /// A witness's `newer` record takes the place of the one `found` only if it is of the same history,
+    /// or if it is the store that has strayed. Gives `false` while more nodes may yet show that.
+    fn may_replace(
+        &mut self,
+        now: Time,
+        config: &CoordinatorConfig,
+        found: &Record,
+        newer: &Record,
+    ) -> Result<bool, String> {
+        let (own, theirs) = (&found.lineage, &newer.lineage);
+        if own.rewinds.iter().any(|id| !theirs.rewinds.contains(id)) {
+            return Err(
+                "the coordinator's store has been rewound, but it is an old copy that was \
+                        rewound once before. Stop every node, and run `tidemark rewind` again"
+                    .to_owned(),
+            );
+        }
+        if own.copied_by != theirs.copied_by {
+            // The store is from before this cluster was copied, and the witness's record from after.
+            if !is_here(config, found) && is_here(config, newer) {
+                return Ok(true);
+            }
+            return Err(
+                "a witness has the record of a copy of this cluster, or the store is from \
+                        before this cluster was copied. Give each node its own disk, or an empty \
+                        one. If the store is the old one, delete it, and it will be written again"
+                    .to_owned(),
+            );
+        }
+        let View { eras, frontier, .. } = &found.view;
+        if own.rewinds != theirs.rewinds || !eras.have_parted_from(frontier, &newer.view.eras) {
+            return Ok(true);
+        }
+        // Terms do not order two histories. Only one disk strays at a time, so two nodes settle it.
+        let edition = found.marking.edition();
+        let ahead = self.evidence.marks.iter().filter(|(_, it)| it.refutes(&edition));
+        let node = match ahead.map(|(node, _)| node).collect::<Vec<_>>()[..] {
+            [] => return Ok(false),
+            [node] => node,
+            _ => return Ok(true),
+        };
+        self.excuse = format!(
+            "node {node} has the record of another history than the coordinator's store, as when the \
+             cluster has been started from a snapshot and one disk is from before that. Start every \
+             node. If the store's history is the one to keep, give node {node} its own disk or an \
+             empty one. If not, delete the store, and it will be written again"
+        );
+        if now - self.began > SEARCH_PATIENCE { Err(self.excuse.clone()) } else { Ok(false) }
     }
 
     fn consider_founding(&mut self, now: Time, config: &CoordinatorConfig) -> Result<Plan, String> {
@@ -630,22 +689,23 @@ fn decode(contents: &Contents) -> Result<Record, String> {
     })
 }
 
-/// A witness's `newer` record takes the place of the one `found` only if it is of the same history.
-fn check_lineage(found: &Lineage, newer: &Lineage) -> Result<(), String> {
-    if found.rewinds.iter().any(|id| !newer.rewinds.contains(id)) {
-        return Err("the coordinator's store has been rewound, but it is an old copy that was \
-                    rewound once before. Stop every node, and run `tidemark rewind` again"
-            .to_owned());
-    }
-    if found.copied_by != newer.copied_by {
-        return Err(
-            "a witness has the record of a copy of this cluster, or the store is from before \
-                    this cluster was copied. Give each node its own disk, or an empty one. If the \
-                    store is the old one, delete it, and it will be written again"
-                .to_owned(),
-        );
-    }
-    Ok(())
+fn contents_of(Kept { entries, revision, .. }: &Kept) -> Contents {
+    let entries = entries.iter().map(|(name, value)| (name.clone(), value.to_vec())).collect();
+    Contents { revision: *revision, entries }
+}
+
+fn is_here(config: &CoordinatorConfig, record: &Record) -> bool {
+    config.site.elsewhere(config.node, &record.view.layout).is_none()
+}
+
+/// Whether a copied disk speaks for its node, when there is no store to judge it by. It does if the
+/// whole cluster is a copy, as the coordinator's own disk or the record that it reports may show.
+fn is_of_this_copy(config: &CoordinatorConfig, join: &Join, verdict: &Verdict) -> bool {
+    let Answer::Report { record: Some(kept), .. } = &verdict.answer else { return false };
+    config.site.is_copy
+        || Record::decode(&contents_of(kept)).is_ok_and(|record| {
+            is_here(config, &record) && wrong_disk::rivals(&record.view.layout, join).count() == 0
+        })
 }
 
 #[cfg(test)]

@@ -61,8 +61,9 @@ pub enum EmbeddedError {
     Damaged { dir: PathBuf, why: String },
     #[error(
         "the coordinator's store in {dir} ends at revision {found}, but {known} was written. Either \
-         its last change is damaged, or it was copied while it was in use. Put the newest back. If \
-         that is lost, `tidemark rewind` gives up what came after this one"
+         its last change is damaged, or it was copied while it was in use. Put the newest back, or \
+         move this one away, and it will be written again from the witnesses' record. If they have \
+         none, `tidemark rewind` gives up what came after this one"
     )]
     Behind { dir: PathBuf, found: u64, known: u64 },
     #[error("cannot use the coordinator's store in {dir}: {error}; check the disk and its space")]
@@ -70,11 +71,11 @@ pub enum EmbeddedError {
 }
 
 impl EmbeddedError {
-    /// Whether the fault is in the store's own files.
+    /// Whether the store's own files cannot be read.
     pub fn is_damage(&self) -> bool {
         match self {
             EmbeddedError::Disk { error: redb::Error::Io(error), .. } => is_media_error(error),
-            other => matches!(other, EmbeddedError::Damaged { .. } | EmbeddedError::Behind { .. }),
+            other => matches!(other, EmbeddedError::Damaged { .. }),
         }
     }
 }

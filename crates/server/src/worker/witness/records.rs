@@ -85,7 +85,8 @@ impl Records {
         let sectors = bytes.chunks_exact(SECTOR_BYTES).zip(found.chunks(SECTOR_BYTES));
         let from = SECTOR_BYTES * sectors.take_while(|(new, old)| was_synced && new == old).count();
         let mut rest = bytes[from..].to_vec();
-        if bytes.len() > found.len() {
+        // It grows well before it must, since the disk may be full by then.
+        if bytes.len() + bytes.len() / 2 > found.len() {
             rest.resize((2 * bytes.len() + SECTOR_BYTES).next_multiple_of(SECTOR_BYTES) - from, 0);
         }
         match volume.overwrite(name, from, &rest) {

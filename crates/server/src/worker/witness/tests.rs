@@ -148,6 +148,22 @@ fn a_witness_goes_on_when_its_disk_is_full() {
 }
 
 #[test]
+fn a_record_always_has_room_to_grow_when_the_disk_fills() {
+    let disk = &MemDisk::new();
+    let witness = Witness::start(disk, 0);
+    witness.accept(edition(1, 1));
+    let offer = |count, bytes| {
+        let entries = vec![("layout".to_owned(), vec![7; bytes].into())];
+        let record = Kept { entries, ..record(edition(1, count)) };
+        witness.ask(term(1), Job::Accept { record, cleared: None }).answer
+    };
+    let size = disk.read_file("record.0.0").unwrap().len();
+    (2..4).for_each(|count| assert_eq!(offer(count, size - 200), Answer::Accepted(count)));
+    disk.set_full(true);
+    assert_eq!(offer(4, size + 200), Answer::Accepted(4));
+}
+
+#[test]
 fn the_marks_of_earlier_releases_are_reported_and_outlast_a_promise_on_a_full_disk() {
     let mark = Mark { highest: Version(9), ..edition(0, 0).mark };
     for (file, bytes) in [(OLD_FILE, encode(&(CLUSTER, Version(9)))), (FILE, encode(&mark))] {

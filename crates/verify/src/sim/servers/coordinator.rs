@@ -110,7 +110,9 @@ impl Program for CoordinatorProcess {
         self.coordinator.tick(now);
         self.has_stopped = self.coordinator.has_stopped(now);
         if let Some(reason) = self.coordinator.refusal() {
-            assert!(self.has_met_an_old_store, "a coordinator refused to lead: {reason}");
+            // Any other store is written again. This one is refused while no worker can be reached.
+            let is_excused = self.has_met_an_old_store && reason.contains("has been emptied");
+            assert!(is_excused, "a coordinator refused to lead: {reason}");
             reached("coordinator: refuses an old store");
         }
         if let Some(request) = self.coordinator.poll_store() {

@@ -440,3 +440,17 @@ fn three_nodes_of_which_one_is_drained_can_still_do_without_either_of_the_others
         finish(world).unwrap();
     }
 }
+
+/// A claim takes several syncs, and each coordinator that loses patience with it begins another.
+#[test]
+fn one_of_several_coordinators_comes_to_lead_though_every_sync_takes_seconds() {
+    for (seed, seconds) in [(0, 1), (1, 2), (2, 3)] {
+        let world = &mut with_a_shard_each(seed, 3, 2, 3);
+        power_off_all(world);
+        for host in 0..3 {
+            world.env.machines[host].disk_delay = Duration::from_secs(seconds);
+            world.boot(host);
+        }
+        assert!((0..60).any(|_| does_within(world, 1000, LEADS)), "{seconds} s a sync");
+    }
+}
