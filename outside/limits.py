@@ -106,7 +106,8 @@ def a_stranger_gets_little_room_and_half_a_minute(cluster):
     same([member.call("SET", A, "x" * 17 * KIB), member.call("RPUSH", B, *range(9))], ["OK", 9])
 
 
-@rule(gateway_threads=1)
+# The timeout is long, since the oldest commands of a client that reads nothing for that long are refused.
+@rule(gateway_threads=1, op_timeout_ms=60_000)
 def a_client_that_does_not_read_waits_and_loses_nothing(cluster):
     c, deaf, rounds = cluster.connect(), cluster.connect(), 200
     same(c.call("SET", A, "x" * MIB), "OK")
@@ -117,10 +118,10 @@ def a_client_that_does_not_read_waits_and_loses_nothing(cluster):
     assert 15 <= ran <= 60, f"{ran} MiB of replies were unread"
     deaf.socket.setblocking(False)
     ping, taken, stuck = b"*2\r\n$4\r\nECHO\r\n$1000\r\n" + b"x" * 1000 + b"\r\n", 0, time.monotonic()
-    while time.monotonic() < stuck + 1 and taken < 64 * MIB:
+    while time.monotonic() < stuck + 1 and taken < 112 * MIB:
         with contextlib.suppress(BlockingIOError):
             taken, stuck = taken + deaf.socket.send((ping * 64)[taken % len(ping) :]), time.monotonic()
-    assert 15 * MIB < taken < 64 * MIB, f"its socket took {taken} bytes"
+    assert 63 * MIB < taken < 112 * MIB, f"its socket took {taken} bytes"
     same(c.call("GET", B), str(ran))
     deaf.socket.settimeout(15)
     same([(len(deaf.read()), deaf.read()) for _ in range(rounds)], [(MIB, count) for count in range(1, rounds + 1)])
@@ -128,16 +129,19 @@ def a_client_that_does_not_read_waits_and_loses_nothing(cluster):
 
 
 @rule(gateway_threads=1)
-def a_gateway_that_is_full_drops_the_connection_that_holds_most(cluster):
+def a_gateway_that_is_full_refuses_the_command_of_the_connection_that_holds_most(cluster):
     pids, c = cluster.pids(), cluster.connect()
     same(c.call("INCR", A), 1)
     # Each sends all of a command but its last line.
     hoarders = [(cluster.connect(), size * MIB) for size in [10, 60, *[20] * 10]]
     for hoarder, size in hoarders:
         hoarder.socket.sendall(b"*2\r\n$6\r\nEXISTS\r\n$%d\r\n" % size + b"x" * size)
-    assert hoarders[1][0].is_closed_by_peer(), "the largest was kept"
-    hoarders[0][0].socket.sendall(b"\r\n")
-    same([hoarders[0][0].read(), c.call("INCR", A), c.call("SESSION", "WAIT", 5000)], [0, 2, 2])
+    smallest, largest = hoarders[0][0], hoarders[1][0]
+    same(code(largest.read()), "TRYAGAIN")
+    for hoarder in [smallest, largest]:
+        hoarder.socket.sendall(b"\r\n")
+    same([largest.call("PING"), code(largest.call("INCR", A))], ["PONG", "HALTED"])
+    same([smallest.read(), c.call("INCR", A), c.call("SESSION", "WAIT", 5000)], [0, 2, 2])
     expect_unharmed(cluster, pids)
 
 

@@ -40,6 +40,8 @@ class Mistakes(Faults):
         self.cluster.destroy()
         shutil.rmtree(store)
         os.rename(old, store)
+        # The copy holds the cluster's secrets too, and a later power cut must not empty them.
+        sh("sync", "--file-system", store)
         self.cluster.start()
         self.counts["old stores written again"] += 1
 
