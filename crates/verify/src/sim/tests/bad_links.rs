@@ -79,7 +79,9 @@ fn a_node_follows_a_leader_that_its_config_does_not_name() {
 fn a_link_that_is_slow_but_can_bring_a_lease_is_kept() {
     for seed in 0..3 {
         let world = &mut four_nodes(seed);
-        slow_down(world, 3, 175);
+        slow_down(world, 3, 210);
+        // Its old link brings a grant for each beat in turn. It is a new one that has to wait.
+        world.env.network.black_hole(3, world.env.now + Duration::from_millis(400));
         play(world, 6000);
         let (is_committing, reached) = probe::observe(None, || does_all_commit(world));
         assert!(!reached.contains_key("worker: replaces a silent link to the leader"));
