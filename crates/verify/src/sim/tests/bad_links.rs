@@ -218,3 +218,36 @@ fn problems(world: &World) -> (Host, Vec<&String>) {
         status(world).shards.iter().filter_map(|shard| shard.problem.as_ref()).collect(),
     )
 }
+
+#[test]
+#[should_panic(expected = "open bug D12e:")]
+fn shards_leave_a_node_that_one_gateway_cannot_reach() {
+    let world = &mut busy_nodes(0);
+    (0..3).for_each(|_| add_players(world));
+    cut(world, 1, [3]);
+    play(world, 30_000);
+    assert!(!owners(world).contains(&NodeId(3)), "open bug D12e: node 1 cannot reach a shard");
+}
+
+#[test]
+#[should_panic(expected = "open bug D12f:")]
+fn a_machine_too_slow_for_a_lease_loses_its_shards_in_a_cluster_with_relays() {
+    let world = &mut cluster_with(0, NODES, 2, 3, |shape| {
+        (shape.settings.shards, shape.roaming, shape.is_crowd) = (8, 1, true);
+    });
+    slow_down(world, 3, 300);
+    play(world, 30_000);
+    assert!(!owners(world).contains(&NodeId(3)), "open bug D12f: node 3 keeps its shards");
+}
+
+#[test]
+#[should_panic(expected = "open bug D12g:")]
+fn a_leader_that_hears_three_nodes_of_five_strands_no_shard() {
+    let world = &mut cluster_with(0, 5, 2, 3, |shape| {
+        (shape.settings.shards, shape.roaming) = (10, 1);
+        shape.evict_stalled_after = Some(Duration::from_secs(4));
+    });
+    cut(world, leader(world), [3, 4]);
+    play(world, 30_000);
+    assert!(does_all_commit(world), "open bug D12g: {:?}", problems(world));
+}
