@@ -9,6 +9,7 @@
 //! `witnesses` keep the record too, in case the store goes back, and `site` and `wrong_disk` keep
 //! out clones and other nodes' disks.
 
+mod abdications;
 mod colleagues;
 mod leader;
 mod log_checks;
@@ -33,6 +34,7 @@ use tidemark_wire::{
     Bundle, Event, Frame, Frames, Join, Link, Links, Message, Settings, Strands, Trust, Verdict,
 };
 
+use self::abdications::Abdications;
 use self::colleagues::Colleagues;
 use self::leader::{Leader, SignsOfLife};
 use self::log_checks::{LogChecks, Obstacle};
@@ -44,9 +46,6 @@ use self::standby::{Setbacks, Standby};
 pub use self::store::{Contents, CoordinatorStore, StoreReply, StoreRequest, Swap, embedded, etcd};
 use self::write_failure::WriteFailure;
 
-/// A leader that hears from few nodes gives way to a standby, but no more often than this, unless
-/// it has led enough of them in between. If the next one hears no better, the nodes really are down.
-const ABDICATE_AT_MOST_EVERY: Duration = Duration::from_secs(30);
 /// How long a leader that has resigned stays, for its last messages to leave.
 const RESIGNED_LINGER: Duration = Duration::from_millis(50);
 /// With more workers than this, a cluster is a *crowd*, unless it is told to be one sooner.
@@ -102,7 +101,7 @@ pub struct Coordinator {
     request: Option<StoreRequest>,
     /// Whether the store has a request of ours. It is given one at a time.
     is_store_busy: bool,
-    may_abdicate_at: Time,
+    abdications: Abdications,
     setbacks: Setbacks,
     log_checks: LogChecks,
     write_failure: WriteFailure,
@@ -124,7 +123,7 @@ impl Coordinator {
             role: Role::Standby(Box::new(Standby::new(now.time, None))),
             request: None,
             is_store_busy: false,
-            may_abdicate_at: now.time,
+            abdications: Abdications::default(),
             setbacks: Setbacks::default(),
             log_checks: LogChecks::default(),
             write_failure: WriteFailure::default(),
@@ -276,10 +275,11 @@ impl Coordinator {
             }
             Role::Standby(_) => None,
             Role::Leader(leader)
-                if leader.is_isolated(now.time) && now.time >= self.may_abdicate_at =>
+                if leader.is_isolated(now.time)
+                    && self.abdications.allow(now.time, leader.is_slowed()) =>
             {
                 reached("coordinator: abdicates");
-                self.may_abdicate_at = now.time + ABDICATE_AT_MOST_EVERY;
+                self.abdications.record(now.time, leader.is_slowed());
                 self.step_down(now.time, "it hears from too few nodes");
                 if let Role::Standby(standby) = &mut self.role {
                     standby.stand_aside();
@@ -289,7 +289,7 @@ impl Coordinator {
             Role::Leader(leader) => {
                 leader.tick(now, &self.signs, &mut self.links);
                 if leader.hears_enough() {
-                    self.may_abdicate_at = now.time;
+                    self.abdications.note_hearing_enough(now.time);
                 }
                 let swap = may_ask.then(|| leader.poll_swap(now.time)).flatten();
                 if swap.is_some() && planted("announce before it is durable") {

@@ -228,6 +228,10 @@ impl Leader {
         self.roster.hears_enough()
     }
 
+    pub fn is_slowed(&self) -> bool {
+        self.roster.is_slowed()
+    }
+
     /// Half the nodes are too few if nothing can commit with them, and a standby might hear more.
     fn look(&mut self, now: Time, signs: &SignsOfLife) {
         let is_half_enough = |heard: &BTreeSet<NodeId>| {

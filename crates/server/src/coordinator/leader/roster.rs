@@ -94,6 +94,8 @@ pub(super) struct Roster {
     resumed_at: Time,
     looked_at: Time,
     isolated_since: Option<Time>,
+    /// Whether most nodes would be heard if slow links counted.
+    are_most_linked: bool,
     /// Whether another node can take a lost one's shards.
     has_copies: bool,
 }
@@ -118,6 +120,7 @@ impl Roster {
             resumed_at: now,
             looked_at: now,
             isolated_since: None,
+            are_most_linked: false,
             has_copies: view.settings.copies > 1,
         }
     }
@@ -208,12 +211,14 @@ impl Roster {
         }
         let recent =
             self.workers.iter().filter(|(_, p)| p.join.is_some() && now - p.alive < self.lease / 2);
-        let prompt = recent.filter(|(_, p)| {
-            let may_rejoin = now - p.heard < self.lease * LEASES_FOR_A_LIVE_NODE;
-            p.slow_since.is_none() && (p.link.is_some() || may_rejoin)
+        let linked = recent.filter(|(_, p)| {
+            p.link.is_some() || now - p.heard < self.lease * LEASES_FOR_A_LIVE_NODE
         });
+        let prompt = linked.clone().filter(|(_, p)| p.slow_since.is_none());
         let heard: BTreeSet<NodeId> = prompt.map(|(worker, _)| worker.node).collect();
         let nodes = layout.nodes.values().filter(|node| !node.is_draining).count();
+        let linked: BTreeSet<NodeId> = linked.map(|(worker, _)| worker.node).collect();
+        self.are_most_linked = linked.len() * 2 > nodes;
         if heard.len() * 2 > nodes || (heard.len() * 2 == nodes && is_half_enough(&heard)) {
             self.isolated_since = None;
         } else if now - *self.isolated_since.get_or_insert(now) < ISOLATION_PATIENCE {
@@ -223,6 +228,11 @@ impl Roster {
 
     pub fn hears_enough(&self) -> bool {
         self.isolated_since.is_none()
+    }
+
+    /// Whether it hears too few only because their links are slow.
+    pub fn is_slowed(&self) -> bool {
+        !self.hears_enough() && self.are_most_linked
     }
 
     pub fn is_link_slow(&self, worker: WorkerId) -> bool {

@@ -121,6 +121,26 @@ fn a_leader_whose_links_are_slow_gives_way() {
 }
 
 #[test]
+fn leaders_do_not_keep_giving_way_while_every_link_is_slow() {
+    let world = &mut four_nodes(0);
+    allow_rollbacks(world);
+    let before = status(world).worldline;
+    (0..NODES).for_each(|host| slow_down(world, host, 140));
+    let (_, reached) = probe::observe(None, || play(world, 90_000));
+    // Each of the three coordinators may try twice.
+    assert!((1..=6).contains(&reached["coordinator: abdicates"]), "{reached:?}");
+    // That does not make one keep the lead when it is cut off.
+    world.env.network.lags.clear();
+    await_health(world).unwrap();
+    assert_eq!(status(world).worldline, before);
+    let old = leader(world);
+    cut(world, old, others(old));
+    play(world, 3000);
+    assert_ne!(leader(world), old);
+    heal_and_finish(world);
+}
+
+#[test]
 fn a_slow_store_is_not_taken_for_slow_links() {
     let world = &mut four_nodes(0);
     for _ in 0..20 {

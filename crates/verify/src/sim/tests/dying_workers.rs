@@ -130,6 +130,24 @@ fn a_tail_that_no_disk_takes_costs_a_rollback_even_if_stalled_shards_are_never_e
     }
 }
 
+#[test]
+fn a_shard_goes_to_its_other_copy_if_its_worker_dies_in_every_load() {
+    for seed in 0..3 {
+        let world = &mut recovering(seed, 3, 2);
+        allow_rollbacks(world);
+        world.env.history.faults[0].may_roll_back = false;
+        play(world, 3000);
+        world.env.machines[1].read_time_per_kib = Duration::from_secs(2);
+        for _ in 0..8 {
+            world.kill(worker_on(world, 1), true, Duration::from_millis(500));
+            play(world, 1500);
+        }
+        assert!(status(world).shards.iter().all(|shard| shard.serves()), "seed {seed}");
+        world.env.machines[1].read_time_per_kib = Duration::ZERO;
+        assert_eq!(end(world), 0);
+    }
+}
+
 #[cfg(debug_assertions)]
 mod planted {
     use super::*;

@@ -33,6 +33,8 @@ const LOAD_PATIENCE: Duration = Duration::from_secs(4);
 const MAX_LOAD_DOUBLINGS: u32 = 6;
 /// Among a thousand workers, it takes seconds just to tell everyone what to load.
 const LOAD_PATIENCE_GATHERINGS: u32 = 1000;
+/// Each new process begins a load afresh. Once more than this many have, the load may be what ends them.
+const MAX_LOAD_RESTARTS: u32 = 3;
 /// How long to wait when every copy has been tried and none could be loaded.
 const ROUND_PAUSE: Duration = Duration::from_secs(1);
 
@@ -41,6 +43,8 @@ const ROUND_PAUSE: Duration = Duration::from_secs(1);
 struct Attempt {
     since: Time,
     count: u32,
+    /// How often the node that is being tried has had its process replaced.
+    restarts: u32,
     /// The nodes that have been given up on in this round.
     tried: Copies,
     /// Who held the committed position when the shard was last in service.
@@ -181,6 +185,9 @@ impl Leader {
             let admitted = self.next_revision();
             self.roster.workers.entry(join.worker).or_default().admitted = admitted;
             for shard in affected {
+                if let Some(attempt) = self.plans.attempts.get_mut(&shard) {
+                    attempt.restarts += 1;
+                }
                 match has_tails && is_in_service(self.placement(shard)) {
                     true => self.await_adoption(shard),
                     false => self.assign(now, shard, join.worker.node),
@@ -279,8 +286,9 @@ impl Leader {
             roster.worked_at(worker).min(if planted("time a load") { Time(0) } else { now });
         let is_slow = now - attempt.since.max(worked_at)
             > patience * (1 << attempt.count.min(MAX_LOAD_DOUBLINGS));
-        let is_hopeless =
-            matches!(stage, Some(Stage::Unloadable(_))) || roster.is_lost(now, worker);
+        let is_hopeless = matches!(stage, Some(Stage::Unloadable(_)))
+            || roster.is_lost(now, worker)
+            || attempt.restarts > MAX_LOAD_RESTARTS;
         if !(is_hopeless || is_stopping || is_slow || !has_sat_out) {
             return;
         }
@@ -301,6 +309,7 @@ impl Leader {
         reached("coordinator: tries a shard on another copy");
         attempt.tried.push(placement.owner);
         attempt.count += u32::from(is_slow);
+        attempt.restarts = 0;
         census.transfer(placement.owner, next);
         self.assign(now, shard, next);
     }
