@@ -10,3 +10,5 @@ introduces itself, as in [D10c](bug-D10c-unknown-coordinator.md).
 **Test.** `a_config_can_be_used_while_the_name_of_any_coordinator_resolves` in `node/cluster.rs`.
 
 **Cost.** A mistyped name of another node is a warning, and no longer an error.
+
+**An independent attempt.** A review found nothing.

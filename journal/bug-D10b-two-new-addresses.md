@@ -10,3 +10,5 @@ from when the leader itself was last held up.
 **Test.** `a_node_takes_its_id_to_a_new_address_after_five_seconds_though_few_others_are_heard` in `leader/tests.rs`.
 
 **Cost.** A leader that is cut off from most nodes lets a second node with one of their ids in after 5 s, where it took 16.
+
+**An independent attempt.** A review found nothing.

@@ -10,3 +10,5 @@ are not put in the view, since a worker that has just started has none, and can 
 **Test.** The story `a_node_follows_a_leader_that_its_config_does_not_name`. Random runs give every node the whole config, and have no introductions.
 
 **Cost.** Two new messages. A process dials a coordinator that it has been told of until it exits. A node still needs one live coordinator that it knows.
+
+**An independent attempt.** A review found nothing.

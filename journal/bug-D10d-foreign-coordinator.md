@@ -11,3 +11,5 @@ no view and no leader has spoken within two seconds. A standby now also turns aw
 
 **Cost.** With several coordinators, a node that has another cluster's disk exits two seconds later. A lifeline does not name its cluster, so clusters
 that share a secret can still take each other's signs of life for their own. That can put a failover off for 15 leases.
+
+**An independent attempt.** A review found no loss of data. A worker that starts beside such a coordinator exits if its own cluster has no leader for two seconds, and is started again.

@@ -12,3 +12,5 @@ shards are moved away as in a drain, with no rollback. One gateway's word moves 
 
 **Cost.** A new message, and a field in each pulse. `healthy` may come back up to five seconds after such a fault ends. A path is judged only while requests take it. A cut between just two
 nodes is reported and not mended, since each one's gateway could be at fault.
+
+**An independent attempt.** A review found no way to a rollback. If only some nodes cannot reach a worker, its shards may move away and back in turn, since the reports end when it has none.

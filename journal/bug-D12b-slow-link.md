@@ -14,3 +14,5 @@ With real sockets, a link that slow could not finish its handshake again, and on
 `a_leader_gives_way_if_only_lifelines_reach_it` in `leader/tests.rs`. `a_slow_store_is_not_taken_for_slow_links` guards against the obvious wrong cure.
 
 **Cost.** A field in each pulse. A second dead link in a row is replaced after a lease, and not half of one. Workers that use relays ask for no echoes, since those would not show whose link is slow.
+
+**An independent attempt.** Links that were slow on and off, or jittered, and a slow store beside a busy event loop, caused no rollback in four shapes of cluster. With every link slow, leaders took turns: see [E13](bug-E13-leaders-take-turns.md).

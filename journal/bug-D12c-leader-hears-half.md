@@ -10,3 +10,5 @@ So a cluster of four that loses one machine and later another still fails over a
 **Test.** The story `a_leader_that_hears_half_the_nodes_gives_way`.
 
 **Cost.** If half the nodes really die at once, each coordinator that is left gives way once in 30 s. Nothing could commit meanwhile in any case.
+
+**An independent attempt.** A review found nothing.

@@ -9,3 +9,5 @@
 **Test.** The story `a_leader_gives_way_each_time_that_it_is_cut_off`.
 
 **Cost.** None known.
+
+**An independent attempt.** It also lifted the limit for every new leader while all links were slow. That is [E13](bug-E13-leaders-take-turns.md), which is fixed.

@@ -9,3 +9,6 @@
 **Test.** `a_worker_that_has_the_only_copy_of_a_shard_is_resumed_and_not_killed_after_a_pause_and_puts_off_its_stop`, which used to send that signal itself.
 
 **Cost.** None.
+
+**An independent attempt.** A review found nothing, except that a signal resumes no worker that a debugger or a frozen cgroup holds. The changed test is stricter than the old one: it still fails if the worker is killed,
+and now also if it stays paused.

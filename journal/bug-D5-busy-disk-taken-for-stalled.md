@@ -16,3 +16,6 @@ Any return at all would excuse a disk that takes seconds over each small write, 
 
 **Cost.** One short lock before and after each call, on the disk threads. One more small message a second for each copy that is on a busy disk, which is a new kind of ack. A disk that is slow but moves 256 KiB a second for a worker
 is no longer evicted, so commits wait for it. The allowance for a burst stays, since no progress shows in a long sync. A worker sees only its own calls, and not those of others that share its disk.
+
+**An independent attempt.** With real processes, one shard's syncs were made to hang, to fail, and to take 6 s, while another shard of the same worker went on with large writes. It was evicted after 4.0 to 4.7 s each time.
+The simulator's long writes change no story that does not ask for them. Several workers on one slow disk were not tried.

@@ -11,3 +11,6 @@ A successor that is killed before its loop has turned counts as having failed, i
 `successors_that_are_killed_while_they_read_a_large_tail_end_with_an_empty_one` tests the supervisor.
 
 **Cost.** During such a stall the event loop reads the tail once for each 16 MiB or more that is written. There is none otherwise.
+
+**An independent attempt.** Workers were killed at many steps in 61 simulated runs that compacted 71 times, and ten times with real processes after 18 to 70 MB had been written during a stall. Nothing was lost or rolled back.
+No kill was aimed inside a compaction, but a review found that it writes only past what is published. The random test only gained a path that it must reach, so it is stricter.

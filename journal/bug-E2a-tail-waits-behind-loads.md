@@ -9,3 +9,5 @@
 **Test.** `a_block_does_not_wait_behind_other_shards_loads_because_its_open_was_repeated`.
 
 **Cost.** None.
+
+**An independent attempt.** A review found nothing. A repeat that follows an error in its batch can read files in the lane for writing, which only takes one of its 32 places.

@@ -10,3 +10,5 @@ when cores go to a pipe.
 **Test.** `a_workers_core_dump_would_hold_neither_its_data_nor_its_tail`.
 
 **Cost.** A core has each thread's registers, but no stack. A panic's message is still logged. For a whole core, use `--on-crash rollback`, or write `0x33` to `/proc/PID/coredump_filter`.
+
+**An independent attempt.** A review found nothing. The filter is set before the tail is read, and only in a worker.

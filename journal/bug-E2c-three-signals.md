@@ -10,3 +10,5 @@ panics while serving, lose nothing either. Such a worker's successor waits at mo
 **Test.** `a_worker_that_is_ended_by_other_signals_time_after_time_loses_nothing`.
 
 **Cost.** A worker that keeps crashing after it has started is restarted twice a second, and not every 3 s.
+
+**An independent attempt.** The shorter wait meant that a worker which crashed in every load was never given up on. That is [D28](bug-D28-dies-in-every-load.md), which is fixed.

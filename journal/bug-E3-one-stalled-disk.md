@@ -21,3 +21,6 @@ which includes an operation on S. So one of three things must happen first:
 - *Evict sooner.* That turns every pause of a disk into lost writes. An operator who prefers this can set `--evict-stalled-ms`.
 
 **Test.** `with_one_copy_a_stalled_disk_holds_back_no_other_disks_commits`, which is expected to fail. Its first half shows that two copies commit through the same stall.
+
+**An independent review.** The argument holds for a write that truly depends on S, and for any design in which a shard commits a prefix of its log. It does not show that writes to unrelated keys must wait:
+freeing those needs dependencies by key, which is another design and was not tried.

@@ -14,3 +14,6 @@ The request is a message and not part of the layout, so nothing that is stored h
 
 **Cost.** A new message. A move takes a little longer in all. The shard still stops while the writes made during the preload are replayed. The new owner's disk keeps old files for as long as the preload takes. A shard whose writes outrun
 its preload still stops for a whole load, and its new owner holds it twice until the preload ends.
+
+**An independent attempt.** In 96 simulated drains, with and without load, either worker was killed, either machine lost power, the leader was killed, or the target was stopped, stalled or given a bad sector.
+Every move ended, and nothing committed was lost. Only a loss of power caused a rollback. A nearly full target was only reviewed: its copy fails, which calls off the move and so lets it prune.
