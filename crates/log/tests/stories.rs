@@ -547,3 +547,19 @@ fn a_stale_copy_is_emptied_for_its_refill_only_if_it_has_no_room_and_others_hold
         assert_eq!(load(&mut replica(stale.fs(DIR)), a).is_ok(), has_room || !is_held);
     }
 }
+
+#[test]
+fn a_copy_that_has_filled_its_disk_is_refilled_once_the_data_has_shrunk() {
+    let (mut rig, [_, _, small]) = Rig::in_memory(2);
+    small.set_capacity(Some(2 << 20));
+    (0..12).for_each(|_| _ = rig.commit(&"x".repeat(200 << 10)));
+    let deletion = rig.commit("delete all");
+    rig.wait_ms(1000);
+    assert!(!rig.writer.needs_refill(), "room may yet be made");
+    rig.wait_ms(10_000);
+    assert!(rig.writer.needs_refill());
+    rig.snapshot(&["nothing"]);
+    rig.wait_ms(3000);
+    assert!(rig.writer.holds(NodeId(2), deletion) && small.bytes_used() < 100 << 10);
+    assert!(rig.writer.copies().all(|copy| copy.state == CopyState::Current));
+}

@@ -24,6 +24,7 @@ use self::directory::Directory;
 pub use self::error::LoadError;
 pub(crate) use self::files::Appender;
 use self::index::Span;
+pub(crate) use self::room::MIN_FREE_BYTES;
 pub use self::room::room_for;
 use crate::format::{Footprint, Identity, Kind, Record, digest};
 use crate::fs::{Fs, ReadMeter};

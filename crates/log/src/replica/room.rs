@@ -11,7 +11,7 @@ use rustix::io::Errno;
 use super::directory::{Directory, Result};
 
 /// A disk with less free space than this is full. The rest is for blocks that are on their way.
-const MIN_FREE_BYTES: u64 = 1 << 20;
+pub(crate) const MIN_FREE_BYTES: u64 = 1 << 20;
 
 /// The free space that a write of `bytes` needs. A large one must leave the disk short of full, so
 /// that it can still log a deletion.

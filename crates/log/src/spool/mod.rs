@@ -52,6 +52,13 @@ impl Default for SpoolLimits {
     }
 }
 
+impl SpoolLimits {
+    /// How much a spool for so many shards may take before its oldest blocks are filed.
+    pub fn allowance_bytes(&self, shards: u64) -> u64 {
+        2 * self.file_bytes + shards * self.share_bytes
+    }
+}
+
 /// The writing end of this process's spool.
 pub struct Spool {
     shelf: Shelf,

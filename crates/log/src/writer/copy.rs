@@ -18,6 +18,7 @@ use super::Limits;
 use super::stream::{Progress, Stream};
 use super::tail::Tail;
 use crate::job::{Ack, Job, Reach, Reply, StreamId, Work};
+use crate::replica::{MIN_FREE_BYTES, room_for};
 
 /// The first wait after a failure. It doubles with each failure that follows.
 const MIN_BACKOFF: Duration = Duration::from_millis(50);
@@ -33,6 +34,8 @@ const MAX_REPEAT: Duration = Duration::from_secs(1);
 const PROBE_EVERY: Duration = Duration::from_secs(1);
 /// A copy that has work, and for this long neither acknowledges any nor makes progress, is reported as failed.
 const FROZEN_AFTER: Duration = Duration::from_secs(3);
+/// A disk that has had no room for this long is not waiting for a snapshot to end.
+const STUCK_AFTER: Duration = Duration::from_secs(5);
 
 /// How one copy is doing.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -69,6 +72,8 @@ pub(super) struct Follower {
     pub snapshots_owed: u32,
     /// When it last told its disk's free space, and what that was.
     pub free: Option<(Time, u64)>,
+    /// Since when it has said that its disk has no room for the blocks that it lacks.
+    full_since: Option<Time>,
     /// Why it last said that its disk takes no new blocks.
     unwritable: Option<String>,
     /// Its last interim answer, and when one last showed that it had read more.
@@ -110,6 +115,7 @@ impl Follower {
             question: Question::Unanswerable,
             snapshots_owed: 0,
             free: None,
+            full_since: None,
             unwritable: None,
             bytes_read: None,
             read_at: None,
@@ -191,6 +197,12 @@ impl Follower {
         now - waiting.map_or(now, |stream| stream.heard_at.max(self.worked_at))
     }
 
+    /// Whether its disk stays full. Only a refill could then shrink its files, since a snapshot comes
+    /// after the blocks before it.
+    pub fn is_stuck(&self, now: Time) -> bool {
+        self.full_since.is_some_and(|since| now - since > STUCK_AFTER)
+    }
+
     pub fn status(&self, tail: &Tail, now: Time) -> CopyStatus {
         let settled = |stream: &Stream| stream.floor.is_some_and(|floor| floor <= tail.committed());
         let state = match (self.stream(), self.unwritable.as_ref().or(self.trouble.as_ref())) {
@@ -205,8 +217,12 @@ impl Follower {
             (Some(stream), _) if settled(stream) => CopyState::Current,
             (Some(_), _) => CopyState::Refilling,
         };
+        CopyStatus { node: self.node, state, lag_bytes: self.lag_bytes(tail) }
+    }
+
+    fn lag_bytes(&self, tail: &Tail) -> u64 {
         let synced = self.progress().map_or(0, |progress| progress.synced.offset);
-        CopyStatus { node: self.node, state, lag_bytes: tail.tip().offset.saturating_sub(synced) }
+        tail.tip().offset.saturating_sub(synced)
     }
 
     /// Ends the stream. Another opens at `until`, or when a backoff that is running ends.
@@ -241,6 +257,9 @@ impl Follower {
                 self.free = free_bytes.map(|bytes| (now, bytes)).or(self.free);
                 self.unwritable = unwritable;
                 self.handle_done(id, sequence, found, tail, now);
+                let wanted = MIN_FREE_BYTES + room_for(self.lag_bytes(tail));
+                let is_full = self.is_unwritable() && self.free.is_some_and(|it| it.1 < wanted);
+                self.full_since = is_full.then(|| self.full_since.unwrap_or(now));
                 if self.stream().is_some_and(|stream| !stream.is_checking()) {
                     self.end_question(Question::Answered);
                 }

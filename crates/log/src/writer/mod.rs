@@ -453,7 +453,7 @@ impl Writer {
         }
         for copy in &mut self.copies {
             copy.snapshots_owed = copy.snapshots_owed.saturating_add(for_all.into());
-            let has_room = has_room(copy.node);
+            let has_room = has_room(copy.node) && !copy.is_stuck(now);
             let is_spare = is_held && !copy.may_have_vouched_past(committed);
             let Some(stream) = copy.stream_mut() else { continue };
             if stream.needs_refill && !has_room && is_spare {
@@ -520,7 +520,8 @@ impl Writer {
     /// Frees the blocks that no copy can use, and ends the streams that fall off the back.
     fn trim(&mut self) {
         let base = self.tail.base().offset;
-        let within_reach = self.copies.iter().filter_map(Follower::progress);
+        let following = self.copies.iter().filter(|copy| !copy.is_stuck(self.now));
+        let within_reach = following.filter_map(Follower::progress);
         let wanted = within_reach.filter(|at| at.sent.offset >= base).map(|at| at.synced.offset);
         self.tail.trim(wanted.min().unwrap_or(u64::MAX), self.limits.retained_bytes);
 

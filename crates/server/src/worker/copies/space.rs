@@ -1,7 +1,7 @@
 //! Keeping the logs from filling a disk.
 //!
 //! A log is cut only by a snapshot, and a snapshot needs room. So each disk keeps a *reserve* for a
-//! snapshot of its largest shard. Near it, compaction starts early. At it, writes that
+//! snapshot of its largest shard, and for the filing of its spools. Near it, compaction starts early. At it, writes that
 //! may add data wait. Deletions go on, and the snapshot that follows gives their space back.
 
 use std::collections::BTreeMap;
@@ -38,6 +38,8 @@ pub(in crate::worker) struct Space {
     going_bytes: u64,
     pub largest_bytes: u64,
     total_bytes: u64,
+    /// The most that a disk's spools may hold. It is written a second time before they are deleted.
+    spooled_bytes: u64,
     /// The size of a larger shard that shares a disk with these, and until when to believe it.
     neighbour: (u64, Time),
     measure_at: Time,
@@ -55,7 +57,7 @@ impl Space {
 
     /// The quarter is for deletions, and for writes that were let in before the last measurement.
     fn reserve_bytes(&self) -> u64 {
-        MIN_RESERVE_BYTES + self.largest_bytes + self.largest_bytes / 4
+        MIN_RESERVE_BYTES + self.largest_bytes + self.largest_bytes / 4 + self.spooled_bytes
     }
 
     /// How much more a node's disk may be given before its reserve is touched.
@@ -129,7 +131,9 @@ impl Worker {
         *space = Space { neighbour, measure_at, try_at, largest_bytes, ..Space::default() };
         // Each of those that write to a disk is taken to have as much on its way as this one.
         let writers = u64::from(self.config.node_workers) * view.settings.full_copies() as u64;
+        let (spool, mut held_bytes) = (self.config.tuning.spool, 0);
         for shard in self.shards.iter() {
+            held_bytes += shard.writer.footprint().log_bytes.min(spool.held_bytes);
             let words = shard.writer.free_space().filter_map(|(node, word)| Some((node, word?)));
             for (node, word) in words {
                 let newest = space.free.entry(node).or_insert(word);
@@ -145,6 +149,9 @@ impl Worker {
                 space.coming_bytes += bytes.saturating_sub(replaced);
             }
         }
+        let copies = (self.shards.iter().count() * view.settings.full_copies()) as u64;
+        let spools_bytes = u64::from(self.config.node_workers) * spool.allowance_bytes(copies);
+        space.spooled_bytes = spools_bytes.min(writers * held_bytes);
         for shard in self.shards.iter_mut() {
             shard.room_bytes = space.room_bytes(shard, view.settings.copies);
             shard.full_since = (shard.room_bytes == 0).then(|| shard.full_since.unwrap_or(now));

@@ -239,3 +239,22 @@ fn the_scrub_reads_half_a_megabyte_a_second_however_unevenly_the_shards_are_fill
         assert_ne!(bench.files(0), before, "seed {seed}");
     }
 }
+
+#[test]
+fn many_small_shards_leave_room_to_file_what_a_spool_may_hold() {
+    const SHARDS: usize = 32;
+    const CAPACITY: u64 = 16 * MIB;
+    let mut bench = Bench::new(SHARDS, Tuning::default());
+    bench.disk.set_capacity(Some(CAPACITY));
+    // Until the first snapshots, all that is logged might still be in a spool.
+    for key in 0.. {
+        if !bench.set(key % SHARDS, key, 20 * KIB) {
+            break;
+        }
+        bench.step();
+        let logs = bench.rig.worker.shards.iter().map(|it| it.writer.footprint().log_bytes);
+        let unfiled = logs.sum::<u64>().min(SpoolLimits::default().allowance_bytes(SHARDS as u64));
+        let free = CAPACITY - bench.disk.bytes_used();
+        assert!(free > unfiled, "{free} bytes are free, and {unfiled} may have to be filed");
+    }
+}

@@ -361,7 +361,7 @@ impl Disks {
     }
 
     fn spool_budget_bytes(&self) -> u64 {
-        2 * self.limits().file_bytes + self.slots.len() as u64 * self.limits().share_bytes
+        self.limits().allowance_bytes(self.slots.len() as u64)
     }
 
     fn limits(&self) -> SpoolLimits {
