@@ -32,6 +32,11 @@ impl LockId {
     }
 }
 
+/// Closing `dir` is not enough while another thread is starting a child, which shares it until then.
+pub(super) fn unlock(dir: &File) {
+    let _ = fcntl(dir, libc::F_OFD_SETLK, libc::F_UNLCK, 0, 0);
+}
+
 /// Returns the kind of lock that the kernel reports. The standard library has no locks on ranges.
 fn fcntl(file: &File, command: i32, kind: i32, start: i64, len: i64) -> io::Result<i32> {
     let (l_type, l_whence) = (kind as i16, libc::SEEK_SET as i16);

@@ -104,6 +104,12 @@ impl State {
     }
 }
 
+impl Drop for Root {
+    fn drop(&mut self) {
+        lock::unlock(&self.dir);
+    }
+}
+
 impl Root {
     /// Leads to this very directory, wherever it is moved, for as long as `self` lives.
     pub fn path(&self) -> PathBuf {

@@ -98,8 +98,12 @@ impl Space {
 
     /// How much a shard may be sent in requests that add data, if `needed` copies must take it.
     fn room_bytes(&self, shard: &Shard, needed: usize) -> u64 {
+        // A copy that is down or being filled persists nothing, however much room it has.
+        let holds = |node: &NodeId| shard.writer.holds(*node, shard.writer.committed());
+        let are_too_few = nodes_of(shard).filter(holds).count() < needed;
+        let counted = nodes_of(shard).filter(|node| are_too_few || holds(node));
         let mut headrooms: SmallVec<[u64; 4]> =
-            nodes_of(shard).map(|node| self.headroom_bytes(node)).collect();
+            counted.map(|node| self.headroom_bytes(node)).collect();
         headrooms.sort_unstable();
         match headrooms.iter().rev().nth(needed - 1) {
             Some(0) => 0,

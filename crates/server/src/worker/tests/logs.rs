@@ -258,3 +258,22 @@ fn many_small_shards_leave_room_to_file_what_a_spool_may_hold() {
         assert!(free > unfiled, "{free} bytes are free, and {unfiled} may have to be filed");
     }
 }
+
+#[test]
+fn a_copy_that_holds_nothing_lends_no_room_to_the_disk_that_takes_the_writes() {
+    let mut bench = Bench::new(1, Tuning::default());
+    bench.disk.set_capacity(Some(16 * MIB));
+    let layout = &mut bench.rig.view.layout;
+    let mut away = layout.nodes[&NodeId(0)].clone();
+    away.workers.fill(None);
+    layout.nodes.insert(NodeId(1), away);
+    layout.shards[0].copies.push(NodeId(1));
+    bench.step();
+    for key in 0.. {
+        if !bench.set(0, key, 64 * KIB) {
+            break;
+        }
+        bench.step();
+    }
+    assert!(bench.is_all_committed() && bench.run(0, &[b"del", b"0"]));
+}
