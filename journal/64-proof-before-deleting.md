@@ -45,3 +45,8 @@ Everything in a node's directory also goes through the check of its label and lo
 
 A new snapshot is synced but not read back before older files are pruned. That rests on the assumption that a disk keeps what it has
 synced, as a commit does.
+
+**Later.** The story of disks that change places failed now and then, in 4 of 240 seeds on eight nodes, and for a while it ran with no expiring keys. The story
+was wrong. A shard that the wrong disks can serve commits on them, if only an expiry, and the story then took those disks away from it. Keys expire in it again.
+If only such shards cannot be loaded afterwards, their files are copied back from the disks that served them, and then every check must pass as before. Those
+four seeds do, so nothing had been deleted. The planted bug is still caught.

@@ -14,3 +14,7 @@ So while a shard is only in its memory, a worker does not say that it is stoppin
 `a_probe_is_waited_for_however_long_it_takes_and_no_older_answer_will_do` in `crates/log/tests/repairs.rs`.
 
 **Cost.** With one copy, a clean stop waits for as long as the disk is frozen. A second signal still kills the worker.
+
+**An independent attempt to break it.** In 350 seeds the only copy's files were deleted as the whole cluster stopped. In six the worker never exited, because
+its repair could not commit. That was [E12](bug-E12-witnesses-that-were-let-go.md). With it fixed, 310 seeds were clean. The change to the planted bug "stop
+with a shard only in memory" only switches off the new guard as well, and the story still catches it.

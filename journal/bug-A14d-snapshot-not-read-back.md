@@ -10,3 +10,6 @@ deleted and the older files stay. Reading it all just before the prune was the o
 **Test.** `a_snapshot_that_cannot_be_read_back_replaces_nothing` in `crates/log/tests/repairs.rs`.
 
 **Cost.** Every snapshot is read once on each copy, with a sync for each 2 MiB. A block of that shard may wait behind one such step.
+
+**An independent attempt to break it.** A review followed damage in the first, a middle and the last record of a step, and found that each fails the snapshot
+before any prune. A file's header is not read back, but a load does without a damaged one.

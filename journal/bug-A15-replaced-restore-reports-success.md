@@ -12,3 +12,6 @@ its last step, and a second had taken its place and finished.
 **The test** is `a_restore_that_is_replaced_before_its_last_step_does_not_report_success`, in `crates/cli/tests/backup.rs`. Before the fix the first restore returned success.
 
 **The cost** is at most 11 bytes in the view and in the store.
+
+**An independent attempt to break it.** A review went through two restores that interleave at each step, with a change of leader. None reports success for
+another's data. A restore can report failure though it opened the cluster, if a second closes and opens it before the first has seen the view.

@@ -13,3 +13,6 @@ worker closes a link that names another incarnation, and takes jobs only on a li
 `a_node_at_a_dead_nodes_address_is_not_counted_as_both`, which also runs with the check switched off and must then fail.
 
 **Cost.** One new message of about 30 bytes on each link between an owner and a keeper. The protocol changes.
+
+**An independent attempt to break it.** A review of every link that a worker dials found no other that carries log jobs, and no way for an ack to come from a
+process that was not named. Nothing was found.

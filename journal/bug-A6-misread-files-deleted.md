@@ -14,3 +14,6 @@ reported, and that is yet to be committed. Every spool that has been read keeps 
 `a_misread_snapshot_is_kept_while_the_one_that_follows_it_may_be_rolled_back` and `a_marker_stays_until_the_copy_is_known_to_be_whole_without_its_spool`.
 
 **Cost.** `Open` also carries the committed position. A copy that lags keeps a dead worker's spool, and any unfinished snapshot, until it has caught up.
+
+**An independent attempt to break it.** A review followed each deletion (sweep, prune, an abandoned refill, a marker) for a misread snapshot, segment and spool,
+under an owner that has loaded nothing. Each needs a route to the committed position first. Both scripts still hold.

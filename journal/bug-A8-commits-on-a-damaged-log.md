@@ -13,3 +13,7 @@ evicted, which would undo them and start the repair again, a repair that gets fu
 
 **Cost.** The shard takes no writes for the length of its repair, which runs at up to 512 MiB a second. If it had answered writes that were not yet
 synced, the versions of other shards that depend on them also wait that long, and under load that soon holds back every shard.
+
+**An independent attempt to break it.** In 350 seeds a whole cluster was stopped during the repair of an only copy. No commit was lost. One seed counted a
+rollback, and passed once [E12](bug-E12-witnesses-that-were-let-go.md) was fixed. The two tests that were replaced did demand the bug. The new story lets
+requests time out, as they now must, and still allows no rollback and no lost answer.

@@ -14,3 +14,6 @@ off and must then fail.
 
 **Cost.** A failover takes until the old owner's lease has run out, which is at most 9/8 of a lease after it last asked for one. Usually
 it has run out before the leader gives up. Shards that are moving at the time of a rollback wait too.
+
+**An independent attempt to break it.** A review checked the fence against the leases that now wait for the witnesses, a new leader's inherited leases, and
+releases in a clean stop. Nothing was found, and the script holds.

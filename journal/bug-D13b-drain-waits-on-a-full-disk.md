@@ -10,3 +10,6 @@ moves elsewhere. Meanwhile `status` gives the target's error.
 **Test.** The simulator's `with_one_copy_a_drain_passes_over_a_node_whose_disk_is_full`.
 
 **Cost.** None. The drain takes about 10 s longer than one that meets no full disk.
+
+**An independent attempt to break it.** A review asked whether a condemned target can be dropped while it alone holds a commit. It cannot, since it retires only
+once the others hold all that it vouched for. The script holds.

@@ -10,3 +10,6 @@ So a copy that could not sync vouches only for positions that are already commit
 **Test.** `a_read_only_file_system_is_loaded_and_vouches_for_nothing_that_it_could_not_sync` in `crates/log/tests/repairs.rs`. Its disk is simulated.
 
 **Cost.** None.
+
+**An independent attempt to break it.** A review looked for a position past the committed one that a copy which could not sync might vouch for, and found none.
+The script holds.

@@ -9,3 +9,6 @@ condemned in the same way.
 **Test.** `with_one_copy_a_drain_passes_over_a_node_that_has_too_little_room`, on real processes and a small disk.
 
 **Cost.** None.
+
+**An independent attempt to break it.** It was reviewed with D13b, and nothing was found. Writes during such a drain could fill the owner's disk: see
+[D27](bug-D27-absent-copy-lends-room.md).

@@ -11,3 +11,6 @@ that is still the longest log. Taking the most bytes to gain was the other choic
 `small_busy_shards_do_not_keep_a_large_one_from_being_compacted`.
 
 **Cost.** None.
+
+**An independent attempt to break it.** A review of the order in which shards fall due found no way for one to be passed over for ever. The script for small
+shards holds. The other's machine was too busy to tell, but its six shards took equal turns.

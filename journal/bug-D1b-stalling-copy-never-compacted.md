@@ -11,3 +11,6 @@ A copy that needs a refill and has no room for it deletes its old files first, p
 `a_stale_copy_is_emptied_for_its_refill_only_if_it_has_no_room_and_others_hold_the_shard`.
 
 **Cost.** Such a copy can delay every other compaction of the sound ones by its pauses. Acks carry the disk's free space, and there is one new kind of job.
+
+**An independent attempt to break it.** A review of the emptying of a stale copy, with a deposed owner, a misread and a drain, found no case that deletes what a
+commit needs. But a copy whose disk was full might never become stale: see [D26](bug-D26-full-copy-stays-failed.md).

@@ -10,3 +10,6 @@
 
 **Cost.** None. A shard that loses writes in each rollback must still begin again, since its snapshot may show them. If that goes on until its disk is at
 the reserve, it stops taking such writes, and the snapshot ends.
+
+**An independent attempt to break it.** A review looked for a change that a rollback undoes, that a snapshot may have read, and that leaves the log's tip where
+it was. There is none, since the open version is sealed first.

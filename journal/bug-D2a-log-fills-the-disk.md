@@ -22,3 +22,7 @@ it took, though the data had grown. Both are now allowed for. And once writes ha
 **Cost.** One new message. One `statvfs` for each write to a shard's own files, and a subtraction for each request that may add data. Data can no longer use the reserve, which
 with one shard is over half of the disk. A disk that is short of space writes four bytes of snapshot for each byte of log, and more once it is at the reserve.
 A disk that something else has filled to its last megabyte still takes no deletions.
+
+**An independent attempt to break it.** Real processes filled small disks with new keys, with `COPY`, with four workers, with 64 small shards, and with two
+copies on unequal disks. The last two failed: see [D25](bug-D25-small-shards-fill-the-disk.md) and [D26](bug-D26-full-copy-stays-failed.md). Reading found
+[D27](bug-D27-absent-copy-lends-room.md).

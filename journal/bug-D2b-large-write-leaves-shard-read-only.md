@@ -12,3 +12,6 @@ Once a worker has a shard of a megabyte, a request that would use the reserve is
 and now asks the same while the block still waits.
 
 **Cost.** None.
+
+**An independent attempt to break it.** Nothing was found by review, and the script holds. The test that was changed did demand the bug. It still requires that
+the disk is not writable while the large block waits, nor while its syncs fail.

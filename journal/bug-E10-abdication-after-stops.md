@@ -11,3 +11,6 @@ No standby could do better then.
 **Test.** The simulator's `a_leader_goes_on_leading_once_most_nodes_have_been_stopped`.
 
 **Cost.** A leader that really is cut off gives way later if a worker on its side is stopping, by the 4 s that the worker waits and 3 s more.
+
+**An independent attempt to break it.** Random stops in the simulator were combined with a stalled or slow disk, a stalled store, a killed coordinator, a full
+disk, a lost node, rolling restarts, and a repair of the only copy: 48 to 350 seeds of each. None lost its leader too soon.

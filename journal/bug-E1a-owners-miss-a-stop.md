@@ -17,3 +17,7 @@ two, one coordinator or three, and up to 7 s between stops. Any rollback fails i
 **Cost.** The protocol changes: `ReleaseShards`, `StillNeeded` and `MayExit` replace `Stopping`. A released shard begins a new tenure,
 from memory. If half of the witnesses stop at once, every shard leaves service until the witnesses have been changed. A stopping worker
 that has no leader, and sees shards in service, waits 4 s for one.
+
+**An independent attempt to break it.** Random stops in the simulator were combined with a stalled or slow disk, a stalled store, a killed coordinator, a full
+disk, a lost node, rolling restarts, and a repair of the only copy: 48 to 350 seeds of each. They found [E12](bug-E12-witnesses-that-were-let-go.md), and
+nothing else.

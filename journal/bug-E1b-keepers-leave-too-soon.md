@@ -13,3 +13,7 @@ A stopping leader waits on the same terms, where it had a fixed 3 s, and its sup
 `workers_that_die_as_the_cluster_stops_lose_nothing_however_long_their_copies_read`.
 
 **Cost.** A node's stop takes as long as the backlog that depends on it. If a disk has failed, it takes 4 s or more longer than it did.
+
+**An independent attempt to break it.** Random stops in the simulator were combined with a stalled or slow disk, a stalled store, a killed coordinator, a full
+disk, a lost node, rolling restarts, and a repair of the only copy: 48 to 350 seeds of each. Keepers stayed for as long as they were needed, but witnesses did
+not: see [E12](bug-E12-witnesses-that-were-let-go.md).

@@ -11,3 +11,5 @@ hold all that is committed. A copy that is being refilled does not count when th
 **Test.** The simulator's `a_shard_with_one_copy_left_does_not_answer_until_a_new_one_is_filled`.
 
 **Cost.** The shard holds requests back for as long as the refill takes.
+
+**An independent attempt to break it.** Stops after a node was lost, and with one disk full, cost no rollback in 48 seeds each.

@@ -15,3 +15,6 @@ that signal ignored, as by `nohup`. A second SIGHUP never kills.
 
 **Cost.** After a clean restart of the only coordinator, every shard begins a new tenure from memory, so a backup or a refill that was
 under way starts again.
+
+**An independent attempt to break it.** The terminal of a real `up` was closed under load, with and without a shell between them. Each time it stopped cleanly,
+with no answered write lost and no rollback.

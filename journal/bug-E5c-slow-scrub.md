@@ -9,3 +9,5 @@
 **Test.** `the_scrub_reads_half_a_megabyte_a_second_however_unevenly_the_shards_are_filled` in `crates/server/src/worker/tests/logs.rs`.
 
 **Cost.** A small shard beside a large one is read, and has its spooled blocks filed by the scrub, once in a pass and no more often.
+
+**An independent attempt to break it.** A review found no shard that can be passed over, also when shards come and go.

@@ -9,3 +9,5 @@
 **The test** is `no_shard_shifts_between_the_attempts_of_a_backup`, in `crates/cli/tests/backup.rs`. It failed before the fix. It asks only that something does not happen early, so a busy machine cannot fail it.
 
 **The cost.** Uneven traffic is evened out 5 s later after a backup.
+
+**An independent attempt to break it.** A review found only that a new leader forgets the 5 s, which can cost a backup one more attempt.

@@ -7,3 +7,5 @@
 **The fix.** `status` gives both. It costs nothing.
 
 **The test** is `a_cluster_that_a_restore_has_closed_still_names_a_full_disk`, in `crates/cli/tests/backup.rs`. It failed before the fix.
+
+**An independent attempt to break it.** A review found nothing.
