@@ -7,7 +7,7 @@
 //! 1. A shard that could not commit with only the processes that stay is released. It commits all
 //!    that it ran while the others are still there, and leaves service with no rollback.
 //! 2. A shard enters service only if it can commit with the processes that stay.
-//! 3. A stopping worker may exit once no shard in service needs it.
+//! 3. A stopping worker may exit once no shard in service needs it, nor a change that drops a lost witness.
 //! 4. That is never taken back. So while a shard is in service, the witnesses are changed only to a
 //!    group of which enough stay.
 //!
@@ -80,8 +80,10 @@ impl Leader {
             }
         }
         let is_persisting = self.are_disks_at_work();
+        let are_all_needed =
+            lacks_witnesses && (is_any_in_service || self.is_dropping_a_lost_witness(now));
         for (worker, link) in stopping {
-            if !(needed.contains(&worker) || (lacks_witnesses && is_any_in_service)) {
+            if !(needed.contains(&worker) || are_all_needed) {
                 links.send(link, &Message::MayExit);
             } else if is_persisting {
                 links.send(link, &Message::StillNeeded);
@@ -155,6 +157,20 @@ impl Leader {
     /// False if some witness has been stopped, and too few stay for a change to be announced.
     fn do_witnesses_stay(&self, now: Time) -> bool {
         self.marks.groups().all(|group| self.outlasts_stops(now, group))
+    }
+
+    /// Whether a witness is lost, and those that are left can drop it. One of them that restarted
+    /// before they had would be suspect, with too few others to vouch for it.
+    fn is_dropping_a_lost_witness(&self, now: Time) -> bool {
+        let is_stopping = |node| self.roster.is_any_stopping(node);
+        let is_lost = |&node: &NodeId| !is_stopping(node) && !self.does_node_stay(now, node);
+        let answers = |node: &&NodeId| !is_lost(node) && !self.roster.links_to(**node).is_empty();
+        let can_change = |group: &Nodes| {
+            self.staying(now, group) > 0 && 2 * group.iter().filter(answers).count() > group.len()
+        };
+        self.marks.groups().flatten().any(is_lost)
+            && self.marks.groups().all(can_change)
+            && !planted("stop before a lost witness is dropped")
     }
 
     fn outlasts_stops(&self, now: Time, witnesses: &Nodes) -> bool {

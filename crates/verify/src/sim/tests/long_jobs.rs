@@ -92,7 +92,7 @@ pub(super) fn guards_against(bug: &'static str, story: impl Fn(u64) -> Result<()
 
 /// Stops within a millisecond of a path's being taken. It works only under `guards_against`.
 #[track_caller]
-fn play_to_path(world: &mut World, path: &str) {
+pub(super) fn play_to_path(world: &mut World, path: &str) {
     let before = probe::times_reached(path);
     assert!((0..30_000).any(|_| {
         play(world, 1);

@@ -203,3 +203,31 @@ fn a_leader_goes_on_leading_once_most_nodes_have_been_stopped() {
     assert!(!reached.contains_key("coordinator: abdicates"));
     start_again(world, 3..7).unwrap();
 }
+
+/// One node of three is lost for good, and as soon as the others commit again, one of them is restarted.
+fn restart_just_after_a_loss(seed: u64) -> Result<(), String> {
+    let world = &mut cluster_with(seed, 3, 2, 1, |shape| {
+        (shape.max_latency_us, shape.max_disk_us, shape.max_store_us) = (1000, 4000, 4000);
+        shape.settings.shards = 3;
+    });
+    allow_rollbacks(world);
+    play(world, 500);
+    world.power_off(2);
+    super::long_jobs::play_to_path(world, "coordinator: fences a world-line");
+    play(world, seed % 4 * 50);
+    stop_nodes(world, &[(1, 0)]);
+    world.boot(1);
+    play(world, 5000);
+    if let Some(shard) = status(world).shards.iter().find(|shard| !shard.serves()) {
+        return Err(format!("two nodes of three do not serve: {:?}", shard.problem));
+    }
+    start_again(world, [2])
+}
+
+#[test]
+fn a_node_that_stops_just_after_another_is_lost_can_start_again_without_it() {
+    super::long_jobs::guards_against(
+        "stop before a lost witness is dropped",
+        restart_just_after_a_loss,
+    );
+}
