@@ -484,6 +484,10 @@ impl Connection {
         self.conversation.is_stranger()
     }
 
+    pub fn has_always_been_stranger(&self) -> bool {
+        self.is_stranger() && !self.conversation.has_given_password
+    }
+
     pub fn peer(&self) -> SocketAddr {
         self.conversation.peer
     }

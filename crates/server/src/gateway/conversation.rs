@@ -162,6 +162,8 @@ pub struct Conversation {
     pub unsent_run: Option<Box<SentRun>>,
     /// Set until the password is given.
     pub stranger_until: Option<Time>,
+    /// It stays set when `RESET` asks for the password again.
+    pub has_given_password: bool,
     /// No further command will run.
     pub is_over: bool,
     /// Nothing more may be sent either, so the connection must be abandoned.
@@ -197,6 +199,7 @@ impl Conversation {
             run_limit: 1,
             unsent_run: None,
             stranger_until: None,
+            has_given_password: false,
             is_over: false,
             is_broken: false,
             client_id,

@@ -414,8 +414,8 @@ mod tests {
         assert!(driver.clients.capacity() <= 2 * MAX_STRANGERS, "{}", driver.clients.capacity());
     }
 
-    #[test]
-    fn a_stranger_whose_time_is_up_is_let_go_though_tls_has_records_for_it() {
+    /// A driver with TLS, and the other end of the one connection that waits for it.
+    fn with_tls() -> (Driver, Stream) {
         let dir = tempfile::tempdir().unwrap();
         let made = rcgen::generate_simple_self_signed(["tidemark".to_owned()]).unwrap();
         let (cert, key) = (dir.path().join("cert"), dir.path().join("key"));
@@ -426,9 +426,41 @@ mod tests {
         driver.tls = Some(Tls::server(&files).unwrap());
         callers[0].set_nonblocking(true).unwrap();
         let socket = mio::net::TcpStream::from_std(callers.remove(0));
-        let mut stranger = Stream::new(socket, Some(&Tls::client(&files).unwrap())).unwrap();
-        let waker = driver.reactor.hub().waker();
-        let turn = |driver: &mut Driver| waker.wake().and_then(|()| driver.turn()).unwrap();
+        (driver, Stream::new(socket, Some(&Tls::client(&files).unwrap())).unwrap())
+    }
+
+    fn turn(driver: &mut Driver) {
+        driver.reactor.hub().waker().wake().and_then(|()| driver.turn()).unwrap();
+    }
+
+    /// Sends `commands` again and again, and says whether the caller was answered every time.
+    fn outlasts_the_bound_on_records(commands: &str, replies: usize) -> bool {
+        let (mut driver, mut caller) = with_tls();
+        (0..2 * MAX_STRANGER_RECORD_BYTES / commands.len()).all(|_| {
+            let (mut owed, mut byte) = (replies, [0]);
+            let mut is_open = caller.write_all(commands.as_bytes()).is_ok();
+            while is_open && owed > 0 {
+                match caller.read(&mut byte) {
+                    Ok(1) => owed -= usize::from(byte == *b"\n"),
+                    Err(error) if error.kind() == WouldBlock => turn(&mut driver),
+                    _ => is_open = false,
+                }
+            }
+            is_open
+        })
+    }
+
+    #[test]
+    fn only_a_caller_that_has_never_given_the_password_is_cut_off_for_its_tls_records() {
+        let padding = "x".repeat(4000);
+        assert!(!outlasts_the_bound_on_records(&format!("PING {padding}\r\n"), 1));
+        let borrowed_from_a_pool = format!("AUTH sesame\r\nSELECT {padding}\r\nRESET\r\n");
+        assert!(outlasts_the_bound_on_records(&borrowed_from_a_pool, 3));
+    }
+
+    #[test]
+    fn a_stranger_whose_time_is_up_is_let_go_though_tls_has_records_for_it() {
+        let (mut driver, mut stranger) = with_tls();
         stranger.write_all(b"x\n").unwrap();
         while stranger.read(&mut [0]).is_err() {
             turn(&mut driver);

@@ -140,7 +140,7 @@ impl Conversation {
         if !turn.config.password.as_ref().is_none_or(matches) || user != b"default" {
             return Err(Refusal::WrongPassword);
         }
-        self.stranger_until = None;
+        (self.stranger_until, self.has_given_password) = (None, true);
         Ok(())
     }
 

@@ -197,9 +197,9 @@ impl Gateway {
         self.connection(id).is_abandoned()
     }
 
-    /// Whether it has yet to give the password.
+    /// Whether it has yet to give the password, not counting the times that `RESET` asks again.
     pub fn is_stranger(&self, id: ConnectionId) -> bool {
-        self.connection(id).is_stranger()
+        self.connection(id).has_always_been_stranger()
     }
 
     /// Forgets a finished connection.
