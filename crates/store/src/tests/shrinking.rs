@@ -143,3 +143,18 @@ fn a_refused_zadd_keeps_no_more_memory_than_a_refused_sadd() {
     let (sorted, plain) = (kept_by("zadd", "1 m"), kept_by("sadd", "m"));
     assert!(sorted <= plain, "{sorted} and {plain} bytes");
 }
+
+#[test]
+fn a_sorted_set_counts_the_copies_that_it_keeps_of_deleted_members() {
+    let (mut shard, padding) = (Shard::new(0), "x".repeat(10_000));
+    say_each(&mut shard, &format!("zadd z # {padding}#"), 0..400);
+    // These keep the leaves in use, and the branches above still divide them by the long names.
+    (0..400).for_each(|n| _ = shard.say(&format!("zadd z {n}.5 {n}")));
+    say_each(&mut shard, &format!("zrem z {padding}#"), 0..400);
+    let counted = shard.store.memory_bytes();
+    assert!(counted > 10 * padding.len(), "only {counted} bytes are counted");
+
+    say_each(&mut shard, "zrem z #", 1..400);
+    let counted = shard.store.memory_bytes();
+    assert!(counted < padding.len(), "{counted} bytes are still counted");
+}

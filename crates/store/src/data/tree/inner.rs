@@ -151,9 +151,10 @@ impl Inner {
         [branch.wrapping_sub(1), branch + 1].into_iter().filter_map(counted).min()
     }
 
-    pub fn set_floor(&mut self, branch: usize, floor: Scored) {
+    /// Returns the floor that it had.
+    pub fn set_floor(&mut self, branch: usize, floor: Scored) -> Scored {
         self.columns.digests[branch] = floor.digest();
-        self.columns.floors[branch] = floor;
+        replace(&mut self.columns.floors[branch], floor)
     }
 
     /// Prefetches what a descent reads.

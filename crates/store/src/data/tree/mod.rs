@@ -36,17 +36,21 @@ pub struct Tree {
     leaves: Leaves,
     inners: Vec<Inner>,
     free_inners: BTreeSet<u32>,
+    /// What the floors' names take. Each is a copy, and may outlive its member.
+    floor_bytes: usize,
 }
 
 impl Tree {
     pub fn new(region: &Region) -> Tree {
         let (inners, free_inners) = (Vec::new(), BTreeSet::new());
-        Tree { root: Node::default(), leaves: Leaves::new(region), inners, free_inners }
+        let leaves = Leaves::new(region);
+        Tree { root: Node::default(), leaves, inners, free_inners, floor_bytes: 0 }
     }
 
     #[inline]
     pub fn memory_bytes(&self) -> usize {
-        self.leaves.memory_bytes() + self.inners.len() * (size_of::<Inner>() + size_of::<Columns>())
+        let inner_bytes = self.inners.len() * (size_of::<Inner>() + size_of::<Columns>());
+        self.leaves.memory_bytes() + inner_bytes + self.floor_bytes
     }
 
     #[inline(always)]

@@ -51,7 +51,8 @@ impl Tree {
         };
         let floor = self.leaves.copy_for_change(at(floor));
         let home = if item.precedes(&floor) { lower } else { upper };
-        inner.set_floor(branch.max(other), floor);
+        self.floor_bytes += floor.member.heap_bytes();
+        self.floor_bytes -= inner.set_floor(branch.max(other), floor).member.heap_bytes();
         inner.columns.counts[branch] -= given as u32;
         inner.columns.counts[other] += given as u32;
         moved.extend(ranks.map(|rank| self.leaves.transfer(at(rank), neighbour)));
@@ -88,6 +89,7 @@ impl Tree {
         });
         let inner = &mut self.inners[id as usize];
         inner.columns.counts[branch] = kept;
+        self.floor_bytes += upper.floor.member.heap_bytes();
         inner.insert(branch + 1, upper);
         let is_full = inner.len() == BRANCHES;
         self.relink(Node { id, height }, branch + 1);
@@ -159,7 +161,7 @@ impl Tree {
 
     fn drop_branch(&mut self, node: Node, branch: usize) {
         let inner = &mut self.inners[node.id as usize];
-        inner.remove(branch);
+        self.floor_bytes -= inner.remove(branch).floor.member.heap_bytes();
         if inner.len() == 0 {
             let (id, branch) = inner.link.get().expect("the root has two branches or more");
             self.free_inners.insert(node.id);
@@ -168,7 +170,9 @@ impl Tree {
         self.relink(node, branch);
         while self.root.height > 0 && self.inners[self.root.id as usize].len() == 1 {
             self.free_inners.insert(self.root.id);
-            self.root = self.child(self.root, 0);
+            let Branch { floor, child, .. } = self.inners[self.root.id as usize].remove(0);
+            self.floor_bytes -= floor.member.heap_bytes();
+            self.root = Node { id: child, height: self.root.height - 1 };
             *self.link(self.root) = Link::ROOT;
         }
     }
