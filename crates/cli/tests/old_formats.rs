@@ -87,7 +87,8 @@ fn use_tokens(release: &str) {
     }
     let mut cluster = unpack(release);
     // At other addresses it would be a copy of the cluster, and a copy refuses the original's tokens.
-    if cluster.ports.first != OLD_PORT {
+    // The first release did not record its addresses, so its tokens are good at any.
+    if release != RELEASES[0] && cluster.ports.first != OLD_PORT {
         cluster.ports = Ports::reserve_among(|| OLD_PORT);
     }
     let tokens = std::fs::read(cluster.scratch().join("tokens.json")).unwrap();
@@ -105,10 +106,12 @@ fn use_tokens(release: &str) {
     let retry = format!("SESSION RETRY {} INCRBY retried 5", tokens["retried"]);
     assert_eq!(client.call::<(String, i64)>(&retry).unwrap().1, 5, "it must not run again");
 
-    // The token is from before a rollback, so a write would be doubted unless it is renewed.
-    let renewed: String = client.call(&format!("SESSION ACK 1 {}", tokens["committed"])).unwrap();
-    let next = format!("SESSION DO {renewed} INCRBY retried 1");
-    let (token, balance): (String, i64) = client.call(&next).unwrap();
+    // The token is from before a rollback, so it can be renewed, or else its write must be retried.
+    let _renewed: String = client.call(&format!("SESSION ACK 1 {}", tokens["committed"])).unwrap();
+    let next = |verb| format!("SESSION {verb} {} INCRBY retried 1", tokens["committed"]);
+    assert_eq!(client.call::<()>(&next("DO")).unwrap_err().code(), Some("INDOUBT"));
+    assert_eq!(client.call("GET retried"), Ok(5));
+    let (token, balance): (String, i64) = client.call(&next("RETRY")).unwrap();
     assert_eq!(balance, 6);
     assert_eq!(client.call(&format!("SESSION WAIT 60000 {token}")), Ok(2));
 
