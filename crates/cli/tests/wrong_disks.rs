@@ -10,6 +10,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use common::*;
+use pollster::block_on;
 
 const SHARDS: usize = 6;
 /// Tests share their cores, and a starved worker must not be taken for a dead one.
@@ -563,6 +564,33 @@ fn an_old_copy_in_the_originals_place_takes_only_the_tokens_that_it_has_the_past
     count_once(&cluster);
     assert_eq!(wait_with(&cluster, &after), Err("BADTOKEN".into()));
     assert_eq!(wait_with(&cluster, &before), Ok(1));
+}
+
+#[test]
+fn an_old_copy_in_the_originals_place_runs_nothing_for_a_native_client_that_has_seen_more() {
+    let flags = "--shards 1 --lease-ms 5000 --op-timeout-ms 30000";
+    let mut cluster = Cluster::up(flags);
+    cluster.stop();
+    let snapshot = cluster.scratch().join("snapshot");
+    copy(&cluster.dir(), &snapshot);
+    cluster.start(flags);
+    let gateway = format!("127.0.0.1:{}", cluster.ports.first);
+    let mut session = block_on(tidemark_client::Client::connect(&gateway)).unwrap().session();
+    for _ in 0..10 {
+        block_on(session.incrby("gold", 10)).unwrap();
+        block_on(session.wait_committed()).unwrap();
+    }
+    cluster.crash();
+
+    swap(&cluster.dir(), &snapshot);
+    let credit = std::thread::spawn(move || {
+        let balance = block_on(session.incrby("gold", 1));
+        (balance, block_on(session.wait_committed()))
+    });
+    cluster.start(flags);
+    let outcome = credit.join().unwrap();
+    assert!(outcome.0.is_err(), "{outcome:?}");
+    assert_eq!(cluster.connect().call("GET gold"), Ok(None::<i64>));
 }
 
 #[test]

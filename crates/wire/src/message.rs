@@ -163,12 +163,16 @@ pub enum Message {
     /// A client to the worker that feeds it: its links to this process keep breaking, with nothing
     /// answered. Only a peer is believed.
     Unreachable(Incarnation),
+
+    /// A client to a worker, after its `Hello`: the requests that follow are for this process, which
+    /// its view names. A copy of the cluster may have that address by now, with the same id.
+    RequestsFor(Incarnation),
 }
 
 impl Message {
     /// Whether `encoded` begins with a kind of message that a client may send. Each has a fixed size.
     pub(crate) fn is_for_clients_to_send(encoded: &[u8]) -> bool {
-        static KINDS: LazyLock<[u8; 7]> = LazyLock::new(|| {
+        static KINDS: LazyLock<[u8; 8]> = LazyLock::new(|| {
             let examples = [
                 Message::Hello { client: ClientId(0), cluster: None },
                 Message::Subscribe,
@@ -177,6 +181,7 @@ impl Message {
                 Message::Readings(Box::default()),
                 Message::Awaited(WorldLine(0), Version(0)),
                 Message::Unreachable(Incarnation(0)),
+                Message::RequestsFor(Incarnation(0)),
             ];
             // There are fewer than 128 kinds, so the first byte tells them apart.
             examples.map(|it| postcard::to_stdvec(&it).expect("a vector takes any write")[0])

@@ -156,6 +156,7 @@ impl Peers {
         let link = self.peer(id).link.unwrap_or_else(|| {
             let link = links.connect_for_requests(self.peer(id).address);
             links.send(link, &self.hello());
+            links.send(link, &Message::RequestsFor(self.peer(id).incarnation));
             if let Some(id) = self.restore {
                 links.send(link, &Message::Restoring(id));
             }

@@ -18,6 +18,8 @@ fn a_request_goes_to_its_shards_worker_after_a_hello_and_carries_one_edge() {
     assert_eq!(sent.request.after, Some(Edge { shard: ShardId(1), version: Version(5) }));
     let hello = script.messages.iter().find(|(link, _)| *link == sent.link);
     assert!(matches!(hello, Some((_, Message::Hello { cluster: Some(ClusterId(7)), .. }))));
+    let mut told = script.messages.iter().filter(|(link, _)| *link == sent.link);
+    assert!(told.any(|(_, message)| matches!(message, Message::RequestsFor(_))));
 
     script.answer(sent, ran(6));
     let done = script.done();

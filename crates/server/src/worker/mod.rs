@@ -162,6 +162,8 @@ struct Visitor {
     restore: Option<RestoreId>,
     /// Its cluster, if it is an owner that has named this very process as the keeper of its copies.
     owner_in: Option<ClusterId>,
+    /// Its view names another process at this address, and so may be of another history.
+    is_misdirected: bool,
 }
 
 pub struct Worker {
@@ -438,8 +440,13 @@ impl Worker {
         if self.visitors.len() <= link.index() {
             self.visitors.resize(link.index() + 1, None);
         }
-        self.visitors[link.index()] =
-            Some(Visitor { trust, client: None, restore: None, owner_in: None });
+        self.visitors[link.index()] = Some(Visitor {
+            trust,
+            client: None,
+            restore: None,
+            owner_in: None,
+            is_misdirected: false,
+        });
     }
 
     /// Forgets a link, whether it broke or must be broken. An index is reused only by a new link,
@@ -498,6 +505,10 @@ impl Worker {
                 if let Some(client) = visitor.client {
                     self.release_receipt(now.time, shard, Caller::Slot(client, slot), serial);
                 }
+            }
+            Message::RequestsFor(worker) => {
+                let is_misdirected = worker != self.config.member.incarnation;
+                self.visitors[link.index()] = Some(Visitor { is_misdirected, ..visitor });
             }
             Message::Restoring(id) if visitor.trust == Trust::Peer => {
                 self.visitors[link.index()] = Some(Visitor { restore: Some(id), ..visitor });

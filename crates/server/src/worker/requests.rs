@@ -192,7 +192,9 @@ impl Worker {
 
     #[inline]
     fn gather<'a>(&mut self, link: Link, request: Request<'a>, batch: &mut Batch<'a>) {
-        let Some(Visitor { trust, client: Some(client), restore, .. }) = self.visitor(link) else {
+        let Some(Visitor { trust, client: Some(client), restore, is_misdirected, .. }) =
+            self.visitor(link)
+        else {
             return self.reject(link, &request, "this connection has not been welcomed");
         };
         if request.token.is_some() && trust != Trust::Peer {
@@ -200,7 +202,8 @@ impl Worker {
         }
         // While a restore is unfinished only it is served, and it is served at no other time.
         let is_admitted = restore == self.view.as_ref().and_then(|view| Some(view.restore?.id));
-        let Some(shard) = self.shards.get(request.shard).filter(|_| is_admitted) else {
+        let Some(shard) = self.shards.get(request.shard).filter(|_| is_admitted && !is_misdirected)
+        else {
             return request.reply(self.links.out(link), |_| Outcome::Busy);
         };
         let is_import = restore.is_some() && Piece::decode(request.commands).is_some();

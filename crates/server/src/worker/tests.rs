@@ -424,6 +424,17 @@ fn a_restore_is_served_only_while_the_view_names_it_and_then_nobody_else_is() {
 }
 
 #[test]
+fn a_request_that_is_meant_for_another_process_is_not_run() {
+    let mut rig = Rig::serving(usize::MAX);
+    rig.tell(rig.visitor, Message::RequestsFor(Incarnation(2)));
+    let frames = [rig.request(1, "incr coins"), rig.request(2, "get coins")];
+    let outcomes = rig.turn(Time(0), &frames);
+    assert!(matches!(outcomes[..], [(Outcome::Busy, _), (Outcome::Busy, _)]), "{outcomes:?}");
+    rig.tell(rig.visitor, Message::RequestsFor(Incarnation(1)));
+    assert_eq!(rig.ask(2, "incr coins"), Some(Reply::Int(1)));
+}
+
+#[test]
 fn subscribing_again_gets_no_second_view() {
     let mut rig = Rig::serving(usize::MAX);
     (0..3).for_each(|_| rig.tell(rig.visitor, Message::Subscribe));
