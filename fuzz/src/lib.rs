@@ -15,8 +15,8 @@ use tidemark_wire::{Action, Event, Link, Links, Member, Settings, TokenKey, Trus
 
 pub const SHARDS: usize = 2;
 pub const START: Now = Now { time: Time(1_000_000_000), wall: WallTime(1_800_000_000_000) };
-/// A real one is random. Whoever guesses it can pose as that client.
-const CLIENT_ID: ClientId = ClientId(0x9f31_c2d4_77ab_0e65_48d1_b3fa_260c_e917);
+/// The gateway's. A real one is random.
+pub const CLIENT_ID: ClientId = ClientId(0x9f31_c2d4_77ab_0e65_48d1_b3fa_260c_e917);
 const ENTROPY: [u8; 32] = [7; 32];
 /// Turns without time passing. A pipeline that needs more goes on after the next step of time.
 const MAX_TURNS: usize = 200;
@@ -93,6 +93,10 @@ fn worker() -> Worker {
 
 impl Cluster {
     pub fn serving() -> Cluster {
+        Cluster::with_password(None)
+    }
+
+    pub fn with_password(password: Option<&str>) -> Cluster {
         let op_timeout = Duration::from_secs(2);
         let disk = |shard| ShardDisk::new(MemDisk::new().fs(&format!("shard-{shard}")));
         let mut cluster = Cluster {
@@ -101,7 +105,7 @@ impl Cluster {
             marks: MarkFile::new(std::sync::Arc::new(MemDisk::new()), 0, Incarnation(1)),
             gateway: Gateway::new(GatewayConfig {
                 op_timeout,
-                password: None,
+                password: password.map(Into::into),
                 ports: Ports::above(6379),
                 first_client_id: 1,
             }),

@@ -4,10 +4,12 @@
 
 use libfuzzer_sys::arbitrary::{self, Arbitrary};
 use libfuzzer_sys::fuzz_target;
-use tidemark_dpr::{Attempt, ClientId, Edge, SessionId, ShardId, Stamp, Version, WorldLine};
-use tidemark_fuzz::{Cluster, command_from};
+use tidemark_dpr::{
+    Attempt, ClientId, ClusterId, Edge, SessionId, ShardId, Stamp, Version, WorldLine,
+};
+use tidemark_fuzz::{CLIENT_ID, Cluster, command_from};
 use tidemark_wire::trunk::{Channel, Trunks, split};
-use tidemark_wire::{Event, Frames, Message, Request, TokenClaim, Trust};
+use tidemark_wire::{Event, Frames, Message, ReplyLimit, Request, TokenClaim, Trust};
 
 #[derive(Arbitrary, Debug)]
 enum Act<'a> {
@@ -19,6 +21,9 @@ enum Act<'a> {
     /// Bytes with the right length in front.
     Frame(&'a [u8]),
     Request(Fields, &'a [u8]),
+    /// Takes another id, which may be the gateway's, and may name another cluster.
+    Hello(Option<u8>, Option<u8>),
+    Received(u8, u16, u64),
 }
 
 #[derive(Arbitrary, Debug)]
@@ -27,13 +32,15 @@ struct Fields {
     slot: u16,
     serial: u64,
     after: Option<(u16, u64)>,
-    stamp: u64,
+    /// Either any number, or a little above the first stamp.
+    stamp: Result<u64, u16>,
     attempt: u8,
+    reply_bytes: Option<u16>,
     token: Option<(u8, u64)>,
 }
 
 fn encode(fields: Fields, lines: &[u8], out: &mut Vec<u8>) {
-    let Fields { shard, slot, serial, after, stamp, attempt, token } = fields;
+    let Fields { shard, slot, serial, after, stamp, attempt, reply_bytes, token } = fields;
     let commands: Vec<u8> = lines.split(|&byte| byte == b'\n').flat_map(command_from).collect();
     let request = Request {
         worldline: WorldLine(1),
@@ -41,11 +48,11 @@ fn encode(fields: Fields, lines: &[u8], out: &mut Vec<u8>) {
         slot,
         serial,
         after: after.map(|(on, version)| Edge { shard: ShardId(on), version: Version(version) }),
-        stamp: Stamp(stamp),
+        stamp: Stamp(stamp.unwrap_or_else(|ahead| (1 << 32) + u64::from(ahead))),
         attempt: [Attempt::First, Attempt::Again, Attempt::Retry][usize::from(attempt % 3)],
         asks_last_change: attempt >= 128,
         versions_waited: 0,
-        reply_limit: tidemark_wire::ReplyLimit::NONE,
+        reply_limit: reply_bytes.map_or(ReplyLimit::NONE, |it| ReplyLimit::at_least(it.into())),
         token: token.map(|(id, number)| TokenClaim {
             session: SessionId(id.into()),
             number,
@@ -90,6 +97,14 @@ fuzz_target!(|acts: Vec<Act>| {
             Act::Bytes(bytes) => out.extend(bytes),
             Act::Frame(body) => out.extend((body.len() as u32).to_le_bytes().iter().chain(body)),
             Act::Request(fields, lines) => encode(fields, lines, &mut out),
+            Act::Hello(client, cluster) => {
+                let client = client.map_or(CLIENT_ID, |it| ClientId(it.into()));
+                let cluster = cluster.map(|it| ClusterId(it.into()));
+                Message::Hello { client, cluster }.encode(&mut out);
+            }
+            Act::Received(shard, slot, serial) => {
+                Message::Received { shard: ShardId(shard.into()), slot, serial }.encode(&mut out);
+            }
         }
         hear(&mut cluster, &mut trunks, Event::Received(link, out.into()));
         cluster.settle();
