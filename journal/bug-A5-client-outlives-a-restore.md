@@ -15,3 +15,5 @@ shard. D8a tells the application what has happened.
 `another_clusters_client_is_refused_even_if_it_came_before_the_first_view` and `a_run_with_a_key_of_another_shard_is_refused_whole` in the worker.
 
 **Cost.** A worker computes one CRC-16 of a key or its tag for each command. That was not measured by itself.
+
+**An independent attempt to break it.** It read every path by which a driver gets a view or sends a request. A cluster with another id is kept out. One with the same id, such as a snapshot of the disks, still ran the client's requests, which is [A17](bug-A17-snapshot-runs-a-clients-requests.md). The tests that now tag their keys for the right shard are as strict as before.

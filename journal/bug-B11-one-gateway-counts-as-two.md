@@ -10,3 +10,5 @@ had, or ended a sound session in a final doubt.
 **Test.** The shared scenario `test_one_gateway_that_refuses_a_retry_again_and_again_does_not_settle_it`.
 
 **Cost.** After a broken connection, a misspelt command stays in doubt for as long as any gateway is down.
+
+**An independent attempt to break it.** By reading, both libraries key their refusals by gateway in every loop, and it found nothing.

@@ -9,3 +9,5 @@
 **Test.** "a missing token does not start a new session" in `clients/typescript/test/options.test.ts`.
 
 **Cost.** None.
+
+**An independent attempt to break it.** By reading, an empty string is a bad token in TypeScript, and Python refuses `None`.

@@ -9,3 +9,5 @@
 **Test.** "a string that UTF-8 would change is not sent" in `clients/typescript/test/options.test.ts`.
 
 **Cost.** Each string argument is scanned.
+
+**An independent attempt to break it.** By reading, every argument passes through the one check, also the names in an object or a `Map`.

@@ -10,3 +10,5 @@ lost.
 **Test.** The shared scenario `test_a_loss_that_has_not_been_told_cannot_be_acknowledged`.
 
 **Cost.** One more round trip for such a session.
+
+**An independent attempt to break it.** By reading, it found no other way to acknowledge a loss that no call has met. The Rust scenario driver cannot make such a call at all, so its change eases nothing.

@@ -21,3 +21,5 @@ redis-py 4.6, ioredis 4.31 and 5.3, `redis-cli` and `redis-benchmark` do not, so
 2.6 s, against 2.5 s. While commits are stalled, such a connection gets `INDOUBT` and is halted, for a read too. Tokens and other connections pay a few tests of a flag.
 
 **An independent attempt to break it.** A review of withheld replies with shedding, deferred replies, sweeps and rollbacks found nothing. Reads on a full disk were answered. See also the runs described under [A12](bug-A12-pops-lose-their-replies.md).
+
+**A second check.** It checked the README against the code and against ioredis's sources, in which 5.8 is the first to name itself. The README now gives the rule for every other library, and for one whose naming is turned off. The tests' helpers that now send `SESSION BEGIN` get what they got before, so none is eased.

@@ -9,3 +9,5 @@
 **Test.** `a_cursor_is_exact_as_a_double` in `gateway/sweep.rs`.
 
 **Cost.** None. With 16,384 shards, a shard's cursor fits up to about a billion keys in that shard.
+
+**An independent attempt to break it.** Every cursor of the walks for B6a was below 2^53. It found nothing wrong in the encoding, by reading.

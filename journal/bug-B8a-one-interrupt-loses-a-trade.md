@@ -15,3 +15,5 @@ return.
 
 **Not chosen.** Starting the executor's thread first closes this window, but its futures take their locks in Python code, where an interrupt can leave
 one held.
+
+**An independent attempt to break it.** By reading, it found no moment at which an interrupt leaves the work running with nothing waiting for it.

@@ -13,3 +13,5 @@ call is unavailable. After a gateway's first refusal the next is asked, even wit
 
 **Cost.** A token that really is bad takes one request to each gateway. While a gateway is down it takes the whole of the call's patience, and while
 half of them are down it gives `UnavailableError` and not `BadTokenError`.
+
+**An independent attempt to break it.** It read both libraries' loops for calls with no patience, gateways that are down, and refusals of mixed kinds, and found no wrong answer. A client that is given one address, for a load balancer, has only one gateway to believe.

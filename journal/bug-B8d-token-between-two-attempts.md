@@ -10,3 +10,5 @@ number, and one confirmed credit was missing.
 **Test.** `test_there_is_no_token_between_two_attempts_at_a_command` in `clients/python/tests/test_python.py`.
 
 **Cost.** Python gives no token during a wait for commit either.
+
+**An independent attempt to break it.** By reading, no token is given during a blocking, asyncio or deferred call, nor during a renewal in either library.

@@ -11,3 +11,5 @@ deferred calls.
 **Test.** `test_a_deferred_result_does_not_count_once_a_retry_has_been_sent` in `clients/python/tests/test_python.py`.
 
 **Cost.** None.
+
+**An independent attempt to break it.** By reading, it tried a deferred `resolve` that is never run, one that is followed by another, and a result that is taken twice. None gives a stale answer.

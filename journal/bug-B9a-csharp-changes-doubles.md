@@ -10,3 +10,5 @@ stored as `0.1`.
 **Test.** `clients/csharp/tests/Misuse.cs`. The shared scenarios give a driver only bytes, so they cannot show it.
 
 **Cost.** None to speak of.
+
+**An independent attempt to break it.** It encoded 300,000 doubles and as many floats on Mono, and read them back with another parser. None changed.

@@ -10,3 +10,5 @@ though it was never sent.
 **Test.** `after_a_final_doubt_no_other_call_is_said_to_be_in_doubt` in `crates/client/tests/sessions.rs`, and the shared scenario of D8a.
 
 **Cost.** None.
+
+**An independent attempt to break it.** By reading, it followed a command, a wait and a resolve through a final doubt, a stopped client and a replaced cluster, and found none that says the wrong thing.

@@ -10,3 +10,5 @@
 drivers.
 
 **Cost.** Eight bytes for each session.
+
+**An independent attempt to break it.** By reading, it tried a repeated acknowledgement, an earlier holder's, and a token that is taken from a driver that lags, and found nothing.

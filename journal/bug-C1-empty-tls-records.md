@@ -12,3 +12,5 @@ A caller that has not logged in is cut off after 16 KiB of records at a worker, 
 **The test** is `one_read_takes_a_bounded_number_of_tls_records_however_little_they_carry`, in `crates/wire/tests/net.rs`. It failed without the bound.
 
 **The cost** is one comparison for each read. A client that sends over 128 KiB before its password is cut off, where it used to get `NOAUTH` for each command.
+
+**An independent attempt to break it.** It read every caller of `Stream::read`, and each is bounded. The gateway's bound also cut off rightful clients after `RESET`, which is [C10](bug-C10-reset-under-tls.md). The fuzz targets `stranger` and `handshake` now give a stranger's bytes to both kinds of listener. They do not speak TLS, which the tests cover.

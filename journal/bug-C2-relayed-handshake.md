@@ -14,3 +14,5 @@ Naming the dialler's own address as well would stop it, but would refuse every c
 **The tests** are `a_proof_that_was_meant_for_another_address_admits_nobody` in `crates/wire/tests/net.rs`, and `whoever_listens_at_a_gateways_address_is_not_sent_the_password` in `crates/client/tests/discover.rs`. Both failed without the fix.
 
 **The cost.** With secrets and no TLS, a node cannot be reached through a tunnel or a forwarded port that its config does not name, and the error says so. The nonces have 128 bits, where they had 256. The protocol changed.
+
+**An independent attempt to break it.** By reading, it tried clearing the flag, another node's address, a mapped address, and a discovery ticket as a password, and found no way in. The scripted gateway in `crates/client/tests/sessions.rs` still demands the exact bytes, so it is as strict as before.

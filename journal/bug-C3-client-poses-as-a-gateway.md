@@ -11,3 +11,5 @@ Receipts that 253b789 logged are under the old ids. They belong to processes tha
 **The tests** are `a_client_that_knows_a_gateways_id_leaves_no_receipt_in_its_name` in `crates/server/src/worker/tests.rs`, and `a_sessions_id_is_no_fixed_distance_from_its_clients` in `crates/client/tests/core/doubt.rs`. Both failed before the fix.
 
 **The cost** is one SipHash for each new session, and one BLAKE3 for each new link.
+
+**An independent attempt to break it.** By reading, no link that is not a peer's can name a token's session or a gateway's receipts, on a trunk either. The script's control sent a stamp from the far future, which C7b rightly refuses. With the first real stamp in its place, and no other change, it shows the bug on 253b789 and holds now.

@@ -7,3 +7,5 @@
 **The fix.** A connection that has been given up is owed nothing more, so it is shut whatever TLS still holds. This covers every reason for giving one up. It costs nothing.
 
 **The test** is `a_stranger_whose_time_is_up_is_let_go_though_tls_has_records_for_it`, in `crates/server/src/gateway/driver.rs`. It failed before the fix.
+
+**An independent attempt to break it.** By reading, a stranger's 30 s run on after `QUIT`, and one that lingers is still shed. The monitor's port keeps at most 64 callers, for 5 s and 8 KiB each. It found nothing.

@@ -9,3 +9,5 @@
 **Test.** `nobody_can_foresee_which_names_collide` in `store/src/changed_keys.rs`.
 
 **Cost.** A few nanoseconds for each version that a durable read asks about.
+
+**An independent attempt to break it.** It looked for other hashes that have no secret seed. Receipts have one, but only a peer names a session, and a client's id is hashed first.

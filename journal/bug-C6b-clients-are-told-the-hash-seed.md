@@ -10,3 +10,5 @@ Random commands have a separate seed, so their draws say nothing of it. As in Re
 **Test.** `the_order_of_a_scan_outlives_a_worker_and_is_secret_but_random_draws_are_new` in the worker's tests.
 
 **Cost.** None.
+
+**An independent attempt to break it.** It found no way to be told the seed. A cursor shows about 17 to 30 bits of a chosen name's XXH3, which is not a cryptographic hash, so a holder of the password might work the seed out with a long search. That was not tried.

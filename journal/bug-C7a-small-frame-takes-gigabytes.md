@@ -9,3 +9,5 @@
 **The test** is `a_message_that_only_peers_send_is_refused_before_it_is_decoded`, in `crates/server/tests/hostile_frames.rs`. Without the fix, a frame of under 1,000 bytes took 13 MB.
 
 **The cost** is one comparison for each frame from a native client.
+
+**An independent attempt to break it.** By reading, a channel of a trunk has its trunk's trust, a kind that is encoded in two bytes is refused, and each message that a client may send has a fixed size. The fuzz target `native` now also sends greetings, limits on replies, and stamps that are a little ahead.

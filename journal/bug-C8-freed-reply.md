@@ -11,3 +11,5 @@ race with a free just after the return, and returning an error would say that th
 **Test.** `what_a_call_has_just_given_outlives_its_session` in `clients/c/tests/misuse.c`.
 
 **Cost.** Each thread keeps one reply, and each call takes a few more atomic operations.
+
+**An independent attempt to break it.** By reading, a queue also keeps its last completion's reply after the session is freed, and it found nothing.

@@ -10,3 +10,5 @@ so the accepting thread found the gateway full and turned the next client away. 
 **The tests** are the two in `crates/server/src/gateway/driver.rs`. Both fail every time without the fix, the first with that same error. The old test is unchanged.
 
 **The cost.** None was found. With the usual limit on descriptors, a turn may still admit hundreds.
+
+**An independent attempt to break it.** By reading, a worker's and a coordinator's listeners also take few callers in a turn, and shed the commonest kind. It found nothing.

@@ -14,3 +14,5 @@ A release build aborts once its panic hook returns. So the simulator's hook now 
 `a_campaign_goes_on_past_seeds_whose_panics_would_abort_it`. With only this fix on 253b789's simulator, both seeds are clean. Later changes to the simulator give those seeds other stories.
 
 **The cost.** Such a wait gets `TRYAGAIN` sooner.
+
+**An independent attempt to break it.** By reading, it tried a wait behind others in a pipeline, and one that begins after its time. Each gets a quarter of the timeout at least.

@@ -9,3 +9,5 @@
 **The test** is `up_keeps_its_number_of_workers_so_that_it_starts_again_on_a_full_disk`, in `crates/cli/tests/bad_input.rs`. It failed with that message before the fix.
 
 **The cost.** A directory that moves to a larger machine needs `--workers` once, to use the new cores. Changing another flag on a full disk is still refused, with that message, since `status` and the other commands read the file.
+
+**An independent attempt to break it.** By reading, the number that is kept is always allowed, since the shards and nodes cannot change.

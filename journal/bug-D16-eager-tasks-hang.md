@@ -10,3 +10,5 @@
 hand, since Python 3.11 has no such factory.
 
 **Cost.** None.
+
+**An independent attempt to break it.** By reading, no other task can fail before its first request is queued.

@@ -12,3 +12,5 @@ use.
 is imported. It does not race a fork.
 
 **Cost.** None.
+
+**An independent attempt to break it.** It made a first connection by name, with RESP3 and with TLS, both blocking and in asyncio. None imported a module.

@@ -9,3 +9,5 @@
 **Test.** `a_task_that_runs_as_it_is_woken_may_use_the_client` in `crates/client/tests/sessions.rs`.
 
 **Cost.** A turn that wakes other tasks allocates their list afresh.
+
+**An independent attempt to break it.** By reading, no path wakes or drops a waker under either lock, also when the driver stops.

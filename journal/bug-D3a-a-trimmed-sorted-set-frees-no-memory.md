@@ -10,3 +10,5 @@ A removal moves two of each at most, so there is no long pause. The memory is re
 **Tests.** `a_sorted_set_gives_memory_back_as_it_is_trimmed` and `a_sorted_set_keeps_its_order_while_its_nodes_are_moved_down`, in `store/src/tests/shrinking.rs`.
 
 **Cost.** While a set shrinks, each removal moves about one other member. Changing a score moves none. The table of members still shrinks only below a quarter full.
+
+**An independent attempt to break it.** It checked order and ranks against a model while sets of 30,000 members, many of them tied, were emptied in four ways and filled again. All were right. Keeping one in 1,000 of 200,000 members left 7% of the memory, and hashes, sets, lists and keys left less. The floors' names were not counted, which is [D23](bug-D23-floors-are-not-counted.md).

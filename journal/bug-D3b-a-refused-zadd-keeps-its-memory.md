@@ -9,3 +9,5 @@
 **Test.** `a_refused_zadd_keeps_no_more_memory_than_a_refused_sadd` in `store/src/tests/shrinking.rs`.
 
 **Cost.** That of D3a, while undoing.
+
+**An independent attempt to break it.** It read the compaction that undoing now shares with D3a, also with stale hints from prefetching, and found nothing.

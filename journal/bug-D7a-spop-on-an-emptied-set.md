@@ -11,3 +11,5 @@
 `store/src/tests/shrinking.rs`.
 
 **Cost.** None for a table that has not shrunk.
+
+**An independent attempt to break it.** By reading, every try and every empty segment of a scan is counted, and it found no other caller of the sample.

@@ -11,3 +11,5 @@ of rank, so it sorts each leaf once.
 **Tests.** `whatever_orders_long_members_with_tied_scores_pays_for_comparing_them`, and the two that follow it, in `store/src/tests/limits.rs`.
 
 **Cost.** A command on long, tied members reaches the bound on work sooner. Each write also clears and reads one counter.
+
+**An independent attempt to break it.** By reading, a leaf that was left in no order is never remembered, and its request is refused whole. Ranks and ranges by name compare no more than their arguments' lengths.

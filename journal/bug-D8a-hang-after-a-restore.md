@@ -14,3 +14,5 @@ So does one that has gone back to a snapshot of its disks (A11).
 scenario `test_no_session_goes_on_in_a_cluster_that_has_taken_the_place_of_its_own`.
 
 **Cost.** A client that is cut off connects to its gateway about once a second. One that has stopped stays so, even if its own cluster is put back.
+
+**An independent attempt to break it.** By reading, it found no history of the client's own cluster that is taken for another. Until the search ended, a copy at the same addresses ran the client's requests, which is [A17](bug-A17-snapshot-runs-a-clients-requests.md).

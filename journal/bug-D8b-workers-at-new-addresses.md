@@ -9,3 +9,5 @@
 **Test.** `a_client_asks_its_gateway_again_when_the_workers_have_moved` in `crates/client/tests/sessions.rs`.
 
 **Cost.** As for D8a.
+
+**An independent attempt to break it.** By reading, a gateway or a stranger that names workers which cannot prove the secret changes nothing.

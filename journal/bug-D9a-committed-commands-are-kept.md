@@ -11,3 +11,5 @@
 
 **Cost.** Up to four more round trips a second for a session that sends large commands. An idle session keeps about its last second of commands until
 its next call.
+
+**An independent attempt to break it.** By reading, the count of bytes is put right whenever a gateway answers, and asking never puts a command in doubt.

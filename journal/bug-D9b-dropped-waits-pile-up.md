@@ -10,3 +10,5 @@ calls that are wanted.
 **Test.** `dropped_waits_do_not_pile_up_in_an_outage_and_the_others_go_on` in `crates/client/src/api/driver.rs`.
 
 **Cost.** A constant amount of work for each dropped call, on average.
+
+**An independent attempt to break it.** By reading, ending the abandoned waits leaves commands and wanted waits as they were.

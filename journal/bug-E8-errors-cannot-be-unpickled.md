@@ -9,3 +9,5 @@
 **Test.** `test_an_error_reaches_another_process_whole` in `clients/python/tests/test_python.py`.
 
 **Cost.** None.
+
+**An independent attempt to break it.** By reading, every error's fields are plain data, so all of them survive.

@@ -9,3 +9,5 @@
 **Test.** `test_no_keys_have_no_values` in `clients/python/tests/test_python.py`.
 
 **Cost.** None.
+
+**An independent attempt to break it.** By reading, the asyncio and deferred forms take the same path.
