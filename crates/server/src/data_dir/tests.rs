@@ -74,6 +74,15 @@ fn used_again(path: &Path, node: u16) -> DataDir {
 }
 
 #[test]
+fn a_lock_ends_with_its_holder_though_a_child_that_is_starting_shares_the_descriptor() {
+    let scratch = tempfile::tempdir().unwrap();
+    let holder = used(scratch.path(), 0);
+    let _inherited = holder.root().unwrap().unwrap().dir.try_clone().unwrap();
+    drop(holder);
+    data_dir(scratch.path(), 0, 1).root().unwrap();
+}
+
+#[test]
 fn only_a_copy_at_another_address_is_a_clone_and_it_stays_one_until_it_has_served() {
     let scratch = tempfile::tempdir().unwrap();
     let [original, copy] = ["a", "b"].map(|name| scratch.path().join(name));
