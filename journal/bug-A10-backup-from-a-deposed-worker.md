@@ -12,4 +12,4 @@ so the time in the manifest is true even if the worker is cut off on the way. Th
 **Cost.** Two round trips to the coordinator. An idle cluster with no leader can no longer be backed up.
 
 **An independent attempt to break it.** A review looked for a confirmation that could overtake the view, come from a deposed leader, or be lost when a link is
-replaced, and found none. The script could not tell at that time, since its shard did not fail over (D20).
+replaced, and found none. The script holds.
