@@ -230,6 +230,28 @@ fn a_rollback_counts_what_it_undoes_and_what_died_with_the_worker() {
 }
 
 #[test]
+#[should_panic(expected = "open bug E19:")]
+fn lost_operations_are_counted_though_their_gateway_has_died() {
+    let cluster = Cluster::up(&format!(
+        "{SMALL} --checkpoint-ms 200000 --min-checkpoint-ms 200000 --max-loss-ms 900000 \
+         --lease-ms 3000 --on-crash rollback"
+    ));
+    let mut client = cluster.connect();
+    client.count(4);
+    client.count(4);
+    cluster.kill("gateway");
+    cluster.kill("worker");
+    let mut metrics = String::new();
+    eventually("a shard to count what it undid", || {
+        metrics = get(&cluster, "/metrics");
+        let mut undone = metrics.lines().filter(|it| it.starts_with("tidemark_shard_undone"));
+        undone.any(|sample| !sample.ends_with(" 0"))
+    });
+    let is_counted = !metrics.contains("tidemark_lost_operations_total 0\n");
+    assert!(is_counted, "open bug E19: answered operations were undone, and none is counted");
+}
+
+#[test]
 fn top_names_the_shard_whose_worker_holds_commits_back() {
     let cluster = Cluster::up("--shards 2 --workers 2 --on-crash rollback");
     let top = || String::from_utf8(cluster.command("top").output().unwrap().stdout).unwrap();

@@ -214,8 +214,12 @@ fn stopped_and_unmounted(flags: &str) -> Option<(Cluster, SmallDisk)> {
 }
 
 fn bind(disk: &SmallDisk, at: &Path) -> SmallDisk {
+    bind_dir(&disk.0, at)
+}
+
+fn bind_dir(source: &Path, at: &Path) -> SmallDisk {
     fs::create_dir_all(at).unwrap();
-    assert!(Command::new("mount").arg("--bind").args([&disk.0, at]).status().unwrap().success());
+    assert!(Command::new("mount").arg("--bind").args([source, at]).status().unwrap().success());
     SmallDisk(at.into())
 }
 
@@ -520,6 +524,47 @@ fn no_cluster_is_founded_in_the_mount_point_of_the_disk_that_holds_the_whole_dir
         let _running = fleet.start(nodes);
         assert_eq!(fleet.0.connect().counters(SHARDS), [1; SHARDS]);
     }
+}
+
+/// Whether a lone node founds a new cluster when it starts again without the disk of its directory.
+fn founds_anew_after(fleet: &Fleet, unmount: impl FnOnce()) -> bool {
+    fleet.configure("", 1);
+    let mut running = fleet.start(1);
+    count_once(&fleet.0);
+    running.iter_mut().for_each(Running::stop);
+    unmount();
+    let node = fleet.spawn(0);
+    eventually("a wait or a new cluster", || {
+        node.has_said_ready() || node.output().contains("is not mounted at")
+    });
+    node.has_said_ready()
+}
+
+#[test]
+fn no_cluster_is_founded_when_the_mount_point_has_gone_with_its_disk() {
+    open_bug("A19a", || {
+        let fleet = Fleet(Cluster::stopped());
+        let Some(aside) = SmallDisk::mount(fleet.0.scratch().join("aside")) else { return };
+        let disk = bind(&aside, &fleet.0.dir());
+        let is_founded = founds_anew_after(&fleet, || {
+            drop(disk);
+            fs::remove_dir(fleet.0.dir()).unwrap();
+        });
+        assert!(!is_founded, "open bug A19a: an empty cluster has been founded");
+    });
+}
+
+#[test]
+fn no_cluster_is_founded_in_the_mount_point_of_a_bind_mount_from_the_same_device() {
+    open_bug("A19b", || {
+        let fleet = Fleet(Cluster::stopped());
+        let Some(_may_mount) = SmallDisk::mount(fleet.0.scratch().join("aside")) else { return };
+        let source = fleet.0.scratch().join("source");
+        fs::create_dir(&source).unwrap();
+        let disk = bind_dir(&source, &fleet.0.dir());
+        let is_founded = founds_anew_after(&fleet, || drop(disk));
+        assert!(!is_founded, "open bug A19b: an empty cluster has been founded");
+    });
 }
 
 #[test]

@@ -181,3 +181,19 @@ impl WatchdogFeeder {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "open bug E17:")]
+    fn a_loop_that_spins_is_stuck_as_soon_as_one_that_is_paused() {
+        let is_stuck_after = |ticks| {
+            let (watchdog, _) = Watchdog::new().unwrap();
+            Watchdog { has_started: true, ticks: Some((0, ticks)), ..watchdog }.is_stuck()
+        };
+        assert!(is_stuck_after(1000));
+        assert!(is_stuck_after(100), "open bug E17: a loop has spun for a second, and is spared");
+    }
+}

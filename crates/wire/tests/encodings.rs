@@ -215,3 +215,19 @@ fn a_reply_ages_truly_whichever_clock_ticks_while_each_command_runs() {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "open bug B17:")]
+fn a_token_in_use_outlives_a_gateway_whose_clock_is_far_behind() {
+    let decode = |text: &str, now| Token::decode(text.as_bytes(), &KEY, TTL, now);
+    let after_a_gateway_behind_by = |error: Duration| {
+        let wrong = Now { wall: WallTime(NOW.wall.0 - error.as_millis() as u64), ..NOW };
+        let new = Session::new(SessionId(1));
+        let first = Token::encode(&new, None, STAMP, Basis::default(), &KEY, NOW);
+        let Token { session, basis, .. } = decode(&first, wrong).unwrap();
+        decode(&Token::encode(&session, None, STAMP, basis, &KEY, wrong), NOW)
+    };
+    after_a_gateway_behind_by(TTL / 2).unwrap();
+    let is_expired = after_a_gateway_behind_by(TTL * 2) == Err(BadToken::Expired);
+    assert!(!is_expired, "open bug B17: a token that was just made has expired");
+}

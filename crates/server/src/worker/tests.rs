@@ -16,6 +16,7 @@ use super::*;
 
 mod attempts;
 mod logs;
+mod memory;
 mod tails;
 
 const SHARD: ShardId = ShardId(0);
@@ -321,6 +322,24 @@ fn a_backup_is_not_cut_off_for_the_chunks_that_it_asked_for() {
     let heard = rig.heard();
     let Some(Ok(Frame::Message(last))) = Frames(&heard).last() else { panic!("it was cut off") };
     assert!(matches!(*last, Message::BackupPart(_, BackupPart::Ended(_))));
+}
+
+#[test]
+#[should_panic(expected = "open bug E18:")]
+fn a_backup_outlasts_a_rollback_that_undoes_nothing() {
+    let is_interrupted = |rolls_back| {
+        let mut rig = Rig::serving(usize::MAX);
+        rig.tell(rig.visitor, Message::BackupAsk(BackupAsk::Begin(SHARD, WorldLine(1), Tenure(1))));
+        if rolls_back {
+            rig.roll_back();
+        }
+        rig.tell(rig.visitor, Message::BackupAsk(BackupAsk::Next(SHARD, 1)));
+        let heard = rig.heard();
+        let Some(Ok(Frame::Message(last))) = Frames(&heard).last() else { panic!("no answer") };
+        matches!(*last, Message::Refused(_))
+    };
+    assert!(!is_interrupted(false));
+    assert!(!is_interrupted(true), "open bug E18: the backup must begin again");
 }
 
 #[test]

@@ -123,11 +123,15 @@ pub fn add_players(world: &mut World) {
     }
     // With these, one or two shards with the smallest bound on uncommitted bytes have a queue that is
     // several commits long, however fair it is. So they stay out of such runs if no request may time
-    // out, and yet the timeout is hardly longer than a commit.
+    // out, and yet the timeout is hardly longer than a commit. That is open bug E16.
     let Shape { op_timeout, settings, .. } = &world.env.shape;
     if (LONGEST_COMMIT..2 * LONGEST_COMMIT).contains(op_timeout) && settings.shards <= 2 {
         return;
     }
+    add_plain_players(world);
+}
+
+pub fn add_plain_players(world: &mut World) {
     let [first, second] = PLAYER_HOSTS.map(|host| (host, Role::Client, Trust::Client));
     world.spawn(first, |env, _, _| PlainClient::new(env, Port::Fast));
     world.spawn(second, |env, _, _| PlainClient::new(env, Port::Durable));

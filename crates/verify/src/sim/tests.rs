@@ -37,6 +37,7 @@ mod busy_disks;
 mod compaction;
 mod demand;
 mod dying_workers;
+mod full_shard;
 mod long_jobs;
 mod old_store;
 mod ports;

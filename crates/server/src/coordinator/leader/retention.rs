@@ -63,6 +63,20 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "open bug B18:")]
+    fn a_wrong_clock_forgets_no_cut_early_however_many_there_are() {
+        let frontier = after_rollbacks(MANY_CUTS + 1, WallTime(0));
+        let mut retention = Retention::default();
+        let mut forgotten_at = |seconds, wall| {
+            let now = Now { time: Time(0) + Duration::from_secs(seconds), wall: WallTime(wall) };
+            retention.next_to_forget(&frontier, KEEP, now)
+        };
+        assert_eq!(forgotten_at(0, 0), None);
+        let forgotten = forgotten_at(1, YEAR_MS);
+        assert!(forgotten.is_none(), "open bug B18: a cut was forgotten after one second");
+    }
+
+    #[test]
     fn a_new_leader_with_many_cuts_goes_by_the_wall_clock() {
         let frontier = after_rollbacks(MANY_CUTS + 1, WallTime(0));
         let forgotten = [1000, YEAR_MS].map(|wall| {

@@ -162,6 +162,24 @@ fn a_store_that_goes_back_under_its_leader_is_written_again_with_no_rollback() {
 }
 
 #[test]
+fn workers_follow_a_leader_that_starts_from_a_store_from_before_a_takeover() {
+    for seed in 0..4 {
+        let world = &mut with_a_shard_each(seed, 3, 2, 3);
+        let (old, leader) = (world.env.store.copy(), usize::from(status(world).leader.0));
+        play(world, 1000);
+        world.kill(coordinator_on(world, leader), true, Duration::from_secs(2));
+        assert!(does_within(world, 3000, LEADS));
+        // Only the workers live on to remember the later term.
+        for host in 0..3 {
+            world.kill(coordinator_on(world, host), true, Duration::from_millis(100));
+        }
+        world.env.store.put(world.env.now, old);
+        play(world, 3000);
+        end(world);
+    }
+}
+
+#[test]
 fn one_frozen_disk_stops_no_commit_and_no_lease() {
     for (nodes, copies, frozen) in [(2, 1, 1), (3, 1, 1), (3, 2, 0), (3, 2, 2)] {
         // The only shard is on node 0, so no version depends on the frozen disk alone.

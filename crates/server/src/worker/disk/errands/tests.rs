@@ -16,6 +16,13 @@ struct Rig {
     disks: Disks,
     writers: Vec<Writer>,
     most_errands: usize,
+    now: Time,
+}
+
+fn new_writer() -> Writer {
+    let mut writer = Writer::new(Tenure(1), Position::default(), Footprint::default(), 1);
+    writer.set_copies(&[NODE], Time(0));
+    writer
 }
 
 impl Rig {
@@ -32,14 +39,9 @@ impl Rig {
             mark: None,
             tuning: Tuning { spool, ..Tuning::default() },
         };
-        let writer = |_| {
-            let mut writer = Writer::new(Tenure(1), Position::default(), Footprint::default(), 1);
-            writer.set_copies(&[NODE], Time(0));
-            writer
-        };
-        let (disk, writers) = (MemDisk::new(), (0..shards).map(writer).collect());
+        let (disk, writers) = (MemDisk::new(), (0..shards).map(|_| new_writer()).collect());
         let disks = Disks::new(Arc::new(disk.clone()), &config);
-        let mut rig = Rig { disk, disks, writers, most_errands: 0 };
+        let mut rig = Rig { disk, disks, writers, most_errands: 0, now: Time(0) };
         rig.checkpoint(shards);
         rig
     }
@@ -70,7 +72,7 @@ impl Rig {
                 else {
                     panic!("only jobs were given");
                 };
-                acks.into_iter().for_each(|ack| writer.handle_ack(NODE, ack, Time(0)));
+                acks.into_iter().for_each(|ack| writer.handle_ack(NODE, ack, self.now));
             }
         }
         count > 0
@@ -159,4 +161,53 @@ fn a_block_does_not_wait_behind_other_shards_loads_because_its_open_was_repeated
     let errand = rig.disks.poll_errand().unwrap();
     finish(&mut rig.disks, &mut writer, errand);
     assert!(writer.is_persisted(tip));
+}
+
+/// A volume whose spool is on a disk of its own.
+struct SpoolApart {
+    spool: MemDisk,
+    rest: MemDisk,
+}
+
+impl Volume for SpoolApart {
+    fn dir(&self, name: &str) -> Box<dyn tidemark_log::Fs> {
+        if name == "spool" { self.spool.dir(name) } else { self.rest.dir(name) }
+    }
+
+    fn read_file(&self, name: &str) -> std::io::Result<Vec<u8>> {
+        self.rest.read_file(name)
+    }
+
+    fn overwrite(&self, name: &str, offset: usize, bytes: &[u8]) -> std::io::Result<()> {
+        self.rest.overwrite(name, offset, bytes)
+    }
+
+    fn rename(&self, from: &str, to: &str) -> std::io::Result<()> {
+        Volume::rename(&self.rest, from, to)
+    }
+}
+
+#[test]
+#[should_panic(expected = "open bug D29:")]
+fn an_unwritable_spool_does_not_fail_one_small_block_after_another() {
+    let (mut rig, spool) = (Rig::new(0, SpoolLimits::default()), MemDisk::new());
+    let volume = SpoolApart { spool: spool.clone(), rest: rig.disk.clone() };
+    rig.disks = Disks::new(Arc::new(volume), &rig.disks.config);
+    rig.writers.resize_with(2, new_writer);
+    (0..2).for_each(|_| rig.checkpoint(2));
+    spool.set_read_only(true);
+    let mut failures = 0;
+    for _ in 0..5 {
+        assert!(rig.writers[0].is_writable());
+        let tip = rig.writers[0].append(vec![7; 100].into());
+        while rig.turn() {}
+        failures += usize::from(!rig.writers[0].is_persisted(tip));
+        for _ in 0..100 {
+            rig.now = rig.now + std::time::Duration::from_millis(100);
+            rig.writers.iter_mut().for_each(|writer| writer.tick(rig.now));
+            while rig.turn() {}
+        }
+        assert!(rig.writers[0].is_persisted(tip));
+    }
+    assert!(failures <= 1, "open bug D29: {failures} blocks failed before they were persisted");
 }
