@@ -21,5 +21,5 @@ needs that much room on a majority of the disks. The store has two more entries,
 Under `up`, the secret that seals the key for tokens lies beside the store. If that whole directory is lost, the data returns and tokens get `BADTOKEN`.
 
 **An independent attempt.** Besides the faults under [A1](bug-A1-old-disk-votes.md), it followed the guide to replace a member of etcd and to empty all three, and upgraded on a
-nearly full disk. Those worked. It found [A16](bug-A16-disk-from-an-abandoned-history.md) and [D21](bug-D21-copy-is-not-repaired.md). Also, a record's file grew only once it was too
+nearly full disk. It put back a store from before two founders were drained and removed, with five nodes and with thirteen. Those worked. It found [A16](bug-A16-disk-from-an-abandoned-history.md) and [D21](bug-D21-copy-is-not-repaired.md). Also, a record's file grew only once it was too
 small, so a disk that filled just then took no more changes. It now grows when it is two thirds used (`a_record_always_has_room_to_grow_when_the_disk_fills`).

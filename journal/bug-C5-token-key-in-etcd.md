@@ -15,5 +15,6 @@ seals the key again under the present one. If none opens it, the claim draws a n
 
 **Cost.** An entry of 61 bytes in the store, written at each claim, and a file in `run/`. `ring` was already built for TLS.
 
-**An independent attempt.** By reading, no witness is given the key in the clear, and a record from a witness is opened and sealed like the store's. The guide's way to
+**An independent attempt.** By reading, no witness is given the key in the clear, and a record from a witness is opened and sealed like the store's. On real processes a token
+outlived a new peer secret, and then an old and an empty disk under the store. The guide's way to
 replace a leaked key did nothing if it was done in the same stop as the upgrade, and now says to start once first.
