@@ -695,7 +695,7 @@ fn a_disk_from_a_history_that_was_given_up_does_not_replace_the_one_that_went_on
     cluster.stop();
     let [snapshot, later] = ["snapshot", "later"].map(|name| cluster.scratch().join(name));
     copy(&cluster.dir(), &snapshot);
-    for _ in 0..3 {
+    for _ in 0..4 {
         cluster.start(THREE_NODES);
         (0..3).for_each(|_| count_once(&cluster));
         cluster.wait_until_healthy();
@@ -714,6 +714,19 @@ fn a_disk_from_a_history_that_was_given_up_does_not_replace_the_one_that_went_on
     cluster.start(THREE_NODES);
     assert_eq!(cluster.connect().counters(SHARDS), [2; SHARDS]);
 
+    // The same goes for the disk that holds the store, which no witness's record is newer than.
+    let swap_first_machine = |cluster: &Cluster| {
+        ["node-0", "coordinator"]
+            .iter()
+            .for_each(|it| swap(&cluster.dir().join(it), &later.join(it)));
+    };
+    cluster.wait_until_healthy();
+    cluster.stop();
+    swap_first_machine(&cluster);
+    assert!(cluster.refusal(THREE_NODES).contains("nodes 1 and 2 have the record of another"));
+    swap_first_machine(&cluster);
+    cluster.start(THREE_NODES);
+
     // Once its term is the lower, that history's store is only an old one, and two nodes say so.
     for _ in 0..3 {
         cluster.wait_until_healthy();
@@ -722,8 +735,7 @@ fn a_disk_from_a_history_that_was_given_up_does_not_replace_the_one_that_went_on
     }
     cluster.wait_until_healthy();
     cluster.stop();
-    swap(&node_dir(&cluster, 0), &later.join("node-0"));
-    swap(&cluster.dir().join("coordinator"), &later.join("coordinator"));
+    swap_first_machine(&cluster);
     cluster.start(THREE_NODES);
     assert_eq!(cluster.connect().counters(SHARDS), [2; SHARDS]);
 }

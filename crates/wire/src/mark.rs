@@ -99,7 +99,7 @@ pub struct Show {
 pub enum Ask {
     /// What have you promised?
     Confirm,
-    /// The same, and which record do you hold? Send it if it is newer than `known`.
+    /// The same, and which record do you hold? Send it if it is newer than `known`, or of another term.
     Report { known: Option<Edition> },
     /// Refuse every lower term from now on.
     Promise,

@@ -55,7 +55,7 @@ struct Head {
 }
 
 /// The points at which a record's history was made to part from another's.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Lineage {
     /// The ids of the marks that `tidemark rewind` has made.
     pub rewinds: Vec<u64>,

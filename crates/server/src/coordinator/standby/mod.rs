@@ -156,6 +156,8 @@ pub(super) struct Standby {
     rivals: Rivals,
     /// The newest record of each cluster that a witness has given.
     records: BTreeMap<ClusterId, Kept>,
+    /// The nodes whose records are older than the draft, and yet of a history that it lacks.
+    parted: BTreeSet<NodeId>,
     /// Witnesses' marks, which become evidence when the store is next asked.
     reported: BTreeMap<NodeId, Edition>,
     evidence: Evidence,
@@ -180,6 +182,7 @@ impl Standby {
             claim: None,
             rivals: Rivals::default(),
             records: BTreeMap::new(),
+            parted: BTreeSet::new(),
             reported: BTreeMap::new(),
             evidence: Evidence::default(),
             excuse,
@@ -285,6 +288,9 @@ impl Standby {
         if let Some(record) = record {
             let (edition, cluster) = (record.edition, record.edition.mark.cluster);
             is_news |= is_founding || own.is_none_or(|own| edition.refutes(&own));
+            if draft.is_some_and(|draft| has_parted(&record, &draft.record)) {
+                is_news |= self.parted.insert(node);
+            }
             if self.records.get(&cluster).is_none_or(|known| edition.refutes(&known.edition)) {
                 self.records.insert(cluster, *record);
             }
@@ -489,6 +495,14 @@ impl Standby {
         contents: &Contents,
         is_quiet: bool,
     ) -> Result<Plan, String> {
+        // One such node has only an old disk.
+        if let Some((first, last)) = self.parted.first().zip(self.parted.iter().nth(1)) {
+            return Err(format!(
+                "nodes {first} and {last} have the record of another history than the coordinator's \
+                 store, as when the cluster has been started from a snapshot and one disk is from \
+                 before that. To keep theirs, delete the store and empty the disk that came with it"
+            ));
+        }
         let is_empty = contents.revision == Revision::default();
         let found = (!is_empty).then(|| decode(contents)).transpose()?;
         if let Some(found) = &found {
@@ -692,6 +706,15 @@ fn decode(contents: &Contents) -> Result<Record, String> {
 fn contents_of(Kept { entries, revision, .. }: &Kept) -> Contents {
     let entries = entries.iter().map(|(name, value)| (name.clone(), value.to_vec())).collect();
     Contents { revision: *revision, entries }
+}
+
+/// Whether a record that seems older than `draft` is not from its past.
+fn has_parted(kept: &Kept, draft: &Record) -> bool {
+    let is_older = draft.marking.edition().refutes(&kept.edition);
+    is_older
+        && Record::decode(&contents_of(kept)).is_ok_and(|Record { view, lineage, .. }| {
+            lineage == draft.lineage && view.eras.have_parted_from(&view.frontier, &draft.view.eras)
+        })
 }
 
 fn is_here(config: &CoordinatorConfig, record: &Record) -> bool {

@@ -102,7 +102,10 @@ impl MarkFile {
 
     fn report(&self, slots: &Slots, known: Option<Edition>) -> io::Result<(Term, Answer)> {
         let (Slot { promised, accepted }, record) = self.survey(slots)?;
-        let record = record.filter(|it| known.is_none_or(|known| it.edition.refutes(&known)));
+        let is_wanted = |it: &Kept| {
+            known.is_none_or(|known| it.edition.term != known.term || it.edition.refutes(&known))
+        };
+        let record = record.filter(is_wanted);
         Ok((promised, Answer::Report { held: accepted, record: record.map(Box::new) }))
     }
 
