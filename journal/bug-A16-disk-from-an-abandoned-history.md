@@ -11,7 +11,7 @@ record lacks it, the two have parted. When two nodes are ahead of the store, it 
 waits five seconds for another, and then refuses and names that node.
 
 The disk that comes back may hold the store too, and then no record is newer. So a witness also gives a record of an earlier term, and the coordinator refuses if two
-nodes have a history that its own record lacks. It takes two, since one such node is only an old disk. So this does not protect a history that only one of the witnesses that answer has seen at all.
+nodes have a history that its own record lacks. One such node is taken for an old disk only if two others are of the record's term.
 
 **Tests.** `a_disk_from_a_history_that_was_given_up_does_not_replace_the_one_that_went_on` (`wrong_disks.rs`), and
 `histories_part_only_by_progress_in_an_era_that_the_other_would_remember` (`eras.rs`).

@@ -724,6 +724,11 @@ fn a_disk_from_a_history_that_was_given_up_does_not_replace_the_one_that_went_on
     cluster.stop();
     swap_first_machine(&cluster);
     assert!(cluster.refusal(THREE_NODES).contains("nodes 1 and 2 have the record of another"));
+    let aside = cluster.scratch().join("aside");
+    fs::rename(node_dir(&cluster, 1), &aside).unwrap();
+    assert!(cluster.refusal(THREE_NODES).contains("node 2 has the record of another history"));
+    let _ = fs::remove_dir_all(node_dir(&cluster, 1));
+    fs::rename(&aside, node_dir(&cluster, 1)).unwrap();
     swap_first_machine(&cluster);
     cluster.start(THREE_NODES);
 

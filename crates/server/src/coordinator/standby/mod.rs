@@ -495,7 +495,6 @@ impl Standby {
         contents: &Contents,
         is_quiet: bool,
     ) -> Result<Plan, String> {
-        // One such node has only an old disk.
         if let Some((first, last)) = self.parted.first().zip(self.parted.iter().nth(1)) {
             return Err(format!(
                 "nodes {first} and {last} have the record of another history than the coordinator's \
@@ -530,6 +529,11 @@ impl Standby {
             (None, Some(found)) => (found, contents.clone()),
             (None, None) => return self.consider_founding(now, config),
         };
+        // One node that has parted has only an old disk, if two others are of this record's term.
+        let backers = self.evidence.marks.values().filter(|it| it.term == record.marking.term);
+        if let Some(&node) = self.parted.first().filter(|_| backers.count() < 2) {
+            return self.await_second_node(now, node).map(|()| Plan::Search);
+        }
         record.view.revision = record.view.revision.max(contents.revision);
         // A shorter lease would not cover those that are out, so it can only grow.
         let lease = record.view.settings.lease.max(config.settings.lease);
@@ -620,18 +624,22 @@ impl Standby {
         // Terms do not order two histories. Only one disk strays at a time, so two nodes settle it.
         let edition = found.marking.edition();
         let ahead = self.evidence.marks.iter().filter(|(_, it)| it.refutes(&edition));
-        let node = match ahead.map(|(node, _)| node).collect::<Vec<_>>()[..] {
-            [] => return Ok(false),
-            [node] => node,
-            _ => return Ok(true),
-        };
+        match ahead.map(|(&node, _)| node).collect::<Vec<_>>()[..] {
+            [] => Ok(false),
+            [node] => self.await_second_node(now, node).map(|()| false),
+            _ => Ok(true),
+        }
+    }
+
+    /// `node` and the store are of two histories. It refuses if no other node soon settles that.
+    fn await_second_node(&mut self, now: Time, node: NodeId) -> Result<(), String> {
         self.excuse = format!(
             "node {node} has the record of another history than the coordinator's store, as when the \
              cluster has been started from a snapshot and one disk is from before that. Start every \
              node. If the store's history is the one to keep, give node {node} its own disk or an \
-             empty one. If not, delete the store, and it will be written again"
+             empty one. If not, delete the store, and empty any disk that came with it"
         );
-        if now - self.began > SEARCH_PATIENCE { Err(self.excuse.clone()) } else { Ok(false) }
+        if now - self.began > SEARCH_PATIENCE { Err(self.excuse.clone()) } else { Ok(()) }
     }
 
     fn consider_founding(&mut self, now: Time, config: &CoordinatorConfig) -> Result<Plan, String> {
