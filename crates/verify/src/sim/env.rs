@@ -152,6 +152,8 @@ pub struct Env {
     pub replacement_asked_at: Option<Time>,
     /// The nodes whose config is from when node 0 had the only coordinator.
     pub old_configs: Vec<Host>,
+    /// The nodes whose config has taken the coordinator away from node 0.
+    pub new_configs: Vec<Host>,
 }
 
 impl Env {
@@ -192,6 +194,7 @@ impl Env {
             lost: None,
             replacement_asked_at: None,
             old_configs: Vec::new(),
+            new_configs: Vec::new(),
             dice,
             shape,
         }
@@ -227,7 +230,8 @@ impl Env {
     /// Those that a node's config names.
     pub fn coordinators_for(&self, host: Host) -> Vec<SocketAddr> {
         let count = if self.old_configs.contains(&host) { 1 } else { usize::MAX };
-        self.coordinators().into_iter().take(count).collect()
+        let dropped = usize::from(self.new_configs.contains(&host));
+        self.coordinators().into_iter().take(count).skip(dropped).collect()
     }
 
     /// The nodes whose relays workers use.

@@ -35,9 +35,10 @@ impl CoordinatorProcess {
                 address: (!env.old_configs.is_empty()).then(|| address(me.host, COORDINATOR_PORT)),
                 ..Site::default()
             },
-            colleagues: (0..env.coordinators_for(me.host).len())
-                .filter(|&host| host != me.host)
-                .map(|host| address(host, COORDINATOR_PORT))
+            colleagues: env
+                .coordinators_for(me.host)
+                .into_iter()
+                .filter(|&other| other != address(me.host, COORDINATOR_PORT))
                 .collect(),
             settings: env.shape.settings.clone(),
             founders: env.shape.founders.clone(),

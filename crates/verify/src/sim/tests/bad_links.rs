@@ -75,6 +75,38 @@ fn a_node_follows_a_leader_that_its_config_does_not_name() {
     }
 }
 
+/// The only coordinator moves from node 0 to node 1, which is the first to restart.
+#[test]
+#[should_panic(expected = "open bug E21:")]
+fn a_node_that_restarts_first_as_the_new_coordinator_finds_the_old_leader() {
+    let has_rejoined = |names_the_old_one: bool| {
+        let world = &mut cluster_with(0, 3, 2, 2, |shape| shape.settings.shards = 3);
+        allow_rollbacks(world);
+        world.env.old_configs.extend([0, 2]);
+        (0..3).for_each(|host| world.power_off(host));
+        // Before the move, node 1 runs no coordinator. Its own ends without having called another.
+        world.env.new_configs.push(1);
+        world.boot(1);
+        play(world, 100);
+        let new = world.processes().find(|it| (it.me.host, it.role) == (1, Role::Coordinator));
+        world.kill(new.unwrap().me.pid, true, Duration::from_secs(3600));
+        world.env.new_configs.clear();
+        world.kill(worker_on(world, 1), true, Duration::from_millis(100));
+        [0, 2].into_iter().for_each(|host| world.boot(host));
+        play(world, 5000);
+        assert!(status(world).healthy);
+        world.power_off(1);
+        play(world, 3000);
+        assert_eq!(leader(world), 0);
+        world.env.new_configs.extend((!names_the_old_one).then_some(1));
+        world.boot(1);
+        play(world, 10_000);
+        status(world).workers.iter().filter(|worker| worker.is_up).count() == 3
+    };
+    assert!(has_rejoined(true));
+    assert!(has_rejoined(false), "open bug E21: a live node's workers have no leader");
+}
+
 #[test]
 fn a_link_that_is_slow_but_can_bring_a_lease_is_kept() {
     for seed in 0..3 {

@@ -1,5 +1,6 @@
 //! A disk that makes progress is not taken for a stalled one, however long a job waits for it.
 
+use tidemark_log::CopyState;
 use tidemark_server::worker::Tuning;
 
 use super::long_jobs::{guards_against, slow_down_reads};
@@ -58,6 +59,25 @@ fn long_writes_on_the_other_nodes_that_keep_a_shards_copies_cost_no_rollback() {
         write_slowly(world, &[1, 2], 1000);
         end_with_no_rollback(world, 8000)
     });
+}
+
+#[test]
+fn a_copy_is_shown_as_failed_if_its_disk_stalls_and_not_if_it_is_in_a_long_write() {
+    for (seed, is_stalled) in (0..3).flat_map(|seed| [(seed, false), (seed, true)]) {
+        let world = &mut evicting(seed, 3, 2);
+        allow_waits(world);
+        if is_stalled {
+            world.env.machines[2].disk_stalled_until = world.env.now + LONG_WRITE;
+        } else {
+            write_slowly(world, &[2], 1000);
+        }
+        let is_any_failed = (0..60).any(|_| {
+            play(world, 100);
+            let states = status(world).shards.iter().filter_map(|shard| shard.state.as_ref());
+            states.flat_map(|it| &it.copies).any(|it| matches!(it.state, CopyState::Failed(_)))
+        });
+        assert_eq!(is_any_failed, is_stalled, "seed {seed}");
+    }
 }
 
 #[test]
