@@ -5,8 +5,10 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use tidemark_dpr::probe::{planted, reached};
-use tidemark_dpr::{NodeId, Now, Time, Version, WallTime};
-use tidemark_wire::{Edition, Link, Links, Mark, Message, Phase, Placement, Step, Term, Verdict};
+use tidemark_dpr::{NodeId, Now, ShardId, Time, Version, WallTime};
+use tidemark_wire::{
+    Edition, Link, Links, Mark, Message, Phase, Placement, Stage, Step, Term, Verdict,
+};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{Leader, Requests};
@@ -191,6 +193,7 @@ impl Leader {
     /// another. But with two copies they stay two, so that the record outlives any one disk.
     pub(super) fn review_witnesses(&mut self, now: Now) {
         self.marks.wall = now.wall;
+        self.review_proven_disks(now.time);
         let (layout, marks, now) = (&self.view.layout, &self.marks, now.time);
         let has_any = |is_so: &dyn Fn(&Placement) -> bool| layout.shards.iter().any(is_so);
         let is_draining = |node: NodeId| layout.nodes.get(&node).is_none_or(|it| it.is_draining);
@@ -240,7 +243,8 @@ impl Leader {
         wanted.extend(spare);
 
         // A leader that is cut off must not leave its successor with only the witnesses on its side.
-        let may_change = !wanted.is_empty()
+        let may_change = (wanted.len() > 1
+            || wanted.first().is_some_and(|&only| marks.witnesses.may_accept_alone(only)))
             && self.may_count_on(now, &wanted)
             && [current, &wanted].iter().all(|nodes| marks.witnesses.are_prompt(now, nodes));
         let wanted = if may_change { wanted } else { current.clone() };
@@ -252,6 +256,29 @@ impl Leader {
         if self.marks.needs_change() && !self.marks.is_holding() {
             self.write_within(now, Duration::ZERO);
         }
+    }
+
+    /// A node's disk has proved to be its own once every shard that it owns has loaded from it.
+    fn review_proven_disks(&mut self, now: Time) {
+        if self.view.settings.copies > 1 {
+            return;
+        }
+        let (layout, roster) = (&self.view.layout, &self.roster);
+        let Marks { stored, witnesses, candidates, .. } = &mut self.marks;
+        let has_loaded = |shard: ShardId| {
+            let stage = self.heard[shard.index()].state.as_ref().map(|state| &state.stage);
+            matches!(stage, Some(Stage::Loaded | Stage::Serving))
+                && roster.is_up(now, layout, layout.owner(shard))
+        };
+        let has_all_loaded = |node: NodeId| {
+            let mut shards = ShardId::all(layout.shards.len()).zip(&layout.shards);
+            shards.all(|(shard, placement)| placement.owner != node || has_loaded(shard))
+        };
+        let linked = stored.audience().chain(candidates.iter().copied());
+        let linked = linked.filter(|&node| !roster.links_to(node).is_empty());
+        witnesses.proven = linked
+            .filter(|&node| witnesses.proven.contains(&node) || has_all_loaded(node))
+            .collect();
     }
 
     /// What an operator should know about the witnesses, and whether it holds everything else up.

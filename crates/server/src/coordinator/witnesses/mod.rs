@@ -160,12 +160,15 @@ pub(super) struct Witnesses {
     check_round: u64,
     lease_round: u64,
     offer: Option<Offer>,
+    /// With one copy, the nodes that have had all their shards loaded since they last joined.
+    pub proven: Nodes,
 }
 
 impl Witnesses {
     pub fn new(term: Term, copies: usize) -> Witnesses {
         let (quorum, nodes) = (Quorum::new(copies), BTreeMap::new());
-        Witnesses { term, quorum, nodes, round: 0, check_round: 0, lease_round: 0, offer: None }
+        let (round, check_round, lease_round, offer, proven) = Default::default();
+        Witnesses { term, quorum, nodes, round, check_round, lease_round, offer, proven }
     }
 
     pub fn term(&self) -> Term {
@@ -329,8 +332,18 @@ impl Witnesses {
     }
 
     fn is_quorum(&self, group: &Nodes, is_so: impl Fn(&Witness) -> bool) -> bool {
-        let count = group.iter().filter_map(|it| self.nodes.get(it)).filter(|it| is_so(it)).count();
+        let agreed = || group.iter().filter(|it| self.nodes.get(it).is_some_and(&is_so));
+        let count = agreed().count();
         count >= self.quorum.needed(group.len())
+            && (count > 1 || group.len() == 1 || agreed().all(|&node| self.may_accept_alone(node)))
+    }
+
+    /// A node whose shards do not load may have the wrong disk. Its own will then be put back, and
+    /// whatever it had accepted alone would be gone.
+    pub fn may_accept_alone(&self, node: NodeId) -> bool {
+        self.proven.contains(&node)
+            || planted("half may accept")
+            || planted("a wrong disk accepts alone")
     }
 
     /// Whether the change may be announced.

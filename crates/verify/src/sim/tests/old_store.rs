@@ -472,3 +472,38 @@ fn one_of_several_coordinators_comes_to_lead_though_every_sync_takes_seconds() {
         assert!((0..60).any(|_| does_within(world, 1000, LEADS)), "{seconds} s a sync");
     }
 }
+
+/// Node 0 starts with an old disk and store. Node 1 loses power, and then node 0's own are put back.
+fn put_a_nodes_own_disk_back(seed: u64) -> Result<(), String> {
+    let world = &mut with_a_shard_each(seed, 2, 1, 1);
+    let take = |world: &World| (world.env.machines[0].disk.image(), world.env.store.copy());
+    let put = |world: &mut World, (disk, store)| {
+        power_off_all(world);
+        world.env.machines[0].disk.restore(disk);
+        world.env.store.put(world.env.now, store);
+        (0..2).for_each(|host| world.boot(host));
+    };
+    let old = take(world);
+    play(world, 1000);
+    power_off_all(world);
+    let own = take(world);
+    put(world, old);
+    play(world, 2500);
+    world.power_off(1);
+    play(world, 3000);
+    let announced = status(world).worldline;
+    put(world, own);
+    play(world, 100);
+    let is_forgotten = |world: &World| status(world).worldline <= announced;
+    await_health(world)?;
+    if is_forgotten(world) {
+        return Err(format!("world-line {announced} was announced, and has begun again"));
+    }
+    world.env.history.faults[0].ended = world.env.now;
+    finish(world).map(drop)
+}
+
+#[test]
+fn one_of_two_nodes_accepts_nothing_alone_while_its_shards_do_not_load() {
+    super::long_jobs::guards_against("a wrong disk accepts alone", put_a_nodes_own_disk_back);
+}
