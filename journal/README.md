@@ -106,3 +106,158 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 108 | [The outside check, for the promises added since](108-the-outside-check-again.md) |
 | 106 | [A fair queue at a full shard](106-a-fair-queue-at-a-full-shard.md) |
 | 107 | [Commit on demand](107-commit-on-demand.md) |
+| 109 | [Work that is set aside](109-work-that-is-set-aside.md) |
+
+## Bugs
+
+One entry for each bug that was found at 253b789 or since. Class A loses data that was confirmed as saved, B gives a wrong answer, C is a security hole, D crashes, hangs or stays
+out of service, and E breaks another promise. Those that are still open are also among [the known issues](../README.md#known-issues).
+
+| | |
+| --- | --- |
+| A1 | [A node with an old disk votes, and commits are silently lost](bug-A1-old-disk-votes.md) |
+| A2 | [One lost disk takes the whole cluster, though there are two copies](bug-A2-one-lost-disk.md) |
+| A3 | [A restart founds a new, empty cluster](bug-A3-empty-cluster-founded.md) |
+| A4 | [Whoever had a lost node's address took its log jobs](bug-A4-jobs-at-a-reused-address.md) |
+| A5 | [A native client that outlives a restore confirms writes that are lost, or on the wrong shard](bug-A5-client-outlives-a-restore.md) |
+| A6 | [A killed worker's successor deleted files that it had misread](bug-A6-misread-files-deleted.md) |
+| A7 | [One misread at a restart destroys the embedded store's last commit](bug-A7-misread-destroys-store.md) |
+| A8 | [With one copy, commits were confirmed on a log that was known to be damaged](bug-A8-commits-on-a-damaged-log.md) |
+| A9 | [A wait said committed for a token's write that was then lost](bug-A9-wait-skips-token-writes.md) |
+| A10 | [A backup from a deposed worker reported success, and lacked committed writes](bug-A10-backup-from-a-deposed-worker.md) |
+| A11 | [A cluster restored from a disk snapshot tells tokens that writes which it lacks are committed](bug-A11-snapshot-accepts-later-tokens.md) |
+| A12 | [A pipeline of pops got its connection dropped, and the values reached nobody](bug-A12-pops-lose-their-replies.md) |
+| A13 | [`rewind` goes ahead though a log that it read falls short](bug-A13-rewind-past-a-short-log.md) |
+| A14a | [A deposed leader grants leases from a store that was put back](bug-A14a-deposed-leader-grants-leases.md) |
+| A14b | [A standby trusts half the witnesses](bug-A14b-standby-trusts-half.md) |
+| A14c | [A stopping worker waited only 500 ms for its disk probe](bug-A14c-stop-does-not-wait-for-probe.md) |
+| A14d | [A snapshot was not read back before the files that it replaces were deleted](bug-A14d-snapshot-not-read-back.md) |
+| A15 | [A restore that was replaced reports success](bug-A15-replaced-restore-reports-success.md) |
+| A16 | [A disk from an abandoned history replaces the record of the cluster that went on](bug-A16-disk-from-an-abandoned-history.md) |
+| A17 | [A snapshot of the disks runs the requests of a client that has seen more, and they are called committed](bug-A17-snapshot-runs-a-clients-requests.md) |
+| A18 | [One of two nodes accepts changes alone on the wrong disk](bug-A18-wrong-disk-accepts-alone.md) |
+| A19a | [A mount point that goes with its disk lets a restart found an empty cluster](bug-A19a-mount-point-vanishes.md) |
+| A19b | [A missing bind mount from the same device lets a restart found an empty cluster](bug-A19b-bind-mount-from-the-same-device.md) |
+| B1 | [Two workers served one shard, and the durable port gave stale reads](bug-B1-two-owners.md) |
+| B2 | [A credit ran behind a debit that was refused for its neighbours' sake](bug-B2-credit-behind-a-refused-run.md) |
+| B3a | [A repeated `DO` ran twice if its first attempt was over 30 s late](bug-B3a-late-attempt-runs-twice.md) |
+| B3b | [A write that was told lost ran after the rollback](bug-B3b-lost-write-runs-later.md) |
+| B3c | [A write that got `OOM` ran later](bug-B3c-write-runs-after-oom.md) |
+| B4 | [A default client commits a credit whose debit was rolled back](bug-B4-default-clients-reconnect-unseen.md) |
+| B5a | [Replies that piled up behind a stalled shard got connections dropped](bug-B5a-replies-behind-a-stalled-shard.md) |
+| B5b | [In an outage the gateway stopped reading, and stock clients timed out while they wrote](bug-B5b-outage-stops-reading.md) |
+| B5c | [A long pipeline that was written before it was read deadlocked](bug-B5c-long-pipeline-deadlocks.md) |
+| B5d | [The session port dropped a pipeline of large reads](bug-B5d-session-port-drops-large-reads.md) |
+| B6a | [`SCAN` and its kin miss names after a worker restarts](bug-B6a-scan-misses-names-after-a-load.md) |
+| B6b | [`SCAN` never ends with node-redis 4](bug-B6b-scan-cursor-passes-53-bits.md) |
+| B7 | [A token can lose three seconds, where one is promised](bug-B7-token-loses-three-seconds.md) |
+| B8a | [One Ctrl-C loses a trade's gold](bug-B8a-one-interrupt-loses-a-trade.md) |
+| B8b | [An interrupted command ran, and was said to have had no effect](bug-B8b-interrupted-command-ran.md) |
+| B8c | [The first `BADTOKEN` is believed, though that gateway's clock is wrong](bug-B8c-first-badtoken-is-believed.md) |
+| B8d | [A token is given out between two attempts](bug-B8d-token-between-two-attempts.md) |
+| B8e | [A deferred result is told lost, and survives](bug-B8e-deferred-result-after-a-retry.md) |
+| B9a | [C# changes some doubles](bug-B9a-csharp-changes-doubles.md) |
+| B9b | [After `Thread.Abort` a command has run, and nothing is in doubt](bug-B9b-aborted-call-is-not-in-doubt.md) |
+| B9c | [After a final doubt, calls that were never sent say that they may have run](bug-B9c-calls-after-a-final-doubt.md) |
+| B9d | [A rollback that was told cannot be acknowledged from another thread](bug-B9d-rollback-told-on-another-thread.md) |
+| B10 | [`SRANDMEMBER` gives one member in 85% of draws](bug-B10-srandmember-is-not-random.md) |
+| B11 | [Two refusals by one gateway count as one from each of two](bug-B11-one-gateway-counts-as-two.md) |
+| B12 | [TypeScript's `resume(undefined)` starts a new session](bug-B12-resume-of-nothing.md) |
+| B13 | [TypeScript merges keys that have half a surrogate pair](bug-B13-half-a-surrogate-pair.md) |
+| B14 | [`acknowledge` just after `resume` accepts a loss that was never raised](bug-B14-acknowledge-before-told.md) |
+| B15 | [A command that was shed after only its first bytes was taken for a data command](bug-B15-partial-command-shed-as-data.md) |
+| B16 | [A token's transaction that lost a command to shedding was said not to have run](bug-B16-shed-transaction-aborts-a-repeat.md) |
+| B17 | [A gateway whose clock is over a day behind kills live tokens](bug-B17-slow-clock-kills-tokens.md) |
+| B18 | [With over 256 recovery cuts, a wrong clock forgets the oldest too soon](bug-B18-wrong-clock-forgets-cuts.md) |
+| C1 | [With TLS on, one stranger stops the cluster](bug-C1-empty-tls-records.md) |
+| C2 | [A stranger on a dead worker's port becomes an operator](bug-C2-relayed-handshake.md) |
+| C3 | [With only the password, a client acts as a gateway](bug-C3-client-poses-as-a-gateway.md) |
+| C4a | [With TLS, strangers keep every place at a gateway](bug-C4a-strangers-on-tls-keep-their-places.md) |
+| C4b | [Strangers fill a gateway's buffers, and a rightful client is dropped](bug-C4b-strangers-fill-the-buffers.md) |
+| C5 | [The key that signs tokens lies in the clear in etcd](bug-C5-token-key-in-etcd.md) |
+| C6a | [Crafted key names freeze a worker at a durable read](bug-C6a-unseeded-hash-of-changed-keys.md) |
+| C6b | [Clients are told the hash seed, and can freeze a worker](bug-C6b-clients-are-told-the-hash-seed.md) |
+| C7a | [A client's small frame takes gigabytes of a worker](bug-C7a-small-frame-takes-gigabytes.md) |
+| C7b | [Receipts with stamps from the future never expired](bug-C7b-receipts-from-the-future.md) |
+| C8 | [The C library returns a freed reply](bug-C8-freed-reply.md) |
+| C9 | [A burst of strangers gets a rightful client reset](bug-C9-burst-of-strangers.md) |
+| C10 | [Under TLS, a client that sends `RESET` is cut off](bug-C10-reset-under-tls.md) |
+| D1a | [Some shards were never compacted](bug-D1a-shards-never-compacted.md) |
+| D1b | [A copy that stalled at times missed every snapshot, and filled its disk](bug-D1b-stalling-copy-never-compacted.md) |
+| D1c | [Every rollback abandoned a snapshot](bug-D1c-rollback-abandons-snapshot.md) |
+| D2a | [The log filled a disk that was twice the data, for good](bug-D2a-log-fills-the-disk.md) |
+| D2b | [One write that was too large for the disk left its shard read-only](bug-D2b-large-write-leaves-shard-read-only.md) |
+| D2c | [Refused writes keep reads from a full disk](bug-D2c-refused-writes-starve-reads.md) |
+| D3a | [A trimmed sorted set frees no memory, so `OOM` never ends](bug-D3a-a-trimmed-sorted-set-frees-no-memory.md) |
+| D3b | [A refused `ZADD` keeps the memory that it took](bug-D3b-a-refused-zadd-keeps-its-memory.md) |
+| D3c | [Idle slots keep their replies, so one burst leaves an empty cluster out of memory](bug-D3c-idle-slots-keep-replies.md) |
+| D3d | [No receipt expired while shard 0 was out of service](bug-D3d-no-expiry-while-shard-0-is-out.md) |
+| D4 | [At the memory limit, a repeated write never ended](bug-D4-repeat-at-the-memory-limit.md) |
+| D5 | [A fixed timeout takes a working disk for a stalled one](bug-D5-busy-disk-taken-for-stalled.md) |
+| D6 | [One stalled shard fills the tail, and every successor is killed for memory](bug-D6-tail-fills-memory.md) |
+| D7a | [`SPOP` on a mostly emptied set holds a worker for seconds](bug-D7a-spop-on-an-emptied-set.md) |
+| D7b | [`ZRANDMEMBER` on tied scores holds a worker for seconds](bug-D7b-zrandmember-on-tied-scores.md) |
+| D8a | [A native client hangs without a word after a restore](bug-D8a-hang-after-a-restore.md) |
+| D8b | [A native client never finds workers that came back at new addresses](bug-D8b-workers-at-new-addresses.md) |
+| D9a | [Python and TypeScript keep 255 committed commands of any size](bug-D9a-committed-commands-are-kept.md) |
+| D9b | [The Rust client keeps dropped waits](bug-D9b-dropped-waits-pile-up.md) |
+| D10a | [No node started once a lost machine's name was gone](bug-D10a-lost-machines-name.md) |
+| D10b | [Two nodes at new addresses were turned away for ever](bug-D10b-two-new-addresses.md) |
+| D10c | [An added node's coordinator took the lead, and the older nodes did not know of it](bug-D10c-unknown-coordinator.md) |
+| D10d | [Another cluster's coordinator made every worker exit](bug-D10d-foreign-coordinator.md) |
+| D11 | [One etcd member that slows gradually stops the whole cluster](bug-D11-slow-etcd-member.md) |
+| D12a | [`healthy`, though no other machine could reach a node's shards](bug-D12a-unreachable-node.md) |
+| D12b | [A slow link stopped a machine's shards, or all of them if it was the leader's](bug-D12b-slow-link.md) |
+| D12c | [A leader that heard half the nodes kept the lead](bug-D12c-leader-hears-half.md) |
+| D12d | [A leader gave way only once in 30 s](bug-D12d-gives-way-once.md) |
+| D12e | [A cut between just two nodes is reported, and not mended](bug-D12e-cut-between-two-nodes.md) |
+| D12f | [With relays, a machine whose link is too slow for a lease keeps its shards](bug-D12f-slow-link-with-relays.md) |
+| D12g | [A leader that is cut from two nodes of five strands shards](bug-D12g-leader-hears-a-bare-majority.md) |
+| D13a | [A paused worker that had the only copy is spared for ever](bug-D13a-paused-worker-is-spared.md) |
+| D13b | [With one copy, a drain waited for ever on another node's full disk](bug-D13b-drain-waits-on-a-full-disk.md) |
+| D13c | [A file system that had gone read-only could not be loaded](bug-D13c-read-only-file-system.md) |
+| D14 | [The simulator finds a stuck connection](bug-D14-stuck-connection.md) |
+| D15 | [`up` cannot start again on a full disk, since it forgets its workers](bug-D15-up-forgets-its-workers.md) |
+| D16 | [asyncio hangs with eager tasks](bug-D16-eager-tasks-hang.md) |
+| D17 | [With one copy, a drain never ended if its target had too little room](bug-D17-drain-target-too-small.md) |
+| D18 | [A child that is forked during Python's first connection hangs on an import lock](bug-D18-fork-during-the-first-connection.md) |
+| D19 | [The Rust client wakes tasks under its I/O lock](bug-D19-wake-under-the-lock.md) |
+| D20 | [With one of three nodes drained, losing either other stops the cluster](bug-D20-drained-node-leaves-two-witnesses.md) |
+| D21 | [A copy of a cluster is not repaired from its witnesses](bug-D21-copy-is-not-repaired.md) |
+| D22 | [With one copy, a lost disk keeps the other node's shards out for good](bug-D22-lost-disk-strands-the-other-node.md) |
+| D23 | [A sorted set keeps deleted members, and does not count them](bug-D23-floors-are-not-counted.md) |
+| D24 | [A client that only wrote took the room for other clients' replies](bug-D24-notes-of-shed-commands-pile-up.md) |
+| D25 | [Many small shards filled a disk for good](bug-D25-small-shards-fill-the-disk.md) |
+| D26 | [A copy that had filled its disk stayed failed after the data was deleted](bug-D26-full-copy-stays-failed.md) |
+| D27 | [A copy that was down or empty counted as having room](bug-D27-absent-copy-lends-room.md) |
+| D28 | [A worker that died in every load kept its shards from their other copies](bug-D28-dies-in-every-load.md) |
+| D29 | [An unwritable spool fails one small block after another](bug-D29-unwritable-spool.md) |
+| D30 | [A clean restart just after another node is lost strands the cluster](bug-D30-restart-just-after-a-loss.md) |
+| E1a | [With four nodes or more, a clean stop lost answered writes](bug-E1a-owners-miss-a-stop.md) |
+| E1b | [Keepers left while blocks were still coming](bug-E1b-keepers-leave-too-soon.md) |
+| E1c | [An empty new copy ended a shard's pause](bug-E1c-empty-copy-ends-a-pause.md) |
+| E1d | [A clean stop counted as a rollback, and SIGHUP was no clean stop](bug-E1d-stop-counts-as-a-rollback.md) |
+| E2a | [Killing a worker of over 32 shards costs a rollback](bug-E2a-tail-waits-behind-loads.md) |
+| E2b | [A worker that dumps core costs a rollback](bug-E2b-core-dump.md) |
+| E2c | [Three signals in ten seconds cost a rollback](bug-E2c-three-signals.md) |
+| E3 | [With one copy, a stalled disk holds back every shard's commits](bug-E3-one-stalled-disk.md) |
+| E4a | [A large shard stops for its whole load when it moves](bug-E4a-moving-shard-stops.md) |
+| E4b | [Clients that asked for much and read nothing halted a bystander](bug-E4b-greedy-readers-halt-a-bystander.md) |
+| E5a | [`rewind` calls a store that was copied file by file damaged](bug-E5a-store-copied-file-by-file.md) |
+| E5b | [`status` blames the witnesses when etcd is out of space](bug-E5b-status-blames-witnesses.md) |
+| E5c | [The scrub of a large shard was many times slower than promised](bug-E5c-slow-scrub.md) |
+| E6 | [Shifts between its attempts starve a backup](bug-E6-shifts-starve-a-backup.md) |
+| E7 | [During a restore, `status` hides a full disk](bug-E7-restore-hides-a-full-disk.md) |
+| E8 | [Python's errors cannot be unpickled](bug-E8-errors-cannot-be-unpickled.md) |
+| E9 | [Python's `mget([])` is an error](bug-E9-mget-of-no-keys.md) |
+| E10 | [After most nodes had been stopped, the last coordinator gave up the lead](bug-E10-abdication-after-stops.md) |
+| E11 | [A large cluster whose relays stopped first could lose answered writes](bug-E11-relays-stop-first.md) |
+| E12 | [In a clean stop, nodes that had been let go were made witnesses again](bug-E12-witnesses-that-were-let-go.md) |
+| E13 | [Leaders gave way every five seconds while every link was slow](bug-E13-leaders-take-turns.md) |
+| E14 | [`max_memory` leaves out uncommitted work and buffers](bug-E14-uncommitted-work-is-not-counted.md) |
+| E15 | [A native client that keeps changing its id takes a worker past its memory limit](bug-E15-changing-ids-pass-the-limit.md) |
+| E16 | [A full shard times plain commands out with no fault](bug-E16-full-shard-times-out.md) |
+| E17 | [A worker that spins is killed after three seconds, where the contract says half a second](bug-E17-spinning-worker.md) |
+| E18 | [Every rollback restarts a backup](bug-E18-rollbacks-starve-a-backup.md) |
+| E19 | [`lost_operations_total` is too low when a gateway or the leader dies](bug-E19-lost-operations-too-low.md) |
+| E20 | [Lists and sorted sets of one element take more memory than is counted](bug-E20-small-collections-are-undercounted.md) |
