@@ -107,6 +107,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 106 | [A fair queue at a full shard](106-a-fair-queue-at-a-full-shard.md) |
 | 107 | [Commit on demand](107-commit-on-demand.md) |
 | 109 | [Work that is set aside](109-work-that-is-set-aside.md) |
+| 110 | [What became of the suspicions](110-suspicions.md) |
 
 ## Bugs
 
@@ -261,3 +262,4 @@ out of service, and E breaks another promise. Those that are still open are also
 | E18 | [Every rollback restarts a backup](bug-E18-rollbacks-starve-a-backup.md) |
 | E19 | [`lost_operations_total` is too low when a gateway or the leader dies](bug-E19-lost-operations-too-low.md) |
 | E20 | [Lists and sorted sets of one element take more memory than is counted](bug-E20-small-collections-are-undercounted.md) |
+| E21 | [A coordinator that is moved in the wrong order leaves workers with no leader](bug-E21-coordinator-moved-in-the-wrong-order.md) |
