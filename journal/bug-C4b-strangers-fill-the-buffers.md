@@ -6,6 +6,6 @@
 
 **The fix** came with [A12](bug-A12-pops-lose-their-replies.md). A stranger is never read far ahead, and its input stays within what every connection may hold uncounted. No connection is dropped for its input any more. The cost is A12's.
 
-**The test** is `strangers_that_read_nothing_take_no_room_from_a_client_with_the_password`, in `crates/server/tests/gateway/bounds.rs`.
+**The test** is `strangers_that_read_nothing_take_no_room_from_a_client_with_the_password`, in `crates/server/tests/gateway/bounds.rs`. It fails on the commit before A12. A first version, with half as many strangers, did not.
 
 **An independent attempt to break it.** It read the bounds on a stranger's input and replies, and added the fuzz target `stranger`, which checks the replies and the time.

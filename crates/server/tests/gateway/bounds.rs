@@ -192,7 +192,7 @@ fn strangers_that_read_nothing_take_no_room_from_a_client_with_the_password() {
     rig.publish();
     let (known, junk) = (rig.connect(), b"x      \n".repeat(4096));
     assert_eq!(rig.say(known, "AUTH sesame"), "+OK");
-    for _ in 0..2500 {
+    for _ in 0..5000 {
         let stranger = rig.connect();
         while rig.gateway.wants_input(stranger) {
             rig.gateway.handle_input(stranger, &junk);
