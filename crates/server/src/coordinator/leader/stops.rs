@@ -188,7 +188,13 @@ impl Leader {
 
     fn do_enough_stay(&self, now: Time, witnesses: &Nodes) -> bool {
         let is_pair = witnesses.len() == 2 && self.view.settings.copies == 1;
-        self.staying(now, witnesses) >= if is_pair { 1 } else { witnesses.len() / 2 + 1 }
+        let goes_on_alone = |&node: &NodeId| {
+            self.does_node_stay(now, node)
+                && (self.marks.witnesses.may_accept_alone(node)
+                    || planted("count on a node that may not accept alone"))
+        };
+        2 * self.staying(now, witnesses) > witnesses.len()
+            || (is_pair && witnesses.iter().any(goes_on_alone))
     }
 
     fn staying(&self, now: Time, nodes: &Nodes) -> usize {

@@ -231,3 +231,45 @@ fn a_node_that_stops_just_after_another_is_lost_can_start_again_without_it() {
         restart_just_after_a_loss,
     );
 }
+
+/// One of node 0's shards cannot be read, so it may not accept alone. Its other shard serves.
+fn stop_beside_a_node_whose_shard_does_not_load(seed: u64) -> Result<(), String> {
+    let world = &mut cluster_with(seed, 2, 1, 1, |shape| {
+        (shape.max_latency_us, shape.max_disk_us, shape.max_store_us) = (1000, 4000, 4000);
+        (shape.settings.shards, shape.roaming) = (4, 1);
+        shape.retune = |_| {
+            let mut tuning = Tuning::default();
+            tuning.spool.held_bytes = 0;
+            tuning
+        };
+    });
+    allow_rollbacks(world);
+    (0..4).for_each(|_| add_players(world));
+    play(world, 1000);
+    stop_nodes(world, &[(0, 0), (1, 0)]);
+    let owned = status(world).shards.iter().rfind(|it| it.worker.node.0 == 0).unwrap();
+    let (disk, dir) = (&world.env.machines[0].disk, format!("shard-{}", owned.shard));
+    (0..20).for_each(|bits| assert!(disk.break_sector(bits, |it, _| it == dir)));
+    (0..2).for_each(|host| world.boot(host));
+    play(world, 3000);
+    assert_eq!(status(world).shards.iter().filter(|it| it.serves()).count(), 3);
+    let worldline = status(world).worldline;
+    add_players(world);
+    play(world, 100);
+    stop_nodes(world, &[(1, 0), (0, 1000)]);
+    world.env.machines[0].disk.mend_sectors();
+    (0..2).for_each(|host| world.boot(host));
+    play(world, 3000);
+    if status(world).worldline != worldline {
+        return Err("a clean stop cost a rollback".into());
+    }
+    start_again(world, [])
+}
+
+#[test]
+fn one_of_two_nodes_stays_for_the_shards_of_the_other_if_that_may_not_accept_alone() {
+    long_jobs::guards_against(
+        "count on a node that may not accept alone",
+        stop_beside_a_node_whose_shard_does_not_load,
+    );
+}
