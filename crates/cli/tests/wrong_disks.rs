@@ -744,3 +744,47 @@ fn a_disk_from_a_history_that_was_given_up_does_not_replace_the_one_that_went_on
     cluster.start(THREE_NODES);
     assert_eq!(cluster.connect().counters(SHARDS), [2; SHARDS]);
 }
+
+/// A cluster that was rewound, and then put back from a snapshot, on which it counted to 2. The
+/// directory has the disks of the history that was given up.
+fn put_back_after_a_rewind() -> (Cluster, PathBuf) {
+    let mut cluster = counted("--copies 2");
+    cluster.stop();
+    let [snapshot, later] = ["snapshot", "later"].map(|name| cluster.scratch().join(name));
+    copy(&cluster.dir(), &snapshot);
+    assert!(cluster.command("rewind --yes").output().unwrap().status.success());
+    cluster.start(THREE_NODES);
+    (0..5).for_each(|_| count_once(&cluster));
+    cluster.wait_until_healthy();
+    cluster.stop();
+    fs::rename(cluster.dir(), &later).unwrap();
+    fs::rename(&snapshot, cluster.dir()).unwrap();
+    cluster.start(THREE_NODES);
+    count_once(&cluster);
+    cluster.wait_until_healthy();
+    cluster.stop();
+    (cluster, later)
+}
+
+#[test]
+fn one_disk_from_a_rewind_that_was_given_up_does_not_replace_the_history_that_went_on() {
+    let (mut cluster, later) = put_back_after_a_rewind();
+    swap(&node_dir(&cluster, 1), &later.join("node-1"));
+    assert!(cluster.refusal(THREE_NODES).contains("node 1 has the record of another history"));
+    fs::remove_dir_all(node_dir(&cluster, 1)).unwrap();
+    cluster.start(THREE_NODES);
+    assert_eq!(cluster.connect().counters(SHARDS), [2; SHARDS]);
+}
+
+#[test]
+fn a_store_from_a_rewind_that_was_given_up_does_not_replace_the_history_that_went_on() {
+    let (mut cluster, later) = put_back_after_a_rewind();
+    for name in ["node-0", "coordinator"] {
+        swap(&cluster.dir().join(name), &later.join(name));
+    }
+    assert!(cluster.refusal(THREE_NODES).contains("most witnesses have the record of another"));
+    fs::remove_file(cluster.dir().join("coordinator/store.redb")).unwrap();
+    fs::remove_dir_all(node_dir(&cluster, 0)).unwrap();
+    cluster.start(THREE_NODES);
+    assert_eq!(cluster.connect().counters(SHARDS), [2; SHARDS]);
+}

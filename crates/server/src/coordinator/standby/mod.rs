@@ -158,6 +158,10 @@ pub(super) struct Standby {
     records: BTreeMap<ClusterId, Kept>,
     /// The nodes whose records are older than the draft, and yet of a history that it lacks.
     parted: BTreeSet<NodeId>,
+    /// The record that the first of those put in doubt. A search has no draft to judge the next by.
+    doubted: Option<Record>,
+    /// The nodes whose records lack the draft's last rewind, though it has made progress since.
+    unrewound: BTreeSet<NodeId>,
     /// Witnesses' marks, which become evidence when the store is next asked.
     reported: BTreeMap<NodeId, Edition>,
     evidence: Evidence,
@@ -183,6 +187,8 @@ impl Standby {
             rivals: Rivals::default(),
             records: BTreeMap::new(),
             parted: BTreeSet::new(),
+            doubted: None,
+            unrewound: BTreeSet::new(),
             reported: BTreeMap::new(),
             evidence: Evidence::default(),
             excuse,
@@ -288,8 +294,12 @@ impl Standby {
         if let Some(record) = record {
             let (edition, cluster) = (record.edition, record.edition.mark.cluster);
             is_news |= is_founding || own.is_none_or(|own| edition.refutes(&own));
-            if draft.is_some_and(|draft| has_parted(&record, &draft.record)) {
+            let judged = draft.map(|draft| &draft.record).or(self.doubted.as_ref());
+            if judged.is_some_and(|judged| has_parted(&record, judged)) {
                 is_news |= self.parted.insert(node);
+            }
+            if draft.is_some_and(|draft| has_missed_a_rewind(&record, &draft.record)) {
+                is_news |= self.unrewound.insert(node);
             }
             if self.records.get(&cluster).is_none_or(|known| edition.refutes(&known.edition)) {
                 self.records.insert(cluster, *record);
@@ -529,11 +539,23 @@ impl Standby {
             (None, Some(found)) => (found, contents.clone()),
             (None, None) => return self.consider_founding(now, config),
         };
+        // Most of the witnesses accepted the rewind before there was any progress, if it is theirs.
+        let witnesses = &record.marking.witnesses;
+        if 2 * witnesses.intersection(&self.unrewound).count() > witnesses.len() {
+            return Err(
+                "most witnesses have the record of another history than the coordinator's store, \
+                 which has been rewound and used without them. To keep theirs, delete the store and \
+                 empty any disk that came with it. To keep the store's, put its disks back"
+                    .to_owned(),
+            );
+        }
         // One node that has parted has only an old disk, if two others are of this record's term.
         let backers = self.evidence.marks.values().filter(|it| it.term == record.marking.term);
         if let Some(&node) = self.parted.first().filter(|_| backers.count() < 2) {
+            self.doubted = Some(record);
             return self.await_second_node(now, node).map(|()| Plan::Search);
         }
+        self.doubted = None;
         record.view.revision = record.view.revision.max(contents.revision);
         // A shorter lease would not cover those that are out, so it can only grow.
         let lease = record.view.settings.lease.max(config.settings.lease);
@@ -617,8 +639,10 @@ impl Standby {
                     .to_owned(),
             );
         }
-        let View { eras, frontier, .. } = &found.view;
-        if own.rewinds != theirs.rewinds || !eras.have_parted_from(frontier, &newer.view.eras) {
+        let View { eras, frontier, layout, .. } = &found.view;
+        // A rewind that was given up is another history too, but a lone node has no other to ask.
+        let is_rewound_alone = own.rewinds != theirs.rewinds && layout.nodes.len() == 1;
+        if is_rewound_alone || !eras.have_parted_from(frontier, &newer.view.eras) {
             return Ok(true);
         }
         // Terms do not order two histories. Only one disk strays at a time, so two nodes settle it.
@@ -722,6 +746,16 @@ fn has_parted(kept: &Kept, draft: &Record) -> bool {
     is_older
         && Record::decode(&contents_of(kept)).is_ok_and(|Record { view, lineage, .. }| {
             lineage == draft.lineage && view.eras.have_parted_from(&view.frontier, &draft.view.eras)
+        })
+}
+
+/// Whether `draft` has been rewound, and has made progress since, with no trace of it in this record.
+fn has_missed_a_rewind(kept: &Kept, draft: &Record) -> bool {
+    let (Some(rewind), own) = (draft.lineage.rewinds.last(), &draft.view) else { return false };
+    draft.marking.edition().refutes(&kept.edition)
+        && Record::decode(&contents_of(kept)).is_ok_and(|Record { view, lineage, .. }| {
+            !lineage.rewinds.contains(rewind)
+                && own.eras.have_parted_from(&own.frontier, &view.eras)
         })
 }
 
