@@ -119,3 +119,12 @@ With that, the story had one rollback on each of 1,000 seeds.
 
 Two seeds of 2,500 with `recover` (5000823 and 5001592 at 30d4f52) found a stuck connection on a gateway that had just woken from a pause. We first blamed the grace of a plain lane that moves, but a trace showed none.
 It was a token's `SESSION WAIT`, which took a whole new timeout to confirm its figure. It now gets a quarter, like any other overdue command, and both seeds pass.
+
+## Independent checks of three later changes
+
+- **`disks_that_change_places_lose_nothing`.** Its workload, its seeds and its final check of the data are as they were. It is easier in one way: a shard that was served from the wrong disks
+  may have its files copied back by hand, and the story does not ask whether it really committed there. That cannot hide a deletion, since only files that still exist are copied. The planted bug
+  must be caught with four nodes in place of three, and with six.
+- **`may_doubt` in the checker** (by reading). It excuses only what it excused before, less a token that was made after the fault, and less a shard at which a `RETRY` has pinned a receipt. It is stricter.
+- **`outside/limits.py` and `mistakes.py`** (by reading). The bounds on a deaf client's socket moved with the documented limit, and are as far apart as before. That rule now sets a long timeout,
+  so it leaves shedding at the default one to the gateway's own tests. The rule of the full gateway asserts more than it did. The added `sync` mends the check's own copy, and eases no assertion.

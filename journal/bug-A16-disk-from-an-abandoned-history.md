@@ -17,3 +17,9 @@ nodes have a history that its own record lacks. One such node is taken for an ol
 `histories_part_only_by_progress_in_an_era_that_the_other_would_remember` (`eras.rs`).
 
 **Cost.** That disk must be emptied by an operator. A witness that is checked sends its whole record if that is of an earlier term.
+
+**An independent attempt to break it** found [A20a](bug-A20a-disk-from-an-abandoned-rewind.md) and [A20b](bug-A20b-store-from-an-abandoned-rewind.md), on real processes. By reading, the five seconds count from when the coordinator
+began to stand by, so one that has stood by for longer may refuse without waiting for a second node.
+
+Its test also failed now and then. Once one node had parted from the store, the coordinator searched with no draft, so it did not judge a second node that answered later, and its refusal named
+only the first. It now keeps the record that is in doubt, and judges later answers by that.

@@ -13,3 +13,5 @@ and can have the same world-line. Their versions were then judged by the lost hi
 **Tests.** `an_old_copy_in_the_originals_place_runs_nothing_for_a_native_client_that_has_seen_more` in `crates/cli/tests/wrong_disks.rs`, which failed before the fix, and `a_request_that_is_meant_for_another_process_is_not_run` in the worker's.
 
 **Cost.** One more message on each link, and one test of a flag for each request. A worker's successor serves a client only once that client's view names it. The protocol changed.
+
+**An independent attempt to break it** was by reading, and found nothing. Every request link is opened in one place and names its process, and a new process at an old address gets a new link.

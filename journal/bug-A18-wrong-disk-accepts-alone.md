@@ -13,3 +13,6 @@ its shards said "restore this disk", and node 1's shards served. Node 1 then los
 **The test** is `one_of_two_nodes_accepts_nothing_alone_while_its_shards_do_not_load`, in `sim/tests/old_store.rs`. It also plants the old rule, and requires that to fail.
 
 **The cost.** With one copy, if one of two nodes is lost while the other is still loading after a restart, nothing commits until that has loaded every shard. If one cannot load, that lasts until the lost node is back.
+
+**An independent attempt to break it** found [E22](bug-E22-stop-beside-a-node-that-may-not-accept-alone.md), with a simulator story. By reading, a node stays proven if it joins again before its old link is seen to close,
+but the leader and its store have then outlived it, so no loss was found there.

@@ -11,3 +11,5 @@ Half a `SESSION DO` got `TRYAGAIN`, though an earlier attempt might have run.
 **Test.** `a_short_command_that_has_arrived_in_part_is_not_taken_for_another_kind` in `crates/server/tests/gateway/intake.rs`. Without the fix, its `DEBIT` reaches the worker alone.
 
 **Cost.** None.
+
+**An independent attempt to break it** was by reading, and found nothing. A command that is under 64 KiB is now shed only when it is whole.

@@ -10,3 +10,5 @@ that got `EXECABORT`. So did a repeated `DO`. The caller would take the transact
 **Test.** `a_tokens_transaction_that_loses_a_command_is_in_doubt` in `crates/server/tests/gateway/intake.rs`.
 
 **Cost.** None.
+
+**An independent attempt to break it** was by reading, and found nothing. A shed data command marks the open transaction, and a shed `EXEC` ends it, in doubt if it has a token.

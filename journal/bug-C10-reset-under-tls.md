@@ -9,3 +9,5 @@
 **The test** is `only_a_caller_that_has_never_given_the_password_is_cut_off_for_its_tls_records`, in `crates/server/src/gateway/driver.rs`. It failed before the fix.
 
 **The cost** is one flag for each connection.
+
+**An independent attempt to break it** was by reading, and found nothing. Only a right password sets the flag, so `RESET` gains a stranger nothing.

@@ -10,3 +10,5 @@ nothing committed or failed over until it came back. 253b789 went on.
 **The test** is `three_nodes_of_which_one_is_drained_can_still_do_without_either_of_the_others`, in `sim/tests/old_store.rs`. It failed before the fix.
 
 **The cost.** Such a node goes on writing the record to its disk.
+
+**An independent attempt to break it** was by reading, and found nothing. A drained witness that stops or is overdue is dropped, and is never kept to make up the number.

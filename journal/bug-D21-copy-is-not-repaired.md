@@ -14,3 +14,5 @@ cluster elsewhere gives way to a newer record that shows it here. A clone's disk
 `a_clone_that_lacks_its_store_takes_the_record_from_its_disks` (`wrong_disks.rs`).
 
 **Cost.** None.
+
+**An independent attempt to break it** was by reading, and found nothing. A clone's record still cannot replace the store of an original that is at its own addresses.

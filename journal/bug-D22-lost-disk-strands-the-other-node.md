@@ -11,3 +11,5 @@ is left. The command names those shards. They stay out of service, and serve aga
 **Test.** `with_one_copy_a_rewind_lets_one_of_two_nodes_serve_when_the_others_disk_is_lost` (`procedures.rs`).
 
 **Cost.** It still takes an operator, and ends every session. No rule can tell this from an old store beside a witness that lagged.
+
+**An independent attempt to break it** was by reading, and found nothing. A shard that is passed over keeps its committed position, so the empty disk cannot serve it as empty.

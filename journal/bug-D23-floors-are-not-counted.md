@@ -9,3 +9,5 @@
 **Test.** `a_sorted_set_counts_the_copies_that_it_keeps_of_deleted_members` in `store/src/tests/shrinking.rs`. It failed before the fix.
 
 **Cost.** A sorted set of long members is counted as about 4% larger, which it always was.
+
+**An independent attempt to break it** was by reading, and found nothing. Each place that adds, replaces or drops a floor counts it, and the split of an inner node counts only its one new copy, so the count cannot underflow.

@@ -10,3 +10,5 @@ another client's `GET` of 1 MiB found no room. The first was never dropped for n
 **Test.** `a_client_that_only_ever_writes_takes_no_room_from_others` in `crates/server/tests/gateway/intake.rs`.
 
 **Cost.** A single pipeline that is written before it is read can again stand still, but only after 64 MiB of it and a further million transactions.
+
+**An independent attempt to break it** was by reading, and found nothing. The bound only stops reading, and no note is dropped, so every command still gets its reply.

@@ -12,3 +12,5 @@ shards' own files, before the spool is deleted. That took megabytes after the wr
 room and not the filing. The case on real processes then stopped with 3 MiB free and no rollback, and took `FLUSHALL` and new writes.
 
 **Cost.** Data cannot use up to 4 MiB more for each worker, and 64 KiB for each copy that the worker keeps.
+
+**An independent attempt to break it** was by reading, and found nothing. The change only makes the reserve larger, by a bounded amount, and deletions do not wait for it.

@@ -12,3 +12,5 @@ to 32 MiB of blocks for it, so it never needed one.
 **Test.** `a_copy_that_has_filled_its_disk_is_refilled_once_the_data_has_shrunk` in `crates/log/tests/stories.rs`. The case on real processes was healthy two seconds after `FLUSHALL`.
 
 **Cost.** A disk that something else fills for over 5 s needs a refill afterwards, where it might have caught up from the log.
+
+**An independent attempt to break it** was by reading, and found nothing. Only committed blocks are let go, and a copy is still emptied only when enough others hold what is committed.

@@ -10,3 +10,5 @@ was down counted, and so did the empty target of a drain. So the disk that reall
 **Test.** `a_copy_that_holds_nothing_lends_no_room_to_the_disk_that_takes_the_writes` in `crates/server/src/worker/tests/logs.rs`.
 
 **Cost.** A shard that is drained from a disk at its reserve takes no new data until its new copy is filled.
+
+**An independent attempt to break it** was by reading, and found nothing. The rule never counts fewer copies than a write needs, and it decides only whether a write waits.

@@ -10,3 +10,5 @@ until [E2c](bug-E2c-three-signals.md) cut the wait to 500 ms. For one that was k
 **Test.** The story `a_shard_goes_to_its_other_copy_if_its_worker_dies_in_every_load`.
 
 **Cost.** A worker that is killed five times in quick succession may have its shards loaded elsewhere, and moved back later. There is no rollback.
+
+**An independent attempt to break it** was by reading, and found nothing. With no other copy up, the count changes nothing, and a shard that has loaded enters service before the count is looked at.

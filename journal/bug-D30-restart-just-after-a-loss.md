@@ -12,3 +12,5 @@ Nothing committed after that, and `status` asked for the lost node or a replacem
 **The test** is `a_node_that_stops_just_after_another_is_lost_can_start_again_without_it`, in `sim/tests/stops.rs`. It also plants the old behaviour, and requires that to fail.
 
 **The cost.** Such a stop takes up to a second longer.
+
+**An independent attempt to break it** was by reading, and found nothing. The wait applies only while a majority answers and can drop the lost witness, so it cannot hold up a stop of the last nodes.

@@ -15,3 +15,5 @@ nodes that are left could commit.
 and so did 1,500 stops of clusters with relays.
 
 **Cost.** When a whole large cluster stops, its last workers each open a connection to every coordinator.
+
+**An independent attempt to break it** was by reading, and found nothing. Only the same process keeps its mark of stopping, and each delay of an abdication ends by itself. The 3 s still have no test of their own.

@@ -12,3 +12,5 @@ was let go, so a new leader keeps it too. Taking back the leave to exit was the 
 **Test.** The simulator's `nodes_that_have_been_let_go_are_not_made_witnesses_again_while_a_shard_is_in_service`, which must fail with the rule switched off.
 
 **Cost.** If the last shard is slow to commit, the nodes that left before it are no longer witnesses, so the next start needs those that stopped last.
+
+**An independent attempt to break it** was by reading, and found nothing in this rule. The count of who stays, which it shares with the other rules of a stop, was wrong for a pair ([E22](bug-E22-stop-beside-a-node-that-may-not-accept-alone.md)).

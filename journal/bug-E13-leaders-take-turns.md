@@ -10,3 +10,5 @@ Workers judge each new leader's link afresh, which takes seconds. So every new l
 **Test.** The story `leaders_do_not_keep_giving_way_while_every_link_is_slow`.
 
 **Cost.** A coordinator whose own links are slow for the second time within that limit keeps the lead until it ends.
+
+**An independent attempt to break it** was by reading, and found nothing. The two limits are apart, so giving way for slow links does not delay a leader that is then cut off.
