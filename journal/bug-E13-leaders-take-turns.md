@@ -11,4 +11,5 @@ Workers judge each new leader's link afresh, which takes seconds. So every new l
 
 **Cost.** A coordinator whose own links are slow for the second time within that limit keeps the lead until it ends.
 
-**An independent attempt to break it** was by reading, and found nothing. The two limits are apart, so giving way for slow links does not delay a leader that is then cut off.
+**An independent attempt to break it** was by reading, and found no fault in the limits. The two limits are apart, so giving way for slow links does not delay a leader that is then cut off.
+Its story did fail at 9f135d7, with one rollback while the links were slow. That attempt did not find the cause.
