@@ -94,6 +94,8 @@ pub(super) struct Roster {
     resumed_at: Time,
     looked_at: Time,
     isolated_since: Option<Time>,
+    /// When it last heard too few. Until then a slow link said nothing about the worker at its end.
+    isolated_at: Time,
     /// Whether most nodes would be heard if slow links counted.
     are_most_linked: bool,
     /// Whether another node can take a lost one's shards.
@@ -120,6 +122,7 @@ impl Roster {
             resumed_at: now,
             looked_at: now,
             isolated_since: None,
+            isolated_at: Time::default(),
             are_most_linked: false,
             has_copies: view.settings.copies > 1,
         }
@@ -224,6 +227,9 @@ impl Roster {
         } else if now - *self.isolated_since.get_or_insert(now) < ISOLATION_PATIENCE {
             self.amnesty = now + RECONNECT_GRACE;
         }
+        if !self.hears_enough() {
+            self.isolated_at = now;
+        }
     }
 
     pub fn hears_enough(&self) -> bool {
@@ -242,8 +248,9 @@ impl Roster {
     /// Whether its link has been too slow for so long that another node should have its shards.
     fn is_out_of_reach(&self, now: Time, worker: WorkerId) -> bool {
         let since = self.workers.get(&worker).and_then(|presence| presence.slow_since);
+        let excused_until = self.amnesty.max(self.isolated_at);
         let is_long =
-            |since: Time| now - since.max(self.amnesty) > self.lease * LEASES_FOR_A_SLOW_LINK;
+            |since: Time| now - since.max(excused_until) > self.lease * LEASES_FOR_A_SLOW_LINK;
         self.has_copies && self.hears_enough() && since.is_some_and(is_long)
     }
 

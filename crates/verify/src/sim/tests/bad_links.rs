@@ -303,3 +303,16 @@ fn a_leader_that_hears_three_nodes_of_five_strands_no_shard() {
     play(world, 30_000);
     assert!(does_all_commit(world), "open bug D12g: {:?}", problems(world));
 }
+
+#[test]
+fn the_last_of_many_slow_links_to_recover_costs_no_rollback() {
+    for seed in 0..8 {
+        let world = &mut four_nodes(seed);
+        allow_rollbacks(world);
+        (0..NODES).for_each(|host| slow_down(world, host, 140));
+        play(world, 90_000);
+        world.env.network.lags.clear();
+        await_health(world).unwrap();
+        assert_eq!(status(world).worldline, WorldLine(1), "seed {seed}");
+    }
+}
