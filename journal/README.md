@@ -139,6 +139,9 @@ out of service, and E breaks another promise. Those that are still open are also
 | A18 | [One of two nodes accepts changes alone on the wrong disk](bug-A18-wrong-disk-accepts-alone.md) |
 | A19a | [A mount point that goes with its disk lets a restart found an empty cluster](bug-A19a-mount-point-vanishes.md) |
 | A19b | [A missing bind mount from the same device lets a restart found an empty cluster](bug-A19b-bind-mount-from-the-same-device.md) |
+| A20a | [A disk from a rewind that was given up replaces the record of the cluster that went on](bug-A20a-disk-from-an-abandoned-rewind.md) |
+| A20b | [A store from a rewind that was given up replaces the witnesses' record](bug-A20b-store-from-an-abandoned-rewind.md) |
+| A20c | [With two nodes, a store from a rewind that was given up replaces the record](bug-A20c-abandoned-rewind-of-two-nodes.md) |
 | B1 | [Two workers served one shard, and the durable port gave stale reads](bug-B1-two-owners.md) |
 | B2 | [A credit ran behind a debit that was refused for its neighbours' sake](bug-B2-credit-behind-a-refused-run.md) |
 | B3a | [A repeated `DO` ran twice if its first attempt was over 30 s late](bug-B3a-late-attempt-runs-twice.md) |
@@ -263,3 +266,5 @@ out of service, and E breaks another promise. Those that are still open are also
 | E19 | [`lost_operations_total` is too low when a gateway or the leader dies](bug-E19-lost-operations-too-low.md) |
 | E20 | [Lists and sorted sets of one element take more memory than is counted](bug-E20-small-collections-are-undercounted.md) |
 | E21 | [A coordinator that is moved in the wrong order leaves workers with no leader](bug-E21-coordinator-moved-in-the-wrong-order.md) |
+| E22 | [Stopping one of two nodes cost a rollback if a shard of the other had not loaded](bug-E22-stop-beside-a-node-that-may-not-accept-alone.md) |
+| E23 | [A needless rollback as slow links recover](bug-E23-rollback-as-slow-links-recover.md) |

@@ -788,3 +788,35 @@ fn a_store_from_a_rewind_that_was_given_up_does_not_replace_the_history_that_wen
     cluster.start(THREE_NODES);
     assert_eq!(cluster.connect().counters(SHARDS), [2; SHARDS]);
 }
+
+#[test]
+#[should_panic(expected = "open bug A20c:")]
+fn a_store_from_a_rewind_that_was_given_up_does_not_replace_the_history_of_two_nodes() {
+    let flags = &THREE_NODES.replace("--nodes 3 --workers 3", "--nodes 2 --workers 2");
+    let run = |cluster: &mut Cluster, counts| {
+        cluster.start(flags);
+        (0..counts).for_each(|_| count_once(cluster));
+        cluster.wait_until_healthy();
+        cluster.stop();
+    };
+    let mut cluster = Cluster::stopped();
+    run(&mut cluster, 1);
+    let [snapshot, later] = ["snapshot", "later"].map(|name| cluster.scratch().join(name));
+    copy(&cluster.dir(), &snapshot);
+    assert!(cluster.command("rewind --yes").output().unwrap().status.success());
+    run(&mut cluster, 5);
+    fs::rename(cluster.dir(), &later).unwrap();
+    fs::rename(&snapshot, cluster.dir()).unwrap();
+    run(&mut cluster, 1);
+    for name in ["node-0", "coordinator"] {
+        swap(&cluster.dir().join(name), &later.join(name));
+    }
+    let up = cluster.spawn(flags);
+    let read = || {
+        let url = format!("redis://{}", cluster.gateway(0));
+        let mut client = redis::Client::open(url).unwrap().get_connection().ok()?;
+        redis::cmd("GET").arg(common::key_on(0, SHARDS)).query::<u64>(&mut client).ok()
+    };
+    eventually("a refusal or an answer", || up.output().contains("history") || read().is_some());
+    assert_ne!(read(), Some(6), "open bug A20c: the history that was given up is served");
+}
