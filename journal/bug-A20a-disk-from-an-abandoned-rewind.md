@@ -10,3 +10,5 @@ One node came back with its disk from the rewound history. The coordinator took 
 **Test.** `one_disk_from_a_rewind_that_was_given_up_does_not_replace_the_history_that_went_on` in `crates/cli/tests/wrong_disks.rs`. It failed before the fix.
 
 **Cost.** A store from before a rewind is refused, and not written again, if only one node has answered by five seconds after the coordinator began. Starting every node, or deleting the store, ends that.
+
+**An independent attempt to break it** was by reading. It found one more cost: of two nodes, the first is refused if its disk and store are from before a rewind, until that store is deleted.

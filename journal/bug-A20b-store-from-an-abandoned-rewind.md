@@ -11,3 +11,5 @@
 **Test.** `a_store_from_a_rewind_that_was_given_up_does_not_replace_the_history_that_went_on` in `crates/cli/tests/wrong_disks.rs`. The coordinator led with that store before the fix.
 
 **Cost.** An operator must delete that store, and empty its disk.
+
+**An independent attempt to break it** was by reading, and found the cases of [A20c](bug-A20c-abandoned-rewind-of-two-nodes.md).

@@ -10,3 +10,5 @@ Node 1 was stopped cleanly, and then node 0. The next start rolled back.
 **Test.** `one_of_two_nodes_stays_for_the_shards_of_the_other_if_that_may_not_accept_alone` in `sim/tests/stops.rs`. It also plants the old rule, and requires that to fail.
 
 **Cost.** None. Those shards could not commit anyway.
+
+**An independent attempt to break it** was by reading, and found nothing.

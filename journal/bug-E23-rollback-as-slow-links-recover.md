@@ -10,3 +10,5 @@ recovered there was a rollback. Three seeds of eight did the same.
 **The test** is `the_last_of_many_slow_links_to_recover_costs_no_rollback`, in `sim/tests/bad_links.rs`. Seeds 0, 1 and 5 rolled back before the fix.
 
 **The cost.** A link that stays slow after the others recover keeps its shards for five more leases.
+
+**An independent attempt to break it** was by reading, and found nothing.
