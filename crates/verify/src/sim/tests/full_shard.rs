@@ -47,7 +47,7 @@ fn a_full_shard_times_no_sessions_command_out_in_a_random_run() {
     let campaign = Campaign { on_crash: OnCrash::Recover, ..Campaign::default() };
     let Err(report) = campaign.run_one(1_034_012).0 else { return };
     let is_one_timeout = report.contains("a request was not served, with no fault to excuse it")
-        && report.contains("-> TRYAGAIN")
+        && report.contains("Connection 7 #16: RPUSH {1}95:507 3600001 -> TRYAGAIN")
         && report.contains("\n1 VIOLATIONS");
     assert!(!is_one_timeout, "open bug E16: a command timed out with no fault");
     panic!("{report}");
