@@ -16,6 +16,6 @@ Input, running commands and replies now have a bound each, so one thread may hol
 
 **Not chosen.** Fetching a discarded reply again from its receipt. The worker would still build and send every reply, and keep them all.
 
-**What is left.** A client that takes none of its replies for a minute is dropped if others need that room, since otherwise it could keep the room for ever.
+**What was left.** Two ways to be dropped remained, which [A22](bug-A22-paused-client-loses-pops.md) removes.
 
 **An independent attempt to break it.** A review followed `TooLong` through broken links, rollbacks, repeats and withheld replies, and found nothing. In the simulator, 1,400 seeds were clean with every reply limit forced to a few bytes and every connection's replies withheld. On real processes, 12 clients pushed and popped values of up to 1.5 MB against a model, with tokens, named libraries and the durable port, while workers were killed or paused and their links cut. Four runs, two of them at the memory limit, gave no wrong answer.

@@ -480,6 +480,10 @@ impl Connection {
         now - *self.quiet_since.get_or_insert(now)
     }
 
+    pub fn has_written_without_token(&self) -> bool {
+        self.conversation.has_written_without_token
+    }
+
     pub fn is_stranger(&self) -> bool {
         self.conversation.is_stranger()
     }

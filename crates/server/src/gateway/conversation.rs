@@ -164,6 +164,9 @@ pub struct Conversation {
     pub stranger_until: Option<Time>,
     /// It stays set when `RESET` asks for the password again.
     pub has_given_password: bool,
+    /// It is then never dropped for room. A reply may be the only copy of what was popped, and even
+    /// if that has left, a stock client would run its whole pipeline again.
+    pub has_written_without_token: bool,
     /// No further command will run.
     pub is_over: bool,
     /// Nothing more may be sent either, so the connection must be abandoned.
@@ -200,6 +203,7 @@ impl Conversation {
             unsent_run: None,
             stranger_until: None,
             has_given_password: false,
+            has_written_without_token: false,
             is_over: false,
             is_broken: false,
             client_id,

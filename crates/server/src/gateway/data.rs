@@ -47,6 +47,7 @@ pub struct Run {
     /// Whether its first command is refused at the memory limit. If not, no such command may
     /// join, so that `OOM` is always the right answer to the first.
     may_grow: bool,
+    has_write: bool,
 }
 
 impl Run {
@@ -59,10 +60,12 @@ impl Run {
             return false;
         }
         let found = encode(turn.scratch, args).ok().filter(|c| self.may_grow || !c.may_grow());
+        let is_write = found.is_some_and(|command| command.is_write());
         let route = found.and_then(|command| command.route().ok());
         let belongs = route.and_then(|route| shard_for(route, turn.view())) == Some(self.shard);
         if belongs {
             self.operations += 1;
+            self.has_write |= is_write;
         } else {
             turn.scratch.truncate(length);
         }
@@ -141,15 +144,23 @@ impl Conversation {
     pub fn start_data(&mut self, turn: &mut Turn, args: &[&[u8]]) -> Result<Step, Refusal> {
         turn.scratch.clear();
         let command = encode(turn.scratch, args)?;
-        let (route, may_grow) = (command.route()?, command.may_grow());
+        let (route, may_grow, has_write) =
+            (command.route()?, command.may_grow(), command.is_write());
         if let Some(outcome) = self.hold_data(turn) {
             return outcome;
         }
         match shard_for(route, turn.view()) {
-            Some(shard) => {
-                Ok(Step::Run(Run { shard, operations: 1, limit: self.run_limit, may_grow }))
+            Some(shard) => Ok(Step::Run(Run {
+                shard,
+                operations: 1,
+                limit: self.run_limit,
+                may_grow,
+                has_write,
+            })),
+            None => {
+                self.has_written_without_token |= has_write;
+                self.start_sweep(turn, args)
             }
-            None => self.start_sweep(turn, args),
         }
     }
 
@@ -179,7 +190,9 @@ impl Conversation {
     }
 
     #[inline]
-    pub fn submit_run(&mut self, turn: &mut Turn, Run { shard, operations, .. }: Run) {
+    pub fn submit_run(&mut self, turn: &mut Turn, run: Run) {
+        let Run { shard, operations, has_write, .. } = run;
+        self.has_written_without_token |= has_write;
         let (commands, deadline) =
             (if operations > 1 { turn.scratch.clone() } else { Vec::new() }, turn.deadline);
         let run = SentRun { shard, deadline, sent: operations, unsent: 0, commands };
@@ -322,9 +335,10 @@ impl Conversation {
         turn.scratch.clear();
         let transaction = self.transaction.take().expect("the caller checked");
         let command = transaction.encode(turn.scratch)?;
-        let (route, may_grow) = (command.route()?, command.may_grow());
+        let (route, may_grow, has_write) =
+            (command.route()?, command.may_grow(), command.is_write());
         let shard = shard_for(route, turn.view()).expect("checked as each was queued");
         let operations = if planted("count a transaction twice") { 2 } else { 1 };
-        Ok(Step::Run(Run { shard, operations, limit: 1, may_grow }))
+        Ok(Step::Run(Run { shard, operations, limit: 1, may_grow, has_write }))
     }
 }

@@ -36,7 +36,8 @@ const MAX_RUNNING_BYTES: usize = 192 << 20;
 const MAX_REPLY_BYTES: usize = 256 << 20;
 /// Past this much of running commands and replies together, pipelines are kept shallow.
 const SCARCE_FROM_BYTES: usize = 64 << 20;
-/// Free limits are not counted, so a flood of requests can overshoot. This is the last resort.
+/// Free limits are not counted, so a flood of requests can overshoot. Past this much of replies, a
+/// connection gets only what fits its allowance.
 const MAX_OVERSHOT_REPLY_BYTES: usize = 4 * MAX_REPLY_BYTES;
 /// The free limit is this divided among the requests in flight, within the two bounds below.
 const FREE_REPLY_POOL_BYTES: usize = 32 << 20;
@@ -60,7 +61,13 @@ impl Holdings {
 
     #[inline]
     pub fn room(&self) -> Room {
-        if self.running + self.replies < SCARCE_FROM_BYTES { Room::USUAL } else { Room::SCARCE }
+        if self.running + self.replies < SCARCE_FROM_BYTES {
+            Room::USUAL
+        } else if self.replies <= MAX_OVERSHOT_REPLY_BYTES {
+            Room::SCARCE
+        } else {
+            Room::LEAST
+        }
     }
 
     #[inline]
@@ -76,11 +83,6 @@ impl Holdings {
     #[inline]
     pub fn has_too_much_input(&self) -> bool {
         self.input > MAX_INPUT_BYTES
-    }
-
-    #[inline]
-    pub fn has_overshot(&self) -> bool {
-        self.replies > MAX_OVERSHOT_REPLY_BYTES
     }
 
     /// A longer reply must leave more room free, so that long ones never keep out shorter ones.
@@ -128,6 +130,8 @@ pub struct Room {
     pub backlog_bytes: usize,
     /// The most that the free limit may be, for a request whose replies will wait for earlier ones.
     free_reply_bytes: usize,
+    /// The same for the first in line.
+    first_free_reply_bytes: usize,
 }
 
 impl Room {
@@ -136,10 +140,23 @@ impl Room {
         bytes: MAX_BACKLOG_BYTES,
         backlog_bytes: MAX_BACKLOG_BYTES,
         free_reply_bytes: MAX_FREE_REPLY_BYTES,
+        first_free_reply_bytes: MAX_FREE_REPLY_BYTES,
     };
     /// While the thread is short of memory.
-    pub const SCARCE: Room =
-        Room { commands: 64, bytes: 16 << 10, backlog_bytes: 64 << 10, free_reply_bytes: 1 << 10 };
+    pub const SCARCE: Room = Room {
+        commands: 64,
+        bytes: 16 << 10,
+        backlog_bytes: 64 << 10,
+        free_reply_bytes: 1 << 10,
+        ..Room::USUAL
+    };
+    const LEAST: Room = Room {
+        commands: 8,
+        bytes: 2 << 10,
+        backlog_bytes: 2 << 10,
+        free_reply_bytes: 1 << 10,
+        first_free_reply_bytes: MIN_FREE_REPLY_BYTES,
+    };
 }
 
 /// The size of a command's reply: the largest that a connection has lately seen, fading with each.
@@ -206,7 +223,8 @@ impl Turn<'_> {
     #[inline]
     pub fn free_grant(&self, is_first: bool) -> Grant {
         let share = FREE_REPLY_POOL_BYTES >> (self.core.pending() | 1).ilog2();
-        let most = if is_first { MAX_FREE_REPLY_BYTES } else { self.room.free_reply_bytes };
+        let most =
+            if is_first { self.room.first_free_reply_bytes } else { self.room.free_reply_bytes };
         let limit = ReplyLimit::at_least(share.max(MIN_FREE_REPLY_BYTES).min(most));
         Grant { limit, reserved_bytes: 0 }
     }

@@ -19,7 +19,7 @@ use super::outbox::SpareBuffers;
 use super::port::{Port, Ports};
 
 /// A client that has neither read nor written for this long loses its connection, if its unread
-/// replies keep another's command waiting.
+/// replies keep another's command waiting and it can ask for them again.
 const MAX_NEGLECT: Duration = Duration::from_secs(60);
 /// How often such a client is looked for.
 const NEGLECT_REVIEW_EVERY: Duration = Duration::from_millis(100);
@@ -311,7 +311,7 @@ impl Gateway {
     #[inline]
     fn recount(&mut self, id: ConnectionId) {
         self.count(id);
-        if self.holdings.has_too_much_input() || self.holdings.has_overshot() {
+        if self.holdings.has_too_much_input() {
             self.relieve();
         }
     }
@@ -332,20 +332,20 @@ impl Gateway {
             self.wake(id);
             self.count(id);
         }
-        while self.holdings.has_overshot() {
-            let id = self.greediest(|slot| slot.holdings.replies).expect("someone holds it");
-            self.drop_client(id, "gateway buffers are full; dropped the largest client");
-        }
     }
 
     #[cold]
     fn drop_neglectful(&mut self, now: Time) {
         let neglected = |slot: &mut Slot| {
             let is_neglectful = slot.connection.neglected_for(now) >= MAX_NEGLECT;
-            if is_neglectful { slot.holdings.replies } else { 0 }
+            let may_go = is_neglectful && !slot.connection.has_written_without_token();
+            if may_go { slot.holdings.replies } else { 0 }
         };
         if let Some(id) = self.greediest(neglected) {
-            self.drop_client(id, "others need room; dropped a client that reads no replies");
+            let (peer, reply_bytes) = (self.connection(id).peer(), self.slot(id).holdings.replies);
+            tracing::warn!(%peer, reply_bytes, "others need room; dropped a client that reads no replies");
+            self.handle_reset(id);
+            self.count(id);
         }
     }
 
@@ -354,13 +354,6 @@ impl Gateway {
         let held = self.slots.iter_mut().zip(0..);
         let held = held.filter_map(|(slot, index)| Some((bytes(slot.as_mut()?), index)));
         held.max().filter(|&(bytes, _)| bytes > 0).map(|(_, index)| ConnectionId(index))
-    }
-
-    fn drop_client(&mut self, id: ConnectionId, why: &str) {
-        let (peer, reply_bytes) = (self.connection(id).peer(), self.slot(id).holdings.replies);
-        tracing::warn!(%peer, reply_bytes, "{why}");
-        self.handle_reset(id);
-        self.count(id);
     }
 
     #[inline]

@@ -135,3 +135,48 @@ fn a_client_that_has_stopped_reading_goes_only_when_another_needs_its_room() {
     rig.serve_all(|_| Some(&huge));
     assert_eq!(rig.read(other), ["$104857600"]);
 }
+
+#[test]
+fn a_client_that_has_written_keeps_its_connection_however_long_it_is_paused() {
+    let huge = value(100 * MIB);
+    let pipelines = [
+        (Port::Fast, "GETDEL {a}"),
+        (Port::Fast, "MULTI; GETDEL {a}; EXEC"),
+        (Port::Session, "GETDEL {a}"),
+        (Port::Session, "MULTI; GETDEL {a}; EXEC"),
+        // A stock client would send the write again, though its reply has left.
+        (Port::Session, "TTL {a}; TTL {a}; PERSIST {a}; GET {b}"),
+    ];
+    for (port, pipeline) in pipelines {
+        let mut rig = Rig::new();
+        let (paused, other) = (rig.connect_to(port), rig.connect());
+        rig.send(paused, pipeline);
+        let reply = |name: &str| Some(if name == "ttl" { &Reply::Nil } else { &huge });
+        rig.serve_all(reply);
+        rig.pass_ms(600_000);
+        rig.send(other, "GET {a}");
+        rig.serve_all(reply);
+        rig.pass_ms(OP_TIMEOUT_MS);
+        assert_eq!(rig.read(paused).pop().as_deref(), Some("$104857600"), "{pipeline}");
+        assert_eq!(rig.read(other), ["-TRYAGAIN"]);
+    }
+}
+
+#[test]
+fn a_flood_of_small_unread_replies_is_bounded_and_drops_no_popped_value() {
+    let (mut rig, large, small) = (Rig::new(), value(MIB), value(60 << 10));
+    let popper = rig.connect_to(Port::Fast);
+    rig.send(popper, "GETDEL {a}");
+    rig.serve_all(|_| Some(&large));
+    for _ in 0..10_500 {
+        let id = rig.connect();
+        rig.send(id, "GET {a}; GET {b}");
+        rig.serve_all(|_| Some(&small));
+    }
+    assert!(rig.ran < 20_400, "{} replies are held", rig.ran);
+    let bystander = rig.connect();
+    rig.send(bystander, "INCR {a}");
+    rig.serve();
+    assert_eq!(rig.read(bystander), [":1"]);
+    assert_eq!(rig.read(popper), ["$1048576"]);
+}

@@ -41,6 +41,7 @@ impl Conversation {
         turn.scratch.clear();
         let command = encode(turn.scratch, args)?;
         let is_write = command.is_write();
+        self.has_written_without_token |= is_write;
         let split = match command.route().map(|route| shard_for(route, view)) {
             Ok(Some(shard)) if self.plain.timeouts.rules_out(shard, overdue_at) => {
                 return Err(Refusal::NotRun);
@@ -68,6 +69,7 @@ impl Conversation {
         let command: Command = transaction.encode(turn.scratch)?;
         let view = turn.core.view().expect("it was not held");
         let shard = shard_for(command.route()?, view).expect("checked as each was queued");
+        self.has_written_without_token |= command.is_write();
         self.plain.push_command(shard, command, turn.deadline, self.protocol);
         Ok(Step::Taken)
     }
