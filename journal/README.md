@@ -143,6 +143,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | A20a | [A disk from a rewind that was given up replaces the record of the cluster that went on](bug-A20a-disk-from-an-abandoned-rewind.md) |
 | A20b | [A store from a rewind that was given up replaces the witnesses' record](bug-A20b-store-from-an-abandoned-rewind.md) |
 | A20c | [A store from a rewind that was given up can still replace the record](bug-A20c-abandoned-rewind-of-two-nodes.md) |
+| A21 | [One flipped bit on one member of etcd becomes the record](bug-A21-damaged-etcd-member.md) |
 | A22 | [A client that was paused, or held the most replies, lost the values that it had popped](bug-A22-paused-client-loses-pops.md) |
 | B1 | [Two workers served one shard, and the durable port gave stale reads](bug-B1-two-owners.md) |
 | B2 | [A credit ran behind a debit that was refused for its neighbours' sake](bug-B2-credit-behind-a-refused-run.md) |

@@ -243,3 +243,51 @@ fn etcd_is_reached_over_tls_with_a_client_certificate() {
     assert!(matches!(swap(theirs.path()), StoreReply::Failed(why) if why.contains("certificate")));
     assert_eq!(swap(ours.path()), StoreReply::Swapped);
 }
+
+/// `/tidemark/game/data/0000000000000000/cut/000000`, as etcd's gateway takes it.
+const CUT_KEY: &str = "L3RpZGVtYXJrL2dhbWUvZGF0YS8wMDAwMDAwMDAwMDAwMDAwL2N1dC8wMDAwMDA=";
+
+/// Makes the entry `cut` hold `rot`, as damage to a member's disk might.
+fn damage_the_cut(etcd: &Etcd) {
+    let body = format!(r#"{{"key": "{CUT_KEY}", "value": "cm90", "prev_kv": true}}"#);
+    assert!(etcd.post(0, "kv/put", &body).unwrap()["prev_kv"].is_object());
+}
+
+#[test]
+fn a_damaged_entry_in_etcd_is_read_from_another_member_or_else_the_store_is_empty() {
+    // All members of one etcd would take the damage, so each of these stands for one.
+    let Some([bad, good]) = Etcd::start().zip(Etcd::start()).map(<[_; 2]>::from) else { return };
+    let mut model = Contents::default();
+    let mut stores = [&bad, &good].map(|etcd| on_etcd(&etcd.urls, "game"));
+    for request in [put(0, "cut", b"sound"), put(1, "layout", b"sound")] {
+        model.call(request.clone());
+        stores.iter_mut().for_each(|it| assert_eq!(it.call(request.clone()), StoreReply::Swapped));
+    }
+    damage_the_cut(&bad);
+    let mut store = on_etcd(&[bad.urls[0].clone(), good.urls[0].clone()], "game");
+    assert_eq!(store.call(StoreRequest::Read), model.call(StoreRequest::Read));
+
+    let (mut store, mut model) = (on_etcd(&bad.urls, "game"), Contents::default());
+    let (read, read_revision) = (StoreRequest::Read, StoreRequest::ReadRevision);
+    for request in [read.clone(), read_revision, put(2, "a", b""), put(0, "b", b""), read.clone()] {
+        assert_eq!(store.call(request.clone()), model.call(request));
+    }
+    assert_eq!(stores[0].call(read.clone()), model.call(read));
+}
+
+#[test]
+fn a_store_in_etcd_that_has_no_checksum_is_read_and_is_given_one() {
+    let Some(etcd) = Etcd::start() else { return };
+    let mut model = Contents::default();
+    model.call(put(0, "cut", b"sound"));
+    assert_eq!(on_etcd(&etcd.urls, "game").call(put(0, "cut", b"sound")), StoreReply::Swapped);
+    // An earlier release's `/tidemark/game/head`, which is `1 0 7`.
+    let head = r#"{"key": "L3RpZGVtYXJrL2dhbWUvaGVhZA==", "value": "MSAwIDc=", "prev_kv": true}"#;
+    assert!(etcd.post(0, "kv/put", head).unwrap()["prev_kv"].is_object());
+    for request in [StoreRequest::Read, put(1, "layout", b"new"), StoreRequest::Read] {
+        assert_eq!(on_etcd(&etcd.urls, "game").call(request.clone()), model.call(request));
+    }
+    damage_the_cut(&etcd);
+    let found = on_etcd(&etcd.urls, "game").call(StoreRequest::Read);
+    assert_eq!(found, StoreReply::Contents(Contents::default()));
+}

@@ -29,10 +29,10 @@ use redb::{Database, ReadableDatabase, ReadableTable, StorageBackend, TableDefin
 use rustix::fs::{Advice, fadvise, inotify};
 use tidemark_log::{DiskFs, Fs, is_media_error};
 use tidemark_wire::Revision;
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::reserve::Reserve;
-use super::{Contents, CoordinatorStore, StoreReply, StoreRequest, Swap};
+use super::{Contents, CoordinatorStore, StoreReply, StoreRequest, Swap, checksum};
 
 const STORE_FILE: &str = "store.redb";
 const DAMAGED_FILE: &str = "store.redb.damaged";
@@ -282,10 +282,6 @@ fn lock(dir: &Path) -> Result<File, EmbeddedError> {
 /// The store holds the key that signs tokens.
 fn private_file(path: &Path) -> io::Result<File> {
     File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)
-}
-
-fn checksum(name: &str, value: &[u8]) -> u64 {
-    xxh3_64_with_seed(value, xxh3_64(name.as_bytes()))
 }
 
 /// The head's checksum covers its revision too.

@@ -9,6 +9,7 @@ mod reserve;
 use std::collections::BTreeMap;
 
 use tidemark_wire::Revision;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// Named values and the one revision that guards them all. An empty store is at revision 0.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -31,6 +32,11 @@ impl Contents {
             deletes: gone.cloned().collect(),
         }
     }
+}
+
+/// Of one entry.
+fn checksum(name: &str, value: &[u8]) -> u64 {
+    xxh3_64_with_seed(value, xxh3_64(name.as_bytes()))
 }
 
 /// Atomic and durable: if the store is at `expected`, make these changes and move it to `next`.

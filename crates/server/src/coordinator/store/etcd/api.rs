@@ -104,6 +104,17 @@ impl Members {
         }
     }
 
+    pub fn count(&self) -> usize {
+        self.endpoints.len()
+    }
+
+    /// Moves on from the member that answered last, and gives its URL.
+    pub fn pass_over(&mut self) -> String {
+        let url = self.endpoints[self.current].url.to_string();
+        self.current = (self.current + 1) % self.endpoints.len();
+        url
+    }
+
     fn note_latency(&mut self, latency: Duration) {
         self.timeout = (self.timeout / 2).max(latency * 2).max(FIRST_TIMEOUT);
         self.latency = latency;

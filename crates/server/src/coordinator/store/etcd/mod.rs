@@ -1,7 +1,7 @@
 //! The store that several coordinators share: keys under one prefix of an etcd.
 //!
 //! ```text
-//! PREFIX/head                          "revision generation nonce"
+//! PREFIX/head                          "revision generation nonce checksum"
 //! PREFIX/data/GENERATION/NAME/CHUNK    a piece of one entry
 //! ```
 //!
@@ -12,6 +12,10 @@
 //! etcd limits the size of a transaction. A swap that is too big for one writes the whole of the
 //! new contents as a new generation, which nobody reads until a last transaction points the head
 //! at it and deletes every other.
+//!
+//! A member gives whatever is on its own disk, unverified. So the head has a checksum of itself and
+//! the entries, and a member that fails it is passed over. If they all do, the store counts as empty,
+//! and is written again from the witnesses' record.
 
 mod api;
 
@@ -23,10 +27,11 @@ use std::{fmt, io};
 use serde_json::{Value, json};
 use tidemark_wire::Revision;
 use tidemark_wire::net::TlsFiles;
+use xxhash_rust::xxh3::xxh3_64;
 
 use self::api::Members;
 pub(crate) use self::api::parse_url;
-use super::{Contents, CoordinatorStore, StoreReply, StoreRequest, Swap};
+use super::{Contents, CoordinatorStore, StoreReply, StoreRequest, Swap, checksum};
 
 /// etcd's default limits are 128 operations and 1.5 MiB.
 const MAX_TRANSACTION_CHANGES: usize = 120;
@@ -65,11 +70,21 @@ struct Head {
     revision: Revision,
     generation: u64,
     nonce: u64,
+    /// An earlier release wrote none.
+    checksum: Option<u64>,
+}
+
+/// Each entry's checksum, by its name.
+type Checksums = BTreeMap<String, u64>;
+
+fn checksums(contents: &Contents) -> Checksums {
+    contents.entries.iter().map(|(name, value)| (name.clone(), checksum(name, value))).collect()
 }
 
 impl fmt::Display for Head {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{} {} {}", self.revision.0, self.generation, self.nonce)
+        write!(f, "{} {} {}", self.revision.0, self.generation, self.nonce)?;
+        self.checksum.map_or(Ok(()), |checksum| write!(f, " {checksum}"))
     }
 }
 
@@ -77,7 +92,14 @@ impl Head {
     fn parse(value: &[u8]) -> Option<Head> {
         let mut words = str::from_utf8(value).ok()?.split(' ').map(|word| word.parse().ok());
         let (revision, generation, nonce) = (words.next()??, words.next()??, words.next()??);
-        Some(Head { revision: Revision(revision), generation, nonce })
+        let checksum = words.next().map_or(Some(None), |word| word.map(Some))?;
+        Some(Head { revision: Revision(revision), generation, nonce, checksum })
+    }
+
+    /// With the checksum that it must have if these are the entries.
+    fn sealed(self, entries: &Checksums) -> Head {
+        let own = xxh3_64(Head { checksum: None, ..self }.to_string().as_bytes());
+        Head { checksum: Some(entries.values().fold(own, |sum, entry| sum ^ entry)), ..self }
     }
 }
 
@@ -92,6 +114,10 @@ pub struct EtcdStore {
     prefix: String,
     /// As last seen. Only a guess at what to compare with.
     head: Head,
+    /// The last head whose entries were read intact or were written here, with their checksums.
+    known: Option<(Head, Checksums)>,
+    /// A head whose entries no member could give intact.
+    damaged: Option<Head>,
     history: History,
 }
 
@@ -110,6 +136,8 @@ impl EtcdStore {
             members: Members::new(options)?,
             prefix: format!("/tidemark/{}", options.cluster_name),
             head: Head::default(),
+            known: None,
+            damaged: None,
             history: History { since: Instant::now(), bytes: 0, mark: None },
         })
     }
@@ -125,11 +153,22 @@ impl EtcdStore {
 
     fn note_head(&mut self, pairs: &[(String, Vec<u8>)]) -> Result<Revision, String> {
         let key = self.head_key();
-        self.head = match pairs.iter().find(|(name, _)| *name == key) {
-            Some((_, value)) => Head::parse(value).ok_or(format!("{key} in etcd is damaged"))?,
-            None => Head::default(),
+        let found = pairs.iter().find(|(name, _)| *name == key);
+        let Some(head) = found.map_or(Some(Head::default()), |(_, value)| Head::parse(value))
+        else {
+            self.members.pass_over();
+            return Err(format!("{key} in etcd is damaged"));
         };
-        Ok(self.head.revision)
+        self.head = head;
+        Ok(self.revision())
+    }
+
+    fn is_damaged(&self) -> bool {
+        self.damaged == Some(self.head)
+    }
+
+    fn revision(&self) -> Revision {
+        if self.is_damaged() { Revision::default() } else { self.head.revision }
     }
 
     fn read_revision(&mut self) -> Result<Revision, String> {
@@ -138,9 +177,35 @@ impl EtcdStore {
     }
 
     fn read(&mut self) -> Result<Contents, String> {
+        let mut tries_left = self.members.count();
+        loop {
+            let contents = self.read_member()?;
+            let entries = checksums(&contents);
+            let is_damaged =
+                self.head.checksum.is_some() && self.head != self.head.sealed(&entries);
+            // Entries with no head are an empty store, unless it is only this member that lacks it.
+            let is_headless = self.head == Head::default() && !entries.is_empty();
+            tries_left -= 1;
+            if (is_damaged || is_headless) && tries_left > 0 {
+                let url = self.members.pass_over();
+                if is_damaged && !self.is_damaged() {
+                    tracing::warn!("the store is damaged on the member of etcd at {url}");
+                }
+            } else if is_damaged {
+                (self.known, self.damaged) = (None, Some(self.head));
+                return Ok(Contents::default());
+            } else {
+                (self.known, self.damaged) = (Some((self.head, entries)), None);
+                return Ok(contents);
+            }
+        }
+    }
+
+    fn read_member(&mut self) -> Result<Contents, String> {
         let everything = api::range(&format!("{}/", self.prefix), &format!("{}0", self.prefix));
         let pairs = api::pairs(&self.members.call("range", &everything)?.body)?;
-        let mut contents = Contents { revision: self.note_head(&pairs)?, ..Contents::default() };
+        self.note_head(&pairs)?;
+        let mut contents = Contents { revision: self.head.revision, ..Contents::default() };
         let live = format!("{}/", self.generation_key(self.head.generation));
         for (key, chunk) in &pairs {
             if let Some((name, _)) = key.strip_prefix(&live).and_then(|key| key.split_once('/')) {
@@ -152,16 +217,23 @@ impl EtcdStore {
 
     fn swap(&mut self, swap: Swap) -> Result<StoreReply, String> {
         let is_idle = swap.next == swap.expected && swap.puts.is_empty() && swap.deletes.is_empty();
-        if (is_idle || self.head.revision != swap.expected)
-            && self.read_revision()? != swap.expected
-        {
+        if (is_idle || self.revision() != swap.expected) && self.read_revision()? != swap.expected {
             return Ok(StoreReply::Conflict);
         }
         if is_idle {
             return Ok(StoreReply::Swapped);
         }
+        let is_known = self.known.as_ref().is_some_and(|(head, _)| *head == self.head);
+        if !is_known && self.read()?.revision != swap.expected {
+            return Ok(StoreReply::Conflict);
+        }
         let next =
             Head { revision: swap.next, nonce: rand::random_range(1..=u64::MAX), ..self.head };
+        let Some((_, mut entries)) = self.known.clone() else {
+            return self.swap_generations(swap, next);
+        };
+        entries.retain(|name, _| !swap.deletes.contains(name));
+        entries.extend(swap.puts.iter().map(|(name, value)| (name.clone(), checksum(name, value))));
         let deletes = swap.deletes.iter().map(|name| (name, None));
         let puts = swap.puts.iter().map(|(name, value)| (name, Some(value.as_slice())));
         // etcd refuses a transaction that touches a key twice.
@@ -171,7 +243,7 @@ impl EtcdStore {
             .flat_map(|(name, value)| self.changes(next.generation, name, value))
             .collect();
         if fitting(&changes) == changes.len() {
-            self.commit(changes, next)
+            self.commit(changes, next, entries)
         } else {
             self.swap_generations(swap, next)
         }
@@ -215,10 +287,17 @@ impl EtcdStore {
             api::delete(&format!("{all}/"), &format!("{kept}/")),
             api::delete(&format!("{kept}0"), &format!("{all}0")),
         ];
-        self.commit(others.map(|operation| Change { operation, bytes: 0 }).into(), next)
+        let changes = others.map(|operation| Change { operation, bytes: 0 });
+        self.commit(changes.into(), next, checksums(&contents))
     }
 
-    fn commit(&mut self, mut changes: Vec<Change>, next: Head) -> Result<StoreReply, String> {
+    fn commit(
+        &mut self,
+        mut changes: Vec<Change>,
+        next: Head,
+        entries: Checksums,
+    ) -> Result<StoreReply, String> {
+        let next = next.sealed(&entries);
         let head = next.to_string();
         let operation = api::put(&self.head_key(), head.as_bytes());
         changes.push(Change { operation, bytes: head.len() });
@@ -230,6 +309,7 @@ impl EtcdStore {
             self.note_head(&api::pairs(&answer.body["responses"][0]["response_range"])?)?;
         }
         if self.head == next {
+            self.known = Some((next, entries));
             self.compact(&answer.body["header"]["revision"]);
             Ok(StoreReply::Swapped)
         } else if answer.is_repeat || self.head.revision == expected {
