@@ -272,14 +272,8 @@ fn rewind_without(cluster: &Cluster, nodes: &[u16]) -> (bool, String) {
     outcome
 }
 
-#[test]
-fn a_rewind_that_a_log_has_been_cut_past_leaves_the_newest_store_usable_wherever_that_log_is() {
-    let mut cluster = Cluster::up("--shards 2 --copies 2 --workers 3 --lease-ms 3000");
-    count_and_commit(&cluster);
-    cluster.stop();
-    let [old, newest] = ["old", "newest"].map(|name| cluster.scratch().join(name));
-    copy(&store(&cluster), &old);
-    cluster.start("");
+/// Writes until three nodes have each deleted their oldest file of shard 0.
+fn cut_every_log(cluster: &Cluster) {
     let mut oldest = [None, None, None];
     let mut is_cut = |node: usize| {
         let files = fs::read_dir(cluster.dir().join(format!("node-{node}/shard-0")));
@@ -293,6 +287,17 @@ fn a_rewind_that_a_log_has_been_cut_past_leaves_the_newest_store_usable_wherever
         client.commit();
         (0..3).filter(|&node| is_cut(node)).count() == 3
     });
+}
+
+#[test]
+fn a_rewind_that_a_log_has_been_cut_past_leaves_the_newest_store_usable_wherever_that_log_is() {
+    let mut cluster = Cluster::up("--shards 2 --copies 2 --workers 3 --lease-ms 3000");
+    count_and_commit(&cluster);
+    cluster.stop();
+    let [old, newest] = ["old", "newest"].map(|name| cluster.scratch().join(name));
+    copy(&store(&cluster), &old);
+    cluster.start("");
+    cut_every_log(&cluster);
     let counters = count_and_commit(&cluster);
     cluster.stop();
     copy(&store(&cluster), &newest);
@@ -320,6 +325,24 @@ fn a_rewind_goes_ahead_if_the_only_log_on_its_machine_lags() {
 
     let (has_worked, said) = rewind_without(&cluster, &[1, 2]);
     assert!(has_worked && said.contains("were not checked"), "{said}");
+    cluster.start("");
+    assert_eq!(cluster.connect().counters(SHARDS), counters);
+}
+
+#[test]
+fn a_store_from_just_after_a_rewind_is_written_again_though_the_logs_have_left_it_behind() {
+    let mut cluster = Cluster::up("--shards 2 --copies 2 --workers 3 --lease-ms 3000");
+    count_and_commit(&cluster);
+    cluster.stop();
+    assert!(rewind_without(&cluster, &[0, 1, 2]).0);
+    let rewound = cluster.scratch().join("rewound");
+    copy(&store(&cluster), &rewound);
+    cluster.start("");
+    count_and_commit(&cluster);
+    cut_every_log(&cluster);
+    let counters = count_and_commit(&cluster);
+    cluster.stop();
+    copy(&rewound, &store(&cluster));
     cluster.start("");
     assert_eq!(cluster.connect().counters(SHARDS), counters);
 }

@@ -20,6 +20,13 @@ pub(super) enum Obstacle {
     Refuse(String),
 }
 
+/// Whether a node has a newer record. The store may then be an old copy, from before it was first claimed.
+pub(super) fn is_overtaken(contents: &Contents, visitors: &BTreeMap<Link, Option<Join>>) -> bool {
+    let mut marks = visitors.values().flatten().filter_map(|join| join.mark);
+    Record::decode(contents)
+        .is_ok_and(|record| marks.any(|it| it.refutes(&record.marking.edition())))
+}
+
 #[derive(Default)]
 pub(super) struct LogChecks {
     asked: BTreeSet<(Link, LogCheck)>,

@@ -211,7 +211,7 @@ impl Coordinator {
     pub fn handle_store(&mut self, now: Now, reply: StoreReply) {
         self.is_store_busy = false;
         self.write_failure.handle_reply(now.time, &reply);
-        let reply = self.hold_back_unchecked(reply);
+        let (reply, is_unchecked) = self.hold_back_unchecked(reply);
         match (&mut self.role, reply) {
             (Role::Leader(_), StoreReply::Swapped) if planted("announce before it is durable") => {}
             (Role::Leader(leader), StoreReply::Swapped) => {
@@ -228,18 +228,23 @@ impl Coordinator {
             (Role::Standby(standby), reply) => {
                 let outcome = standby.handle_store(now, &self.config, self.setbacks, reply);
                 self.refusal = self.refusal.take().or(outcome.err());
+                if is_unchecked {
+                    standby.await_newer_record();
+                }
             }
         }
     }
 
-    /// To the standby, a rewound store whose logs have yet to be checked does not work.
-    fn hold_back_unchecked(&mut self, reply: StoreReply) -> StoreReply {
-        let StoreReply::Contents(contents) = &reply else { return reply };
+    /// To the standby, a rewound store whose logs have yet to be checked does not work. If a witness may
+    /// replace it, the standby is shown it all the same, and this gives `true`.
+    fn hold_back_unchecked(&mut self, reply: StoreReply) -> (StoreReply, bool) {
+        let StoreReply::Contents(contents) = &reply else { return (reply, false) };
         match self.log_checks.review(contents, &self.config.site, &self.visitors, &mut self.links) {
-            None => reply,
-            Some(Obstacle::Wait(reason)) => StoreReply::Failed(reason),
+            None => (reply, false),
+            Some(_) if log_checks::is_overtaken(contents, &self.visitors) => (reply, true),
+            Some(Obstacle::Wait(reason)) => (StoreReply::Failed(reason), false),
             Some(Obstacle::Refuse(reason)) => {
-                StoreReply::Failed(self.refusal.insert(reason).clone())
+                (StoreReply::Failed(self.refusal.insert(reason).clone()), false)
             }
         }
     }

@@ -236,6 +236,13 @@ impl Standby {
         self.rivals.promised = self.rivals.promised.max(term);
     }
 
+    /// Until the store is next read, it may claim only with a witness's record.
+    pub fn await_newer_record(&mut self) {
+        if let Some(Claim { found, draft: Some(draft), is_stale, .. }) = &mut self.claim {
+            *is_stale |= draft.source == *found;
+        }
+    }
+
     pub fn handle_join(&mut self, node: NodeId, link: Link) {
         self.claim.iter_mut().for_each(|claim| claim.witnesses.handle_join(node, link));
     }
