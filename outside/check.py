@@ -47,7 +47,8 @@ class Checker:
     at which the record's clock read zero. If relays were harmed, `blames` has for each fault the workers that it
     touched, and the reasons that were logged for its rollbacks. If goods were kept, `ledger.Ledger` checks `goods`.
     Nothing that was sent after `lossless_from` and answered may be lost. Plain commands need `op_timeout_s`, and may
-    go unanswered only on a connection that was open during one of the `outages`, if those are given."""
+    go unanswered only on a connection that was open during one of the `outages`, if those are given. `OOM` is an
+    answer only with `has_memory_limit`."""
 
     def __init__(self, history):
         self.history, self.violations, self.counts = history, [], Counter()
@@ -217,12 +218,14 @@ class Replay:
         if self.is_token and verb == "DO" and error == "TRYAGAIN":
             self.expect(all(command[0] != "RPUSH" for command in exchange.commands), PROTOCOL, "a write was told to try again")
         allowed = {"RETRY": ["INDOUBT"], "DO": ["INDOUBT", "TRYAGAIN"]}.get(verb, ["TRYAGAIN"])
+        if verb == "DO" and not self.is_token and self.checker.history.get("has_memory_limit"):
+            allowed.append("OOM")
         if self.halted_by and verb in ("DO", "WAIT"):
             self.expect(error or reply == SILENCE, PREFIX, "a halted session was served")
             # Only what was sent before the first INDOUBT came can have run together with it.
             is_together = verb == "DO" and code(self.halted_by.reply) == "INDOUBT" and exchange.sent < self.halted_by.replied
             allowed = ["HALTED", "INDOUBT"] if is_together else ["HALTED"]
-        elif verb == "DO" and error in ("TRYAGAIN", "INDOUBT") and not self.is_token:
+        elif verb == "DO" and error in ("TRYAGAIN", "INDOUBT", "OOM") and not self.is_token:
             self.halted_by = exchange
         self.expect(error in (None, *allowed) or error == "ROLLBACK" and verb != "ACK", PROTOCOL, "a wrong error")
         if error == "ROLLBACK":
@@ -254,6 +257,8 @@ class Replay:
         if isinstance(exchange.reply, list):
             self.expect(not self.told, TOLD, "served before its acknowledgement")
             (reply,) = exchange.reply
+            if code(reply) == "OOM":
+                self.run_out_of_memory(operation)
             operation.replies = reply if len(operation.commands) > 1 else [reply]
             operation.replied = exchange.replied
             self.live.append(operation)
@@ -264,6 +269,13 @@ class Replay:
                 self.unknown.append(operation)
         elif not self.is_token and code(exchange.reply) != "ROLLBACK":
             self.refused = True
+
+    def run_out_of_memory(self, operation):
+        """A token's `OOM` takes a number, and does nothing else."""
+        self.expect(self.checker.history.get("has_memory_limit") and operation.keys_written, PROTOCOL, "a wrong error")
+        self.expect(not self.checker.is_present(operation), PROTOCOL, "it got OOM, but ran")
+        self.checker.counts["tokens out of memory"] += 1
+        operation.commands, operation.keys_written = (), []
 
     def hear_rollback(self, text):
         if not self.expect(match := ROLLBACK.fullmatch(text), PROTOCOL, "a malformed rollback"):
@@ -281,7 +293,7 @@ class Replay:
         for start, end in self.checker.history["calm"] if lost else []:
             self.expect(not start < lost[0].sent < self.exchange.replied < end, NEEDLESS, "nothing had failed")
         for last in self.live[:kept][-1:]:
-            self.checker.counts["debits that outlived their credits"] += is_debit(last.commands[0], last.replies[0])
+            self.checker.counts["debits that outlived their credits"] += any(map(is_debit, last.commands[:1], last.replies))
         self.checker.counts.update({"sessions rolled back": 1, "operations lost": len(lost)})
         self.live, self.unknown, self.committed, self.told = self.live[:kept], [], kept, text
 
@@ -354,7 +366,10 @@ class PlainReplay(Replay):
     def operate(self, exchange):
         operation, error = Operation(exchange), code(exchange.reply)
         is_present = self.checker.is_present(operation)
-        if error:
+        if error == "OOM":
+            self.expect(self.checker.history.get("has_memory_limit") and operation.keys_written, PLAIN, "a wrong error")
+            self.expect(not is_present, PLAIN, "it got OOM, but ran")
+        elif error:
             is_read = all(command[0] in ("LINDEX", "LLEN", "MGET") for command in exchange.commands)
             self.expect(error == "TRYAGAIN" or error == "INDOUBT" and not is_read, PLAIN, "a wrong error")
             self.expect(exchange.replied - exchange.sent >= 0.99 * self.checker.history["op_timeout_s"], PLAIN, "it gave up early")

@@ -5,6 +5,7 @@ Everything here must run in network and mount namespaces of its own, which `run.
 
 import contextlib
 import fcntl
+import glob
 import json
 import os
 import select
@@ -12,6 +13,7 @@ import signal
 import struct
 import subprocess
 import time
+from pathlib import Path
 
 from resp import Connection, trusting
 
@@ -33,10 +35,40 @@ def until(condition, seconds, what):
     return value
 
 
+def birth(pid):
+    """When the process began, in ticks since boot."""
+    try:
+        with open(f"/proc/{pid}/stat") as stat:
+            return stat.read().rsplit(")", 1)[1].split()[19]
+    except (FileNotFoundError, ProcessLookupError):
+        return None
+
+
+class Pid(int):
+    """A process's id, which remembers when that process began. A busy machine gives an id out again within seconds."""
+
+    def __init__(self, number):
+        self.birth = birth(self)
+
+
+def has_passed_on(pid):
+    """Whether the id is no longer that of the process which was meant."""
+    return isinstance(pid, Pid) and pid.birth != birth(pid)
+
+
+def children_of(pid):
+    found = []
+    for task in glob.glob(f"/proc/{pid}/task/*/children"):
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError), open(task) as children:
+            found += map(Pid, children.read().split())
+    return found
+
+
 def send_signal(pids, number):
     for pid in pids:
         try:
-            os.kill(pid, number)
+            if not has_passed_on(pid):
+                os.kill(pid, number)
         except ProcessLookupError:
             pass
 
@@ -44,13 +76,13 @@ def send_signal(pids, number):
 def thread_states(pid):
     try:
         tasks = [f"/proc/{pid}/task/{task}/stat" for task in os.listdir(f"/proc/{pid}/task")]
-        return {open(task).read().rsplit(")", 1)[1].split()[0] for task in tasks}
+        return {Path(task).read_text().rsplit(")", 1)[1].split()[0] for task in tasks}
     except (FileNotFoundError, ProcessLookupError):
         return {"?"} if os.path.exists(f"/proc/{pid}") else set()
 
 
 def is_dead(pid):
-    return thread_states(pid) <= {"Z"}
+    return thread_states(pid) <= {"Z"} or has_passed_on(pid)
 
 
 def pause(pids):
@@ -67,9 +99,10 @@ def host(node):
     return f"127.0.0.{10 + node}"
 
 
-def drop(*rules):
+def drop(*rules, port=None):
     """Replaces the firewall. Each rule is (source addresses, destination addresses)."""
-    firewall(f"ip saddr {{ {','.join(a)} }} ip daddr {{ {','.join(b)} }} drop;" for a, b in rules)
+    only = f"tcp dport {port}" if port else ""
+    firewall(f"ip saddr {{ {','.join(a)} }} ip daddr {{ {','.join(b)} }} {only} drop;" for a, b in rules)
 
 
 def firewall(lines):
@@ -91,14 +124,14 @@ def certify(directory):
 class Disk:
     """An ext4 file system on a loop device."""
 
-    def __init__(self, image, path):
-        self.image, self.path = image, path
+    def __init__(self, image, path, size=1 << 30):
+        self.image, self.path, self.size = image, path, size
         self.format()
         self.mount()
 
     def format(self):
         with open(self.image, "wb") as image:
-            image.truncate(1 << 30)
+            image.truncate(self.size)
         sh("mkfs.ext4", "-qF", "-m0", "-E", "lazy_journal_init=1", self.image)
 
     def mount(self):
@@ -206,8 +239,7 @@ class Cluster:
             self.up.wait()
 
     def children(self):
-        tasks = f"/proc/{self.up.pid}/task"
-        return [int(pid) for task in os.listdir(tasks) for pid in open(f"{tasks}/{task}/children").read().split()]
+        return children_of(self.up.pid)
 
     def status(self):
         done = subprocess.run([self.binary, "status", "--dir", self.dir, "--json"], capture_output=True, timeout=30)

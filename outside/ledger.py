@@ -174,7 +174,7 @@ class Ledger:
             if operation.keys_written and is_goods(operation.commands[-1][1]):
                 (key,) = operation.keys_written
                 self.transactions[key].append((self.checker.places.get((key, operation.name), math.inf), operation))
-            elif is_goods(operation.commands[0][1]) and operation.replies:
+            elif operation.commands and is_goods(operation.commands[0][1]) and operation.replies:
                 trades.append((operation.commands[0], plain(operation.replies)[0]))
         for command, reply in trades:
             self.note_trade(command, reply)

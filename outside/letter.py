@@ -30,10 +30,12 @@ def check(binary, root, pattern, modules):
     rules = [(body, flags) for body, flags in RULES if body.__module__ in modules and re.search(pattern, body.__name__)]
     for body, flags in rules:
         cluster = Cluster(binary, f"{root}/{body.__name__}", **flags)
+        print(f"{time.strftime('%T')} {time.monotonic():.3f} {body.__name__}", file=sys.stderr, flush=True)
         try:
             body(cluster.start())
         except Exception:
             failures += 1
+            print(f"broken: {body.__name__}")
             traceback.print_exc(file=sys.stdout)
         finally:
             drop()

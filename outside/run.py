@@ -59,7 +59,8 @@ SPARE_GATEWAYS = re.compile("kill_(worker|coordinator|during_.*|etcd_member)|fre
 PROOFS = dict(balance_above=["shifts", "shifts in calm"], lockers=["locks that expired"], relay_above=["rollbacks for relays"],
               goods=["transactions replayed", "debits refused", "debits that outlived their credits"])
 # Rules that take one case at a time, by the modules that hold them.
-RULEBOOKS = {"letter": ["letter", "disks", "expiry", "guide", "ports", "tls"], "limits": ["limits", "upkeep"], "stops": ["stops"]}
+RULEBOOKS = {"letter": ["letter", "disks", "expiry", "guide", "ports", "tls"], "limits": ["limits", "upkeep"], "stops": ["stops"],
+             "hosts": ["hosts"], "slowness": ["slowness"], "callers": ["callers"], "upgrades": ["upgrades"]}
 
 
 def record(cluster, faults, lockers, with_goods, options):
@@ -164,6 +165,7 @@ def check_shape(shape, root, options):
 
 def inside(shape, root, options):
     sh("ip", "link", "set", "lo", "up")
+    os.environ["XDG_STATE_HOME"] = f"{root}/state"
     if shape in RULEBOOKS:
         for module in RULEBOOKS[shape]:
             importlib.import_module(module)
@@ -191,6 +193,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("shapes", nargs="*", default=every, help=f"of {', '.join(every)}; by default all")
     parser.add_argument("--binary", type=os.path.abspath, default=f"{sys.path[0]}/../target/release/tidemark")
+    parser.add_argument("--old-binary", type=os.path.abspath, help="an earlier release, without which `upgrades` is left out")
     parser.add_argument("--dir", type=os.path.abspath, help="where the disks' images go")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--rounds", type=int, default=1, help="how often each shape meets each fault")
@@ -201,13 +204,19 @@ def main():
     options = parser.parse_args()
     if unknown := set(options.shapes).difference(every):
         parser.error(f"no such shape: {', '.join(unknown)}")
+    if options.old_binary:
+        os.environ["OLD_TIDEMARK"] = options.old_binary
+    elif options.shapes is every:
+        options.shapes = [shape for shape in every if shape != "upgrades"]
+    elif "upgrades" in options.shapes and not options.inside:
+        parser.error("`upgrades` needs --old-binary")
     if options.inside:
         try:
             return inside(options.shapes[0], options.inside, options)
         except Exception:
             traceback.print_exc(file=sys.stdout)
             return False
-    # Rules put no load on their clusters, so they run one at a time beside the shapes.
+    # Rules run one at a time beside the shapes.
     with ThreadPoolExecutor(options.jobs) as shapes, ThreadPoolExecutor(1) as rules:
         runs = [(rules if shape in RULEBOOKS else shapes).submit(launch, shape, options) for shape in options.shapes]
     return all(run.result() for run in runs)

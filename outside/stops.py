@@ -7,6 +7,7 @@ from contextlib import ExitStack
 
 import pools
 from check import Checker
+from fleet import Fleet, recorded
 from guide import SECRETS, configure, start_node
 from letter import rule, same
 from record import Load, read_lists
@@ -44,3 +45,36 @@ def clean_stops_lose_nothing_with_one_copy(cluster):
 @rule()
 def clean_stops_lose_nothing_with_two_copies(cluster):
     stop_in_every_order(cluster, 2)
+
+
+def stop_many(cluster, nodes, etcd):
+    """With more nodes than copies, some nodes share no log with the one that stops."""
+    cluster.stop()
+    dice = random.Random(nodes)
+    with Fleet(cluster.binary, f"{cluster.dir}-fleet", nodes, etcd, copies=2, shards=16) as fleet:
+        with recorded(fleet.start(), nodes, is_lossless=True):
+            for count, gaps in [(nodes, [0]), (2, [0]), (nodes, [0.02, 0.3]), (nodes - 1, [0, 0.3]), (nodes, [0, 0.3, 1.5])]:
+                fleet.stop(*(order := dice.sample(range(nodes), count)), apart=lambda: dice.choice(gaps))
+                time.sleep(dice.choice([0, 2]))
+                fleet.start(*order).wait_healthy()
+                time.sleep(1.5)
+
+
+@rule()
+def clean_stops_of_four_nodes_lose_nothing(cluster):
+    stop_many(cluster, 4, etcd=False)
+
+
+@rule()
+def clean_stops_of_five_nodes_with_etcd_lose_nothing(cluster):
+    stop_many(cluster, 5, etcd=True)
+
+
+@rule()
+def clean_stops_of_six_nodes_lose_nothing(cluster):
+    stop_many(cluster, 6, etcd=False)
+
+
+@rule()
+def clean_stops_of_eight_nodes_with_etcd_lose_nothing(cluster):
+    stop_many(cluster, 8, etcd=True)

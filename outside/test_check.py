@@ -242,6 +242,46 @@ def wait(at, reply):
     return Exchange("WAIT", None, (("SESSION", "WAIT", 300),), at, at + 0.05, reply)
 
 
+class DoctoredShortages(unittest.TestCase):
+    """Each kind of client gets `OOM` once."""
+
+    def setUp(self):
+        oom = Error("OOM command not allowed")
+        self.logs = dict(token=[push("a", "ann1", 1, [oom]), push("a", "ann2", 2, [1], "RETRY")],
+                         connection=[push("b", "bob1", 1, oom), push("b", "bob2", 1, Error("HALTED"))],
+                         durable=[push("c", "dur1", 1, oom)])
+        self.lists, self.has_memory_limit = dict(a=["ann2"], b=[], c=[]), True
+
+    def broken(self):
+        sessions = {kind: {"kind": kind, "log": log, "opened": 0} for kind, log in self.logs.items()}
+        history = dict(sessions=sessions, lists=self.lists, statuses=[], calm=[], max_loss_s=1, op_timeout_s=3, backups=[],
+                       has_memory_limit=self.has_memory_limit)
+        return {promise for promise, _ in check.Checker(history).violations}
+
+    def test_the_honest_history_passes(self):
+        self.assertEqual(self.broken(), set())
+
+    def test_oom_with_no_limit(self):
+        self.has_memory_limit, logs = False, self.logs
+        for kind, key in zip(logs, "abc"):
+            self.logs, self.lists["a"] = {kind: logs[kind]}, ["ann2"] if key == "a" else []
+            self.assertEqual(self.broken(), {check.PLAIN if kind == "durable" else check.PROTOCOL})
+
+    def test_a_write_that_got_oom_and_ran(self):
+        for key, name, promise in [("a", "ann1", check.PROTOCOL), ("b", "bob1", check.PROTOCOL), ("c", "dur1", check.PLAIN)]:
+            self.setUp()
+            self.lists[key].append(name)
+            self.assertIn(promise, self.broken())
+
+    def test_a_tokens_oom_that_took_no_number(self):
+        self.logs["token"].append(ask("INFO", 3, {"worldline": 1, "issued": 1, "committed": 1}))
+        self.assertIn(check.PROTOCOL, self.broken())
+
+    def test_a_connection_that_went_on_after_oom(self):
+        self.logs["connection"][1], self.lists["b"] = push("b", "bob2", 1, [1]), ["bob2"]
+        self.assertIn(check.PREFIX, self.broken())
+
+
 class DoctoredPools(unittest.TestCase):
     """A rollback comes at about 3, a gateway dies at 9, and from 10 nothing may be lost."""
 

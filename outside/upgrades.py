@@ -1,0 +1,126 @@
+"""A loaded cluster of an earlier release is upgraded as the operations guide says, while its clients go on working."""
+
+import os
+import random
+import sys
+import time
+
+import goods
+from cluster import kill, sh
+from fleet import PORT, Fleet, recorded
+from letter import WORKLOAD, info, rule, same
+from record import read_lists, tags_of
+from resp import as_map, code
+
+READS = dict(string=("GET",), hash=("HGETALL",), list=("LRANGE", 0, -1), set=("SMEMBERS",), zset=("ZRANGE", 0, -1, "WITHSCORES"))
+BATCH = 500
+
+
+def pipelined(connection, commands):
+    replies = []
+    for start in range(0, len(commands), BATCH):
+        connection.send(*commands[start : start + BATCH])
+        replies += [connection.read() for _ in commands[start : start + BATCH]]
+    assert not (errors := [reply for reply in replies if code(reply)]), errors[0]
+    return replies
+
+
+def fill(fleet):
+    """Every type, in every size, with and without deadlines, and written over often enough for logs to be compacted."""
+    dice, commands = random.Random(1), []
+    text = lambda length: dice.randbytes(length).decode("latin-1")
+    for n in range(3000):
+        key, size = f"rest:{n % 2000}:{n % 5}", dice.choice([1, 3, 3, 40, 600])
+        commands.append([("SET", key, text(size * size // 2)), ("RPUSH", key, *(text(9) for _ in range(size))),
+                         ("SADD", key, *(text(5) for _ in range(size))), ("HSET", key, *(text(6) for _ in range(2 * size))),
+                         ("ZADD", key, *(word for _ in range(size) for word in (dice.uniform(-1e9, 1e9), text(7))))][n % 5])
+        commands += dice.choice([[], [], [], [("EXPIRE", key, 9000 + n)], [("DEL", key)]])
+    pipelined(fleet.connect(offset=5), commands)
+    for _ in range(4):
+        pipelined(fleet.connect(offset=5), [("SET", f"rest:large{n}", text(2_000_000)) for n in range(6)])
+
+
+def contents(fleet, skipped):
+    """Each key's value and deadline, but for the keys with one of the `skipped` tags."""
+    c = fleet.connect(offset=5, timeout=60)
+    keys = [key for key in c.call("KEYS", "*") if not any(tag in key for tag in skipped)]
+    kinds = pipelined(c, [("TYPE", key) for key in keys])
+    values = pipelined(c, [(READS[kind][0], key, *READS[kind][1:]) for key, kind in zip(keys, kinds)])
+    unordered = dict(hash=as_map, set=sorted)
+    values = [unordered.get(kind, lambda value: value)(value) for kind, value in zip(kinds, values)]
+    return dict(zip(keys, zip(values, pipelined(c, [("PEXPIRETIME", key) for key in keys]))))
+
+
+def expect_contents(fleet, skipped, wanted):
+    found = contents(fleet, skipped)
+    assert not (changed := [key for key in found | wanted if found.get(key) != wanted.get(key)]), f"{len(changed)} keys changed: {changed[:5]}"
+
+
+def lose_a_write(fleet):
+    """A token that a rollback has taken a write from, and the words that it is told."""
+    for attempt in range(20):
+        c, workers = fleet.connect(), [p["pid"] for p in fleet.wait_healthy()["processes"] if p["role"] == "worker"]
+        token, _ = c.call("SESSION", "DO", c.call("SESSION", "NEW"), "INCR", f"lost{attempt}")
+        kill(workers)
+        if code(told := c.call("SESSION", "WAIT", 10_000, token)) == "ROLLBACK":
+            return token, told
+    raise AssertionError("no rollback took a write")
+
+
+def upgrade(cluster, end, nodes, **settings):
+    cluster.stop()
+    old, backup = os.environ["OLD_TIDEMARK"], f"{cluster.dir}-backup"
+    with Fleet(old, f"{cluster.dir}-fleet", nodes, workers=2, shards=12, tuning=dict(on_crash="rollback"), **settings) as fleet:
+        fleet.start().wait_healthy()
+        fill(fleet)
+        loser, told = lose_a_write(fleet)
+        fleet.tuning = {}
+        fleet.configure()
+        fleet.stop()
+        fleet.start().wait_healthy()
+        # Native clients leave receipts of another kind in the logs.
+        sh(old, "bench", WORKLOAD, "--cluster", f"{fleet.hosts[0]}:{PORT}", "--password-file", f"{fleet.root}/password",
+           "--sessions", 2000, "--rate", 10_000, "--seconds", 1, "--threads", 1, "--overwrite", stdout=sys.stderr)
+        c, tags, idle = fleet.connect(), tags_of(fleet), {}
+        for key in tags_of(fleet, "idle"):
+            before = c.call("SESSION", "NEW")
+            idle[key] = before, c.call("SESSION", "DO", before, "INCRBY", key, 7)[0]
+            same(c.call("SESSION", "WAIT", 5000, idle[key][1]), 1)
+        at_rest = contents(fleet, tags)
+
+        with recorded(fleet, nodes, with_goods=True) as history:
+            began = time.monotonic()
+            fleet.run("backup", backup)
+            end(fleet)
+            fleet.binary = cluster.binary
+            fleet.start().wait_healthy()
+            expect_contents(fleet, tags, at_rest)
+            # The upgraded files must be good for more than one start, and for the loss of a disk.
+            fleet.power_off()
+            if settings["copies"] == 2:
+                fleet.empty(0)
+            fleet.start().wait_healthy()
+            with Fleet(cluster.binary, f"{cluster.dir}-restored", 1, shards=5, port=9500) as fresh:
+                fresh.start().wait_healthy()
+                fresh.run("restore", backup)
+                expect_contents(fresh, tags, at_rest)
+                history.update(backups=[(began, read_lists(fresh, tags=tags))], goods=[goods.read_goods(fresh, tags)])
+
+        expect_contents(fleet, tags, at_rest)
+        c = fleet.connect(nodes - 1)
+        same(c.call("SESSION", "INFO", loser), told)
+        for key, (before, after) in idle.items():
+            same([c.call("SESSION", "RETRY", before, "INCRBY", key, 7)[1], info(c, after)["committed"]], [7, 1])
+            same([c.call("SESSION", "RETRY", after, "INCR", key)[1], c.call("GET", key)], [8, "8"])
+        print(f"{len(at_rest)} keys at rest were kept")
+
+
+def register(end, **settings):
+    body = lambda cluster: upgrade(cluster, end, **settings)
+    body.__name__ = f"an_upgrade_after_{end.__name__}_keeps_everything_" + "_".join(f"{name}_{value}" for name, value in settings.items())
+    rule()(body)
+
+
+for end in (Fleet.stop, Fleet.kill, Fleet.power_off):
+    for copies, etcd in [(1, False), (2, False), (1, True), (2, True)]:
+        register(end, nodes=5 if end is Fleet.power_off else 3, copies=copies, etcd=etcd)
