@@ -167,6 +167,11 @@ pub enum Message {
     /// A client to a worker, after its `Hello`: the requests that follow are for this process, which
     /// its view names. A copy of the cluster may have that address by now, with the same id.
     RequestsFor(Incarnation),
+
+    /// The leader to the other coordinators, whose store may not show it: a swap has just succeeded.
+    Leading(ClusterId),
+    /// A standby on this node to the others, over and over: it has known no leader for a while.
+    Leaderless(ClusterId, NodeId),
 }
 
 impl Message {

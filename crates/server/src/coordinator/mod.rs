@@ -7,10 +7,11 @@
 //!
 //! `standby` and `leader` are the two roles, `store` is where they write, and `record` is what.
 //! `witnesses` keep the record too, in case the store goes back, and `site` and `wrong_disk` keep
-//! out clones and other nodes' disks.
+//! out clones and other nodes' disks. `fallback` does without a shared store that has stopped working.
 
 mod abdications;
 mod colleagues;
+mod fallback;
 mod leader;
 mod log_checks;
 mod record;
@@ -31,11 +32,13 @@ use std::time::Duration;
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{ClusterId, NodeId, Now, Time};
 use tidemark_wire::{
-    Bundle, Event, Frame, Frames, Join, Link, Links, Message, Settings, Strands, Trust, Verdict,
+    Bundle, Event, Frame, Frames, Join, Link, Links, Message, Settings, Strands, Term, Trust,
+    Verdict,
 };
 
 use self::abdications::Abdications;
 use self::colleagues::Colleagues;
+use self::fallback::Fallback;
 use self::leader::{Leader, SignsOfLife};
 use self::log_checks::{LogChecks, Obstacle};
 pub use self::rewind::Rewind;
@@ -105,6 +108,7 @@ pub struct Coordinator {
     setbacks: Setbacks,
     log_checks: LogChecks,
     write_failure: WriteFailure,
+    fallback: Fallback,
     refusal: Option<String>,
     is_stopping: bool,
     /// Set once it is stopping and does not lead.
@@ -127,6 +131,7 @@ impl Coordinator {
             setbacks: Setbacks::default(),
             log_checks: LogChecks::default(),
             write_failure: WriteFailure::default(),
+            fallback: Fallback::new(now.time),
             refusal: None,
             is_stopping: false,
             exit_at: None,
@@ -171,6 +176,55 @@ impl Coordinator {
         }
     }
 
+    /// With no store to read, a worker's mark shows which cluster this is.
+    fn likely_cluster(&self) -> Option<ClusterId> {
+        let mut joins = self.visitors.values().flatten();
+        self.cluster().or_else(|| joins.find_map(|join| Some(join.mark?.mark.cluster)))
+    }
+
+    fn may_fall_back(&self) -> bool {
+        let CoordinatorConfig { site, is_store_shared, .. } = &self.config;
+        *is_store_shared && !site.is_copy && self.refusal.is_none() && self.exit_at.is_none()
+    }
+
+    /// Has a standby take the store in memory, or give it up.
+    fn review_fallback(&mut self, now: Time) {
+        let is_due = self.fallback.is_review_due(now) && self.may_fall_back();
+        let (true, Role::Standby(_)) = (is_due, &self.role) else { return };
+        if let Some(cluster) = self.likely_cluster().filter(|_| self.fallback.is_leaderless(now)) {
+            let word = Message::Leaderless(cluster, self.config.node);
+            self.colleagues.tell(now, &word, &mut self.links);
+        }
+        // No cluster is founded without its store, and an earlier release's witnesses have no record.
+        let mut marks = self.visitors.values().flatten().filter_map(|join| join.mark);
+        let has_record = self.fallback.has_record() || marks.any(|it| it.term != Term::default());
+        if self.fallback.is_active() {
+            if !self.fallback.has_expired(now) {
+                return;
+            }
+            self.fallback.leave(now);
+        } else if has_record
+            && self.fallback.is_needed(now, self.config.site.coordinators.len())
+            && !planted("never lead without the store")
+        {
+            reached("coordinator: does without its store");
+            tracing::warn!("the coordinator's store is not working; trying the witnesses alone");
+            self.fallback.enter(now);
+        } else {
+            return;
+        }
+        self.role = Role::Standby(Box::new(Standby::new(now, self.cluster())));
+    }
+
+    /// Tells the other coordinators that its swaps succeed.
+    fn send_heartbeat(&mut self, now: Time) {
+        self.fallback.note_leader(now);
+        let may = self.may_fall_back() && self.fallback.is_heartbeat_due(now);
+        if let Some(cluster) = self.cluster().filter(|_| may) {
+            self.colleagues.tell(now, &Message::Leading(cluster), &mut self.links);
+        }
+    }
+
     fn review_stop(&mut self, now: Time) {
         let Role::Leader(leader) = &mut self.role else { return self.exit_at = Some(now) };
         if let Some(revision) = leader.has_resigned(now) {
@@ -211,11 +265,21 @@ impl Coordinator {
     pub fn handle_store(&mut self, now: Now, reply: StoreReply) {
         self.is_store_busy = false;
         self.write_failure.handle_reply(now.time, &reply);
+        if !self.fallback.is_active() {
+            self.fallback.note_reply(now.time, &reply);
+            self.handle_reply(now, reply);
+        } else if self.fallback.handle_probe(now.time, self.cluster(), reply) {
+            self.step_down(now.time, "its store works again, so it claims that");
+        }
+    }
+
+    fn handle_reply(&mut self, now: Now, reply: StoreReply) {
         let (reply, is_unchecked) = self.hold_back_unchecked(reply);
         match (&mut self.role, reply) {
             (Role::Leader(_), StoreReply::Swapped) if planted("announce before it is durable") => {}
             (Role::Leader(leader), StoreReply::Swapped) => {
                 leader.handle_swapped(now.time, &mut self.links);
+                self.send_heartbeat(now.time);
             }
             (Role::Leader(_), StoreReply::Failed(reason)) => self.step_down(now.time, &reason),
             (Role::Leader(_), _) => {
@@ -256,7 +320,8 @@ impl Coordinator {
         };
         reached("coordinator: takes the lead");
         tracing::info!(revision = record.view.revision.0, "leading");
-        let leader = Leader::new(self.config.clone(), record, witnesses, vigil, now);
+        let mut leader = Leader::new(self.config.clone(), record, witnesses, vigil, now);
+        leader.store_problem = self.fallback.problem();
         self.role = Role::Leader(Box::new(leader));
         for (link, join) in self.visitors.clone() {
             join.into_iter().for_each(|join| self.welcome(now.time, link, join));
@@ -269,7 +334,8 @@ impl Coordinator {
             self.review_stop(now.time);
         }
         self.introduce(now.time);
-        let may_ask = !self.is_store_busy && self.refusal.is_none();
+        self.review_fallback(now.time);
+        let may_ask = !self.must_await_store() && self.refusal.is_none();
         if may_ask && self.exit_at.is_none() {
             self.lead_if_accepted(now);
         }
@@ -306,6 +372,7 @@ impl Coordinator {
                 swap.map(StoreRequest::Swap)
             }
         };
+        let request = self.route(now, request);
         if let Role::Standby(standby) = &mut self.role {
             standby.turn_away_wrong_disks(&mut self.visitors, &mut self.links);
             standby.ask_witnesses(now.time, &self.visitors, &mut self.links);
@@ -316,22 +383,48 @@ impl Coordinator {
         self.strands.send(&mut self.links);
     }
 
+    fn must_await_store(&self) -> bool {
+        self.is_store_busy && !self.fallback.is_active()
+    }
+
+    /// Has the store in memory answer the role's request, if that is in use. Gives the real store's.
+    fn route(&mut self, now: Now, request: Option<StoreRequest>) -> Option<StoreRequest> {
+        if !self.fallback.is_active() {
+            return request;
+        }
+        if let Some(request) = request {
+            let reply = self.fallback.call(request);
+            self.handle_reply(now, reply);
+        }
+        let may_probe = matches!(self.role, Role::Leader(_)) && self.may_fall_back();
+        (may_probe && !self.is_store_busy).then(|| self.fallback.poll_probe(now.time)).flatten()
+    }
+
     pub fn next_deadline(&self) -> Option<Time> {
+        let review_at = self.may_fall_back().then(|| self.fallback.next_deadline());
         match &self.role {
             _ if self.exit_at.is_some() => self.exit_at,
-            Role::Standby(_) if self.is_store_busy || self.refusal.is_some() => None,
-            Role::Standby(standby) => Some(standby.next_deadline()),
-            Role::Leader(leader) => Some(leader.next_deadline(self.is_store_busy)),
+            Role::Standby(_) if self.must_await_store() || self.refusal.is_some() => review_at,
+            Role::Standby(standby) => review_at.into_iter().chain([standby.next_deadline()]).min(),
+            Role::Leader(leader) => Some(leader.next_deadline(self.must_await_store())),
         }
     }
 
     /// The next request for the store. There is no other until its reply has been handled.
     pub fn poll_store(&mut self) -> Option<StoreRequest> {
-        self.request.take().inspect(|request| self.write_failure.note_request(request))
+        let request = self.request.take()?;
+        self.write_failure.note_request(&request);
+        self.fallback.note_request(&request);
+        Some(request)
     }
 
     fn handle_message(&mut self, now: Time, link: Link, message: Message) {
         let cluster = self.cluster();
+        if let Message::Leading(of) | Message::Leaderless(of, _) = message
+            && Some(of) != self.likely_cluster()
+        {
+            return;
+        }
         match (message, &mut self.role) {
             (Message::Alive(_), _) if planted("ignore the lifeline") => {}
             (Message::Alive(worker), _) => {
@@ -343,6 +436,13 @@ impl Coordinator {
                     self.colleagues.handle_introduction(now, of, address, &mut self.links);
                 }
             }
+            (Message::Leading(_), role) => {
+                self.fallback.note_leader(now);
+                if let Role::Standby(standby) = role {
+                    standby.handle_heartbeat(now);
+                }
+            }
+            (Message::Leaderless(_, node), _) => self.fallback.note_leaderless(now, node),
             (echo @ Message::Echo(_), _) => self.links.send(link, &echo),
             (Message::Join(join), _) => {
                 let worker = join.worker;
@@ -405,7 +505,8 @@ impl Coordinator {
                 | Message::Restore(..),
                 Role::Standby(standby),
             ) => {
-                let excuse = self.write_failure.excuse(now);
+                let both = |problem| format!("{problem}. Without it, {}", standby.excuse());
+                let excuse = self.fallback.problem().map(both).or(self.write_failure.excuse(now));
                 self.links.send(link, &Message::Refused(excuse.unwrap_or(standby.excuse().into())));
             }
             _ => self.close(link),
@@ -460,6 +561,7 @@ impl Coordinator {
             Role::Standby(_) => None,
         };
         self.role = Role::Standby(Box::new(Standby::new(now, led)));
+        self.fallback.leave(now);
         // Workers join again, and so start afresh with whoever leads next.
         for link in std::mem::take(&mut self.visitors).into_keys() {
             self.links.close(link);

@@ -69,6 +69,10 @@ pub struct Store {
     pub late: Vec<(Time, StoreRequest)>,
     pub stalled_until: Time,
     pub failing_until: Time,
+    /// For a story: it can be read, and takes no writes.
+    pub is_read_only: bool,
+    /// For a story: the store has split, and this host's coordinator reaches only these contents.
+    pub split: Option<(Host, Contents)>,
     /// Its contents before each of the last few changes, newest first.
     past: VecDeque<Contents>,
     /// Whether it has gone back, and no coordinator has claimed it since.

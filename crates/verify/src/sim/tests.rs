@@ -33,6 +33,7 @@ macro_rules! are_caught {
 
 mod bad_disks;
 mod bad_links;
+mod broken_store;
 mod busy_disks;
 mod compaction;
 mod demand;

@@ -157,6 +157,8 @@ pub(super) struct Leader {
     /// When a crowd may next be sent a ragged cut.
     ragged_at: Time,
     write_by: Option<Time>,
+    /// What is wrong with the store, if it leads without that.
+    pub store_problem: Option<String>,
 }
 
 impl Leader {
@@ -211,6 +213,7 @@ impl Leader {
             search_at: now,
             ragged_at: now,
             write_by: config.is_store_shared.then_some(now + WRITE_EVERY),
+            store_problem: None,
             announced: view.clone(),
             view,
             config,

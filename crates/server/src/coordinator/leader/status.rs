@@ -50,6 +50,12 @@ impl Leader {
                 shard.problem = Some(problem.clone());
             }
         }
+        if let Some(problem) = &self.store_problem {
+            for shard in &mut shards {
+                let own = shard.problem.as_deref().unwrap_or("serving with the witnesses alone");
+                shard.problem = Some(format!("{own}; {problem}"));
+            }
+        }
         let workers = layout.members().map(|(worker, member)| WorkerStatus {
             worker,
             member,

@@ -141,6 +141,8 @@ pub(super) struct Standby {
     ask_at: Time,
     /// The last revision of a leader that said it was leaving.
     resigned_at: Option<Revision>,
+    /// Until when it defers to a leader that the store does not show.
+    defers_until: Time,
     began: Time,
     /// The revision that the store last showed, and when it first did.
     shown: Option<(Revision, Time)>,
@@ -177,6 +179,7 @@ impl Standby {
             step: Step::Read,
             ask_at: now,
             resigned_at: None,
+            defers_until: Time::default(),
             began: now,
             shown: None,
             has_seen_leader: false,
@@ -216,7 +219,14 @@ impl Standby {
     }
 
     pub fn handle_resigned(&mut self, now: Time, last: Revision) {
-        (self.resigned_at, self.ask_at) = (Some(last), now);
+        (self.resigned_at, self.ask_at, self.defers_until) = (Some(last), now, now);
+    }
+
+    /// A leader says that its swaps succeed. That is news only if this store has stopped showing them.
+    pub fn handle_heartbeat(&mut self, now: Time) {
+        if self.shown.is_none_or(|(_, since)| now - since > PATIENCE / 2) {
+            self.defers_until = now + 2 * PATIENCE;
+        }
     }
 
     /// Must not be called while a request is out.
@@ -337,7 +347,7 @@ impl Standby {
         } else if claim.has_term() {
             self.step = Step::Claim;
             return Some(StoreRequest::Swap(claim.seal()));
-        } else if now >= rivals.until {
+        } else if now >= rivals.until.max(self.defers_until) {
             let number = rivals.promised.max(stored).number + 1;
             let term = Term { number, id: config.term_id(now) };
             (rivals.promised, rivals.settled) = (term, term);
@@ -484,6 +494,9 @@ impl Standby {
         else {
             return;
         };
+        if now < self.rivals.until.max(self.defers_until) {
+            return self.excuse = "this coordinator is a standby".to_owned();
+        }
         let excuses = witnesses.excuses(now, &record.marking);
         let (Revision(stored), Revision(heard)) =
             (record.view.revision, self.evidence.heard(record.view.cluster));

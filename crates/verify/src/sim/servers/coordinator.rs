@@ -1,9 +1,11 @@
 //! A [`Coordinator`], and its thread that waits on the store.
 
+use std::time::Duration;
+
 use tidemark_dpr::probe::reached;
 use tidemark_dpr::{NodeId, Time};
 use tidemark_server::coordinator::{
-    CROWD, Coordinator, CoordinatorConfig, Site, StoreReply, StoreRequest,
+    CROWD, Coordinator, CoordinatorConfig, CoordinatorStore, Site, StoreReply, StoreRequest,
 };
 
 use crate::sim::env::{COORDINATOR_PORT, Env, STORE_HOST};
@@ -82,7 +84,14 @@ fn ask(env: &mut Env, me: Me, request: StoreRequest) -> (Time, Call) {
         let failed = StoreReply::Failed("a simulated failure".into());
         return (env.now + env.dice.millis(1..1000), Call::Answering(failed));
     }
-    let reply = env.store.call(env.now, request);
+    let reply = match &mut env.store.split {
+        _ if env.store.is_read_only && matches!(request, StoreRequest::Swap(_)) => {
+            let failed = StoreReply::Failed("a simulated lack of space".into());
+            return (env.now + Duration::from_secs(5), Call::Answering(failed));
+        }
+        Some((host, contents)) if *host == me.host => contents.call(request),
+        _ => env.store.call(env.now, request),
+    };
     (env.now + env.dice.micros(50..env.shape.max_store_us), Call::Answering(reply))
 }
 

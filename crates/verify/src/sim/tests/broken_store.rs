@@ -1,0 +1,89 @@
+//! A shared store that stays broken, as etcd may once a member has voted with an old disk.
+
+use super::long_jobs::guards_against;
+use super::*;
+use crate::sim::env::STORE_HOST;
+
+const LEADS: &str = "coordinator: takes the lead";
+
+fn three_nodes(seed: u64) -> World {
+    let mut world = cluster_with(seed, 3, 2, 3, |shape| shape.max_think_us = 400_000);
+    allow_rollbacks(&mut world);
+    world
+}
+
+/// Whether every shard commits more over the next three seconds, with no change of leader.
+fn commits_steadily(world: &mut World) -> bool {
+    let before: Vec<_> = status(world).shards.iter().map(|shard| shard.committed).collect();
+    let leads = probe::times_reached(LEADS);
+    add_players(world);
+    play(world, 3000);
+    probe::times_reached(LEADS) == leads
+        && status(world).shards.iter().zip(before).all(|(shard, old)| shard.committed > old)
+}
+
+fn end(world: &mut World) -> Result<(), String> {
+    world.env.network.cuts.clear();
+    (world.env.store.is_read_only, world.env.store.split) = (false, None);
+    await_health(world)?;
+    world.env.history.faults[0].ended = world.env.now;
+    finish(world).map(drop)
+}
+
+/// Node 0 comes back with an old disk while node 1 lags, and the store does not work from then on.
+fn lose_the_store_to_an_old_disk(seed: u64) -> Result<(), String> {
+    let world = &mut three_nodes(seed);
+    world.power_off(1);
+    let (disk, store) = (world.env.machines[0].disk.image(), world.env.store.copy());
+    play(world, 800);
+    [0, 2].into_iter().for_each(|host| world.power_off(host));
+    world.env.machines[0].disk.restore(disk);
+    world.env.store.put(world.env.now, store);
+    match seed % 2 {
+        0 => world.env.network.cuts.extend((0..3).map(|host| (host, STORE_HOST))),
+        _ => world.env.store.is_read_only = true,
+    }
+    (0..3).for_each(|host| world.boot(host));
+    // The second time, it has lost the leader that did without the store.
+    for _ in 0..2 {
+        play(world, 15_000);
+        if !commits_steadily(world) {
+            return Err("nothing commits, though every node is up".into());
+        }
+        let problem = status(world).shards[0].problem.as_ref().unwrap();
+        assert!(problem.contains("store is not working: a simulated"), "{problem}");
+        let leader = usize::from(status(world).leader.0);
+        world.power_off(leader);
+        world.boot(leader);
+    }
+    play(world, 15_000);
+    end(world)
+}
+
+#[test]
+fn the_witnesses_alone_carry_the_cluster_until_a_broken_store_works_again() {
+    guards_against("never lead without the store", lose_the_store_to_an_old_disk);
+}
+
+#[test]
+fn a_standby_leaves_alone_a_leader_that_its_half_of_a_split_store_does_not_show() {
+    for seed in 0..3 {
+        let world = &mut three_nodes(seed);
+        let standby = (usize::from(status(world).leader.0) + 1) % 3;
+        world.env.store.split = Some((standby, world.env.store.copy()));
+        assert!(probe::observe(None, || commits_steadily(world)).0, "seed {seed}");
+        end(world).unwrap();
+    }
+}
+
+#[test]
+fn a_standby_that_is_cut_off_from_the_store_and_the_leader_does_not_take_over() {
+    let world = &mut cluster_with(0, 5, 2, 3, |shape| shape.max_think_us = 400_000);
+    allow_rollbacks(world);
+    let leader = usize::from(status(world).leader.0);
+    let standby = (leader + 1) % 3;
+    world.env.network.cuts.extend([(standby, STORE_HOST), (standby, leader), (leader, standby)]);
+    let (_, reached) = probe::observe(None, || play(world, 15_000));
+    assert!(!reached.contains_key("coordinator: does without its store"));
+    end(world).unwrap();
+}

@@ -1,0 +1,22 @@
+# D33. One machine's old disk breaks etcd, and the cluster stays down
+
+**How it showed.** In a review of [A1](bug-A1-old-disk-votes.md) and [A2](bug-A2-one-lost-disk.md), with the guide's three machines. One was down for a few seconds, another came back from a snapshot, and their two members of etcd elected a leader.
+In 4 rounds of 12, etcd then took no more writes, or had two leaders in one term. Nothing was lost, but no coordinator could lead until an operator emptied etcd. The contract says that none is needed.
+
+**Cause.** Raft assumes that a member keeps its disk. The witnesses allow for a store that has gone back, but a coordinator still had to be able to write to it.
+
+**Fix.** The witnesses' rules trust no store, so a coordinator can do without one (`coordinator/fallback.rs`).
+
+- When most coordinators have known no leader for ten seconds, one whose store fails claims with a store in its own memory. That begins as whatever it last read, so it is only an old or empty store.
+  One coordinator alone must not decide this, or a partial partition would have two take the lead in turns.
+- A leader tells the other coordinators whenever a swap succeeds. A standby whose store does not show that leaves it alone.
+- Such a leader tries to write its record to etcd each second. Once it has, it steps down, and the next claim is an ordinary one.
+
+No cluster is founded so, and a copy of a cluster never does it. A standby that waits for a rival's claim also used to blame the witnesses, and advised starting a node with an empty disk. It now says that it is a standby.
+
+**Tests.** `sim/tests/broken_store.rs`. `the_witnesses_alone_carry_the_cluster_until_a_broken_store_works_again` also plants the old behaviour, and requires that to fail.
+
+**Cost.** Two new messages between coordinators, of which the leader sends ten a second to each. With etcd broken, the cluster is down for ten seconds first, and again at each change of leader. If etcd breaks between
+`tidemark rewind` and the first read of that store, and the witnesses can vouch for their record, the cluster goes on from that record and the rewind is overwritten.
+
+**What was passed over.** Never waiting for etcd would remove those ten seconds, but would change every takeover.
