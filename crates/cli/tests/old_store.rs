@@ -346,3 +346,20 @@ fn a_store_from_just_after_a_rewind_is_written_again_though_the_logs_have_left_i
     cluster.start("");
     assert_eq!(cluster.connect().counters(SHARDS), counters);
 }
+
+#[test]
+fn a_damaged_secret_beside_the_store_is_replaced_and_tokens_outlive_it() {
+    let mut cluster = Cluster::up(SMALL);
+    let counters = count_and_commit(&cluster);
+    let token: String = cluster.connect().call("SESSION NEW").unwrap();
+    let file = store(&cluster).join("peer-secret");
+    for damage in [&[0xff; 65][..], &[], &[0; 65]] {
+        cluster.stop();
+        fs::write(&file, damage).unwrap();
+        cluster.start("");
+        assert_ne!(fs::read(&file).unwrap(), damage);
+        let mut client = cluster.connect();
+        client.call::<redis::Value>(&format!("SESSION INFO {token}")).unwrap();
+        assert_eq!(client.counters(SHARDS), counters);
+    }
+}

@@ -78,7 +78,7 @@ pub fn up(options: &UpOptions) -> Result<(), NodeError> {
     for path in made.map(|name| dir.join(name)).filter(|path| !path.is_dir()) {
         DirBuilder::new().mode(0o700).create(&path).map_err(NodeError::file("create", &path))?;
     }
-    if !dir.join(SECRET_FILE).exists() {
+    if is_secret_lost(&dir.join(SECRET_FILE)) {
         let secret = blake3::Hash::from(rand::random::<[u8; 32]>());
         save(&dir.join(SECRET_FILE), &format!("{secret}\n"), 0o600)?;
     }
@@ -189,6 +189,17 @@ fn plan(options: &UpOptions, old: Option<Config>) -> Result<Config, NodeError> {
     (config.dir, config.peer_secret_file) = (".".into(), Some(SECRET_FILE.into()));
     config.validate()?;
     Ok(config)
+}
+
+/// Whether it is missing or plainly damaged. Only this cluster's processes know it, so a new one will do.
+fn is_secret_lost(path: &Path) -> bool {
+    match fs::read_to_string(path) {
+        Ok(secret) => secret.trim().is_empty() || secret.contains('\0'),
+        Err(error) => {
+            matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::InvalidData)
+                || tidemark_log::is_media_error(&error)
+        }
+    }
 }
 
 /// A setting that is fixed when a cluster is made: as it `was` then, or else as `asked` now.
