@@ -145,6 +145,9 @@ out of service, and E breaks another promise. Those that are still open are also
 | A20c | [A store from a rewind that was given up can still replace the record](bug-A20c-abandoned-rewind-of-two-nodes.md) |
 | A21 | [One flipped bit on one member of etcd becomes the record](bug-A21-damaged-etcd-member.md) |
 | A22 | [A client that was paused, or held the most replies, lost the values that it had popped](bug-A22-paused-client-loses-pops.md) |
+| A23 | [A store that goes back with its only witness replaces the record of a node that joins later](bug-A23-store-goes-back-with-its-only-witness.md) |
+| A24 | [An old copy underneath a mount point is served when the disk is not mounted](bug-A24-old-copy-under-a-mount-point.md) |
+| A25 | [A node with a read-only config and no state directory keeps no note of its disk](bug-A25-no-place-for-the-mount-note.md) |
 | B1 | [Two workers served one shard, and the durable port gave stale reads](bug-B1-two-owners.md) |
 | B2 | [A credit ran behind a debit that was refused for its neighbours' sake](bug-B2-credit-behind-a-refused-run.md) |
 | B3a | [A repeated `DO` ran twice if its first attempt was over 30 s late](bug-B3a-late-attempt-runs-twice.md) |

@@ -12,3 +12,4 @@ One node came back with its disk from the rewound history. The coordinator took 
 **Cost.** A store from before a rewind is refused, and not written again, if only one node has answered by five seconds after the coordinator began. Starting every node, or deleting the store, ends that.
 
 **An independent attempt to break it** was by reading. It found one more cost: of two nodes, the first is refused if its disk and store are from before a rewind, until that store is deleted.
+The fix of [A20c](bug-A20c-abandoned-rewind-of-two-nodes.md) removed that.

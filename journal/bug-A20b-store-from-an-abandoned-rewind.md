@@ -6,7 +6,7 @@
 
 **Fix.** A store makes progress only once most of its witnesses have accepted it. So the coordinator refuses a store that has made progress since its last rewind, if most of its witnesses lack that rewind.
 
-**What it leaves.** A store that was rewound and never used is still taken, since that is what a rewind is for. Of two nodes, one that lacks the rewind is not a majority, and is taken for an old disk.
+**What it left.** A store that was rewound and never used was still taken. Of two nodes, one that lacked the rewind was not a majority, and was taken for an old disk.
 
 **Test.** `a_store_from_a_rewind_that_was_given_up_does_not_replace_the_history_that_went_on` in `crates/cli/tests/wrong_disks.rs`. The coordinator led with that store before the fix.
 

@@ -19,7 +19,7 @@ A sibling: an embedded store that was still empty wrote itself over the real one
 (`wrong_disks.rs`), and `an_empty_embedded_store_is_not_written_over_one_that_is_mounted_in_its_place` (`stores.rs`).
 
 **Cost.** A new cluster does not begin while a node in its config is away. One small file is written outside `dir`. An operator who
-means to do without the disk deletes that note, or the mount point.
+means to do without the disk deletes that note. [A19a](bug-A19a-mount-point-vanishes.md) and [A19b](bug-A19b-bind-mount-from-the-same-device.md) were left, and are fixed since.
 
 **An independent attempt.** By reading, against witnesses that are empty, that hold only a record or a promise, or that stand in for an unmounted disk, and with two
 coordinators that found at once. On real processes the machine with the store came back empty while the others were paused or down. No cluster was founded.

@@ -526,45 +526,203 @@ fn no_cluster_is_founded_in_the_mount_point_of_the_disk_that_holds_the_whole_dir
     }
 }
 
-/// Whether a lone node founds a new cluster when it starts again without the disk of its directory.
-fn founds_anew_after(fleet: &Fleet, unmount: impl FnOnce()) -> bool {
-    fleet.configure("", 1);
-    let mut running = fleet.start(1);
+/// Runs a cluster, new or not, and adds 1 to every counter.
+fn count_and_stop(fleet: &Fleet, nodes: u16) {
+    fleet.configure("", nodes);
+    let mut running = fleet.start(nodes);
     count_once(&fleet.0);
     running.iter_mut().for_each(Running::stop);
-    unmount();
-    let node = fleet.spawn(0);
-    eventually("a wait or a new cluster", || {
-        node.has_said_ready() || node.output().contains("is not mounted at")
+}
+
+#[track_caller]
+fn assert_waits(running: &Running, words: &str) {
+    eventually(words, || {
+        assert!(!running.has_said_ready(), "it has started without its disk");
+        running.output().contains(words)
     });
-    node.has_said_ready()
 }
 
 #[test]
 fn no_cluster_is_founded_when_the_mount_point_has_gone_with_its_disk() {
-    open_bug("A19a", || {
+    for (nodes, words) in [(1, "is not mounted at"), (3, "has been part of a cluster")] {
         let fleet = Fleet(Cluster::stopped());
         let Some(aside) = SmallDisk::mount(fleet.0.scratch().join("aside")) else { return };
         let disk = bind(&aside, &fleet.0.dir());
-        let is_founded = founds_anew_after(&fleet, || {
-            drop(disk);
-            fs::remove_dir(fleet.0.dir()).unwrap();
-        });
-        assert!(!is_founded, "open bug A19a: an empty cluster has been founded");
-    });
+        count_and_stop(&fleet, nodes);
+        drop(disk);
+        fs::remove_dir(fleet.0.dir()).unwrap();
+        let running: Vec<_> = (0..nodes).map(|id| fleet.spawn(id)).collect();
+        assert_waits(&running[0], words);
+        drop(running);
+
+        let _disk = bind(&aside, &fleet.0.dir());
+        let _running = fleet.start(nodes);
+        assert_eq!(fleet.0.connect().counters(SHARDS), [1; SHARDS]);
+    }
+}
+
+#[test]
+fn a_mount_point_that_has_gone_stops_no_cluster_with_other_nodes_nor_one_whose_note_is_deleted() {
+    for nodes in [1, 2] {
+        let fleet = Fleet(Cluster::stopped());
+        let Some(aside) = SmallDisk::mount(fleet.0.scratch().join("aside")) else { return };
+        let disk = bind(&aside, &fleet.0.dir());
+        count_and_stop(&fleet, 1);
+        drop(disk);
+        fs::remove_dir(fleet.0.dir()).unwrap();
+        fleet.configure("", nodes);
+        let mut running: Vec<_> = (0..nodes).map(|id| fleet.spawn(id)).collect();
+        if nodes == 1 {
+            assert_waits(&running[0], ".mount\n");
+            let said = running[0].output();
+            fs::remove_file(said.rsplit_once("delete ").unwrap().1.trim()).unwrap();
+        }
+        running.iter_mut().for_each(Running::wait_until_ready);
+    }
+}
+
+/// A directory to bind, if this user may. The space has to be unescaped from the table of mounts.
+fn source_to_bind(fleet: &Fleet) -> Option<PathBuf> {
+    SmallDisk::mount(fleet.0.scratch().join("aside"))?;
+    let source = fleet.0.scratch().join("the source");
+    fs::create_dir(&source).unwrap();
+    Some(source)
 }
 
 #[test]
 fn no_cluster_is_founded_in_the_mount_point_of_a_bind_mount_from_the_same_device() {
-    open_bug("A19b", || {
-        let fleet = Fleet(Cluster::stopped());
-        let Some(_may_mount) = SmallDisk::mount(fleet.0.scratch().join("aside")) else { return };
-        let source = fleet.0.scratch().join("source");
-        fs::create_dir(&source).unwrap();
-        let disk = bind_dir(&source, &fleet.0.dir());
-        let is_founded = founds_anew_after(&fleet, || drop(disk));
-        assert!(!is_founded, "open bug A19b: an empty cluster has been founded");
-    });
+    let fleet = Fleet(Cluster::stopped());
+    let (Some(source), dir) = (source_to_bind(&fleet), fleet.0.dir()) else { return };
+    let disk = bind_dir(&source, &dir);
+    count_and_stop(&fleet, 1);
+    drop(disk);
+    assert_waits(&fleet.spawn(0), "is not mounted at");
+
+    // A sandbox binds whatever it finds there onto itself.
+    let _sandbox = bind_dir(&dir, &dir);
+    let mut node = fleet.spawn(0);
+    assert_waits(&node, "is not mounted at");
+    let _disk = bind_dir(&source, &dir);
+    node.wait_until_ready();
+    assert_eq!(fleet.0.connect().counters(SHARDS), [1; SHARDS]);
+}
+
+#[test]
+fn with_one_copy_a_node_waits_for_a_data_directory_that_is_bound_from_the_same_device() {
+    let fleet = Fleet(Cluster::stopped());
+    let (Some(source), dir) = (source_to_bind(&fleet), node_dir(&fleet.0, 0)) else { return };
+    let disk = bind_dir(&source, &dir);
+    count_and_stop(&fleet, 1);
+    drop(disk);
+    let mut node = fleet.spawn(0);
+    assert_waits(&node, "has been unmounted");
+    assert!(contents(&dir).is_empty());
+    let _disk = bind_dir(&source, &dir);
+    node.wait_until_ready();
+    assert_eq!(fleet.0.connect().counters(SHARDS), [1; SHARDS]);
+}
+
+#[test]
+fn nobody_waits_for_a_directory_that_was_only_bound_onto_itself_or_for_a_volume_that_is_new() {
+    let fleet = Fleet(Cluster::stopped());
+    let (Some(source), dir) = (source_to_bind(&fleet), fleet.0.dir()) else { return };
+    let sandbox = bind_dir(&dir, &dir);
+    count_and_stop(&fleet, 1);
+    drop(sandbox);
+    fs::remove_dir_all(&dir).unwrap();
+    count_and_stop(&fleet, 1);
+
+    for volume in ["first", "second"].map(|name| source.join(name)) {
+        fs::create_dir(&volume).unwrap();
+        let _volume = bind_dir(&volume, &dir);
+        count_and_stop(&fleet, 1);
+    }
+}
+
+/// Node 0, with no state directory. Its directory in `/var/tmp` is the scratch directory's `var-tmp`.
+/// The script may mount more, since this is all in a namespace of its own.
+fn spawn_homeless(fleet: &Fleet, script: &str) -> Running {
+    let (inner, mut command) = (fleet.command("node --id 0"), Command::new("unshare"));
+    let script =
+        format!(r#"mkdir -p var-tmp "$0" && mount --bind var-tmp "$0" && {script} && exec "$@""#);
+    command.args(["--mount", "sh", "-c", &script, "/var/tmp/tidemark-0"]);
+    command.arg(inner.get_program()).args(inner.get_args());
+    command.current_dir(fleet.0.scratch()).env_remove("HOME").env_remove("XDG_STATE_HOME");
+    Running::spawn(command)
+}
+
+#[test]
+fn no_cluster_is_founded_in_a_mount_point_by_a_node_with_a_read_only_config_and_no_home() {
+    let fleet = Fleet(Cluster::stopped());
+    let Some(aside) = SmallDisk::mount(fleet.0.scratch().join("aside")) else { return };
+    let disk = bind(&aside, &fleet.0.dir());
+    fleet.configure("", 1);
+    let read_only = r#"mount --rbind "$PWD" "$PWD" && mount -o remount,bind,ro "$PWD""#;
+    let mut node = spawn_homeless(&fleet, read_only);
+    node.wait_until_ready();
+    node.stop();
+    drop(disk);
+    assert_waits(&spawn_homeless(&fleet, "true"), "delete /var/tmp/tidemark-0/");
+}
+
+#[test]
+fn a_note_that_cannot_be_written_again_still_counts() {
+    let fleet = Fleet(Cluster::stopped());
+    let Some(aside) = SmallDisk::mount(fleet.0.scratch().join("aside")) else { return };
+    let disk = bind(&aside, &fleet.0.dir());
+    count_and_stop(&fleet, 1);
+    let mut files = fs::read_dir(fleet.0.scratch()).unwrap().map(|it| it.unwrap().path());
+    let note = files.find(|it| it.extension().is_some_and(|it| it == "mount")).unwrap();
+    // An earlier release wrote it, and its replacement cannot be made.
+    let text = fs::read_to_string(&note).unwrap();
+    fs::write(&note, text.split("\nIts cluster").next().unwrap()).unwrap();
+    fs::create_dir(note.with_extension("new")).unwrap();
+    let mut node = spawn_homeless(&fleet, r#"mount -o remount,bind,ro "$0""#);
+    node.wait_until_ready();
+    node.stop();
+    drop(disk);
+    assert_waits(&fleet.spawn(0), "is not mounted at");
+}
+
+#[test]
+fn an_old_copy_underneath_a_mount_point_is_not_served_but_a_directory_may_be_moved_there() {
+    let fleet = Fleet(Cluster::stopped());
+    let Some(aside) = SmallDisk::mount(fleet.0.scratch().join("aside")) else { return };
+    let dir = fleet.0.dir();
+    count_and_stop(&fleet, 1);
+    copy(&dir.join("."), &aside.0);
+    let disk = bind(&aside, &dir);
+    count_and_stop(&fleet, 1);
+    drop(disk);
+    assert_waits(&fleet.spawn(0), "is not mounted at");
+
+    fs::remove_dir_all(&dir).unwrap();
+    copy(&aside.0, &dir);
+    let _running = fleet.start(1);
+    assert_eq!(fleet.0.connect().counters(SHARDS), [2; SHARDS]);
+}
+
+#[test]
+fn with_two_copies_a_node_that_has_lost_its_disk_and_its_mount_point_is_refilled_and_restarts() {
+    let fleet = Fleet(Cluster::stopped());
+    let Some(aside) = SmallDisk::mount(fleet.0.scratch().join("aside")) else { return };
+    let dir = fleet.0.scratch().join("own");
+    fleet.configure("", 3);
+    fleet.set(2, "dir = 'own'");
+    let disk = bind(&aside, &dir);
+    let mut running = fleet.start(3);
+    count_once(&fleet.0);
+    fleet.wait_until_healthy();
+    running[2].stop();
+    drop(disk);
+    fs::remove_dir(&dir).unwrap();
+    for _ in 0..2 {
+        running[2] = fleet.spawn(2);
+        running[2].wait_until_ready();
+        eventually("a label", || dir.join("node-2/label").exists());
+        fleet.wait_until_healthy();
+        running[2].stop();
+    }
 }
 
 #[test]
@@ -582,11 +740,15 @@ fn up_waits_for_the_disk_that_holds_its_directory() {
     up.stop();
     drop(disk);
 
+    assert_waits(&spawn(), "is not mounted at");
+    // Nor does it matter if the mount point goes too, and another cluster tidies the notes.
+    fs::remove_dir(cluster.dir()).unwrap();
+    let other = Cluster::stopped();
+    let mut command = other.command(&format!("up --port {} --shards 1", other.ports.first));
+    command.env("XDG_STATE_HOME", cluster.scratch().join("state"));
+    Running::spawn(command).wait_until_ready();
     let mut up = spawn();
-    eventually("a wait", || {
-        assert!(!up.has_said_ready(), "an empty cluster has been founded");
-        up.output().contains("is not mounted at")
-    });
+    assert_waits(&up, "is not mounted at");
     let _disk = bind(&aside, &cluster.dir());
     up.wait_until_ready();
     assert_eq!(cluster.connect().counters(SHARDS), [1; SHARDS]);
@@ -782,41 +944,223 @@ fn a_store_from_a_rewind_that_was_given_up_does_not_replace_the_history_that_wen
     for name in ["node-0", "coordinator"] {
         swap(&cluster.dir().join(name), &later.join(name));
     }
-    assert!(cluster.refusal(THREE_NODES).contains("most witnesses have the record of another"));
+    assert!(cluster.refusal(THREE_NODES).contains("has the record of another history"));
     fs::remove_file(cluster.dir().join("coordinator/store.redb")).unwrap();
     fs::remove_dir_all(node_dir(&cluster, 0)).unwrap();
     cluster.start(THREE_NODES);
     assert_eq!(cluster.connect().counters(SHARDS), [2; SHARDS]);
 }
 
-#[test]
-#[should_panic(expected = "open bug A20c:")]
-fn a_store_from_a_rewind_that_was_given_up_does_not_replace_the_history_of_two_nodes() {
-    let flags = &THREE_NODES.replace("--nodes 3 --workers 3", "--nodes 2 --workers 2");
-    let run = |cluster: &mut Cluster, counts| {
-        cluster.start(flags);
-        (0..counts).for_each(|_| count_once(cluster));
-        cluster.wait_until_healthy();
-        cluster.stop();
-    };
-    let mut cluster = Cluster::stopped();
-    run(&mut cluster, 1);
-    let [snapshot, later] = ["snapshot", "later"].map(|name| cluster.scratch().join(name));
-    copy(&cluster.dir(), &snapshot);
-    assert!(cluster.command("rewind --yes").output().unwrap().status.success());
-    run(&mut cluster, 5);
-    fs::rename(cluster.dir(), &later).unwrap();
-    fs::rename(&snapshot, cluster.dir()).unwrap();
-    run(&mut cluster, 1);
-    for name in ["node-0", "coordinator"] {
-        swap(&cluster.dir().join(name), &later.join(name));
+/// Nodes with a supervisor each, so that some can stop early or stay away.
+struct Histories {
+    fleet: Fleet,
+    nodes: u16,
+}
+
+impl Histories {
+    /// Every counter is 1, and there is a snapshot of that.
+    fn begin(nodes: u16) -> Histories {
+        let this = Histories { fleet: Fleet(Cluster::stopped()), nodes };
+        this.fleet.configure("", nodes);
+        this.count(1, nodes);
+        copy(&this.fleet.0.dir(), &this.aside("snapshot"));
+        this
     }
-    let up = cluster.spawn(flags);
-    let read = || {
-        let url = format!("redis://{}", cluster.gateway(0));
-        let mut client = redis::Client::open(url).unwrap().get_connection().ok()?;
-        redis::cmd("GET").arg(common::key_on(0, SHARDS)).query::<u64>(&mut client).ok()
-    };
-    eventually("a refusal or an answer", || up.output().contains("history") || read().is_some());
-    assert_ne!(read(), Some(6), "open bug A20c: the history that was given up is served");
+
+    fn aside(&self, name: &str) -> PathBuf {
+        self.fleet.0.scratch().join(name)
+    }
+
+    /// Runs the cluster, and kills it when only the first `witnesses` nodes are its witnesses.
+    fn count(&self, times: usize, witnesses: u16) {
+        let mut running = self.fleet.start(self.nodes);
+        (0..times).for_each(|_| count_once(&self.fleet.0));
+        self.keep_witnesses(&mut running, witnesses);
+        // On a busy machine, one may have been dropped at the last moment.
+        if !self.crash(running) {
+            self.count(0, witnesses);
+        }
+    }
+
+    /// Stops the nodes after the first `count`.
+    fn keep_witnesses(&self, running: &mut Vec<Running>, count: u16) {
+        self.fleet.wait_until_healthy();
+        running.drain(usize::from(count)..).for_each(|mut node| node.stop());
+        if count < self.nodes {
+            eventually("fewer witnesses", || are_all_witnesses(running) == Some(true));
+            // The change after that one forgets the former witnesses.
+            let mut client = self.fleet.0.connect();
+            client.call::<u64>(&format!("INCRBY {} 0", key_on(0, SHARDS))).unwrap();
+            client.commit();
+        }
+    }
+
+    /// Returns whether those nodes were the witnesses.
+    fn crash(&self, running: Vec<Running>) -> bool {
+        // The coordinator goes first, so that it drops none of them.
+        let status = self.fleet.status();
+        signal(status.pids("coordinator")[0], Signal::STOP);
+        let were_witnesses = are_all_witnesses(&running) != Some(false);
+        drop(running);
+        eventually("every process to die", || !status.pids("").into_iter().any(is_alive));
+        were_witnesses
+    }
+
+    fn rewind(&self) {
+        self.fleet.run("rewind --yes");
+    }
+
+    fn put_the_snapshot_back(&self) {
+        fs::rename(self.fleet.0.dir(), self.aside("abandoned")).unwrap();
+        copy(&self.aside("snapshot"), &self.fleet.0.dir());
+    }
+
+    fn swap(&self, from: &str, parts: &[&str]) {
+        for part in parts {
+            swap(&self.fleet.0.dir().join(part), &self.aside(from).join(part));
+        }
+    }
+
+    /// The first `nodes` start with those `parts` of the abandoned history, and node 0 must refuse.
+    /// With the parts put back, nothing has been lost.
+    fn assert_refused(&self, parts: &[&str], nodes: u16) {
+        self.swap("abandoned", parts);
+        let mut running: Vec<_> = (0..nodes).map(|id| self.fleet.spawn(id)).collect();
+        wait_until_it_says(&running[0], "has the record of another history");
+        running.iter_mut().for_each(Running::stop);
+        self.swap("abandoned", parts);
+        self.assert_counters(2);
+    }
+
+    fn assert_counters(&self, count: u64) {
+        let _running = self.fleet.start(self.nodes);
+        assert_eq!(self.fleet.0.connect().counters(SHARDS), [count; SHARDS]);
+    }
+}
+
+/// Whether the last change of witnesses, if there has been one, left just these nodes.
+fn are_all_witnesses(running: &[Running]) -> Option<bool> {
+    let ids = format!("{:?}", Vec::from_iter(0..running.len()));
+    Some(running[0].output().rsplit_once("are now nodes ")?.1.starts_with(&ids))
+}
+
+const FIRST_MACHINE: &[&str] = &["node-0", "coordinator"];
+
+/// The rewound history ends with that many `witnesses`, and the one that goes on counts to 2.
+fn abandon_a_rewind(nodes: u16, witnesses: u16) -> Histories {
+    let histories = Histories::begin(nodes);
+    histories.rewind();
+    histories.count(5, witnesses);
+    histories.put_the_snapshot_back();
+    histories.count(1, nodes);
+    histories
+}
+
+#[test]
+fn a_store_from_a_rewind_that_was_given_up_does_not_replace_the_history_of_two_nodes() {
+    abandon_a_rewind(2, 2).assert_refused(FIRST_MACHINE, 2);
+}
+
+#[test]
+fn a_store_from_a_rewind_that_was_given_up_is_refused_though_its_disk_was_its_only_witness() {
+    abandon_a_rewind(2, 1).assert_refused(FIRST_MACHINE, 2);
+}
+
+#[test]
+fn a_store_from_a_rewind_that_was_given_up_is_refused_though_it_had_two_witnesses_of_three() {
+    abandon_a_rewind(3, 2).assert_refused(FIRST_MACHINE, 3);
+}
+
+#[test]
+fn a_store_from_a_rewind_that_was_given_up_is_refused_while_one_of_four_nodes_is_away() {
+    abandon_a_rewind(4, 4).assert_refused(FIRST_MACHINE, 3);
+}
+
+#[test]
+fn a_store_from_a_history_that_was_given_up_is_refused_though_its_disk_was_its_only_witness() {
+    let histories = Histories::begin(2);
+    [2, 2, 1].into_iter().for_each(|witnesses| histories.count(1, witnesses));
+    histories.put_the_snapshot_back();
+    histories.count(1, 2);
+    histories.assert_refused(FIRST_MACHINE, 2);
+}
+
+#[test]
+fn a_store_that_goes_back_with_its_only_witness_does_not_replace_what_its_leader_went_on_to_commit()
+{
+    let histories = Histories::begin(2);
+    let fleet = &histories.fleet;
+    let mut running = fleet.start(2);
+    histories.keep_witnesses(&mut running, 1);
+    let coordinator = fleet.status().pids("coordinator")[0];
+    signal(coordinator, Signal::STOP);
+    copy(&fleet.0.dir(), &histories.aside("abandoned"));
+    signal(coordinator, Signal::CONT);
+    running.push(fleet.spawn(1));
+    fleet.wait_until_healthy();
+    count_once(&fleet.0);
+    histories.keep_witnesses(&mut running, 1);
+    histories.crash(running);
+
+    // A claim before node 1 is back gives the old store the higher term.
+    histories.swap("abandoned", FIRST_MACHINE);
+    let mut alone = fleet.spawn(0);
+    wait_until_it_says(&alone, "leading");
+    alone.stop();
+    histories.swap("abandoned", FIRST_MACHINE);
+    histories.assert_refused(FIRST_MACHINE, 2);
+}
+
+#[test]
+fn a_lone_nodes_disk_from_a_rewind_that_was_given_up_does_not_replace_its_store() {
+    abandon_a_rewind(1, 1).assert_refused(&["node-0"], 1);
+}
+
+#[test]
+fn a_rewind_that_was_never_used_does_not_give_up_what_was_committed_after_it() {
+    let histories = Histories::begin(2);
+    histories.rewind();
+    histories.put_the_snapshot_back();
+    histories.count(1, 2);
+    histories.assert_refused(&["coordinator"], 2);
+}
+
+/// Both histories have leapt as far, and the one that was given up has had more leaders.
+#[test]
+fn a_store_from_a_rewind_that_was_given_up_does_not_replace_the_history_of_a_later_rewind() {
+    for witnesses in [2, 1] {
+        let histories = Histories::begin(2);
+        histories.rewind();
+        [2, 2, witnesses].into_iter().for_each(|witnesses| histories.count(1, witnesses));
+        histories.put_the_snapshot_back();
+        histories.rewind();
+        histories.count(1, 2);
+        histories.assert_refused(FIRST_MACHINE, 2);
+    }
+}
+
+/// That disk has commits that the store lacks, in an era of their own, but the rewind gave them up.
+#[test]
+fn a_machine_that_has_only_gone_back_to_before_a_rewind_rejoins_by_itself() {
+    for (nodes, parts) in [(3, FIRST_MACHINE), (3, &["node-1"]), (2, &["node-1"])] {
+        let histories = Histories::begin(nodes);
+        histories.count(1, nodes);
+        copy(&histories.fleet.0.dir(), &histories.aside("before"));
+        histories.swap("snapshot", &["coordinator"]);
+        histories.rewind();
+        histories.count(0, nodes);
+        histories.swap("before", parts);
+        histories.assert_counters(1);
+    }
+}
+
+#[test]
+fn the_first_of_two_machines_rejoins_by_itself_with_a_store_from_before_a_rewind() {
+    let histories = Histories::begin(2);
+    histories.count(1, 2);
+    copy(&histories.fleet.0.dir(), &histories.aside("before"));
+    histories.rewind();
+    histories.count(0, 2);
+    histories.swap("before", FIRST_MACHINE);
+    histories.assert_counters(2);
 }

@@ -25,15 +25,15 @@ mod witnesses;
 mod write_failure;
 mod wrong_disk;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{ClusterId, NodeId, Now, Time};
 use tidemark_wire::{
-    Bundle, Event, Frame, Frames, Join, Link, Links, Message, Settings, Strands, Term, Trust,
-    Verdict,
+    Answer, Bundle, Event, Frame, Frames, Join, Link, Links, Message, Settings, Strands, Term,
+    Trust, Verdict,
 };
 
 use self::abdications::Abdications;
@@ -96,6 +96,8 @@ pub struct Coordinator {
     links: Links,
     /// Every accepted link, with its `Join` if it is a worker's.
     visitors: BTreeMap<Link, Option<Join>>,
+    /// Those that the leader will admit once they have reported their records.
+    questioned: BTreeSet<Link>,
     /// Those of them that relays carry.
     strands: Strands,
     signs: SignsOfLife,
@@ -122,6 +124,7 @@ impl Coordinator {
             config,
             links: Links::default(),
             visitors: BTreeMap::new(),
+            questioned: BTreeSet::new(),
             strands: Strands::default(),
             signs: SignsOfLife::new(),
             role: Role::Standby(Box::new(Standby::new(now.time, None))),
@@ -447,6 +450,7 @@ impl Coordinator {
             (Message::Join(join), _) => {
                 let worker = join.worker;
                 self.visitors.insert(link, Some(join.clone()));
+                self.questioned.remove(&link);
                 self.welcome(now, link, join);
                 if self.visitors.get(&link).is_some_and(Option::is_some) {
                     self.signs.insert(worker, now);
@@ -516,11 +520,19 @@ impl Coordinator {
     fn handle_verdict(&mut self, now: Time, link: Link, verdict: Verdict) {
         let Some(Some(join)) = self.visitors.get(&link) else { return };
         match &mut self.role {
+            Role::Leader(leader) if leader.is_contested_by_record(join.worker.node, &verdict) => {
+                self.refuse_to_lead(now, wrong_disk::two_histories(join.worker.node));
+            }
             Role::Leader(leader) if verdict.promised > leader.witnessed_term() => {
                 reached("coordinator: a witness has promised a higher term");
                 self.step_down(now, "a witness has made a promise to another coordinator");
                 if let Role::Standby(standby) = &mut self.role {
                     standby.note_promise(verdict.promised);
+                }
+            }
+            Role::Leader(_) if self.questioned.contains(&link) => {
+                if matches!(verdict.answer, Answer::Report { .. } | Answer::Failed(_)) {
+                    self.welcome(now, link, join.clone());
                 }
             }
             Role::Leader(leader) => {
@@ -533,6 +545,7 @@ impl Coordinator {
     }
 
     fn welcome(&mut self, now: Time, link: Link, join: Join) {
+        let has_answered = self.questioned.remove(&link);
         let leader = match &mut self.role {
             Role::Leader(leader) => leader,
             Role::Standby(standby) => return standby.handle_join(join.worker.node, link),
@@ -540,15 +553,25 @@ impl Coordinator {
         if let Some(reason) = leader.refusal(now, &join) {
             self.visitors.insert(link, None);
             self.links.send(link, &wrong_disk::answer(leader.cluster(), &join, reason));
+        } else if leader.is_contested_by_mark(&join) {
+            self.refuse_to_lead(now, wrong_disk::two_histories(join.worker.node));
         } else if leader.is_behind(&join) {
             self.step_down(now, "a worker has heard from a newer coordinator");
             // Kept as evidence, in case it is the store that has gone back.
             if let Role::Standby(standby) = &mut self.role {
                 standby.note(&join);
             }
+        } else if let Some(question) = leader.question_for(&join).filter(|_| !has_answered) {
+            self.questioned.insert(link);
+            self.links.send(link, &Message::Show(question));
         } else if let Some(replaced) = leader.handle_join(now, link, join, &mut self.links) {
             self.close(replaced);
         }
+    }
+
+    fn refuse_to_lead(&mut self, now: Time, reason: String) {
+        self.step_down(now, &reason);
+        self.refusal.get_or_insert(reason);
     }
 
     fn step_down(&mut self, now: Time, reason: &str) {
@@ -562,6 +585,7 @@ impl Coordinator {
         };
         self.role = Role::Standby(Box::new(Standby::new(now, led)));
         self.fallback.leave(now);
+        self.questioned.clear();
         // Workers join again, and so start afresh with whoever leads next.
         for link in std::mem::take(&mut self.visitors).into_keys() {
             self.links.close(link);
@@ -570,6 +594,7 @@ impl Coordinator {
     }
 
     fn close(&mut self, link: Link) {
+        self.questioned.remove(&link);
         self.links.close(link);
         self.colleagues.remove_listener(link);
         if let (Some(Some(join)), Role::Leader(leader)) =

@@ -7,10 +7,12 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tidemark_dpr::{ClusterId, Cut, Frontier, NodeId, Position, ShardId, Time, WorldLine};
 use tidemark_wire::{
-    Change, Copies, EraId, Eras, Layout, Node, Phase, Placement, Revision, Settings, TokenKey, View,
+    Change, Copies, Edition, EraId, Eras, Kept, Layout, Node, Phase, Placement, Revision, Settings,
+    TokenKey, View,
 };
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::rewind::Rewound;
 use super::sealing::SealedKey;
 use super::witnesses::Marking;
 use super::{Contents, CoordinatorConfig, Swap};
@@ -35,6 +37,10 @@ const TOKEN_KEY: &str = "token-key";
 /// One from before there were terms lacks these two.
 const TERM: &str = "term";
 const LINEAGE: &str = "lineage";
+/// Only a store that has been rewound has this, and not one that an earlier release rewound.
+const REWOUND: &str = "rewound";
+/// Only a store that was last claimed with a single witness has this.
+const ALONE_SINCE: &str = "alone-since";
 const RECOVERY_PREFIX: &str = "recovery/";
 const NO_KEY: TokenKey = TokenKey([0; 32]);
 
@@ -74,6 +80,10 @@ pub(super) struct Record {
     /// [opened](Record::open_token_key). `None` for an earlier release's.
     pub sealed_key: Option<SealedKey>,
     pub lineage: Lineage,
+    /// The last of its rewinds.
+    pub rewound: Option<Rewound>,
+    /// If its latest claims each had a single witness, the edition that the first of them found.
+    pub alone_since: Option<Edition>,
 }
 
 impl CoordinatorConfig {
@@ -141,6 +151,8 @@ impl Record {
             marking,
             sealed_key,
             lineage: Lineage::default(),
+            rewound: None,
+            alone_since: None,
         }
     }
 
@@ -194,7 +206,20 @@ impl Record {
             return Err(format!("`{TOKEN_KEY}` is missing"));
         }
         let sealed_key = is_sealed.then(|| read(contents, TOKEN_KEY)).transpose()?;
-        Ok(Record { view, positions, leader, marking, sealed_key, lineage })
+        let has_rewound = contents.entries.contains_key(REWOUND);
+        let rewound = has_rewound.then(|| read(contents, REWOUND)).transpose()?;
+        let is_alone = contents.entries.contains_key(ALONE_SINCE);
+        let alone_since = is_alone.then(|| read(contents, ALONE_SINCE)).transpose()?;
+        Ok(Record { view, positions, leader, marking, sealed_key, lineage, rewound, alone_since })
+    }
+
+    pub fn decode_kept(kept: &Kept) -> Result<Record, String> {
+        Record::decode(&contents_of(kept))
+    }
+
+    /// Whether this record has made progress in an era that another of the same lineage never had.
+    pub fn has_parted_from(&self, lineage: &Lineage, eras: &Eras) -> bool {
+        self.lineage == *lineage && self.view.eras.have_parted_from(&self.view.frontier, eras)
     }
 
     /// Gives the view its key for tokens, and seals that under the present peer secret. If no secret
@@ -218,11 +243,14 @@ impl Record {
         let id = blake3::keyed_hash(&config.derive("tidemark era ids"), &now.0.to_le_bytes());
         let id = u32::from_le_bytes(*id.as_bytes().first_chunk().expect("a hash is longer"));
         self.view.eras.begin(EraId(id), &self.view.frontier);
+        let since = self.alone_since.unwrap_or(self.marking.edition());
+        self.alone_since = (self.marking.audience().count() == 1).then_some(since);
     }
 
     /// The swap that puts this record, at its own revision, in the place of `found`.
     pub fn replace(&self, found: &Contents) -> Swap {
-        let Record { view, positions, leader, marking, sealed_key, lineage } = self;
+        let Record { view, positions, leader, marking, sealed_key, lineage, rewound, alone_since } =
+            self;
         let mut entries = BTreeMap::from([
             head(view, *leader),
             entry(CUT, &(&view.frontier.cut, positions)),
@@ -235,11 +263,13 @@ impl Record {
             entry(TERM, &marking.term),
             entry(LINEAGE, lineage),
         ]);
+        entries.extend(rewound.iter().map(|it| entry(REWOUND, it)));
+        entries.extend(alone_since.iter().map(|it| entry(ALONE_SINCE, it)));
         let recoveries = view.frontier.recoveries.iter();
         entries.extend(recoveries.map(|(ended, it)| entry(&recovery_name(ended), it)));
         let is_stale = |name: &&String| {
-            *name == UNCHECKED
-                || (name.starts_with(RECOVERY_PREFIX) && !entries.contains_key(name.as_str()))
+            ([UNCHECKED, ALONE_SINCE].contains(&name.as_str()) || name.starts_with(RECOVERY_PREFIX))
+                && !entries.contains_key(name.as_str())
         };
         let deletes = found.entries.keys().filter(is_stale).cloned().collect();
         entries.retain(|name, value| found.entries.get(name) != Some(value));
@@ -289,6 +319,11 @@ pub(super) fn unchecked(contents: &Contents) -> Vec<ShardId> {
 
 pub(super) fn write_unchecked(swap: &mut Swap, shards: &[ShardId]) {
     swap.puts.push(entry(UNCHECKED, &shards));
+}
+
+pub(super) fn contents_of(Kept { entries, revision, .. }: &Kept) -> Contents {
+    let entries = entries.iter().map(|(name, value)| (name.clone(), value.to_vec())).collect();
+    Contents { revision: *revision, entries }
 }
 
 fn recovery_name(ended: &WorldLine) -> String {

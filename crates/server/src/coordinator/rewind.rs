@@ -4,7 +4,11 @@
 //! revision, its world-line and every tenure. They leap together. So if no witness has a newer record,
 //! they have seen no earlier rewind that could have used the same numbers. If one has, the store is
 //! refused, since it names a rewind that the witness's record lacks.
+//!
+//! Such a record outranks every one that lacks the rewind, even if the operator has thought better of
+//! it and gone on from a snapshot. [`Rewound`] tells those records from the ones that were given up.
 
+use serde::{Deserialize, Serialize};
 use tidemark_dpr::{NodeId, Position, ShardId, WallTime, WorldLine};
 use tidemark_wire::{Copies, EraId, Eras, Mark, Phase, Term};
 
@@ -17,6 +21,38 @@ use super::{Contents, Swap};
 /// have come since any copy whose logs still exist.
 const LEAP_CHANGES: u64 = 1 << 42;
 const LEAP_TURNS: u32 = 1_000_000;
+
+/// The mark that a rewind made. The operator gave up what had been committed by then, and no more.
+///
+/// Only the time tells the two apart, since the history that was lost may have had any eras. So the
+/// mark's time is no earlier than that of any change that the rewind knew of.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Rewound(Mark);
+
+impl Rewound {
+    /// Whether `other` lacks this rewind, and was last changed before it.
+    pub fn gave_up(&self, other: &Record) -> bool {
+        self.is_missing_from(other) && !self.precedes(&other.marking.mark)
+    }
+
+    /// Whether `other` lacks this rewind, and has been changed since.
+    pub fn is_outlived_by(&self, other: &Record) -> bool {
+        self.is_missing_from(other) && self.precedes(&other.marking.mark)
+    }
+
+    /// The same, as far as a mark shows it. That of another rewind may have leapt as far as this one.
+    pub fn is_outlived_at(&self, mark: &Mark) -> bool {
+        mark.count < self.0.count && self.precedes(mark)
+    }
+
+    fn is_missing_from(&self, other: &Record) -> bool {
+        !other.lineage.rewinds.contains(&self.0.id)
+    }
+
+    fn precedes(&self, mark: &Mark) -> bool {
+        mark.cluster == self.0.cluster && mark.at > self.0.at
+    }
+}
 
 pub struct Rewind {
     found: Contents,
@@ -84,7 +120,9 @@ impl Rewind {
         let id = u64::from_le_bytes(*id.first_chunk().expect("a key is longer"));
         view.eras = Eras::only(EraId(id as u32));
         let count = (mark.count / LEAP_CHANGES + leaps) * LEAP_CHANGES;
+        let known_at = seen.map_or(mark.at, |it| it.at.max(mark.at));
         let mark = Mark { count, id, at: now, ..mark };
+        record.rewound = Some(Rewound(Mark { at: now.max(known_at), ..mark }));
         // The operator has vouched for the store, so a witness that has lost its record is no obstacle.
         let (term, former, unmarked) =
             (Term { number: count, id }, Nodes::new(), witnesses.clone());

@@ -30,6 +30,17 @@ pub(super) fn refusal(view: &View, positions: &[Position], join: &Join) -> Optio
     ))
 }
 
+/// What to tell an operator if the records of `node` and the coordinator each have commits of their own.
+pub(super) fn two_histories(node: NodeId) -> String {
+    format!(
+        "node {node} has the record of another history than the coordinator's, as when the cluster \
+         has been started from a snapshot and a disk or a store is from before that. To keep node \
+         {node}'s, put back the store and the disks that belong with it, or delete the store and \
+         empty each disk of the other history. To give it up, give node {node} another disk or an \
+         empty one, or run `tidemark rewind`"
+    )
+}
+
 /// The message that turns it away from `cluster`.
 pub(super) fn answer(cluster: ClusterId, join: &Join, reason: String) -> Message {
     let mut theirs = join.disk.cluster.into_iter().chain(join.seen.map(|(cluster, _)| cluster));

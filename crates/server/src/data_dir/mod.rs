@@ -171,6 +171,8 @@ impl DataDir {
 
 impl Shared {
     fn accept(&self) -> Result<Option<Root>, DataDirError> {
+        // Checked before it is opened too, since a bind mount may be made just after.
+        fs::metadata(&self.path).map_or(Ok(()), |it| self.check_mounted(it.dev()))?;
         let dir = match File::open(&self.path) {
             Ok(dir) => dir,
             Err(error) if error.kind() == ErrorKind::NotFound => {

@@ -19,7 +19,7 @@ use tidemark_wire::even_share;
 
 use super::config::{DEFAULT_SHARDS, require};
 use super::{Cluster, Config, Knobs, NodeConfig, NodeError, ProcessList, Scribe, TlsPaths};
-use super::{MountNote, Process, State, preflight, supervisor};
+use super::{Description, MountNote, Process, State, preflight, supervisor};
 use crate::coordinator::embedded::EmbeddedStore;
 use crate::worker::RECORD_PREFIX;
 
@@ -51,14 +51,13 @@ pub struct UpOptions {
 pub fn up(options: &UpOptions) -> Result<(), NodeError> {
     let dir = &std::path::absolute(&options.dir).map_err(NodeError::file("use", &options.dir))?;
     let note = MountNote::new(dir, PROCESS_LIST_NAME, None);
-    if !dir.join(CONFIG_FILE).exists() {
-        note.wait_for_disk();
-    }
+    let shape = Description::of_shape(options.shards, options.copies);
+    note.wait_for_disk(&shape, !dir.join(CONFIG_FILE).exists());
     // Bad flags should leave no directory behind, but only the lock makes the plan final.
     plan(options, remembered(dir)?)?;
     let list = ProcessList::claim(dir, PROCESS_LIST_NAME)?;
-    note.write();
     let config = plan(options, remembered(dir)?)?;
+    note.write(&Description::of(&config));
     let was_guarded = remembered(dir)?.is_some_and(|old| old.password_file.is_some());
     if was_guarded && config.password_file.is_none() {
         tracing::warn!("this cluster last ran with --password-file, and now asks for no password");

@@ -34,7 +34,7 @@ use serde::{Deserialize, Serialize};
 use tidemark_dpr::NodeId;
 use tidemark_wire::net::Tls;
 
-use self::mount_note::MountNote;
+use self::mount_note::{Description, MountNote};
 use self::scribe::Scribe;
 use crate::coordinator::etcd::EtcdError;
 use crate::data_dir::DataDirError;
@@ -110,14 +110,20 @@ pub fn run(config_file: &Path, node: NodeId) -> Result<(), NodeError> {
     let (mut cluster, name) = (Cluster::load(config_file)?, format!("node-{node}"));
     let machine = cluster.machine(node)?;
     let note = MountNote::new(&machine.dir, &name, Some(config_file));
-    let is_blank = disks::is_blank(&machine.data_dir);
-    // With two copies, a disk that has died must be refilled with no operator.
-    if is_blank && cluster.config.copies() == 1 {
-        note.wait_for_disk();
+    let (description, is_blank) =
+        (Description::of(&cluster.config), disks::is_blank(&machine.data_dir));
+    // With two copies, a disk that has died must be refilled with no operator. And a node whose data
+    // is elsewhere has lost no more than a store.
+    let must_wait = match is_blank {
+        true => cluster.config.copies() == 1,
+        false => machine.data_dir.starts_with(&machine.dir),
+    };
+    if must_wait {
+        note.wait_for_disk(&description, is_blank);
     }
-    let missing_disk = note.missing_disk().filter(|_| is_blank);
+    let missing_disk = note.missing_disk(&description, is_blank).filter(|_| is_blank);
     let list = ProcessList::claim(&machine.dir, &name)?;
-    missing_disk.as_ref().map_or_else(|| note.write(), |words| tracing::warn!("{words}"));
+    missing_disk.as_ref().map_or_else(|| note.write(&description), |disk| note.stand_in_for(disk));
     preflight(&mut cluster, &[node])?;
     let machine = cluster.machines.get_mut(&node).expect("it has been checked");
     machine.mount.is_stand_in |= missing_disk.is_some();

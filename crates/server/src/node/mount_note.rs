@@ -2,92 +2,197 @@
 //!
 //! A node that starts before that disk is mounted finds nothing at all, just as on its first day,
 //! and would found an empty cluster. So a note of the mount points lies beside the config, or else in
-//! the user's state directory. To do without the disk, an operator deletes the note or the mount point.
+//! the user's state directory, or else in `/var/tmp`. To do without the disk, an operator deletes the note.
+//!
+//! Some systems remove a mount point along with its disk. So the note also describes the cluster, and
+//! counts even then, unless the node is now being started as part of a different one.
+//!
+//! An old copy of the directory may lie underneath, from before it was moved to that disk. So the
+//! directory lists its mount points too, and only a copy that has the list may stand for it.
 
+use std::fs::DirBuilder;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{env, fs, thread};
 
+use rustix::process::geteuid;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::config::Config;
 use super::local::save;
 use crate::data_dir::Mount;
 
 const HEADING_END: &str = " is on the disks that are mounted at\n";
+const DESCRIPTION_START: &str = "\nIts cluster has\n";
 const MOUNT_POLL: Duration = Duration::from_millis(100);
 
 pub(super) struct MountNote {
     dir: PathBuf,
-    /// Where the note may be, best first.
-    paths: Vec<PathBuf>,
+    file_name: String,
+    beside_config: Option<PathBuf>,
+    /// The directory's own list of its mount points.
+    list: PathBuf,
+}
+
+pub(super) struct MissingDisk {
+    /// What to tell an operator.
+    words: String,
+    points: Vec<PathBuf>,
+}
+
+/// What a note says.
+struct Noted {
+    dir: PathBuf,
+    points: Vec<PathBuf>,
+    /// One from an earlier release has none.
+    description: Description,
+}
+
+/// As much as is known of a cluster's shape and addresses, one fact to a line.
+pub(super) struct Description(Vec<String>);
+
+impl Description {
+    pub fn of(config: &Config) -> Description {
+        let mut lines = Description::of_shape(Some(config.shards), Some(config.copies())).0;
+        lines.extend(config.nodes.iter().map(|node| {
+            let port = node.port.unwrap_or(config.port);
+            format!("node {} at {}, port {port}", node.id, node.address)
+        }));
+        Description(lines)
+    }
+
+    /// `up` may be given no more than some of this, if its config is on the disk.
+    pub fn of_shape(shards: Option<usize>, copies: Option<usize>) -> Description {
+        let (shards, copies) =
+            (shards.map(|it| format!("shards: {it}")), copies.map(|it| format!("copies: {it}")));
+        Description(shards.into_iter().chain(copies).collect())
+    }
+
+    /// Nodes may have left since. One that has been added and has run has a note of its own.
+    fn fits(&self, noted: &Description) -> bool {
+        !noted.0.is_empty() && self.0.iter().all(|line| noted.0.contains(line))
+    }
 }
 
 impl MountNote {
     /// Of `dir`, as the supervisor called `name` uses it.
     pub fn new(dir: &Path, name: &str, config_file: Option<&Path>) -> MountNote {
-        let name = format!("{name}-{:016x}.mount", xxh3_64(dir.as_os_str().as_encoded_bytes()));
+        let file_name =
+            format!("{name}-{:016x}.mount", xxh3_64(dir.as_os_str().as_encoded_bytes()));
         let config_file = config_file.and_then(|file| std::path::absolute(file).ok());
-        let beside_config = config_file.map(|file| file.with_file_name(&name));
-        let paths = beside_config.into_iter().chain(state_dir().map(|it| it.join(&name)));
-        MountNote { dir: dir.into(), paths: paths.collect() }
+        let beside_config = config_file.map(|file| file.with_file_name(&file_name));
+        let list = dir.join(format!("run/{name}.points"));
+        MountNote { dir: dir.into(), file_name, beside_config, list }
     }
 
-    /// What to tell an operator, if a disk that held the directory is not mounted.
-    pub fn missing_disk(&self) -> Option<String> {
-        self.paths.iter().find_map(|path| {
-            let (_, points) = read(path).filter(|(dir, _)| *dir == self.dir)?;
-            let point = points.into_iter().find(|point| is_bare(point))?;
-            Some(format!(
-                "the disk that held {} is not mounted at {}; mount it. To use the directory that is \
-                 underneath instead, delete {}",
+    /// Where the note may be, best first.
+    fn paths(&self) -> Vec<PathBuf> {
+        let elsewhere = note_dirs().map(|dir| dir.join(&self.file_name));
+        self.beside_config.iter().cloned().chain(elsewhere).collect()
+    }
+
+    /// A disk that held the directory, and is not mounted. `is_blank` is of what is there instead.
+    pub fn missing_disk(&self, cluster: &Description, is_blank: bool) -> Option<MissingDisk> {
+        self.paths().iter().find_map(|path| {
+            let Noted { points, description, .. } = read(path).filter(|it| it.dir == self.dir)?;
+            let is_listed = || fs::read_to_string(&self.list).is_ok_and(|it| it == lines(&points));
+            if !is_blank && (description.0.is_empty() || is_listed()) {
+                return None;
+            }
+            let counts = |point: &Path| point.is_dir() || cluster.fits(&description);
+            let point = points.iter().find(|point| is_unmounted(point) && counts(point))?;
+            let words = format!(
+                "the disk that held {} is not mounted at {}; mount it. To do without that disk, and \
+                 start {}, delete {}",
                 self.dir.display(),
                 point.display(),
+                if is_blank { "with an empty directory" } else { "from the old copy underneath" },
                 path.display()
-            ))
+            );
+            Some(MissingDisk { words, points })
         })
     }
 
-    pub fn wait_for_disk(&self) {
-        if let Some(words) = self.missing_disk() {
+    pub fn wait_for_disk(&self, cluster: &Description, is_blank: bool) {
+        if let Some(MissingDisk { words, .. }) = self.missing_disk(cluster, is_blank) {
             tracing::warn!("waiting, since {words}");
         }
-        while self.missing_disk().is_some() {
+        while self.missing_disk(cluster, is_blank).is_some() {
             thread::sleep(MOUNT_POLL);
         }
     }
 
+    /// Lets the directory underneath stand for the one on that disk, once it has been refilled.
+    pub fn stand_in_for(&self, MissingDisk { words, points }: &MissingDisk) {
+        tracing::warn!("{words}");
+        self.write_list(points);
+    }
+
+    /// Without the list, a copy of the directory is only waited for.
+    fn write_list(&self, points: &[PathBuf]) {
+        if points.is_empty() || save(&self.list, &lines(points), 0o644).is_err() {
+            let _ = fs::remove_file(&self.list);
+        }
+    }
+
     /// Notes where the directory is now. It must exist.
-    pub fn write(&self) {
+    pub fn write(&self, cluster: &Description) {
         let outer = |point: &PathBuf| Some(Mount::of(point.parent()?).point);
         let mut points: Vec<_> =
             std::iter::successors(Some(Mount::of(&self.dir).point), outer).collect();
         // The root file system is always there.
         points.pop();
-        let lines: String = points.iter().map(|point| format!("{}\n", point.display())).collect();
-        let text = format!("{}{HEADING_END}{lines}", self.dir.display());
+        self.write_list(&points);
+        let (dir, description) = (self.dir.display(), cluster.0.join("\n"));
+        let text =
+            format!("{dir}{HEADING_END}{}{DESCRIPTION_START}{description}\n", lines(&points));
         // Best is a place that outlasts all of those disks, and next one that outlasts the nearest.
-        let outlasts = |path: &&PathBuf, point: Option<&PathBuf>| {
-            point.is_some_and(|point| !Mount::of(path).point.starts_with(point))
+        let save_beyond = |point: &PathBuf| {
+            self.paths().into_iter().filter(|path| !Mount::of(path).point.starts_with(point)).find(
+                |path| {
+                    let _ = path.parent().map(fs::create_dir_all);
+                    save(path, &text, 0o644).is_ok()
+                },
+            )
         };
-        let best = self.paths.iter().filter(|path| outlasts(path, points.last()));
-        let mut places = best.chain(self.paths.iter().filter(|it| outlasts(it, points.first())));
-        let has_places = places.clone().next().is_some();
-        let saved = places.find(|path| {
-            let _ = path.parent().map(fs::create_dir_all);
-            save(path, &text, 0o644).is_ok()
+        let saved = points.last().into_iter().chain(points.first()).find_map(|point| {
+            save_beyond(point).or_else(|| {
+                DirBuilder::new().mode(0o700).create(last_resort_dir()).ok()?;
+                save_beyond(point)
+            })
         });
-        if saved.is_none() && has_places {
+        if saved.is_none() && !points.is_empty() {
             tracing::warn!(
-                "cannot note which disk holds {}; set XDG_STATE_HOME to a directory on another \
-                 disk that this user can write to",
-                self.dir.display()
+                "cannot note which disk holds {dir}; set XDG_STATE_HOME to a directory on another \
+                 disk that this user can write to"
             );
         }
-        for stale in self.paths.iter().filter(|&path| Some(path) != saved) {
+        // One that could not be written again, as on a full disk, may still name the right places.
+        let is_right =
+            |path: &Path| saved.is_none() && read(path).is_some_and(|it| it.points == points);
+        for stale in self.paths().iter().filter(|&it| Some(it) != saved.as_ref() && !is_right(it)) {
             let _ = fs::remove_file(stale);
         }
         remove_notes_of_deleted_dirs();
     }
+}
+
+fn lines(points: &[PathBuf]) -> String {
+    points.iter().map(|point| format!("{}\n", point.display())).collect()
+}
+
+/// Where this user's notes are, other than beside configs.
+fn note_dirs() -> impl Iterator<Item = PathBuf> {
+    // Any user could have made a directory of that name.
+    let is_own = |dir: &PathBuf| {
+        dir.symlink_metadata().is_ok_and(|it| it.is_dir() && it.uid() == geteuid().as_raw())
+    };
+    state_dir().into_iter().chain(Some(last_resort_dir()).filter(is_own))
+}
+
+fn last_resort_dir() -> PathBuf {
+    format!("/var/tmp/tidemark-{}", geteuid().as_raw()).into()
 }
 
 fn state_dir() -> Option<PathBuf> {
@@ -96,22 +201,27 @@ fn state_dir() -> Option<PathBuf> {
     Some(home?.join("tidemark"))
 }
 
-/// A note's directory, and its mount points.
-fn read(path: &Path) -> Option<(PathBuf, Vec<PathBuf>)> {
+fn read(path: &Path) -> Option<Noted> {
     let text = fs::read_to_string(path).ok()?;
-    let (dir, points) = text.split_once(HEADING_END)?;
-    Some((dir.into(), points.lines().map(PathBuf::from).collect()))
+    let (dir, rest) = text.split_once(HEADING_END)?;
+    let (points, description) = rest.split_once(DESCRIPTION_START).unwrap_or((rest, ""));
+    let description = Description(description.lines().map(str::to_owned).collect());
+    Some(Noted {
+        dir: dir.into(),
+        points: points.lines().map(PathBuf::from).collect(),
+        description,
+    })
 }
 
-fn is_bare(point: &Path) -> bool {
-    point.is_dir() && Mount::at(point).is_bare()
+fn is_unmounted(point: &Path) -> bool {
+    Mount::at(point).is_bare()
 }
 
 fn remove_notes_of_deleted_dirs() {
-    for entry in state_dir().into_iter().flat_map(fs::read_dir).flatten().flatten() {
-        if let Some((dir, points)) = read(&entry.path())
+    for entry in note_dirs().flat_map(fs::read_dir).flatten().flatten() {
+        if let Some(Noted { dir, points, .. }) = read(&entry.path())
             && matches!(dir.try_exists(), Ok(false))
-            && !points.iter().any(|point| is_bare(point))
+            && !points.iter().any(|point| is_unmounted(point))
         {
             let _ = fs::remove_file(entry.path());
         }

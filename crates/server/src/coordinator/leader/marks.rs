@@ -59,6 +59,10 @@ impl Marks {
         }
     }
 
+    pub fn stored(&self) -> &Marking {
+        &self.stored
+    }
+
     pub fn is_holding(&self) -> bool {
         self.held.is_some()
     }

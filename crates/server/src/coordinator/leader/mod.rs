@@ -14,6 +14,7 @@ mod crowd;
 mod delays;
 mod deletion;
 mod demand;
+mod histories;
 mod marks;
 mod operator;
 mod placement;
@@ -35,7 +36,8 @@ use std::time::Duration;
 use tidemark_dpr::probe::reached;
 use tidemark_dpr::{ClusterId, CutFinder, Deps, NodeId, Now, Position, ShardId, Time, Version};
 use tidemark_wire::{
-    Change, Feed, Link, Links, Message, Phase, Readings, Revision, ShardState, Step, View, WorkerId,
+    Change, Edition, Feed, Link, Links, Message, Phase, Readings, Revision, ShardState, Step, View,
+    WorkerId,
 };
 
 use self::crowd::{Allowance, Greetings, HealthAskers, LevelWatch, Stragglers};
@@ -50,7 +52,8 @@ use self::retention::Retention;
 use self::rollback::Failure;
 use self::roster::Roster;
 pub(super) use self::roster::{SignsOfLife, Vigil};
-use super::record::{self, Record};
+use super::record::{self, Lineage, Record};
+use super::rewind::Rewound;
 use super::witnesses::{Marking, Witnesses};
 use super::{CoordinatorConfig, Swap};
 
@@ -132,6 +135,9 @@ pub(super) struct Leader {
     /// The store's revision, which moves on without `announced` while nothing changes.
     stored: Revision,
     marks: Marks,
+    lineage: Lineage,
+    rewound: Option<Rewound>,
+    alone_since: Option<Edition>,
     next: Batch,
     writing: Option<(Revision, Batch)>,
     /// Leases that have been confirmed, and when they stop waiting to share a packet with a change.
@@ -164,7 +170,7 @@ pub(super) struct Leader {
 impl Leader {
     pub fn new(
         config: CoordinatorConfig,
-        Record { view, positions, marking, .. }: Record,
+        Record { view, positions, marking, lineage, rewound, alone_since, .. }: Record,
         witnesses: Witnesses,
         vigil: Vigil,
         now: Now,
@@ -177,6 +183,9 @@ impl Leader {
         }
         Leader {
             finder,
+            lineage,
+            rewound,
+            alone_since,
             roster: Roster::new(&view, vigil, now),
             ailments: Ailments::default(),
             complaints: Complaints::default(),

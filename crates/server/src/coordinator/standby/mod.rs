@@ -18,9 +18,10 @@ use tidemark_wire::{
 
 use self::claim::{Claim, Draft};
 use super::leader::Vigil;
-use super::record::Record;
+use super::record::{Record, contents_of};
+use super::rewind::Rewound;
 use super::witnesses::Witnesses;
-use super::wrong_disk;
+use super::wrong_disk::{self, two_histories};
 use super::{Contents, CoordinatorConfig, StoreReply, StoreRequest};
 
 const WATCH_EVERY: Duration = Duration::from_millis(50);
@@ -164,6 +165,8 @@ pub(super) struct Standby {
     doubted: Option<Record>,
     /// The nodes whose records lack the draft's last rewind, though it has made progress since.
     unrewound: BTreeSet<NodeId>,
+    /// A node whose record lacks the draft's last rewind, and has itself been changed since.
+    outliver: Option<NodeId>,
     /// Witnesses' marks, which become evidence when the store is next asked.
     reported: BTreeMap<NodeId, Edition>,
     evidence: Evidence,
@@ -192,6 +195,7 @@ impl Standby {
             parted: BTreeSet::new(),
             doubted: None,
             unrewound: BTreeSet::new(),
+            outliver: None,
             reported: BTreeMap::new(),
             evidence: Evidence::default(),
             excuse,
@@ -317,6 +321,9 @@ impl Standby {
             }
             if draft.is_some_and(|draft| has_missed_a_rewind(&record, &draft.record)) {
                 is_news |= self.unrewound.insert(node);
+            }
+            if draft.and_then(|it| it.record.rewound).is_some_and(|it| has_outlived(&record, it)) {
+                is_news |= self.outliver.replace(node).is_none();
             }
             if self.records.get(&cluster).is_none_or(|known| edition.refutes(&known.edition)) {
                 self.records.insert(cluster, *record);
@@ -559,7 +566,14 @@ impl Standby {
             (None, Some(found)) => (found, contents.clone()),
             (None, None) => return self.consider_founding(now, config),
         };
+        let is_later =
+            |it: &Edition| record.rewound.is_some_and(|own| own.is_outlived_at(&it.mark));
+        let later = self.evidence.marks.iter().find(|(_, it)| is_later(it)).map(|(&node, _)| node);
+        if let Some(node) = self.outliver.or(later) {
+            return Err(two_histories(node));
+        }
         // Most of the witnesses accepted the rewind before there was any progress, if it is theirs.
+        // That holds even if a clock was wrong.
         let witnesses = &record.marking.witnesses;
         if 2 * witnesses.intersection(&self.unrewound).count() > witnesses.len() {
             return Err(
@@ -660,15 +674,22 @@ impl Standby {
             );
         }
         let View { eras, frontier, layout, .. } = &found.view;
+        let edition = found.marking.edition();
+        let ahead = self.evidence.marks.iter().filter(|(_, it)| it.refutes(&edition));
+        let ahead: Vec<_> = ahead.map(|(&node, _)| node).collect();
+        if newer.rewound.is_some_and(|it| it.is_outlived_by(found)) {
+            return ahead.first().map_or(Ok(false), |&node| Err(two_histories(node)));
+        }
         // A rewind that was given up is another history too, but a lone node has no other to ask.
         let is_rewound_alone = own.rewinds != theirs.rewinds && layout.nodes.len() == 1;
-        if is_rewound_alone || !eras.have_parted_from(frontier, &newer.view.eras) {
+        // Nor need another be asked if only this machine has gone back to before the rewind.
+        let is_only_old = newer.rewound.is_some_and(|it| it.gave_up(found))
+            && self.unrewound.iter().all(|&node| node == config.node);
+        if is_rewound_alone || is_only_old || !eras.have_parted_from(frontier, &newer.view.eras) {
             return Ok(true);
         }
         // Terms do not order two histories. Only one disk strays at a time, so two nodes settle it.
-        let edition = found.marking.edition();
-        let ahead = self.evidence.marks.iter().filter(|(_, it)| it.refutes(&edition));
-        match ahead.map(|(&node, _)| node).collect::<Vec<_>>()[..] {
+        match ahead[..] {
             [] => Ok(false),
             [node] => self.await_second_node(now, node).map(|()| false),
             _ => Ok(true),
@@ -755,28 +776,26 @@ fn decode(contents: &Contents) -> Result<Record, String> {
     })
 }
 
-fn contents_of(Kept { entries, revision, .. }: &Kept) -> Contents {
-    let entries = entries.iter().map(|(name, value)| (name.clone(), value.to_vec())).collect();
-    Contents { revision: *revision, entries }
-}
-
 /// Whether a record that seems older than `draft` is not from its past.
 fn has_parted(kept: &Kept, draft: &Record) -> bool {
     let is_older = draft.marking.edition().refutes(&kept.edition);
     is_older
-        && Record::decode(&contents_of(kept)).is_ok_and(|Record { view, lineage, .. }| {
-            lineage == draft.lineage && view.eras.have_parted_from(&view.frontier, &draft.view.eras)
-        })
+        && Record::decode_kept(kept)
+            .is_ok_and(|it| it.has_parted_from(&draft.lineage, &draft.view.eras))
 }
 
 /// Whether `draft` has been rewound, and has made progress since, with no trace of it in this record.
 fn has_missed_a_rewind(kept: &Kept, draft: &Record) -> bool {
     let (Some(rewind), own) = (draft.lineage.rewinds.last(), &draft.view) else { return false };
     draft.marking.edition().refutes(&kept.edition)
-        && Record::decode(&contents_of(kept)).is_ok_and(|Record { view, lineage, .. }| {
+        && Record::decode_kept(kept).is_ok_and(|Record { view, lineage, .. }| {
             !lineage.rewinds.contains(rewind)
                 && own.eras.have_parted_from(&own.frontier, &view.eras)
         })
+}
+
+fn has_outlived(kept: &Kept, rewound: Rewound) -> bool {
+    Record::decode_kept(kept).is_ok_and(|record| rewound.is_outlived_by(&record))
 }
 
 fn is_here(config: &CoordinatorConfig, record: &Record) -> bool {
@@ -788,7 +807,7 @@ fn is_here(config: &CoordinatorConfig, record: &Record) -> bool {
 fn is_of_this_copy(config: &CoordinatorConfig, join: &Join, verdict: &Verdict) -> bool {
     let Answer::Report { record: Some(kept), .. } = &verdict.answer else { return false };
     config.site.is_copy
-        || Record::decode(&contents_of(kept)).is_ok_and(|record| {
+        || Record::decode_kept(kept).is_ok_and(|record| {
             is_here(config, &record) && wrong_disk::rivals(&record.view.layout, join).count() == 0
         })
 }

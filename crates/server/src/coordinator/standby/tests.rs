@@ -1,8 +1,8 @@
-use tidemark_dpr::Incarnation;
-use tidemark_wire::{DiskOrigin, Member, Settings, WorkerId};
+use tidemark_dpr::{Incarnation, ShardId, Version, WallTime};
+use tidemark_wire::{DiskOrigin, Member, Run, Settings, WorkerId};
 
 use super::*;
-use crate::coordinator::CoordinatorStore;
+use crate::coordinator::{CoordinatorStore, Rewind};
 
 pub(in crate::coordinator) fn config() -> CoordinatorConfig {
     let second = Duration::from_secs(1);
@@ -80,4 +80,69 @@ fn no_cluster_is_founded_while_a_node_in_the_config_is_away_however_long_that_is
             .unwrap();
         assert!(standby.excuse().contains("waits for node 1"), "{}", standby.excuse());
     }
+}
+
+/// The store after a leader has begun an era in it, and has committed something at that time.
+fn gone_on(config: &CoordinatorConfig, mut store: Contents, at: u64) -> Contents {
+    let mut record = Record::decode(&store).unwrap_or_else(|_| Record::found(config));
+    record.begin_era(config, Time(store.revision.0));
+    record.open_token_key(config);
+    record.view.revision.0 += 1;
+    record.view.frontier.cut[ShardId(0)] = Version(at);
+    let Edition { term, mark } = record.marking.edition();
+    record.marking.term.number = term.number + 1;
+    record.marking.mark = Mark { count: mark.count + 1, at: WallTime(at), ..mark };
+    store.call(StoreRequest::Swap(record.replace(&store)));
+    store
+}
+
+/// Whether a store that was rewound at that time, and used, is refused when `nodes` of its three
+/// witnesses have a record that lacks the rewind, and was last changed at time 20.
+fn is_rewind_refused(at: u64, nodes: u16) -> bool {
+    let config = CoordinatorConfig { founders: vec![1; 3], ..config() };
+    let mut store = gone_on(&config, Contents::default(), 1);
+    let theirs = gone_on(&config, store.clone(), 20);
+    let (rewind, all) = (Rewind::of(store.clone()).unwrap(), [0, 1, 2].map(NodeId));
+    store.call(StoreRequest::Swap(rewind.into_swap(None, &all, &[], WallTime(at), [2; 32])));
+    let mut store = gone_on(&config, store, 40);
+
+    let edition = Record::decode(&theirs).unwrap().marking.edition();
+    let entries = theirs.entries.into_iter().map(|(name, value)| (name, value.into())).collect();
+    let record = Some(Box::new(Kept { entries, edition, revision: theirs.revision }));
+    let verdict = Verdict {
+        term: Term::default(),
+        round: 0,
+        writes: false,
+        run: Run { incarnation: Incarnation(1), losses: 0 },
+        is_suspect: true,
+        promised: edition.term,
+        answer: Answer::Report { held: Some(edition), record },
+    };
+    let mut standby = Standby::new(Time::default(), None);
+    let mut read = |standby: &mut Standby, time| {
+        let reply = store.call(standby.poll_store(time, &config, [].into_iter()).unwrap());
+        standby.handle_store(Now { time, ..Now::default() }, &config, Setbacks::default(), reply)
+    };
+    read(&mut standby, Time::default()).unwrap();
+    for node in 1..=nodes {
+        let join = Join { worker: WorkerId { node: NodeId(node), index: 0 }, ..blank_join() };
+        standby.handle_verdict(
+            Time::default(),
+            &config,
+            (&join, Links::default().accept()),
+            verdict.clone(),
+        );
+    }
+    read(&mut standby, Time::default() + WATCH_EVERY).is_err()
+}
+
+#[test]
+fn a_rewind_gives_up_only_what_came_before_it() {
+    assert!(!is_rewind_refused(30, 1));
+    assert!(is_rewind_refused(10, 1));
+}
+
+#[test]
+fn a_rewind_that_most_witnesses_never_saw_is_refused_whatever_the_clocks_said() {
+    assert!(is_rewind_refused(30, 2));
 }
