@@ -15,6 +15,24 @@ pub fn key_on(shard: usize, shards: usize) -> String {
     keys.find(|key| shard_of(slot_of(key.as_bytes()), shards).index() == shard).unwrap()
 }
 
+/// Runs `read` with SIGCHLD blocked. If a child exits while its parent thread is spawning another, that
+/// signal goes to any other thread. A read with a timeout then fails, and the library does not retry it.
+fn uninterrupted<T>(read: impl FnOnce() -> T) -> T {
+    let mask = |how| {
+        // SAFETY: the set is initialised before it is used, and the old mask is not asked for.
+        unsafe {
+            let mut set = std::mem::zeroed();
+            libc::sigemptyset(&mut set);
+            libc::sigaddset(&mut set, libc::SIGCHLD);
+            libc::pthread_sigmask(how, &set, std::ptr::null_mut());
+        }
+    };
+    mask(libc::SIG_BLOCK);
+    let result = read();
+    mask(libc::SIG_UNBLOCK);
+    result
+}
+
 /// One connection, and so one session.
 pub struct Client(pub redis::Connection);
 
@@ -25,13 +43,14 @@ impl Client {
         connection.set_read_timeout(Some(PATIENCE)).unwrap();
         // The library names itself, and would be answered only after each commit. The other two
         // ports refuse this.
-        let _ = redis::cmd("SESSION").arg("BEGIN").exec(&mut connection);
+        let _ = uninterrupted(|| redis::cmd("SESSION").arg("BEGIN").exec(&mut connection));
         Client(connection)
     }
 
     /// `command` is split at spaces.
     pub fn call<T: FromRedisValue>(&mut self, command: &str) -> RedisResult<T> {
-        redis::Cmd::new().arg(command.split(' ').collect::<Vec<_>>()).query(&mut self.0)
+        let words: Vec<_> = command.split(' ').collect();
+        uninterrupted(|| redis::Cmd::new().arg(words).query(&mut self.0))
     }
 
     /// Waits until all that this session has done is committed.
