@@ -17,7 +17,7 @@ The hunt for bugs left faults that had been found only by reading, and others th
 | A child that is forked during Python's first connection hangs | Fixed: [D18](bug-D18-fork-during-the-first-connection.md) | Its entry. Its test races no fork |
 | A gateway whose clock was over a day behind made tokens that stayed dead | Shown: [B17](bug-B17-slow-clock-kills-tokens.md) | A unit test of the token's code |
 | After etcd goes back to before a takeover, workers ignore the lower term for ever | Does not happen now. Since [A1](bug-A1-old-disk-votes.md) a leader starts from the witnesses' newest record | A new story, `workers_follow_a_leader_that_starts_from_a_store_from_before_a_takeover`. It was not run on the older code, nor with a real etcd |
-| If only `spool/` is unwritable, small blocks fail again and again | Shown: [D29](bug-D29-unwritable-spool.md) | A test of the disk's jobs. Each block is persisted in the end |
+| If only `spool/` is unwritable, small blocks fail again and again | Fixed: [D29](bug-D29-unwritable-spool.md) | Its entry |
 | The Rust client wakes tasks under its I/O lock | Fixed: [D19](bug-D19-wake-under-the-lock.md) | Its entry |
 | A worker of about 24 GB takes over 3 s to be reaped, which costs a rollback | Not examined | The coordinator still allows 3 s (`SUPERVISOR_PATIENCE`) |
 | One worker with 16,384 shards was not ready in 90 s | Not examined | |

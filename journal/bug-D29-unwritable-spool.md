@@ -1,12 +1,12 @@
 # D29. An unwritable spool fails one small block after another
 
-**Open.**
+**How it showed.** Only `spool/` could not be written. In a test of a worker's disk jobs, each of five small blocks failed, and was persisted only after its copy had been
+opened again. Nothing was lost.
 
-**How it shows.** Only `spool/` cannot be written. In a test of a worker's disk jobs, each of five small blocks failed, and was persisted only after its copy had been
-opened again. Nothing was lost. It was not tried on real processes.
+**Cause.** After a failure a copy writes to its own directory. That worked, so it took the disk for mended, and sent the next block to the spool again.
 
-**Cause.** After a failure a copy writes to its own directory. That works, so it takes the disk for mended, and sends the next block to the spool again.
+**Fix.** Once a write to the spool has failed, every block goes to its shard's own segment. Once a second the spool tries to begin a file that holds no block, and it is used again when that succeeds.
 
-**What would fix it.** Leave the spool unused after it has failed, until a trial write of its own succeeds. It was not built.
+**Test.** `an_unwritable_spool_does_not_fail_one_small_block_after_another` in `crates/server/src/worker/disk/errands/tests.rs`. It also checks that a mended spool is used again.
 
-**Test.** `an_unwritable_spool_does_not_fail_one_small_block_after_another` in `crates/server/src/worker/disk/errands/tests.rs` is expected to fail.
+**Cost.** After any failure of the spool, such as on a full disk, each shard pays for its own sync for up to a second longer.

@@ -66,16 +66,28 @@ pub struct Spool {
     /// The files that may still be needed, by number.
     files: BTreeMap<u64, Written>,
     last_number: u64,
+    is_failing: bool,
 }
 
 impl Spool {
     /// Does no I/O.
     pub fn new(shelf: Shelf) -> Self {
-        Self { shelf, file: None, files: BTreeMap::new(), last_number: 0 }
+        Self { shelf, file: None, files: BTreeMap::new(), last_number: 0, is_failing: false }
     }
 
     pub fn bytes(&self) -> u64 {
         self.files.values().map(|file| file.synced_bytes).sum()
+    }
+
+    /// Whether its last write failed. Blocks are then safer in their shards' own segments.
+    pub fn is_failing(&self) -> bool {
+        self.is_failing
+    }
+
+    /// Finds out whether it takes writes again, by beginning a file that holds no block.
+    pub fn try_write(&mut self) {
+        // The outcome shows in `is_failing`.
+        let _ = self.append(&[]);
     }
 
     /// Does for each replica what [`Replica::run`] would, with one write and one sync for all.
@@ -127,6 +139,7 @@ impl Spool {
 
     /// Returns the number of the file. After a failure that file is never written again.
     fn append(&mut self, records: &[(Record, Payload)]) -> io::Result<u64> {
+        self.is_failing = true;
         let mut file = match self.file.take() {
             Some(file) if file.size < self.shelf.limits.file_bytes => file,
             _ => self.create()?,
@@ -141,7 +154,7 @@ impl Spool {
         if written.is_ok() {
             reached("spool: blocks share a sync");
             self.files.insert(number, Written { synced_bytes: file.size, stamp: file.stamp() });
-            self.file = Some(file);
+            (self.file, self.is_failing) = (Some(file), false);
         } else if let Some(before) = self.files.get_mut(&number) {
             before.stamp = file.stamp();
         } else if is_new && self.shelf.fs().remove(&self.shelf.id.file(number)).is_err() {

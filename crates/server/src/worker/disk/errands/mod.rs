@@ -3,7 +3,8 @@
 //! [`Disks`] is a state machine. It queues each shard's tasks and hands out [`Errand`]s, which block
 //! and may run on any thread. An errand takes with it the state that it works on and brings it back,
 //! so a shard's tasks are done in order with no lock. All the small blocks that are waiting go in
-//! one errand, through the spool. Anything else is an errand for one shard.
+//! one errand, through the spool. Anything else is an errand for one shard, and so is every block
+//! from when the spool fails a write until it takes a trial one.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::mem;
@@ -27,7 +28,7 @@ pub struct Disks {
     /// Made when the first task says whose cluster this is.
     shelf: Option<Shelf>,
     /// `None` while it is out on an errand.
-    spool: Option<Spool>,
+    spool: Option<Box<Spool>>,
     slots: BTreeMap<ShardId, Slot>,
     /// The shards that are at home and have something to do, by the lane that they wait in.
     waiting: [VecDeque<ShardId>; 3],
@@ -37,6 +38,9 @@ pub struct Disks {
     tidy: Option<Tidy>,
     is_tidying: bool,
     is_spool_damaged: bool,
+    is_spool_failing: bool,
+    /// A spool that is failing is tried once for each periodic tidying.
+    is_trial_due: bool,
     /// The spool's size when it last came home.
     spool_bytes: u64,
 }
@@ -92,9 +96,10 @@ enum Task {
         must_file: bool,
     },
     Spool {
-        spool: Spool,
+        spool: Box<Spool>,
         batches: Vec<(ShardId, Box<ShardDisk>, Vec<DiskTask>)>,
     },
+    SpoolTrial(Box<Spool>),
     Tidy {
         tidying: Tidying,
         tidy: Tidy,
@@ -107,7 +112,7 @@ pub struct Finished(Outcome);
 
 enum Outcome {
     Shard { lane: Lane, home: Homecoming },
-    Spool { spool: Spool, homes: Vec<Homecoming> },
+    Spool { spool: Box<Spool>, homes: Vec<Homecoming> },
     Tidy { is_whole: bool },
     Preload(ShardId, Vec<DiskDone>),
 }
@@ -132,6 +137,10 @@ impl Errand {
                 let homes =
                     homes.map(|((shard, disk, _), done)| (shard, disk, vec![done])).collect();
                 Outcome::Spool { spool, homes }
+            }
+            Task::SpoolTrial(mut spool) => {
+                spool.try_write();
+                Outcome::Spool { spool, homes: Vec::new() }
             }
             Task::Preload(mut disk, task) => Outcome::Preload(task.shard, disk.run(vec![task])),
             Task::Tidy { tidying, tidy, node_workers } => {
@@ -167,6 +176,8 @@ impl Disks {
             tidy: None,
             is_tidying: false,
             is_spool_damaged: false,
+            is_spool_failing: false,
+            is_trial_due: false,
             spool_bytes: 0,
         }
     }
@@ -189,13 +200,14 @@ impl Disks {
             let id = SpoolId { cluster, worker: worker.index, incarnation };
             self.volume.join(cluster);
             let shelf = Shelf::new(self.volume.clone(), id, tuning.spool);
-            self.spool = Some(Spool::new(shelf.clone()));
+            self.spool = Some(Box::new(Spool::new(shelf.clone())));
             shelf
         });
         if let Work::Tidy { collect } = task.work {
             if collect.is_some() {
                 self.volume.confirm();
             }
+            self.is_trial_due = self.is_spool_failing;
             return self.tidy = Some(Tidy { is_periodic: true, collect });
         }
         let new_disk = || {
@@ -234,6 +246,7 @@ impl Disks {
                 self.welcome(home, &mut results);
             }
             Outcome::Spool { spool, homes } => {
+                self.is_spool_failing = spool.is_failing();
                 homes.into_iter().for_each(|home| self.welcome(home, &mut results));
                 let grown_bytes = spool.bytes().saturating_sub(self.spool_bytes);
                 self.spool = Some(spool);
@@ -279,7 +292,7 @@ impl Disks {
         let disk = slot.disk.as_ref().filter(|_| slot.must_file || !slot.tasks.is_empty())?;
         // A lone shard has nobody to share a sync with.
         let is_worthwhile =
-            self.slots.len() > 1 && self.spool_bytes < 2 * self.spool_budget_bytes();
+            self.slots.len() > 1 && !self.is_spool_failing && self.spool_bytes < 2 * self.spool_budget_bytes();
         Some(match &slot.tasks {
             tasks if is_worthwhile && !slot.must_file && disk.can_spool(tasks) => Lane::Spool,
             tasks if tasks.iter().any(|task| disk.may_read(task)) => Lane::Read,
@@ -309,6 +322,9 @@ impl Disks {
     fn poll_spool(&mut self) -> Option<Task> {
         self.spool.as_ref()?;
         let batches: Vec<_> = std::iter::from_fn(|| self.next_in(Lane::Spool)).collect();
+        if mem::take(&mut self.is_trial_due) && self.is_spool_failing {
+            return self.spool.take().map(Task::SpoolTrial);
+        }
         let spool = self.spool.take_if(|_| !batches.is_empty())?;
         Some(Task::Spool { spool, batches })
     }

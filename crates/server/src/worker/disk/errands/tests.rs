@@ -56,6 +56,12 @@ impl Rig {
         }
     }
 
+    fn tidy(&mut self) {
+        let (shard, work) = (ShardId(0), Work::Tidy { collect: None });
+        self.disks.handle_task(DiskTask { cluster: ClusterId(1), shard, work });
+        self.checkpoint(0);
+    }
+
     fn turn(&mut self) -> bool {
         for (shard, writer) in (0..).map(ShardId).zip(&mut self.writers) {
             while let Some((_, job)) = writer.poll_job() {
@@ -127,9 +133,7 @@ fn blocks_are_saved_from_memory_when_the_spool_is_deleted() {
     rig.checkpoint(5);
     let mut spool = rig.disk.dir("spool");
     spool.list().unwrap().iter().for_each(|(name, _)| spool.remove(name).unwrap());
-    let (shard, work) = (ShardId(0), Work::Tidy { collect: None });
-    rig.disks.handle_task(DiskTask { cluster: ClusterId(1), shard, work });
-    rig.checkpoint(0);
+    rig.tidy();
     rig.disk.power_loss(0);
     let mut replica =
         tidemark_log::Replica::new(rig.disk.shard(ShardId(4)), ClusterId(1), ShardId(4));
@@ -188,7 +192,6 @@ impl Volume for SpoolApart {
 }
 
 #[test]
-#[should_panic(expected = "open bug D29:")]
 fn an_unwritable_spool_does_not_fail_one_small_block_after_another() {
     let (mut rig, spool) = (Rig::new(0, SpoolLimits::default()), MemDisk::new());
     let volume = SpoolApart { spool: spool.clone(), rest: rig.disk.clone() };
@@ -208,6 +211,14 @@ fn an_unwritable_spool_does_not_fail_one_small_block_after_another() {
             while rig.turn() {}
         }
         assert!(rig.writers[0].is_persisted(tip));
+        rig.tidy();
     }
-    assert!(failures <= 1, "open bug D29: {failures} blocks failed before they were persisted");
+    assert!(failures <= 1, "{failures} blocks failed before they were persisted");
+
+    // Once it is mended, blocks share its syncs again.
+    spool.set_read_only(false);
+    rig.tidy();
+    let syncs = [rig.disk.syncs(), spool.syncs()];
+    rig.checkpoint(2);
+    assert_eq!([rig.disk.syncs(), spool.syncs()], [syncs[0], syncs[1] + 1]);
 }
