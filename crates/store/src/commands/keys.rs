@@ -7,11 +7,11 @@ use super::{
     zsets,
 };
 use crate::command::{Args, Keys};
-use crate::data::{Collection, Key, Kind};
+use crate::data::{Collection, Entry, Key, Kind};
 use crate::db::Db;
 use crate::effect::{Effect, Reader, Writer};
 use crate::hint::Reach;
-use crate::limits::cost;
+use crate::limits::{Refusal, cost};
 use crate::reply::Item;
 use crate::snapshot;
 
@@ -180,26 +180,47 @@ fn scan(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     Ok(out.bulks(Item::Array, &names))
 }
 
+/// It passes over expired keys, since there may be too many to delete. Naming a live key says nothing
+/// about them. A nil does say that they are gone, so then they go all at once.
 fn randomkey(db: &mut Db, _: Args, out: &mut Out) -> Outcome {
-    // Each turn that finds an expired key deletes it, so this ends.
-    loop {
+    if db.table().len() == 0 {
         db.charge(pick::SAMPLE_WORK)?;
-        let Some(entry) = db.table().sample(|| pick::roll(db)) else { return Ok(out.nil()) };
-        let name = db.copy(entry.key())?;
-        if is_live(db, &name) {
-            return Ok(out.bulk(&name));
+        return Ok(out.nil());
+    }
+    match random_live_entry(db)? {
+        Some(entry) => Ok(out.bulk(&db.copy(entry.key())?)),
+        None => clear(db).map(|()| out.nil()),
+    }
+}
+
+fn random_live_entry<'d>(db: &'d Db) -> Result<Option<&'d Entry>, Refusal> {
+    /// So many keys can be walked past in a few times what one draw takes.
+    const KEYS_PER_DRAW: usize = 32;
+    let is_live = |entry: &&Entry| entry.deadline().is_none_or(|deadline| deadline > db.now_ms);
+    let table = db.table();
+    for _ in 0..=table.len() / KEYS_PER_DRAW {
+        db.charge(pick::SAMPLE_WORK)?;
+        if let Some(entry) = table.sample(|| pick::roll(db)).filter(is_live) {
+            return Ok(Some(entry));
         }
     }
+    db.charge(table.len() * cost::step(table.spread()))?;
+    let live: Vec<_> = table.iter().filter(is_live).collect();
+    Ok((db.dice.roll() as usize).checked_rem(live.len()).map(|at| live[at]))
 }
 
 fn flush(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     if args.len() > 1 || !args.all(|mode| matches!(Word::new(mode).get(), b"sync" | b"async")) {
         return Err(SYNTAX);
     }
+    clear(db)?;
+    Ok(out.ok())
+}
+
+fn clear(db: &mut Db) -> Result<(), Fail> {
     // An empty keyspace takes about this many bytes.
     db.charge(8 << 10)?;
-    db.write(db.table().key(&[]), Effect::Clear)?;
-    Ok(out.ok())
+    Ok(db.write(db.table().key(&[]), Effect::Clear)?)
 }
 
 /// As in Redis, a command that fails does not stop the others. A refusal undoes them all.

@@ -237,3 +237,22 @@ fn many_draws_among_tied_scores_sort_each_leaf_once() {
     let work = shard.execute_within(&words("zrandmember z -5000"), Limits::NONE).0.work;
     assert!(work < 5000 * 420, "{work}");
 }
+
+/// The bound is to these keys what a worker's is to 1.5 million.
+#[test]
+fn a_random_key_is_found_among_more_expired_ones_than_one_command_could_delete() {
+    const KEYS: usize = 15_000;
+    let limits = Limits { work: crate::MAX_WORK / 100, ..Limits::NONE };
+    let mut shard = Shard::new(0);
+    (0..KEYS).for_each(|n| _ = shard.say(&format!("set {n} v px 10")));
+    shard.say("set last v px 20");
+    for (now_ms, expected) in [(15, bulk("last")), (25, Reply::Nil)] {
+        shard.now_ms = now_ms;
+        let (execution, reply) = shard.execute_within(&words("randomkey"), limits);
+        assert_eq!(execution.refusal, None);
+        assert_eq!(Reply::decode(&reply).unwrap().0, expected);
+    }
+    // What was seen to be gone does not come back with a clock that is behind.
+    shard.now_ms = 1;
+    assert_eq!(shard.say("exists 0 last"), Reply::Int(0));
+}
