@@ -43,6 +43,20 @@ fn assert_says(text: &str, words: &str) {
 }
 
 #[test]
+fn more_shards_than_a_worker_may_keep_files_open_for_are_refused() {
+    let cluster = Cluster::stopped();
+    let port = cluster.gateway(0).rsplit_once(':').unwrap().1.to_owned();
+    let up_with = |workers: u16| {
+        let flags = format!("--port {port} --gateway-threads 1 --shards 160 --workers {workers}");
+        let (up, mut limited) = (cluster.command(&format!("up {flags}")), Command::new("prlimit"));
+        limited.arg("--nofile=300").arg(up.get_program()).args(up.get_args());
+        Running::spawn(limited)
+    };
+    assert_says(&up_with(1).refusal(), "over 320 files open for its shards, and the limit is 300");
+    up_with(4).wait_until_ready();
+}
+
+#[test]
 fn a_bad_flag_is_refused_before_any_file_is_made() {
     let cluster = Cluster::stopped();
     for (flags, words) in [

@@ -30,6 +30,7 @@ pub use child::{serve, spawn_coordinator};
 pub use cluster::{Cluster, Machine};
 pub use config::{Config, DEFAULT_PORT, EtcdTlsPaths, Knobs, NodeConfig, OnCrash, TlsPaths};
 pub use processes::{Process, ProcessList, State};
+use rustix::process::{Resource, getrlimit};
 use serde::{Deserialize, Serialize};
 use tidemark_dpr::NodeId;
 use tidemark_wire::net::Tls;
@@ -41,6 +42,8 @@ use crate::data_dir::DataDirError;
 
 /// A process that was just killed lets go of its lock a moment before its sockets.
 const PORT_PATIENCE: Duration = Duration::from_millis(300);
+/// A worker keeps a copy's newest segment open, and its marker for the spool.
+const FILES_PER_COPY: u64 = 2;
 
 #[derive(Debug, thiserror::Error)]
 pub enum NodeError {
@@ -61,6 +64,11 @@ pub enum NodeError {
          record of what is committed, so put the store back, or delete the data too to start a new cluster"
     )]
     MissingStore { store: PathBuf, data: PathBuf },
+    #[error(
+        "each worker of node {node} would keep over {needed} files open for its shards, and the limit \
+         is {limit}; raise it with `ulimit -n` or `LimitNOFILE`, or give the node more workers"
+    )]
+    TooFewFiles { node: NodeId, needed: u64, limit: u64 },
     #[error("the coordinator would not start: {0}")]
     Refused(String),
     #[error(transparent)]
@@ -148,12 +156,25 @@ fn preflight(cluster: &mut Cluster, nodes: &[NodeId]) -> Result<(), NodeError> {
         Tls::server(files).and(Tls::client(files))?;
     }
     for &node in nodes {
+        check_open_files(cluster, node)?;
         let roles = cluster.machine(node)?.roles().chain([Role::Supervisor]);
         roles.flat_map(|role| cluster.listeners(node, role)).try_for_each(check_port)?;
     }
     disks::check(cluster, nodes)?;
     nodes.iter().for_each(|&node| sealing_keys::remember(cluster, node));
     Ok(())
+}
+
+/// Refuses only a limit that is too low however the copies are shared out, by nodes or by workers.
+fn check_open_files(cluster: &Cluster, node: NodeId) -> Result<(), NodeError> {
+    let copies = (cluster.config.shards * cluster.config.copies()) as u64;
+    let all_workers = cluster.machines.values().map(|it| u64::from(it.workers)).sum();
+    let if_alike = u64::from(cluster.machine(node)?.workers) * cluster.machines.len() as u64;
+    let needed = FILES_PER_COPY * (copies / if_alike.max(all_workers));
+    match getrlimit(Resource::Nofile).current {
+        Some(limit) if limit <= needed => Err(NodeError::TooFewFiles { node, needed, limit }),
+        _ => Ok(()),
+    }
 }
 
 fn check_port(address: SocketAddr) -> Result<(), NodeError> {
