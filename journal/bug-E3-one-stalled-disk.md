@@ -5,22 +5,44 @@
 **Cause.** Call the stalled shard S. A session runs on S, in a version that will not be persisted, and then on shard A. A's version now depends on S's, and every later version of A depends on that one,
 since it may have read what that one wrote. Sessions that move between shards do this to every shard within a few milliseconds of the stall.
 
-**Why only a rollback or a second disk can cure it.** Take a later write on A to a key that such a session wrote there. To call it committed is to promise that it survives a loss of power, and with it all that it depends on,
-which includes an operation on S. So one of three things must happen first:
+## What was built and measured
 
-1. That operation reaches S's disk. This is the wait.
-2. It reaches another disk. This is a second copy, and with two copies the commit takes 20 ms.
-3. It is undone with all that depends on it, and the write runs again. This is the rollback, which `--evict-stalled-ms` times.
+Three rules were built into the worker's admission of requests, and none was kept. Each answers `Busy`.
 
-**What was considered.** None of these was built, since each fails on that argument.
+- *A late worker stops.* It takes no request while one of its sealed versions has waited too long for its disk.
+- *A late dependency is held back.* A request waits if its session's last operation ran on another node, in a version that has been sealed and is not committed. No test of lateness could fire sooner.
+- *Every dependency is held back.* The same, whether or not that version has been sealed.
 
-- *Stop S from answering once its disk is late.* The first dependencies are made before the disk is late by any measure, and one is enough.
-- *Hold back sessions that come from S until their version is persisted.* It is too late for the same reason, unless it is always done. Every move between shards then waits for a sync, which the system exists to avoid.
-- *Track dependencies by key.* It would free only writes to keys that no such session has touched. A shard's committed state would no longer be a prefix of its log, on which the log, undo, tokens and the cut all rest.
-- *Send S's blocks to another node during a stall.* That is the second way. From then on S can be loaded only with both disks, so losing either loses it. `--copies 2` gives the same relief, and survives a lost disk.
-- *Evict sooner.* That turns every pause of a disk into lost writes. An operator who prefers this can set `--evict-stalled-ms`.
+The case is the bug's own: 128 shards on three nodes, sessions that move between them at random, and node 2 frozen for 3 s. Half a second in, a new session writes durably to each of node 0's 43 shards.
+Each cell has three runs, in the dev profile on a heavily loaded machine, so the rates are rough. The story is the test below.
 
-**Test.** `with_one_copy_a_stalled_disk_holds_back_no_other_disks_commits`, which is expected to fail. Its first half shows that two copies commit through the same stall.
+| Rule | Shards that commit in time, with 4 sessions | With 64 | Operations a second before the stall, with 4 | The story |
+| --- | --- | --- | --- | --- |
+| None | 0, 0, 0 | 0, 0, 0 | 1,700 to 3,300 | Fails |
+| A late worker stops, after 100 ms | 0, 2, 0 | 0, 0, 0 | 3,300 to 4,400 | Fails |
+| A late worker stops, after 10 ms | 4, 27, 32 | 0, 0, 3 | 3,100 to 5,700 | Fails |
+| A late dependency is held back | 2, 0, 2 | 0, 0, 0 | 3,600 to 7,000 | Fails |
+| Every dependency is held back | 43, 43, 43 | 43, 43, 43 | 108 to 124 | Holds |
 
-**An independent review.** The argument holds for a write that truly depends on S, and for any design in which a shard commits a prefix of its log. It does not show that writes to unrelated keys must wait:
-freeing those needs dependencies by key, which is another design and was not tried.
+The rules that wait for lateness spare only the shards that no session happened to reach first. With four slow sessions and one probe, that luck passed the original case in 6 of 12 runs, so a pass there proves little.
+It is gone at 10,000 operations a second, and the cluster is meant for six million. The last rule cures the bug, but a session's operation then takes about 35 ms where it took about one. Commits on demand could shorten that to a sync,
+and it would still be a reply that waits for a disk, which the system exists to avoid.
+
+## Why only a rollback or a second disk can cure it
+
+Assume what is promised: no reply waits for a disk, a committed operation survives the loss of power on any machines, and an operation survives only with its session's earlier ones and all that it observed.
+
+1. A session debits on S, and at once credits key `k` on A. Both are answered before S's disk has been asked for anything. Up to here a run in which the disk stalls is the same as one in which it does not, so no rule can refuse these in one and not the other.
+2. Another session, which has never touched S, increments `k`. If it is held back, it is not committed. If it runs, it observes the credit, which needs the debit.
+3. Suppose that it is called committed during the stall, that nothing has been undone, and that no other disk has the debit. Let every machine lose power. The increment must survive, so the debit must, and no disk has it.
+
+So the increment waits for the stall to end, or the debit reaches another disk, or the debit and the credit are undone. The second is `--copies 2`, with which the commit takes 20 ms. The third is what `--evict-stalled-ms` times.
+Step 1 can be repeated for every shard in the same instant. So under any design, sessions that move between shards leave every shard with writes that cannot commit.
+
+The proof does not cover a write to a key that no such session has touched, which is what the original case makes. That one waits because a shard commits a prefix of its log, on which undo, tokens and the cut all rest.
+Freeing it needs dependencies by key, and a log from which any subset can be recovered. That is another design than the paper's, and was not tried.
+
+Two more ways were only argued. Sending S's blocks to another node during a stall is a second disk, and S could then be loaded only with both. Evicting sooner turns every pause of a disk into lost writes.
+
+**Tests.** `with_one_copy_a_stalled_disk_holds_back_no_other_disks_commits` is expected to fail. Its first half shows that two copies commit through the same stall.
+`a_write_that_builds_on_a_stalled_shard_waits_for_a_disk_or_a_rollback` in `crates/dpr/tests/rules.rs` is the proof's scenario.

@@ -129,6 +129,41 @@ fn a_report_from_before_a_rollback_does_not_stand_for_a_reused_number() {
     assert_eq!(*finder.cut(), cut([0, 1]));
 }
 
+/// The scenario of the proof in `journal/bug-E3-one-stalled-disk.md`. A's disk is the stalled one.
+#[test]
+fn a_write_that_builds_on_a_stalled_shard_waits_for_a_disk_or_a_rollback() {
+    let stalled = || {
+        let (mut a, mut b, mut finder) = (shard(A), shard(B), finder());
+        // A trade debits and credits before A has sent its disk anything, so nothing is late yet.
+        a.record(None, NOW);
+        b.record(Some(edge(A, 1)), NOW);
+        assert_eq!(a.oldest_unpersisted(), None);
+        // No session goes near A again. One that never did spends the credit.
+        advance(&mut a, 3, NOW);
+        advance(&mut b, 2, NOW);
+        b.record(None, NOW);
+        advance(&mut b, 3, NOW);
+        assert_eq!(a.poll_report(|_| false), None);
+        deliver(B, &mut b, &mut finder);
+        assert_eq!((finder.persisted(B), finder.cut()), (Version(2), &cut([0, 0])));
+        (a, b, finder)
+    };
+
+    let (mut a, _, mut finder) = stalled();
+    deliver(A, &mut a, &mut finder);
+    assert_eq!(*finder.cut(), cut([2, 2]), "some disk has taken the debit");
+
+    let (_, mut b, mut finder) = stalled();
+    let mut undone = 0;
+    b.roll_back(|()| undone += 1);
+    finder.roll_back();
+    finder.set_in_service(A, false);
+    b.record(None, NOW);
+    advance(&mut b, 2, NOW);
+    deliver(B, &mut b, &mut finder);
+    assert_eq!((undone, finder.cut()), (2, &cut([0, 1])), "both writes are lost, and B goes on");
+}
+
 #[test]
 fn a_shard_out_of_service_is_frozen_and_holds_nobody_back() {
     let (mut a, mut b, mut finder) = (shard(A), shard(B), finder());
