@@ -8,7 +8,8 @@
 A copy that needs a refill and has no room for it deletes its old files first, provided that enough others hold what is committed and no later report counted on it.
 
 **Tests.** In `crates/log/tests/stories.rs`: `a_copy_that_stalls_in_every_snapshot_is_not_left_out_of_two_in_a_row` and
-`a_stale_copy_is_emptied_for_its_refill_only_if_it_has_no_room_and_others_hold_the_shard`.
+`a_stale_copy_is_emptied_for_its_refill_only_if_it_has_no_room_and_others_hold_the_shard`. A third,
+`a_stale_copy_is_not_emptied_until_all_that_it_vouched_for_is_committed`, guards the last condition. Taking out the emptying, or any of its three conditions, fails one of them.
 
 **Cost.** Such a copy can delay every other compaction of the sound ones by its pauses. Acks carry the disk's free space, and there is one new kind of job.
 

@@ -26,3 +26,6 @@ A disk that something else has filled to its last megabyte still takes no deleti
 **An independent attempt to break it.** Real processes filled small disks with new keys, with `COPY`, with four workers, with 64 small shards, and with two
 copies on unequal disks. The last two failed: see [D25](bug-D25-small-shards-fill-the-disk.md) and [D26](bug-D26-full-copy-stays-failed.md). Reading found
 [D27](bug-D27-absent-copy-lends-room.md).
+
+**A rollback with 30 MiB free.** The original case once failed so, on a machine with ten runnable threads to a core. Space was not the cause: sound runs bottom out at 30 to 34 MiB, and 18 more held under like load, three of them down to under 10 MiB.
+Freezing the disk for 6 s gives the same picture, a rollback with 31 MiB free. So it was most likely the eviction of a disk that made no progress for 4 s. That run's log was not kept, so this is not proven.

@@ -549,6 +549,27 @@ fn a_stale_copy_is_emptied_for_its_refill_only_if_it_has_no_room_and_others_hold
 }
 
 #[test]
+fn a_stale_copy_is_not_emptied_until_all_that_it_vouched_for_is_committed() {
+    for is_committed in [false, true] {
+        let (mut rig, [_, _, stale]) = Rig::in_memory(2);
+        rig.take_over(Tenure(2), Position::default(), SMALL);
+        let (a, old_files) = (rig.commit("a"), stale.image());
+        (0..100).for_each(|_| _ = rig.commit("x"));
+        let b = rig.write("b");
+        if is_committed {
+            rig.writer.commit(b);
+        }
+        // The owner cannot tell this from a misread of files that still hold `b`.
+        stale.restore(old_files);
+        rig.restart(2, stale.fs(DIR));
+        assert!(rig.writer.needs_refill());
+        rig.writer.begin_snapshot_within(true, |_| false, rig.now);
+        rig.pump();
+        assert_eq!(load(&mut replica(stale.fs(DIR)), a).is_ok(), !is_committed);
+    }
+}
+
+#[test]
 fn a_copy_that_has_filled_its_disk_is_refilled_once_the_data_has_shrunk() {
     let (mut rig, [_, _, small]) = Rig::in_memory(2);
     small.set_capacity(Some(2 << 20));
