@@ -12,7 +12,7 @@ must reload, which starves it further.
 
 Stopped means stuck. Asleep means stuck only if no other thread is running or in the kernel, since that one may hold a lock and be short of a processor.
 Runnable is never stuck by the clock, but only after 3 s of processor time in one turn. So a loop that spins is killed after 3 s and not after half
-a second: nothing outside it can tell it from a long command.
+a second: nothing outside it can tell it from a long command. [E17](bug-E17-spinning-worker.md) later had the worker say when its counted work is large, which is true of few turns.
 
 **What failed.** The fault runner holds an event loop with `ptrace`. The supervisor killed that worker as it should, and then started no other:
 a traced process cannot be reaped by its parent until its tracer has waited for it. The coordinator gave up after two seconds and rolled back, and the

@@ -243,6 +243,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | D28 | [A worker that died in every load kept its shards from their other copies](bug-D28-dies-in-every-load.md) |
 | D29 | [An unwritable spool fails one small block after another](bug-D29-unwritable-spool.md) |
 | D30 | [A clean restart just after another node is lost strands the cluster](bug-D30-restart-just-after-a-loss.md) |
+| D31 | [A worker with more shards than it could keep files open for was never ready](bug-D31-too-few-open-files.md) |
 | D32 | [A store from just after a rewind comes back, and is refused for good](bug-D32-store-from-just-after-a-rewind.md) |
 | D33 | [One machine's old disk breaks etcd, and the cluster stays down](bug-D33-old-member-breaks-etcd.md) |
 | D34 | [A damaged secret beside the store keeps `up` from starting](bug-D34-damaged-secret.md) |
@@ -270,10 +271,12 @@ out of service, and E breaks another promise. Those that are still open are also
 | E14 | [`max_memory` leaves out uncommitted work and buffers](bug-E14-uncommitted-work-is-not-counted.md) |
 | E15 | [A native client that keeps changing its id takes a worker past its memory limit](bug-E15-changing-ids-pass-the-limit.md) |
 | E16 | [A full shard times plain commands out with no fault](bug-E16-full-shard-times-out.md) |
-| E17 | [A worker that spins is killed after three seconds, where the contract says half a second](bug-E17-spinning-worker.md) |
+| E17 | [A worker that spins was killed after three seconds, where the contract says half a second](bug-E17-spinning-worker.md) |
 | E18 | [Every rollback restarts a backup](bug-E18-rollbacks-starve-a-backup.md) |
 | E19 | [`lost_operations_total` is too low when a gateway or the leader dies](bug-E19-lost-operations-too-low.md) |
 | E20 | [Lists and sorted sets of one element take more memory than is counted](bug-E20-small-collections-are-undercounted.md) |
 | E21 | [A coordinator that is moved in the wrong order leaves workers with no leader](bug-E21-coordinator-moved-in-the-wrong-order.md) |
 | E22 | [Stopping one of two nodes cost a rollback if a shard of the other had not loaded](bug-E22-stop-beside-a-node-that-may-not-accept-alone.md) |
 | E23 | [A needless rollback as slow links recover](bug-E23-rollback-as-slow-links-recover.md) |
+| E24 | [A large worker took over 3 s to be reaped, which cost a rollback](bug-E24-large-worker-is-slow-to-reap.md) |
+| E25 | [`RANDOMKEY` was too much work while many keys expired](bug-E25-randomkey-among-expired-keys.md) |

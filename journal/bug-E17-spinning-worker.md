@@ -1,12 +1,20 @@
-# E17. A worker that spins is killed after three seconds, where the contract says half a second
+# E17. A worker that spins was killed after three seconds, where the contract says half a second
 
-**Open.**
+**How it showed.** By reading, and then on a real worker whose event loop a debugger sent into an endless jump. It was killed after 3.1 s of processor time, and every commit waited for that.
 
-**How it shows.** Only by reading, and in a unit test. Every commit would wait for those three seconds. Nothing is lost.
+**Cause.** The supervisor [could not tell](101-what-counts-as-stuck.md) a loop that spins from a long command, so it allowed every turn 3 s.
 
-**Cause.** The supervisor [cannot tell](101-what-counts-as-stuck.md) a loop that spins from a long command, so it allows 3 s of processor time in one turn.
+**Fix.** The worker adds up the work that a turn is about to do (`dpr/long_turn.rs`). At 20 ms' worth it tells its supervisor, through the watchdog's counter, and that turn keeps its 3 s.
+Any other turn is stuck after half a second of its own code, which is 25 times what it said it would do. The same real worker is now killed after 0.6 to 0.7 s of processor time, with no rollback.
 
-**What would fix it.** The worker could show its count of work in shared memory, which a long command raises and a spin does not. It was not built. A lower limit alone
-would kill workers in permitted commands.
+What counts as work: whatever a command is charged, received bytes, seals, commits, walks over the shards, and any large allocation, which covers every table or buffer that grows. A rollback and a new layout are always long.
 
-**Test.** `a_loop_that_spins_is_stuck_as_soon_as_one_that_is_paused` in `crates/server/src/watchdog.rs` is expected to fail. It gives the rule a reading, and runs no process.
+A needless kill is worse than this bug, so every doubt favours the worker. Only processor time counts, and so a starved worker is safe. Time in the kernel does not count, since that is where it waits for memory.
+Nor does more than 100 ms between two checks, since a pause of a virtual machine may pass for processor time.
+
+Over the longest commands, 60 MB values, 9,000 shards and the cases of D3, D5, D6 and D7, no turn that went unannounced used as much as 40 ms.
+
+**Tests.** `a_loop_that_spins_is_stuck_as_soon_as_one_that_is_paused` and the two after it in `crates/server/src/watchdog.rs`, and `crates/server/src/worker/tests/long_turns.rs`.
+
+**Cost.** An addition to a thread's counter for each read from a socket, walk over the shards and seal. None for a short request. A loop that spins just after long work, or mostly in the kernel, still gets up to 3 s.
+New code that can take long must say so, or allocate as it goes.

@@ -12,6 +12,7 @@ mod cut;
 mod deps;
 mod finder;
 mod ids;
+pub mod long_turn;
 pub mod probe;
 mod receipts;
 mod session;

@@ -8,7 +8,8 @@
 //! it inherited, which can then not be the cause of its death.
 //!
 //! Silence alone does not show that a loop is stuck. It may be in a long command or a rollback's undo,
-//! or waiting for a processor or for memory. So the supervisor asks the kernel what it is doing.
+//! or waiting for a processor or for memory. So the supervisor asks the kernel what it is doing. The kernel
+//! cannot tell long work from a spin, so the worker also adds a fourth amount when it begins a [long_turn].
 
 use std::os::fd::OwnedFd;
 use std::path::Path;
@@ -17,7 +18,7 @@ use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use rustix::event::{EventfdFlags, eventfd};
-use tidemark_dpr::Time;
+use tidemark_dpr::{Time, long_turn};
 
 const CHECK_EVERY: Duration = Duration::from_millis(100);
 const FEED_EVERY: Duration = Duration::from_millis(50);
@@ -25,16 +26,22 @@ const FEED_EVERY: Duration = Duration::from_millis(50);
 const CHECKS_FOR_STUCK: u32 = 5;
 /// Processor time in one turn, in hundredths of a second. The longest command takes a fifth of it.
 const MAX_TURN_TICKS: u64 = 300;
+/// The same for a turn that was not announced as long, counting only the time outside the kernel.
+const MAX_SHORT_TURN_TICKS: u64 = 50;
+/// No more than this counts between two checks, since a pause of the machine may pass for processor time.
+const TICKS_PER_CHECK: u64 = CHECK_EVERY.as_millis() as u64 / 10;
+/// What a worker adds as a turn proves long, at most once between two feeds.
+const LONG_TURN: u64 = 1;
 
-/// What a worker adds as its loop turns. Each is more than hours of the one before add up to.
+/// What a worker adds as its loop turns. Each is more than most of an hour of the one before adds up to.
 #[derive(Clone, Copy)]
 #[repr(u64)]
 pub(crate) enum Condition {
     /// It still has shards from its predecessor's tail.
-    Adopting = 1,
-    Ordinary = 1 << 20,
+    Adopting = 1 << 16,
+    Ordinary = 1 << 32,
     /// It must not be killed.
-    OnlyCopy = 1 << 40,
+    OnlyCopy = 1 << 48,
 }
 
 /// The supervisor's end.
@@ -49,15 +56,26 @@ pub(crate) struct Watchdog {
     /// The checks in a row that found the silent loop paused or asleep, and not having run.
     blocked_checks: u32,
     /// Its processor time at the first and the last look during this silence.
-    ticks: Option<(u64, u64)>,
+    ticks: Option<(Ticks, Ticks)>,
+    /// How much of that it has been seen to spend outside the kernel.
+    spun_ticks: u64,
+    /// Whether a long turn had begun when it last spoke.
+    is_turn_long: bool,
 }
 
-/// A thread's state, as in proc_pid_stat(5), and the processor time that it has had.
-fn inspect(task: &Path) -> Option<(char, u64)> {
+/// The processor time that a thread has had.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+struct Ticks {
+    user: u64,
+    all: u64,
+}
+
+/// A thread's state, as in proc_pid_stat(5), and its processor time.
+fn inspect(task: &Path) -> Option<(char, Ticks)> {
     let stat = fs::read_to_string(task.join("stat")).ok()?;
     let fields: Vec<&str> = stat.rsplit_once(") ")?.1.split(' ').collect();
     let number = |field: usize| fields.get(field - 3)?.parse::<u64>().ok();
-    Some((fields[0].chars().next()?, number(14)? + number(15)?))
+    Some((fields[0].chars().next()?, Ticks { user: number(14)?, all: number(14)? + number(15)? }))
 }
 
 /// What [`inspect`] says of each of a process's threads.
@@ -74,6 +92,22 @@ pub(crate) fn is_held_after_its_end(pid: u32) -> bool {
         && thread_states(pid).all(|state| matches!(state, 'Z' | 'X'))
 }
 
+/// Whether a process has ended but for the kernel's work on it, such as freeing its memory. One that
+/// waits inside a frozen file system has not.
+pub(crate) fn is_being_freed(pid: u32) -> bool {
+    let threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+    let mut stats = threads.filter_map(|it| fs::read_to_string(it.path().join("stat")).ok());
+    stats.any(|stat| is_running_its_exit(&stat) == Some(true))
+        && thread_states(pid).all(|state| matches!(state, 'R' | 'D' | 'Z' | 'X'))
+}
+
+fn is_running_its_exit(stat: &str) -> Option<bool> {
+    /// In the ninth field of proc_pid_stat(5).
+    const IS_EXITING: u64 = 0x4;
+    let fields: Vec<&str> = stat.rsplit_once(") ")?.1.split(' ').collect();
+    Some(fields[0] == "R" && fields.get(6)?.parse::<u64>().ok()? & IS_EXITING != 0)
+}
+
 impl Watchdog {
     /// Also returns the worker's standard output.
     pub fn new() -> io::Result<(Watchdog, Stdio)> {
@@ -88,6 +122,8 @@ impl Watchdog {
             has_adopted: false,
             blocked_checks: 0,
             ticks: None,
+            spun_ticks: 0,
+            is_turn_long: false,
         };
         Ok((watchdog, stdout))
     }
@@ -113,7 +149,11 @@ impl Watchdog {
         let was_fed = rustix::io::read(&self.counter, &mut sum).is_ok();
         if was_fed {
             let sum = u64::from_ne_bytes(sum);
-            self.has_only_copy = sum >= Condition::OnlyCopy as u64;
+            if sum >= Condition::Adopting as u64 {
+                self.has_only_copy = sum >= Condition::OnlyCopy as u64;
+            }
+            (self.is_turn_long, self.spun_ticks) =
+                (!sum.is_multiple_of(Condition::Adopting as u64), 0);
             self.has_adopted |= sum >= Condition::Ordinary as u64;
             (self.has_started, self.blocked_checks, self.ticks) = (true, 0, None);
         }
@@ -123,7 +163,6 @@ impl Watchdog {
     fn look_at(&mut self, pid: u32) {
         let main_thread = format!("/proc/{pid}/task/{pid}");
         let Some((state, ticks)) = inspect(main_thread.as_ref()) else { return };
-        let (first, last) = self.ticks.unwrap_or((ticks, ticks));
         // A loop that sleeps may be waiting for a lock, held by a thread that is short of a processor.
         let is_any_busy = || thread_states(pid).any(|state| matches!(state, 'R' | 'D'));
         let is_blocked = match state {
@@ -131,15 +170,23 @@ impl Watchdog {
             'S' => self.has_started && !is_any_busy(),
             _ => false,
         };
+        self.note_look(is_blocked, ticks);
+    }
+
+    fn note_look(&mut self, is_blocked: bool, ticks: Ticks) {
+        let (first, last) = self.ticks.unwrap_or((ticks, ticks));
+        self.spun_ticks += ticks.user.saturating_sub(last.user).min(TICKS_PER_CHECK);
         let earlier = if ticks == last { self.blocked_checks } else { 0 };
         self.blocked_checks = if is_blocked { earlier.saturating_add(1) } else { 0 };
         self.ticks = Some((first, ticks));
     }
 
-    /// Whether the loop has been paused or blocked for half a second, or has run far longer than any
-    /// one turn should.
+    /// Whether the loop has been paused, blocked or spinning for half a second, or has run far longer
+    /// than even a long turn should.
     pub fn is_stuck(&self) -> bool {
-        let is_spinning = self.ticks.is_some_and(|(first, last)| last > first + MAX_TURN_TICKS);
+        let is_spinning =
+            self.ticks.is_some_and(|(first, last)| last.all > first.all + MAX_TURN_TICKS)
+                || (!self.is_turn_long && self.spun_ticks >= MAX_SHORT_TURN_TICKS);
         self.blocked_checks >= CHECKS_FOR_STUCK || (self.has_started && is_spinning)
     }
 
@@ -171,29 +218,80 @@ pub(crate) struct WatchdogFeeder {
 }
 
 impl WatchdogFeeder {
+    /// Call it as each turn begins.
     #[inline]
     pub fn tick(&mut self, now: Time, condition: impl FnOnce() -> Condition) {
+        long_turn::begin_turn();
         if now >= self.feed_at {
             self.feed_at = now + FEED_EVERY;
-            let amount = condition() as u64;
-            // It fails only if the counter is full, which shows life as well.
-            let _ = rustix::io::write(io::stdout(), &amount.to_ne_bytes());
+            feed(condition() as u64);
+            long_turn::announce_next(|| feed(LONG_TURN));
         }
     }
+}
+
+fn feed(amount: u64) {
+    // It fails only if the counter is full, which shows life as well.
+    let _ = rustix::io::write(io::stdout(), &amount.to_ne_bytes());
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    #[test]
-    #[should_panic(expected = "open bug E17:")]
-    fn a_loop_that_spins_is_stuck_as_soon_as_one_that_is_paused() {
-        let is_stuck_after = |ticks| {
-            let (watchdog, _) = Watchdog::new().unwrap();
-            Watchdog { has_started: true, ticks: Some((0, ticks)), ..watchdog }.is_stuck()
+    const FED: u64 = Condition::Ordinary as u64;
+
+    fn having_heard(amounts: &[u64]) -> Watchdog {
+        let (mut watchdog, _) = Watchdog::new().unwrap();
+        for amount in amounts {
+            rustix::io::write(&watchdog.counter, &amount.to_ne_bytes()).unwrap();
+            assert!(watchdog.listen());
+        }
+        watchdog
+    }
+
+    /// How many checks it takes, if the loop uses this much processor time between each two.
+    fn checks_until_stuck(amounts: &[u64], user: u64, kernel: u64) -> u64 {
+        let mut watchdog = having_heard(amounts);
+        let is_stuck_at = |&check: &u64| {
+            watchdog.note_look(false, Ticks { user: check * user, all: check * (user + kernel) });
+            watchdog.is_stuck()
         };
-        assert!(is_stuck_after(1000));
-        assert!(is_stuck_after(100), "open bug E17: a loop has spun for a second, and is spared");
+        (0..1000).find(is_stuck_at).unwrap()
+    }
+
+    #[test]
+    fn a_loop_that_spins_is_stuck_as_soon_as_one_that_is_paused() {
+        assert_eq!(checks_until_stuck(&[FED], 10, 0), u64::from(CHECKS_FOR_STUCK));
+        assert_eq!(checks_until_stuck(&[FED + LONG_TURN, FED], 10, 0), u64::from(CHECKS_FOR_STUCK));
+    }
+
+    #[test]
+    fn a_long_turn_and_work_in_the_kernel_get_three_seconds() {
+        assert_eq!(checks_until_stuck(&[FED, LONG_TURN], 10, 0), 31);
+        assert_eq!(checks_until_stuck(&[2 * FED + LONG_TURN], 10, 0), 31);
+        assert_eq!(checks_until_stuck(&[FED], 0, 10), 31);
+    }
+
+    #[test]
+    fn neither_a_wait_for_a_processor_nor_a_pause_of_the_machine_counts_as_spinning() {
+        assert_eq!(checks_until_stuck(&[FED], 1, 0), 50);
+        let mut watchdog = having_heard(&[FED]);
+        watchdog.note_look(false, Ticks::default());
+        watchdog.note_look(false, Ticks { user: 200, all: 200 });
+        assert!(!watchdog.is_stuck());
+    }
+
+    #[test]
+    fn only_a_thread_that_runs_its_exit_is_freeing_memory() {
+        let stat = |state, flags| format!("77 (disk) {state} 70 77 70 0 -1 {flags} 6291456 0");
+        let stats = [stat('R', 0x40_044c), stat('R', 0x40_0040), stat('D', 0x40_044c)];
+        assert_eq!(stats.map(|it| is_running_its_exit(&it).unwrap()), [true, false, false]);
+        assert!(!is_being_freed(std::process::id()));
+    }
+
+    #[test]
+    fn a_worker_that_begins_a_long_turn_still_has_its_only_copy() {
+        assert!(having_heard(&[Condition::OnlyCopy as u64, LONG_TURN]).has_only_copy());
     }
 }

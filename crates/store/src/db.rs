@@ -2,8 +2,8 @@
 
 use std::cell::Cell;
 
-use tidemark_dpr::WallTime;
 use tidemark_dpr::probe::planted;
+use tidemark_dpr::{WallTime, long_turn};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::changes::Changes;
@@ -168,6 +168,7 @@ impl<'s> Db<'s> {
         if self.is_refused() || total > self.limits.work {
             return Err(self.refuse(Refusal::Work));
         }
+        long_turn::expect(total.saturating_sub(self.review_at.get()).saturating_add(REVIEW_EVERY));
         self.work.set(total);
         self.review_at.set(total.saturating_add(REVIEW_EVERY).min(self.limits.work));
         if !self.may_grow {

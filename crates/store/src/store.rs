@@ -1,6 +1,6 @@
 //! The crate's front door.
 
-use tidemark_dpr::WallTime;
+use tidemark_dpr::{WallTime, long_turn};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::changes::{Changes, Garbage, Undo};
@@ -82,6 +82,7 @@ impl Store {
         let mut execution = db.finish(reply.len() - start);
         if execution.refusal.is_some() {
             reply.truncate(start);
+            long_turn::expect(execution.work);
             if changes.revert(savepoint, &mut self.keyspace, &mut self.garbage) {
                 execution.work *= 2;
             }

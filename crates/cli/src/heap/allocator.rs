@@ -11,6 +11,7 @@ use libmimalloc_sys::{
     mi_free, mi_malloc, mi_malloc_aligned, mi_realloc, mi_realloc_aligned, mi_zalloc,
     mi_zalloc_aligned,
 };
+use tidemark_dpr::long_turn;
 
 use super::slabs::{self, HUGE_PAGE_BYTES, is_slab};
 
@@ -19,6 +20,9 @@ const NATURAL_ALIGN: usize = size_of::<usize>();
 
 /// The heap grows by blocks at least this large, or by so little that it does not matter.
 const NOTED_BYTES: usize = 4 << 10;
+
+/// Whoever asks for a block this large is about to fill it, as when a table or a buffer grows.
+const LARGE_BYTES: usize = 256 << 10;
 
 /// The numbers of the huge pages that large blocks have ended in, each at its remainder.
 pub static REACHED: [AtomicUsize; 1024] = [const { AtomicUsize::new(0) }; _];
@@ -35,6 +39,9 @@ fn noted(block: *mut c_void, bytes: usize) -> *mut u8 {
         let note = &REACHED[page % REACHED.len()];
         if note.load(Relaxed) != page {
             note.store(page, Relaxed);
+        }
+        if bytes >= LARGE_BYTES {
+            long_turn::expect_bytes(bytes);
         }
     }
     block.cast()
@@ -98,6 +105,9 @@ unsafe impl GlobalAlloc for Allocator {
 
     #[inline]
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
+        if layout.size() >= LARGE_BYTES {
+            long_turn::expect(layout.size());
+        }
         // SAFETY: the caller's block came from this allocator, with this layout.
         let block = unsafe {
             match layout.align() {

@@ -6,14 +6,14 @@
 //! coordinators that its machine lives, and is quick to kill a worker that is stuck.
 //! Its thread touches no disk and writes to no pipe.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::fs::File;
 use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::ExitStatusExt;
 use std::process::{Child, ExitStatus, Stdio};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{Receiver, sync_channel};
+use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
@@ -31,7 +31,7 @@ use super::{
     monitor,
 };
 use crate::relay;
-use crate::watchdog::{Watchdog, is_held_after_its_end};
+use crate::watchdog::{Watchdog, is_being_freed, is_held_after_its_end};
 use crate::worker::{Lifeline, SharedMemory};
 
 const MAX_QUEUED_SIGNALS: usize = 16;
@@ -111,7 +111,12 @@ struct Supervisor {
     scribe: Scribe,
     signals: Receiver<i32>,
     is_told_to_stop: bool,
+    /// The workers that each node's lifeline speaks for, since their memory is still being freed. No
+    /// successor can have the port until then, and that takes seconds for tens of gigabytes.
+    being_freed: BTreeMap<NodeId, Workers>,
 }
+
+type Workers = Arc<Mutex<Vec<WorkerId>>>;
 
 /// Call it on the main thread: a child is killed when the *thread* that started it ends.
 pub fn supervise(
@@ -128,23 +133,35 @@ pub fn supervise(
     for (&node, machine) in nodes.iter().map(|node| (node, &cluster.machines[node])) {
         posts.extend(machine.roles().map(|role| Post::new(node, role, machine.address(role))));
     }
-    if cluster.config.tuning.on_crash == OnCrash::Recover {
-        nodes.iter().try_for_each(|&node| vouch_for(&cluster, node))?;
+    let mut being_freed = BTreeMap::new();
+    for &node in nodes.iter().filter(|_| cluster.config.tuning.on_crash == OnCrash::Recover) {
+        being_freed.insert(node, vouch_for(&cluster, node)?);
     }
     monitor::start(&cluster, nodes, &list)?;
     let is_ready = announce::when_ready(cluster.clone(), nodes.into(), list.clone())?;
-    let mut supervisor =
-        Supervisor { cluster, me, posts, list, scribe, signals, is_told_to_stop: false };
+    let mut supervisor = Supervisor {
+        cluster,
+        me,
+        posts,
+        list,
+        scribe,
+        signals,
+        is_told_to_stop: false,
+        being_freed,
+    };
     let outcome = supervisor.run(&is_ready);
     supervisor.stop(outcome.is_ok());
     outcome
 }
 
 /// Tells the coordinators that the machine lives, so that they wait for a worker to be replaced.
-fn vouch_for(cluster: &Cluster, node: NodeId) -> std::io::Result<()> {
+fn vouch_for(cluster: &Cluster, node: NodeId) -> std::io::Result<Workers> {
+    let others = Workers::default();
     let (me, lease) = (WorkerId::supervisor(node), cluster.config.settings().lease);
     Lifeline::new(me, &cluster.coordinators(), &relay::order_for(me, cluster.relays()), lease)
-        .spawn(cluster.machines[&node].source_ip(), &cluster.security())
+        .speaking_for(others.clone())
+        .spawn(cluster.machines[&node].source_ip(), &cluster.security())?;
+    Ok(others)
 }
 
 fn listen_for_signals() -> std::io::Result<Receiver<i32>> {
@@ -190,6 +207,11 @@ impl Supervisor {
             if post.due().is_some_and(|due| due <= Instant::now()) {
                 post.start(&self.cluster, &self.scribe);
             }
+        }
+        for (&node, workers) in &self.being_freed {
+            let posts = self.posts.iter().filter(|post| post.node == node);
+            let found = posts.filter_map(Post::worker_being_freed).collect();
+            *workers.lock().expect("nobody panics with it") = found;
         }
         let children = self.posts.iter().map(|post| post.process.clone());
         self.list.publish([self.me.clone()].into_iter().chain(children).collect());
@@ -280,6 +302,13 @@ impl Post {
 
     fn watchdog(&self) -> Option<&Watchdog> {
         self.running.as_ref()?.watchdog.as_ref()
+    }
+
+    fn worker_being_freed(&self) -> Option<WorkerId> {
+        let Role::Worker(index) = self.process.role else { return None };
+        let is_silent = !self.watchdog()?.silent_for().is_zero();
+        let is_freed = is_silent && is_being_freed(self.running.as_ref()?.child.id());
+        is_freed.then_some(WorkerId { node: self.node, index })
     }
 
     fn kill_if_hung(&mut self, hung_after: Duration) {

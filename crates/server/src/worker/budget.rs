@@ -8,7 +8,7 @@
 
 use std::time::Duration;
 
-use tidemark_dpr::Time;
+use tidemark_dpr::{Time, long_turn};
 use tidemark_store::{Limits, MAX_WORK};
 use tidemark_wire::MAX_FRAME_BYTES;
 
@@ -60,6 +60,7 @@ impl Budget {
         reserve_bytes: usize,
         used_bytes: impl FnOnce() -> usize,
     ) {
+        long_turn::expect(self.unweighed_work.min(2 * SHORT_WORK));
         let signed = |bytes| isize::try_from(bytes).unwrap_or(isize::MAX);
         self.free_bytes = max_bytes.map(|most| signed(most) - signed(used_bytes()));
         // These receipts outlast the shortage, so they must not fill a small limit by themselves.

@@ -1,7 +1,7 @@
 //! Following the view: loading, serving, committing, rolling back and letting go.
 
 use tidemark_dpr::probe::{planted, reached};
-use tidemark_dpr::{Losses, Position, ShardId, Tenure, Time, Versions};
+use tidemark_dpr::{Losses, Position, ShardId, Tenure, Time, Versions, long_turn};
 use tidemark_log::Writer;
 use tidemark_wire::{Feed, Phase, Placement, Revision, View};
 
@@ -68,6 +68,7 @@ impl Worker {
     }
 
     fn follow_layout(&mut self, now: Time) {
+        long_turn::expect(long_turn::LONG_WORK);
         let mut given: Vec<(ShardId, Placement)> = Vec::new();
         if let Some(View { layout, .. }) = self.admitted_view() {
             let me = self.config.worker;

@@ -6,7 +6,7 @@
 
 use smallvec::SmallVec;
 use tidemark_dpr::probe::planted;
-use tidemark_dpr::{Caller, ClientId, Now, SessionId, ShardId, Sweep, Time, Version};
+use tidemark_dpr::{Caller, ClientId, Now, SessionId, ShardId, Sweep, Time, Version, long_turn};
 use tidemark_store::reply::{Item, Reader};
 use tidemark_store::{Command, CommandError, Hint, Route, shard_of};
 use tidemark_wire::{Event, Frame, Frames, Link, Outcome, Release, Request, Trust};
@@ -145,6 +145,7 @@ impl Worker {
     #[inline]
     fn handle_frames<'a>(&mut self, now: Now, link: Link, bytes: &'a [u8], batch: &mut Batch<'a>) {
         let is_client = self.visitor(link).is_some_and(|it| it.trust == Trust::Client);
+        long_turn::expect_bytes(bytes.len());
         let mut frames = Frames(bytes);
         while let Some(frame) = if is_client { frames.next_from_client() } else { frames.next() } {
             if !self.links.is_open(link) {

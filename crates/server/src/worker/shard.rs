@@ -6,7 +6,7 @@ use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{
     Attempt, Caller, Checkpoint, Claim, ClientId, Edge, Losses, NodeId, Now, Position, Receipts,
     ReceiptsUndo, ShardId, Stamp, Sweep, Tenure, Time, Verdict, Version, Versions, WallTime,
-    WorldLine,
+    WorldLine, long_turn,
 };
 use tidemark_log::{CopyState, Footprint, RunningHash, Writer};
 use tidemark_store::command::Keys;
@@ -34,6 +34,8 @@ const REFUSAL_RECEIPT_BYTES: usize = 256;
 const MIN_RECEIPT_ROOM_BYTES: usize = 1 << 20;
 /// Behind a large write, short ones may add this fraction of the bound on uncommitted bytes.
 const SHORT_SHARE_DIVISOR: usize = 8;
+/// About the most work that a walk over a worker's shards does for each.
+const VISIT_WORK: usize = 200;
 /// A shorter wait for disk space is taken to be for a compaction, and is not reported.
 const NOTABLE_WAIT_FOR_ROOM: Duration = Duration::from_secs(1);
 
@@ -587,6 +589,7 @@ impl Shard {
         let Shard { versions, changes, receipts, writer, operations, sealed_operations, .. } = self;
         let open = versions.open();
         versions.advance_to(floor, now, || {
+            long_turn::expect(changes.bytes() + self.receipt_bytes);
             self.logged_effects += changes.effects();
             let (effects, undo) = changes.seal();
             self.tap.iter_mut().for_each(|tap| tap.note_sealed(open, &effects));
@@ -617,6 +620,7 @@ impl Shard {
     pub fn commit(&mut self, version: Version, garbage: &mut Vec<Box<dyn Send>>) {
         let held_bytes = self.versions.sealed_bytes();
         self.versions.commit(version, |undo| {
+            long_turn::expect(undo.store.bytes() + undo.receipts.bytes());
             if undo.store.is_heavy() {
                 garbage.push(Box::new(undo.store));
             }
@@ -635,6 +639,7 @@ impl Shard {
         now: Time,
         garbage: &mut Vec<Box<dyn Send>>,
     ) {
+        long_turn::expect(long_turn::LONG_WORK);
         self.tap = None;
         self.seal(now);
         self.commit(version, garbage);
@@ -794,10 +799,12 @@ impl Shards {
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Shard> + Clone {
+        long_turn::expect(self.loaded.len() * VISIT_WORK);
         self.loaded.iter()
     }
 
     pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Shard> {
+        long_turn::expect(self.loaded.len() * VISIT_WORK);
         self.touched = u64::MAX;
         self.loaded.iter_mut()
     }

@@ -16,6 +16,7 @@ use super::*;
 
 mod attempts;
 mod logs;
+mod long_turns;
 mod memory;
 mod tails;
 

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -56,6 +57,8 @@ pub struct Machine {
     pub wall_offset_ms: i64,
     /// The workers that its supervisor has seen exit.
     pub dead: Vec<(WorkerId, Incarnation)>,
+    /// Those that have been killed, and whose memory is still being freed.
+    pub being_freed: Arc<Mutex<Vec<WorkerId>>>,
     /// The memory that its supervisor holds for each worker, by index.
     pub tails: BTreeMap<u16, TailBytes>,
     /// The next worker to start here is killed after so many steps.

@@ -9,8 +9,11 @@
 //! Its own links can die with no word to this end, so it asks for echoes, and puts a spare beside a
 //! link that brings none. In a large cluster it speaks through two relays at once instead, so that
 //! losing one silences nobody. While neither answers, it goes straight to the coordinators as well.
+//!
+//! A supervisor's lifeline also speaks for any of its workers whose memory the kernel is still freeing.
 
 use std::net::{IpAddr, SocketAddr};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use std::{io, thread};
 
@@ -76,6 +79,8 @@ impl Hearer {
 
 pub struct Lifeline {
     worker: WorkerId,
+    /// Those that it speaks for besides.
+    others: Arc<Mutex<Vec<WorkerId>>>,
     links: Links,
     coordinators: Vec<Hearer>,
     relays: Vec<Hearer>,
@@ -95,6 +100,7 @@ impl Lifeline {
     ) -> Lifeline {
         Lifeline {
             worker,
+            others: Arc::default(),
             links: Links::default(),
             coordinators: coordinators.iter().map(Hearer::new).collect(),
             relays: relays.iter().take(RELAYS).map(Hearer::new).collect(),
@@ -103,6 +109,11 @@ impl Lifeline {
             interval: lease / SIGNS_PER_LEASE,
             sign_at: Time::default(),
         }
+    }
+
+    /// Has each sign of life also name whoever is then in `others`.
+    pub fn speaking_for(self, others: Arc<Mutex<Vec<WorkerId>>>) -> Lifeline {
+        Lifeline { others, ..self }
     }
 
     pub fn links(&mut self) -> &mut Links {
@@ -133,8 +144,13 @@ impl Lifeline {
             return;
         }
         self.sign_at = now + self.interval;
-        let (sign, links) = (Message::Alive(self.worker), &mut self.links);
-        self.relays.iter_mut().for_each(|relay| relay.tell(&sign, links));
+        let others = self.others.lock().expect("nobody panics with it").clone();
+        let signs: Vec<_> = [self.worker].into_iter().chain(others).map(Message::Alive).collect();
+        let sign = |hearer: &mut Hearer, links: &mut Links| {
+            signs.iter().for_each(|sign| hearer.tell(sign, links));
+        };
+        let links = &mut self.links;
+        self.relays.iter_mut().for_each(|relay| sign(relay, links));
         if !std::mem::take(&mut self.is_relayed) {
             if self.relays.is_empty() {
                 self.coordinators.iter_mut().for_each(|it| it.ask_for_echo(now, links));
@@ -142,7 +158,7 @@ impl Lifeline {
                 reached("lifeline: passes over relays that do not answer");
             }
             self.unrelayed_at = now;
-            self.coordinators.iter_mut().for_each(|it| it.tell(&sign, links));
+            self.coordinators.iter_mut().for_each(|it| sign(it, links));
         } else if now - self.unrelayed_at > KEEP_UNUSED_FOR {
             let unused = self.coordinators.iter_mut().filter_map(|it| it.link.take());
             unused.for_each(|link| links.close(link));

@@ -18,7 +18,8 @@ impl SupervisorProcess {
     pub fn new(env: &Env, me: Me) -> SupervisorProcess {
         let name = WorkerId::supervisor(NodeId(me.host as u16));
         let (relays, lease) = (env.relays_for(name), env.shape.settings.lease);
-        let lifeline = Lifeline::new(name, &env.coordinators_for(me.host), &relays, lease);
+        let lifeline = Lifeline::new(name, &env.coordinators_for(me.host), &relays, lease)
+            .speaking_for(env.machines[me.host].being_freed.clone());
         SupervisorProcess { lifeline, wires: Wires::default() }
     }
 }

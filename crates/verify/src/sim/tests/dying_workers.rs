@@ -88,6 +88,25 @@ fn a_paused_worker_that_is_alone_on_its_machine_is_replaced_with_no_rollback() {
 }
 
 #[test]
+fn a_worker_whose_memory_takes_seconds_to_free_is_replaced_with_no_rollback() {
+    let rollbacks = |seed, is_spoken_for| {
+        let world = &mut recovering(seed, 3, 1 + seed as usize % 2);
+        // Requests time out meanwhile.
+        allow_rollbacks(world);
+        world.kill(worker_on(world, 1), true, Duration::from_secs(7));
+        let being_freed = world.env.machines[1].being_freed.clone();
+        let worker = tidemark_wire::WorkerId { node: tidemark_dpr::NodeId(1), index: 0 };
+        being_freed.lock().unwrap().extend(Some(worker).filter(|_| is_spoken_for));
+        play(world, 7000);
+        being_freed.lock().unwrap().clear();
+        end(world)
+    };
+    for seed in 0..4 {
+        assert_eq!([rollbacks(seed, true), rollbacks(seed, false)], [0, 1]);
+    }
+}
+
+#[test]
 fn a_machine_lost_during_an_adoption_costs_an_ordinary_rollback() {
     for delay_ms in 0..30 {
         let world = &mut recovering(delay_ms, 3, 2);

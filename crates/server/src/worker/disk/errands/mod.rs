@@ -291,8 +291,9 @@ impl Disks {
         let slot = &self.slots[&shard];
         let disk = slot.disk.as_ref().filter(|_| slot.must_file || !slot.tasks.is_empty())?;
         // A lone shard has nobody to share a sync with.
-        let is_worthwhile =
-            self.slots.len() > 1 && !self.is_spool_failing && self.spool_bytes < 2 * self.spool_budget_bytes();
+        let is_worthwhile = self.slots.len() > 1
+            && !self.is_spool_failing
+            && self.spool_bytes < 2 * self.spool_budget_bytes();
         Some(match &slot.tasks {
             tasks if is_worthwhile && !slot.must_file && disk.can_spool(tasks) => Lane::Spool,
             tasks if tasks.iter().any(|task| disk.may_read(task)) => Lane::Read,
