@@ -6,12 +6,10 @@ use std::fs;
 
 use common::*;
 
-const LEASE_MS: u64 = Fleet::LEASE_MS;
 const SHARDS: usize = Fleet::SHARDS;
 
 fn three_nodes(flags: &str) -> Cluster {
-    let patience = format!("--lease-ms {LEASE_MS} --op-timeout-ms 30000");
-    Cluster::up(&format!("--shards {SHARDS} --nodes 3 --workers 3 {patience} {flags}"))
+    Cluster::up(&format!("--shards {SHARDS} --nodes 3 --workers 3 {flags}"))
 }
 
 fn leader(status: &Status) -> u32 {

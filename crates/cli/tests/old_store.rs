@@ -11,8 +11,7 @@ use common::*;
 use tidemark_server::coordinator::embedded::EmbeddedStore;
 
 const SHARDS: usize = 2;
-/// Tests share their cores, and a starved worker must not be taken for a dead one.
-const SMALL: &str = "--shards 2 --workers 2 --lease-ms 3000";
+const SMALL: &str = "--shards 2 --workers 2";
 
 fn store(cluster: &Cluster) -> PathBuf {
     cluster.dir().join("coordinator")

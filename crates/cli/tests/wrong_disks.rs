@@ -13,8 +13,7 @@ use common::*;
 use pollster::block_on;
 
 const SHARDS: usize = 6;
-/// Tests share their cores, and a starved worker must not be taken for a dead one.
-const THREE_NODES: &str = "--shards 6 --nodes 3 --workers 3 --lease-ms 3000 --op-timeout-ms 30000";
+const THREE_NODES: &str = "--shards 6 --nodes 3 --workers 3";
 
 /// A running cluster in which every counter is 1.
 fn counted(flags: &str) -> Cluster {

@@ -10,18 +10,16 @@ pub struct Fleet(pub Cluster);
 
 impl Fleet {
     pub const SHARDS: usize = 6;
-    /// Tests share their cores, and a starved worker must not be taken for a dead one.
-    pub const LEASE_MS: u64 = 3000;
 
     pub fn config(&self) -> PathBuf {
         self.0.scratch().join("tidemark.toml")
     }
 
     pub fn configure(&self, top: &str, nodes: u16) {
-        let (port, shards, lease_ms) = (self.0.ports.first, Self::SHARDS, Self::LEASE_MS);
+        let (port, shards) = (self.0.ports.first, Self::SHARDS);
         let mut text =
             format!("shards = {shards}\ndir = 'data'\nport = {port}\nworkers = 1\n{top}\n");
-        text += &format!("[tuning]\nlease_ms = {lease_ms}\nop_timeout_ms = 30000\n");
+        text += "[tuning]\n";
         text.extend(
             (0..nodes).map(|id| format!("[[node]]\nid = {id}\naddress = '127.0.0.1{id}'\n")),
         );
