@@ -211,6 +211,8 @@ impl Witnesses {
             let current = links_to(node);
             witness.peers.retain(|link, _| current.contains(link));
             current.into_iter().for_each(|link| _ = witness.peers.entry(link).or_default());
+            // A node that has gone is to be named as missing, whatever it last said.
+            witness.failure.take_if(|_| witness.peers.is_empty());
             let mut send =
                 |link, ask| links.send(link, &Message::Show(Show { cluster, term, round, ask }));
             for (&link, peer) in &mut witness.peers {
@@ -491,5 +493,40 @@ impl Witness {
         } else {
             self.owing_since = Some(now);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::coordinator::record::Record;
+    use crate::coordinator::standby::tests::config;
+
+    #[test]
+    fn a_witness_that_failed_and_has_since_gone_is_named_as_one_that_has_not_answered() {
+        let (now, node, term) = (Time::default(), NodeId(0), Term::default());
+        let mut links = Links::default();
+        let link = links.accept();
+        let (marking, mut witnesses) = (Record::found(&config()).marking, Witnesses::new(term, 1));
+        let mut ask = |witnesses: &mut Witnesses, open: &[Link]| {
+            witnesses.ask(now, None, marking.audience(), |_| open.to_vec(), &mut links);
+        };
+        ask(&mut witnesses, &[link]);
+        let run = Run { incarnation: tidemark_dpr::Incarnation(1), losses: 0 };
+        let answer = Answer::Failed("the sync failed".into());
+        let verdict = Verdict {
+            term,
+            round: 0,
+            writes: false,
+            run,
+            is_suspect: true,
+            promised: term,
+            answer,
+        };
+        witnesses.handle_verdict(now, (node, link), &verdict);
+        ask(&mut witnesses, &[link]);
+        assert_eq!(witnesses.excuse(node, &marking), "node 0 failed: the sync failed");
+        ask(&mut witnesses, &[]);
+        assert_eq!(witnesses.excuse(node, &marking), "node 0 has not answered");
     }
 }
