@@ -280,3 +280,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | E23 | [A needless rollback as slow links recover](bug-E23-rollback-as-slow-links-recover.md) |
 | E24 | [A large worker took over 3 s to be reaped, which cost a rollback](bug-E24-large-worker-is-slow-to-reap.md) |
 | E25 | [`RANDOMKEY` was too much work while many keys expired](bug-E25-randomkey-among-expired-keys.md) |
+| E26a | [Two error texts were not those of Redis](bug-E26a-two-error-texts.md) |
+| E26b | [`ZSCAN` printed large whole scores differently from Redis](bug-E26b-large-scores-in-a-scan.md) |
+| E26c | [A negative weight on a score of zero gives `0`, where Redis gives `-0`](bug-E26c-negative-zero.md) |
+| E27 | [`status` quoted the old failure of a witness that had since gone](bug-E27-stale-failure-of-a-witness.md) |

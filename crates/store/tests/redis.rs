@@ -242,3 +242,30 @@ fn replies_are_those_of_redis_for_large_collections() {
     let grow = "hset K *M,V *M,V *M,V M V; sadd K *M *M *M M; zadd K *N,M *N,M *N,M N M";
     compare(true, 3, 400, [grow; 40].join(";").leak());
 }
+
+/// The commands, split at `;` and spaces, whose replies are not exactly those of Redis.
+fn differing(commands: &str) -> Option<Vec<String>> {
+    let (mut redis, mut store) = (Redis::start()?, Store::new(1));
+    let differs = |command: &String| {
+        let args: Vec<_> = command.split(' ').map(String::from).collect();
+        render(&run(&mut store, &args).unwrap(), false) != redis.ask(&args)
+    };
+    Some(commands.split("; ").map(String::from).filter(differs).collect())
+}
+
+#[test]
+fn a_huge_database_number_and_an_option_for_an_amount_get_the_errors_of_redis() {
+    let commands = "copy a b db 4294967296; copy a b db -2147483649; copy a b db 2147483647; \
+                    zincrby z nx m; zincrby z INCR m; zincrby z ch 1; zincrby z inf m; zincrby z x m";
+    assert_eq!(differing(commands).unwrap_or_default(), [""; 0]);
+}
+
+#[test]
+fn a_scan_of_a_small_sorted_set_prints_large_whole_scores_as_redis_does() {
+    let commands = format!(
+        "zadd z 1e17 a 4611686018427387904 b -4611686018427387904 c 5e18 d 0.5 e inf f; \
+         zscan z 0; zscore z a; zadd long 1e17 {}; zscan long 0",
+        "m".repeat(65)
+    );
+    assert_eq!(differing(&commands).unwrap_or_default(), [""; 0]);
+}

@@ -28,9 +28,14 @@ impl Conversation {
             (Verb::Hello, options) => self.hello(turn, options)?,
             (Verb::Auth, [password]) => self.auth(turn, None, password)?,
             (Verb::Auth, [user, password]) => self.auth(turn, Some(user), password)?,
-            (Verb::Select, [index]) => match integer::<i64>(index)? {
-                0 => _ = self.reply().ok(),
-                _ => return Err(Refusal::other("DB index is out of range")),
+            (Verb::Select, [index]) => match i32::try_from(integer::<i64>(index)?) {
+                Ok(0) => _ = self.reply().ok(),
+                Ok(_) => return Err(Refusal::other("DB index is out of range")),
+                Err(_) => {
+                    return Err(Refusal::other(
+                        "value is out of range, value must between -2147483648 and 2147483647",
+                    ));
+                }
             },
             (Verb::Quit, _) => {
                 self.reply().ok();

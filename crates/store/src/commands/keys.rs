@@ -103,8 +103,15 @@ fn copy(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     while let Some(word) = args.word() {
         match word.get() {
             b"replace" => replace = true,
-            b"db" if args.int()? == 0 => {}
-            b"db" => return Err(fail("ERR DB index is out of range")),
+            b"db" => match i32::try_from(args.int()?) {
+                Ok(0) => {}
+                Ok(_) => return Err(fail("ERR DB index is out of range")),
+                Err(_) => {
+                    return Err(fail(
+                        "ERR value is out of range, value must between -2147483648 and 2147483647",
+                    ));
+                }
+            },
             _ => return Err(SYNTAX),
         }
     }

@@ -16,6 +16,8 @@ use crate::reply::{Item, format_double};
 const NAN: Fail = fail("ERR resulting score is not a number (NaN)");
 /// `ZSCAN` returns a set this small whole and in order, as Redis does.
 const SCANNED_WHOLE: usize = 128;
+/// Redis packs such a set if no member is longer than this. `ZSCAN` then prints whole scores in full.
+const PACKED_MEMBER: usize = 64;
 /// The work of printing a score.
 const PRINT_WORK: usize = 600;
 
@@ -186,7 +188,12 @@ fn zadd(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
 }
 
 fn zincrby(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
-    let (key, amount, member) = (db.hold(args.bytes()), parse_score(args.bytes())?, args.bytes());
+    let (key, amount, member) = (db.hold(args.bytes()), args.bytes(), args.bytes());
+    // Redis reads the amount as it does the options of `ZADD`.
+    let amount = parse_score(amount).map_err(|error| match Word::new(amount).get() {
+        b"nx" | b"xx" | b"gt" | b"lt" | b"ch" | b"incr" => SYNTAX,
+        _ => error,
+    })?;
     let old = key.zset()?.and_then(|zset| zset.score(member));
     let new = Score::new(old.map_or(0.0, Score::get) + amount.get()).ok_or(NAN)?;
     key.write(Effect::Score(member, Some(new)))?;
@@ -295,14 +302,16 @@ fn zrandmember(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
 
 fn zscan(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     let (key, cursor) = (db.key(args.bytes()), scan::cursor(args.bytes())?);
-    let (mut items, mut next) = (Vec::new(), None);
+    let (mut items, mut next, mut is_packed) = (Vec::new(), None, false);
     if let Some(zset) = db.zset(key)? {
         let mut scan = Scan::parse(args, false)?;
         let mut offer = |item: &'_ Scored| {
             (scan.wants(db, zset.spread(), item.member.as_bytes()), scan.goes_on(db))
         };
         if zset.len() <= SCANNED_WHOLE {
+            is_packed = true;
             zset.visit(0..zset.len(), false, &db.payer(), |item| {
+                is_packed &= item.member.as_bytes().len() <= PACKED_MEMBER;
                 items.extend(offer(item).0.then_some(item))
             });
         } else {
@@ -321,8 +330,12 @@ fn zscan(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     scan::begin_reply(out, next);
     let done = out.array(2 * items.len());
     for item in items {
-        let mut score = Vec::new();
-        format_double(&mut score, item.score.get());
+        let (mut score, x) = (Vec::new(), item.score.get());
+        if is_packed && x.fract() == 0.0 && x.abs() <= (1u64 << 62) as f64 {
+            score.extend_from_slice(itoa::Buffer::new().format(x as i64).as_bytes());
+        } else {
+            format_double(&mut score, x);
+        }
         out.member(item, false);
         out.bulk(&score);
     }

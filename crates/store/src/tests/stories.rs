@@ -221,3 +221,13 @@ fn a_version_knows_which_keys_it_changed_however_often_it_is_asked() {
     shard.say("flushall");
     assert!(has_changed(&mut shard, "get cold"));
 }
+
+#[test]
+#[should_panic(expected = "open bug E26c:")]
+fn a_zero_score_with_a_negative_weight_keeps_its_sign_as_in_redis() {
+    let mut shard = Shard::new(0);
+    shard.say("zadd z 0 m");
+    assert_eq!(shard.say("zunionstore z 1 z weights -1"), Reply::Int(1));
+    let Reply::Double(score) = shard.say("zscore z m") else { panic!("it has no score") };
+    assert!(score.is_sign_negative(), "open bug E26c: the score is {score}");
+}
