@@ -23,7 +23,7 @@ for 25 ms. The counts below are from before that change.
 **What is left is not unfairness.** One seed in 8,000 then failed with every request served in order after two commits. Its shard took nine requests a commit, and a durable
 write behind another needs five commits. I capped the checkpoint interval of such runs at 83 ms, and three seeds in 22,000 still failed, each with one shard that took about seven
 requests a commit. That cap was taken out again. A full shard could seal at once, but a long checkpoint interval is meant to be cut short only by a waiter. So the plain and shared-token
-clients stay out of the runs that have both a 500 ms timeout and at most two shards, and play in all others.
+clients stay out of the runs that have both a 500 ms timeout and at most two shards, and play in all others. They came back with the fix of [E16](bug-E16-full-shard-times-out.md).
 
 **Checks.** Two tests in `client/tests/core/lanes.rs`, and one in `worker/tests.rs`. A simulated story with one slow client passed with or without the reserve, so it was not kept.
 One of those 8,000 seeds also tripped the check for a stuck connection, among many pauses. That check also fails without this work, when a gateway is paused during a token's wait.

@@ -12,7 +12,7 @@
 **Checks that could not fail.** `.ci/run` sets `TIDEMARK_RUN_EVERY_TEST`, and a test or a fault run that lacks root, etcd, Redis or a stock client then fails. Elsewhere it prints that it was skipped.
 The outside check's default is now `recover`. [Open bugs](../docs/architecture.md#open-bugs) have tests that are expected to fail, and `.ci/known-issues` holds the README to them.
 
-**Time.** The simulator's seeds alone take about six minutes on 32 idle cores, and over twice that on busy ones. The same seeds, but for one that shows the open bug E16 and is a test of its own, now run at idle priority beside the fault runner and the clients' tests, which mostly wait.
+**Time.** The simulator's seeds alone take about six minutes on 32 idle cores, and over twice that on busy ones. The same seeds now run at idle priority beside the fault runner and the clients' tests, which mostly wait.
 
 **Not done yet.**
 
@@ -20,4 +20,3 @@ The outside check's default is now `recover`. [Open bugs](../docs/architecture.m
 - At a load average of 400 to 600, some tests of backups and of large frames timed out once each, and passed later. Starvation is likely, and was not shown.
 - One run of a real-process case for D2a had a rollback at a load of 300, with 30 MiB free. Its cause was not found.
 - Clusters of `tidemark node` in the tests still have a lease of 3 s and a timeout of 30 s. Only the fault runner judges needless rollbacks at the defaults.
-- `add_players` is still eased, for the open bug E16.

@@ -270,7 +270,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | E13 | [Leaders gave way every five seconds while every link was slow](bug-E13-leaders-take-turns.md) |
 | E14 | [`max_memory` leaves out uncommitted work and buffers](bug-E14-uncommitted-work-is-not-counted.md) |
 | E15 | [A native client that keeps changing its id takes a worker past its memory limit](bug-E15-changing-ids-pass-the-limit.md) |
-| E16 | [A full shard times plain commands out with no fault](bug-E16-full-shard-times-out.md) |
+| E16 | [A full shard times commands out with no fault](bug-E16-full-shard-times-out.md) |
 | E17 | [A worker that spins was killed after three seconds, where the contract says half a second](bug-E17-spinning-worker.md) |
 | E18 | [Every rollback restarts a backup](bug-E18-rollbacks-starve-a-backup.md) |
 | E19 | [`lost_operations_total` is too low when a gateway or the leader dies](bug-E19-lost-operations-too-low.md) |

@@ -1,15 +1,27 @@
-# E16. A full shard times plain commands out with no fault
+# E16. A full shard times commands out with no fault
 
-**Open.**
+**How it showed.** In the simulator, with one or two shards, a bound of 1,000 uncommitted bytes and a timeout of 500 ms. Random runs left the plain ports' players out of
+that case, and yet one of CI's seeds, 1034012 with `recover`, came to show it for a connection's session.
 
-**How it shows.** In the simulator, with one or two shards, a bound of 1,000 uncommitted bytes and a timeout of 500 ms. Random runs leave the plain ports' players out of
-that case (`add_players`), and still do.
+**Cause.** A few writes fill the shard, and the rest wait for a commit. That could not begin until the timer sealed the version. And the queue is
+[fair](106-a-fair-queue-at-a-full-shard.md), but several commits long, and the room that is kept for its oldest requests often stood empty for longer than a commit takes.
 
-**Cause.** A few writes fill the shard, and the rest wait for a commit. The queue is [fair](106-a-fair-queue-at-a-full-shard.md), but several commits long.
+**Fix.** A refusal seals the open version, if that holds an eighth of the bound. And a request that has waited three versions may pass the bound by 64 KiB, so a
+queue of small requests is served within about that many commits. The plain players are back in every run, and the seed is back in CI's sweep.
 
-**What might fix it.** Seal a version as soon as its shard is full. That would shorten the queue's time, though not bound it. It was not built.
+**What failed.** These are the runs of the story below that still had a timeout.
 
-**Test.** `a_full_shard_times_no_command_out_without_a_fault` in `crates/verify/src/sim/tests/full_shard.rs` is expected to fail. The same runs are clean with a bound of 1 MiB.
+| Tried | Failed |
+| --- | --- |
+| Nothing | 60 of 60 |
+| Seal when a write fills the shard. Released receipts fill it too, and the kept room stops it short of full | 55 of 60 |
+| Seal at a quarter of the bound | 10 of 60 |
+| Seal at a refusal | 18 of 300 |
+| The same, with no room kept, and with reads let past the bound | 2 of 300 |
+| The fix | 0 of 400 |
 
-**It is not only the plain ports.** One of CI's own seeds, 1034012 with `recover`, came to show it for a connection's session, with two shards, once the round's fixes had changed its story. That was found too late to try a fix.
-The seed still runs in CI, unchanged, as the expected failure `a_full_shard_times_no_sessions_command_out_in_a_random_run`, and every other seed must be clean.
+**Tests.** `a_full_shard_times_no_command_out_without_a_fault` in the simulator, and `a_full_shard_is_sealed_once_a_request_has_to_wait` and
+`overdue_requests_may_pass_the_bound_but_not_by_much` in the worker.
+
+**Cost.** A shard may hold 64 KiB more than its bound. While one is full, the whole cluster seals up to a few times for each commit, whatever `min_checkpoint_ms` says.
+A shard that is offered more than its disks can take still times commands out.

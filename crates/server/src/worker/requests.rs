@@ -316,6 +316,9 @@ impl Worker {
             }
             let is_admitted =
                 is_open && shard.admits(now.time, request.versions_waited, max_age, max_bytes);
+            if is_open && !is_admitted && shard.versions.open() > self.highest {
+                (self.highest, self.tend_at) = (shard.versions.open(), now.time);
+            }
             is_admitted.then_some(shard)
         });
         let unsent_bytes = out.len();

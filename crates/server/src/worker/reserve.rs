@@ -4,6 +4,9 @@
 //! client that is a little further away could lose that race every time. So once a request has lost
 //! it, most of the bound is kept for the requests that have waited longest, for a moment after the
 //! next commit. What they leave then goes to anyone.
+//!
+//! A fair queue may still be many commits long, if the bound holds only a few requests. So those
+//! that are overdue may pass the bound, by an amount that is too small to matter for memory.
 
 use std::time::Duration;
 
@@ -13,6 +16,9 @@ use tidemark_dpr::Time;
 const KEPT_FOR: Duration = Duration::from_millis(25);
 /// Newer requests may fill one part in this many, so a shard that is not overloaded refuses none.
 const OPEN_SHARE_DIVISOR: usize = 4;
+/// A request is overdue once it has waited this many versions.
+const OVERDUE_VERSIONS: u8 = 3;
+const OVERDUE_BYTES: usize = 64 << 10;
 
 #[derive(Default)]
 pub(super) struct Reserve {
@@ -25,12 +31,13 @@ pub(super) struct Reserve {
 }
 
 impl Reserve {
-    /// The part of a bound that a request may fill.
+    /// How much may be uncommitted when this request runs.
     #[inline]
     pub fn limit_for(&mut self, now: Time, versions_waited: u8, max_bytes: usize) -> usize {
         let is_kept =
             versions_waited < self.min_waited && now < *self.until.get_or_insert(now + KEPT_FOR);
-        if is_kept { max_bytes / OPEN_SHARE_DIVISOR } else { max_bytes }
+        let limit = if is_kept { max_bytes / OPEN_SHARE_DIVISOR } else { max_bytes };
+        limit.saturating_add(if versions_waited >= OVERDUE_VERSIONS { OVERDUE_BYTES } else { 0 })
     }
 
     pub fn note_refusal(&mut self, versions_waited: u8) {

@@ -36,6 +36,9 @@ const MIN_RECEIPT_ROOM_BYTES: usize = 1 << 20;
 const SHORT_SHARE_DIVISOR: usize = 8;
 /// About the most work that a walk over a worker's shards does for each.
 const VISIT_WORK: usize = 200;
+/// A refusal seals the open version if that holds this fraction of the bound. So a few versions at
+/// most are sealed early for each commit, and every shard in the cluster has to follow each.
+const EARLY_SEAL_DIVISOR: usize = 8;
 /// A shorter wait for disk space is taken to be for a compaction, and is not reported.
 const NOTABLE_WAIT_FOR_ROOM: Duration = Duration::from_secs(1);
 
@@ -260,12 +263,16 @@ impl Shard {
     }
 
     /// Like `has_room`, but with regard to the requests that have waited longer than this one.
+    /// Only a commit makes room, so a refusal does not leave the open version to its timer.
     #[inline]
     pub fn admits(&mut self, now: Time, waited: u8, max_age: Duration, max_bytes: usize) -> bool {
-        let max_bytes = self.reserve.limit_for(now, waited, max_bytes);
-        let has_room = self.has_room(now, max_age, max_bytes);
+        let limit = self.reserve.limit_for(now, waited, max_bytes);
+        let has_room = self.has_room(now, max_age, limit);
         if !has_room {
             self.reserve.note_refusal(waited);
+            if self.unsealed_bytes() >= max_bytes / EARLY_SEAL_DIVISOR {
+                self.seal(now);
+            }
         }
         has_room
     }
@@ -293,8 +300,12 @@ impl Shard {
 
     #[inline]
     pub fn uncommitted_bytes(&self) -> usize {
-        let receipts = self.receipt_bytes + self.receipts.undo_bytes();
-        self.versions.sealed_bytes() + self.changes.bytes() + receipts
+        self.versions.sealed_bytes() + self.unsealed_bytes()
+    }
+
+    #[inline]
+    pub fn unsealed_bytes(&self) -> usize {
+        self.changes.bytes() + self.receipt_bytes + self.receipts.undo_bytes()
     }
 
     pub fn memory_bytes(&self) -> usize {

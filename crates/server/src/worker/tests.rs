@@ -675,6 +675,26 @@ fn a_request_that_lost_the_race_for_a_full_shards_room_finds_some_after_the_next
 }
 
 #[test]
+fn a_full_shard_is_sealed_once_a_request_has_to_wait() {
+    let mut rig = Rig::serving(1000);
+    rig.ask(1, &format!("set text {}", "x".repeat(1000)));
+    for _ in 0..3 {
+        assert_eq!(rig.ask(2, "incr coins"), None);
+        let open = rig.worker.shards.get(SHARD).unwrap().versions.open();
+        assert_eq!((open, rig.worker.highest), (Version(2), Version(2)));
+    }
+}
+
+#[test]
+fn overdue_requests_may_pass_the_bound_but_not_by_much() {
+    let mut rig = Rig::serving(1000);
+    rig.versions_waited = Request::MAX_VERSIONS_WAITED;
+    let write = |number| rig.ask(number, &format!("set {number} {}", "x".repeat(1000)));
+    let ran = (1..100).map_while(write).count();
+    assert!((50..70).contains(&ran), "{ran}");
+}
+
+#[test]
 fn a_client_that_knows_a_gateways_id_leaves_no_receipt_in_its_name() {
     let mut rig = Rig::serving(usize::MAX);
     let write_as = |rig: &mut Rig, trust, line: &str| {

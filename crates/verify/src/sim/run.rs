@@ -121,13 +121,6 @@ pub fn add_players(world: &mut World) {
             world.spawn(client, |env, _, _| RedisClient::new(env, kind));
         }
     }
-    // With these, one or two shards with the smallest bound on uncommitted bytes have a queue that is
-    // several commits long, however fair it is. So they stay out of such runs if no request may time
-    // out, and yet the timeout is hardly longer than a commit. That is open bug E16.
-    let Shape { op_timeout, settings, .. } = &world.env.shape;
-    if (LONGEST_COMMIT..2 * LONGEST_COMMIT).contains(op_timeout) && settings.shards <= 2 {
-        return;
-    }
     add_plain_players(world);
 }
 

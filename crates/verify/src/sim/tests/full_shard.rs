@@ -23,32 +23,12 @@ fn play_with(seed: u64, retune: fn(Tuning) -> Tuning) -> Result<(), String> {
 }
 
 #[test]
-#[should_panic(expected = "open bug E16:")]
 fn a_full_shard_times_no_command_out_without_a_fault() {
     fn bounded<const BYTES: usize>(tuning: Tuning) -> Tuning {
         Tuning { checkpoint: Duration::from_millis(150), max_uncommitted_bytes: BYTES, ..tuning }
     }
-    let mut failures = 0;
     for seed in 0..3 {
         play_with(seed, bounded::<{ 1 << 20 }>).unwrap();
-        if let Err(report) = play_with(seed, bounded::<1000>) {
-            assert!(report.contains("a request was not served"), "{report}");
-            failures += 1;
-        }
+        play_with(seed, bounded::<1000>).unwrap();
     }
-    assert!(failures == 0, "open bug E16: commands timed out in {failures} runs");
-}
-
-/// This seed is among CI's, and `.ci/run` leaves it to this test. A change to the servers may give it
-/// another story. Then delete this test, and give the seed back to `.ci/run`.
-#[test]
-#[should_panic(expected = "open bug E16:")]
-fn a_full_shard_times_no_sessions_command_out_in_a_random_run() {
-    let campaign = Campaign { on_crash: OnCrash::Recover, ..Campaign::default() };
-    let Err(report) = campaign.run_one(1_034_012).0 else { return };
-    let is_one_timeout = report.contains("a request was not served, with no fault to excuse it")
-        && report.contains("Connection 7 #16: RPUSH {1}95:507 3600001 -> TRYAGAIN")
-        && report.contains("\n1 VIOLATIONS");
-    assert!(!is_one_timeout, "open bug E16: a command timed out with no fault");
-    panic!("{report}");
 }
