@@ -96,16 +96,20 @@ pub(crate) fn is_held_after_its_end(pid: u32) -> bool {
 /// waits inside a frozen file system has not.
 pub(crate) fn is_being_freed(pid: u32) -> bool {
     let threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
-    let mut stats = threads.filter_map(|it| fs::read_to_string(it.path().join("stat")).ok());
-    stats.any(|stat| is_running_its_exit(&stat) == Some(true))
-        && thread_states(pid).all(|state| matches!(state, 'R' | 'D' | 'Z' | 'X'))
+    let stats = threads.filter_map(|it| fs::read_to_string(it.path().join("stat")).ok());
+    are_running_their_exit(stats)
 }
 
-fn is_running_its_exit(stat: &str) -> Option<bool> {
+/// Whether each of these threads has begun to exit, and one is still at it.
+fn are_running_their_exit(stats: impl IntoIterator<Item = String>) -> bool {
     /// In the ninth field of proc_pid_stat(5).
     const IS_EXITING: u64 = 0x4;
-    let fields: Vec<&str> = stat.rsplit_once(") ")?.1.split(' ').collect();
-    Some(fields[0] == "R" && fields.get(6)?.parse::<u64>().ok()? & IS_EXITING != 0)
+    let is_running_if_exiting = |stat: String| {
+        let fields: Vec<&str> = stat.rsplit_once(") ")?.1.split(' ').collect();
+        (fields.get(6)?.parse::<u64>().ok()? & IS_EXITING != 0).then_some(fields[0] == "R")
+    };
+    let running: Option<Vec<bool>> = stats.into_iter().map(is_running_if_exiting).collect();
+    running.is_some_and(|running| running.contains(&true))
 }
 
 impl Watchdog {
@@ -283,10 +287,14 @@ mod tests {
     }
 
     #[test]
-    fn only_a_thread_that_runs_its_exit_is_freeing_memory() {
-        let stat = |state, flags| format!("77 (disk) {state} 70 77 70 0 -1 {flags} 6291456 0");
-        let stats = [stat('R', 0x40_044c), stat('R', 0x40_0040), stat('D', 0x40_044c)];
-        assert_eq!(stats.map(|it| is_running_its_exit(&it).unwrap()), [true, false, false]);
+    fn a_process_is_being_freed_only_if_every_thread_is_exiting_and_one_runs() {
+        let stat = |(state, flags)| format!("77 (disk) {state} 70 77 70 0 -1 {flags} 6291456 0");
+        let (exiting, live) = (0x40_044c, 0x40_0040);
+        let is_freed = |threads: [(char, u32); 2]| are_running_their_exit(threads.map(stat));
+        assert!(is_freed([('Z', exiting), ('R', exiting)]));
+        assert!(!is_freed([('R', live), ('R', exiting)]));
+        assert!(!is_freed([('Z', exiting), ('D', live)]));
+        assert!(!is_freed([('Z', exiting), ('D', exiting)]));
         assert!(!is_being_freed(std::process::id()));
     }
 
