@@ -1,14 +1,21 @@
 # B17. A gateway whose clock is over a day behind kills live tokens
 
-**Open.**
+**How it showed.** A session sent one command through a gateway whose clock was behind by more than `--session-ttl`. Every gateway with a right clock then called its
+new token expired, and so did that one once its clock was put right. The session could not learn what became of its uncommitted writes.
 
-**How it shows.** A session sends one command through a gateway whose clock is behind by more than `--session-ttl`. Every gateway with a right clock then calls its
-new token expired, and so does that one once its clock is put right. The session cannot learn what became of its uncommitted writes.
+**Cause.** Each token was dated by the wall clock of the gateway that made it, and judged by that of the gateway that read it.
 
-**Cause.** Each token is dated by the wall clock of the gateway that made it, even if the token before it had a later date (`wire/src/token.rs`).
+**Fix.** The cluster has a clock of its own (`wire/clock.rs`). A leader starts it, and workers and clients keep it running on their monotonic clocks. A new leader takes
+it over from any worker that has it. A token carries its reading and expires by it, so a gateway that is ahead refuses no good token either, and one that is behind
+accepts no expired one. The ages of replies still go by the wall clock, as in B7.
 
-**What would fix it.** Keeping the later date was considered and rejected. After a clock that was ahead, the token's replies would not age between commands until
-that date came, which breaks the bound on what a rollback loses. Nor does it help a session that began at that gateway. Expiry should go by the token's stamp, as
-receipts do. Gateways would need to be told how old a stamp is, and that was not built.
+The clock ends when the leader and every worker have stopped at once. Only wall clocks can say how long that lasted, and that time must count. A token from before is then expired if
+both its gateways' clocks and the leaders' say so. So it is still refused early if the machine that started the old clock and the token's gateway were both far behind: that looks exactly like a long stop.
+A token of an earlier release goes by the gateways' wall clocks until it is next used.
 
-**Test.** `a_token_in_use_outlives_a_gateway_whose_clock_is_far_behind` in `crates/wire/tests/encodings.rs` is expected to fail.
+**Tests.** `a_token_lives_for_its_ttl_whatever_the_gateways_clocks_say` in `crates/wire/tests/encodings.rs`, and `crates/cli/tests/clocks.rs`, where the leader's machine runs under libfaketime.
+
+**Cost.** Tokens have a new format, about 14 characters longer. There is a new message, which each worker and client gets every ten seconds. Nothing is stored.
+
+**What was rejected.** Keeping a token's later date does not help a session that began at the slow gateway. Going by the stamp does not work in an idle cluster, where every token has the
+same stamp. Storing the time would make an idle cluster write, so that a full or stalled disk could stop its reads.

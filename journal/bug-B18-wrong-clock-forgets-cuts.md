@@ -1,15 +1,14 @@
 # B18. With over 256 recovery cuts, a wrong clock forgets the oldest too soon
 
-**Open.**
+**How it showed.** The cluster kept the cuts of over 256 rollbacks, and the leader's clock was wrong by about `--session-ttl` or more, either way. It forgot all but the
+latest 256 at once. A live session with uncommitted work from before those then got `BADTOKEN`, where it should have been told what it kept.
 
-**How it shows.** The cluster keeps the cuts of over 256 rollbacks, and the leader's clock is wrong by about `--session-ttl` or more, either way. It forgets all but the
-latest 256 at once. A live session with uncommitted work from before those then gets `BADTOKEN`, where it should be told what it kept.
+**Cause.** Each leader timed the cuts from when it took the lead. So that they could not pile up while leaders kept changing, it believed the wall clock past 256 of them.
 
-**Cause.** A leader times a cut on its monotonic clock, from when it took the lead. So that cuts cannot pile up while leaders keep changing, it believes the wall
-clock past 256 of them (`coordinator/leader/retention.rs`).
+**Fix.** No wall clock is read. A new, optional entry in the store says for how long leaders have led since every world-line below some number had ended, and the next leader
+goes on from there (`coordinator/leader/retention.rs`). It is written with each rollback, and with another change at most once a second. With over 256 cuts, an idle leader writes it each
+second too. Time that was not stored, or had no leader, does not count, so a cut is never forgotten early. The cuts that are kept are those of at most two retentions of counted time.
 
-**What would fix it.** Store how long leaders have watched each cut, so that the next goes on from there. That was not built. Dropping the wall clock alone would let
-the view and the store grow without bound in a cluster whose leaders never last a day.
+**Tests.** `a_wrong_clock_neither_forgets_a_cut_early_nor_keeps_it_for_long` and `cuts_do_not_pile_up_though_no_leader_lasts`, in `coordinator/leader/tests/retention.rs`.
 
-**Test.** `a_wrong_clock_forgets_no_cut_early_however_many_there_are`, in that file, is expected to fail. It shows the cut forgotten. What the session then gets was
-found by reading.
+**Cost.** About ten bytes in a swap each second while a cut is kept. With over 256 cuts, an idle cluster writes its store once a second.

@@ -156,6 +156,59 @@ fn kill_a_worker_under_a_backup(on_crash: &str, worldline: u64) {
     assert!(audit(&target) >= 1);
 }
 
+/// Each rollback undoes writes that the backup has been sent, on the shards of the worker that lives.
+/// Nothing overwrites them later, so any that the backup kept would show.
+#[test]
+fn a_backup_outlasts_many_rollbacks_and_holds_what_survived_them() {
+    const ROLLBACKS: u64 = 7;
+    let source = Cluster::up(
+        "--shards 4 --workers 2 --on-crash rollback --checkpoint-ms 200000 --max-loss-ms 900000 \
+         --lease-ms 5000 --op-timeout-ms 30000",
+    );
+    add_ballast(&source);
+    let write = |round: u64| {
+        let (mut client, lasting) = (source.connect(), [2, 3].map(|shard| key_on(shard, 4)));
+        lasting.iter().for_each(|key| client.call(&format!("RPUSH {key} kept")).unwrap());
+        client.commit();
+        client.call::<()>(&format!("INCR {}", key_on(0, 4))).unwrap();
+        for key in lasting {
+            client.call::<()>(&format!("RPUSH {key} undone")).unwrap();
+            let pairs: Vec<_> = (0..200).map(|n| format!("{{{key}}}{round}:{n} undone")).collect();
+            client.call::<()>(&format!("MSET {}", pairs.join(" "))).unwrap();
+        }
+    };
+    let (mut rollbacks, mut written_at) = (0, None);
+    // This runs between the backup's turns, so it cannot end before the last rollback.
+    let disturb = |ended: usize, all: usize| {
+        if rollbacks == ROLLBACKS {
+            return;
+        }
+        let at = *written_at.get_or_insert_with(|| {
+            write(rollbacks);
+            Instant::now()
+        });
+        if at.elapsed() > Duration::from_millis(300) || ended == all {
+            source.kill("worker");
+            (rollbacks, written_at) = (rollbacks + 1, None);
+            eventually("the rollback", || source.status().worldline() > rollbacks);
+            source.wait_until_healthy();
+        }
+    };
+    let config = tidemark_server::node::local::open(&source.dir()).unwrap();
+    let dir = source.scratch().join("backup");
+    tidemark_server::backup::take(&config, &dir, 256 << 10, disturb).unwrap();
+    assert_eq!(rollbacks, ROLLBACKS);
+
+    let target = Cluster::up("--shards 3 --workers 1");
+    succeed(&target, "restore", &dir);
+    let restored = dump(&mut target.connect());
+    assert!(
+        restored.len() == 2002 && restored == dump(&mut source.connect()),
+        "{}",
+        restored.len()
+    );
+}
+
 /// A worker cannot tell a silent coordinator from one that has given its shards to another.
 #[test]
 fn no_backup_is_taken_on_the_word_of_a_worker_that_cannot_hear_the_coordinator() {

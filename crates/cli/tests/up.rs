@@ -230,8 +230,7 @@ fn a_rollback_counts_what_it_undoes_and_what_died_with_the_worker() {
 }
 
 #[test]
-#[should_panic(expected = "open bug E19:")]
-fn lost_operations_are_counted_though_their_gateway_has_died() {
+fn lost_operations_are_counted_though_their_gateway_has_died_and_then_the_leader() {
     let cluster = Cluster::up(&format!(
         "{SMALL} --checkpoint-ms 200000 --min-checkpoint-ms 200000 --max-loss-ms 900000 \
          --lease-ms 3000 --on-crash rollback"
@@ -241,14 +240,18 @@ fn lost_operations_are_counted_though_their_gateway_has_died() {
     client.count(4);
     cluster.kill("gateway");
     cluster.kill("worker");
+    // Only the dead knew of the other four.
+    let is_counted = || get(&cluster, "/metrics").contains("tidemark_lost_operations_total 4\n");
     let mut metrics = String::new();
     eventually("a shard to count what it undid", || {
         metrics = get(&cluster, "/metrics");
         let mut undone = metrics.lines().filter(|it| it.starts_with("tidemark_shard_undone"));
         undone.any(|sample| !sample.ends_with(" 0"))
     });
-    let is_counted = !metrics.contains("tidemark_lost_operations_total 0\n");
-    assert!(is_counted, "open bug E19: answered operations were undone, and none is counted");
+    assert!(metrics.contains("tidemark_lost_operations_total 4\n"), "{metrics}");
+    cluster.kill("coordinator");
+    cluster.wait_until_healthy();
+    eventually("the next leader to have the count", is_counted);
 }
 
 #[test]

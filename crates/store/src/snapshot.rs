@@ -13,7 +13,9 @@
 //! it. So no name is written twice. A new name lands at a random place, and the walk meets its
 //! share of whatever the store holds as it passes.
 //!
-//! An undo is not in the redo, so a snapshot that was under way during one must be abandoned.
+//! An undo is not in the redo, so a snapshot that was under way during one must be abandoned, or go
+//! back to a copy of its cursor from before any step that saw what was undone. An undo puts back the
+//! very tables that were displaced, so that cursor is still good.
 
 use std::ops::Range;
 
@@ -22,13 +24,14 @@ use crate::effect::{Effect, Writer};
 use crate::keyspace::Keyspace;
 
 /// How far a snapshot has come. The default is the start.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct SnapshotCursor {
     keys: Walk,
     /// Collections that the walk over keys has reached. It goes no further until they are written.
     reached: Vec<Reached>,
 }
 
+#[derive(Clone)]
 struct Reached {
     name: Box<[u8]>,
     hash: u64,
@@ -113,6 +116,7 @@ pub(crate) fn describe(entry: &Entry, mut emit: impl FnMut(Effect)) {
 }
 
 /// How far the walk inside one collection has come.
+#[derive(Clone)]
 enum Progress {
     /// Of a hash, a set or a sorted set.
     Names(Walk),

@@ -5,6 +5,7 @@
 //! so the same code runs over real sockets and in the simulator.
 
 mod bundle;
+mod clock;
 mod eras;
 mod frame;
 mod links;
@@ -17,6 +18,7 @@ pub mod trunk;
 mod view;
 
 pub use bundle::{Bundle, Strand, Strands};
+pub use clock::{Clocks, ClusterClock, ClusterTime};
 pub use eras::{EraId, Eras, Point};
 pub use frame::{
     Frame, FrameError, Frames, MAX_FRAME_BYTES, MAX_REQUEST_BYTES, Outcome, Reply, ReplyLimit,
@@ -29,7 +31,7 @@ pub use message::{
     Message, Pulse, Release, RestoreStep, ShardReport, ShardState, ShardStatus, Stage,
     WorkerStatus,
 };
-pub use readings::{Latencies, Readings};
+pub use readings::{Latencies, Lost, LostCounts, Readings};
 pub use token::{BadToken, Basis, Token, TokenKey};
 pub use view::{
     Change, Copies, Feed, Heir, Layout, Member, Node, Outline, Phase, Placement, Restore,

@@ -13,8 +13,8 @@ use tidemark_dpr::{
 use tidemark_log::{Ack, CopyStatus, Job};
 
 use crate::{
-    Bundle, Edition, Feed, Member, Outline, Phase, Placement, Readings, RestoreId, Revision,
-    Settings, Show, Verdict, WorkerId,
+    Bundle, ClusterTime, Edition, Feed, Lost, LostCounts, Member, Outline, Phase, Placement,
+    Readings, RestoreId, Revision, Settings, Show, Verdict, WorkerId,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -172,12 +172,19 @@ pub enum Message {
     Leading(ClusterId),
     /// A standby on this node to the others, over and over: it has known no leader for a while.
     Leaderless(ClusterId, NodeId),
+
+    /// The leader to a worker, and a worker to a client that it feeds. A worker whose clock outranks
+    /// the leader's answers with its own.
+    Clock(ClusterTime),
+
+    /// A client to the worker that feeds it: what it was answered in this world-line, and has lost.
+    Lost(WorldLine, Lost),
 }
 
 impl Message {
     /// Whether `encoded` begins with a kind of message that a client may send. Each has a fixed size.
     pub(crate) fn is_for_clients_to_send(encoded: &[u8]) -> bool {
-        static KINDS: LazyLock<[u8; 8]> = LazyLock::new(|| {
+        static KINDS: LazyLock<[u8; 9]> = LazyLock::new(|| {
             let examples = [
                 Message::Hello { client: ClientId(0), cluster: None },
                 Message::Subscribe,
@@ -187,6 +194,7 @@ impl Message {
                 Message::Awaited(WorldLine(0), Version(0)),
                 Message::Unreachable(Incarnation(0)),
                 Message::RequestsFor(Incarnation(0)),
+                Message::Lost(WorldLine(0), Lost::default()),
             ];
             // There are fewer than 128 kinds, so the first byte tells them apart.
             examples.map(|it| postcard::to_stdvec(&it).expect("a vector takes any write")[0])
@@ -225,10 +233,12 @@ pub enum RestoreStep {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum BackupAsk {
-    /// Asks for a `Block` for each version sealed from now on, while these two stay as they are.
+    /// Asks for a `Block` for each version sealed from now on, while the tenure lasts. If the worker
+    /// is in another world-line, it says `RolledBack` first.
     Begin(ShardId, WorldLine, Tenure),
     /// Asks for the next `Chunk`, of this many steps of the snapshot.
     Next(ShardId, u8),
+    /// Asks for a `Finished`. The blocks go on until the link is closed.
     Finish(ShardId),
     /// This many more bytes of effects have arrived on the link.
     Received(usize),
@@ -237,7 +247,8 @@ pub enum BackupAsk {
 /// The chunks, and then the blocks up to any version at or after the end, give that version's state.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum BackupPart {
-    Chunk(Bytes),
+    /// It shows no write of a version after this.
+    Chunk(Version, Bytes),
     Block(Version, Bytes),
     /// The front of the next chunk or block on the link, which is too long to send at once.
     Piece(Bytes),
@@ -245,16 +256,19 @@ pub enum BackupPart {
     Ended(Version),
     /// Every version sealed between `Begin` and `Finish` has been sent.
     Finished,
+    /// The shard has begun this world-line. Its chunks, blocks and end of any version after this are
+    /// void, and the snapshot goes on from the last chunk that stands.
+    RolledBack(WorldLine, Version),
 }
 
 impl BackupPart {
     /// The receiver must acknowledge these bytes.
     pub fn effects_mut(&mut self) -> Option<&mut Bytes> {
         match self {
-            BackupPart::Chunk(bytes) | BackupPart::Block(_, bytes) | BackupPart::Piece(bytes) => {
-                Some(bytes)
-            }
-            BackupPart::Ended(_) | BackupPart::Finished => None,
+            BackupPart::Chunk(_, bytes)
+            | BackupPart::Block(_, bytes)
+            | BackupPart::Piece(bytes) => Some(bytes),
+            BackupPart::Ended(_) | BackupPart::Finished | BackupPart::RolledBack(..) => None,
         }
     }
 }
@@ -333,6 +347,8 @@ pub struct Pulse {
     pub work_done: Option<u64>,
     /// The sum of what its clients have sent since it last gave one.
     pub readings: Option<Box<Readings>>,
+    /// Sent with `states`: all that this process has counted for each recent world-line.
+    pub lost: Vec<(WorldLine, LostCounts)>,
     /// The highest version that one of its clients has waited for.
     pub awaited: Version,
     /// How busy it was during the last version, in small requests a second.
@@ -430,6 +446,8 @@ pub struct ClusterStatus {
     pub shards: Vec<ShardStatus>,
     /// Since this coordinator began to lead.
     pub readings: Readings,
+    /// Answered, and then lost in a rollback, under any leader.
+    pub lost_operations: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use tidemark_dpr::WorldLine;
 
 const BOUNDS: usize = 16;
 
@@ -16,20 +17,54 @@ pub struct Readings {
     pub reply: Latencies,
     /// From a reply until the client hears that it is committed.
     pub commit: Latencies,
-    /// Operations that were answered, and then fell outside a rollback's cut.
-    pub lost_operations: u64,
 }
 
 impl Readings {
     pub fn add(&mut self, other: &Readings) {
         self.reply.add(&other.reply);
         self.commit.add(&other.commit);
-        self.lost_operations = self.lost_operations.saturating_add(other.lost_operations);
     }
 
     /// Leaves it empty. `None` if it was already.
     pub fn take(&mut self) -> Option<Box<Readings>> {
         (*self != Readings::default()).then(|| Box::new(std::mem::take(self)))
+    }
+}
+
+/// How many operations were answered in one world-line, and fell outside the cut that ended it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lost {
+    /// On the shards that stayed in service.
+    pub on_sound: u64,
+    /// On those whose tenure ended with the world-line.
+    pub on_failed: u64,
+}
+
+impl Lost {
+    pub fn count(&mut self, has_failed: bool, operations: u64) {
+        let count = if has_failed { &mut self.on_failed } else { &mut self.on_sound };
+        *count = count.saturating_add(operations);
+    }
+
+    pub fn add(&mut self, other: Lost) {
+        self.count(false, other.on_sound);
+        self.count(true, other.on_failed);
+    }
+}
+
+/// Two counts of the same operations. Each lacks what died with a process of its kind.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LostCounts {
+    pub by_shards: Lost,
+    pub by_clients: Lost,
+}
+
+impl LostCounts {
+    /// Counts are taken until this many later world-lines have ended.
+    const RECENT_WORLDLINES: u32 = 16;
+
+    pub fn is_recent(ended: WorldLine, current: WorldLine) -> bool {
+        ended.0.abs_diff(current.0) <= Self::RECENT_WORLDLINES
     }
 }
 

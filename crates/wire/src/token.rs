@@ -12,10 +12,12 @@ use tidemark_dpr::{
     Edge, Incarnation, Now, Session, SessionId, ShardId, Stamp, Time, Version, WallTime, WorldLine,
 };
 
-use crate::Point;
+use crate::{Clocks, ClusterTime, Point};
 
-/// A [`Head`], its spans, a stamp, a point, and a SipHash of them all.
-const FORMAT: u8 = 3;
+/// A [`Head`], its spans, a stamp, a point, the cluster's time, and a SipHash of them all.
+const FORMAT: u8 = 4;
+/// From before the cluster had a clock.
+const UNTIMED_FORMAT: u8 = 3;
 /// From before there were eras.
 const UNPLACED_FORMAT: u8 = 2;
 /// The first release's tokens had no stamp, and a BLAKE3 hash.
@@ -23,8 +25,8 @@ const UNSTAMPED_FORMAT: u8 = 1;
 const MAC_BYTES: usize = 16;
 /// The most that a span takes, and that everything else does, with every number at its largest.
 const MAX_SPAN_BYTES: usize = 33;
-const MAX_OTHER_BYTES: usize = 106;
-const STACK_BUFFER_BYTES: usize = 272;
+const MAX_OTHER_BYTES: usize = 127;
+const STACK_BUFFER_BYTES: usize = 296;
 /// Two clocks that tick at different instants may count an interval differently by this much.
 const CLOCK_SLACK_MS: u64 = 2;
 
@@ -157,10 +159,10 @@ impl Token {
         stamp: Stamp,
         basis: Basis,
         key: &TokenKey,
-        now: Now,
+        now: impl Into<Clocks>,
     ) -> String {
         let own = |text: &[u8]| String::from_utf8_lossy(text).into_owned();
-        Token::encode_for(session, receipt, stamp, basis, key, now, own)
+        Token::encode_for(session, receipt, stamp, basis, key, now.into(), own)
     }
 
     /// The same, but only lends the text to `reader`.
@@ -171,7 +173,7 @@ impl Token {
         stamp: Stamp,
         basis: Basis,
         key: &TokenKey,
-        now: Now,
+        Clocks { own: now, cluster }: Clocks,
         reader: impl FnOnce(&[u8]) -> R,
     ) -> R {
         let (id, worldline, issued) = (session.id(), session.worldline(), session.issued());
@@ -185,7 +187,7 @@ impl Token {
                 let span: Span = (issued - first, shard, step, age.as_millis() as u64);
                 length += put(&span, &mut bytes[length..]);
             }
-            length += put(&(stamp, basis.point), &mut bytes[length..]);
+            length += put(&(stamp, basis.point, cluster), &mut bytes[length..]);
             let mac = key.mac(&bytes[..length]);
             bytes[length..][..MAC_BYTES].copy_from_slice(&mac);
             let signed = &bytes[..length + MAC_BYTES];
@@ -196,7 +198,12 @@ impl Token {
     }
 
     #[inline]
-    pub fn decode(text: &[u8], key: &TokenKey, ttl: Duration, now: Now) -> Result<Token, BadToken> {
+    pub fn decode(
+        text: &[u8],
+        key: &TokenKey,
+        ttl: Duration,
+        now: impl Into<Clocks>,
+    ) -> Result<Token, BadToken> {
         with_buffer(BASE64.estimated_decoded_length(text.len()), |bytes| {
             let bytes = BASE64.decode(text, bytes.as_out()).map_err(|_| BadToken::Invalid)?;
             let (body, mac) = bytes.split_last_chunk().ok_or(BadToken::Invalid)?;
@@ -204,13 +211,14 @@ impl Token {
             if u128::from_le_bytes(*mac) != u128::from_le_bytes(key.mac(body)) {
                 return Err(BadToken::Invalid);
             }
-            Token::read(body, ttl, now)
+            Token::read(body, ttl, now.into())
         })
     }
 
     /// Native clients sign tokens too, so a good MAC does not show that the numbers are honest.
     #[inline]
-    fn read(mut body: &[u8], ttl: Duration, now: Now) -> Result<Token, BadToken> {
+    fn read(mut body: &[u8], ttl: Duration, clocks: Clocks) -> Result<Token, BadToken> {
+        let now = clocks.own;
         let head: Head = take(&mut body).ok_or(BadToken::Invalid)?;
         let wall = near(head.made.0, now.wall).max(now.wall);
         let idle = Duration::from_millis(wall.0.saturating_sub(head.made.0));
@@ -225,17 +233,40 @@ impl Token {
         let session = Session::restore(head.id, head.worldline, head.issued, spans, now.time);
         let end = match head.format {
             FORMAT => take(&mut body),
-            UNPLACED_FORMAT => take(&mut body).map(|stamp| (stamp, Point::default())),
-            UNSTAMPED_FORMAT => Some((Stamp::of_first_release(head.made), Point::default())),
+            UNTIMED_FORMAT => take(&mut body).map(|(stamp, point)| (stamp, point, None)),
+            UNPLACED_FORMAT => take(&mut body).map(|stamp| (stamp, Point::default(), None)),
+            UNSTAMPED_FORMAT => Some((Stamp::of_first_release(head.made), Point::default(), None)),
             _ => None,
         };
         let is_possible = missing == 0 && head.issued < u64::MAX / 2;
-        let (stamp, point) = end.filter(|_| is_possible).ok_or(BadToken::Invalid)?;
-        if idle > ttl {
+        let (stamp, point, made) = end.filter(|_| is_possible).ok_or(BadToken::Invalid)?;
+        if is_expired(made, clocks.cluster, idle, ttl) {
             return Err(BadToken::Expired);
         }
         let basis = Basis { point, clock_offset_ms: wall.0.wrapping_sub(monotonic_ms(now)) };
         Ok(Token { session, stamp, receipt: head.receipt, basis })
+    }
+}
+
+/// The cluster's clock decides, if the one that dated the token still runs. If the whole cluster has
+/// stopped since, only wall clocks can say for how long. The token is then good if either the
+/// gateways' or the leaders' say so, since a late expiry runs nothing twice and an early one ends a session.
+#[inline]
+fn is_expired(
+    made: Option<ClusterTime>,
+    now: Option<ClusterTime>,
+    idle_by_wall: Duration,
+    ttl: Duration,
+) -> bool {
+    let is_over = |ms| Duration::from_millis(ms) > ttl;
+    match made.zip(now) {
+        Some((made, now)) if made.began == now.began => {
+            is_over(now.elapsed_ms.saturating_sub(made.elapsed_ms))
+        }
+        Some((made, now)) => {
+            idle_by_wall > ttl && now.wall_ms().checked_sub(made.wall_ms()).is_none_or(is_over)
+        }
+        None => idle_by_wall > ttl,
     }
 }
 
@@ -316,6 +347,7 @@ mod tests {
                 span,
                 Stamp(1),
                 Point::default(),
+                None::<ClusterTime>,
             ))
             .unwrap();
             decode(&body, KEY.mac(&body))
@@ -329,6 +361,13 @@ mod tests {
     #[test]
     fn a_token_from_before_there_were_eras_is_read() {
         let body = postcard::to_stdvec(&(head(UNPLACED_FORMAT, 0, 0), Stamp(1))).unwrap();
+        assert_eq!(decode(&body, KEY.mac(&body)), Ok(()));
+    }
+
+    #[test]
+    fn a_token_from_before_the_cluster_had_a_clock_is_read() {
+        let body = (head(UNTIMED_FORMAT, 0, 0), Stamp(1), Point::default());
+        let body = postcard::to_stdvec(&body).unwrap();
         assert_eq!(decode(&body, KEY.mac(&body)), Ok(()));
     }
 
@@ -348,7 +387,8 @@ mod tests {
         let head = Head { worldline, made, receipt, ..head(FORMAT, most, usize::MAX) };
         let (span, bytes): (Span, _) = ((most, shard, most, most), &mut [0; 256]);
         let point = Point { progress: most, ..Point::default() };
-        assert_eq!(put(&(head, Stamp(most), point), bytes) + MAC_BYTES, MAX_OTHER_BYTES);
+        let time = Some(ClusterTime { began: made, elapsed_ms: most });
+        assert_eq!(put(&(head, Stamp(most), point, time), bytes) + MAC_BYTES, MAX_OTHER_BYTES);
         assert_eq!(put(&span, bytes), MAX_SPAN_BYTES);
     }
 }

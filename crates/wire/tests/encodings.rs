@@ -11,8 +11,9 @@ use tidemark_dpr::{
     WallTime, WorldLine,
 };
 use tidemark_wire::{
-    BadToken, Basis, Change, EraId, Feed, Frame, FrameError, Frames, Message, Outcome, Point,
-    Release, Reply, ReplyLimit, Request, Revision, Step, Token, TokenClaim, TokenKey, whole_frames,
+    BadToken, Basis, Change, Clocks, ClusterTime, EraId, Feed, Frame, FrameError, Frames, Message,
+    Outcome, Point, Release, Reply, ReplyLimit, Request, Revision, Step, Token, TokenClaim,
+    TokenKey, whole_frames,
 };
 
 const KEY: TokenKey = TokenKey([7; 32]);
@@ -216,18 +217,38 @@ fn a_reply_ages_truly_whichever_clock_ticks_while_each_command_runs() {
     }
 }
 
+/// A gateway's clocks, `after` the start, if its wall clock is ahead by `error` TTLs. The cluster's
+/// clock was started at `began`, by a leader whose wall clock was right.
+fn clocks(began: Duration, after: Duration, error: i64) -> Clocks {
+    let wall = |after: Duration| NOW.wall.0 + after.as_millis() as u64;
+    let own = wall(after).saturating_add_signed(error * TTL.as_millis() as i64);
+    let elapsed_ms = (after - began).as_millis() as u64;
+    let cluster = Some(ClusterTime { began: WallTime(wall(began)), elapsed_ms });
+    Clocks { own: Now { time: NOW.time + after, wall: WallTime(own) }, cluster }
+}
+
+fn is_good(made: Clocks, used: Clocks) -> bool {
+    let text =
+        Token::encode(&Session::new(SessionId(1)), None, STAMP, Basis::default(), &KEY, made);
+    let token = Token::decode(text.as_bytes(), &KEY, TTL, used);
+    token.inspect_err(|error| assert_eq!(*error, BadToken::Expired)).is_ok()
+}
+
 #[test]
-#[should_panic(expected = "open bug B17:")]
-fn a_token_in_use_outlives_a_gateway_whose_clock_is_far_behind() {
-    let decode = |text: &str, now| Token::decode(text.as_bytes(), &KEY, TTL, now);
-    let after_a_gateway_behind_by = |error: Duration| {
-        let wrong = Now { wall: WallTime(NOW.wall.0 - error.as_millis() as u64), ..NOW };
-        let new = Session::new(SessionId(1));
-        let first = Token::encode(&new, None, STAMP, Basis::default(), &KEY, NOW);
-        let Token { session, basis, .. } = decode(&first, wrong).unwrap();
-        decode(&Token::encode(&session, None, STAMP, basis, &KEY, wrong), NOW)
-    };
-    after_a_gateway_behind_by(TTL / 2).unwrap();
-    let is_expired = after_a_gateway_behind_by(TTL * 2) == Err(BadToken::Expired);
-    assert!(!is_expired, "open bug B17: a token that was just made has expired");
+fn a_token_lives_for_its_ttl_whatever_the_gateways_clocks_say() {
+    let (start, too_long) = (Duration::ZERO, TTL + Duration::from_millis(1));
+    for (makers, users) in [(0, 0), (-2, 0), (2, 0), (0, -2), (0, 2), (-2, 2)] {
+        let made = clocks(start, start, makers);
+        let outcomes = [start, TTL, too_long].map(|idle| is_good(made, clocks(start, idle, users)));
+        assert_eq!(outcomes, [true, true, false], "{makers} {users}");
+    }
+}
+
+#[test]
+fn the_time_for_which_the_whole_cluster_was_stopped_ages_a_token() {
+    for error in [0, -2] {
+        let made = clocks(Duration::ZERO, Duration::ZERO, error);
+        let outcomes = [TTL / 2, TTL * 2].map(|stop| is_good(made, clocks(stop, stop, 0)));
+        assert_eq!(outcomes, [true, false], "{error}");
+    }
 }

@@ -148,8 +148,9 @@ impl Client {
     ) -> Result<(tidemark_dpr::Session, Basis), Error> {
         self.pool.driver(driver).with_core(|core, now| {
             let view = core.view().expect("a driver that is in use has one");
+            let (ttl, clocks) = (view.settings.session_ttl, core.clocks(now));
             let Token { session, receipt, basis, .. } =
-                Token::decode(token.as_bytes(), &view.token_key, view.settings.session_ttl, now)?;
+                Token::decode(token.as_bytes(), &view.token_key, ttl, clocks)?;
             if !view.eras.include(basis.point) {
                 return Err(BadToken::OtherHistory.into());
             }

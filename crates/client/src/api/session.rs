@@ -244,7 +244,14 @@ impl Session {
             let view = core.view().expect("it is in use");
             state.catch_up(&view.frontier);
             let basis = basis.seen_from(core.point());
-            Token::encode(&state, None, view.frontier.stamp(), basis, &view.token_key, now)
+            Token::encode(
+                &state,
+                None,
+                view.frontier.stamp(),
+                basis,
+                &view.token_key,
+                core.clocks(now),
+            )
         });
         self.end(Error::Exported);
         Ok(token)

@@ -6,8 +6,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidemark_dpr::{Cut, Edge, Frontier, ShardId, Time, Version, WorldLine};
-use tidemark_wire::Readings;
+use tidemark_dpr::{Cut, Edge, ShardId, Tenure, Time, Version, WorldLine};
+use tidemark_wire::{Lost, Readings, View};
 
 use super::table::Key;
 
@@ -41,6 +41,10 @@ pub struct Meter {
     /// The same for earlier versions, until they commit. Shards' bounds on what is uncommitted
     /// bound this, and `awaiting_commit`.
     earlier: Vec<(Edge, u64)>,
+    /// By shard, as of the last news.
+    tenures: Vec<Tenure>,
+    /// By the world-line that ended, until it is reported.
+    pub lost: Vec<(WorldLine, Lost)>,
 }
 
 impl Meter {
@@ -80,13 +84,15 @@ impl Meter {
     }
 
     /// Must hear of a new world-line before any answer from it is counted.
-    pub fn follow(&mut self, now: Time, frontier: &Frontier) {
+    pub fn follow(&mut self, now: Time, view: &View, has_layout: bool) {
+        let frontier = &view.frontier;
         if let Some(cut) = frontier.cut_of(self.worldline) {
             self.commit(now, cut);
         }
         if self.worldline != frontier.worldline {
             if let Some(cut) = frontier.cut_of(self.worldline) {
-                self.readings.lost_operations += self.answered_beyond(cut);
+                let lost = self.answered_beyond(cut, view);
+                self.lost.extend((lost != Lost::default()).then_some((self.worldline, lost)));
             }
             self.awaiting_commit.clear();
             self.earlier.clear();
@@ -94,6 +100,9 @@ impl Meter {
             self.worldline = frontier.worldline;
         }
         self.latest.resize(frontier.cut.shards(), Default::default());
+        if has_layout {
+            self.tenures = view.layout.shards.iter().map(|placement| placement.tenure).collect();
+        }
     }
 
     fn commit(&mut self, now: Time, cut: &Cut) {
@@ -104,11 +113,16 @@ impl Meter {
         }
     }
 
-    fn answered_beyond(&self, cut: &Cut) -> u64 {
+    fn answered_beyond(&self, cut: &Cut, view: &View) -> Lost {
         let latest = ShardId::all(self.latest.len()).zip(&self.latest);
         let latest = latest.map(|(shard, &(version, count))| (Edge { shard, version }, count));
         let all = self.earlier.iter().copied().chain(latest);
-        all.filter(|(at, _)| !cut.covers(at.shard, at.version)).map(|(_, count)| count).sum()
+        let mut lost = Lost::default();
+        for (at, count) in all.filter(|(at, _)| !cut.covers(at.shard, at.version)) {
+            let shard = at.shard.index();
+            lost.count(self.tenures.get(shard) != Some(&view.layout.shards[shard].tenure), count);
+        }
+        lost
     }
 
     /// What there is to report, if it is time.

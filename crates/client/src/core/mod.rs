@@ -26,8 +26,8 @@ use siphasher::sip128::SipHasher24;
 use tidemark_dpr::cache::prefetch_bytes;
 use tidemark_dpr::{ClientId, Now, Session, SessionId, ShardId, Stamp, Time, WorldLine};
 use tidemark_wire::{
-    Event, Frame, Frames, Link, Links, MAX_REQUEST_BYTES, Message, Point, Release, ReplyLimit,
-    RestoreId, View,
+    Clocks, Event, Frame, Frames, Link, Links, MAX_REQUEST_BYTES, Message, Point, Release,
+    ReplyLimit, RestoreId, View,
 };
 
 pub use call::{Answer, Call, Completion, Failure, Mode, Replies, Returned};
@@ -35,7 +35,7 @@ use lane::{Lane, Route};
 use lists::{Chains, Groups};
 use meter::Meter;
 use peers::Peers;
-pub(crate) use subscription::Lineage;
+pub use subscription::Lineage;
 use subscription::{News, Subscription};
 use table::{Goal, Key, Kind, Pending, Place, Run, Table, Until};
 
@@ -165,6 +165,12 @@ impl<T> Core<T> {
     #[inline]
     pub fn point(&self) -> Point {
         self.subscription.point
+    }
+
+    /// For dating a token, or judging its age.
+    #[inline]
+    pub fn clocks(&self, now: Now) -> Clocks {
+        Clocks { own: now, cluster: self.subscription.clock.map(|clock| clock.read(now.time)) }
     }
 
     /// Like [`confirm`](Self::confirm), with no session. Returns a number for
@@ -467,6 +473,9 @@ impl<T> Core<T> {
                     if let Some(readings) = self.meter.poll_report(now) {
                         self.subscription.send(&Message::Readings(readings), &mut self.links);
                     }
+                    for (ended, lost) in self.meter.lost.drain(..) {
+                        self.subscription.send(&Message::Lost(ended, lost), &mut self.links);
+                    }
                     if self.subscription.confirm(now, number) {
                         let answered = self.parked.take_from(Until::Confirmed(0), |until| {
                             until <= Until::Confirmed(number)
@@ -474,6 +483,7 @@ impl<T> Core<T> {
                         answered.into_iter().for_each(|key| self.advance(now, key));
                     }
                 }
+                Message::Clock(told) => self.subscription.set_clock(now, told),
                 other => check_not_refused(other)?,
             }
         }
@@ -481,7 +491,8 @@ impl<T> Core<T> {
     }
 
     fn handle_news(&mut self, now: Time, news: News) {
-        self.meter.follow(now, &self.subscription.view.as_ref().expect("news is of it").frontier);
+        let view = self.subscription.view.as_ref().expect("news is of it");
+        self.meter.follow(now, view, news.has_layout);
         if news.has_layout || news.has_worldline {
             self.reroute(now, news.has_worldline);
         }

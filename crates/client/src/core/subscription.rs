@@ -8,7 +8,9 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use tidemark_dpr::{ClusterId, ShardId, Stamp, Time, Version, WorldLine};
-use tidemark_wire::{Eras, Feed, Link, Links, Message, Point, TokenKey, View};
+use tidemark_wire::{
+    ClusterClock, ClusterTime, Eras, Feed, Link, Links, Message, Point, TokenKey, View,
+};
 
 use super::peers::reconnect_delay;
 
@@ -64,6 +66,7 @@ pub struct Subscription {
     pub stamp: Stamp,
     /// Of the view.
     pub point: Point,
+    pub clock: Option<ClusterClock>,
     /// If it has one, it takes no view of any other.
     pub lineage: Option<Lineage>,
     pub seeds: Vec<SocketAddr>,
@@ -188,6 +191,13 @@ impl Subscription {
         let is_new = number > self.confirmed;
         self.confirmed = self.confirmed.max(number);
         is_new
+    }
+
+    /// Takes the source's `Clock`.
+    pub fn set_clock(&mut self, now: Time, told: ClusterTime) {
+        if self.source.as_ref().is_some_and(|source| source.has_whole) {
+            self.clock = Some(ClusterClock::follow(self.clock, told, now));
+        }
     }
 
     /// Takes an item of the source's feed, or says why the source is not to be believed.

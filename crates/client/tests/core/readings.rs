@@ -1,7 +1,8 @@
 //! What the client tells its worker about its own requests.
 
 use tidemark_client::Mode;
-use tidemark_wire::{Message, Outcome, Readings};
+use tidemark_dpr::WorldLine;
+use tidemark_wire::{Lost, Message, Outcome, Readings};
 
 use crate::script::{Script, ran};
 
@@ -15,6 +16,16 @@ fn reported(script: &mut Script) -> Readings {
         }
     }
     sum
+}
+
+fn lost(script: &mut Script) -> Vec<(WorldLine, Lost)> {
+    script.pass(500);
+    script.drain();
+    let lost = script.messages.drain(..).filter_map(|(_, message)| match message {
+        Message::Lost(ended, lost) => Some((ended, lost)),
+        _ => None,
+    });
+    lost.collect()
 }
 
 #[test]
@@ -49,7 +60,7 @@ fn every_answer_beyond_a_rollbacks_cut_is_counted_once_though_no_session_asks() 
     script.session_after(&[(0, 3), (0, 4), (1, 4), (0, 5), (2, 5), (2, 5)]);
     script.session_after(&[(1, 3), (1, 4)]);
     script.roll_back([3, 4, 4]);
-    assert_eq!(reported(&mut script).lost_operations, 4);
+    assert_eq!(lost(&mut script), [(WorldLine(1), Lost { on_sound: 4, on_failed: 0 })]);
     script.roll_back([3, 4, 4]);
-    assert_eq!(reported(&mut script).lost_operations, 0);
+    assert_eq!(lost(&mut script), []);
 }

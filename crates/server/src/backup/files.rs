@@ -4,8 +4,9 @@
 //! which they arrived. Version 0 marks a chunk of the snapshot. The manifest has each file's
 //! checksum, and the cut: records after it are in the file but not in the backup.
 
+use std::collections::VecDeque;
 use std::fs::{self, File};
-use std::io::{self, BufRead, BufReader, Read, Write};
+use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom, Write};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
@@ -72,13 +73,35 @@ pub(super) struct ShardFile {
     file: File,
     hash: Xxh3,
     bytes: u64,
+    /// The length and the hash before the first record that shows each version, until that is committed.
+    earlier: VecDeque<(Version, u64, Xxh3)>,
 }
 
 impl ShardFile {
     pub fn create(dir: &Path, shard: ShardId) -> Result<ShardFile, BackupError> {
         let path = shard_path(dir, shard);
         let file = create(&path).map_err(BackupError::file(&path))?;
-        Ok(ShardFile { path, file, hash: Xxh3::new(), bytes: 0 })
+        Ok(ShardFile { path, file, hash: Xxh3::new(), bytes: 0, earlier: VecDeque::new() })
+    }
+
+    /// The next record may show this version. Within a world-line, that never goes down.
+    pub fn note_shown(&mut self, version: Version) {
+        if self.earlier.back().is_none_or(|(last, ..)| *last < version) {
+            self.earlier.push_back((version, self.bytes, self.hash.clone()));
+        }
+    }
+
+    pub fn note_committed(&mut self, version: Version) {
+        self.earlier.retain(|(shown, ..)| *shown > version);
+    }
+
+    /// Drops every record that may show a version after `kept`.
+    pub fn roll_back(&mut self, kept: Version) -> Result<(), BackupError> {
+        let first_void = self.earlier.drain(..).find(|(shown, ..)| *shown > kept);
+        let Some((_, bytes, hash)) = first_void else { return Ok(()) };
+        (self.bytes, self.hash) = (bytes, hash);
+        let cut = self.file.set_len(bytes).and_then(|()| self.file.seek(SeekFrom::Start(bytes)));
+        cut.map(drop).map_err(BackupError::file(&self.path))
     }
 
     pub fn append(&mut self, version: Version, effects: &[u8]) -> Result<(), BackupError> {

@@ -9,6 +9,7 @@
 //! closed to everyone else from before the first write until after the last is committed.
 
 mod files;
+mod net;
 mod restore;
 mod take;
 mod target;
@@ -34,6 +35,8 @@ pub enum BackupError {
     NotServing(String),
     #[error("the backup was interrupted: {0}")]
     Interrupted(String),
+    #[error("the backup was interrupted too often: {0}")]
+    GivenUp(String),
     #[error("the cluster already has keys; restore into a new one, or empty it with FLUSHALL")]
     ClusterInUse,
     #[error("the restore stopped part way: {0}. Run it again; no client sees part of a backup")]

@@ -14,6 +14,7 @@ mod colleagues;
 mod fallback;
 mod leader;
 mod log_checks;
+mod lost;
 mod record;
 mod rewind;
 mod run;
@@ -467,6 +468,11 @@ impl Coordinator {
                 if let Some(Some(join)) = self.visitors.get(&link) {
                     let allowed = leader.allow_deletions(now, join, asked);
                     self.links.send(link, &Message::MayDelete(allowed));
+                }
+            }
+            (Message::Clock(theirs), Role::Leader(leader)) => {
+                if let Some(Some(_)) = self.visitors.get(&link) {
+                    leader.handle_clock(now, theirs, &mut self.links);
                 }
             }
             (Message::Verdict(verdict), _) => self.handle_verdict(now, link, verdict),

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -12,6 +13,7 @@ use tidemark_wire::{
 };
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::lost::LostOperations;
 use super::rewind::Rewound;
 use super::sealing::SealedKey;
 use super::witnesses::Marking;
@@ -41,6 +43,10 @@ const LINEAGE: &str = "lineage";
 const REWOUND: &str = "rewound";
 /// Only a store that was last claimed with a single witness has this.
 const ALONE_SINCE: &str = "alone-since";
+/// Only a leader that keeps a recovery cut writes this.
+const WATCHED: &str = "watched";
+/// Only one that has heard of lost operations writes this.
+const LOST: &str = "lost-operations";
 const RECOVERY_PREFIX: &str = "recovery/";
 const NO_KEY: TokenKey = TokenKey([0; 32]);
 
@@ -69,6 +75,13 @@ pub(super) struct Lineage {
     pub copied_by: Option<CoordinatorId>,
 }
 
+/// Leaders have led for `span` since every world-line below this one had ended.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(super) struct Watched {
+    pub below: WorldLine,
+    pub span: Duration,
+}
+
 pub(super) struct Record {
     pub view: View,
     /// Where each shard's log ends at the cut. It is how an old or damaged disk is recognised.
@@ -84,6 +97,8 @@ pub(super) struct Record {
     pub rewound: Option<Rewound>,
     /// If its latest claims each had a single witness, the edition that the first of them found.
     pub alone_since: Option<Edition>,
+    pub watched: Watched,
+    pub lost: LostOperations,
 }
 
 impl CoordinatorConfig {
@@ -153,6 +168,8 @@ impl Record {
             lineage: Lineage::default(),
             rewound: None,
             alone_since: None,
+            watched: Watched::default(),
+            lost: LostOperations::default(),
         }
     }
 
@@ -206,11 +223,24 @@ impl Record {
             return Err(format!("`{TOKEN_KEY}` is missing"));
         }
         let sealed_key = is_sealed.then(|| read(contents, TOKEN_KEY)).transpose()?;
+        let watched = read(contents, WATCHED).unwrap_or_default();
+        let lost = read(contents, LOST).unwrap_or_default();
         let has_rewound = contents.entries.contains_key(REWOUND);
         let rewound = has_rewound.then(|| read(contents, REWOUND)).transpose()?;
         let is_alone = contents.entries.contains_key(ALONE_SINCE);
         let alone_since = is_alone.then(|| read(contents, ALONE_SINCE)).transpose()?;
-        Ok(Record { view, positions, leader, marking, sealed_key, lineage, rewound, alone_since })
+        Ok(Record {
+            view,
+            positions,
+            leader,
+            marking,
+            sealed_key,
+            lineage,
+            rewound,
+            alone_since,
+            watched,
+            lost,
+        })
     }
 
     pub fn decode_kept(kept: &Kept) -> Result<Record, String> {
@@ -247,10 +277,20 @@ impl Record {
         self.alone_since = (self.marking.audience().count() == 1).then_some(since);
     }
 
-    /// The swap that puts this record, at its own revision, in the place of `found`.
+    /// The swap that puts this record, at its own revision, in the place of `found`. What only leaders
+    /// count stays as it is there.
     pub fn replace(&self, found: &Contents) -> Swap {
-        let Record { view, positions, leader, marking, sealed_key, lineage, rewound, alone_since } =
-            self;
+        let Record {
+            view,
+            positions,
+            leader,
+            marking,
+            sealed_key,
+            lineage,
+            rewound,
+            alone_since,
+            ..
+        } = self;
         let mut entries = BTreeMap::from([
             head(view, *leader),
             entry(CUT, &(&view.frontier.cut, positions)),
@@ -324,6 +364,14 @@ pub(super) fn write_unchecked(swap: &mut Swap, shards: &[ShardId]) {
 pub(super) fn contents_of(Kept { entries, revision, .. }: &Kept) -> Contents {
     let entries = entries.iter().map(|(name, value)| (name.clone(), value.to_vec())).collect();
     Contents { revision: *revision, entries }
+}
+
+pub(super) fn write_watched(swap: &mut Swap, watched: Watched) {
+    swap.puts.push(entry(WATCHED, &watched));
+}
+
+pub(super) fn write_lost(swap: &mut Swap, lost: &LostOperations) {
+    swap.puts.push(entry(LOST, lost));
 }
 
 fn recovery_name(ended: &WorldLine) -> String {

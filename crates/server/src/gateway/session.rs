@@ -416,7 +416,7 @@ impl Conversation {
 #[inline]
 fn decode(turn: &Turn, text: &[u8]) -> Result<Token, Refusal> {
     let view = turn.view();
-    Ok(Token::decode(text, &view.token_key, view.settings.session_ttl, turn.now)?)
+    Ok(Token::decode(text, &view.token_key, view.settings.session_ttl, turn.core.clocks(turn.now))?)
 }
 
 /// Catching up first keeps the token short, and carries what this gateway knows to the next.
@@ -431,5 +431,6 @@ fn write_token(
     session.catch_up(&view.frontier);
     let (stamp, key) = (turn.core.stamp(), &view.token_key);
     let basis = basis.seen_from(turn.core.point());
-    Token::encode_for(session, receipt, stamp, basis, key, turn.now, |text| _ = out.bulk(text));
+    let clocks = turn.core.clocks(turn.now);
+    Token::encode_for(session, receipt, stamp, basis, key, clocks, |text| _ = out.bulk(text));
 }

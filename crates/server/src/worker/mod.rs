@@ -40,11 +40,12 @@ use std::time::Duration;
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{
     Caller, ClientId, ClusterId, Incarnation, Now, ShardId, Time, TombstoneLimits, Version,
+    WorldLine,
 };
 use tidemark_log::{Limits, SpoolLimits};
 use tidemark_wire::{
-    DiskOrigin, Edition, Event, Link, Links, LogCheck, Member, Message, Phase, RestoreId, Trust,
-    View, WorkerId,
+    DiskOrigin, Edition, Event, Link, Links, LogCheck, LostCounts, Member, Message, Phase,
+    RestoreId, Trust, View, WorkerId,
 };
 
 use self::budget::Budget;
@@ -177,6 +178,8 @@ pub struct Worker {
     uplink: Uplink,
     shows: Shows,
     subscribers: Subscribers,
+    /// What its shards and the clients that it feeds have lost, by the world-line that ended.
+    lost: BTreeMap<WorldLine, LostCounts>,
     /// What coordinators have asked for, until the driver takes it.
     log_checks: Vec<(Link, LogCheck)>,
     shards: Shards,
@@ -225,6 +228,7 @@ impl Worker {
             view: None,
             uplink: Uplink::new(&config.coordinators),
             shows: Shows::default(),
+            lost: BTreeMap::new(),
             subscribers: Subscribers::default(),
             log_checks: Vec::new(),
             shards: Shards::default(),
@@ -484,11 +488,18 @@ impl Worker {
         match message {
             Message::Hello { client, cluster } => self.handle_hello(link, client, cluster),
             Message::Subscribe if !self.links.is_carried(link) => {
-                self.subscribers.add(link, visitor.trust, self.view.as_ref(), &mut self.links);
+                self.subscribers.add(
+                    now.time,
+                    link,
+                    visitor.trust,
+                    self.view.as_ref(),
+                    &mut self.links,
+                );
             }
             Message::Awaited(worldline, version) => {
                 self.handle_awaited(now.time, worldline, version)
             }
+            Message::Lost(ended, lost) => self.handle_lost(ended, lost),
             Message::Readings(readings) => self.subscribers.readings.add(&readings),
             Message::Unreachable(process) if visitor.trust == Trust::Peer => {
                 self.subscribers.unreachable.insert(process);

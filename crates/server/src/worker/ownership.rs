@@ -1,9 +1,9 @@
 //! Following the view: loading, serving, committing, rolling back and letting go.
 
 use tidemark_dpr::probe::{planted, reached};
-use tidemark_dpr::{Losses, Position, ShardId, Tenure, Time, Versions, long_turn};
+use tidemark_dpr::{Losses, Position, ShardId, Tenure, Time, Versions, WorldLine, long_turn};
 use tidemark_log::Writer;
-use tidemark_wire::{Feed, Phase, Placement, Revision, View};
+use tidemark_wire::{Feed, Lost, LostCounts, Phase, Placement, Revision, View};
 
 use super::Worker;
 use super::disk::{DiskTask, Recovered, Work};
@@ -31,6 +31,9 @@ impl Worker {
             }
             (None, Feed::Step(_)) => return,
         }
+        if let Some(worldline) = worldline {
+            self.count_undone(worldline);
+        }
         // First, because the cut of a shard that has changed hands is another owner's.
         if !matches!(feed, Feed::Step(step) if !step.changes_layout()) {
             self.follow_layout(now);
@@ -57,6 +60,30 @@ impl Worker {
         self.shards.note_moved_on();
         self.catch_up_with_highest(now);
         self.tend_at = now;
+    }
+
+    /// If the view has ended this world-line, counts what is about to be undone or given up.
+    fn count_undone(&mut self, worldline: WorldLine) {
+        let Some(View { frontier, layout, .. }) = &self.view else { return };
+        let Some(recovery) = frontier.recoveries.get(&worldline) else { return };
+        let mut lost = Lost::default();
+        for shard in self.shards.iter_mut() {
+            let has_failed = layout.shards[shard.id.index()].tenure != shard.tenure;
+            lost.count(has_failed, shard.answered_after(recovery.cut[shard.id]));
+        }
+        self.lost.retain(|&ended, _| LostCounts::is_recent(ended, frontier.worldline));
+        if lost != Lost::default() {
+            self.lost.entry(worldline).or_default().by_shards = lost;
+            self.uplink.send_states_soon();
+        }
+    }
+
+    /// The client may have heard of the rollback before this worker.
+    pub(super) fn handle_lost(&mut self, ended: WorldLine, lost: Lost) {
+        if self.view.as_ref().is_some_and(|it| LostCounts::is_recent(ended, it.frontier.worldline))
+        {
+            self.lost.entry(ended).or_default().by_clients.add(lost);
+        }
     }
 
     /// Keeps every shard in service at or above the cut before it can take another request.

@@ -348,6 +348,7 @@ impl Worker {
             }
             // Only now, since the open version's changes may have been set aside.
             if request.asks_last_change && !run.is_write && matches!(outcome, Outcome::Ran(_)) {
+                shard.final_reads += u64::from(run.count);
                 let is_spared = planted("overlook a deletion")
                     && matches!(Reader::new(&out[start..]).next(), Ok(Item::Nil));
                 outcome = Outcome::Ran(if is_spared { Version(0) } else { shard.last_change(run) });

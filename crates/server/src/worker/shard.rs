@@ -77,6 +77,7 @@ pub(super) struct VersionUndo {
     store: Undo,
     receipts: ReceiptsUndo,
     operations: u64,
+    final_reads: u64,
 }
 
 pub(super) type OpenVersion<'a> = (Version, &'a [u8]);
@@ -126,6 +127,8 @@ pub(super) struct Shard {
     pub logged_bytes: u64,
     operations: u64,
     sealed_operations: u64,
+    /// Of the open version's operations, the reads that no rollback can take back.
+    pub final_reads: u64,
     undone_operations: u64,
 }
 
@@ -169,6 +172,7 @@ impl Shard {
             logged_bytes: 0,
             operations: 0,
             sealed_operations: 0,
+            final_reads: 0,
             undone_operations: 0,
         }
     }
@@ -616,7 +620,12 @@ impl Shard {
             Checkpoint {
                 position: writer.append(block),
                 bytes,
-                undo: VersionUndo { store: undo, receipts: receipts_undo, operations: count },
+                undo: VersionUndo {
+                    store: undo,
+                    receipts: receipts_undo,
+                    operations: count,
+                    final_reads: std::mem::take(&mut self.final_reads),
+                },
             }
         });
     }
@@ -642,6 +651,13 @@ impl Shard {
         self.writer.commit(self.versions.committed_position());
     }
 
+    /// How many of its answers a rollback to `version` takes back.
+    pub fn answered_after(&mut self, version: Version) -> u64 {
+        let open = (self.operations - self.sealed_operations).saturating_sub(self.final_reads);
+        let undone = self.versions.undos().take_while(|(sealed, _)| *sealed > version);
+        open + undone.map(|(_, it)| it.operations.saturating_sub(it.final_reads)).sum::<u64>()
+    }
+
     /// Returns to `version` as `worldline` begins, in time proportional to what is undone.
     pub fn roll_back(
         &mut self,
@@ -651,8 +667,8 @@ impl Shard {
         garbage: &mut Vec<Box<dyn Send>>,
     ) {
         long_turn::expect(long_turn::LONG_WORK);
-        self.tap = None;
         self.seal(now);
+        self.tap.iter_mut().for_each(|tap| tap.roll_back(worldline, version));
         self.commit(version, garbage);
         self.versions.roll_back(|undo| {
             self.undone_operations += undo.operations;

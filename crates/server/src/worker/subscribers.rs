@@ -4,8 +4,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidemark_dpr::Incarnation;
-use tidemark_wire::{Beat, Feed, Link, Links, Message, Readings, Trust, View};
+use tidemark_dpr::{Incarnation, Time};
+use tidemark_wire::{
+    Beat, ClusterClock, ClusterTime, Feed, Link, Links, Message, Readings, Trust, View,
+};
 
 /// A question that has waited this many beats is dropped. Its client has gone elsewhere by then.
 const MAX_BEATS_WAITED: u64 = 100;
@@ -17,16 +19,26 @@ pub(super) struct Subscribers {
     pub readings: Readings,
     /// The processes that they could not reach, likewise.
     pub unreachable: BTreeSet<Incarnation>,
+    /// Each is told it after a whole view, and whenever the leader has told it.
+    clock: Option<ClusterClock>,
     /// The newest `Confirm` of each link, by the beat whose grant will answer it.
     confirms: BTreeMap<(u64, Link), u64>,
 }
 
 impl Subscribers {
     /// Without a view yet, the subscriber's feed starts when the worker's own does.
-    pub fn add(&mut self, link: Link, trust: Trust, view: Option<&View>, links: &mut Links) {
+    pub fn add(
+        &mut self,
+        now: Time,
+        link: Link,
+        trust: Trust,
+        view: Option<&View>,
+        links: &mut Links,
+    ) {
         // A few bytes must not be able to ask for a whole view again and again.
         if let (None, Some(view)) = (self.links.insert(link, trust), view) {
             links.send(link, &whole(view, trust));
+            self.tell_time(now, [link], links);
         }
     }
 
@@ -36,13 +48,35 @@ impl Subscribers {
         }
     }
 
-    pub fn relay(&self, feed: Feed, links: &mut Links) {
+    pub fn relay(&self, now: Time, feed: Feed, links: &mut Links) {
         let Feed::Whole(view) = feed else {
             return links.broadcast(self.links.keys().copied(), &Message::Feed(feed));
         };
         for trust in [Trust::Peer, Trust::Client] {
             let trusted = self.links.iter().filter(|(_, theirs)| **theirs == trust);
             links.broadcast(trusted.map(|(&link, _)| link), &whole(&view, trust));
+        }
+        self.tell_time(now, self.links.keys().copied(), links);
+    }
+
+    /// Takes the leader's time. Returns this worker's instead, if its clock is the one to keep.
+    pub fn set_clock(
+        &mut self,
+        now: Time,
+        told: ClusterTime,
+        links: &mut Links,
+    ) -> Option<ClusterTime> {
+        let older = self.clock.map(|clock| clock.read(now)).filter(|own| own.outranks(told));
+        if older.is_none() {
+            self.clock = Some(ClusterClock::follow(self.clock, told, now));
+            self.tell_time(now, self.links.keys().copied(), links);
+        }
+        older
+    }
+
+    fn tell_time(&self, now: Time, to: impl IntoIterator<Item = Link>, links: &mut Links) {
+        if let Some(clock) = self.clock {
+            links.broadcast(to, &Message::Clock(clock.read(now)));
         }
     }
 

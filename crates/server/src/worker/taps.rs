@@ -2,6 +2,8 @@
 //! for, and the effects of every version as it is sealed.
 //!
 //! A tap only reads. Nothing waits for it, and one that falls behind is cut off.
+//!
+//! A rollback takes the snapshot back to its last step that showed only what has survived.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -21,22 +23,31 @@ const MAX_STALLED_BYTES: usize = 32 << 20;
 const MAX_STALL: Duration = Duration::from_secs(2);
 /// Even one that is taking them is cut off at this much, not counting the largest block.
 const MAX_WAITING_BYTES: usize = 256 << 20;
-const INTERRUPTED: &str = "a shard has moved or been rolled back";
+const INTERRUPTED: &str = "a shard has moved, or its worker has been replaced";
 
-/// It goes with its shard, and with its world-line.
+/// It goes with its shard.
 pub(super) struct Tap {
     link: Link,
     /// `None` once the snapshot has ended.
     cursor: Option<SnapshotCursor>,
-    /// Sealed since the worker was last tended.
-    blocks: Vec<BackupPart>,
+    /// The cursor before the first step that could show each version, until that is committed.
+    earlier: VecDeque<(Version, SnapshotCursor)>,
+    /// Since the worker was last tended.
+    parts: Vec<BackupPart>,
 }
 
 impl Tap {
     pub fn note_sealed(&mut self, version: Version, effects: &[u8]) {
         if !effects.is_empty() {
-            self.blocks.push(BackupPart::Block(version, effects.to_vec().into()));
+            self.parts.push(BackupPart::Block(version, effects.to_vec().into()));
         }
+    }
+
+    pub fn roll_back(&mut self, worldline: WorldLine, kept: Version) {
+        if let Some((_, cursor)) = self.earlier.drain(..).find(|(shown, _)| *shown > kept) {
+            self.cursor = Some(cursor);
+        }
+        self.parts.push(BackupPart::RolledBack(worldline, kept));
     }
 }
 
@@ -94,17 +105,17 @@ impl Outbox {
 impl Worker {
     pub(super) fn handle_backup(&mut self, now: Time, link: Link, ask: BackupAsk) {
         let outbox = self.backups.entry(link).or_default();
-        let answer = match ask {
+        match ask {
             BackupAsk::Received(bytes) => {
                 outbox.unacknowledged_bytes = outbox.unacknowledged_bytes.saturating_sub(bytes);
-                Ok(())
             }
-            BackupAsk::Begin(shard, worldline, tenure) => self.tap(link, shard, worldline, tenure),
+            BackupAsk::Begin(shard, worldline, tenure) => {
+                if let Err(reason) = self.tap(link, shard, worldline, tenure) {
+                    self.links.send(link, &Message::Refused(reason.to_owned()));
+                }
+            }
             BackupAsk::Next(shard, steps) => self.step_tap(link, shard, steps),
             BackupAsk::Finish(shard) => self.finish_tap(link, shard),
-        };
-        if let Err(reason) = answer {
-            self.links.send(link, &Message::Refused(reason.to_owned()));
         }
         self.send_parts(now);
     }
@@ -116,43 +127,51 @@ impl Worker {
         worldline: WorldLine,
         tenure: Tenure,
     ) -> Result<(), &'static str> {
-        let is_current = self.view.as_ref().is_some_and(|v| v.frontier.worldline == worldline);
-        let shard = self
-            .shards
-            .get_mut(shard)
-            .filter(|s| is_current && s.tenure == tenure && s.adoption.is_none());
+        let current = self.view.as_ref().ok_or(INTERRUPTED)?.frontier.worldline;
+        let shard =
+            self.shards.get_mut(shard).filter(|s| s.tenure == tenure && s.adoption.is_none());
         let shard = shard.ok_or(INTERRUPTED)?;
         if shard.tap.is_some() {
             return Err("another backup is running");
         }
-        shard.tap = Some(Tap { link, cursor: Some(SnapshotCursor::default()), blocks: Vec::new() });
-        Ok(())
-    }
-
-    fn step_tap(&mut self, link: Link, id: ShardId, steps: u8) -> Result<(), &'static str> {
-        let shard = self.shards.get_mut(id).ok_or(INTERRUPTED)?;
-        let tap = shard.tap.as_mut().filter(|tap| tap.link == link).ok_or(INTERRUPTED)?;
-        // Several steps are asked for at once, so some come after the last.
-        let Some(cursor) = &mut tap.cursor else { return Ok(()) };
-        let (mut chunk, budget) =
-            (Vec::new(), self.config.tuning.snapshot_step_bytes * usize::from(steps));
-        let end = shard.store.snapshot_step(cursor, &mut chunk, budget).then(|| {
-            tap.cursor = None;
-            // An unused version has no timer, so it might never be committed. Nor need it be.
-            Version(shard.versions.open().0 - u64::from(!shard.versions.is_used()))
-        });
-        let outbox = self.backups.entry(link).or_default();
-        outbox.push(id, BackupPart::Chunk(chunk.into()));
-        end.into_iter().for_each(|end| outbox.push(id, BackupPart::Ended(end)));
-        Ok(())
-    }
-
-    fn finish_tap(&mut self, link: Link, id: ShardId) -> Result<(), &'static str> {
-        let tap = self.shards.get_mut(id).and_then(|s| s.tap.take_if(|tap| tap.link == link));
-        for part in tap.ok_or(INTERRUPTED)?.blocks.into_iter().chain([BackupPart::Finished]) {
-            self.backups.entry(link).or_default().push(id, part);
+        let (earlier, parts) = Default::default();
+        let tap =
+            shard.tap.insert(Tap { link, cursor: Some(SnapshotCursor::default()), earlier, parts });
+        if current != worldline {
+            tap.roll_back(current, Version(0));
         }
         Ok(())
+    }
+
+    /// If the shard has gone, the backup learns that from the view.
+    fn step_tap(&mut self, link: Link, id: ShardId, steps: u8) {
+        let Some(shard) = self.shards.get_mut(id) else { return };
+        let Some(tap) = shard.tap.as_mut().filter(|tap| tap.link == link) else { return };
+        // Several steps are asked for at once, so some come after the last.
+        let Some(cursor) = &mut tap.cursor else { return };
+        // An unused version has no timer, so it might never be committed. Nor need it be.
+        let shown = Version(shard.versions.open().0 - u64::from(!shard.versions.is_used()));
+        if tap.earlier.back().is_none_or(|(version, _)| *version < shown) {
+            tap.earlier.retain(|(version, _)| *version > shard.versions.committed().0);
+            tap.earlier.push_back((shown, cursor.clone()));
+        }
+        let (mut chunk, budget) =
+            (Vec::new(), self.config.tuning.snapshot_step_bytes * usize::from(steps));
+        let has_ended = shard.store.snapshot_step(cursor, &mut chunk, budget);
+        tap.parts.push(BackupPart::Chunk(shown, chunk.into()));
+        if has_ended {
+            tap.cursor = None;
+            tap.parts.push(BackupPart::Ended(shown));
+        }
+        let outbox = self.backups.entry(link).or_default();
+        tap.parts.drain(..).for_each(|part| outbox.push(id, part));
+    }
+
+    fn finish_tap(&mut self, link: Link, id: ShardId) {
+        let tap = self.shards.get_mut(id).and_then(|shard| shard.tap.as_mut());
+        let Some(tap) = tap.filter(|tap| tap.link == link) else { return };
+        let outbox = self.backups.entry(link).or_default();
+        tap.parts.drain(..).chain([BackupPart::Finished]).for_each(|part| outbox.push(id, part));
     }
 
     pub(super) fn drain_taps(&mut self, now: Time) {
@@ -160,9 +179,9 @@ impl Worker {
             return;
         }
         for shard in self.shards.iter_mut() {
-            if let Some(Tap { link, blocks, .. }) = &mut shard.tap {
+            if let Some(Tap { link, parts, .. }) = &mut shard.tap {
                 let outbox = self.backups.entry(*link).or_default();
-                blocks.drain(..).for_each(|part| outbox.push(shard.id, part));
+                parts.drain(..).for_each(|part| outbox.push(shard.id, part));
             }
         }
         self.send_parts(now);

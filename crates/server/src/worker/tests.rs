@@ -326,21 +326,34 @@ fn a_backup_is_not_cut_off_for_the_chunks_that_it_asked_for() {
 }
 
 #[test]
-#[should_panic(expected = "open bug E18:")]
-fn a_backup_outlasts_a_rollback_that_undoes_nothing() {
-    let is_interrupted = |rolls_back| {
+fn a_backup_outlasts_a_rollback_and_reads_again_only_what_may_show_an_undone_write() {
+    let parts_after_a_rollback = |writes: bool| {
         let mut rig = Rig::serving(usize::MAX);
         rig.tell(rig.visitor, Message::BackupAsk(BackupAsk::Begin(SHARD, WorldLine(1), Tenure(1))));
-        if rolls_back {
-            rig.roll_back();
+        if writes {
+            rig.ask(1, "SET undone 1").unwrap();
         }
         rig.tell(rig.visitor, Message::BackupAsk(BackupAsk::Next(SHARD, 1)));
-        let heard = rig.heard();
-        let Some(Ok(Frame::Message(last))) = Frames(&heard).last() else { panic!("no answer") };
-        matches!(*last, Message::Refused(_))
+        rig.heard();
+        rig.roll_back();
+        rig.tell(rig.visitor, Message::BackupAsk(BackupAsk::Next(SHARD, 1)));
+        rig.tell(rig.visitor, Message::BackupAsk(BackupAsk::Finish(SHARD)));
+        let parts = Frames(&rig.heard())
+            .map(|frame| match frame {
+                Ok(Frame::Message(message)) => match *message {
+                    Message::BackupPart(_, part) => part,
+                    other => panic!("{other:?}"),
+                },
+                _ => panic!("no message"),
+            })
+            .collect::<Vec<_>>();
+        parts.into_iter().skip_while(|it| matches!(it, BackupPart::Block(..))).collect::<Vec<_>>()
     };
-    assert!(!is_interrupted(false));
-    assert!(!is_interrupted(true), "open bug E18: the backup must begin again");
+    let (kept, finished) = (BackupPart::RolledBack(WorldLine(2), Version(0)), BackupPart::Finished);
+    assert_eq!(parts_after_a_rollback(false), [kept.clone(), finished.clone()]);
+    let (empty, ended) =
+        (BackupPart::Chunk(Version(0), Default::default()), BackupPart::Ended(Version(0)));
+    assert_eq!(parts_after_a_rollback(true), [kept, empty, ended, finished]);
 }
 
 #[test]

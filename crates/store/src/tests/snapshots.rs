@@ -84,6 +84,30 @@ impl Adversary {
         }
     }
 
+    /// Takes a snapshot in which every other step is undone, with the writes around it.
+    fn check_snapshot_through_undos(mut self, budget: usize) {
+        let (mut cursor, mut snapshot, mut redo) =
+            (SnapshotCursor::default(), Vec::new(), Vec::new());
+        for step in 0.. {
+            let turn = self.turn;
+            self.write(if step % 8 == 0 { SIZE as usize } else { 2 });
+            self.shard.store.snapshot_step(&mut cursor.clone(), &mut Vec::new(), budget);
+            if step % 3 == 0 {
+                self.shard.execute(&encode(&["flushall".to_owned()]));
+            }
+            let undo = self.shard.changes.seal().1;
+            self.shard.store.undo(undo);
+            self.turn = turn;
+            if self.shard.store.snapshot_step(&mut cursor, &mut snapshot, budget) {
+                break;
+            }
+            self.write(1);
+            redo.extend(self.shard.changes.seal().0);
+        }
+        let digest = load(1, &[&snapshot, &redo]).digest();
+        assert_eq!(digest, self.shard.store.digest(), "{:?}", self.writers);
+    }
+
     /// Takes a snapshot with this many turns after each step, and checks it. It may come to
     /// `most` times the size of a snapshot of the data at rest.
     fn check_snapshot(mut self, budget: usize, turns: usize, most: f64) {
@@ -217,5 +241,12 @@ fn no_command_logs_a_name_for_each_cell_that_it_changes() {
         assert!(logged <= 2 * names, "{}: {logged} names in the redo", args[0]);
         let kept = undo.bytes().saturating_sub(freed_bytes) / NAME_BYTES;
         assert!(kept <= 4 * names + 1, "{}: {kept} names in the undo", args[0]);
+    }
+}
+
+#[test]
+fn a_snapshot_goes_on_from_an_earlier_cursor_after_an_undo() {
+    for (seed, &writer) in (0..).zip(STEADY_WRITERS.iter().chain(GROWING_WRITERS)) {
+        Adversary::new(seed, vec![writer]).check_snapshot_through_undos(200);
     }
 }

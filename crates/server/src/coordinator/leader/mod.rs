@@ -36,8 +36,8 @@ use std::time::Duration;
 use tidemark_dpr::probe::reached;
 use tidemark_dpr::{ClusterId, CutFinder, Deps, NodeId, Now, Position, ShardId, Time, Version};
 use tidemark_wire::{
-    Change, Edition, Feed, Link, Links, Message, Phase, Readings, Revision, ShardState, Step, View,
-    WorkerId,
+    Change, ClusterClock, Edition, Feed, Link, Links, Message, Phase, Readings, Revision,
+    ShardState, Step, View, WorkerId,
 };
 
 use self::crowd::{Allowance, Greetings, HealthAskers, LevelWatch, Stragglers};
@@ -52,6 +52,7 @@ use self::retention::Retention;
 use self::rollback::Failure;
 use self::roster::Roster;
 pub(super) use self::roster::{SignsOfLife, Vigil};
+use super::lost::LostOperations;
 use super::record::{self, Lineage, Record};
 use super::rewind::Rewound;
 use super::witnesses::{Marking, Witnesses};
@@ -70,6 +71,8 @@ const MAX_GATHER: Duration = Duration::from_millis(25);
 const BEAT_PATIENCE: Duration = Duration::from_millis(20);
 /// How often a leader writes to a shared store just to show the standbys that it lives.
 const WRITE_EVERY: Duration = Duration::from_millis(100);
+/// Every worker tells of lost operations after a rollback, each at its own moment.
+const SAVE_LOST_EVERY: Duration = Duration::from_secs(1);
 const ABDICATE_AFTER: Duration = Duration::from_secs(1);
 
 /// What one swap will allow to be announced.
@@ -126,10 +129,17 @@ pub(super) struct Leader {
     plans: Plans,
     balance: Balance,
     readings: Readings,
+    lost: LostOperations,
+    /// When they may next be stored.
+    save_lost_at: Time,
     /// The highest version open in `view`'s world-line.
     highest: Version,
     demand: Demand,
     since: Time,
+    clock: ClusterClock,
+    tell_time_at: Time,
+    /// The links on which the time is to go with the next grant, so that it costs no packet.
+    untold_time: BTreeSet<Link>,
     retention: Retention,
     term: Revision,
     /// The store's revision, which moves on without `announced` while nothing changes.
@@ -170,13 +180,13 @@ pub(super) struct Leader {
 impl Leader {
     pub fn new(
         config: CoordinatorConfig,
-        Record { view, positions, marking, lineage, rewound, alone_since, .. }: Record,
+        Record { view, positions, marking, lineage, rewound, alone_since, watched, lost, .. }: Record,
         witnesses: Witnesses,
         vigil: Vigil,
         now: Now,
     ) -> Leader {
         let marks = Marks::new(marking, witnesses, config.mark_seed(), now);
-        let now = now.time;
+        let (clock, now) = (ClusterClock::start(now), now.time);
         let mut finder = CutFinder::new(view.frontier.cut.clone(), positions);
         for (shard, placement) in ShardId::all(view.settings.shards).zip(&view.layout.shards) {
             finder.set_in_service(shard, !matches!(placement.phase, Phase::Loading(_)));
@@ -196,10 +206,15 @@ impl Leader {
             balance: Balance::default(),
             plans: Plans::default(),
             readings: Readings::default(),
+            lost,
+            save_lost_at: now,
             highest: view.frontier.cut.highest().next(),
             demand: Demand::default(),
             since: now,
-            retention: Retention::default(),
+            clock,
+            untold_time: BTreeSet::new(),
+            tell_time_at: now + ClusterClock::TELL_EVERY,
+            retention: Retention::new(watched, now),
             term: view.revision,
             stored: view.revision,
             marks,
@@ -316,7 +331,7 @@ impl Leader {
 
     pub fn tick(&mut self, now: Now, signs: &SignsOfLife, links: &mut Links) {
         if self.grants.as_ref().is_some_and(|(by, _)| *by <= now.time) {
-            self.send_grants(links);
+            self.send_grants(now.time, links);
         }
         if let Some(late) = self.stragglers.take_due(now.time, self.roster.links()) {
             links.broadcast(late, &Message::Highest(self.view.frontier.worldline, self.highest));
@@ -338,7 +353,14 @@ impl Leader {
                 self.review_balance(now.time);
             }
             self.review_space(now.time, links);
-            self.forget_old_recoveries(now);
+            self.forget_old_recoveries(now.time);
+            if self.must_save(now.time) && !self.marks.is_holding() {
+                self.write_within(now.time, Duration::ZERO);
+            }
+            if now.time >= self.tell_time_at {
+                self.tell_time_at = now.time + ClusterClock::TELL_EVERY;
+                self.untold_time = self.roster.links().collect();
+            }
             self.review_witnesses(now);
             self.review_stops(now.time, links);
             self.answer_confirmed(now.time, links);
@@ -402,10 +424,11 @@ impl Leader {
         let mut swap = Swap { expected, next: expected, puts: Vec::new(), deletes: Vec::new() };
         if !may_change {
             self.next.changes = std::mem::take(&mut batch.changes);
-        } else if !batch.changes.is_empty() || self.marks.needs_change() {
+        } else if !batch.changes.is_empty() || self.marks.needs_change() || self.must_save(now) {
             let marking = self.marks.next(now, self.view.frontier.cut.highest());
             let (positions, leader) = (self.finder.positions(), self.config.process_id());
             record::write(&mut swap, &self.view, positions, leader, &marking, &batch.changes);
+            self.save(now, &mut swap, &batch.changes);
             swap.next = Revision(expected.0 + 1);
             batch.marking = Some((marking, swap.clone()));
         }
@@ -450,7 +473,7 @@ impl Leader {
             self.view.revision = step.revision;
             self.announce(step, links);
         }
-        self.send_grants(links);
+        self.send_grants(now, links);
         self.announce_fence(now, links);
         if !self.next.changes.is_empty() {
             self.write_within(now, Duration::ZERO);
@@ -478,15 +501,18 @@ impl Leader {
         let by = now + self.gathering_time();
         self.grants.get_or_insert((by, Vec::new())).1.extend(requests);
         if !may_wait {
-            self.send_grants(links);
+            self.send_grants(now, links);
         }
     }
 
-    fn send_grants(&mut self, links: &mut Links) {
+    fn send_grants(&mut self, now: Time, links: &mut Links) {
         let requests = self.grants.take().into_iter().flat_map(|(_, requests)| requests);
         for LeaseRequest { link, holder, beat, arrived } in requests {
             self.roster.grant(holder, arrived, self.announced.frontier.worldline);
             links.send(link, &Message::Grant(beat));
+            if self.untold_time.remove(&link) {
+                links.send(link, &Message::Clock(self.clock.read(now)));
+            }
         }
     }
 
@@ -509,7 +535,29 @@ impl Leader {
         }
     }
 
-    fn forget_old_recoveries(&mut self, now: Now) {
+    /// Whether what this leader has counted is worth a swap of its own.
+    fn must_save(&self, now: Time) -> bool {
+        self.resignation.is_none()
+            && (self.is_lost_due(now) || self.retention.needs_write(&self.view.frontier, now))
+    }
+
+    fn is_lost_due(&self, now: Time) -> bool {
+        self.lost.is_unsaved && (now >= self.save_lost_at || self.resignation.is_some())
+    }
+
+    /// Adds to a swap what the next leader should go on counting from.
+    fn save(&mut self, now: Time, swap: &mut Swap, changes: &[Change]) {
+        let adds_cut = changes.iter().any(|change| matches!(change, Change::RolledBack(..)));
+        if let Some(watched) = self.retention.poll_save(&self.view.frontier, adds_cut, now) {
+            record::write_watched(swap, watched);
+        }
+        if self.is_lost_due(now) {
+            (self.lost.is_unsaved, self.save_lost_at) = (false, now + SAVE_LOST_EVERY);
+            record::write_lost(swap, &self.lost);
+        }
+    }
+
+    fn forget_old_recoveries(&mut self, now: Time) {
         let (frontier, keep) = (&self.view.frontier, self.view.settings.retention());
         if let Some(ended) = self.retention.next_to_forget(frontier, keep, now) {
             reached("coordinator: forgets a recovery cut");

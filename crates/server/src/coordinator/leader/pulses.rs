@@ -7,7 +7,8 @@ use std::time::Duration;
 use tidemark_dpr::probe::planted;
 use tidemark_dpr::{Incarnation, Time, Version};
 use tidemark_wire::{
-    Beat, Detour, Join, Link, Links, Message, Pulse, Revision, ShardReport, ShardState, WorkerId,
+    Beat, ClusterClock, ClusterTime, Detour, Join, Link, Links, Message, Pulse, Revision,
+    ShardReport, ShardState, WorkerId,
 };
 
 use super::rollback::Failure;
@@ -40,11 +41,20 @@ impl Leader {
         links: &mut Links,
     ) -> Option<Link> {
         links.send(link, &Message::Lead(self.term));
+        links.send(link, &Message::Clock(self.clock.read(now)));
         links.share(link, self.greetings.outline(&self.announced));
         self.repeat_orders(link, links);
         self.review_soon();
         self.marks.witnesses.handle_join(join.worker.node, link);
         self.roster.join(now, link, join)
+    }
+
+    /// A worker has kept the clock of an earlier leader running, and tokens are dated by that.
+    pub fn handle_clock(&mut self, now: Time, theirs: ClusterTime, links: &mut Links) {
+        if theirs.outranks(self.clock.read(now)) {
+            self.clock = ClusterClock::showing(theirs, now);
+            links.broadcast(self.roster.links(), &Message::Clock(theirs));
+        }
     }
 
     /// A worker behind a relay waits for the review, when one copy does for all who have asked.
@@ -119,6 +129,9 @@ impl Leader {
         }
         pulse.unreachable.iter().for_each(|&it| self.handle_unreachable(now, worker.node, it));
         pulse.readings.iter().for_each(|readings| self.readings.add(readings));
+        for (ended, counts) in pulse.lost {
+            self.lost.note(member.incarnation, ended, counts, self.view.frontier.worldline);
+        }
         pulse.states.into_iter().for_each(|state| self.handle_state(pulse.revision, state));
         if let Some(shards) = pulse.rehearsed {
             self.balance.note_rehearsed(worker, shards);

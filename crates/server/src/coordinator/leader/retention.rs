@@ -2,87 +2,62 @@
 //!
 //! A session that sleeps through a rollback needs that cut to learn what it kept. A wall clock that
 //! is ahead would forget it too soon, and one that was ahead when it was recorded would keep it for
-//! too long. So a leader waits out the whole retention on its own monotonic clock. The wall clock
-//! only keeps the view small in a cluster whose leaders never last that long.
+//! too long. So leaders wait out the whole retention on their monotonic clocks. Each stores how far
+//! it has got, and the next goes on from there.
 
 use std::time::Duration;
 
-use tidemark_dpr::{Frontier, Now, Time, WorldLine};
+use tidemark_dpr::{Frontier, Time, WorldLine};
 
-/// With more cuts than this, the wall clock is believed.
+use crate::coordinator::record::Watched;
+
+/// With more cuts than this, even an idle leader stores its time, so that they cannot pile up.
 const MANY_CUTS: usize = 256;
+const SAVE_EVERY: Duration = Duration::from_secs(1);
 
-#[derive(Default)]
 pub(super) struct Retention {
-    /// A world-line, and when this leader saw that every earlier one had ended.
-    seen: Option<(WorldLine, Time)>,
+    /// As of `counted_to`.
+    watched: Watched,
+    counted_to: Time,
+    saved_at: Time,
 }
 
 impl Retention {
+    pub fn new(watched: Watched, now: Time) -> Retention {
+        Retention { watched, counted_to: now, saved_at: now }
+    }
+
     /// The oldest world-line whose cut is kept, if it ended more than `keep` ago.
-    pub fn next_to_forget(&mut self, of: &Frontier, keep: Duration, now: Now) -> Option<WorldLine> {
-        let (&ended, oldest) = of.recoveries.first_key_value()?;
-        let seen = self.seen.filter(|&(worldline, _)| worldline > ended);
-        let (_, seen_at) = *self.seen.insert(seen.unwrap_or((of.worldline, now.time)));
-        let wall_age = Duration::from_millis(now.wall.0.abs_diff(oldest.at.0));
-        let is_old_by_wall = of.recoveries.len() > MANY_CUTS && wall_age > keep;
-        (now.time - seen_at > keep || is_old_by_wall).then_some(ended)
+    pub fn next_to_forget(
+        &mut self,
+        of: &Frontier,
+        keep: Duration,
+        now: Time,
+    ) -> Option<WorldLine> {
+        let ended = self.count(of, now)?;
+        (self.watched.span > keep).then_some(ended)
     }
-}
 
-#[cfg(test)]
-mod tests {
-    use tidemark_dpr::{Recovery, WallTime};
+    /// Whether the store should be written for this alone.
+    pub fn needs_write(&self, of: &Frontier, now: Time) -> bool {
+        of.recoveries.len() > MANY_CUTS && now - self.saved_at >= SAVE_EVERY
+    }
 
-    use super::*;
+    /// What to store along with `of`. A swap that adds a cut always has it, however new the leader is.
+    pub fn poll_save(&mut self, of: &Frontier, adds_cut: bool, now: Time) -> Option<Watched> {
+        self.count(of, now).filter(|_| adds_cut || now - self.saved_at >= SAVE_EVERY)?;
+        self.saved_at = now;
+        Some(self.watched)
+    }
 
-    const KEEP: Duration = Duration::from_secs(100);
-    const YEAR_MS: u64 = 365 * 86_400_000;
-
-    fn after_rollbacks(count: usize, at: WallTime) -> Frontier {
-        let mut frontier = Frontier::new(1);
-        for _ in 0..count {
-            let recovery = Recovery { cut: frontier.cut.clone(), at };
-            frontier.recoveries.insert(frontier.worldline, recovery.into());
-            frontier.worldline = frontier.worldline.next();
+    /// Counts the time up to `now`, and returns the oldest world-line whose cut is kept.
+    fn count(&mut self, of: &Frontier, now: Time) -> Option<WorldLine> {
+        let &ended = of.recoveries.keys().next()?;
+        self.watched.span += now - self.counted_to;
+        self.counted_to = self.counted_to.max(now);
+        if ended >= self.watched.below {
+            self.watched = Watched { below: of.worldline, span: Duration::ZERO };
         }
-        frontier
-    }
-
-    #[test]
-    fn a_wrong_clock_neither_forgets_a_cut_early_nor_keeps_it_for_long() {
-        for (recorded, wall) in [(0, YEAR_MS), (YEAR_MS, 0)] {
-            let (frontier, mut retention) =
-                (after_rollbacks(2, WallTime(recorded)), Retention::default());
-            let forgotten = [Duration::ZERO, KEEP, KEEP * 2].map(|passed| {
-                let now = Now { time: Time(0) + passed, wall: WallTime(wall) };
-                retention.next_to_forget(&frontier, KEEP, now)
-            });
-            assert_eq!(forgotten, [None, None, Some(WorldLine(1))]);
-        }
-    }
-
-    #[test]
-    #[should_panic(expected = "open bug B18:")]
-    fn a_wrong_clock_forgets_no_cut_early_however_many_there_are() {
-        let frontier = after_rollbacks(MANY_CUTS + 1, WallTime(0));
-        let mut retention = Retention::default();
-        let mut forgotten_at = |seconds, wall| {
-            let now = Now { time: Time(0) + Duration::from_secs(seconds), wall: WallTime(wall) };
-            retention.next_to_forget(&frontier, KEEP, now)
-        };
-        assert_eq!(forgotten_at(0, 0), None);
-        let forgotten = forgotten_at(1, YEAR_MS);
-        assert!(forgotten.is_none(), "open bug B18: a cut was forgotten after one second");
-    }
-
-    #[test]
-    fn a_new_leader_with_many_cuts_goes_by_the_wall_clock() {
-        let frontier = after_rollbacks(MANY_CUTS + 1, WallTime(0));
-        let forgotten = [1000, YEAR_MS].map(|wall| {
-            let now = Now { time: Time(0), wall: WallTime(wall) };
-            Retention::default().next_to_forget(&frontier, KEEP, now)
-        });
-        assert_eq!(forgotten, [None, Some(WorldLine(1))]);
+        Some(ended)
     }
 }

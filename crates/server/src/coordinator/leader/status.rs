@@ -71,6 +71,7 @@ impl Leader {
             workers: workers.collect(),
             shards,
             readings: self.readings.clone(),
+            lost_operations: self.lost.total(),
         }
     }
 

@@ -14,6 +14,8 @@ use crate::coordinator::record::Record;
 use crate::coordinator::witnesses::{MAX_WITNESSES, Witnesses};
 use crate::coordinator::{Contents, CoordinatorConfig};
 
+mod retention;
+
 const WORKERS: u16 = 1000;
 const SHARDS: usize = 8192;
 const TURN: Duration = Duration::from_millis(100);
@@ -33,8 +35,12 @@ struct Rig {
 
 impl Rig {
     fn founded() -> Rig {
+        Rig::leading(Rig::config(), Record::found(&Rig::config()))
+    }
+
+    fn config() -> CoordinatorConfig {
         let second = Duration::from_secs(1);
-        let config = CoordinatorConfig {
+        CoordinatorConfig {
             node: NodeId(0),
             rank: 0,
             site: Default::default(),
@@ -56,11 +62,14 @@ impl Rig {
             sealing_key: Default::default(),
             former_sealing_keys: Vec::new(),
             entropy: [1; 32],
-        };
-        Rig::leading(config.clone(), Record::found(&config))
+        }
     }
 
-    fn leading(config: CoordinatorConfig, mut record: Record) -> Rig {
+    fn leading(config: CoordinatorConfig, record: Record) -> Rig {
+        Rig::leading_workers(config, record, WORKERS)
+    }
+
+    fn leading_workers(config: CoordinatorConfig, mut record: Record, count: u16) -> Rig {
         let (mut links, now) = (Links::default(), Now::default());
         let vigil = Vigil { began: now.time, leases_asked_by: now.time };
         record.marking.term = Term { number: 1, id: 1 };
@@ -85,7 +94,7 @@ impl Rig {
             leader.handle_join(now.time, link, join, &mut links);
             (link, worker)
         };
-        let workers = (0..WORKERS).map(join).collect();
+        let workers = (0..count).map(join).collect();
         let (strands, frozen, asked) = Default::default();
         Rig { leader, links, strands, workers, frozen, asked, witness_bytes: 0, now }
     }

@@ -40,6 +40,8 @@ fn cluster(registry: &mut Registry, status: &ClusterStatus) {
     registry.register("healthy", "Whether every shard serves with all its copies", healthy);
     let rollbacks = ConstCounter::new(u64::from(status.worldline.0.saturating_sub(1)));
     registry.register("rollbacks", "Rollbacks since the cluster was founded", rollbacks);
+    let lost = ConstCounter::new(status.lost_operations);
+    registry.register("lost_operations", "Answered, and then lost in a rollback", lost);
     let down = status.workers.iter().filter(|worker| !worker.is_up);
     let down = down.filter(|down| !status.draining.contains(&down.worker.node)).count();
     registry.register(
@@ -49,12 +51,10 @@ fn cluster(registry: &mut Registry, status: &ClusterStatus) {
     );
 }
 
-fn readings(registry: &mut Registry, Readings { reply, commit, lost_operations }: &Readings) {
+fn readings(registry: &mut Registry, Readings { reply, commit }: &Readings) {
     let (reply, commit) = (Histogram(reply.clone()), Histogram(commit.clone()));
     registry.register("reply_seconds", "From a client's request to its result", reply);
     registry.register("commit_seconds", "From a reply until the client knows it committed", commit);
-    let lost = ConstCounter::new(*lost_operations);
-    registry.register("lost_operations", "Answered, and then lost in a rollback", lost);
 }
 
 fn shards(registry: &mut Registry, shards: &[ShardStatus]) {

@@ -342,6 +342,11 @@ impl Worker {
             Message::Feed(Feed::Step(_)) if !uplink.is_in_step => {}
             Message::Feed(feed) => self.handle_feed(now.time, feed),
             Message::Grant(beat) => self.handle_grant(now.time, beat),
+            Message::Clock(told) => {
+                if let Some(older) = self.subscribers.set_clock(now.time, told, &mut self.links) {
+                    self.links.send(link, &Message::Clock(older));
+                }
+            }
             Message::MayDelete(allowed) => self.handle_may_delete(allowed),
             Message::ReleaseShards(shards) => self.pause_for_release(&shards),
             Message::Preload(shard, committed) => self.handle_preload(now.time, shard, committed),
@@ -400,7 +405,7 @@ impl Worker {
                 self.shards.iter_mut().for_each(|shard| shard.versions.report_again());
             }
         }
-        self.subscribers.relay(feed, &mut self.links);
+        self.subscribers.relay(now, feed, &mut self.links);
     }
 
     fn handle_grant(&mut self, now: Time, beat: Beat) {
@@ -471,6 +476,7 @@ impl Worker {
             pulse.states.extend(self.shards.iter().map(|shard| shard.state(now, full_copies)));
             pulse.states.extend(self.loads.states());
             pulse.work_done = work_done;
+            pulse.lost.extend(self.lost.iter().map(|(&ended, &counts)| (ended, counts)));
             pulse.readings = self.subscribers.readings.take();
             pulse.unreachable.extend(std::mem::take(&mut self.subscribers.unreachable));
             let unpersisted_bytes = self.shards.iter().map(|shard| shard.unpersisted_bytes()).sum();

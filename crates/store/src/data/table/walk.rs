@@ -8,7 +8,7 @@ use super::{LOOK_AHEAD, Slot, Table};
 const END: u64 = 1 << 32;
 
 /// How far a walk has come. The default is the start.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Walk {
     /// Items whose hashes have a lower top half are done.
     top: u64,

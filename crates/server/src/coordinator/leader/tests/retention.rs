@@ -1,0 +1,80 @@
+//! Leaders of one idle node, one after another, that keep what they know of its rollbacks.
+
+use tidemark_dpr::{Recovery, WallTime, WorldLine};
+use tidemark_wire::{Change, Lost, LostCounts};
+
+use super::*;
+use crate::coordinator::{CoordinatorStore, StoreRequest};
+
+const YEAR_MS: u64 = 365 * 86_400_000;
+const MANY: u32 = 300;
+
+/// Its cuts are kept for 11 seconds.
+fn config() -> CoordinatorConfig {
+    let config = Rig::config();
+    let settings = Settings { shards: 1, copies: 1, ..config.settings };
+    CoordinatorConfig { settings, founders: vec![1], is_store_shared: false, ..config }
+}
+
+fn after_rollbacks(count: u32, at: WallTime) -> Contents {
+    let (mut record, mut store) = (Record::found(&config()), Contents::default());
+    for ended in 1..=count {
+        let recovery = Recovery { cut: Cut::zero(1), at };
+        record.view.apply(&Change::RolledBack(WorldLine(ended), recovery.into()));
+    }
+    store.call(StoreRequest::Swap(record.replace(&store)));
+    store
+}
+
+/// A new leader leads for this long. Returns how many cuts the store then has.
+fn lead(store: &mut Contents, seconds: u32, wall: WallTime) -> usize {
+    lead_hearing(store, seconds, wall, &Pulse::default()).view.frontier.recoveries.len()
+}
+
+fn lead_hearing(store: &mut Contents, seconds: u32, wall: WallTime, pulse: &Pulse) -> Record {
+    let mut rig = Rig::leading_workers(config(), Record::decode(store).unwrap(), 1);
+    rig.now.wall = wall;
+    for _ in 0..seconds * 40 {
+        rig.now.time = rig.now.time + Duration::from_millis(25);
+        let (link, worker) = rig.workers[0];
+        rig.leader.handle_pulse(rig.now.time, link, worker, pulse.clone(), &mut rig.links);
+        rig.leader.tick(rig.now, &[(worker, rig.now.time)].into(), &mut rig.links);
+        if let Some(swap) = rig.leader.poll_swap(rig.now.time) {
+            store.call(StoreRequest::Swap(swap));
+            rig.leader.handle_swapped(rig.now.time, &mut rig.links);
+        }
+        rig.sent();
+    }
+    Record::decode(store).unwrap()
+}
+
+#[test]
+fn a_wrong_clock_neither_forgets_a_cut_early_nor_keeps_it_for_long() {
+    for (count, recorded, wall) in
+        [(2, 0, YEAR_MS), (2, YEAR_MS, 0), (MANY, 0, YEAR_MS), (MANY, YEAR_MS, 0)]
+    {
+        let left_after = |seconds| {
+            lead(&mut after_rollbacks(count, WallTime(recorded)), seconds, WallTime(wall))
+        };
+        assert_eq!([11, 20].map(left_after), [count as usize, 0]);
+    }
+}
+
+#[test]
+fn cuts_do_not_pile_up_though_no_leader_lasts() {
+    let mut store = after_rollbacks(MANY, WallTime(0));
+    let left = [(); 8].map(|()| lead(&mut store, 3, WallTime(0)));
+    assert!(left[2] == MANY as usize && left[7] == 0, "{left:?}");
+}
+
+#[test]
+fn the_count_of_lost_operations_outlives_the_leader_and_the_workers_that_told_it() {
+    let mut store = after_rollbacks(1, WallTime(0));
+    let by_shards = Lost { on_sound: 3, on_failed: 4 };
+    let lost = vec![(WorldLine(1), LostCounts { by_shards, ..LostCounts::default() })];
+    for pulse in [Pulse { lost, ..Pulse::default() }, Pulse::default()] {
+        for _ in 0..2 {
+            assert_eq!(lead_hearing(&mut store, 2, WallTime(0), &pulse).lost.total(), 7);
+        }
+    }
+}

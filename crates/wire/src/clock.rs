@@ -1,0 +1,95 @@
+//! The cluster's clock, by which tokens expire. No machine's wall clock can move it.
+//!
+//! A leader starts one, and every worker and client keeps it running on its own monotonic clock. A
+//! worker that has an older one gives it to the leader. So one clock lasts for as long as the leader
+//! or any worker lives. It is not stored, since nothing runs it while the whole cluster is stopped.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tidemark_dpr::{Now, Time, WallTime};
+
+/// What the cluster's clock showed at some moment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterTime {
+    /// The wall time of the leader that started it. It tells one clock from another.
+    pub began: WallTime,
+    pub elapsed_ms: u64,
+}
+
+impl ClusterTime {
+    /// What the wall clock that started it would show.
+    pub(crate) fn wall_ms(self) -> u64 {
+        self.began.0.saturating_add(self.elapsed_ms)
+    }
+
+    /// Whether this is another clock than `other`, and has run for longer.
+    pub fn outranks(self, other: ClusterTime) -> bool {
+        self.began != other.began && self.elapsed_ms > other.elapsed_ms
+    }
+}
+
+/// One process's copy.
+#[derive(Clone, Copy, Debug)]
+pub struct ClusterClock {
+    showed: ClusterTime,
+    at: Time,
+}
+
+impl ClusterClock {
+    /// How often the leader tells the time, so that no copy drifts.
+    pub const TELL_EVERY: Duration = Duration::from_secs(10);
+    /// A message may have waited for long, so it sets a copy back by no more than this.
+    const MAX_STEP_BACK_MS: u64 = 10;
+
+    pub fn start(now: Now) -> ClusterClock {
+        ClusterClock::showing(ClusterTime { began: now.wall, elapsed_ms: 0 }, now.time)
+    }
+
+    pub fn showing(showed: ClusterTime, at: Time) -> ClusterClock {
+        ClusterClock { showed, at }
+    }
+
+    #[inline]
+    pub fn read(&self, now: Time) -> ClusterTime {
+        let since_ms = now.0.saturating_sub(self.at.0) / 1_000_000;
+        ClusterTime { elapsed_ms: self.showed.elapsed_ms.saturating_add(since_ms), ..self.showed }
+    }
+
+    /// What becomes of `copy` when it is told the time.
+    pub fn follow(copy: Option<ClusterClock>, told: ClusterTime, now: Time) -> ClusterClock {
+        let own = copy.map(|it| it.read(now)).filter(|own| own.began == told.began);
+        let least_ms = own.map_or(0, |own| own.elapsed_ms.saturating_sub(Self::MAX_STEP_BACK_MS));
+        ClusterClock::showing(
+            ClusterTime { elapsed_ms: told.elapsed_ms.max(least_ms), ..told },
+            now,
+        )
+    }
+}
+
+/// The clocks that date a token.
+#[derive(Clone, Copy, Debug)]
+pub struct Clocks {
+    pub own: Now,
+    /// `None` if this process has not been told it.
+    pub cluster: Option<ClusterTime>,
+}
+
+impl From<Now> for Clocks {
+    fn from(own: Now) -> Clocks {
+        Clocks { own, cluster: None }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_message_that_waited_for_long_hardly_sets_a_copy_back() {
+        let leaders = ClusterClock::start(Now::default());
+        let late = Time(0) + Duration::from_secs(60);
+        let copy = ClusterClock::follow(Some(leaders), leaders.read(Time(0)), late);
+        assert_eq!(copy.read(late).elapsed_ms, 60_000 - ClusterClock::MAX_STEP_BACK_MS);
+    }
+}
