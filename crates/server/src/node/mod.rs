@@ -19,7 +19,7 @@ mod scribe;
 mod sealing_keys;
 mod supervisor;
 
-use std::net::{SocketAddr, TcpListener};
+use std::net::SocketAddr;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -32,6 +32,7 @@ pub use config::{Config, DEFAULT_PORT, EtcdTlsPaths, Knobs, NodeConfig, OnCrash,
 pub use processes::{Process, ProcessList, State};
 use rustix::process::{Resource, getrlimit};
 use serde::{Deserialize, Serialize};
+use socket2::{Domain, Socket, Type};
 use tidemark_dpr::NodeId;
 use tidemark_wire::net::Tls;
 
@@ -177,10 +178,18 @@ fn check_open_files(cluster: &Cluster, node: NodeId) -> Result<(), NodeError> {
     }
 }
 
+/// It does not listen, since a client that connected during a check would be accepted and reset.
+fn hold_port(address: SocketAddr) -> io::Result<Socket> {
+    let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+    socket.set_reuse_address(true)?;
+    socket.bind(&address.into())?;
+    Ok(socket)
+}
+
 fn check_port(address: SocketAddr) -> Result<(), NodeError> {
     let start = Instant::now();
     loop {
-        match TcpListener::bind(address) {
+        match hold_port(address) {
             Ok(_) => return Ok(()),
             Err(error) if error.kind() != io::ErrorKind::AddrInUse => {
                 return Err(NodeError::Listen { address, error });
@@ -190,5 +199,17 @@ fn check_port(address: SocketAddr) -> Result<(), NodeError> {
             }
             Err(_) => std::thread::sleep(Duration::from_millis(10)),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_port_that_is_being_checked_accepts_no_client() {
+        let held = hold_port(([127, 0, 77, 1], 0).into()).unwrap();
+        let outcome = std::net::TcpStream::connect(held.local_addr().unwrap().as_socket().unwrap());
+        assert_eq!(outcome.err().map(|error| error.kind()), Some(io::ErrorKind::ConnectionRefused));
     }
 }
