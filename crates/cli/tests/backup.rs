@@ -355,23 +355,25 @@ fn an_interrupted_restore_serves_nobody_until_another_finishes() {
     // With so little room, each of the restore's requests waits for the last one's commit.
     let flags = "--shards 2 --workers 2 --op-timeout-ms 300 --max-uncommitted-bytes 1000";
     let mut target = Cluster::up(flags);
-    let stale = spawn(&target, "restore", &large);
-    eventually("the first keys", || target.status().column("keys").iter().any(|&keys| keys > 0));
-    signal(stale.pid(), Signal::STOP);
     let is_closed = |target: &Cluster| {
         let refusal = target.connect().call::<()>("GET ballast:1").unwrap_err();
         refusal.code() == Some("TRYAGAIN") && !target.status().is_healthy()
     };
-    assert!(is_closed(&target));
-    target.crash();
-    target.start(flags);
-    assert!(is_closed(&target), "a restart opened it");
-    let dir = target.scratch().join("of-a-part");
-    assert!(spawn(&target, "backup", &dir).refusal().contains("unfinished restore"));
-
-    succeed(&target, "restore", &small);
-    signal(stale.pid(), Signal::CONT);
-    assert!(stale.refusal().contains("stopped part way"));
+    let config = tidemark_server::node::local::open(&target.dir()).unwrap();
+    // The first restore is held up after one of its eight shards.
+    let interrupt = |done, _| {
+        assert_eq!(done, 1, "it went on after it was replaced");
+        eventually("the first keys", || target.status().column("keys").iter().any(|&it| it > 0));
+        assert!(is_closed(&target));
+        target.crash();
+        target.start(flags);
+        assert!(is_closed(&target), "a restart opened it");
+        let dir = target.scratch().join("of-a-part");
+        assert!(spawn(&target, "backup", &dir).refusal().contains("unfinished restore"));
+        succeed(&target, "restore", &small);
+    };
+    let refusal = tidemark_server::backup::restore(&config, &large, interrupt).unwrap_err();
+    assert!(refusal.to_string().contains("stopped part way"), "{refusal}");
     assert_eq!(target.connect().call::<Vec<String>>("KEYS *").unwrap(), ["only"]);
     target.wait_until_healthy();
 }
