@@ -1031,6 +1031,15 @@ impl Histories {
         self.assert_counters(2);
     }
 
+    /// Puts back the record that a node had as a witness. With one copy its logs must stay, since even
+    /// an idle shard's may have grown.
+    fn put_back_record(&self, from: &str, node: &str) {
+        let (old, dir) = (self.aside(from).join(node), self.fleet.0.dir().join(node));
+        move_records(&dir, &self.aside("records"));
+        move_records(&old, &dir);
+        swap(&old.join("marks"), &dir.join("marks"));
+    }
+
     fn assert_counters(&self, count: u64) {
         let _running = self.fleet.start(self.nodes);
         assert_eq!(self.fleet.0.connect().counters(SHARDS), [count; SHARDS]);
@@ -1141,14 +1150,17 @@ fn a_store_from_a_rewind_that_was_given_up_does_not_replace_the_history_of_a_lat
 /// That disk has commits that the store lacks, in an era of their own, but the rewind gave them up.
 #[test]
 fn a_machine_that_has_only_gone_back_to_before_a_rewind_rejoins_by_itself() {
-    for (nodes, parts) in [(3, FIRST_MACHINE), (3, &["node-1"]), (2, &["node-1"])] {
+    for (nodes, parts) in [(3, FIRST_MACHINE), (3, &["node-1"]), (2, &[])] {
         let histories = Histories::begin(nodes);
         histories.count(1, nodes);
         copy(&histories.fleet.0.dir(), &histories.aside("before"));
         histories.swap("snapshot", &["coordinator"]);
         histories.rewind();
         histories.count(0, nodes);
-        histories.swap("before", parts);
+        match nodes {
+            2 => histories.put_back_record("before", "node-1"),
+            _ => histories.swap("before", parts),
+        }
         histories.assert_counters(1);
     }
 }
@@ -1160,6 +1172,7 @@ fn the_first_of_two_machines_rejoins_by_itself_with_a_store_from_before_a_rewind
     copy(&histories.fleet.0.dir(), &histories.aside("before"));
     histories.rewind();
     histories.count(0, 2);
-    histories.swap("before", FIRST_MACHINE);
+    histories.swap("before", &["coordinator"]);
+    histories.put_back_record("before", "node-0");
     histories.assert_counters(2);
 }
