@@ -13,6 +13,6 @@ With real sockets, a link that slow could not finish its handshake again, and on
 **Tests.** The stories `a_link_that_is_slow_but_can_bring_a_lease_is_kept`, `a_machine_too_slow_for_a_lease_loses_its_shards_once` and `a_leader_whose_links_are_slow_gives_way`, and
 `a_leader_gives_way_if_only_lifelines_reach_it` in `leader/tests.rs`. `a_slow_store_is_not_taken_for_slow_links` guards against the obvious wrong cure.
 
-**Cost.** A field in each pulse. A second dead link in a row is replaced after a lease, and not half of one. Workers that use relays ask for no echoes, since those would not show whose link is slow.
+**Cost.** A field in each pulse. A second dead link in a row is replaced after a lease, and not half of one. For workers that use relays, see [D12f](bug-D12f-slow-link-with-relays.md).
 
 **An independent attempt.** Links that were slow on and off, or jittered, and a slow store beside a busy event loop, caused no rollback in four shapes of cluster. With every link slow, leaders took turns: see [E13](bug-E13-leaders-take-turns.md).

@@ -1,9 +1,22 @@
 # D12e. A cut between just two nodes is reported, and not mended
 
-**Open.** If neither node leads, each one's gateway cannot use the other's shards for as long as the cut lasts. Other gateways can, and `status` says which worker cannot be reached.
+**Open,** but only where the other machines lack the memory for the shards of both.
 
-**Cause.** Shards are moved only on the word of two nodes ([D12a](bug-D12a-unreachable-node.md)), so that one gateway that is cut off does not empty every other node.
+**How it showed.** Each one's gateway could not use the other's shards for as long as the cut lasted. Other gateways could, and `status` said which worker could not be reached.
 
-**Left to try.** Move shards on one gateway's word if it reaches most other nodes, or pass its requests through a third node. There was no time for either.
+**Cause.** Shards were moved only on the word of two nodes ([D12a](bug-D12a-unreachable-node.md)), so that one gateway that is cut off does not empty every other node.
 
-**Test.** The story `shards_leave_a_node_that_one_gateway_cannot_reach`, which is expected to fail.
+**What is fixed.** If a node names just one other for 5 s, that one is *avoided*: its shards move away with no rollback (`leader/reach.rs`). At most two nodes are avoided at once.
+The gateway goes on calling a worker whose shards have left (`core/probes.rs`), so they stay away until a minute after the cut last showed. That also ends D12a's moves to and fro.
+With real processes, both gateways used every shard again after 10 s.
+
+**What is left.** Both gateways work only if neither machine owns a shard, so no placement needs less memory than this one. Of three nodes, one would hold everything, and running out of memory there
+would fail every gateway. So a node is avoided only if the rest stay within three quarters of `max_memory`. With no limit, each may get 256 MiB more than the loss of one machine would give it.
+That always allows the first of the two. Beyond that, requests would have to be forwarded by a third node, which is a new feature.
+
+**Tests.** The stories `shards_leave_a_node_that_one_gateway_cannot_reach` and `a_cut_between_two_gateways_machines_moves_their_shards_once_though_it_flaps`.
+`two_machines_that_are_cut_apart_use_every_shard_though_the_rest_have_no_room` is expected to fail.
+
+**Cost.** Two machines serve no shard during such a cut, and for a minute after it. A new leader does not know that they were avoided, so their shards return and leave once more.
+
+**What failed.** Ending the calls at the first answer. A cut that flapped then went unseen, and the shards came back into it.

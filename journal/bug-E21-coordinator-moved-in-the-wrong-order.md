@@ -1,13 +1,13 @@
 # E21. A coordinator that is moved in the wrong order leaves workers with no leader
 
-**Open.** It is what the fix of [D10c](bug-D10c-unknown-coordinator.md) left.
+**How it showed.** It is what the fix of [D10c](bug-D10c-unknown-coordinator.md) left. With etcd, the only coordinator moved to another node, and that node was restarted first. Its workers stayed out for as long as the old coordinator
+led. [Journal 62](62-moving-a-coordinator.md) saw that order cost a rollback in one move of five.
 
-**How it shows.** With etcd, the only coordinator moves to another node, and that node is restarted first. Its workers stay out for as long as the old coordinator
-leads. [Journal 62](62-moving-a-coordinator.md) saw that order cost a rollback in one move of five. The guide gives the other order.
+**Cause.** Coordinators introduced themselves only to those that they knew. Here neither config named the other's, so the new standby could not say who led.
 
-**Cause.** Coordinators introduce themselves only to those that they know. Here neither config names the other's, so the new standby cannot say who leads.
+**Fix.** A coordinator that claims a shared store puts its address there. A standby that sees that leader write takes the address as an introduction. So it tells its workers, and introduces itself in turn.
+The entry names the process that wrote it, so one that an earlier release has left behind is ignored. A copy of a cluster never uses it.
 
-**What would fix it.** The leader could put its address in the store, where a standby would read it. It was not built.
+**Test.** The story `a_node_that_restarts_first_as_the_new_coordinator_finds_the_old_leader`. With real processes, that order cost no rollback.
 
-**Test.** `a_node_that_restarts_first_as_the_new_coordinator_finds_the_old_leader` in `crates/verify/src/sim/tests/bad_links.rs` is expected to fail. It shows the
-workers left out, and not the rollback.
+**Cost.** A new, optional entry in the store. `status` still asks only the coordinators that its config names, so with the new config it finds no leader until the old one stops.

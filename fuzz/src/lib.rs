@@ -66,6 +66,7 @@ fn coordinator() -> Coordinator {
         is_store_shared: false,
         evict_stalled_after: None,
         balance_above: None,
+        max_memory_bytes: None,
         min_checkpoint: Duration::ZERO,
         crowd_above: usize::MAX,
         sealing_key: Default::default(),

@@ -179,6 +179,11 @@ pub enum Message {
 
     /// A client to the worker that feeds it: what it was answered in this world-line, and has lost.
     Lost(WorldLine, Lost),
+
+    /// A leader that hears too few nodes for every shard to commit, by way of workers to the standbys.
+    Survey(Survey),
+    /// The standby on this node hears more of them. It goes back the same way.
+    HearsMore(NodeId),
 }
 
 impl Message {
@@ -201,6 +206,14 @@ impl Message {
         });
         encoded.first().is_some_and(|kind| KINDS.contains(kind))
     }
+}
+
+/// Asks whether a standby hears more than `heard` of these nodes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Survey {
+    pub cluster: ClusterId,
+    pub nodes: Vec<NodeId>,
+    pub heard: usize,
 }
 
 /// Asks whether a node could load a shard at this position.
@@ -359,6 +372,8 @@ pub struct Pulse {
     pub is_link_slow: bool,
     /// The processes that the gateways which it feeds have failed to reach since it last said.
     pub unreachable: Vec<Incarnation>,
+    /// Its link is slow, but that may be a relay's fault, and it has others left to try.
+    pub is_rerouting: bool,
 }
 
 /// The part of a [`Pulse`] that commits wait for. It may come late, twice or out of order.

@@ -14,6 +14,7 @@ mod lane;
 mod lists;
 mod meter;
 mod peers;
+mod probes;
 mod requests;
 mod subscription;
 mod table;
@@ -35,6 +36,7 @@ use lane::{Lane, Route};
 use lists::{Chains, Groups};
 use meter::Meter;
 use peers::Peers;
+use probes::Probes;
 pub use subscription::Lineage;
 use subscription::{News, Subscription};
 use table::{Goal, Key, Kind, Pending, Place, Run, Table, Until};
@@ -53,6 +55,7 @@ pub struct Core<T> {
     links: Links,
     subscription: Subscription,
     peers: Peers,
+    probes: Probes,
     table: Table<T>,
     /// By shard. Empty until there is a view.
     lanes: Vec<Lane>,
@@ -85,6 +88,7 @@ impl<T> Core<T> {
             links: Links::default(),
             subscription: Subscription::new(seeds),
             peers: Peers::new(client_id),
+            probes: Probes::default(),
             table: Table::new(),
             lanes: Vec::new(),
             lane_chains: Chains::default(),
@@ -348,7 +352,11 @@ impl<T> Core<T> {
     pub fn next_deadline(&self) -> Option<Time> {
         let deadline = self.deadlines.first().map(|(deadline, _)| deadline);
         let pause = self.pauses.first().map(|&(until, _)| until);
-        let links = [self.subscription.next_deadline(), self.peers.next_deadline()];
+        let links = [
+            self.subscription.next_deadline(),
+            self.peers.next_deadline(),
+            self.probes.next_deadline(),
+        ];
         [deadline, pause, self.turn_at, self.tidy_at].into_iter().chain(links).flatten().min()
     }
 
@@ -375,6 +383,9 @@ impl<T> Core<T> {
             self.subscription.switch(now, &self.peers.hello(), &mut self.links);
         }
         self.peers.tick(now, &mut self.links);
+        if self.probes.next_deadline().is_some_and(|due| due <= now) {
+            self.probes.call_again(now, &self.peers.hello(), &self.subscription, &mut self.links);
+        }
     }
 
     pub fn handle_event(&mut self, now: Now, event: Event) {
@@ -424,7 +435,10 @@ impl<T> Core<T> {
     }
 
     fn handle_replies(&mut self, now: Time, link: Link, bytes: &[u8]) -> Result<(), String> {
-        let Some(peer) = self.peers.at(link) else { return Ok(()) };
+        let Some(peer) = self.peers.at(link) else {
+            self.probes.handle_answer(link, &mut self.links);
+            return Ok(());
+        };
         // In a backlog, entries leave the cache before their replies come. Without looking ahead,
         // falling behind would make each reply dearer, and the client would never catch up.
         let mut ahead = Frames(if self.table.len() > CACHED_ENTRIES { bytes } else { &[] });
@@ -531,7 +545,12 @@ impl<T> Core<T> {
         let shards = ShardId::all(view.layout.shards.len());
         let routes: Vec<_> = shards.map(|shard| (shard, route_of(shard))).collect();
         let peers = routes.iter().filter_map(|(_, route)| route.map(|route| route.peer));
-        self.peers.keep_only(&peers.collect(), &mut self.links);
+        let unreachable = self.peers.keep_only(&peers.collect(), &mut self.links);
+        // After a rollback it is the leader that has given up on them, and it knows when they are back.
+        for member in unreachable.into_iter().filter(|_| !is_new_worldline) {
+            self.probes.begin(now, member);
+        }
+        self.probes.follow(&view.layout, |member| self.peers.knows(member), &mut self.links);
         self.lanes.resize_with(routes.len(), Lane::default);
         self.pauses.clear();
         for (shard, route) in routes {

@@ -54,6 +54,10 @@ impl Peer {
         self.link == Some(link) || self.resting == Some(link)
     }
 
+    fn is_unreachable(&self) -> bool {
+        self.failures > 0 && self.failed.1 - self.failed.0 >= UNREACHABLE_AFTER
+    }
+
     fn hang_up(&mut self, links: &mut Links) {
         self.link.take().into_iter().chain(self.resting.take()).for_each(|link| links.close(link));
     }
@@ -108,15 +112,24 @@ impl Peers {
         })
     }
 
-    /// Forgets every other peer, and closes its links.
-    pub fn keep_only(&mut self, wanted: &BTreeSet<PeerId>, links: &mut Links) {
-        self.by_member.retain(|_, id| {
+    pub fn knows(&self, Member { address, incarnation }: Member) -> bool {
+        self.by_member.contains_key(&(address, incarnation))
+    }
+
+    /// Forgets every other peer, and closes its links. Returns those of them that were unreachable.
+    pub fn keep_only(&mut self, wanted: &BTreeSet<PeerId>, links: &mut Links) -> Vec<Member> {
+        let mut unreachable = Vec::new();
+        self.by_member.retain(|&(address, incarnation), id| {
             let is_wanted = wanted.contains(id);
             if !is_wanted {
-                self.peers.remove(id.0).hang_up(links);
+                let mut peer = self.peers.remove(id.0);
+                peer.hang_up(links);
+                unreachable
+                    .extend(peer.is_unreachable().then_some(Member { address, incarnation }));
             }
             is_wanted
         });
+        unreachable
     }
 
     #[inline]

@@ -6,31 +6,64 @@ use std::time::Duration;
 use tidemark_dpr::Time;
 
 const AT_MOST_EVERY: Duration = Duration::from_secs(30);
-const MAX_SLOW_WAIT: Duration = Duration::from_secs(240);
+const MAX_WAIT: Duration = Duration::from_secs(240);
 
-/// Slow links have a limit of their own. It takes workers seconds to find a link slow, so every new
-/// leader hears enough of them at first, and that shows nothing.
+#[derive(Clone, Copy)]
+pub(super) enum Cause {
+    CutOff,
+    Slowed,
+    /// A standby hears more nodes.
+    Outdone,
+}
+
+impl Cause {
+    pub fn reason(self) -> &'static str {
+        match self {
+            Cause::CutOff | Cause::Slowed => "it hears from too few nodes",
+            Cause::Outdone => "a standby hears from more nodes",
+        }
+    }
+}
+
+/// Each cause has a limit of its own, and only that for being cut off is ever lifted. It takes seconds
+/// to find a link slow or a standby better, so every new leader seems well at first, and that shows nothing.
 #[derive(Default)]
 pub(super) struct Abdications {
     if_cut_off_at: Time,
-    if_slowed_at: Time,
-    /// The last wait for that, which doubles for as long as the links stay slow.
-    slow_wait: Duration,
+    if_slowed: Backoff,
+    if_outdone: Backoff,
+}
+
+/// A wait that doubles for as long as its cause lasts.
+#[derive(Default)]
+struct Backoff {
+    until: Time,
+    wait: Duration,
+}
+
+impl Backoff {
+    fn begin(&mut self, now: Time) {
+        let has_lasted = now - self.until < AT_MOST_EVERY;
+        let doubled = if has_lasted { self.wait * 2 } else { Duration::ZERO };
+        self.wait = doubled.clamp(AT_MOST_EVERY, MAX_WAIT);
+        self.until = now + self.wait;
+    }
 }
 
 impl Abdications {
-    pub fn allow(&self, now: Time, is_slowed: bool) -> bool {
-        now >= if is_slowed { self.if_slowed_at } else { self.if_cut_off_at }
+    pub fn allow(&self, now: Time, cause: Cause) -> bool {
+        now >= match cause {
+            Cause::CutOff => self.if_cut_off_at,
+            Cause::Slowed => self.if_slowed.until,
+            Cause::Outdone => self.if_outdone.until,
+        }
     }
 
-    pub fn record(&mut self, now: Time, is_slowed: bool) {
-        if is_slowed {
-            let has_lasted = now - self.if_slowed_at < AT_MOST_EVERY;
-            let doubled = if has_lasted { self.slow_wait * 2 } else { Duration::ZERO };
-            self.slow_wait = doubled.clamp(AT_MOST_EVERY, MAX_SLOW_WAIT);
-            self.if_slowed_at = now + self.slow_wait;
-        } else {
-            self.if_cut_off_at = now + AT_MOST_EVERY;
+    pub fn record(&mut self, now: Time, cause: Cause) {
+        match cause {
+            Cause::CutOff => self.if_cut_off_at = now + AT_MOST_EVERY,
+            Cause::Slowed => self.if_slowed.begin(now),
+            Cause::Outdone => self.if_outdone.begin(now),
         }
     }
 

@@ -2,7 +2,8 @@
 //! know which of the others leads, so it tells them all.
 //!
 //! A node's config may lack a coordinator that was added later, or whose name did not resolve. So
-//! each introduces itself to those that it knows, and they tell whoever is connected to them.
+//! each introduces itself to those that it knows, and they tell whoever is connected to them. Where
+//! neither of two knows the other, the leader's address in the store serves as its introduction.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;

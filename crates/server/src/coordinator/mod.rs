@@ -33,14 +33,14 @@ use std::time::Duration;
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{ClusterId, NodeId, Now, Time};
 use tidemark_wire::{
-    Answer, Bundle, Event, Frame, Frames, Join, Link, Links, Message, Settings, Strands, Term,
-    Trust, Verdict,
+    Answer, Bundle, Event, Frame, Frames, Join, Link, Links, Message, Settings, Strands, Survey,
+    Term, Trust, Verdict,
 };
 
-use self::abdications::Abdications;
+use self::abdications::{Abdications, Cause};
 use self::colleagues::Colleagues;
 use self::fallback::Fallback;
-use self::leader::{Leader, SignsOfLife};
+use self::leader::{Leader, SignsOfLife, nodes_heard};
 use self::log_checks::{LogChecks, Obstacle};
 pub use self::rewind::Rewind;
 pub use self::run::{CoordinatorError, CoordinatorOptions, run};
@@ -75,6 +75,8 @@ pub struct CoordinatorConfig {
     pub evict_stalled_after: Option<Duration>,
     /// The effort a second above which a worker's shards may be shifted to others on its node.
     pub balance_above: Option<u64>,
+    /// The limit on each node's data, if there is one.
+    pub max_memory_bytes: Option<u64>,
     /// A waiting session ends no version that has been open for less than this.
     pub min_checkpoint: Duration,
     /// With more workers than this, cuts are rationed, and a standby learns from a needless takeover.
@@ -176,6 +178,11 @@ impl Coordinator {
         let CoordinatorConfig { site, is_store_shared, .. } = &self.config;
         let may = *is_store_shared && !site.is_copy && self.refusal.is_none() && !self.is_stopping;
         if let Some((cluster, address)) = self.cluster().zip(site.address).filter(|_| may) {
+            if let Role::Standby(standby) = &mut self.role
+                && let Some(leader) = standby.take_leader_address().filter(|&it| it != address)
+            {
+                self.colleagues.handle_introduction(now, cluster, leader, &mut self.links);
+            }
             self.colleagues.introduce(now, cluster, address, &mut self.links);
         }
     }
@@ -332,6 +339,20 @@ impl Coordinator {
         }
     }
 
+    fn review_abdication(&mut self, now: Time) {
+        let (Role::Leader(leader), None) = (&self.role, self.exit_at) else { return };
+        let isolation = if leader.is_slowed() { Cause::Slowed } else { Cause::CutOff };
+        let isolation = leader.is_isolated(now).then_some(isolation);
+        let mut causes = isolation.into_iter().chain(leader.is_outdone().then_some(Cause::Outdone));
+        let Some(cause) = causes.find(|&cause| self.abdications.allow(now, cause)) else { return };
+        reached("coordinator: abdicates");
+        self.abdications.record(now, cause);
+        self.step_down(now, cause.reason());
+        if let Role::Standby(standby) = &mut self.role {
+            standby.stand_aside();
+        }
+    }
+
     /// Does whatever is due. Call it after each batch of events.
     pub fn tick(&mut self, now: Now) {
         if self.is_stopping && self.exit_at.is_none() {
@@ -343,24 +364,13 @@ impl Coordinator {
         if may_ask && self.exit_at.is_none() {
             self.lead_if_accepted(now);
         }
+        self.review_abdication(now.time);
         let request = match &mut self.role {
             _ if self.exit_at.is_some() => None,
             Role::Standby(standby) if may_ask => {
                 standby.poll_store(now.time, &self.config, self.visitors.values().flatten())
             }
             Role::Standby(_) => None,
-            Role::Leader(leader)
-                if leader.is_isolated(now.time)
-                    && self.abdications.allow(now.time, leader.is_slowed()) =>
-            {
-                reached("coordinator: abdicates");
-                self.abdications.record(now.time, leader.is_slowed());
-                self.step_down(now.time, "it hears from too few nodes");
-                if let Role::Standby(standby) = &mut self.role {
-                    standby.stand_aside();
-                }
-                None
-            }
             Role::Leader(leader) => {
                 leader.tick(now, &self.signs, &mut self.links);
                 if leader.hears_enough() {
@@ -489,6 +499,9 @@ impl Coordinator {
             (Message::Detour(detour) | Message::Detoured(detour), Role::Leader(leader)) => {
                 leader.handle_detour(now, detour);
             }
+            (Message::Survey(survey), _) => self.handle_survey(now, link, &survey),
+            (Message::HearsMore(node), Role::Leader(leader)) => leader.handle_hears_more(now, node),
+            (Message::HearsMore(_), Role::Standby(_)) => {}
             (Message::GetView, Role::Leader(leader)) => {
                 leader.handle_get_view(link, &mut self.links);
             }
@@ -520,6 +533,24 @@ impl Coordinator {
                 self.links.send(link, &Message::Refused(excuse.unwrap_or(standby.excuse().into())));
             }
             _ => self.close(link),
+        }
+    }
+
+    /// A standby is stricter about whom it hears than the leader, so that a tie is no reason to move.
+    fn handle_survey(&mut self, now: Time, link: Link, survey: &Survey) {
+        let Role::Standby(standby) = &mut self.role else { return };
+        let may_lead = self.refusal.is_none() && !self.is_stopping;
+        if !may_lead || standby.cluster() != Some(survey.cluster) || !standby.sees_leader(now) {
+            return;
+        }
+        let alive = nodes_heard(&self.signs, now, self.config.settings.lease / 2);
+        let joined: BTreeSet<_> =
+            self.visitors.values().flatten().map(|it| it.worker.node).collect();
+        let heard =
+            survey.nodes.iter().filter(|node| alive.contains(node) && joined.contains(node));
+        if heard.count() > survey.heard {
+            standby.note_hearing_more(now);
+            self.links.send(link, &Message::HearsMore(self.config.node));
         }
     }
 

@@ -1,6 +1,7 @@
 //! What the coordinator keeps in its store, split by how often each part changes.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -47,6 +48,8 @@ const ALONE_SINCE: &str = "alone-since";
 const WATCHED: &str = "watched";
 /// Only one that has heard of lost operations writes this.
 const LOST: &str = "lost-operations";
+/// Only a shared store has this. It names its coordinator too, since an earlier release leaves it behind.
+const LEADER_ADDRESS: &str = "leader-address";
 const RECOVERY_PREFIX: &str = "recovery/";
 const NO_KEY: TokenKey = TokenKey([0; 32]);
 
@@ -88,6 +91,8 @@ pub(super) struct Record {
     pub positions: Vec<Position>,
     /// The process that wrote last.
     pub leader: CoordinatorId,
+    /// Where that process listens, for a standby whose config does not name it.
+    pub leader_address: Option<SocketAddr>,
     pub marking: Marking,
     /// The key for tokens as it is stored. The view has it only once it has been
     /// [opened](Record::open_token_key). `None` for an earlier release's.
@@ -124,6 +129,10 @@ impl CoordinatorConfig {
 
     pub(super) fn term_id(&self, now: Time) -> u64 {
         xxh3_64_with_seed(&now.0.to_le_bytes(), self.derive_id("tidemark term ids") as u64)
+    }
+
+    pub(super) fn shared_address(&self) -> Option<SocketAddr> {
+        self.site.address.filter(|_| self.is_store_shared)
     }
 
     pub(super) fn process_id(&self) -> CoordinatorId {
@@ -163,6 +172,7 @@ impl Record {
             view,
             positions,
             leader: config.process_id(),
+            leader_address: config.shared_address(),
             marking,
             sealed_key,
             lineage: Lineage::default(),
@@ -229,10 +239,13 @@ impl Record {
         let rewound = has_rewound.then(|| read(contents, REWOUND)).transpose()?;
         let is_alone = contents.entries.contains_key(ALONE_SINCE);
         let alone_since = is_alone.then(|| read(contents, ALONE_SINCE)).transpose()?;
+        let named: Option<(CoordinatorId, SocketAddr)> = read(contents, LEADER_ADDRESS).ok();
+        let leader_address = named.filter(|(of, _)| *of == leader).map(|(_, address)| address);
         Ok(Record {
             view,
             positions,
             leader,
+            leader_address,
             marking,
             sealed_key,
             lineage,
@@ -284,6 +297,7 @@ impl Record {
             view,
             positions,
             leader,
+            leader_address,
             marking,
             sealed_key,
             lineage,
@@ -305,6 +319,7 @@ impl Record {
         ]);
         entries.extend(rewound.iter().map(|it| entry(REWOUND, it)));
         entries.extend(alone_since.iter().map(|it| entry(ALONE_SINCE, it)));
+        entries.extend(leader_address.map(|address| entry(LEADER_ADDRESS, &(leader, address))));
         let recoveries = view.frontier.recoveries.iter();
         entries.extend(recoveries.map(|(ended, it)| entry(&recovery_name(ended), it)));
         let is_stale = |name: &&String| {

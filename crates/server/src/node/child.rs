@@ -183,6 +183,7 @@ fn coordinate(cluster: &Cluster, node: NodeId) -> Result<(), Failure> {
         // A node's memory limit is shared evenly by its workers, so its shards must be too.
         balance_above: Some(config.tuning.balance_above)
             .filter(|&effort| effort > 0 && config.tuning.max_memory.is_none()),
+        max_memory_bytes: config.tuning.max_memory.map(|limit| limit.0),
         evict_stalled_after: Some(evict_stalled_after).filter(|after| !after.is_zero()),
         min_checkpoint: Duration::from_millis(config.tuning.min_checkpoint_ms),
         crowd_above: config.tuning.relay_above.min(CROWD),

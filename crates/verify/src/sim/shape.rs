@@ -34,6 +34,8 @@ pub struct Shape {
     pub balance_above: Option<u64>,
     /// Whether it is run as a large cluster is, with level cuts, and relays if it has two nodes.
     pub is_crowd: bool,
+    /// The memory limit of a node, as the coordinator is told it.
+    pub room_for_moves: Option<u64>,
     /// A long one leaves commits to the timers, so that more is uncommitted when a fault comes.
     pub min_checkpoint: Duration,
     /// How long faults go on, and the longest gap between two.
@@ -94,6 +96,7 @@ impl Shape {
             evict_stalled_after: Some(evict).filter(|after| !after.is_zero()),
             balance_above: dice.pick(&[None, Some(1), Some(1)]),
             is_crowd: false,
+            room_for_moves: None,
             min_checkpoint: Duration::ZERO,
             length: dice.millis(1000..8000),
             max_fault_gap_ms: dice.pick(&[100, 400, 1600, 1600]),

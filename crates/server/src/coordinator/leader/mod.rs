@@ -27,6 +27,7 @@ mod roster;
 mod space;
 mod status;
 mod stops;
+mod survey;
 #[cfg(test)]
 mod tests;
 
@@ -51,7 +52,8 @@ use self::resignation::Resignation;
 use self::retention::Retention;
 use self::rollback::Failure;
 use self::roster::Roster;
-pub(super) use self::roster::{SignsOfLife, Vigil};
+pub(super) use self::roster::{SignsOfLife, Vigil, nodes_heard};
+use self::survey::Surveys;
 use super::lost::LostOperations;
 use super::record::{self, Lineage, Record};
 use super::rewind::Rewound;
@@ -122,6 +124,7 @@ pub(super) struct Leader {
     heard: Vec<Heard>,
     ailments: Ailments,
     complaints: Complaints,
+    surveys: Surveys,
     failure: Option<Failure>,
     resignation: Option<Resignation>,
     /// When a worker was last seen stopping, or this leader last led the few nodes that stops have left.
@@ -199,6 +202,7 @@ impl Leader {
             roster: Roster::new(&view, vigil, now),
             ailments: Ailments::default(),
             complaints: Complaints::default(),
+            surveys: Surveys::default(),
             heard: vec![Heard::default(); view.settings.shards],
             failure: None,
             resignation: None,
@@ -340,7 +344,7 @@ impl Leader {
         if now.time >= self.review_at {
             (self.reviewed_at, self.review_at) = (now.time, now.time + REVIEW_EVERY);
             self.look(now.time, signs);
-            self.complaints.expire(now.time);
+            self.review_complaints(now.time);
             let connections = self.roster.links().map(|link| links.connection_of(link));
             self.connections = connections.collect::<BTreeSet<_>>().len();
             self.allowance.renew(now.time);
@@ -363,6 +367,7 @@ impl Leader {
             }
             self.review_witnesses(now);
             self.review_stops(now.time, links);
+            self.review_survey(now.time, signs, links);
             self.answer_confirmed(now.time, links);
             self.ask_witnesses(now.time, links);
             self.announce_fence(now.time, links);

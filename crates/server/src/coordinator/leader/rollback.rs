@@ -100,14 +100,19 @@ impl Leader {
 
     /// Once a worker of a silent machine costs a rollback, the others go with it. They only spoke a
     /// little later, and would each cost one of their own. A worker that serves nothing costs none.
+    /// Likewise, workers whose links are too slow go together.
     fn silent_workers(&self, now: Time) -> impl Iterator<Item = WorkerId> + '_ {
         let layout = &self.view.layout;
         let members = || layout.members().map(|(worker, _)| worker);
         let lost: BTreeSet<_> = members().filter(|&it| self.roster.is_lost(now, it)).collect();
         let owners = self.in_service().take_while(|_| !lost.is_empty()).map(|it| layout.owner(it));
         let nodes: BTreeSet<_> = owners.filter(|it| lost.contains(it)).map(|it| it.node).collect();
+        let is_for_slowness =
+            lost.iter().any(|&it| nodes.contains(&it.node) && self.roster.is_out_of_reach(now, it));
         members().filter(move |&it| {
-            lost.contains(&it) || (nodes.contains(&it.node) && self.roster.is_fading(now, it))
+            lost.contains(&it)
+                || (nodes.contains(&it.node) && self.roster.is_fading(now, it))
+                || (is_for_slowness && self.roster.is_link_slow(it))
         })
     }
 

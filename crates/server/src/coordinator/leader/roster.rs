@@ -38,6 +38,11 @@ const MAX_PENALTY: Duration = Duration::from_secs(4);
 /// When a coordinator, leading or not, last heard from each worker by any link.
 pub type SignsOfLife = BTreeMap<WorkerId, Time>;
 
+/// The nodes that have given a sign of life `within` this long.
+pub fn nodes_heard(signs: &SignsOfLife, now: Time, within: Duration) -> BTreeSet<NodeId> {
+    signs.iter().filter(|&(_, &at)| now - at < within).map(|(worker, _)| worker.node).collect()
+}
+
 /// What a new leader learned as a standby, and need not wait to learn again.
 #[derive(Clone, Copy)]
 pub struct Vigil {
@@ -64,6 +69,8 @@ pub(super) struct Presence {
     pub is_stopping: bool,
     /// Since when it has said that its link is too slow to bring a lease.
     pub slow_since: Option<Time>,
+    /// Whether it is still trying other relays for a better one.
+    pub is_rerouting: bool,
     /// Its count of the work done on loads, and when that last changed.
     pub work_done: (u64, Time),
     /// The first revision that records that process.
@@ -246,8 +253,9 @@ impl Roster {
     }
 
     /// Whether its link has been too slow for so long that another node should have its shards.
-    fn is_out_of_reach(&self, now: Time, worker: WorkerId) -> bool {
-        let since = self.workers.get(&worker).and_then(|presence| presence.slow_since);
+    pub fn is_out_of_reach(&self, now: Time, worker: WorkerId) -> bool {
+        let presence = self.workers.get(&worker).filter(|presence| !presence.is_rerouting);
+        let since = presence.and_then(|presence| presence.slow_since);
         let excused_until = self.amnesty.max(self.isolated_at);
         let is_long =
             |since: Time| now - since.max(excused_until) > self.lease * LEASES_FOR_A_SLOW_LINK;

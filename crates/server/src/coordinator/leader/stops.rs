@@ -212,7 +212,7 @@ impl Leader {
     }
 
     /// Whether some shard is in service, and it hears all their owners and enough of the witnesses.
-    fn can_commit(&self, now: Time) -> bool {
+    pub(super) fn can_commit(&self, now: Time) -> bool {
         let layout = &self.announced.layout;
         let placements = ShardId::all(layout.shards.len()).zip(&layout.shards);
         let in_service = placements.filter(|(_, placement)| is_in_service(placement));

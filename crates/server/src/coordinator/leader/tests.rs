@@ -57,6 +57,7 @@ impl Rig {
             is_store_shared: true,
             evict_stalled_after: None,
             balance_above: None,
+            max_memory_bytes: None,
             min_checkpoint: Duration::ZERO,
             crowd_above: crate::coordinator::CROWD,
             sealing_key: Default::default(),

@@ -9,6 +9,7 @@
 mod claim;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use tidemark_dpr::{ClusterId, NodeId, Now, Time};
@@ -33,6 +34,8 @@ const NOTABLE_WAIT: Duration = Duration::from_secs(2);
 /// How long a leader may go without writing. Each rank waits a little longer than the one before.
 const PATIENCE: Duration = Duration::from_millis(450);
 const PATIENCE_PER_RANK: Duration = Duration::from_millis(60);
+/// For this long after it has heard more nodes than the leader, a standby takes over ahead of the rest.
+const PRECEDENCE_LASTS: Duration = Duration::from_secs(1);
 /// How long a leader that gave way stays out of the running.
 const ABDICATION: Duration = Duration::from_secs(2);
 /// How long a lost lead makes a coordinator more patient, and how many times that can double.
@@ -144,11 +147,14 @@ pub(super) struct Standby {
     resigned_at: Option<Revision>,
     /// Until when it defers to a leader that the store does not show.
     defers_until: Time,
+    precedes_until: Time,
     began: Time,
     /// The revision that the store last showed, and when it first did.
     shown: Option<(Revision, Time)>,
     /// Whether it has seen another coordinator write.
     has_seen_leader: bool,
+    /// From the record when it was last read, until it is passed on.
+    leader_address: Option<SocketAddr>,
     /// Whether the record, when last read, showed the cluster at other addresses.
     is_elsewhere: bool,
     /// That of the last record that this process found in the store, or wrote.
@@ -183,9 +189,11 @@ impl Standby {
             ask_at: now,
             resigned_at: None,
             defers_until: Time::default(),
+            precedes_until: Time::default(),
             began: now,
             shown: None,
             has_seen_leader: false,
+            leader_address: None,
             is_elsewhere: false,
             cluster,
             has_asked: false,
@@ -231,6 +239,20 @@ impl Standby {
         if self.shown.is_none_or(|(_, since)| now - since > PATIENCE / 2) {
             self.defers_until = now + 2 * PATIENCE;
         }
+    }
+
+    /// Whether its store works, and shows another coordinator at work.
+    pub fn sees_leader(&self, now: Time) -> bool {
+        self.has_seen_leader && self.shown.is_some_and(|(_, since)| now - since < PATIENCE)
+    }
+
+    /// Gives it once, and only if the store is in use. A copy of a cluster must not call the original.
+    pub fn take_leader_address(&mut self) -> Option<SocketAddr> {
+        self.leader_address.take_if(|_| self.has_seen_leader && !self.is_elsewhere)
+    }
+
+    pub fn note_hearing_more(&mut self, now: Time) {
+        self.precedes_until = now + PRECEDENCE_LASTS;
     }
 
     /// Must not be called while a request is out.
@@ -454,10 +476,13 @@ impl Standby {
                 self.explain_claim(now);
             }
             (_, StoreReply::Revision(revision)) => {
+                let for_rank = PATIENCE_PER_RANK * config.rank as u32;
                 let patience = if self.resigned_at == Some(revision) {
                     Duration::ZERO
+                } else if now < self.precedes_until {
+                    (PATIENCE + for_rank) / 2
                 } else {
-                    PATIENCE * (1 << setbacks.at(now)) + PATIENCE_PER_RANK * config.rank as u32
+                    PATIENCE * (1 << setbacks.at(now)) + for_rank
                 };
                 let due = self.note_revision(now, revision) + patience;
                 self.step = if now < due { Step::Watch } else { Step::Check(revision) };
@@ -547,7 +572,7 @@ impl Standby {
             self.check(config, found)?;
             if config.is_store_shared && !is_quiet && found.leader != config.process_id() {
                 self.excuse = "this coordinator is a standby".to_owned();
-                self.step = Step::Watch;
+                (self.step, self.leader_address) = (Step::Watch, found.leader_address);
                 return Ok(Plan::Wait);
             }
         }
@@ -595,7 +620,7 @@ impl Standby {
         let lease = record.view.settings.lease.max(config.settings.lease);
         record.view.settings = config.settings.clone();
         record.view.settings.lease = lease;
-        record.leader = config.process_id();
+        (record.leader, record.leader_address) = (config.process_id(), config.shared_address());
         record.begin_era(config, now);
         record.open_token_key(config);
         if self.is_elsewhere {

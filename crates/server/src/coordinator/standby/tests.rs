@@ -19,6 +19,7 @@ pub(in crate::coordinator) fn config() -> CoordinatorConfig {
         is_store_shared: false,
         evict_stalled_after: None,
         balance_above: None,
+        max_memory_bytes: None,
         min_checkpoint: Duration::ZERO,
         crowd_above: crate::coordinator::CROWD,
         sealing_key: Default::default(),

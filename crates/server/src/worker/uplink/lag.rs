@@ -2,6 +2,10 @@
 //!
 //! Grants are late with a slow store too, and then nobody would do better. So a worker that has no
 //! lease asks for echoes, which wait for no store, and judges the link by those.
+//!
+//! Through a relay, a slow echo may be the fault of that relay or of a busy leader. But a relay gives
+//! up a connection to the leader that is slow, so an echo that takes twice as long has been held up on
+//! the worker's side of it. The worker then tries other relays before it blames its own link.
 
 use std::time::Duration;
 
@@ -9,6 +13,8 @@ use tidemark_dpr::Time;
 
 /// A grant takes two round trips: the worker's own, and the leader's to its witnesses.
 const SLOW_ECHO_SHARE_OF_LEASE: u32 = 3;
+/// How many more links a worker tries after a slow one, if each takes another relay.
+const MAX_REROUTES: u32 = 2;
 /// A grant is in time if this part of its lease is left. The next is then due before that runs out.
 const TIMELY_SHARE_OF_LEASE: u32 = 5;
 /// For how many leases every echo must have been slow. Echoes that one stall held up arrive together.
@@ -22,6 +28,8 @@ pub(super) struct Lag {
     replaced: u32,
     /// When the first and the last of a run of slow echoes arrived.
     slow: Option<(Time, Time)>,
+    /// Links that were replaced after such a run, since an echo last came in time.
+    rerouted: u32,
     /// Whether a grant has come late.
     is_late: bool,
 }
@@ -53,12 +61,37 @@ impl Lag {
         self.is_late || self.replaced > 0
     }
 
-    pub fn handle_echo(&mut self, now: Time, sent: Time, lease: Duration) {
-        let is_slow = self.wants_echoes() && now - sent > lease / SLOW_ECHO_SHARE_OF_LEASE;
-        self.slow = is_slow.then(|| (self.slow.map_or(now, |(first, _)| first), now));
+    /// Returns whether the link should be replaced, so that the next relay is tried.
+    pub fn handle_echo(
+        &mut self,
+        now: Time,
+        sent: Time,
+        lease: Duration,
+        has_relays: bool,
+    ) -> bool {
+        let limit = lease / SLOW_ECHO_SHARE_OF_LEASE * if has_relays { 2 } else { 1 };
+        if !self.wants_echoes() || now - sent <= limit {
+            (self.slow, self.rerouted) = (None, 0);
+            return false;
+        }
+        self.slow = Some((self.slow.map_or(now, |(first, _)| first), now));
+        let reroutes = has_relays && self.is_run_long(lease) && self.rerouted < MAX_REROUTES;
+        if reroutes {
+            (self.slow, self.rerouted) = (None, self.rerouted + 1);
+        }
+        reroutes
     }
 
+    /// True from the first slow link on. If most workers say so, the fault is the leader's.
     pub fn is_slow(&self, lease: Duration) -> bool {
+        self.rerouted > 0 || self.is_run_long(lease)
+    }
+
+    pub fn is_rerouting(&self, lease: Duration) -> bool {
+        self.rerouted > 0 && !self.is_run_long(lease)
+    }
+
+    fn is_run_long(&self, lease: Duration) -> bool {
         self.slow.is_some_and(|(first, last)| last - first >= lease * SLOW_FOR_LEASES)
     }
 }

@@ -278,15 +278,20 @@ impl Worker {
     }
 
     fn handle_echo(&mut self, now: Time, link: Link, sent: Time) {
-        let is_timed = self.uplink.leader == Some(link) && self.config.relays.is_empty();
-        if let Some(view) = self.view.as_ref().filter(|_| is_timed) {
-            self.uplink.lag.handle_echo(now, sent, view.settings.lease);
-        }
+        let has_relays = !self.config.relays.is_empty();
+        let view = self.view.as_ref().filter(|_| self.uplink.leader == Some(link));
+        let lease = view.map(|view| view.settings.lease);
+        let is_left =
+            lease.is_some_and(|it| self.uplink.lag.handle_echo(now, sent, it, has_relays));
         if let Some(direct) = self.uplink.routes.iter_mut().find_map(|it| it.end_trial(now, link)) {
             self.close(now, direct);
             self.join(link);
         }
         self.uplink.route_of(link).into_iter().for_each(|route| route.handle_echo(now));
+        if is_left {
+            reached("worker: leaves a slow link for another relay");
+            self.close(now, link);
+        }
     }
 
     fn join(&mut self, link: Link) {
@@ -337,7 +342,9 @@ impl Worker {
                 return self.handle_show(now.time, link, show);
             }
             Message::CheckLog(check) => self.log_checks.push((link, check)),
+            Message::HearsMore(_) => self.links.broadcast(uplink.leader, &message),
             _ if uplink.leader != Some(link) => {}
+            Message::Survey(_) => self.links.broadcast(uplink.other_links(), &message),
             Message::Outline(outline) => self.handle_outline(now.time, link, outline),
             Message::Feed(Feed::Step(_)) if !uplink.is_in_step => {}
             Message::Feed(feed) => self.handle_feed(now.time, feed),
@@ -460,10 +467,10 @@ impl Worker {
             awaited: uplink.demand.awaited,
             load_per_s: uplink.load.per_s,
             is_link_slow: uplink.lag.is_slow(view.settings.lease),
+            is_rerouting: uplink.lag.is_rerouting(view.settings.lease),
             ..Pulse::default()
         };
-        // Through a relay, an echo would not show whose link is slow.
-        if pulse.beat.is_some() && uplink.lag.wants_echoes() && self.config.relays.is_empty() {
+        if pulse.beat.is_some() && uplink.lag.wants_echoes() {
             self.links.send(leader, &Message::Echo(now));
         }
         let is_leaving = has_news || pulse.beat.is_some();

@@ -47,6 +47,7 @@ impl CoordinatorProcess {
             latecomers: Vec::new(),
             is_store_shared: env.shape.coordinators > 1,
             balance_above: env.shape.balance_above,
+            max_memory_bytes: env.shape.room_for_moves,
             evict_stalled_after: env.shape.evict_stalled_after,
             min_checkpoint: env.shape.min_checkpoint,
             crowd_above: if env.shape.is_crowd { 0 } else { CROWD },

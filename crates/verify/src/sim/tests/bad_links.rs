@@ -77,7 +77,6 @@ fn a_node_follows_a_leader_that_its_config_does_not_name() {
 
 /// The only coordinator moves from node 0 to node 1, which is the first to restart.
 #[test]
-#[should_panic(expected = "open bug E21:")]
 fn a_node_that_restarts_first_as_the_new_coordinator_finds_the_old_leader() {
     let has_rejoined = |names_the_old_one: bool| {
         let world = &mut cluster_with(0, 3, 2, 2, |shape| shape.settings.shards = 3);
@@ -104,7 +103,7 @@ fn a_node_that_restarts_first_as_the_new_coordinator_finds_the_old_leader() {
         status(world).workers.iter().filter(|worker| worker.is_up).count() == 3
     };
     assert!(has_rejoined(true));
-    assert!(has_rejoined(false), "open bug E21: a live node's workers have no leader");
+    assert!(has_rejoined(false), "a live node's workers have no leader");
 }
 
 #[test]
@@ -272,36 +271,219 @@ fn problems(world: &World) -> (Host, Vec<&String>) {
 }
 
 #[test]
-#[should_panic(expected = "open bug D12e:")]
 fn shards_leave_a_node_that_one_gateway_cannot_reach() {
     let world = &mut busy_nodes(0);
     (0..3).for_each(|_| add_players(world));
     cut(world, 1, [3]);
     play(world, 30_000);
-    assert!(!owners(world).contains(&NodeId(3)), "open bug D12e: node 1 cannot reach a shard");
+    assert!(!owners(world).contains(&NodeId(3)), "node 1 cannot reach a shard");
+    assert!(does_all_commit(world) && status(world).healthy, "{:?}", problems(world));
+    heal_and_finish(world);
 }
 
 #[test]
-#[should_panic(expected = "open bug D12f:")]
-fn a_machine_too_slow_for_a_lease_loses_its_shards_in_a_cluster_with_relays() {
-    let world = &mut cluster_with(0, NODES, 2, 3, |shape| {
-        (shape.settings.shards, shape.roaming, shape.is_crowd) = (8, 1, true);
+fn a_cut_between_two_gateways_machines_moves_their_shards_once_though_it_flaps() {
+    for (seed, nodes) in [(0, 3), (1, 4)] {
+        let world = &mut cluster_with(seed, nodes, 2, 1, |shape| {
+            (shape.settings.shards, shape.roaming) = (4, 4);
+            (shape.op_timeout, shape.max_think_us) = (Duration::from_secs(1), 1_000_000);
+        });
+        (0..3).for_each(|_| add_players(world));
+        cut(world, 1, [2]);
+        play(world, 35_000);
+        assert!(owners(world).iter().all(|owner| ![1, 2].contains(&owner.0)), "seed {seed}");
+        let before = owners(world);
+        for _ in 0..4 {
+            world.env.network.cuts.clear();
+            play(world, 12_000);
+            cut(world, 1, [2]);
+            play(world, 10_000);
+            assert_eq!(owners(world), before, "seed {seed}");
+        }
+        world.env.network.cuts.clear();
+        play(world, 70_000);
+        assert!([1, 2].iter().all(|&it| owners(world).contains(&NodeId(it))), "seed {seed}");
+        heal_and_finish(world);
+    }
+}
+
+#[test]
+#[should_panic(expected = "open bug D12e:")]
+fn two_machines_that_are_cut_apart_use_every_shard_though_the_rest_have_no_room() {
+    let world = &mut cluster_with(0, 3, 2, 1, |shape| {
+        (shape.settings.shards, shape.roaming, shape.op_timeout) = (3, 3, Duration::from_secs(1));
+        shape.room_for_moves = Some(0);
     });
-    slow_down(world, 3, 300);
+    (0..3).for_each(|_| add_players(world));
+    let before = owners(world);
+    cut(world, 1, [2]);
     play(world, 30_000);
-    assert!(!owners(world).contains(&NodeId(3)), "open bug D12f: node 3 keeps its shards");
+    assert_eq!(owners(world), before);
+    let is_reported = problems(world).1.iter().any(|it| it.contains("a gateway cannot reach"));
+    assert!(!is_reported, "open bug D12e: a gateway cannot use a shard");
+}
+
+fn with_relays(seed: u64, nodes: usize) -> World {
+    cluster_with(seed, nodes, 2, 3, |shape| {
+        (shape.settings.shards, shape.roaming, shape.is_crowd) = (8, 1, true);
+    })
+}
+
+fn lag(world: &mut World, these: &[Host], those: &[Host], each_way_ms: u64) {
+    let pairs = these.iter().flat_map(|&a| those.iter().flat_map(move |&b| [(a, b), (b, a)]));
+    let paths = pairs.filter(|(from, to)| from != to);
+    world.env.network.lags.extend(paths.map(|path| (path, Duration::from_millis(each_way_ms))));
 }
 
 #[test]
-#[should_panic(expected = "open bug D12g:")]
-fn a_leader_that_hears_three_nodes_of_five_strands_no_shard() {
-    let world = &mut cluster_with(0, 5, 2, 3, |shape| {
+fn a_machine_too_slow_for_a_lease_loses_its_shards_in_a_cluster_with_relays() {
+    // Nodes 0 and 2 of four run a relay.
+    for (seed, slow, each_way_ms) in
+        [(0, 3, 300), (1, 3, 400), (2, 2, 300), (3, 0, 300), (4, 1, 280)]
+    {
+        let world = &mut with_relays(seed, NODES);
+        allow_rollbacks(world);
+        slow_down(world, slow, each_way_ms);
+        play(world, 30_000);
+        for _ in 0..5 {
+            assert!(!owners(world).contains(&NodeId(slow as u16)), "seed {seed}");
+            assert!(does_all_commit(world), "seed {seed}: {:?}", problems(world));
+        }
+        assert_eq!(status(world).worldline, WorldLine(2), "seed {seed}");
+        heal_and_finish(world);
+    }
+}
+
+#[test]
+fn a_worker_leaves_a_relay_to_which_its_path_is_slow_with_no_rollback() {
+    let mut reroutes = 0;
+    for seed in 0..3 {
+        let world = &mut with_relays(seed, 7);
+        let relays = world.env.relays();
+        let others: Vec<_> = (3..7).filter(|host| !relays.contains(host)).collect();
+        for &sound in &relays {
+            let slow: Vec<_> = relays.iter().copied().filter(|&relay| relay != sound).collect();
+            lag(world, &slow, &others, 250);
+            let (_, reached) = probe::observe(None, || play(world, 12_000));
+            reroutes += reached.get("worker: leaves a slow link for another relay").unwrap_or(&0);
+            world.env.network.lags.clear();
+        }
+        heal_and_finish(world);
+    }
+    assert!(reroutes > 0);
+}
+
+#[test]
+fn with_relays_a_slow_store_or_a_link_that_is_slow_in_fits_costs_no_rollback() {
+    for seed in 0..3 {
+        let world = &mut with_relays(seed, NODES);
+        for _ in 0..20 {
+            world.env.store.stalled_until = world.env.now + Duration::from_millis(550);
+            play(world, 560);
+        }
+        for _ in 0..5 {
+            slow_down(world, 3, 250);
+            play(world, 3000);
+            world.env.network.lags.clear();
+            play(world, 1000);
+        }
+        heal_and_finish(world);
+    }
+}
+
+#[test]
+fn machines_that_are_slow_together_cost_one_rollback_in_a_cluster_with_relays() {
+    for seed in [300, 301] {
+        let world = &mut with_relays(seed, 7);
+        allow_rollbacks(world);
+        lag(world, &[5, 6], &[0, 1, 2, 3, 4], 300);
+        assert_eq!(takeovers(|| play(world, 60_000)), 0, "seed {seed}");
+        assert_eq!(status(world).worldline, WorldLine(2), "seed {seed}");
+    }
+}
+
+#[test]
+fn with_relays_there_is_no_rollback_or_storm_of_takeovers_while_every_link_is_slow() {
+    for (seed, each_way_ms) in [(0, 100), (1, 250)] {
+        let world = &mut with_relays(seed, NODES);
+        (0..NODES).for_each(|host| slow_down(world, host, each_way_ms));
+        assert!(takeovers(|| play(world, 60_000)) <= 6, "seed {seed}");
+        heal_and_finish(world);
+    }
+}
+
+fn five_nodes(seed: u64) -> World {
+    let mut world = cluster_with(seed, 5, 2, 3, |shape| {
         (shape.settings.shards, shape.roaming) = (10, 1);
         shape.evict_stalled_after = Some(Duration::from_secs(4));
     });
-    cut(world, leader(world), [3, 4]);
-    play(world, 30_000);
-    assert!(does_all_commit(world), "open bug D12g: {:?}", problems(world));
+    allow_rollbacks(&mut world);
+    world
+}
+
+fn takeovers(story: impl FnOnce()) -> u64 {
+    probe::observe(None, story).1.get("coordinator: takes the lead").copied().unwrap_or(0)
+}
+
+/// Nodes 0 to 2 run the coordinators, so some of these cuts part the leader from every standby.
+#[test]
+fn a_leader_that_hears_three_nodes_of_five_strands_no_shard() {
+    for (seed, far) in (0..).zip([[2, 3], [0, 1], [0, 2], [0, 3], [1, 2], [1, 3]]) {
+        let world = &mut five_nodes(seed);
+        let old = leader(world);
+        let others: Vec<_> = (0..5).filter(|&host| host != old).collect();
+        cut(world, old, far.map(|nth| others[nth]));
+        assert!(takeovers(|| play(world, 30_000)) <= 1, "seed {seed}");
+        let later = takeovers(|| {
+            for _ in 0..5 {
+                assert!(does_all_commit(world), "seed {seed}: {:?}", problems(world));
+            }
+        });
+        assert_eq!(later, 0, "seed {seed}");
+        heal_and_finish(world);
+    }
+}
+
+#[test]
+fn the_lead_goes_to_the_standby_that_hears_more_and_not_to_the_next_in_rank() {
+    let world = &mut five_nodes(0);
+    let best = (0..3).rfind(|&host| host != leader(world)).unwrap();
+    (0..3).filter(|&host| host != best).for_each(|host| cut(world, host, [3, 4]));
+    assert_eq!(takeovers(|| play(world, 20_000)), 1);
+    assert_eq!(leader(world), best);
+    heal_and_finish(world);
+}
+
+#[test]
+fn a_leader_keeps_the_lead_while_no_standby_hears_more() {
+    let world = &mut five_nodes(0);
+    let count = takeovers(|| {
+        // Two nodes are cut from every coordinator: for long, and then on and off.
+        for cut_ms in [15_000, 10_000, 3000, 1500, 700, 700] {
+            (0..3).for_each(|host| cut(world, host, [3, 4]));
+            play(world, cut_ms);
+            world.env.network.cuts.clear();
+            play(world, 2500);
+        }
+    });
+    assert_eq!(count, 0);
+    heal_and_finish(world);
+}
+
+#[test]
+fn leaders_do_not_keep_giving_way_to_a_cut_that_follows_the_lead() {
+    let world = &mut five_nodes(0);
+    let count = takeovers(|| {
+        for _ in 0..7 {
+            cut(world, leader(world), [3, 4]);
+            play(world, 11_000);
+            world.env.network.cuts.clear();
+            play(world, 2000);
+        }
+    });
+    // Each of the three coordinators may give way twice.
+    assert!((1..=6).contains(&count), "{count}");
+    heal_and_finish(world);
 }
 
 #[test]

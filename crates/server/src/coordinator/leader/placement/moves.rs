@@ -19,17 +19,23 @@ impl Leader {
     /// Empties draining nodes, and evens out the rest.
     pub(super) fn plan_moves(&mut self, census: &mut Census) {
         let layout = &self.view.layout;
+        let may_avoid = census.takers().any(|(node, _)| !self.is_avoided(node));
+        let avoided: Vec<_> =
+            layout.nodes.keys().filter(|&&it| may_avoid && self.is_avoided(it)).collect();
         loop {
-            let takers = census.takers().filter(|(_, tally)| tally.incoming < MAX_MOVES_TO_A_NODE);
-            let Some((to, emptiest)) = takers.min_by_key(|(_, tally)| tally.owned) else { return };
-            if census.takers().any(|(_, tally)| tally.owned < emptiest.owned) {
+            let takers = || census.takers().filter(|(node, _)| !avoided.contains(&node));
+            let free = takers().filter(|(_, tally)| tally.incoming < MAX_MOVES_TO_A_NODE);
+            let Some((to, emptiest)) = free.min_by_key(|(_, tally)| tally.owned) else { return };
+            if takers().any(|(_, tally)| tally.owned < emptiest.owned) {
                 return;
             }
             let is_draining = |node: NodeId| layout.nodes[&node].is_draining;
             let has_surplus = |node: NodeId| {
                 let tally = census.get(node);
+                let is_emptied =
+                    is_draining(node) || tally.is_unreachable || avoided.contains(&&node);
                 (tally.is_willing && tally.owned > emptiest.owned + 1)
-                    || (tally.owned > 0 && (is_draining(node) || tally.is_unreachable))
+                    || (tally.owned > 0 && is_emptied)
             };
             if !layout.nodes.keys().any(|&node| has_surplus(node)) {
                 return;
