@@ -8,8 +8,7 @@ By reading, a stranger on a gateway's port was also sent a native client's passw
 **The fix.** Without TLS the dialler's greeting names the address that it dialled, and the proof covers that. The listener admits it only if that is the address at which the connection arrived, or the node's advertised `address`,
 so a node behind a router still works. This holds for native clients too. Discovery sends `TIDEMARK SEEDS` with a hash of the password, which is good for nothing else.
 
-**What it does not stop.** A stranger who gives the port back, and within the handshake's one second forwards to the rightful process at that very address, is on the path of that link. Only TLS guards against that, as the guide has always said.
-Naming the dialler's own address as well would stop it, but would refuse every client behind a router.
+**What it did not stop.** A stranger could give the port back, and forward to the rightful process at that very address. That is [C11](bug-C11-handshake-passed-to-a-successor.md).
 
 **The tests** are `a_proof_that_was_meant_for_another_address_admits_nobody` in `crates/wire/tests/net.rs`, and `whoever_listens_at_a_gateways_address_is_not_sent_the_password` in `crates/client/tests/discover.rs`. Both failed without the fix.
 

@@ -319,13 +319,17 @@ fn forwarder(at: SocketAddr, to: SocketAddr) -> SocketAddr {
     let address = listener.local_addr().unwrap();
     std::thread::spawn(move || {
         let (caller, callee) = (listener.accept().unwrap().0, TcpStream::connect(to).unwrap());
-        std::thread::scope(|scope| {
-            scope.spawn(|| std::io::copy(&mut &caller, &mut &callee));
-            let _ = std::io::copy(&mut &callee, &mut &caller);
-            let _ = caller.shutdown(Shutdown::Both);
-        });
+        pass_on(&caller, &callee);
     });
     address
+}
+
+fn pass_on(caller: &TcpStream, callee: &TcpStream) {
+    std::thread::scope(|scope| {
+        scope.spawn(|| std::io::copy(&mut &*caller, &mut &*callee));
+        let _ = std::io::copy(&mut &*callee, &mut &*caller);
+        let _ = caller.shutdown(Shutdown::Both);
+    });
 }
 
 /// The outcome for a dialler whose handshake is passed on from the same port of 127.0.0.77.
@@ -335,6 +339,10 @@ fn forwarded(security: &Security, trust: Trust, is_advertised: bool) -> Result<T
     let dialled = forwarder(([127, 0, 0, 77], address.port()).into(), address);
     if is_advertised {
         server.hub.advertise(dialled.ip());
+    }
+    if security.tls.is_none() {
+        // A listener behind a router is believed once it is older than the handshake.
+        std::thread::sleep(Duration::from_millis(1200));
     }
     let link = client.links.connect(dialled);
     Pair { server, client, address, link }.outcome()
@@ -404,4 +412,22 @@ fn one_read_takes_a_bounded_number_of_tls_records_however_little_they_carry() {
         data += stream.read(&mut [0; 100]).unwrap_or(0);
     }
     assert_eq!(data, 60, "the rest was left with no word that it was there");
+}
+
+#[test]
+fn a_stranger_that_held_a_port_when_it_was_dialled_cannot_pass_the_proof_to_its_next_holder() {
+    let security = secrets(Some("peer"), Some("password"));
+    let (mut server, mut client) =
+        (End::new(&security, Trust::Peer), End::new(&security, Trust::Peer));
+    let squatter = TcpListener::bind("127.0.0.78:0").unwrap();
+    let address = squatter.local_addr().unwrap();
+    let link = client.links.connect(address);
+    client.turn();
+    let caller = squatter.accept().unwrap().0;
+    drop(squatter);
+    server.hub.listen(address).unwrap();
+    let callee = TcpStream::connect(address).unwrap();
+    std::thread::spawn(move || pass_on(&caller, &callee));
+    let mut pair = Pair { server, client, address, link };
+    assert!(pair.outcome().is_err() && pair.server.accepted.is_empty());
 }

@@ -2,7 +2,8 @@
 //!
 //! ```text
 //! both ends   magic, version, nonce     the dialler adds the trust it wants, the secret it holds
-//!                                       and the address that it dialled
+//!                                       and the address that it dialled; the listener adds the
+//!                                       caller's address and how long it has been listening
 //! dialler     proof
 //! listener    verdict, proof
 //! ```
@@ -14,11 +15,16 @@
 //! Whoever has taken a vacant address could still pass a dialler's proof on to another listener, and
 //! keep the link. So the listener checks that it is the one that was dialled. Under TLS that attack
 //! gains nothing, and the dialler names no address.
+//!
+//! Or it could give the address back, and pass the proof to the process that takes it next. So a
+//! dialler proves nothing to a listener that is younger than the link and was called from elsewhere.
+//! Behind a router, that refuses an honest link only in the listener's first moment.
 
 use std::net::SocketAddr;
+use std::time::{Duration, Instant};
 
 use rand::Rng;
-use zerocopy::little_endian::U16;
+use zerocopy::little_endian::{U16, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 use super::{Security, os_rng};
@@ -33,6 +39,7 @@ const MISDIRECTED: u8 = 2;
 /// Of a greeting's flags. A peer's secret is good for a client's trust too.
 const HOLDS_PEER: u8 = 1;
 const NAMES_LISTENER: u8 = 2;
+const DESCRIBES_CALL: u8 = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub(super) enum Refusal {
@@ -49,6 +56,8 @@ pub(super) enum Refusal {
          `address` in its config, or use TLS"
     )]
     Misdirected,
+    #[error("it began to listen only after it was dialled, so another process took the call")]
+    PassedOn,
 }
 
 /// The secrets, hashed. `None` is an open door.
@@ -78,8 +87,33 @@ struct Greeting {
     wants_peer: u8,
     flags: u8,
     nonce: [u8; 16],
-    /// Counts only with [`NAMES_LISTENER`].
-    listener: Name,
+    /// From a dialler with [`NAMES_LISTENER`], that [`Name`]. From a listener with
+    /// [`DESCRIBES_CALL`], a [`Call`].
+    about: [u8; 16],
+}
+
+/// A link as its listener sees it.
+#[derive(FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+struct Call {
+    caller: [u8; 8],
+    listening_for_us: U64,
+}
+
+impl Call {
+    fn new(caller: SocketAddr, listening_for: Duration) -> Call {
+        let caller = *name_of(caller).first_chunk().expect("a name is longer");
+        Call { caller, listening_for_us: (listening_for.as_micros() as u64).into() }
+    }
+}
+
+/// A link without TLS, as its dialler sees it.
+#[derive(Clone, Copy)]
+pub(super) struct Dial {
+    pub from: SocketAddr,
+    pub to: SocketAddr,
+    /// From before it began to connect.
+    pub at: Instant,
 }
 
 /// An address, hashed to a fixed size.
@@ -92,10 +126,16 @@ fn name_of(address: SocketAddr) -> Name {
 
 /// Which end of a link this is.
 pub(super) enum End {
-    /// `to` is what it dialled, unless the link has TLS.
-    Dialler { trust: Trust, to: Option<SocketAddr> },
-    /// With every address by which it may have been dialled.
-    Listener(Vec<SocketAddr>),
+    Dialler {
+        trust: Trust,
+        dial: Option<Dial>,
+    },
+    Listener {
+        /// Every address by which it may have been dialled.
+        addresses: Vec<SocketAddr>,
+        caller: SocketAddr,
+        listening_for: Duration,
+    },
 }
 
 impl Greeting {
@@ -109,6 +149,7 @@ pub(super) struct Handshake {
     is_dialler: bool,
     /// A listener's own.
     addresses: Vec<SocketAddr>,
+    dial: Option<Dial>,
     ours: Greeting,
     theirs: Option<Greeting>,
     received: Vec<u8>,
@@ -117,9 +158,16 @@ pub(super) struct Handshake {
 impl Handshake {
     /// Appends this end's greeting to `out`.
     pub fn start(keys: Keys, end: End, out: &mut Vec<u8>) -> Handshake {
-        let (dial_as, to, addresses) = match end {
-            End::Dialler { trust, to } => (Some(trust), to, Vec::new()),
-            End::Listener(addresses) => (None, None, addresses),
+        let (flag, about) = match end {
+            End::Dialler { dial: None, .. } => Default::default(),
+            End::Dialler { dial: Some(dial), .. } => (NAMES_LISTENER, name_of(dial.to)),
+            End::Listener { caller, listening_for, .. } => {
+                (DESCRIBES_CALL, zerocopy::transmute!(Call::new(caller, listening_for)))
+            }
+        };
+        let (dial_as, dial, addresses) = match end {
+            End::Dialler { trust, dial } => (Some(trust), dial, Vec::new()),
+            End::Listener { addresses, .. } => (None, None, addresses),
         };
         let is_dialler = dial_as.is_some();
         let holds_peer = is_dialler && keys.client.is_none() && keys.peer.is_some();
@@ -127,12 +175,12 @@ impl Handshake {
             magic: MAGIC,
             version: PROTOCOL_VERSION.into(),
             wants_peer: (dial_as == Some(Trust::Peer)).into(),
-            flags: if holds_peer { HOLDS_PEER } else { 0 } | to.map_or(0, |_| NAMES_LISTENER),
+            flags: if holds_peer { HOLDS_PEER } else { 0 } | flag,
             nonce: os_rng().random(),
-            listener: to.map(name_of).unwrap_or_default(),
+            about,
         };
         out.extend_from_slice(ours.as_bytes());
-        Handshake { keys, is_dialler, addresses, ours, theirs: None, received: Vec::new() }
+        Handshake { keys, is_dialler, addresses, dial, ours, theirs: None, received: Vec::new() }
     }
 
     /// How many more bytes the next step takes. What follows them may not be the handshake's.
@@ -186,7 +234,20 @@ impl Handshake {
     /// The proof covers the flag, so nobody in between can clear it.
     fn was_meant(&self, dialler: Greeting) -> bool {
         dialler.flags & NAMES_LISTENER == 0
-            || self.addresses.iter().any(|&ours| name_of(ours) == dialler.listener)
+            || self.addresses.iter().any(|&ours| name_of(ours) == dialler.about)
+    }
+
+    /// The proof covers this greeting too, so nobody in between can change it.
+    fn was_passed_on(&self, listener: Greeting) -> bool {
+        let has_secret = self.keys.get(self.ours.proves_peer_secret()).is_some();
+        self.dial.filter(|_| has_secret && listener.flags & DESCRIBES_CALL != 0).is_some_and(
+            |dial| {
+                // The margin is for clocks that run at different rates.
+                let direct = Call::new(dial.from, dial.at.elapsed() * 17 / 16);
+                let call: Call = zerocopy::transmute!(listener.about);
+                call.caller != direct.caller && call.listening_for_us <= direct.listening_for_us
+            },
+        )
     }
 
     fn greet(&mut self, step: &[u8], out: &mut Vec<u8>) -> Result<(), Refusal> {
@@ -197,6 +258,9 @@ impl Handshake {
         // TCP lets a socket that dials a vacant local port connect to itself.
         if theirs.nonce == self.ours.nonce {
             return Err(Refusal::Stranger);
+        }
+        if self.was_passed_on(theirs) {
+            return Err(Refusal::PassedOn);
         }
         self.theirs = Some(theirs);
         if self.is_dialler {

@@ -19,7 +19,7 @@ use mio::{Interest, Registry, Token, Waker};
 use slab::Slab;
 
 use super::connection::{Connection, INBOX_BYTES};
-use super::handshake::{End, Keys};
+use super::handshake::{Dial, End, Keys};
 use super::os::{self, Poller};
 use super::{Readiness, Security, Stream, Tls, TlsFiles};
 use crate::{Action, Event, Link, Links, Trust};
@@ -53,6 +53,8 @@ pub struct Hub {
     client_tls: Option<Tls>,
     server_tls: Option<Tls>,
     listeners: Vec<TcpListener>,
+    /// From after the newest of them was bound.
+    listening_since: Instant,
     /// The address by which others know it, if that may be a router's.
     advertised_ip: Option<IpAddr>,
     accept_at: Option<Instant>,
@@ -99,6 +101,7 @@ impl Hub {
             client_tls: security.tls.as_ref().map(Tls::client).transpose()?,
             server_tls: None,
             listeners: Vec::new(),
+            listening_since: Instant::now(),
             advertised_ip: None,
             accept_at: None,
             max_callers: MAX_CALLERS.min(os::max_descriptors() / 4),
@@ -124,6 +127,7 @@ impl Hub {
         self.registry().register(&mut listener, LISTENER, Interest::READABLE)?;
         let bound = listener.local_addr()?;
         self.listeners.push(listener);
+        self.listening_since = Instant::now();
         Ok(bound)
     }
 
@@ -232,8 +236,8 @@ impl Hub {
         while let Some(action) = links.poll_action() {
             match action {
                 Action::Connect(link, to) => {
-                    let socket = os::connect(self.source_ip, to);
-                    match socket.and_then(|socket| self.add(socket, to, Some(self.connect_as))) {
+                    let (at, socket) = (Instant::now(), os::connect(self.source_ip, to));
+                    match socket.and_then(|socket| self.add(socket, to, Some(at))) {
                         Ok(key) => self.name(key, link),
                         Err(error) => {
                             self.report(to, &error, false);
@@ -376,19 +380,27 @@ impl Hub {
         &mut self,
         mut socket: TcpStream,
         address: SocketAddr,
-        dial_as: Option<Trust>,
+        dialled_at: Option<Instant>,
     ) -> io::Result<usize> {
         os::tune(&socket)?;
         let key = self.connections.vacant_key();
         let interest = Interest::READABLE | Interest::WRITABLE;
         self.registry().register(&mut socket, Token(key), interest)?;
-        let tls = if dial_as.is_some() { &self.client_tls } else { &self.server_tls };
-        let end = match dial_as {
-            Some(trust) => End::Dialler { trust, to: tls.is_none().then_some(address) },
+        let tls = if dialled_at.is_some() { &self.client_tls } else { &self.server_tls };
+        let local = socket.local_addr()?;
+        let end = match dialled_at {
+            Some(at) => {
+                let dial = tls.is_none().then_some(Dial { from: local, to: address, at });
+                End::Dialler { trust: self.connect_as, dial }
+            }
             None => {
-                let local = socket.local_addr()?;
                 let ips = [local.ip()].into_iter().chain(self.advertised_ip);
-                End::Listener(ips.map(|ip| SocketAddr::new(ip, local.port())).collect())
+                let addresses = ips.map(|ip| SocketAddr::new(ip, local.port())).collect();
+                End::Listener {
+                    addresses,
+                    caller: address,
+                    listening_for: self.listening_since.elapsed(),
+                }
             }
         };
         let stream = Stream::new(socket, tls.as_ref())?;
