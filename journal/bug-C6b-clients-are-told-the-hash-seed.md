@@ -11,4 +11,4 @@ Random commands have a separate seed, so their draws say nothing of it. As in Re
 
 **Cost.** None.
 
-**An independent attempt to break it.** It found no way to be told the seed. A cursor shows about 17 to 30 bits of a chosen name's XXH3, which is not a cryptographic hash, so a holder of the password might work the seed out with a long search. That was not tried.
+**An independent attempt to break it.** It found no way to be told the seed. A cursor shows about 17 to 30 bits of a chosen name's XXH3, which is not a cryptographic hash, so a holder of the password might work the seed out with a long search. That is [C12](bug-C12-cursors-give-away-the-seed.md).

@@ -42,7 +42,11 @@ pub struct Key<'a> {
 impl<'a> Key<'a> {
     #[inline]
     pub fn new(name: &'a [u8], seed: u64) -> Self {
-        Key { name, hash: xxh3_64_with_seed(name, seed) }
+        // Cursors show some bits of a hash. XXH3 alone could be run backwards from a guess at the
+        // rest to the seed, so a last step depends on the whole seed too.
+        let factor = (seed ^ 0x9E37_79B9_7F4A_7C15) | 1;
+        let product = u128::from(xxh3_64_with_seed(name, seed)) * u128::from(factor);
+        Key { name, hash: product as u64 ^ (product >> 64) as u64 }
     }
 
     #[inline]
@@ -450,4 +454,31 @@ pub fn same(a: &[u8], b: &[u8]) -> bool {
             8..=16 => ends::<8>(a, b),
             _ => a == b,
         }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// XXH3 of eight bytes is a bijection of those bytes and a word that only the seed decides.
+    fn seed_word_of(hash: u64, name: u64) -> u64 {
+        const FACTOR: u64 = 0x9FB2_1C65_1E98_DF25;
+        let refine = |it: u64, _| it.wrapping_mul(2u64.wrapping_sub(FACTOR.wrapping_mul(it)));
+        let inverse = (0..6).fold(1, refine);
+        let word = (hash ^ hash >> 28 ^ hash >> 56).wrapping_mul(inverse);
+        let word = (word ^ ((word >> 35) + 8)).wrapping_mul(inverse);
+        let word = (0..63).fold(word, |it, _| it ^ it.rotate_left(49) ^ it.rotate_left(24));
+        word ^ name.rotate_left(32)
+    }
+
+    #[test]
+    fn a_names_hash_cannot_be_run_backwards_to_the_seed() {
+        let seed = 0x0123_4567_89AB_CDEF;
+        let gives_seed = |hash: &dyn Fn(&[u8]) -> u64| {
+            let [a, b] = [1u64, 2].map(|name| seed_word_of(hash(&name.to_le_bytes()), name));
+            a == b
+        };
+        assert!(gives_seed(&|name| xxh3_64_with_seed(name, seed)));
+        assert!(!gives_seed(&|name| Key::new(name, seed).hash));
+    }
 }
