@@ -4,32 +4,16 @@ use std::cell::Cell;
 
 use tidemark_dpr::probe::planted;
 use tidemark_dpr::{WallTime, long_turn};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::changes::Changes;
 use crate::commands::{Fail, WRONG_TYPE};
 use crate::data::{
     Collection, Deadline, Entry, Fields, Key, Kind, List, Packed, Scalar, Table, Value, Zset,
 };
+use crate::dice::Dice;
 use crate::effect::Effect;
 use crate::keyspace::{Keyspace, Located};
 use crate::limits::{Execution, Limits, Refusal, cost};
-
-/// The randomness of commands such as `SPOP`. Only their outcomes are logged.
-pub struct Dice {
-    seed: u64,
-    rolls: Cell<u64>,
-}
-
-impl Dice {
-    pub fn new(seed: u64) -> Self {
-        Dice { seed, rolls: Cell::new(0) }
-    }
-
-    pub fn roll(&self) -> u64 {
-        xxh3_64_with_seed(&self.rolls.replace(self.rolls.get() + 1).to_le_bytes(), !self.seed)
-    }
-}
 
 /// The limits are looked at after this much work, which also takes about as many bytes at most.
 const REVIEW_EVERY: usize = if cfg!(test) { 500 } else { 64 << 10 };

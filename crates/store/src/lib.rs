@@ -19,6 +19,7 @@ pub mod command;
 mod commands;
 mod data;
 mod db;
+mod dice;
 mod effect;
 mod hint;
 mod keyspace;

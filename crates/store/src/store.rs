@@ -6,11 +6,12 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::changes::{Changes, Garbage, Undo};
 use crate::command::Command;
 use crate::data::{Collection, Entry, Fields, Value};
-use crate::db::{Db, Dice};
+use crate::db::Db;
+use crate::dice::{Dice, UndoneDraws};
 use crate::effect::{Corrupt, Effect, Reader};
 use crate::hint::{Hint, Reach};
 use crate::keyspace::Keyspace;
-use crate::limits::{Execution, Limits};
+use crate::limits::{Execution, Limits, Refusal};
 use crate::replay::Replay;
 use crate::snapshot::{ExportedKey, SnapshotCursor};
 
@@ -24,6 +25,7 @@ pub struct Store {
     keyspace: Keyspace,
     garbage: Garbage,
     dice: Dice,
+    undone_draws: UndoneDraws,
 }
 
 impl Store {
@@ -35,7 +37,8 @@ impl Store {
     }
 
     pub(crate) fn holding(keyspace: Keyspace) -> Self {
-        Store { dice: Dice::new(keyspace.table().seed()), keyspace, garbage: Garbage::default() }
+        let (garbage, undone_draws) = Default::default();
+        Store { dice: Dice::new(keyspace.table().seed()), keyspace, garbage, undone_draws }
     }
 
     /// Gives random commands a seed of their own. They would otherwise repeat their draws after
@@ -73,8 +76,12 @@ impl Store {
     ) -> Execution {
         let (savepoint, start) = (changes.savepoint(), reply.len());
         let mut db = Db::new(&mut self.keyspace, changes, &self.dice, now, limits);
+        let (end, mut draws) = (start.saturating_add(limits.reply_bytes), Vec::new());
         for command in commands {
-            crate::commands::run(&mut db, command, reply, start.saturating_add(limits.reply_bytes));
+            let run = || crate::commands::run(&mut db, command, reply, end);
+            if let Some(first_roll) = self.dice.lend(self.undone_draws.take(command, now), run) {
+                draws.push((command, first_roll));
+            }
             if db.is_refused() {
                 break;
             }
@@ -85,6 +92,9 @@ impl Store {
             long_turn::expect(execution.work);
             if changes.revert(savepoint, &mut self.keyspace, &mut self.garbage) {
                 execution.work *= 2;
+            }
+            if execution.refusal == Some(Refusal::Reply) {
+                draws.into_iter().for_each(|(it, roll)| self.undone_draws.keep(it, roll, now));
             }
         }
         execution

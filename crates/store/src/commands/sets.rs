@@ -259,7 +259,7 @@ fn sintercard(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
 
 #[test]
 fn a_union_takes_memory_for_its_result_however_often_a_key_is_named() {
-    use crate::{Changes, Limits, db::Dice, keyspace::Keyspace};
+    use crate::{Changes, Limits, dice::Dice, keyspace::Keyspace};
     let (mut keyspace, mut changes, dice) = (Keyspace::new(0), Changes::default(), Dice::new(0));
     let mut db = Db::new(&mut keyspace, &mut changes, &dice, Default::default(), Limits::NONE);
     let key = db.key(b"set");

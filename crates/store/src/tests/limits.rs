@@ -256,3 +256,19 @@ fn a_random_key_is_found_among_more_expired_ones_than_one_command_could_delete()
     shard.now_ms = 1;
     assert_eq!(shard.say("exists 0 last"), Reply::Int(0));
 }
+
+#[test]
+fn a_draw_whose_reply_was_too_long_is_made_again_as_it_was() {
+    let (mut shard, long) = (Shard::new(0), "x".repeat(2000));
+    shard.say("sadd other a b c");
+    let mut long_draws = 0;
+    for _ in 0..400 {
+        shard.say(&format!("sadd s short {long}"));
+        let limits = Limits { reply_bytes: 1000, ..Limits::NONE };
+        if refusal(&mut shard, &words("spop s"), limits).is_some() {
+            shard.say("srandmember other");
+            long_draws += usize::from(shard.say("spop s") == bulk(&long));
+        }
+    }
+    assert!((160..240).contains(&long_draws), "{long_draws} of 400");
+}
