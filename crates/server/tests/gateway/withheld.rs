@@ -102,3 +102,23 @@ fn tokens_and_connections_that_ask_for_a_session_are_answered_from_memory() {
     rig.publish();
     assert_starts(rig.say(id, "GET {a}"), "-ROLLBACK worldline=2 kept=0 issued=1");
 }
+
+#[test]
+#[should_panic(expected = "open bug B20")]
+fn a_client_that_names_no_library_and_reconnects_unseen_commits_no_credit_without_its_debit() {
+    let mut rig = Rig::new();
+    let broken = rig.connect();
+    rig.send(broken, "DEBIT {a} 30");
+    rig.serve();
+    let is_debited = rig.hear(broken) == ":1";
+    rig.gateway.handle_reset(broken);
+    rig.roll_back();
+    rig.publish();
+
+    let replacement = rig.connect();
+    rig.send(replacement, "INCRBY {b} 30; SESSION WAIT 1000");
+    rig.serve_all(|_| Some(&Reply::Int(30)));
+    commit(&mut rig);
+    let is_credited = rig.hear(replacement) == ":30 :1";
+    assert!(!(is_debited && is_credited), "open bug B20: a credit outlived its answered debit");
+}
