@@ -1,16 +1,17 @@
 # A22. A client that was paused, or held the most replies, lost the values that it had popped
 
 **How it showed.** A review judged what [A12](bug-A12-pops-lose-their-replies.md) had left. A client sent `GETDEL` and was paused for a minute. Another needed room for a large reply, so the first was dropped, and its value reached nobody.
-When some 10,000 connections left small replies unread, the one that held most was dropped at once, even if it was reading.
+When some 10,000 connections left small replies unread, the one that held most was dropped at once, even if it was reading. And with a password, a client whose pipeline ended in `RESET` was dropped after 30 s, with its unread replies.
 
-**Cause.** Both were last resorts for bounding memory, and neither asked what the replies were.
+**Cause.** Each was a bound on what a client may hold, and none asked what the replies were.
 
 **Fix.** A connection that has ever sent a write without a token is not dropped. One that has only read or used tokens can ask again, so it still goes after a minute.
 Nobody is dropped at 1 GiB. From there on, a connection gets only what fits its uncounted allowance, so small commands go on and the total stops growing.
+After `RESET`, a connection keeps its usual room, and its 30 s begin again while it is owed replies.
 
 **Not chosen.** Dropping a connection whose unsent replies are all to reads. A stock client would send the whole pipeline again, with the writes whose replies had left.
 
-**Tests.** `a_client_that_has_written_keeps_its_connection_however_long_it_is_paused` and `a_flood_of_small_unread_replies_is_bounded_and_drops_no_popped_value`, in `crates/server/tests/gateway/replies.rs`. Both failed before the fix.
+**Tests.** `a_client_that_has_written_keeps_its_connection_however_long_it_is_paused` and the two after it, in `crates/server/tests/gateway/replies.rs`. All failed before the fix.
 
 **Cost.** Writers that stop reading keep their room until they read or their connections end. While they fill a thread's 256 MiB, others' replies of over 64 KiB are refused with `TRYAGAIN`, and at 1 GiB those of over 4 KiB.
 A client could already keep its room by writing a byte each minute.

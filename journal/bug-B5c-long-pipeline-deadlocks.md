@@ -12,3 +12,6 @@ That halts a connection's own session. `MULTI` and `DISCARD` still take effect, 
 **Cost.** A client that streams more than 64 MiB of commands, and stops reading for the whole timeout, now gets errors where it used to wait. The gateway cannot tell it from one that is stuck in a write.
 
 **An independent attempt to break it.** A review of shedding inside `MULTI` found [B16](bug-B16-shed-transaction-aborts-a-repeat.md), and one of what shedding keeps found [D24](bug-D24-notes-of-shed-commands-pile-up.md). Both are fixed.
+
+**A later check** scaled the gateway's limits down to a few KiB, and ran random pipelines against a model of the worker: transactions, tokens, withheld replies and large replies on all three ports, with stalls, rollbacks and clients that read late.
+It checked that no write ran twice or after a refusal, that no transaction ran in part, and that sessions kept a prefix. Its 25,500 seeds gave no wrong answer.

@@ -17,3 +17,6 @@ the same state, since none of its code runs between them. The first needs the an
 call it means.
 
 **An independent attempt to break it.** It looked for a way to make the old recipe right, and found none. The library would have to watch its caller's frame, by replacing the application's signal handlers or by tracing it, and even then an interrupt as a helper of the caller's returns looks the same. The script that first showed the bug says to follow the README's recipe. With the new one, and also comparing the kept result, it was right after all of 3,462 interrupts.
+
+**A second attempt built that.** The library wrapped the application's signal handlers, and put the doubt back if one raised in the caller's frame at the instruction of the call. The old recipe was then right after all of 3,722 interrupts.
+With one function of the application's between the caller and `execute`, it was wrong 3 times in 3,446. So that only moves the window, and it would also hide the application's handlers from `signal.getsignal`, by which `asyncio.run` decides how to treat Ctrl-C. It was not kept.

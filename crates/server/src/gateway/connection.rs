@@ -152,7 +152,7 @@ impl Connection {
     /// Runs commands until one has to wait. Returns whether it stopped only to be fair.
     pub fn run(&mut self, turn: &mut Turn) -> bool {
         if self.conversation.stranger_until.is_some_and(|until| until <= turn.now.time) {
-            self.abandon();
+            self.expire_stranger(turn);
         }
         self.begin_turn(turn);
         let has_more = match self.conversation.port {
@@ -180,6 +180,18 @@ impl Connection {
         has_more
     }
 
+    /// After `RESET`, it may still be owed the replies to commands that it was entitled to.
+    #[cold]
+    fn expire_stranger(&mut self, turn: &Turn) {
+        let conversation = &mut self.conversation;
+        let is_owed = !conversation.is_idle() || !conversation.output.bytes().is_empty();
+        if conversation.has_given_password && is_owed {
+            conversation.require_password(turn.config, turn.now.time);
+        } else {
+            self.abandon();
+        }
+    }
+
     #[inline]
     fn begin_turn(&mut self, turn: &Turn) {
         let (now, has_sent_all) = (turn.now.time, self.unsent().is_empty());
@@ -204,7 +216,7 @@ impl Connection {
         }
         if self.input.bytes().is_empty() {
             self.intake = Intake::default();
-        } else if !self.is_stranger() && !self.conversation.is_over {
+        } else if !self.has_always_been_stranger() && !self.conversation.is_over {
             self.review_intake(turn);
         }
         self.cork(turn.now.time);
@@ -224,7 +236,7 @@ impl Connection {
     /// Gives up all the input that it can, and any transaction.
     #[cold]
     pub fn shed_all(&mut self) {
-        if self.is_stranger() {
+        if self.has_always_been_stranger() {
             return self.abandon();
         }
         while self.shed_next(true) {}
@@ -498,7 +510,7 @@ impl Connection {
 
     #[inline]
     fn is_backlogged(&self) -> bool {
-        let is_stranger = self.conversation.is_stranger();
+        let is_stranger = self.has_always_been_stranger();
         self.unsent().len() >= if is_stranger { Limits::STRANGER.bytes } else { self.backlog_bytes }
     }
 }

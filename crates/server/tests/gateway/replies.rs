@@ -180,3 +180,16 @@ fn a_flood_of_small_unread_replies_is_bounded_and_drops_no_popped_value() {
     assert_eq!(rig.read(bystander), [":1"]);
     assert_eq!(rig.read(popper), ["$1048576"]);
 }
+
+#[test]
+fn a_reset_ends_no_connection_before_its_replies_have_been_taken() {
+    let mut rig = Rig::without_view(Some("sesame"));
+    rig.publish();
+    let id = rig.connect_to(Port::Fast);
+    rig.send(id, "AUTH sesame; GETDEL {a}; RESET");
+    rig.respond(tidemark_wire::Outcome::Ran(tidemark_dpr::Version(1)), &value(50_000));
+    rig.pass_ms(60_000);
+    assert_eq!(rig.read(id), ["+OK", "$50000", "+RESET"]);
+    rig.pass_ms(30_000);
+    assert!(rig.gateway.is_finished(id), "it must still give the password");
+}
