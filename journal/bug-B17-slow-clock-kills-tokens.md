@@ -10,12 +10,13 @@ it over from any worker that has it. A token carries its reading and expires by 
 accepts no expired one. The ages of replies still go by the wall clock, as in B7.
 
 The clock ends when the leader and every worker have stopped at once. Only wall clocks can say how long that lasted, and that time must count. A token from before is then expired if
-both its gateways' clocks and the leaders' say so. So it is still refused early if the machine that started the old clock and the token's gateway were both far behind: that looks exactly like a long stop.
+both its gateways' wall clocks and the latest among the workers', then and now, say so. So it is still refused early if every machine was far behind before the stop, which looks exactly like a long stop. So it is if
+its gateway was far behind, and a machine is far ahead after the stop, which takes two wrong clocks.
 A token of an earlier release goes by the gateways' wall clocks until it is next used.
 
 **Tests.** `a_token_lives_for_its_ttl_whatever_the_gateways_clocks_say` in `crates/wire/tests/encodings.rs`, and `crates/cli/tests/clocks.rs`, where the leader's machine runs under libfaketime.
 
-**Cost.** Tokens have a new format, about 14 characters longer. There is a new message, which each worker and client gets every ten seconds. Nothing is stored.
+**Cost.** Tokens have a new format, about 15 characters longer. There is a new message, which each worker and client gets every ten seconds. Nothing is stored.
 
 **What was rejected.** Keeping a token's later date does not help a session that began at the slow gateway. Going by the stamp does not work in an idle cluster, where every token has the
 same stamp. Storing the time would make an idle cluster write, so that a full or stalled disk could stop its reads.

@@ -55,6 +55,16 @@ fn a_token_outlives_a_gateway_whose_clock_is_far_behind_and_the_restart_that_men
 }
 
 #[test]
+fn so_it_does_if_every_node_is_stopped_to_mend_the_clock() {
+    let Some((fleet, mut nodes)) = start_with_a_slow_clock("") else { return };
+    let token: String = connect(&fleet, 0).call("SESSION NEW").unwrap();
+    nodes.iter().for_each(|node| signal(node.pid(), Signal::TERM));
+    nodes.iter_mut().for_each(|node| _ = node.wait_for_exit());
+    let _nodes = fleet.start(2);
+    assert_eq!([0, 1].map(|node| is_bad(&mut connect(&fleet, node), &token)), [false; 2]);
+}
+
+#[test]
 fn an_idle_token_expires_at_every_gateway_whichever_made_it() {
     let Some((fleet, _nodes)) = start_with_a_slow_clock("session_ttl = '1s'") else { return };
     let mut clients = [0, 1].map(|node| connect(&fleet, node));

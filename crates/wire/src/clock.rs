@@ -15,12 +15,31 @@ pub struct ClusterTime {
     /// The wall time of the leader that started it. It tells one clock from another.
     pub began: WallTime,
     pub elapsed_ms: u64,
+    /// The most that any worker's wall clock has been seen to be ahead of that leader's.
+    pub ahead_ms: u64,
 }
 
 impl ClusterTime {
-    /// What the wall clock that started it would show.
+    /// Smaller differences between wall clocks are not worth a message.
+    const MIN_AHEAD_MS: u64 = 1000;
+
+    /// What the cluster's latest wall clock would show, so that one that is behind does not count.
     pub(crate) fn wall_ms(self) -> u64 {
-        self.began.0.saturating_add(self.elapsed_ms)
+        self.began.0.saturating_add(self.elapsed_ms).saturating_add(self.ahead_ms)
+    }
+
+    /// This time with `wall` as the latest wall clock, if it is that.
+    pub fn raised_to(self, wall: WallTime) -> Option<ClusterTime> {
+        let more_ms = wall.0.checked_sub(self.wall_ms()).filter(|&ms| ms >= Self::MIN_AHEAD_MS)?;
+        Some(ClusterTime { ahead_ms: self.ahead_ms + more_ms, ..self })
+    }
+
+    /// What the leader's time becomes when a worker answers it, if that changes it.
+    pub fn corrected_by(self, theirs: ClusterTime) -> Option<ClusterTime> {
+        if theirs.began != self.began {
+            return theirs.outranks(self).then_some(theirs);
+        }
+        self.raised_to(WallTime(ClusterTime { ahead_ms: theirs.ahead_ms, ..self }.wall_ms()))
     }
 
     /// Whether this is another clock than `other`, and has run for longer.
@@ -43,7 +62,7 @@ impl ClusterClock {
     const MAX_STEP_BACK_MS: u64 = 10;
 
     pub fn start(now: Now) -> ClusterClock {
-        ClusterClock::showing(ClusterTime { began: now.wall, elapsed_ms: 0 }, now.time)
+        ClusterClock::showing(ClusterTime { began: now.wall, elapsed_ms: 0, ahead_ms: 0 }, now.time)
     }
 
     pub fn showing(showed: ClusterTime, at: Time) -> ClusterClock {

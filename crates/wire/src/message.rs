@@ -174,7 +174,7 @@ pub enum Message {
     Leaderless(ClusterId, NodeId),
 
     /// The leader to a worker, and a worker to a client that it feeds. A worker whose clock outranks
-    /// the leader's answers with its own.
+    /// the leader's, or whose wall clock is the latest, answers with its own.
     Clock(ClusterTime),
 
     /// A client to the worker that feeds it: what it was answered in this world-line, and has lost.

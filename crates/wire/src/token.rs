@@ -25,8 +25,8 @@ const UNSTAMPED_FORMAT: u8 = 1;
 const MAC_BYTES: usize = 16;
 /// The most that a span takes, and that everything else does, with every number at its largest.
 const MAX_SPAN_BYTES: usize = 33;
-const MAX_OTHER_BYTES: usize = 127;
-const STACK_BUFFER_BYTES: usize = 296;
+const MAX_OTHER_BYTES: usize = 137;
+const STACK_BUFFER_BYTES: usize = 304;
 /// Two clocks that tick at different instants may count an interval differently by this much.
 const CLOCK_SLACK_MS: u64 = 2;
 
@@ -250,7 +250,7 @@ impl Token {
 
 /// The cluster's clock decides, if the one that dated the token still runs. If the whole cluster has
 /// stopped since, only wall clocks can say for how long. The token is then good if either the
-/// gateways' or the leaders' say so, since a late expiry runs nothing twice and an early one ends a session.
+/// gateways' or the cluster's latest say so, since a late expiry runs nothing twice and an early one ends a session.
 #[inline]
 fn is_expired(
     made: Option<ClusterTime>,
@@ -387,7 +387,7 @@ mod tests {
         let head = Head { worldline, made, receipt, ..head(FORMAT, most, usize::MAX) };
         let (span, bytes): (Span, _) = ((most, shard, most, most), &mut [0; 256]);
         let point = Point { progress: most, ..Point::default() };
-        let time = Some(ClusterTime { began: made, elapsed_ms: most });
+        let time = Some(ClusterTime { began: made, elapsed_ms: most, ahead_ms: most });
         assert_eq!(put(&(head, Stamp(most), point, time), bytes) + MAC_BYTES, MAX_OTHER_BYTES);
         assert_eq!(put(&span, bytes), MAX_SPAN_BYTES);
     }

@@ -223,7 +223,7 @@ fn clocks(began: Duration, after: Duration, error: i64) -> Clocks {
     let wall = |after: Duration| NOW.wall.0 + after.as_millis() as u64;
     let own = wall(after).saturating_add_signed(error * TTL.as_millis() as i64);
     let elapsed_ms = (after - began).as_millis() as u64;
-    let cluster = Some(ClusterTime { began: WallTime(wall(began)), elapsed_ms });
+    let cluster = Some(ClusterTime { began: WallTime(wall(began)), elapsed_ms, ahead_ms: 0 });
     Clocks { own: Now { time: NOW.time + after, wall: WallTime(own) }, cluster }
 }
 

@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidemark_dpr::{Incarnation, Time};
+use tidemark_dpr::{Incarnation, Now, Time};
 use tidemark_wire::{
     Beat, ClusterClock, ClusterTime, Feed, Link, Links, Message, Readings, Trust, View,
 };
@@ -59,19 +59,19 @@ impl Subscribers {
         self.tell_time(now, self.links.keys().copied(), links);
     }
 
-    /// Takes the leader's time. Returns this worker's instead, if its clock is the one to keep.
+    /// Takes the leader's time. Returns this worker's, if the leader has something to learn from it.
     pub fn set_clock(
         &mut self,
-        now: Time,
+        now: Now,
         told: ClusterTime,
         links: &mut Links,
     ) -> Option<ClusterTime> {
-        let older = self.clock.map(|clock| clock.read(now)).filter(|own| own.outranks(told));
-        if older.is_none() {
-            self.clock = Some(ClusterClock::follow(self.clock, told, now));
-            self.tell_time(now, self.links.keys().copied(), links);
-        }
-        older
+        let older = self.clock.map(|clock| clock.read(now.time)).filter(|own| own.outranks(told));
+        older.or_else(|| {
+            let clock = *self.clock.insert(ClusterClock::follow(self.clock, told, now.time));
+            self.tell_time(now.time, self.links.keys().copied(), links);
+            clock.read(now.time).raised_to(now.wall)
+        })
     }
 
     fn tell_time(&self, now: Time, to: impl IntoIterator<Item = Link>, links: &mut Links) {

@@ -49,11 +49,12 @@ impl Leader {
         self.roster.join(now, link, join)
     }
 
-    /// A worker has kept the clock of an earlier leader running, and tokens are dated by that.
+    /// A worker has kept the clock of an earlier leader running, and tokens are dated by that. Or it
+    /// has a later wall clock.
     pub fn handle_clock(&mut self, now: Time, theirs: ClusterTime, links: &mut Links) {
-        if theirs.outranks(self.clock.read(now)) {
-            self.clock = ClusterClock::showing(theirs, now);
-            links.broadcast(self.roster.links(), &Message::Clock(theirs));
+        if let Some(time) = self.clock.read(now).corrected_by(theirs) {
+            self.clock = ClusterClock::showing(time, now);
+            links.broadcast(self.roster.links(), &Message::Clock(time));
         }
     }
 

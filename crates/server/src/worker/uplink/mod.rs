@@ -350,8 +350,8 @@ impl Worker {
             Message::Feed(feed) => self.handle_feed(now.time, feed),
             Message::Grant(beat) => self.handle_grant(now.time, beat),
             Message::Clock(told) => {
-                if let Some(older) = self.subscribers.set_clock(now.time, told, &mut self.links) {
-                    self.links.send(link, &Message::Clock(older));
+                if let Some(own) = self.subscribers.set_clock(now, told, &mut self.links) {
+                    self.links.send(link, &Message::Clock(own));
                 }
             }
             Message::MayDelete(allowed) => self.handle_may_delete(allowed),
