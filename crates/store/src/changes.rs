@@ -12,6 +12,8 @@ use crate::replay::Replay;
 const HEAVY_BYTES: usize = 32 << 10;
 /// The most that a fresh buffer reserves because the last one grew that large.
 const MAX_RESERVED_BYTES: usize = 4 << 20;
+/// The most that it keeps while it is not in use.
+const IDLE_RESERVED_BYTES: usize = 32 << 10;
 /// With this many heavy values waiting for a caller that does not take them, more are freed inline.
 const MAX_GARBAGE: usize = 1024;
 
@@ -90,6 +92,12 @@ impl Changes {
         let fresh = Changes { redo: like(&self.redo), undo, ..Changes::default() };
         let sealed = std::mem::replace(self, fresh);
         (sealed.redo, sealed.undo)
+    }
+
+    /// Gives back the room that [`seal`](Self::seal) reserved, when no more changes have followed.
+    pub fn shrink(&mut self) {
+        self.redo.shrink_to(IDLE_RESERVED_BYTES);
+        self.undo.inverses.shrink_to(IDLE_RESERVED_BYTES);
     }
 
     #[inline(always)]

@@ -5,6 +5,10 @@
 //! spent a while on *long* requests, any other long one is undone and `Deferred`, while short
 //! ones still run. That goes on for a quarter as long as the long ones took, which leaves time for
 //! the round trips of a commit. Long writes are also deferred while much is uncommitted.
+//!
+//! Uncommitted work may take only a part of the memory that is free. Past that the worker is
+//! *throttled*: writes wait for a commit, which frees it. Each shard keeps a small share that only
+//! its own commits renew, so no shard waits for another to delete, or to make a short write.
 
 use std::time::Duration;
 
@@ -25,6 +29,9 @@ const MEMORY_SLACK_BYTES: usize = 2 << 20;
 const MIN_RESERVE_BYTES: usize = 512 << 10;
 /// Long writes may leave as much uncommitted as this many full shards, however many there are.
 const BACKLOG_SHARDS: usize = 4;
+/// Uncommitted work may take one part in this many of the free memory. The tail and the buffers on
+/// the way to the disks hold it a few times more.
+const UNCOMMITTED_SHARE_DIVISOR: usize = 4;
 
 #[derive(Default)]
 pub(super) struct Budget {
@@ -44,6 +51,8 @@ pub(super) struct Budget {
     is_backlogged: bool,
     /// Whether that is so, or any shard's bound is raised. It must then be looked at every turn.
     is_watching: bool,
+    /// While the worker is throttled, what each shard may add to its uncommitted work.
+    pub shard_share_bytes: Option<usize>,
 }
 
 impl Budget {
@@ -66,6 +75,13 @@ impl Budget {
         // These receipts outlast the shortage, so they must not fill a small limit by themselves.
         let share = (max_bytes.unwrap_or(0) / 4).max(MIN_RESERVE_BYTES);
         (self.reserve_bytes, self.unweighed_work) = (signed(reserve_bytes.min(share)), 0);
+    }
+
+    /// How much all shards together may have uncommitted, if memory is limited.
+    #[inline]
+    pub fn uncommitted_allowance(&self) -> Option<usize> {
+        let part = |free: isize| free.max(0) as usize / UNCOMMITTED_SHARE_DIVISOR;
+        self.free_bytes.map(|free| part(free).max(MEMORY_SLACK_BYTES))
     }
 
     #[inline]

@@ -13,6 +13,7 @@ use tidemark_wire::{Event, Frame, Frames, Link, Outcome, Release, Request, Trust
 
 use super::budget::Budget;
 use super::import::{Piece, memory_limit};
+use super::shard::Shard;
 use super::{CHORES_EVERY, Visitor, Worker};
 
 /// About as many cache misses as a core can have outstanding.
@@ -111,7 +112,7 @@ impl Worker {
         }
         self.budget.begin_turn(now.time);
         // Weighed afresh, so that a write is never refused for memory that has since been freed.
-        self.weigh();
+        self.weigh(now.time);
         let mut batch = Batch::new();
         self.large_replies.clear();
         for event in events {
@@ -127,7 +128,7 @@ impl Worker {
         self.execute(now, &mut batch);
     }
 
-    fn weigh(&mut self) {
+    fn weigh(&mut self, now: Time) {
         if self.budget.needs_backlog() {
             let bound = self.config.tuning.max_uncommitted_bytes;
             let (mut bytes, mut is_any_raised) = (0, false);
@@ -140,6 +141,36 @@ impl Worker {
         let used = || self.shards.iter().map(|shard| shard.memory_bytes()).sum();
         let tuning = &self.config.tuning;
         self.budget.weigh(tuning.max_memory_bytes, tuning.refusal_reserve_bytes, used);
+        let uncommitted = || self.shards.iter().map(Shard::uncommitted_bytes).sum::<usize>();
+        let passed = self.budget.uncommitted_allowance().filter(|&most| uncommitted() > most);
+        self.budget.shard_share_bytes = passed.and_then(|most| self.throttle(now, most));
+    }
+
+    /// Returns each shard's share, if writes must wait for more than `allowance` to be committed.
+    #[cold]
+    fn throttle(&mut self, now: Time, allowance: usize) -> Option<usize> {
+        let max_age = self.view.as_ref()?.settings.max_loss;
+        let (mut bytes, mut stalled_bytes, mut unsealed_bytes, mut shards) = (0, 0, 0, 0);
+        for shard in self.shards.iter() {
+            (bytes, shards) = (bytes + shard.uncommitted_bytes(), shards + 1);
+            if shard.versions.oldest_uncommitted().is_some_and(|oldest| now >= oldest + max_age) {
+                stalled_bytes = stalled_bytes.max(shard.uncommitted_bytes());
+            }
+            if shard.versions.is_used() && shard.versions.open() == self.highest {
+                unsealed_bytes += shard.unsealed_bytes();
+            }
+        }
+        // One shard that cannot commit must not keep long writes from all the others.
+        if bytes - stalled_bytes <= allowance {
+            return None;
+        }
+        if unsealed_bytes > allowance / 2 {
+            (self.highest, self.tend_at) = (self.highest.next(), now);
+        }
+        if self.budget.shard_share_bytes.is_none() {
+            self.shards.for_each_untouched(Shard::note_throttled);
+        }
+        Some(allowance.div_ceil(2 * shards))
     }
 
     #[inline]
@@ -293,7 +324,7 @@ impl Worker {
     fn answer(&mut self, now: Now, pending: &Pending) {
         let Pending { link, client, request, run, prefetches, .. } = pending;
         if self.budget.needs_weighing() {
-            self.weigh();
+            self.weigh(now.time);
         }
         let may_answer = self.is_open_for_work()
             && self.budget.allows_any()
@@ -314,8 +345,9 @@ impl Worker {
                 refusal = Outcome::Deferred;
                 return None;
             }
-            let is_admitted =
-                is_open && shard.admits(now.time, request.versions_waited, max_age, max_bytes);
+            let is_admitted = is_open
+                && self.budget.shard_share_bytes.is_none_or(|it| shard.has_share_for(run, it))
+                && shard.admits(now.time, request.versions_waited, max_age, max_bytes);
             if is_open && !is_admitted && shard.versions.open() > self.highest {
                 (self.highest, self.tend_at) = (shard.versions.open(), now.time);
             }

@@ -120,6 +120,8 @@ pub(super) struct Shard {
     /// Set while one large write has taken it far past its bound on uncommitted bytes. Short
     /// requests may go on up to this, or a client of large writes would keep them out for ever.
     raised_bound: Option<usize>,
+    /// What it had uncommitted when its worker was last throttled, less what it has committed since.
+    bytes_before_throttle: usize,
     /// The replies that the open version has put in receipts, which are logged too.
     receipt_bytes: usize,
     /// All that has been logged in this tenure.
@@ -167,6 +169,7 @@ impl Shard {
             changes,
             hash: RunningHash::default(),
             raised_bound: None,
+            bytes_before_throttle: 0,
             receipt_bytes: 0,
             logged_effects: 0,
             logged_bytes: 0,
@@ -288,6 +291,18 @@ impl Shard {
             && self.uncommitted_bytes() < self.raised_bound.unwrap_or(max_bytes)
     }
 
+    pub fn note_throttled(&mut self) {
+        self.bytes_before_throttle = self.uncommitted_bytes();
+    }
+
+    /// Whether it takes a request while its worker is throttled. A restore has a limit of its own.
+    #[cold]
+    pub fn has_share_for(&self, run: &Run, share_bytes: usize) -> bool {
+        !run.is_write
+            || run.is_import
+            || self.uncommitted_bytes() < self.bytes_before_throttle + share_bytes
+    }
+
     /// Raises the bound or puts it back, and returns whether it is raised.
     pub fn review_bound(&mut self, max_bytes: usize) -> bool {
         let bytes = self.uncommitted_bytes();
@@ -391,7 +406,9 @@ impl Shard {
         if run.is_import {
             self.import(request, out);
         } else {
-            let is_backlogged = budget.is_backlogged() || self.raised_bound.is_some();
+            let is_backlogged = budget.is_backlogged()
+                || self.raised_bound.is_some()
+                || (run.may_grow && budget.shard_share_bytes.is_some());
             let is_final = budget.allows_long() && !(is_backlogged && run.is_write);
             let mut limits = budget.limits(is_final, || self.store.memory_bytes());
             let room_bytes = request.reply_limit.bytes();
@@ -645,8 +662,13 @@ impl Shard {
                 garbage.push(Box::new(undo.store));
             }
         });
-        if self.versions.sealed_bytes() < held_bytes {
+        let freed_bytes = held_bytes - self.versions.sealed_bytes();
+        if freed_bytes > 0 {
             self.reserve.note_commit();
+            self.bytes_before_throttle = self.bytes_before_throttle.saturating_sub(freed_bytes);
+            if !self.versions.is_used() {
+                self.changes.shrink();
+            }
         }
         self.writer.commit(self.versions.committed_position());
     }
@@ -678,6 +700,7 @@ impl Shard {
                 self.receipts.undo(undo.receipts);
             }
         });
+        self.bytes_before_throttle = 0;
         let committed = self.versions.committed_position();
         // If nothing was undone, a snapshot that is under way can go on.
         if self.writer.tip() != committed {

@@ -7,7 +7,6 @@ const LIMIT_BYTES: usize = 4 << 20;
 const SLACK_BYTES: usize = 6 << 20;
 
 #[test]
-#[should_panic(expected = "open bug E14:")]
 fn uncommitted_work_counts_toward_the_memory_limit() {
     let mut rig = Rig::serving(Tuning::default().max_uncommitted_bytes);
     rig.has_token = false;
@@ -17,7 +16,92 @@ fn uncommitted_work_counts_toward_the_memory_limit() {
     (2..20).for_each(|number| _ = rig.ask(number, &set));
     let shard = rig.worker.shards.get(SHARD).unwrap();
     let bytes = shard.memory_bytes() + shard.uncommitted_bytes();
-    assert!(bytes < LIMIT_BYTES + SLACK_BYTES, "open bug E14: the shard holds {bytes} bytes");
+    assert!(bytes < LIMIT_BYTES + SLACK_BYTES, "the shard holds {bytes} bytes");
+}
+
+impl Rig {
+    /// With this many shards, no token, and the memory limit.
+    fn limited(shards: usize) -> Rig {
+        let mut rig = Rig::without_a_view(Tuning::default().max_uncommitted_bytes);
+        (rig.view.settings.shards, rig.view.frontier) = (shards, Frontier::new(shards));
+        rig.view.settings.lease = Duration::from_secs(60);
+        rig.view.layout.shards = vec![rig.view.layout.shards[0].clone(); shards];
+        rig.tell(rig.coordinator, Message::Lead(Revision(1)));
+        rig.announce();
+        for _ in 0..shards {
+            rig.worker.do_chores(Now::default());
+            while let Some(task) = rig.worker.poll_disk() {
+                let shard = task.shard;
+                for done in ShardDisk::new(MemDisk::new().fs("shard")).run(vec![task]) {
+                    rig.worker.handle_disk(Now::default(), shard, done);
+                }
+            }
+        }
+        rig.view.layout.shards.iter_mut().for_each(|shard| shard.phase = Phase::Serving);
+        rig.announce();
+        rig.tell(
+            rig.coordinator,
+            Message::Grant(Beat { number: 0, sent: Time(0), is_urgent: false }),
+        );
+        rig.tell(rig.visitor, Message::Hello { client: ClientId(1), cluster: None });
+        rig.has_token = false;
+        rig.worker.limit_memory(Some(LIMIT_BYTES));
+        rig
+    }
+
+    /// Sends a command to the shard of its key, and says whether it ran.
+    fn runs(&mut self, now: Time, number: u64, line: &str) -> bool {
+        let (frame, mut routed) = (self.request(number, line), Vec::new());
+        let Some(Ok(Frame::Request(request))) = Frames(&frame).next() else { panic!() };
+        let slot = tidemark_store::slot_of(line.split(' ').nth(1).unwrap().as_bytes());
+        let shard = tidemark_store::shard_of(slot, self.view.settings.shards);
+        Request { shard, ..request }.encode(&mut routed);
+        matches!(self.turn(now, &[routed])[0].0, Outcome::Ran(_))
+    }
+
+    /// Commits what the worker has sealed.
+    fn commit(&mut self) {
+        self.worker.tend(Time(0));
+        for shard in ShardId::all(self.view.settings.shards) {
+            self.view.frontier.cut[shard] = Version(self.worker.highest.0 - 1);
+        }
+        self.announce();
+    }
+}
+
+#[test]
+fn writes_of_any_size_on_many_shards_wait_for_a_commit_that_needs_no_timer() {
+    for value_bytes in [10_000, 1 << 20] {
+        let (mut rig, value, mut numbers) = (Rig::limited(16), "x".repeat(value_bytes), 1..);
+        let mut runs = |rig: &mut Rig, line: &str| rig.runs(Time(0), numbers.next().unwrap(), line);
+        for key in 0..(20 << 20) / value_bytes {
+            if runs(&mut rig, &format!("set {key} {value}")) {
+                runs(&mut rig, &format!("del {key}"));
+            }
+        }
+        let bytes: usize = rig.worker.shards.iter().map(Shard::uncommitted_bytes).sum();
+        assert!((1 << 20..5 << 20).contains(&bytes), "{bytes} bytes are uncommitted");
+        assert!((0..100).all(|key| runs(&mut rig, &format!("exists {key}"))));
+        rig.commit();
+        assert!(runs(&mut rig, &format!("set parcel {value}")));
+    }
+}
+
+#[test]
+fn a_shard_that_cannot_commit_keeps_no_write_from_the_others() {
+    // Of two shards, the first has the tag {b}, and the second has {a}.
+    let (mut rig, value) = (Rig::limited(2), "x".repeat(1 << 20));
+    assert!(rig.runs(Time(0), 1, &format!("set {{b}} {value}{value}{value}")));
+    assert!(rig.runs(Time(0), 2, "incr {b}coins"), "a short write may follow a long one");
+    assert!(rig.runs(Time(0), 3, "del {b}"));
+    assert!(rig.runs(Time(0), 4, "incr {a}") && rig.runs(Time(0), 5, "del {a}"));
+    let set = format!("set {{a}} {value}");
+    assert!(!rig.runs(Time(0), 6, &set));
+    rig.worker.shards.get_mut(ShardId(1)).unwrap().seal(Time(0));
+    rig.view.frontier.cut[ShardId(1)] =
+        Version(rig.worker.shards.get(ShardId(1)).unwrap().versions.open().0 - 1);
+    rig.announce();
+    assert!(rig.runs(Time(0) + rig.view.settings.max_loss, 6, &set));
 }
 
 #[test]
