@@ -27,7 +27,7 @@ pub use ids::{
 };
 pub use receipts::{
     Attempt, Caller, Claim, CorruptReceipts, INLINE_REPLIES_BYTES, LARGE_REPLIES_BYTES, Losses,
-    MAX_SLOTS, MIN_TOMBSTONE_LIFE, Receipts, ReceiptsCursor, ReceiptsUndo, Stamp, Sweep,
+    MAX_SLOTS, MIN_TOMBSTONE_LIFE, Receipts, ReceiptsCursor, ReceiptsUndo, SlotCost, Stamp, Sweep,
     TombstoneLimits, Verdict,
 };
 pub use session::{AckError, Edge, Rollback, Session, SessionId, Standing};

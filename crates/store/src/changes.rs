@@ -108,6 +108,12 @@ impl Changes {
         Savepoint { redo_len, inverses_len, effects: self.effects }
     }
 
+    /// Whether anything but deadlines has changed since the savepoint.
+    pub(crate) fn has_changed_data(&self, since: &Savepoint) -> bool {
+        let mut inverses = Reader::new(&self.undo.inverses[since.inverses_len..]).flatten();
+        inverses.any(|(_, inverse)| !matches!(inverse, Effect::Expire(_)))
+    }
+
     /// Takes back all that was made since the savepoint, and returns whether there was anything.
     /// Nobody has seen it, so a snapshot that is under way is none the worse.
     #[cold]

@@ -40,7 +40,7 @@ pub use changes::{Changes, Undo};
 pub use command::{Command, CommandError, CrossSlot, Route, Spec, commands, encode_command};
 pub use effect::{Corrupt, check_effects};
 pub use hint::Hint;
-pub use limits::{Execution, Limits, MAX_WORK, Refusal};
+pub use limits::{Execution, Limits, MAX_WORK, Refusal, Trial};
 pub use loader::Loader;
 pub use reply::{Reply, format_double};
 pub use slot::{SLOTS, shard_of, slot_of};

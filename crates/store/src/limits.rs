@@ -118,3 +118,12 @@ pub struct Execution {
     /// If there is one, the request has left no trace in the data, the changes or the reply.
     pub refusal: Option<Refusal>,
 }
+
+/// What a request has come to, while it can still be undone.
+#[derive(Clone, Copy, Debug)]
+pub struct Trial {
+    pub reply_bytes: usize,
+    pub freed_bytes: usize,
+    /// Whether it has changed more than deadlines.
+    pub has_changed_data: bool,
+}

@@ -11,7 +11,7 @@ use crate::dice::{Dice, UndoneDraws};
 use crate::effect::{Corrupt, Effect, Reader};
 use crate::hint::{Hint, Reach};
 use crate::keyspace::Keyspace;
-use crate::limits::{Execution, Limits, Refusal};
+use crate::limits::{Execution, Limits, Refusal, Trial};
 use crate::replay::Replay;
 use crate::snapshot::{ExportedKey, SnapshotCursor};
 
@@ -96,6 +96,32 @@ impl Store {
             if execution.refusal == Some(Refusal::Reply) {
                 draws.into_iter().for_each(|(it, roll)| self.undone_draws.keep(it, roll, now));
             }
+        }
+        execution
+    }
+
+    /// The same, but they are also undone, for want of memory, unless `accepts` what they came to.
+    pub fn execute_if<'a>(
+        &mut self,
+        commands: impl IntoIterator<Item = Command<'a>>,
+        now: WallTime,
+        changes: &mut Changes,
+        reply: &mut Vec<u8>,
+        limits: Limits,
+        accepts: impl FnOnce(Trial) -> bool,
+    ) -> Execution {
+        let (savepoint, start, bytes) = (changes.savepoint(), reply.len(), self.memory_bytes());
+        let mut execution = self.execute_within(commands, now, changes, reply, limits);
+        if execution.refusal.is_none()
+            && !accepts(Trial {
+                reply_bytes: reply.len() - start,
+                freed_bytes: bytes.saturating_sub(self.memory_bytes()),
+                has_changed_data: changes.has_changed_data(&savepoint),
+            })
+        {
+            reply.truncate(start);
+            changes.revert(savepoint, &mut self.keyspace, &mut self.garbage);
+            (execution.work, execution.refusal) = (2 * execution.work, Some(Refusal::Memory));
         }
         execution
     }

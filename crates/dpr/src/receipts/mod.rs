@@ -33,8 +33,8 @@ use serde::{Deserialize, Serialize};
 pub use self::losses::Losses;
 pub use self::replies::{INLINE_REPLIES_BYTES, LARGE_REPLIES_BYTES};
 use self::sessions::{Changes, Receipt, Sessions};
-pub use self::slots::MAX_SLOTS;
 use self::slots::{Filled, Slot, Slots};
+pub use self::slots::{MAX_SLOTS, SlotCost};
 pub use self::stamps::Stamp;
 use self::stamps::{Ages, Uptime};
 use self::tombstones::Tombstone;
@@ -241,6 +241,16 @@ impl Receipts {
     #[inline]
     pub fn memory_bytes(&self) -> usize {
         self.sessions.memory_bytes() + self.slots.memory_bytes()
+    }
+
+    /// The part of that which is in slots.
+    #[inline]
+    pub fn slot_bytes(&self) -> usize {
+        self.slots.memory_bytes()
+    }
+
+    pub fn slot_cost(&self, client: ClientId, slot: u16) -> SlotCost {
+        self.slots.cost(client, slot)
     }
 
     /// The memory that the open version's undo takes.

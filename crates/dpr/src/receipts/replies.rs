@@ -28,7 +28,12 @@ impl Replies {
     /// The memory that they take outside their receipt.
     #[inline]
     pub fn heap_bytes(&self) -> usize {
-        if self.0.spilled() { self.0.len() + BLOCK_OVERHEAD_BYTES } else { 0 }
+        Replies::heap_bytes_for(self.0.len())
+    }
+
+    #[inline]
+    pub fn heap_bytes_for(len: usize) -> usize {
+        if len > INLINE_REPLIES_BYTES { len + BLOCK_OVERHEAD_BYTES } else { 0 }
     }
 }
 

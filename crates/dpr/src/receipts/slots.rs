@@ -38,6 +38,23 @@ pub(super) struct Client {
     filled: Vec<u16>,
 }
 
+/// About how much memory a new receipt in one slot would add.
+#[derive(Clone, Copy, Debug)]
+pub struct SlotCost {
+    pub is_new_client: bool,
+    /// For the client and the slot themselves, if they are new.
+    pub table_bytes: usize,
+    /// The replies that it would replace.
+    held_bytes: usize,
+}
+
+impl SlotCost {
+    /// What replies of this length would add besides.
+    pub fn reply_bytes(self, len: usize) -> usize {
+        Replies::heap_bytes_for(len).saturating_sub(self.held_bytes)
+    }
+}
+
 /// The slots that one version filled, by client.
 pub(super) type Filled = Vec<(ClientId, Vec<u16>)>;
 
@@ -135,6 +152,18 @@ impl Slots {
     pub fn prefetch(&self, client: ClientId, slot: u16) {
         if let Some(held) = self.get(client, slot) {
             prefetch(held);
+        }
+    }
+
+    pub fn cost(&self, client: ClientId, slot: u16) -> SlotCost {
+        let index = self.guess(client).or_else(|| self.clients.get_index_of(&client));
+        let slots = index.map_or(&[][..], |index| &self.clients[index].slots);
+        let (slot, is_new_client) = (usize::from(slot), index.is_none());
+        SlotCost {
+            is_new_client,
+            table_bytes: (slot + 1).saturating_sub(slots.len()) * size_of::<Slot>()
+                + if is_new_client { size_of::<(u64, ClientId, Client)>() } else { 0 },
+            held_bytes: slots.get(slot).map_or(0, |held| held.replies.heap_bytes()),
         }
     }
 

@@ -12,8 +12,8 @@
 
 use std::time::Duration;
 
-use tidemark_dpr::{Time, long_turn};
-use tidemark_store::{Limits, MAX_WORK};
+use tidemark_dpr::{LARGE_REPLIES_BYTES, SlotCost, Time, long_turn};
+use tidemark_store::{Limits, MAX_WORK, Trial};
 use tidemark_wire::MAX_FRAME_BYTES;
 
 /// A request that takes more work than this is long. A unit of work is about a nanosecond.
@@ -29,6 +29,10 @@ const MEMORY_SLACK_BYTES: usize = 2 << 20;
 const MIN_RESERVE_BYTES: usize = 512 << 10;
 /// Long writes may leave as much uncommitted as this many full shards, however many there are.
 const BACKLOG_SHARDS: usize = 4;
+/// Slots may take one part in this many of the memory limit, however far past it the data is.
+const SLOT_SHARE_DIVISOR: usize = 16;
+/// Past their room, slots may take this much more for deletions and for clients that have some already.
+const SLOT_RESERVE_BYTES: isize = 8 << 20;
 /// Uncommitted work may take one part in this many of the free memory. The tail and the buffers on
 /// the way to the disks hold it a few times more.
 const UNCOMMITTED_SHARE_DIVISOR: usize = 4;
@@ -45,6 +49,8 @@ pub(super) struct Budget {
     free_bytes: Option<isize>,
     /// How far past the limit the receipts of refusals may take it.
     reserve_bytes: isize,
+    /// How much more the slots may take, if there is a limit.
+    slot_room_bytes: Option<isize>,
     /// Work since then. It is also about the most that memory can have grown.
     unweighed_work: usize,
     /// Whether the shards together have too much uncommitted to take a long write.
@@ -68,6 +74,7 @@ impl Budget {
         max_bytes: Option<usize>,
         reserve_bytes: usize,
         used_bytes: impl FnOnce() -> usize,
+        slot_bytes: impl FnOnce() -> usize,
     ) {
         long_turn::expect(self.unweighed_work.min(2 * SHORT_WORK));
         let signed = |bytes| isize::try_from(bytes).unwrap_or(isize::MAX);
@@ -75,6 +82,12 @@ impl Budget {
         // These receipts outlast the shortage, so they must not fill a small limit by themselves.
         let share = (max_bytes.unwrap_or(0) / 4).max(MIN_RESERVE_BYTES);
         (self.reserve_bytes, self.unweighed_work) = (signed(reserve_bytes.min(share)), 0);
+        // Neither data nor tokens' refusals take a worker further than this.
+        let margin = self.reserve_bytes + signed(MEMORY_SLACK_BYTES);
+        self.slot_room_bytes = max_bytes.zip(self.free_bytes).map(|(most, free)| {
+            let share = signed(most / SLOT_SHARE_DIVISOR);
+            free.saturating_add(margin).max(share - signed(slot_bytes()))
+        });
     }
 
     /// How much all shards together may have uncommitted, if memory is limited.
@@ -129,6 +142,25 @@ impl Budget {
     /// Whether there is room for the receipt of a write that is refused.
     pub fn has_reserve(&self) -> bool {
         self.free_bytes.is_none_or(|free| free >= -self.reserve_bytes)
+    }
+
+    #[inline]
+    pub fn limits_slots(&self) -> bool {
+        self.slot_room_bytes.is_some()
+    }
+
+    /// Whether a native client's slot may keep the receipt of this write, or else of a refusal.
+    /// Slots are reused, but a client can take a new id, and with it new slots, without end.
+    pub fn allows_receipt(&self, cost: SlotCost, write: Option<Trial>) -> bool {
+        let Some(room) = self.slot_room_bytes else { return true };
+        let reply_bytes = cost.reply_bytes(write.map_or(0, |it| it.reply_bytes));
+        let freed_bytes = write.map_or(0, |it| it.freed_bytes);
+        let may_use_reserve = match write.is_some_and(|it| it.has_changed_data) {
+            true => reply_bytes < freed_bytes + LARGE_REPLIES_BYTES,
+            false => reply_bytes == 0 && !cost.is_new_client,
+        };
+        let room = room.saturating_add(if may_use_reserve { SLOT_RESERVE_BYTES } else { 0 });
+        cost.table_bytes + reply_bytes <= freed_bytes + room.max(0) as usize
     }
 
     /// For a request to a store that holds `store_bytes`.

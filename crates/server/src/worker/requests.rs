@@ -39,6 +39,8 @@ pub(super) struct Run<'a> {
     pub count: u32,
     /// The request holds a [`Piece`] of a restore instead of commands.
     pub is_import: bool,
+    /// It is a native client's write, and memory is limited, so its receipt needs room too.
+    pub needs_slot_room: bool,
 }
 
 impl<'a> Run<'a> {
@@ -46,8 +48,18 @@ impl<'a> Run<'a> {
     fn parse(commands: &'a [u8]) -> Result<Run<'a>, CommandError> {
         let (first, rest) = Command::parse(commands)?;
         let (is_write, may_grow) = (first.is_write(), first.may_grow());
-        let (mut run, mut unread) =
-            (Run { first, rest, is_write, may_grow, count: 1, is_import: false }, rest);
+        let (mut run, mut unread) = (
+            Run {
+                first,
+                rest,
+                is_write,
+                may_grow,
+                count: 1,
+                is_import: false,
+                needs_slot_room: false,
+            },
+            rest,
+        );
         while !unread.is_empty() {
             run.count += 1;
             if run.count as usize > MAX_RUN_COMMANDS {
@@ -139,8 +151,9 @@ impl Worker {
             self.budget.note_backlog(bytes, bound, is_any_raised);
         }
         let used = || self.shards.iter().map(|shard| shard.memory_bytes()).sum();
+        let in_slots = || self.shards.iter().map(|shard| shard.receipts.slot_bytes()).sum();
         let tuning = &self.config.tuning;
-        self.budget.weigh(tuning.max_memory_bytes, tuning.refusal_reserve_bytes, used);
+        self.budget.weigh(tuning.max_memory_bytes, tuning.refusal_reserve_bytes, used, in_slots);
         let uncommitted = || self.shards.iter().map(Shard::uncommitted_bytes).sum::<usize>();
         let passed = self.budget.uncommitted_allowance().filter(|&most| uncommitted() > most);
         self.budget.shard_share_bytes = passed.and_then(|most| self.throttle(now, most));
@@ -248,8 +261,9 @@ impl Worker {
             Ok(run) if run.is_misrouted(request.shard, shards) => {
                 self.reject(link, &request, "ERR the key belongs to another shard");
             }
-            Ok(run) => {
+            Ok(mut run) => {
                 if run.is_write && request.token.is_none() {
+                    run.needs_slot_room = trust == Trust::Client && self.budget.limits_slots();
                     shard.receipts.prefetch(client, request.slot);
                 }
                 let hint = shard.store.hint(run.first);

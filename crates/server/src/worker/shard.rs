@@ -332,8 +332,8 @@ impl Shard {
     }
 
     /// Whether a new write must be refused while memory is short. One that cannot grow the data
-    /// still leaves a receipt, and tokens could leave those without end. A slot is reused, so a
-    /// session without a token can always delete.
+    /// still leaves a receipt, and tokens could leave those without end. A gateway reuses its slots,
+    /// so a connection's session can always delete. [`Budget::allows_receipt`] bounds other slots.
     #[cold]
     fn needs_memory(&self, request: &Request, run: &Run) -> bool {
         run.may_grow || (run.is_write && request.token.is_some() && self.has_too_many_receipts())
@@ -365,6 +365,9 @@ impl Shard {
         }
         let open = self.versions.open();
         let claim = run.is_write.then(|| claim_of(client, request));
+        let cost = run.needs_slot_room.then(|| self.receipts.slot_cost(client, request.slot));
+        // Without a receipt, the only true refusal is one that says nothing of other attempts.
+        let cannot_record = cost.is_some_and(|cost| !budget.allows_receipt(cost, None));
         match claim.map_or(Verdict::New, |claim| self.receipts.check(&claim, open)) {
             Verdict::New => {
                 if let Some((token, claim)) = request.token.zip(claim) {
@@ -376,7 +379,12 @@ impl Shard {
                         return self.close(now.time, &claim, request, run, out);
                     }
                 }
+                // It is spent as work, so that a turn of new clients is weighed.
+                cost.inspect(|cost| budget.spend(cost.table_bytes));
                 if budget.is_out_of_memory() && self.needs_memory(request, run) {
+                    if cannot_record {
+                        return Outcome::OutOfMemory;
+                    }
                     return self.refuse_at_limit(now.time, claim, request, run, budget, out);
                 }
             }
@@ -413,13 +421,23 @@ impl Shard {
             let mut limits = budget.limits(is_final, || self.store.memory_bytes());
             let room_bytes = request.reply_limit.bytes();
             limits.reply_bytes = limits.reply_bytes.min(room_bytes);
-            let Execution { work, reply_bytes, refusal } =
-                self.store.execute_within(run.commands(), now.wall, &mut self.changes, out, limits);
+            let (store, changes) = (&mut self.store, &mut self.changes);
+            let Execution { work, reply_bytes, refusal } = match cost {
+                None => store.execute_within(run.commands(), now.wall, changes, out, limits),
+                Some(cost) => {
+                    let accepts = |write| budget.allows_receipt(cost, Some(write));
+                    store.execute_if(run.commands(), now.wall, changes, out, limits, accepts)
+                }
+            };
             budget.spend(work);
             // What a transaction had written is not counted once it has failed.
             let reply_bytes = reply_bytes.max(limits.reply_bytes + 1);
             match refusal {
                 None => {}
+                Some(Refusal::Work | Refusal::Reply) if cannot_record && !is_final => {
+                    return Outcome::Deferred;
+                }
+                Some(_) if cannot_record => return Outcome::OutOfMemory,
                 Some(Refusal::Reply)
                     if (room_bytes + 1..=MAX_REPLY_BYTES).contains(&reply_bytes) =>
                 {

@@ -105,7 +105,6 @@ fn a_shard_that_cannot_commit_keeps_no_write_from_the_others() {
 }
 
 #[test]
-#[should_panic(expected = "open bug E15:")]
 fn a_client_that_keeps_changing_its_id_is_held_to_the_memory_limit() {
     let bytes_with_ids = |ids: u64| {
         let mut rig = Rig::serving(usize::MAX);
@@ -124,5 +123,80 @@ fn a_client_that_keeps_changing_its_id_is_held_to_the_memory_limit() {
     };
     assert!(bytes_with_ids(1) < LIMIT_BYTES);
     let bytes = bytes_with_ids(300);
-    assert!(bytes < LIMIT_BYTES + SLACK_BYTES, "open bug E15: the shard holds {bytes} bytes");
+    assert!(bytes < LIMIT_BYTES + SLACK_BYTES, "the shard holds {bytes} bytes");
+}
+
+impl Rig {
+    fn become_client(&mut self, id: u128) {
+        self.worker.handle_event(Now::default(), Event::Accepted(self.visitor, Trust::Client));
+        self.tell(self.visitor, Message::Hello { client: ClientId(id), cluster: None });
+    }
+
+    /// Sends a request in the last slot, which takes the most memory.
+    fn in_last_slot(&mut self, attempt: Attempt, number: u64, line: &str) -> (Outcome, Vec<u8>) {
+        let (frame, mut moved) = (self.attempt(attempt, number, line), Vec::new());
+        let Some(Ok(Frame::Request(request))) = Frames(&frame).next() else { panic!() };
+        Request { slot: tidemark_dpr::MAX_SLOTS as u16 - 1, ..request }.encode(&mut moved);
+        self.turn(Time(0), &[moved]).remove(0)
+    }
+
+    /// Sends a write under each of many ids, and returns the memory that the shard then takes.
+    fn flood(&mut self, attempt: Attempt, line: &str) -> usize {
+        for id in 1000..1600 {
+            self.become_client(id);
+            self.in_last_slot(attempt, 1, line);
+            self.tell(self.coordinator, Message::Highest(WorldLine(1), self.worker.highest.next()));
+            self.commit();
+        }
+        self.worker.shards.get(SHARD).unwrap().memory_bytes()
+    }
+}
+
+#[test]
+fn no_kind_of_write_under_new_ids_keeps_a_new_client_from_deleting() {
+    let floods = [
+        (Attempt::First, "getex parcel"),
+        (Attempt::First, "del nothing"),
+        (Attempt::First, "expire parcel 1000"),
+        (Attempt::Again, "incr coins"),
+    ];
+    for (attempt, line) in floods {
+        let mut rig = Rig::limited(1);
+        rig.ask(1, "setrange parcel 65535 x;zadd board 1 ann 2 bob");
+        let bytes = rig.flood(attempt, line);
+        assert!((LIMIT_BYTES..LIMIT_BYTES + SLACK_BYTES).contains(&bytes), "{line}: {bytes}");
+        rig.become_client(2);
+        let first = rig.in_last_slot(Attempt::First, 1, "zpopmin board");
+        assert!(matches!(first.0, Outcome::Ran(_)), "{line}: {first:?}");
+        assert_eq!(rig.in_last_slot(Attempt::Again, 1, "zpopmin board"), first);
+        assert_eq!(rig.ask(2, "zcard board"), Some(Reply::Int(1)));
+        assert_eq!(rig.ask(3, "del nothing"), Some(Reply::Int(0)), "it has slots now");
+    }
+}
+
+#[test]
+fn small_deletions_under_new_ids_are_bounded_too() {
+    let mut rig = Rig::limited(1);
+    rig.ask(1, &format!("setrange parcel 65535 x;rpush list{}", " x".repeat(1000)));
+    let bytes = rig.flood(Attempt::First, "lpop list");
+    assert!(bytes < LIMIT_BYTES + 2 * SLACK_BYTES, "{bytes}");
+    rig.become_client(2);
+    assert_eq!(rig.ask(1, "del parcel"), Some(Reply::Int(1)), "that pays for its receipt");
+}
+
+#[test]
+fn a_repeat_whose_refusal_cannot_be_recorded_is_not_told_that_it_will_never_run() {
+    let mut rig = Rig::limited(1);
+    rig.become_client(2);
+    rig.ask(1, "set parcel x");
+    rig.flood(Attempt::First, "del nothing");
+    rig.become_client(3);
+    for line in ["incr coins", "expire parcel 1000"] {
+        assert_eq!(rig.in_last_slot(Attempt::Again, 1, line).0, Outcome::OutOfMemory);
+    }
+    assert_eq!(rig.ask(2, "ttl parcel"), Some(Reply::Int(-1)), "the write was not undone");
+    rig.become_client(2);
+    assert_eq!(rig.in_last_slot(Attempt::Again, 2, "incr coins").0, Outcome::Refused);
+    rig.worker.limit_memory(None);
+    assert_eq!(rig.in_last_slot(Attempt::First, 2, "incr coins").0, Outcome::Refused);
 }
