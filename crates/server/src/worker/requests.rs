@@ -275,7 +275,9 @@ impl Worker {
 
     #[cold]
     fn is_too_full_to_import(&self) -> bool {
-        let used: usize = self.shards.iter().map(|shard| shard.memory_bytes()).sum();
+        let excused = |shard: &Shard| shard.import.as_ref().map_or(0, |it| it.once_uncounted_bytes);
+        let used: usize =
+            self.shards.iter().map(|it| it.memory_bytes().saturating_sub(excused(it))).sum();
         self.config.tuning.max_memory_bytes.is_some_and(|limit| used > memory_limit(limit))
     }
 

@@ -76,9 +76,10 @@ impl<T, const CHUNK: usize> Arena<T, CHUNK> {
         self.chunks.into_iter().flatten()
     }
 
+    /// With the first chunk's header, which matters to a small arena.
     #[inline]
     pub fn memory_bytes(&self) -> usize {
-        self.capacity * size_of::<T>()
+        self.capacity * size_of::<T>() + size_of::<VecIn<T, Region>>()
     }
 }
 

@@ -9,6 +9,11 @@ use super::text::Text;
 
 /// A cell's share of a tree node, which pushes leave half full.
 const CELL_BYTES: usize = 48;
+/// The first cell takes a whole node, which has room for this many.
+const NODE_CELLS: usize = 11;
+const NODE_BYTES: usize = 288;
+/// The node above, once there are more.
+pub const ROOT_BYTES: usize = 384;
 
 #[derive(Default)]
 pub struct List {
@@ -22,7 +27,8 @@ impl List {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.len() * CELL_BYTES + self.heap_bytes
+        let root_bytes = if self.len() > NODE_CELLS { ROOT_BYTES } else { 0 };
+        (self.len() * CELL_BYTES).max(NODE_BYTES) + root_bytes + self.heap_bytes
     }
 
     /// The absolute indexes in use.

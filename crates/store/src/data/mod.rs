@@ -19,7 +19,7 @@ mod zset;
 
 pub use entry::{Entries, Entry, EntryMut, Value};
 pub use fields::{FieldTable, Fields};
-pub use list::List;
+pub use list::{List, ROOT_BYTES};
 pub use packed::Packed;
 pub use region::Region;
 pub use scalar::{Scalar, parse_int};

@@ -158,7 +158,7 @@ impl Leaves {
 
     #[inline]
     pub fn memory_bytes(&self) -> usize {
-        self.heads.memory_bytes() + self.items.memory_bytes()
+        self.heads.memory_bytes() + self.items.memory_bytes() + size_of::<[Order; 2]>()
     }
 
     #[inline(always)]
