@@ -35,7 +35,9 @@ const SLOT_SHARE_DIVISOR: usize = 16;
 const SLOT_RESERVE_BYTES: isize = 8 << 20;
 /// Uncommitted work may take one part in this many of the free memory. The tail and the buffers on
 /// the way to the disks hold it a few times more.
-const UNCOMMITTED_SHARE_DIVISOR: usize = 4;
+const UNCOMMITTED_SHARE_DIVISOR: usize = 8;
+/// However little is free, it may take this fraction of one shard's bound, which is 2 MiB by default.
+const MIN_UNCOMMITTED_DIVISOR: usize = 16;
 
 #[derive(Default)]
 pub(super) struct Budget {
@@ -92,9 +94,9 @@ impl Budget {
 
     /// How much all shards together may have uncommitted, if memory is limited.
     #[inline]
-    pub fn uncommitted_allowance(&self) -> Option<usize> {
+    pub fn uncommitted_allowance(&self, shard_bound: usize) -> Option<usize> {
         let part = |free: isize| free.max(0) as usize / UNCOMMITTED_SHARE_DIVISOR;
-        self.free_bytes.map(|free| part(free).max(MEMORY_SLACK_BYTES))
+        self.free_bytes.map(|free| part(free).max(shard_bound.div_ceil(MIN_UNCOMMITTED_DIVISOR)))
     }
 
     #[inline]

@@ -155,7 +155,8 @@ impl Worker {
         let tuning = &self.config.tuning;
         self.budget.weigh(tuning.max_memory_bytes, tuning.refusal_reserve_bytes, used, in_slots);
         let uncommitted = || self.shards.iter().map(Shard::uncommitted_bytes).sum::<usize>();
-        let passed = self.budget.uncommitted_allowance().filter(|&most| uncommitted() > most);
+        let allowance = self.budget.uncommitted_allowance(tuning.max_uncommitted_bytes);
+        let passed = allowance.filter(|&most| uncommitted() > most);
         self.budget.shard_share_bytes = passed.and_then(|most| self.throttle(now, most));
     }
 
