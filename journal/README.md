@@ -272,7 +272,8 @@ out of service, and E breaks another promise. Those that are still open are also
 | E11 | [A large cluster whose relays stopped first could lose answered writes](bug-E11-relays-stop-first.md) |
 | E12 | [In a clean stop, nodes that had been let go were made witnesses again](bug-E12-witnesses-that-were-let-go.md) |
 | E13 | [Leaders gave way every five seconds while every link was slow](bug-E13-leaders-take-turns.md) |
-| E14 | [`max_memory` leaves out uncommitted work and buffers](bug-E14-uncommitted-work-is-not-counted.md) |
+| E14a | [`max_memory` leaves out uncommitted work](bug-E14a-uncommitted-work-is-not-counted.md) |
+| E14b | [`max_memory` leaves out the buffers that one write passes through](bug-E14b-one-large-write-is-held-many-times.md) |
 | E15 | [A native client that keeps changing its id takes a worker past its memory limit](bug-E15-changing-ids-pass-the-limit.md) |
 | E16 | [A full shard times commands out with no fault](bug-E16-full-shard-times-out.md) |
 | E17 | [A worker that spins was killed after three seconds, where the contract says half a second](bug-E17-spinning-worker.md) |

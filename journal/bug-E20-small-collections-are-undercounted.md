@@ -1,11 +1,13 @@
 # E20. Lists and sorted sets of one element take more memory than is counted
 
-**Open.**
+**How it showed.** A store of 200,000 lists of one element allocated 1.63 times what it counted toward `max_memory`. With sorted sets it was 1.32 times.
 
-**How it shows.** A store of 200,000 lists of one element allocates 1.63 times what it counts toward `max_memory`. With sorted sets it is 1.32 times. The allocator's own overhead comes on top.
+**Cause.** A list was counted by its elements, but its B-tree allocates a whole node for the first, and a root for the twelfth. A sorted set's two remembered orders and its arenas' headers were left out.
 
-**Cause.** A list is counted by its elements, but its B-tree allocates a whole node for the first. The sorted set's share was not traced.
+**Fix.** They are counted. The allocator's own overhead still comes on top.
 
-**What would fix it.** Count a list's first node whole. That would put some clusters that fit their limit today past it. It was not built.
+**Tests.** `collections_of_one_element_take_about_the_memory_that_is_counted` in `crates/store/tests/counted_memory.rs`, which now allows 10% and not 30%, and
+`what_earlier_releases_did_not_count_is_added_up_over_all_batches` in the worker.
 
-**Test.** `collections_of_one_element_take_about_the_memory_that_is_counted` in `crates/store/tests/counted_memory.rs` is expected to fail.
+**Cost.** The same data counts for more: up to 240 bytes for a list of under six elements, 384 for one of over eleven, and 128 for a sorted set. A cluster that was nearly full of those may be past its limit after an upgrade.
+It still loads, since no limit applies to that, and writes get `OOM` until keys are deleted or the limit is raised. A restore leaves out 384 bytes of each list and sorted set, so an old backup still fits a like cluster.

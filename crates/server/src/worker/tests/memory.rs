@@ -19,6 +19,21 @@ fn uncommitted_work_counts_toward_the_memory_limit() {
     assert!(bytes < LIMIT_BYTES + SLACK_BYTES, "the shard holds {bytes} bytes");
 }
 
+#[test]
+#[should_panic(expected = "open bug E14b:")]
+fn one_large_write_takes_no_more_than_the_memory_limit() {
+    const LARGE_LIMIT_BYTES: usize = 16 << 20;
+    let mut rig = Rig::limited(1);
+    rig.worker.limit_memory(Some(LARGE_LIMIT_BYTES));
+    assert!(rig.ask(1, &format!("set parcel {}", "x".repeat(15 << 20))).is_some());
+    let shard = rig.worker.shards.get(SHARD).unwrap();
+    let bytes = shard.memory_bytes() + shard.uncommitted_bytes();
+    assert!(
+        bytes < LARGE_LIMIT_BYTES + SLACK_BYTES,
+        "open bug E14b: the shard holds {bytes} bytes"
+    );
+}
+
 impl Rig {
     /// With this many shards, no token, and the memory limit.
     fn limited(shards: usize) -> Rig {
