@@ -12,11 +12,13 @@ In 4 rounds of 12, etcd then took no more writes, or had two leaders in one term
 - A leader tells the other coordinators whenever a swap succeeds. A standby whose store does not show that leaves it alone.
 - Such a leader tries to write its record to etcd each second. Once it has, it steps down, and the next claim is an ordinary one.
 
-No cluster is founded so, and a copy of a cluster never does it. A standby that waits for a rival's claim also used to blame the witnesses, and advised starting a node with an empty disk. It now says that it is a standby.
+No cluster is founded or upgraded so, and a copy of a cluster never does it. A standby that waits for a rival's claim also used to blame the witnesses, and advised starting a node with an empty disk. It now says that it is a standby.
 
 **Tests.** `sim/tests/broken_store.rs`. `the_witnesses_alone_carry_the_cluster_until_a_broken_store_works_again` also plants the old behaviour, and requires that to fail.
+On real processes, etcd broke in 9 rounds of 49. Each time the cluster served again by itself with nothing lost, and was healthy once etcd had been emptied.
 
 **Cost.** Two new messages between coordinators, of which the leader sends ten a second to each. With etcd broken, the cluster is down for ten seconds first, and again at each change of leader. If etcd breaks between
 `tidemark rewind` and the first read of that store, and the witnesses can vouch for their record, the cluster goes on from that record and the rewind is overwritten.
+If that leader has gone by the time etcd works, the rewind takes effect then.
 
 **What was passed over.** Never waiting for etcd would remove those ten seconds, but would change every takeover.

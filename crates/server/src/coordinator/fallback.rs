@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidemark_dpr::{ClusterId, NodeId, Time};
-use tidemark_wire::Revision;
+use tidemark_wire::{Revision, Term};
 
 use super::record::Record;
 use super::{Contents, CoordinatorStore, StoreReply, StoreRequest};
@@ -113,9 +113,9 @@ impl Fallback {
         !self.is_leaderless(now) || now - self.switched_at > FALL_BACK_AFTER
     }
 
-    /// Whether the real store had a record when it was last read.
+    /// Whether the real store had a record with a term when it was last read.
     pub fn has_record(&self) -> bool {
-        self.contents.revision != Revision::default()
+        Record::decode(&self.contents).is_ok_and(|it| it.marking.term != Term::default())
     }
 
     /// It begins with what the real store last gave, since that may have been rewound.

@@ -208,14 +208,15 @@ impl Coordinator {
         }
         // No cluster is founded without its store, and an earlier release's witnesses have no record.
         let mut marks = self.visitors.values().flatten().filter_map(|join| join.mark);
-        let has_record = self.fallback.has_record() || marks.any(|it| it.term != Term::default());
+        let mut has_record =
+            || self.fallback.has_record() || marks.any(|it| it.term != Term::default());
         if self.fallback.is_active() {
             if !self.fallback.has_expired(now) {
                 return;
             }
             self.fallback.leave(now);
-        } else if has_record
-            && self.fallback.is_needed(now, self.config.site.coordinators.len())
+        } else if self.fallback.is_needed(now, self.config.site.coordinators.len())
+            && has_record()
             && !planted("never lead without the store")
         {
             reached("coordinator: does without its store");
