@@ -17,8 +17,11 @@ No cluster is founded or upgraded so, and a copy of a cluster never does it. A s
 **Tests.** `sim/tests/broken_store.rs`. `the_witnesses_alone_carry_the_cluster_until_a_broken_store_works_again` also plants the old behaviour, and requires that to fail.
 On real processes, etcd broke in 9 rounds of 49. Each time the cluster served again by itself with nothing lost, and was healthy once etcd had been emptied.
 
+**What failed.** A random sweep of broken stores found that two coordinators deposed each other for ever if each read a half of a split store that named it as the leader, since it then claimed at once.
+One that has been deposed now waits half a second for its successor's word.
+
 **Cost.** Two new messages between coordinators, of which the leader sends ten a second to each. With etcd broken, the cluster is down for ten seconds first, and again at each change of leader. If etcd breaks between
 `tidemark rewind` and the first read of that store, and the witnesses can vouch for their record, the cluster goes on from that record and the rewind is overwritten.
-If that leader has gone by the time etcd works, the rewind takes effect then.
+If that leader has gone by the time etcd works, the coordinator refuses the rewound store, as [one that was given up](bug-A20c-abandoned-rewind-of-two-nodes.md).
 
 **What was passed over.** Never waiting for etcd would remove those ten seconds, but would change every takeover.

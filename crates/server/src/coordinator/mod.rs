@@ -566,6 +566,7 @@ impl Coordinator {
                 self.step_down(now, "a witness has made a promise to another coordinator");
                 if let Role::Standby(standby) = &mut self.role {
                     standby.note_promise(verdict.promised);
+                    standby.await_successor(now, &self.config);
                 }
             }
             Role::Leader(_) if self.questioned.contains(&link) => {
@@ -598,6 +599,7 @@ impl Coordinator {
             // Kept as evidence, in case it is the store that has gone back.
             if let Role::Standby(standby) = &mut self.role {
                 standby.note(&join);
+                standby.await_successor(now, &self.config);
             }
         } else if let Some(question) = leader.question_for(&join).filter(|_| !has_answered) {
             self.questioned.insert(link);

@@ -272,6 +272,13 @@ impl Standby {
         self.rivals.promised = self.rivals.promised.max(term);
     }
 
+    /// It has just been deposed. If the store has split, it may never show by whom.
+    pub fn await_successor(&mut self, now: Time, config: &CoordinatorConfig) {
+        if config.is_store_shared {
+            self.defers_until = now + PATIENCE;
+        }
+    }
+
     /// Until the store is next read, it may claim only with a witness's record.
     pub fn await_newer_record(&mut self) {
         if let Some(Claim { found, draft: Some(draft), is_stale, .. }) = &mut self.claim {

@@ -72,6 +72,17 @@ fn a_standby_leaves_alone_a_leader_that_its_half_of_a_split_store_does_not_show(
         let standby = (usize::from(status(world).leader.0) + 1) % 3;
         world.env.store.split = Some((standby, world.env.store.copy()));
         assert!(probe::observe(None, || commits_steadily(world)).0, "seed {seed}");
+        // Once the standby has taken over, each half names the coordinator that reads it.
+        let others =
+            world.processes().filter(|it| it.role == Role::Coordinator && it.me.host != standby);
+        for pid in others.map(|it| it.me.pid).collect::<Vec<_>>() {
+            world.pause(pid, world.env.now + Duration::from_millis(1500));
+        }
+        play(world, 3000);
+        assert!(
+            probe::observe(None, || commits_steadily(world)).0,
+            "seed {seed}, after a takeover"
+        );
         end(world).unwrap();
     }
 }
