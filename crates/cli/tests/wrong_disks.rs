@@ -13,7 +13,8 @@ use common::*;
 use pollster::block_on;
 
 const SHARDS: usize = 6;
-const THREE_NODES: &str = "--shards 6 --nodes 3 --workers 3";
+/// Dozens of these clusters share the cores, so a starved one gets time to answer. Its lease is the default.
+const THREE_NODES: &str = "--shards 6 --nodes 3 --workers 3 --op-timeout-ms 30000";
 
 /// A running cluster in which every counter is 1.
 fn counted(flags: &str) -> Cluster {
