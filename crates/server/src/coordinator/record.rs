@@ -21,7 +21,7 @@ use super::witnesses::Marking;
 use super::{Contents, CoordinatorConfig, Swap};
 
 /// It is also raised when the nodes' files change, so that an older release stops before it reads them.
-const FORMAT: u32 = 4;
+const FORMAT: u32 = 5;
 const OLDEST_FORMAT: u32 = 2;
 const HEAD: &str = "head";
 const CUT: &str = "cut";
