@@ -290,3 +290,4 @@ out of service, and E breaks another promise. Those that are still open are also
 | E26c | [A negative weight on a score of zero gives `0`, where Redis gives `-0`](bug-E26c-negative-zero.md) |
 | E27 | [`status` quoted the old failure of a witness that had since gone](bug-E27-stale-failure-of-a-witness.md) |
 | E28 | [A node's check of its ports accepted a client and reset it](bug-E28-port-check-resets-a-client.md) |
+| E30 | [Rival claims on slow disks depose each other for minutes](bug-E30-rival-claims-on-slow-disks.md) |

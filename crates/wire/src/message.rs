@@ -184,6 +184,9 @@ pub enum Message {
     Survey(Survey),
     /// The standby on this node hears more of them. It goes back the same way.
     HearsMore(NodeId),
+
+    /// A coordinator to the others, over and over: its claim waits for the witnesses' disks.
+    Claiming(ClusterId),
 }
 
 impl Message {

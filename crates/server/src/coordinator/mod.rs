@@ -198,10 +198,13 @@ impl Coordinator {
         *is_store_shared && !site.is_copy && self.refusal.is_none() && self.exit_at.is_none()
     }
 
-    /// Has a standby take the store in memory, or give it up.
+    /// Has a standby tell the others how it stands, and take the store in memory or give it up.
     fn review_fallback(&mut self, now: Time) {
         let is_due = self.fallback.is_review_due(now) && self.may_fall_back();
-        let (true, Role::Standby(_)) = (is_due, &self.role) else { return };
+        let (true, Role::Standby(standby)) = (is_due, &self.role) else { return };
+        if let Some(cluster) = self.likely_cluster().filter(|_| standby.is_claiming(now)) {
+            self.colleagues.tell(now, &Message::Claiming(cluster), &mut self.links);
+        }
         if let Some(cluster) = self.likely_cluster().filter(|_| self.fallback.is_leaderless(now)) {
             let word = Message::Leaderless(cluster, self.config.node);
             self.colleagues.tell(now, &word, &mut self.links);
@@ -435,7 +438,7 @@ impl Coordinator {
 
     fn handle_message(&mut self, now: Time, link: Link, message: Message) {
         let cluster = self.cluster();
-        if let Message::Leading(of) | Message::Leaderless(of, _) = message
+        if let Message::Leading(of) | Message::Leaderless(of, _) | Message::Claiming(of) = message
             && Some(of) != self.likely_cluster()
         {
             return;
@@ -457,6 +460,10 @@ impl Coordinator {
                     standby.handle_heartbeat(now);
                 }
             }
+            (Message::Claiming(_), Role::Standby(standby)) => {
+                standby.handle_claiming(now, &self.config)
+            }
+            (Message::Claiming(_), Role::Leader(_)) => {}
             (Message::Leaderless(_, node), _) => self.fallback.note_leaderless(now, node),
             (echo @ Message::Echo(_), _) => self.links.send(link, &echo),
             (Message::Join(join), _) => {

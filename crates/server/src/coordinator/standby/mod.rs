@@ -36,6 +36,8 @@ const PATIENCE: Duration = Duration::from_millis(450);
 const PATIENCE_PER_RANK: Duration = Duration::from_millis(60);
 /// For this long after it has heard more nodes than the leader, a standby takes over ahead of the rest.
 const PRECEDENCE_LASTS: Duration = Duration::from_secs(1);
+/// The others leave a claim alone for no longer than this, in case it cannot finish.
+const LONGEST_CLAIM: Duration = Duration::from_secs(20);
 /// How long a leader that gave way stays out of the running.
 const ABDICATION: Duration = Duration::from_secs(2);
 /// How long a lost lead makes a coordinator more patient, and how many times that can double.
@@ -147,6 +149,8 @@ pub(super) struct Standby {
     resigned_at: Option<Revision>,
     /// Until when it defers to a leader that the store does not show.
     defers_until: Time,
+    /// When it last took a term.
+    claimed_at: Time,
     precedes_until: Time,
     began: Time,
     /// The revision that the store last showed, and when it first did.
@@ -189,6 +193,7 @@ impl Standby {
             ask_at: now,
             resigned_at: None,
             defers_until: Time::default(),
+            claimed_at: Time::default(),
             precedes_until: Time::default(),
             began: now,
             shown: None,
@@ -275,8 +280,21 @@ impl Standby {
     /// It has just been deposed. If the store has split, it may never show by whom.
     pub fn await_successor(&mut self, now: Time, config: &CoordinatorConfig) {
         if config.is_store_shared {
-            self.defers_until = now + PATIENCE;
+            self.defers_until = self.defers_until.max(now + PATIENCE);
         }
+    }
+
+    /// If that claim fails, each rank waits for long enough to hear of the next one's.
+    pub fn handle_claiming(&mut self, now: Time, config: &CoordinatorConfig) {
+        let per_rank = PATIENCE + 2 * PATIENCE_PER_RANK;
+        self.defers_until = self.defers_until.max(now + PATIENCE + per_rank * config.rank as u32);
+    }
+
+    /// Whether the others should leave it to finish a claim that is slow.
+    pub fn is_claiming(&self, now: Time) -> bool {
+        self.claim.as_ref().is_some_and(Claim::has_term)
+            && !matches!(self.step, Step::Claim)
+            && (PATIENCE / 2..LONGEST_CLAIM).contains(&(now - self.claimed_at))
     }
 
     /// Until the store is next read, it may claim only with a witness's record.
@@ -386,7 +404,7 @@ impl Standby {
         } else if now >= rivals.until.max(self.defers_until) {
             let number = rivals.promised.max(stored).number + 1;
             let term = Term { number, id: config.term_id(now) };
-            (rivals.promised, rivals.settled) = (term, term);
+            (rivals.promised, rivals.settled, self.claimed_at) = (term, term, now);
             claim.witnesses = Witnesses::new(term, config.settings.copies);
         }
         None

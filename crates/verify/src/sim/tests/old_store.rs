@@ -505,5 +505,23 @@ fn put_a_nodes_own_disk_back(seed: u64) -> Result<(), String> {
 
 #[test]
 fn one_of_two_nodes_accepts_nothing_alone_while_its_shards_do_not_load() {
-    super::long_jobs::guards_against("a wrong disk accepts alone", put_a_nodes_own_disk_back);
+    // The operator panics if the status goes back, which is one of the ways in which the bug shows.
+    let story = |seed| {
+        std::panic::catch_unwind(|| put_a_nodes_own_disk_back(seed))
+            .unwrap_or_else(|panic| Err(crate::sim::describe(&*panic)))
+    };
+    super::long_jobs::guards_against("a wrong disk accepts alone", story);
+}
+
+#[test]
+fn a_slow_claim_is_left_to_finish_whichever_coordinator_begins_it() {
+    for seed in 0..8 {
+        let world = &mut with_a_shard_each(seed, 3, 2, 3);
+        power_off_all(world);
+        for host in 0..3 {
+            world.env.machines[host].disk_delay = Duration::from_secs(3);
+            world.boot(host);
+        }
+        assert!((0..35).any(|_| does_within(world, 1000, LEADS)), "seed {seed}");
+    }
 }
