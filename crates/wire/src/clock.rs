@@ -1,8 +1,8 @@
 //! The cluster's clock, by which tokens expire. No machine's wall clock can move it.
 //!
 //! A leader starts one, and every worker and client keeps it running on its own monotonic clock. A
-//! worker that has an older one gives it to the leader. So one clock lasts for as long as the leader
-//! or any worker lives. It is not stored, since nothing runs it while the whole cluster is stopped.
+//! worker whose clock has run for longer gives it to the leader. So one clock lasts for as long as the
+//! leader or any worker lives. It is not stored, since nothing runs it while the whole cluster is stopped.
 
 use std::time::Duration;
 
@@ -22,6 +22,8 @@ pub struct ClusterTime {
 impl ClusterTime {
     /// Smaller differences between wall clocks are not worth a message.
     const MIN_AHEAD_MS: u64 = 1000;
+    /// Copies of one clock may differ by this much, since messages take time.
+    const MAX_LAG_MS: u64 = 200;
 
     /// What the cluster's latest wall clock would show, so that one that is behind does not count.
     pub(crate) fn wall_ms(self) -> u64 {
@@ -36,15 +38,17 @@ impl ClusterTime {
 
     /// What the leader's time becomes when a worker answers it, if that changes it.
     pub fn corrected_by(self, theirs: ClusterTime) -> Option<ClusterTime> {
-        if theirs.began != self.began {
+        if theirs.began != self.began || theirs.outranks(self) {
             return theirs.outranks(self).then_some(theirs);
         }
         self.raised_to(WallTime(ClusterTime { ahead_ms: theirs.ahead_ms, ..self }.wall_ms()))
     }
 
-    /// Whether this is another clock than `other`, and has run for longer.
+    /// Whether this has run for longer than `other`, which is another clock, or a copy of the same
+    /// that has fallen behind. A copy stands still while its virtual machine is suspended.
     pub fn outranks(self, other: ClusterTime) -> bool {
-        self.began != other.began && self.elapsed_ms > other.elapsed_ms
+        let margin_ms = if self.began == other.began { Self::MAX_LAG_MS } else { 0 };
+        self.elapsed_ms > other.elapsed_ms.saturating_add(margin_ms)
     }
 }
 

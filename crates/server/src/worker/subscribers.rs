@@ -112,3 +112,22 @@ fn whole(view: &View, trust: Trust) -> Message {
     };
     Message::Feed(Feed::Whole(Box::new(View { token_key, ..view.clone() })))
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn a_leader_whose_clock_has_stood_still_is_told_the_time() {
+        let (mut subscribers, mut links) = (Subscribers::default(), Links::default());
+        let told = ClusterClock::start(Now::default()).read(Time(0));
+        let answers = [0, 50, 3_600_000].map(|ms| {
+            let now = Now { time: Time(0) + Duration::from_millis(ms), ..Now::default() };
+            let answer = subscribers.set_clock(now, told, &mut links);
+            answer.map(|own| own.elapsed_ms / 1000)
+        });
+        assert_eq!(answers, [None, None, Some(3599)]);
+    }
+}

@@ -49,8 +49,8 @@ impl Leader {
         self.roster.join(now, link, join)
     }
 
-    /// A worker has kept the clock of an earlier leader running, and tokens are dated by that. Or it
-    /// has a later wall clock.
+    /// A worker has kept the clock running since an earlier leader, or while this one was suspended.
+    /// Or it has a later wall clock.
     pub fn handle_clock(&mut self, now: Time, theirs: ClusterTime, links: &mut Links) {
         if let Some(time) = self.clock.read(now).corrected_by(theirs) {
             self.clock = ClusterClock::showing(time, now);

@@ -1,7 +1,7 @@
 //! Leaders of one idle node, one after another, that keep what they know of its rollbacks.
 
 use tidemark_dpr::{Recovery, WallTime, WorldLine};
-use tidemark_wire::{Change, Lost, LostCounts};
+use tidemark_wire::{Change, ClusterTime, Lost, LostCounts};
 
 use super::*;
 use crate::coordinator::{CoordinatorStore, StoreRequest};
@@ -65,6 +65,17 @@ fn cuts_do_not_pile_up_though_no_leader_lasts() {
     let mut store = after_rollbacks(MANY, WallTime(0));
     let left = [(); 8].map(|()| lead(&mut store, 3, WallTime(0)));
     assert!(left[2] == MANY as usize && left[7] == 0, "{left:?}");
+}
+
+/// The clocks of a virtual machine stand still while it is suspended.
+#[test]
+fn a_leader_that_was_suspended_takes_the_clusters_time_from_a_worker_that_was_not() {
+    let mut rig = Rig::leading_workers(config(), Record::found(&config()), 1);
+    let (now, own) = (rig.now.time, rig.leader.clock.read(rig.now.time));
+    for elapsed_ms in [3_600_000, 5000] {
+        rig.leader.handle_clock(now, ClusterTime { elapsed_ms, ..own }, &mut rig.links);
+        assert_eq!(rig.leader.clock.read(now).elapsed_ms, 3_600_000);
+    }
 }
 
 #[test]
