@@ -5,6 +5,7 @@ use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::path::Path;
 use std::time::{Duration, Instant};
 
+use socket2::{Domain, Socket, Type};
 use tidemark_wire::net::{Hub, Security, Stream, Tls, TlsFiles};
 use tidemark_wire::{Event, Link, Links, MAX_REQUEST_BYTES, Trust, whole_frames};
 
@@ -429,5 +430,30 @@ fn a_stranger_that_held_a_port_when_it_was_dialled_cannot_pass_the_proof_to_its_
     let callee = TcpStream::connect(address).unwrap();
     std::thread::spawn(move || pass_on(&caller, &callee));
     let mut pair = Pair { server, client, address, link };
+    assert!(pair.outcome().is_err() && pair.server.accepted.is_empty());
+}
+
+/// A listener on every address has a second one, so the dialler's own port is free to call it from.
+#[test]
+fn a_stranger_cannot_pass_a_proof_on_by_calling_from_the_diallers_own_address() {
+    let security = secrets(Some("peer"), Some("password"));
+    let (mut server, mut client) =
+        (End::new(&security, Trust::Peer), End::new(&security, Trust::Peer));
+    let squatter = TcpListener::bind("0.0.0.0:0").unwrap();
+    let everywhere = squatter.local_addr().unwrap();
+    let at = |host: u8| SocketAddr::from(([127, 0, 0, host], everywhere.port()));
+    let link = client.links.connect(at(79));
+    client.turn();
+    let (caller, callers_address) = squatter.accept().unwrap();
+    drop(squatter);
+    server.hub.listen(everywhere).unwrap();
+    server.hub.advertise(at(79).ip());
+    let callee = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+    callee.set_reuse_address(true).unwrap();
+    // Some other program's socket may share that port, and keep the stranger from it.
+    let _ = callee.bind(&callers_address.into());
+    callee.connect(&at(80).into()).unwrap();
+    std::thread::spawn(move || pass_on(&caller, &callee.into()));
+    let mut pair = Pair { server, client, address: at(79), link };
     assert!(pair.outcome().is_err() && pair.server.accepted.is_empty());
 }

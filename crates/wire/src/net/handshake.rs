@@ -3,7 +3,7 @@
 //! ```text
 //! both ends   magic, version, nonce     the dialler adds the trust it wants, the secret it holds
 //!                                       and the address that it dialled; the listener adds the
-//!                                       caller's address and how long it has been listening
+//!                                       link's addresses and how long it has been listening
 //! dialler     proof
 //! listener    verdict, proof
 //! ```
@@ -17,7 +17,7 @@
 //! gains nothing, and the dialler names no address.
 //!
 //! Or it could give the address back, and pass the proof to the process that takes it next. So a
-//! dialler proves nothing to a listener that is younger than the link and was called from elsewhere.
+//! dialler proves nothing to a listener that is younger than the link and sees other addresses on it.
 //! Behind a router, that refuses an honest link only in the listener's first moment.
 
 use std::net::SocketAddr;
@@ -96,14 +96,16 @@ struct Greeting {
 #[derive(FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
 struct Call {
-    caller: [u8; 8],
+    /// A hash of both addresses. A stranger can share the dialler's, but not on a link to the same one.
+    ends: [u8; 8],
     listening_for_us: U64,
 }
 
 impl Call {
-    fn new(caller: SocketAddr, listening_for: Duration) -> Call {
-        let caller = *name_of(caller).first_chunk().expect("a name is longer");
-        Call { caller, listening_for_us: (listening_for.as_micros() as u64).into() }
+    fn new(caller: SocketAddr, callee: SocketAddr, listening_for: Duration) -> Call {
+        let hash = blake3::hash([caller, callee].map(name_of).as_flattened());
+        let ends = *hash.as_bytes().first_chunk().expect("a hash is longer");
+        Call { ends, listening_for_us: (listening_for.as_micros() as u64).into() }
     }
 }
 
@@ -134,6 +136,8 @@ pub(super) enum End {
         /// Every address by which it may have been dialled.
         addresses: Vec<SocketAddr>,
         caller: SocketAddr,
+        /// The address at which the call arrived.
+        callee: SocketAddr,
         listening_for: Duration,
     },
 }
@@ -161,8 +165,8 @@ impl Handshake {
         let (flag, about) = match end {
             End::Dialler { dial: None, .. } => Default::default(),
             End::Dialler { dial: Some(dial), .. } => (NAMES_LISTENER, name_of(dial.to)),
-            End::Listener { caller, listening_for, .. } => {
-                (DESCRIBES_CALL, zerocopy::transmute!(Call::new(caller, listening_for)))
+            End::Listener { caller, callee, listening_for, .. } => {
+                (DESCRIBES_CALL, zerocopy::transmute!(Call::new(caller, callee, listening_for)))
             }
         };
         let (dial_as, dial, addresses) = match end {
@@ -243,9 +247,9 @@ impl Handshake {
         self.dial.filter(|_| has_secret && listener.flags & DESCRIBES_CALL != 0).is_some_and(
             |dial| {
                 // The margin is for clocks that run at different rates.
-                let direct = Call::new(dial.from, dial.at.elapsed() * 17 / 16);
+                let direct = Call::new(dial.from, dial.to, dial.at.elapsed() * 17 / 16);
                 let call: Call = zerocopy::transmute!(listener.about);
-                call.caller != direct.caller && call.listening_for_us <= direct.listening_for_us
+                call.ends != direct.ends && call.listening_for_us <= direct.listening_for_us
             },
         )
     }

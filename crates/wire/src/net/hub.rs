@@ -399,6 +399,7 @@ impl Hub {
                 End::Listener {
                     addresses,
                     caller: address,
+                    callee: local,
                     listening_for: self.listening_since.elapsed(),
                 }
             }
