@@ -10,7 +10,7 @@ a word, credited, and `SESSION WAIT` said that all was committed. 100 coins had 
 `SESSION WAIT` do not count as asking, because default clients send those too.
 
 We recorded what clients send as they connect. redis-py 5.3 and 8.2 (asyncio too), ioredis 6.2, and node-redis 4.7 and 6.4 send `CLIENT SETINFO` before any command.
-redis-py 4.6, ioredis 4.31 and 5.3, `redis-cli` and `redis-benchmark` do not, so they are answered from memory as before.
+redis-py 4.6, ioredis 4.31 and 5.3, `redis-cli` and `redis-benchmark` do not, so they are answered from memory as before. [B20a](bug-B20a-older-node-libraries-reconnect-unseen.md) later covered ioredis.
 
 **Rejected.** Treating such a connection as one to the durable port. That would run a pipelined credit behind a refused debit, which the session port never did.
 

@@ -54,7 +54,14 @@ impl Conversation {
             (Verb::Discard, []) => return Err(Refusal::other("DISCARD without MULTI")),
             (Verb::Client, [subcommand, args @ ..]) => self.client(subcommand, args)?,
             (Verb::Command, args) => catalog::command(&mut self.reply(), args)?,
-            (Verb::Info, sections) => catalog::info(&mut self.reply(), turn, sections),
+            (Verb::Info, sections) => {
+                // Older Node libraries give no name, but open with this very ready check. A program
+                // that asks in any other form is still answered from memory.
+                if args == [b"info"] {
+                    self.note_library();
+                }
+                catalog::info(&mut self.reply(), turn, sections);
+            }
             (Verb::Config, [get, names @ ..]) if is(get, "GET") && !names.is_empty() => {
                 catalog::config(&mut self.reply(), turn, names);
             }

@@ -104,6 +104,27 @@ fn tokens_and_connections_that_ask_for_a_session_are_answered_from_memory() {
 }
 
 #[test]
+fn an_older_library_is_known_by_its_ready_check() {
+    for (opening, is_withheld) in [
+        ("info", true),
+        ("INFO", false),
+        ("info server", false),
+        ("info; SESSION BEGIN", false),
+        ("SESSION BEGIN; info", false),
+        ("GET {a}; info", false),
+    ] {
+        let mut rig = Rig::new();
+        let id = rig.connect();
+        rig.send(id, opening);
+        rig.serve_all(|_| Some(&Reply::Int(1)));
+        rig.hear(id);
+        rig.send(id, "DEBIT {a} 30");
+        rig.serve();
+        assert_eq!(rig.hear(id), if is_withheld { "" } else { ":1" }, "{opening}");
+    }
+}
+
+#[test]
 #[should_panic(expected = "open bug B20")]
 fn a_client_that_names_no_library_and_reconnects_unseen_commits_no_credit_without_its_debit() {
     let mut rig = Rig::new();
