@@ -181,6 +181,8 @@ out of service, and E breaks another promise. Those that are still open are also
 | B18 | [With over 256 recovery cuts, a wrong clock forgets the oldest too soon](bug-B18-wrong-clock-forgets-cuts.md) |
 | B19 | [Random commands shunned long members](bug-B19-random-commands-shun-long-members.md) |
 | B20 | [A stock client that names no library can commit a credit whose debit was rolled back](bug-B20-unnamed-clients-reconnect-unseen.md) |
+| B20a | [ioredis up to 5.7 and node-redis 3 commit a credit whose debit was rolled back](bug-B20a-older-node-libraries-reconnect-unseen.md) |
+| B21 | [A leader that was suspended keeps the cluster's clock behind for good](bug-B21-suspended-leader-keeps-the-clock-behind.md) |
 | C1 | [With TLS on, one stranger stops the cluster](bug-C1-empty-tls-records.md) |
 | C2 | [A stranger on a dead worker's port becomes an operator](bug-C2-relayed-handshake.md) |
 | C3 | [With only the password, a client acts as a gateway](bug-C3-client-poses-as-a-gateway.md) |
@@ -196,6 +198,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | C10 | [Under TLS, a client that sends `RESET` is cut off](bug-C10-reset-under-tls.md) |
 | C11 | [A stranger that held a dead worker's port for a moment is admitted by its successor](bug-C11-handshake-passed-to-a-successor.md) |
 | C12 | [A scan's cursors give away the hash seed](bug-C12-cursors-give-away-the-seed.md) |
+| C13 | [A stranger that calls from the dialler's own address is still admitted](bug-C13-stranger-shares-the-diallers-address.md) |
 | D1a | [Some shards were never compacted](bug-D1a-shards-never-compacted.md) |
 | D1b | [A copy that stalled at times missed every snapshot, and filled its disk](bug-D1b-stalling-copy-never-compacted.md) |
 | D1c | [Every rollback abandoned a snapshot](bug-D1c-rollback-abandons-snapshot.md) |

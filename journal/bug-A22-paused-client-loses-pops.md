@@ -15,3 +15,6 @@ After `RESET`, a connection keeps its usual room, and its 30 s begin again while
 
 **Cost.** Writers that stop reading keep their room until they read or their connections end. While they fill a thread's 256 MiB, others' replies of over 64 KiB are refused with `TRYAGAIN`, and at 1 GiB those of over 4 KiB.
 A client could already keep its room by writing a byte each minute.
+
+**An independent attempt to break it.** On real processes, up to 15,000 clients wrote once, asked for much and read nothing. The gateway's one thread levelled off at 1.8 GiB, a bystander's small commands ran until the limit on connections, and all was served again once they closed.
+The cost above is real: 40 such clients with 8 MiB replies and 200 with 200 kB ones got a bystander's 200 kB replies refused for as long as they stayed. By reading, a client without the password can hold no such room.

@@ -17,3 +17,5 @@ it has run out before the leader gives up. Shards that are moving at the time of
 
 **An independent attempt to break it.** A review checked the fence against the leases that now wait for the witnesses, a new leader's inherited leases, and
 releases in a clean stop. Nothing was found, and the script holds.
+
+**A second attempt.** It read the fence again, with inherited leases, adoptions and dismissed workers, and found nothing.

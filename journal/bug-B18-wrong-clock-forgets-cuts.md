@@ -12,3 +12,5 @@ second too. Time that was not stored, or had no leader, does not count, so a cut
 **Tests.** `a_wrong_clock_neither_forgets_a_cut_early_nor_keeps_it_for_long` and `cuts_do_not_pile_up_though_no_leader_lasts`, in `coordinator/leader/tests/retention.rs`.
 
 **Cost.** About ten bytes in a swap each second while a cut is kept. With over 256 cuts, an idle cluster writes its store once a second.
+
+**An independent attempt to break it.** By reading, no change of leader, old store or store without the entry makes a cut go early, and an idle leader keeps at most 256 without counting. The tests that replaced the old ones are stricter, since they run whole leaders on a store.

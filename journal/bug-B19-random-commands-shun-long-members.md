@@ -12,3 +12,5 @@ That limit is 64 KiB, and as little as 1 KiB under load.
 **Test.** `a_draw_whose_reply_was_too_long_is_made_again_as_it_was` in `crates/store/src/tests/limits.rs`, which failed before the fix.
 
 **Cost.** A few comparisons for each command, and an allocation for a request that draws. A shard keeps at most 64 such places, for 10 s each, and a draw past that is made afresh.
+
+**An independent attempt to break it.** By reading, a kept draw is used once, identical commands of one run get theirs in order, and replay is not affected, since only outcomes are logged.

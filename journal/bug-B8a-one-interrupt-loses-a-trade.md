@@ -17,3 +17,5 @@ return.
 one held.
 
 **An independent attempt to break it.** By reading, it found no moment at which an interrupt leaves the work running with nothing waiting for it.
+
+**A second attempt.** By reading, it found nothing, also with a second interrupt during the wait.

@@ -12,3 +12,5 @@ stored as `0.1`.
 **Cost.** None to speak of.
 
 **An independent attempt to break it.** It encoded 300,000 doubles and as many floats on Mono, and read them back with another parser. None changed.
+
+**A second attempt.** By reading, the division is exact for every brief form that has no exponent.

@@ -14,3 +14,5 @@ code, after the call has returned, is beyond the library; `Issued` then tells wh
 **Cost.** A few small allocations for each call. An abort also waits for the continuations that one completion runs.
 
 **An independent attempt to break it.** By reading, an abort loses no outcome inside a blocking call or `Poll`. The README promised too much for an abort just after a call returns or as a queue starts one, and now gives the recipe with `Issued`. The longer lease in the test only covers the new step that stops the worker.
+
+**A second attempt.** By reading, it found no outcome that is lost, or handle that is freed during a call.

@@ -12,3 +12,6 @@ It was admitted as a peer, in 8 of 8 tries on real processes, and in none after 
 **Test.** `a_stranger_that_held_a_port_when_it_was_dialled_cannot_pass_the_proof_to_its_next_holder` in `crates/wire/tests/net.rs`, which failed before the fix. The two tests with a router now let their listener age first.
 
 **Cost.** Through a router, a link that is dialled within about a round trip of its listener's start is refused, and dialled again. The greeting keeps its size, and uses 16 bytes that were zero.
+
+**An independent attempt to break it.** A test with a listener on every address found [C13](bug-C13-stranger-shares-the-diallers-address.md). By reading, a refusal behind a router is an ordinary failed dial, which is made again.
+The wait in the test's `forwarded` is needed for the cost above. It eases no assertion, and keeps the case of a misdirected link from passing for the wrong reason.

@@ -17,3 +17,6 @@ every tap is in its world-line and tenure. A backup fails if one shard is refuse
 `--rate` for each of its links. The shards of a worker that dies must still be read again, since the versions that it had not sent died with it.
 
 **What was rejected.** Reading again every shard that undid a write is simpler. But under load that is every shard, so such a backup would never end either.
+
+**An independent attempt to break it.** On real processes, 16 slow backups each ran through four to eight faults (killed workers or leaders, paused nodes and drains), with one copy and with two, while three sessions wrote in turn to lists and large sets on all shards.
+Each restored cluster held a prefix of every session, all that was committed before the backup, and nothing that its source had lost. It also read the cursors, the cutting of files and the choice of the cut, and found nothing.
