@@ -21,5 +21,5 @@ A token of an earlier release goes by the gateways' wall clocks until it is next
 **What was rejected.** Keeping a token's later date does not help a session that began at the slow gateway. Going by the stamp does not work in an idle cluster, where every token has the
 same stamp. Storing the time would make an idle cluster write, so that a full or stalled disk could stop its reads.
 
-**An independent attempt to break it.** On real processes, it suspended the leader's machine, and found [B21](bug-B21-suspended-leader-keeps-the-clock-behind.md). By reading, a late expiry runs nothing twice and gives no wrong answer, since stamps and recovery cuts refuse
-such a token without a clock. It also read the cases of old formats, long stops and rewinds. The early refusal above can also come in the moment before a new leader has heard from a worker with the old clock, and the first test waits that moment out.
+**An independent attempt to break it.** On real processes, it suspended the leader's machine, and found [B21](bug-B21-suspended-leader-keeps-the-clock-behind.md). It also kept tokens alive, with a clock a year ahead, until their receipts and cut had gone. No write ran twice and none was called committed, since stamps and cuts refuse
+such a token without a clock. A long stop expired a token. Rewinds and restores were only read. The early refusal above can also come in the moment before a new leader has heard from a worker with the old clock, and the first test waits that moment out.
