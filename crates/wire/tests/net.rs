@@ -1,11 +1,13 @@
 //! Two hubs on loopback, turned by one thread.
 
-use std::io::{Read, Write};
+use std::cell::Cell;
+use std::io::{ErrorKind, Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::path::Path;
 use std::time::{Duration, Instant};
 
 use socket2::{Domain, Socket, Type};
+use tidemark_dpr::long_turn;
 use tidemark_wire::net::{Hub, Security, Stream, Tls, TlsFiles};
 use tidemark_wire::{Event, Link, Links, MAX_REQUEST_BYTES, Trust, whole_frames};
 
@@ -305,10 +307,13 @@ fn clients_that_leave_large_frames_unfinished_share_one_bound() {
     let mut pair = Pair::open();
     let mut unfinished = (MAX_REQUEST_BYTES as u32).to_le_bytes().to_vec();
     unfinished.resize(60 << 20, 0);
-    for _ in 0..10 {
-        let link = pair.client.links.connect(pair.address);
-        pair.client.links.out(link).extend_from_slice(&unfinished);
-    }
+    // They log in first, since a busy machine copies their frames for longer than a handshake may take.
+    let links = [(); 10].map(|()| pair.client.links.connect(pair.address));
+    links.iter().for_each(|&link| pair.client.links.out(link).extend(frame(3)));
+    pair.until(|server, _| server.received.len() == links.len() * frame(3).len());
+    pair.server.received.clear();
+    assert!(pair.server.closed.is_empty());
+    links.iter().for_each(|&link| pair.client.links.out(link).extend_from_slice(&unfinished));
     pair.until(|server, _| server.closed.len() >= 2);
     pair.client.links.out(pair.link).extend(frame(3));
     pair.until(|server, _| server.received == frame(3));
@@ -366,11 +371,8 @@ fn a_listener_may_be_behind_a_router_that_it_advertises_or_behind_any_with_tls()
     assert_eq!(forwarded(&security, Trust::Peer, false), Ok(Trust::Peer));
 }
 
-#[test]
-fn one_read_takes_a_bounded_number_of_tls_records_however_little_they_carry() {
+fn bare_tls_client(files: &TlsFiles) -> rustls::ClientConnection {
     use rustls::pki_types::pem::PemObject;
-    let dir = tempfile::tempdir().unwrap();
-    let files = tls_in(dir.path(), "tidemark").tls.unwrap();
     let mut roots = rustls::RootCertStore::empty();
     roots.add(rustls::pki_types::CertificateDer::from_pem_file(&files.ca).unwrap()).unwrap();
     #[allow(deprecated, reason = "it is the provider that Tidemark is built with")]
@@ -380,8 +382,47 @@ fn one_read_takes_a_bounded_number_of_tls_records_however_little_they_carry() {
         .unwrap()
         .with_root_certificates(roots)
         .with_no_client_auth();
-    let mut tls =
-        rustls::ClientConnection::new(config.into(), "tidemark".try_into().unwrap()).unwrap();
+    rustls::ClientConnection::new(config.into(), "tidemark".try_into().unwrap()).unwrap()
+}
+
+fn is_announced_as_long(turn: impl FnOnce()) -> bool {
+    thread_local!(static IS_ANNOUNCED: Cell<bool> = const { Cell::new(false) });
+    long_turn::begin_turn();
+    long_turn::announce_next(|| IS_ANNOUNCED.set(true));
+    turn();
+    IS_ANNOUNCED.take()
+}
+
+#[test]
+fn one_poll_signs_for_only_so_many_callers_and_announces_that_it_is_long() {
+    const CALLERS: usize = 200;
+    let dir = tempfile::tempdir().unwrap();
+    let security = tls_in(dir.path(), "tidemark");
+    let mut hello = Vec::new();
+    bare_tls_client(security.tls.as_ref().unwrap()).write_tls(&mut hello).unwrap();
+    let mut server = End::new(&security, Trust::Peer);
+    let address = server.hub.listen(([127, 0, 0, 1], 0).into()).unwrap();
+    let callers: Vec<_> = (0..CALLERS).map(|_| TcpStream::connect(address).unwrap()).collect();
+    (0..10).for_each(|_| server.turn());
+    for mut caller in &callers {
+        caller.set_nonblocking(true).unwrap();
+        // On a slow machine its second may be up, and it has been closed.
+        let _ = caller.write_all(&hello);
+    }
+    let peek = |caller: &TcpStream| caller.peek(&mut [0]).map_err(|error| error.kind());
+
+    let is_announced = is_announced_as_long(|| server.turn());
+    let answered = callers.iter().filter(|caller| peek(caller) == Ok(1)).count();
+    assert!(answered <= 128, "it signed {answered} times in one poll");
+    assert!(is_announced || answered < 20, "it signed {answered} times unannounced");
+    server.until(|_| callers.iter().all(|caller| peek(caller) != Err(ErrorKind::WouldBlock)));
+}
+
+#[test]
+fn one_read_takes_a_bounded_number_of_tls_records_however_little_they_carry() {
+    let dir = tempfile::tempdir().unwrap();
+    let files = tls_in(dir.path(), "tidemark").tls.unwrap();
+    let mut tls = bare_tls_client(&files);
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let mut socket = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
     let accepted = listener.accept().unwrap().0;

@@ -83,6 +83,10 @@ impl Connection {
         self.handshake.is_none()
     }
 
+    pub fn is_caller_in_tls_handshake(&self) -> bool {
+        self.link.is_none() && self.stream.is_in_tls_handshake()
+    }
+
     pub fn has_been_read(&self) -> bool {
         self.has_been_read
     }

@@ -17,6 +17,7 @@ use bytes::BytesMut;
 use mio::net::{TcpListener, TcpStream};
 use mio::{Interest, Registry, Token, Waker};
 use slab::Slab;
+use tidemark_dpr::long_turn;
 
 use super::connection::{Connection, INBOX_BYTES};
 use super::handshake::{Dial, End, Keys};
@@ -31,6 +32,11 @@ const MAX_CALLERS: usize = 1024;
 /// So few that established links are served in between, and new callers are read before they could
 /// be closed for their silence.
 const MAX_ACCEPTS_PER_POLL: usize = 64;
+/// Callers that have been accepted can still all speak at once, and each then costs a signature. A TLS
+/// handshake takes two steps, so this keeps up with the accepts.
+const MAX_TLS_STEPS_PER_POLL: usize = 2 * MAX_ACCEPTS_PER_POLL;
+/// A signature with an RSA key of 4,096 bits, the slowest kind.
+const TLS_STEP_WORK: usize = 5_000_000;
 /// The most that native clients' large requests and unread replies may take between them.
 const MAX_HEAVY_BYTES: usize = 512 << 20;
 /// How long one of them may take, before it is the first to go when room is short.
@@ -65,7 +71,7 @@ pub struct Hub {
     key_by_link: Vec<usize>,
     /// Connections still shaking hands, with their deadlines, soonest first.
     handshakes: Vec<(usize, Instant)>,
-    /// Connections with bytes to read. Each is read once in a poll.
+    /// Connections with bytes to read. Each is read at most once in a poll.
     to_read: Vec<usize>,
     reading: Vec<usize>,
     /// Links that have broken, and are owed an event.
@@ -203,11 +209,7 @@ impl Hub {
         self.foreign = ready;
 
         let _is_rewound = self.inbox.try_reclaim(INBOX_BYTES);
-        std::mem::swap(&mut self.to_read, &mut self.reading);
-        for at in 0..self.reading.len() {
-            self.read(self.reading[at], links, events);
-        }
-        self.reading.clear();
+        self.read_queued(links, events);
         if std::mem::take(&mut self.has_heavy_grown) {
             self.shed_heavy();
         }
@@ -268,6 +270,28 @@ impl Hub {
         let connection = &mut self.connections[key];
         if connection.wants_read() && !std::mem::replace(&mut connection.is_queued, true) {
             self.to_read.push(key);
+        }
+    }
+
+    /// Callers whose TLS handshakes are put off go first in the next poll.
+    fn read_queued(&mut self, links: &mut Links, events: &mut Vec<Event>) {
+        std::mem::swap(&mut self.to_read, &mut self.reading);
+        let (mut tls_steps, mut put_off) = (0, Vec::new());
+        for at in 0..self.reading.len() {
+            let key = self.reading[at];
+            if self.connections[key].is_caller_in_tls_handshake() {
+                if tls_steps == MAX_TLS_STEPS_PER_POLL {
+                    put_off.push(key);
+                    continue;
+                }
+                tls_steps += 1;
+                long_turn::expect(TLS_STEP_WORK);
+            }
+            self.read(key, links, events);
+        }
+        self.reading.clear();
+        if !put_off.is_empty() {
+            self.to_read.splice(..0, put_off);
         }
     }
 

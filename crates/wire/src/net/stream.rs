@@ -12,6 +12,7 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::{ClientConfig, ClientConnection, RootCertStore, ServerConfig, ServerConnection};
 use socket2::SockRef;
+use tidemark_dpr::long_turn;
 
 use super::TlsFiles;
 
@@ -21,6 +22,8 @@ const RECORD_BYTES: usize = 16 << 10;
 /// One read takes twice its room from the socket and this much more, at most. Records need carry no
 /// data, so without a bound their sender could keep a read from ever returning.
 const SPARE_READ_BYTES: usize = 4 << 10;
+/// The work of opening each byte of records. Data takes far less, and changes of key some ten times more.
+const RECORD_BYTE_WORK: usize = 16;
 
 /// One side's TLS configuration, loaded once and shared by its streams.
 #[derive(Clone, Debug)]
@@ -105,6 +108,10 @@ impl Stream {
         &mut self.socket
     }
 
+    pub(super) fn is_in_tls_handshake(&self) -> bool {
+        self.tls.as_ref().is_some_and(|tls| tls.is_handshaking())
+    }
+
     /// Whether bytes that `write` took have yet to reach the socket.
     pub fn has_unsent(&self) -> bool {
         self.tls.as_ref().is_some_and(|tls| tls.wants_write())
@@ -185,6 +192,7 @@ impl Write for Stream {
                 count => taken += count,
             }
         }
+        long_turn::expect(taken);
         if taken == 0 && !bytes.is_empty() { Err(WouldBlock.into()) } else { Ok(taken) }
     }
 
@@ -197,6 +205,7 @@ impl Write for Stream {
 /// Returns how many bytes it took from the socket.
 fn receive_records(tls: &mut rustls::Connection, socket: &mut TcpStream) -> io::Result<usize> {
     let count = tls.read_tls(socket)?;
+    long_turn::expect(count * RECORD_BYTE_WORK);
     let processed = tls.process_new_packets().map(drop);
     // The next step of the handshake, or an alert that says what went wrong.
     let sent = send_records(tls, socket);
