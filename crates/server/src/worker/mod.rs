@@ -208,6 +208,8 @@ pub struct Worker {
     /// When a shard next needs attention: a checkpoint, a job to send, a report.
     tend_at: Time,
     chores_at: Time,
+    /// The place among its shards at which the last step of expiry was cut short, or else 0.
+    expire_from: usize,
     /// It has been told to stop, and has put that off until its shards are on disk.
     is_stop_put_off: bool,
     /// Once it is stopping, when it gives up waiting.
@@ -251,6 +253,7 @@ impl Worker {
             large_replies: BTreeMap::new(),
             tend_at: now.time,
             chores_at: now.time,
+            expire_from: 0,
             is_stop_put_off: false,
             stop_at: None,
             may_exit: false,

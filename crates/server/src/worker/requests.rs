@@ -29,6 +29,8 @@ const MAX_RUN_COMMANDS: usize = 1 << 20;
 const MAX_JUMP: u64 = 1 << 20;
 /// How many keys a shard may expire between two batches of requests.
 const EXPIRY_STEP: usize = 128;
+/// How many shards may take such a step. Thousands of them would hold the loop for seconds.
+const MAX_EXPIRING_SHARDS: usize = 128;
 
 /// A request's commands, all checked, so that it can be run whole or not at all.
 pub(super) struct Run<'a> {
@@ -455,11 +457,19 @@ impl Worker {
             is_short_of_memory: self.budget.is_out_of_memory(),
             tombstones: self.config.tuning.tombstones,
         };
-        let mut has_more = false;
-        for shard in self.shards.iter_mut() {
+        let first = std::mem::take(&mut self.expire_from);
+        let (mut has_more, mut steps) = (first > 0, 0);
+        for (place, shard) in self.shards.iter_mut().enumerate().skip(first) {
+            if steps == MAX_EXPIRING_SHARDS {
+                self.expire_from = place;
+                return true;
+            }
             shard.import.take_if(|_| view.restore.is_none());
             if shard.may_log() && shard.has_room(now.time, view.settings.max_loss, max_bytes) {
-                has_more |= shard.expire(now, sweep, EXPIRY_STEP);
+                let bytes = shard.unsealed_bytes();
+                let is_unfinished = shard.expire(now, sweep, EXPIRY_STEP);
+                steps += usize::from(is_unfinished || shard.unsealed_bytes() > bytes);
+                has_more |= is_unfinished;
             }
         }
         has_more

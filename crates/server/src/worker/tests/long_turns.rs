@@ -2,8 +2,11 @@
 
 use std::cell::Cell;
 
-use tidemark_dpr::long_turn;
+use tidemark_dpr::{Receipts, Tenure, Versions, WallTime, long_turn};
+use tidemark_log::{Footprint, Writer};
+use tidemark_store::{Changes, Command, Store};
 
+use super::super::shard::Duty;
 use super::*;
 
 fn is_announced(turn: impl FnOnce()) -> bool {
@@ -42,4 +45,36 @@ fn sealing_a_large_version_and_undoing_it_are_announced() {
     let shard = rig.worker.shards.get_mut(SHARD).unwrap();
     assert!(is_announced(|| shard.seal(Time(0))));
     assert!(is_announced(|| shard.roll_back(Version(0), WorldLine(2), Time(0), &mut Vec::new())));
+}
+
+#[test]
+fn keys_that_expire_on_many_shards_at_once_are_deleted_over_many_turns_and_fairly() {
+    const SHARDS: usize = 600;
+    const KEYS: usize = 200;
+    let (mut worker, start) = (Rig::serving(usize::MAX).worker, Position::default());
+    for id in ShardId::all(SHARDS).skip(1) {
+        let (mut store, mut changes) = (Store::new(0), Changes::default());
+        for key in (0..KEYS).map(|key| key.to_string()) {
+            let mut line = Vec::new();
+            encode_command(&mut line, &[b"psetex", key.as_bytes(), b"1", b"v"]);
+            store.execute(Command::parse(&line).unwrap().0, WallTime(0), &mut changes, &mut vec![]);
+        }
+        let versions = Versions::new(id, SHARDS, Version(0), start);
+        let writer = Writer::new(Tenure::default(), start, Footprint::default(), 1);
+        let data = (store, Receipts::default());
+        let mut shard = Shard::new(id, Tenure::default(), data, versions, writer);
+        shard.duty = Duty::Serving;
+        worker.shards.insert(shard);
+    }
+    let keys = |worker: &Worker| worker.shards.iter().skip(1).map(|it| it.store.len()).collect();
+    let (mut before, mut has_more): (Vec<_>, _) = (keys(&worker), true);
+    while has_more {
+        has_more = worker.expire(Now { wall: WallTime(1), ..Now::default() });
+        let after: Vec<usize> = keys(&worker);
+        let deleted = before.iter().sum::<usize>() - after.iter().sum::<usize>();
+        assert!(deleted <= 20_000, "one turn deleted {deleted} keys");
+        assert!(!(after.contains(&0) && after.contains(&KEYS)), "a shard was passed over");
+        before = after;
+    }
+    assert_eq!(before, [0; SHARDS - 1]);
 }
