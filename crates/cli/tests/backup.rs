@@ -3,6 +3,8 @@
 mod common;
 
 use std::collections::BTreeMap;
+use std::fs;
+use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -10,8 +12,9 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 use std::time::Instant;
 
-use common::{Client, Cluster, Running, Signal, SmallDisk, eventually, key_on, signal};
+use common::{Client, Cluster, Running, Signal, SmallDisk, eventually, key_on, signal, wait_for};
 use redis::{RedisResult, Value};
+use rustix::fs::{CWD, FileType, Mode, OFlags, fcntl_setfl, mknodat, open};
 use tidemark_server::admin::Admin;
 
 const TRADERS: usize = 4;
@@ -343,6 +346,18 @@ fn a_backup_that_never_reached_its_cluster_leaves_the_directory_for_the_next() {
     succeed(&cluster, "backup", &dir);
 }
 
+fn replace_with_a_pipe(path: &Path) {
+    fs::remove_file(path).unwrap();
+    mknodat(CWD, path, FileType::Fifo, Mode::RWXU, 0).unwrap();
+}
+
+fn open_once_it_is_read(pipe: &Path) -> fs::File {
+    let flags = OFlags::WRONLY | OFlags::NONBLOCK | OFlags::CLOEXEC;
+    let file = wait_for("the pipe's reader", || open(pipe, flags, Mode::empty()).ok());
+    fcntl_setfl(&file, OFlags::empty()).unwrap();
+    file.into()
+}
+
 #[test]
 fn an_interrupted_restore_serves_nobody_until_another_finishes() {
     let source = Cluster::up("--shards 8 --workers 1");
@@ -359,21 +374,32 @@ fn an_interrupted_restore_serves_nobody_until_another_finishes() {
         let refusal = target.connect().call::<()>("GET ballast:1").unwrap_err();
         refusal.code() == Some("TRYAGAIN") && !target.status().is_healthy()
     };
-    let config = tidemark_server::node::local::open(&target.dir()).unwrap();
-    // The first restore is held up after one of its eight shards.
-    let interrupt = |done, _| {
-        assert_eq!(done, 1, "it went on after it was replaced");
-        eventually("the first keys", || target.status().column("keys").iter().any(|&it| it > 0));
-        assert!(is_closed(&target));
-        target.crash();
-        target.start(flags);
-        assert!(is_closed(&target), "a restart opened it");
-        let dir = target.scratch().join("of-a-part");
-        assert!(spawn(&target, "backup", &dir).refusal().contains("unfinished restore"));
-        succeed(&target, "restore", &small);
-    };
-    let refusal = tidemark_server::backup::restore(&config, &large, interrupt).unwrap_err();
-    assert!(refusal.to_string().contains("stopped part way"), "{refusal}");
+    // The second shard's file is a pipe, which holds the restore up once it has sent the first shard.
+    let second = large.join("shard-1");
+    let bytes = fs::read(&second).unwrap();
+    replace_with_a_pipe(&second);
+    let stale = spawn(&target, "restore", &large);
+    let mut being_checked = open_once_it_is_read(&second);
+    replace_with_a_pipe(&second);
+    being_checked.write_all(&bytes).unwrap();
+    drop(being_checked);
+    let mut being_loaded = open_once_it_is_read(&second);
+    fs::remove_file(&second).unwrap();
+    fs::write(&second, &bytes).unwrap();
+
+    eventually("the first keys", || target.status().column("keys").iter().any(|&keys| keys > 0));
+    assert!(is_closed(&target));
+    target.crash();
+    target.start(flags);
+    assert!(is_closed(&target), "a restart opened it");
+    let dir = target.scratch().join("of-a-part");
+    assert!(spawn(&target, "backup", &dir).refusal().contains("unfinished restore"));
+
+    succeed(&target, "restore", &small);
+    being_loaded.write_all(&bytes).unwrap();
+    drop(being_loaded);
+    let refusal = stale.refusal();
+    assert!(refusal.contains("stopped part way: another restore has begun"), "{refusal}");
     assert_eq!(target.connect().call::<Vec<String>>("KEYS *").unwrap(), ["only"]);
     target.wait_until_healthy();
 }
