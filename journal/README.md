@@ -294,3 +294,5 @@ out of service, and E breaks another promise. Those that are still open are also
 | E27 | [`status` quoted the old failure of a witness that had since gone](bug-E27-stale-failure-of-a-witness.md) |
 | E28 | [A node's check of its ports accepted a client and reset it](bug-E28-port-check-resets-a-client.md) |
 | E30 | [Rival claims on slow disks depose each other for minutes](bug-E30-rival-claims-on-slow-disks.md) |
+| E31 | [Strangers' TLS handshakes got a sound worker killed](bug-E31-tls-handshakes-kill-a-worker.md) |
+| E32 | [Keys that expired on thousands of shards took one turn of seconds](bug-E32-expiry-on-thousands-of-shards.md) |

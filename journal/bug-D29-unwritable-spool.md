@@ -10,3 +10,5 @@ opened again. Nothing was lost.
 **Test.** `an_unwritable_spool_does_not_fail_one_small_block_after_another` in `crates/server/src/worker/disk/errands/tests.rs`. It also checks that a mended spool is used again.
 
 **Cost.** After any failure of the spool, such as on a full disk, each shard pays for its own sync for up to a second longer.
+
+**An independent attempt to break it.** By reading, no block can be waiting for the spool when a trial takes its place, and a trial that fails leaves no more behind than a failed block did. By running, a disk was filled and freed three times, and the cluster lost nothing and was healthy again each time. It found nothing.

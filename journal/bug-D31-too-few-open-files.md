@@ -10,3 +10,5 @@
 
 **Cost.** None. It refuses only what cannot work, so a worker that is just within the limit, or that takes on a lost node's copies, can still run out. It then logs the same error as before.
 The unit file sets a limit of a million.
+
+**An independent attempt to break it.** By running, it looked for a cluster that is now refused and used to work. With a limit of 320 files, 160, 200 and 280 shards are refused, and the older build could not serve writes with any of them. By reading, the soft limit is raised before the check. It found nothing.

@@ -11,3 +11,5 @@ A worker that is stuck in a frozen file system runs nothing, so it is given up o
 Neither runs the supervisor's own loop. That was checked by hand: the same 24 GB took 7.6 s to reap on a loaded machine, and cost no rollback.
 
 **Cost.** Commits wait for the reaping, where they waited 3 s and rolled back. A worker that takes longer than 15 leases, about 10 s, still costs a rollback.
+
+**An independent attempt to break it.** By running, a worker with 12 GB that took 9.1 s to be reaped on a loaded machine cost no rollback. By reading, a coordinator and a relay tie no link to the name in a sign of life, so one lifeline can speak for several. It found nothing.

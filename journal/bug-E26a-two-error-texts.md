@@ -7,3 +7,5 @@
 **Fix.** These cases now get the same texts. Only errors change, so it costs nothing.
 
 **Tests.** `a_huge_database_number_and_an_option_for_an_amount_get_the_errors_of_redis` in `crates/store/tests/redis.rs` failed before the fix. `SELECT` is in `the_commands_that_clients_send_unasked_are_understood`.
+
+**An independent attempt to break it.** By running against Redis 7.0.15, with numbers on both sides of each bound and every option as the amount. It found nothing.

@@ -8,3 +8,5 @@
 **Fix.** The failure is forgotten when none of the node's workers has a link. It costs nothing.
 
 **Test.** `a_witness_that_failed_and_has_since_gone_is_named_as_one_that_has_not_answered` in `coordinator/witnesses/mod.rs` failed before the fix. The seed is clean with it.
+
+**An independent attempt to break it.** By reading, the failure is used only for the words of `status`, so forgetting it changes no decision. It found nothing.

@@ -7,3 +7,5 @@
 **Fix.** The check binds the port and does not listen. It costs nothing, and that test is unchanged.
 
 **Test.** `a_port_that_is_being_checked_accepts_no_client` in `crates/server/src/node/mod.rs` fails if the check listens. A first version raced a client against the check, and passed without the fix.
+
+**An independent attempt to break it.** By running, a port on which another process listens is still refused, with or without `SO_REUSEPORT`, and on the wildcard address too. It found nothing.

@@ -1,12 +1,14 @@
 //! Undo, replay and fuzzy snapshots, on random sequences of every command while time passes.
 //! Some of the commands are refused part way.
 
+use std::collections::BTreeMap;
+
 use proptest::prelude::{ProptestConfig, any, proptest};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use super::generate::{FLUSHES, Generator, TEMPLATES, templates};
-use super::{Shard, encode, load};
+use super::{Shard, bulk, encode, load};
 use crate::{Command, Limits, Loader, Reply, SnapshotCursor, Store, commands};
 
 const ADDITIONS: &str = "debit K I; hdebit K M I; set K V ifeq V";
@@ -153,6 +155,40 @@ proptest! {
                 assert_eq!(game.shard.changes.bytes(), before, "{}", command.escape_ascii());
             }
         }
+    }
+
+    #[test]
+    fn a_random_key_costs_no_live_key_wherever_the_clock_jumps(seed in any::<u64>()) {
+        let (mut rng, mut shard, mut log) = (StdRng::seed_from_u64(seed), Shard::new(seed), vec![]);
+        let mut deadlines = BTreeMap::new();
+        for _ in 0..20 {
+            shard.now_ms = 1;
+            for _ in 0..[0, 1, 3, 100][rng.random_range(0..4)] {
+                let (key, at) = (rng.random_range(0..200).to_string(), rng.random_range(2..9));
+                shard.say(&format!("set {key} v pxat {}", rng.random_range(2..9)));
+                shard.say(&format!("pexpireat {key} {at}"));
+                deadlines.insert(key, at);
+            }
+            log.extend(shard.changes.seal().0);
+            shard.now_ms = rng.random_range(1..10);
+            let (before, reply) = (shard.store.digest(), shard.say("randomkey"));
+            let mut live = deadlines.iter().filter(|(_, at)| **at > shard.now_ms);
+            if reply == Reply::Nil {
+                assert!(live.next().is_none() && shard.store.is_empty());
+            } else {
+                assert!(live.any(|(key, _)| reply == bulk(key)) && shard.store.digest() == before);
+            }
+            let (redo, undo) = shard.changes.seal();
+            if rng.random() {
+                shard.store.undo(undo);
+                assert_eq!(shard.store.digest(), before);
+            } else {
+                log.extend(redo);
+                deadlines.retain(|_, _| reply != Reply::Nil);
+            }
+            assert_eq!(load(!seed, &[&log]).digest(), shard.store.digest());
+        }
+        assert_eq!(digest_at_the_end_of_time(shard.store), 0);
     }
 
     #[test]
