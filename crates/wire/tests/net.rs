@@ -211,13 +211,18 @@ fn callers_that_never_log_in_make_way_for_one_that_does() {
     let files = rustix::process::getrlimit(rustix::process::Resource::Nofile);
     let raised = rustix::process::Rlimit { current: files.maximum, ..files };
     rustix::process::setrlimit(rustix::process::Resource::Nofile, raised).unwrap();
-    // They wait in the kernel's queue, ahead of the real caller. Every other one says a little.
+    // They wait in the kernel's queue. Every other one says a little.
     let stranger = |number: usize| {
         let mut socket = TcpStream::connect(address).unwrap();
         socket.write_all(&b"TIDE"[..number % 2]).unwrap();
         socket
     };
     let _strangers: Vec<_> = (0..3500).map(stranger).collect();
+    // Turns are counted, and not time, which a busy machine would run out of.
+    let last = TcpStream::connect(address).unwrap();
+    last.set_read_timeout(Some(Duration::from_secs(10))).unwrap();
+    (0..100).for_each(|_| server.turn());
+    last.peek(&mut [0]).expect("the caller behind them is still in the kernel's queue");
     let mut client = End::new(&Security::default(), Trust::Client);
     let link = client.links.connect(address);
     let mut pair = Pair { server, client, address, link };
