@@ -109,6 +109,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 109 | [Work that is set aside](109-work-that-is-set-aside.md) |
 | 110 | [What became of the suspicions](110-suspicions.md) |
 | 111 | [Making CI dependable](111-making-ci-dependable.md) |
+| 112 | [Tests that were replaced](112-tests-that-were-replaced.md) |
 
 ## Bugs
 

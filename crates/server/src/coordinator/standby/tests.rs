@@ -42,8 +42,9 @@ fn blank_join() -> Join {
     }
 }
 
-/// Whether a coordinator refuses its store, if a disk with a later mark has joined before it reads it.
-fn is_refused(is_copy: bool) -> bool {
+/// Whether a coordinator refuses its store, if a disk has joined before it reads it. That disk has a
+/// mark of an earlier release, which `change` makes from the store's.
+fn is_refused(is_copy: bool, change: impl FnOnce(Mark) -> Mark) -> bool {
     let config = config();
     let (mut record, mut store) = (Record::found(&config), Contents::default());
     record.view.revision = Revision(1);
@@ -51,10 +52,7 @@ fn is_refused(is_copy: bool) -> bool {
     let join = Join {
         is_blank: false,
         disk: DiskOrigin { is_copy, ..DiskOrigin::default() },
-        mark: Some(Edition {
-            term: Term::default(),
-            mark: Mark { count: 9, ..record.marking.mark },
-        }),
+        mark: Some(Edition { term: Term::default(), mark: change(record.marking.mark) }),
         ..blank_join()
     };
     let (now, mut standby) = (Now::default(), Standby::new(Time::default(), None));
@@ -64,8 +62,14 @@ fn is_refused(is_copy: bool) -> bool {
 
 #[test]
 fn the_mark_on_a_copied_disk_is_not_held_against_the_store_before_that_disk_has_been_judged() {
-    assert!(is_refused(false));
-    assert!(!is_refused(true));
+    assert!(is_refused(false, |mark| Mark { count: 9, ..mark }));
+    assert!(!is_refused(true, |mark| Mark { count: 9, ..mark }));
+}
+
+#[test]
+fn a_note_from_before_there_were_marks_refutes_a_store_with_a_lower_version() {
+    assert!(is_refused(false, |mark| Mark { highest: Version(9), ..mark }));
+    assert!(!is_refused(false, |mark| mark));
 }
 
 #[test]

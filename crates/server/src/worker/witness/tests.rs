@@ -69,6 +69,19 @@ fn every_worker_of_a_node_gives_the_newest_record_that_any_of_them_accepted() {
 }
 
 #[test]
+fn an_older_record_of_the_same_term_replaces_nothing_whichever_worker_is_offered_it() {
+    let disk = &MemDisk::new();
+    let (first, second) = (Witness::start(disk, 0), Witness::start(disk, 17));
+    second.accept(edition(1, 1));
+    first.accept(edition(1, 5));
+    // A worker has two files, so it takes two records to overwrite the newest.
+    for witness in [&first, &second] {
+        (3..5).for_each(|count| drop(witness.offer(edition(1, count), None)));
+        assert_eq!(Witness::start(disk, 3).report(), [Some(edition(1, 5)); 2]);
+    }
+}
+
+#[test]
 fn a_promise_by_one_worker_binds_the_others_and_their_successors() {
     let disk = &MemDisk::new();
     let first = Witness::start(disk, 0);

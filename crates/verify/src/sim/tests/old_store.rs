@@ -507,8 +507,11 @@ fn put_a_nodes_own_disk_back(seed: u64) -> Result<(), String> {
 fn one_of_two_nodes_accepts_nothing_alone_while_its_shards_do_not_load() {
     // The operator panics if the status goes back, which is one of the ways in which the bug shows.
     let story = |seed| {
-        std::panic::catch_unwind(|| put_a_nodes_own_disk_back(seed))
-            .unwrap_or_else(|panic| Err(crate::sim::describe(&*panic)))
+        std::panic::catch_unwind(|| put_a_nodes_own_disk_back(seed)).unwrap_or_else(|panic| {
+            let report = crate::sim::describe(&*panic);
+            assert!(report.contains("the status showed `committed` going down"), "{report}");
+            Err(report)
+        })
     };
     super::long_jobs::guards_against("a wrong disk accepts alone", story);
 }

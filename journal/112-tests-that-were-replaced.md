@@ -1,0 +1,68 @@
+# Tests that were replaced
+
+The bug fixes removed or renamed these tests. Someone who wrote none of the fixes read each beside its replacement. Names are shortened.
+
+## Tests of 253b789
+
+Eight wanted an old or missing store to be refused. [A2](bug-A2-one-lost-disk.md) has it written again, so that refusal was the bug.
+
+| Old test | Replacement | Verdict |
+| --- | --- | --- |
+| `a_store_that_lacks_only_a_rollback_is_refused` | `…_is_written_again` | As strict: no world-line is used twice |
+| `a_store_that_lacks_one_commit_is_refused` (outside) | `…_is_written_again` | As strict: that commit is read back |
+| `an_old_store_is_refused_though_every_worker_has_restarted` | `an_old_store_is_written_again_though…` | The newest values are read back. It starts once, and not 20 times, since a claim no longer races the workers' joins |
+| `a_copy_whose_store_was_taken_before_its_disks_is_refused…` | `…_takes_the_record_from_those_disks` | Stricter: it keeps the write that the rewind lost. `a_copy_is_rewound_while_its_original_runs` has the rest |
+| `the_only_coordinator_is_moved…is_refused…` | `…_is_brought_up_to_date` | The same values, with no operator |
+| `a_missing_store_is_put_back…` | `a_missing_store_is_written_again_or_put_back…` | Stricter: both refusals are still required where no witness has the record |
+| `an_etcd_that_is_emptied…otherwise_founds_nothing` | `…_from_the_witnesses_and_founds_nothing` | Stricter: it ends with every value, and not with a refusal |
+| `an_old_etcd_is_refused_until_it_is_rewound…` | `an_old_etcd_is_rewound…` | As strict: a lone node waits, where it refused |
+
+Five tested the witnesses' marks, which [A1](bug-A1-old-disk-votes.md) replaced with terms and whole records. Their replacements are in `worker/witness/tests.rs`.
+
+| Old test | Replacement | Verdict |
+| --- | --- | --- |
+| `a_torn_write_leaves_the_mark_before` | `a_torn_write_leaves_the_record_before`, and `damage_to_the_newest_record…` | Stricter |
+| `a_file_with_a_bad_sector_counts_as_lost…` | `marks_with_a_bad_sector_end_the_run…` | As strict |
+| `an_empty_disk_takes_its_first_mark_only…` | `a_suspect_accepts_only_a_record_that_names_its_own_run` | Stricter: it holds for every restart |
+| `every_worker_of_a_node_objects_to_what_is_older…` | `every_worker_of_a_node_gives_the_newest_record…`, and `a_promise_by_one_worker…` | **A case was lost:** an older change of the same term. `an_older_record_of_the_same_term_replaces_nothing…` now has it |
+| `a_note_from_before_there_were_marks_refutes…` | `the_marks_of_earlier_releases_are_reported…` | **A case was lost:** that such a note gets the store refused. `a_note_from_before_there_were_marks_refutes_a_store_with_a_lower_version`, in the standby's tests, now has it |
+
+Each of those two new tests failed with its rule taken out, while the other tests of the witness and the standby passed.
+
+The rest each demanded a bug, or were only renamed.
+
+| Old test | Replacement | Verdict |
+| --- | --- | --- |
+| `either_of_two_nodes_goes_on_without_the_other…` | `the_leader_of_two_nodes_goes_on…`, and `a_standby_does_not_take_over_with_one_of_two_witnesses` | Half of it demanded [A14b](bug-A14b-standby-trusts-half.md). The other half keeps its limits |
+| `the_only_copy_commits_on_while_it_is_repaired…` | `the_only_copy_commits_no_write_while_it_is_repaired` | It demanded [A8](bug-A8-commits-on-a-damaged-log.md). Reads must still commit, and a repair that is cut short must lose nothing |
+| `a_long_repair_of_the_only_copy_stops_no_commit…` | `…_commits_no_write_and_costs_no_rollback` | It demanded A8. Requests may now time out, and a rollback still fails it |
+| `a_disk_that_failed_a_write…until_one_like_it_would_work` | `…_until_what_waits_would_work`, and `a_write_that_was_too_large…` | It demanded [D2b](bug-D2b-large-write-leaves-shard-read-only.md). Its other assertions are kept |
+| `of_the_writes_told_lost_only_a_repeated_first_one…` | `no_write_that_was_told_lost_may_run_after_all` | It excused [B3b](bug-B3b-lost-write-runs-later.md). Stricter |
+| `test_only_a_first_attempt_that_was_held_up…` (outside) | `test_a_first_attempt_that_was_held_up_may_not_do_that_either` | The same |
+| `when_all_clients_together_hold_too_much_the_greediest_go` | `…_the_greediest_have_it_refused` | It demanded a dropped connection ([A12](bug-A12-pops-lose-their-replies.md)). Four of twelve still give way, and one is shown to go on |
+| `a_gateway_that_is_full_drops_the_connection…` (outside) | `a_gateway_that_is_full_refuses_the_command…` | The same, and the session must be halted |
+| `a_worker_that_has_the_only_copy…is_not_killed_for_a_pause…` | `…_is_resumed_and_not_killed…` | Stricter: the supervisor must resume it, where the test did |
+
+## Tests of 70b7443
+
+All but the first were expected to fail.
+
+| Old test | Replacement | Verdict |
+| --- | --- | --- |
+| `a_new_leader_with_many_cuts_goes_by_the_wall_clock` | `cuts_do_not_pile_up_though_no_leader_lasts` | It demanded [B18](bug-B18-wrong-clock-forgets-cuts.md). The bound on cuts that it stood for is still required |
+| `a_wrong_clock_forgets_no_cut_early…` | `a_wrong_clock_neither_forgets_a_cut_early_nor_keeps_it_for_long` | Stricter: clocks are wrong both ways |
+| `a_token_in_use_outlives_a_gateway…` | `a_token_lives_for_its_ttl…`, and `crates/cli/tests/clocks.rs` | Stricter: the token must also expire on time |
+| `a_backup_outlasts_a_rollback_that_undoes_nothing` | `a_backup_outlasts_a_rollback_and_reads_again…` | Stricter: it compares every part, with and without an undone write |
+| `lost_operations_are_counted_though_their_gateway_has_died` | `…_and_then_the_leader` | Stricter: it wants the exact count |
+| `a_full_shard_times_no_sessions_command_out_in_a_random_run` | Its seed is back in CI's sweep | The seed now has another story, so `a_full_shard_times_no_command_out_without_a_fault` is what guards [E16](bug-E16-full-shard-times-out.md) |
+
+## A panic that counted as a catch
+
+`one_of_two_nodes_accepts_nothing_alone…` came to take any panic for proof that it had caught its planted bug. Without the bug a panic still failed it, so no wrong system could pass.
+But a panic that had nothing to do with the bug would have hidden that the story no longer caught it. It now accepts only the operator's, that `committed` went down in the status. With the bug planted, that caught it in 4 seeds of 30, and the story's own check in the rest.
+
+## The checkers since 70b7443
+
+None was eased. `crates/verify/src/checker` is unchanged. The simulator and `.ci/run` each lost an exception for E16.
+The outside checker now accepts `OOM`, but only in a history that has a memory limit. It requires that such a write never ran, that it halted a connection's session, and that it took a token's number.
+The stories of [D12f](bug-D12f-slow-link-with-relays.md) and [D12g](bug-D12g-leader-hears-a-bare-majority.md) allow rollbacks now that they run to their end, since giving up on a machine is one. Before, they never reached the checker.
