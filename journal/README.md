@@ -149,6 +149,8 @@ out of service, and E breaks another promise. Those that are still open are also
 | A23 | [A store that goes back with its only witness replaces the record of a node that joins later](bug-A23-store-goes-back-with-its-only-witness.md) |
 | A24 | [An old copy underneath a mount point is served when the disk is not mounted](bug-A24-old-copy-under-a-mount-point.md) |
 | A25 | [A node with a read-only config and no state directory keeps no note of its disk](bug-A25-no-place-for-the-mount-note.md) |
+| A26 | [An old disk is served while etcd is down](bug-A26-old-disk-while-etcd-is-down.md) |
+| A27 | [A clock that is set back lets a store from an abandoned rewind replace the record](bug-A27-abandoned-rewind-and-a-wrong-clock.md) |
 | B1 | [Two workers served one shard, and the durable port gave stale reads](bug-B1-two-owners.md) |
 | B2 | [A credit ran behind a debit that was refused for its neighbours' sake](bug-B2-credit-behind-a-refused-run.md) |
 | B3a | [A repeated `DO` ran twice if its first attempt was over 30 s late](bug-B3a-late-attempt-runs-twice.md) |
@@ -294,6 +296,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | E26c | [A negative weight on a score of zero gives `0`, where Redis gives `-0`](bug-E26c-negative-zero.md) |
 | E27 | [`status` quoted the old failure of a witness that had since gone](bug-E27-stale-failure-of-a-witness.md) |
 | E28 | [A node's check of its ports accepted a client and reset it](bug-E28-port-check-resets-a-client.md) |
+| E29 | [A deposed leader that does without etcd may overwrite its successor's record there](bug-E29-deposed-leader-overwrites-etcd.md) |
 | E30 | [Rival claims on slow disks depose each other for minutes](bug-E30-rival-claims-on-slow-disks.md) |
 | E31 | [Strangers' TLS handshakes got a sound worker killed](bug-E31-tls-handshakes-kill-a-worker.md) |
 | E32 | [Keys that expired on thousands of shards took one turn of seconds](bug-E32-expiry-on-thousands-of-shards.md) |

@@ -11,7 +11,7 @@ It is the same if the store is the one that went on. A leader judges each node t
 A store that lacks the rewind and was changed before it is only old. It is now written again on one node's word, unless another machine lacks the rewind too.
 
 **What would not do.** The eras alone. A disk from the history that the rewind gave up may have eras that nobody else remembers, just as one that went on afterwards has. Only the time tells them apart.
-So if the coordinator's clock is set back to before the rewind, or an earlier release made the rewind, only A20b's majority protects the record.
+[A27](bug-A27-abandoned-rewind-and-a-wrong-clock.md) uses them as well, for the nodes whose records the rewind's first claim saw.
 
 **Tests.** In `crates/cli/tests/wrong_disks.rs`, `a_store_from_a_rewind_that_was_given_up_does_not_replace_the_history_of_two_nodes` and the others that use `Histories`. Each of those that expects a refusal failed before the fix.
 `a_machine_that_has_only_gone_back_to_before_a_rewind_rejoins_by_itself` guards the other side. The standby's own tests have both sides, and the majority, with given times.

@@ -64,6 +64,7 @@ fn coordinator() -> Coordinator {
         founders: vec![1],
         latecomers: Vec::new(),
         is_store_shared: false,
+        fall_back_after: None,
         evict_stalled_after: None,
         balance_above: None,
         max_memory_bytes: None,

@@ -372,6 +372,16 @@ fn a_node_listens_on_the_ports_that_its_config_gives_and_says_which() {
     }
 }
 
+/// Its witnesses share a disk, so they could not tell that it had gone back.
+#[test]
+fn up_does_not_do_without_an_etcd_that_is_out_of_reach() {
+    let Some(etcd) = Etcd::start() else { return };
+    let mut cluster = three_nodes(&format!("--copies 2 --etcd {}", etcd.urls.join(",")));
+    (0..etcd.urls.len()).for_each(|member| signal(etcd.pid(member), Signal::KILL));
+    std::thread::sleep(tidemark_server::coordinator::FALL_BACK_AFTER * 3 / 2);
+    assert!(!cluster.running().output().contains("trying the witnesses alone"));
+}
+
 #[test]
 fn status_quotes_an_etcd_that_is_out_of_space_and_goes_on_doing_so() {
     let Some(etcd) = Etcd::start() else { return };

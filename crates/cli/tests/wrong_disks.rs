@@ -1085,6 +1085,40 @@ fn a_store_from_a_rewind_that_was_given_up_is_refused_while_one_of_four_nodes_is
     abandon_a_rewind(4, 4).assert_refused(FIRST_MACHINE, 3);
 }
 
+/// The same, but the clock is a day ahead during the rewind, so all that comes later seems to precede it.
+fn abandon_a_rewind_that_seems_later(nodes: u16, witnesses: u16) -> Option<Histories> {
+    let library =
+        format!("/usr/lib/{}-linux-gnu/faketime/libfaketimeMT.so.1", std::env::consts::ARCH);
+    if !fs::exists(&library).unwrap() {
+        skip("libfaketime is not installed");
+        return None;
+    }
+    let histories = Histories::begin(nodes);
+    let mut rewind = histories.fleet.command("rewind --yes");
+    rewind.env("LD_PRELOAD", library).env("FAKETIME", "+1d");
+    rewind.env("FAKETIME_DONT_FAKE_MONOTONIC", "1").env("NO_FAKE_STAT", "1");
+    assert!(Running::spawn(rewind).wait_for_exit().success());
+    histories.count(5, witnesses);
+    histories.put_the_snapshot_back();
+    histories.count(1, nodes);
+    Some(histories)
+}
+
+#[test]
+fn a_store_from_a_rewind_that_was_given_up_is_refused_though_the_clock_has_been_set_back() {
+    for witnesses in [2, 1] {
+        let Some(histories) = abandon_a_rewind_that_seems_later(2, witnesses) else { return };
+        histories.assert_refused(FIRST_MACHINE, 2);
+    }
+}
+
+#[test]
+fn a_lone_nodes_disk_from_a_rewind_that_was_given_up_is_refused_though_the_clock_has_been_set_back()
+{
+    let Some(histories) = abandon_a_rewind_that_seems_later(1, 1) else { return };
+    histories.assert_refused(&["node-0"], 1);
+}
+
 #[test]
 fn a_store_from_a_history_that_was_given_up_is_refused_though_its_disk_was_its_only_witness() {
     let histories = Histories::begin(2);

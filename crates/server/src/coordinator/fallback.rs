@@ -8,18 +8,22 @@
 //!   own memory. To the witnesses' rules that is only an old or empty store.
 //! - While it leads so, it keeps trying to write its record to the real store. Once it has, it steps
 //!   down, and the next claim is an ordinary one.
+//!
+//! That needs two copies. With one, a change may be on a single witness, and then only the store shows
+//! that its disk has gone back.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidemark_dpr::{ClusterId, NodeId, Time};
+use tidemark_dpr::probe::{planted, reached};
+use tidemark_dpr::{NodeId, Time};
 use tidemark_wire::{Revision, Term};
 
 use super::record::Record;
-use super::{Contents, CoordinatorStore, StoreReply, StoreRequest};
+use super::{Contents, CoordinatorConfig, CoordinatorStore, StoreReply, StoreRequest};
 
 /// It outlasts an election of etcd's. A claim with the store in memory is also given this long.
-const FALL_BACK_AFTER: Duration = Duration::from_secs(10);
+pub const FALL_BACK_AFTER: Duration = Duration::from_secs(10);
 /// Standbys take turns to fail at a claim, and each may take seconds over it.
 const FAILURE_LASTS: Duration = Duration::from_secs(30);
 const REVIEW_EVERY: Duration = Duration::from_millis(250);
@@ -30,6 +34,8 @@ const PROBE_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct Fallback {
+    /// `None` if it never does without the store.
+    patience: Option<Duration>,
     /// When it last led, or had a sign that another does.
     led_at: Time,
     /// When each other coordinator last said that it knows no leader.
@@ -56,8 +62,10 @@ pub(super) struct Fallback {
 }
 
 impl Fallback {
-    pub fn new(now: Time) -> Fallback {
-        Fallback { led_at: now, switched_at: now, ..Fallback::default() }
+    pub fn new(now: Time, config: &CoordinatorConfig) -> Fallback {
+        let may = config.settings.copies > 1 || planted("do without the store with one copy");
+        let patience = config.fall_back_after.filter(|_| may);
+        Fallback { patience, led_at: now, switched_at: now, ..Fallback::default() }
     }
 
     pub fn is_active(&self) -> bool {
@@ -95,22 +103,26 @@ impl Fallback {
         is_due
     }
 
+    fn is_long(&self, wait: Duration) -> bool {
+        self.patience.is_some_and(|patience| wait > patience)
+    }
+
     pub fn is_leaderless(&self, now: Time) -> bool {
-        now - self.led_at > FALL_BACK_AFTER
+        self.is_long(now - self.led_at)
     }
 
     /// Whether a standby should take the store in memory. One that is only cut off from the store and
     /// the leader must not, so most of the `coordinators` have to agree that there is none.
     pub fn is_needed(&self, now: Time, coordinators: usize) -> bool {
         let others = self.leaderless.values().filter(|&&at| now - at < SIGN_LASTS);
-        now - self.led_at.max(self.switched_at) > FALL_BACK_AFTER
+        self.is_long(now - self.led_at.max(self.switched_at))
             && self.failure.as_ref().is_some_and(|(at, ..)| now - *at < FAILURE_LASTS)
             && 2 * (others.count() + 1) > coordinators
     }
 
     /// Whether a standby should go back to the real store, which may work by now.
     pub fn has_expired(&self, now: Time) -> bool {
-        !self.is_leaderless(now) || now - self.switched_at > FALL_BACK_AFTER
+        !self.is_leaderless(now) || self.is_long(now - self.switched_at)
     }
 
     /// Whether the real store had a record with a term when it was last read.
@@ -171,35 +183,87 @@ impl Fallback {
     }
 
     /// Takes the real store's reply while the one in memory is in use. Gives `true` if it is time for
-    /// the leader of `cluster` to step down.
-    pub fn handle_probe(
-        &mut self,
-        now: Time,
-        cluster: Option<ClusterId>,
-        reply: StoreReply,
-    ) -> bool {
+    /// the leader to step down.
+    pub fn handle_probe(&mut self, now: Time, reply: StoreReply) -> bool {
         self.probe_at = now + PROBE_EVERY;
         let is_probe = std::mem::take(&mut self.is_probing);
         match (reply, self.memory.as_ref().filter(|_| is_probe)) {
             (StoreReply::Failed(reason), _) => self.note_failure(now, &reason),
             (StoreReply::Contents(found), Some(memory)) => {
-                let is_ours = |record: Record| Some(record.view.cluster) == cluster;
-                if found.revision != Revision::default()
-                    && !Record::decode(&found).is_ok_and(is_ours)
-                {
+                if found.revision != Revision::default() && !may_replace(&found, memory) {
+                    reached("coordinator: finds a record in its store that it must not replace");
                     return true;
                 }
-                // Even a store that was rewound gives way, since writes have been confirmed without it.
                 let mut swap = found.swap_to(memory);
                 swap.next = Revision(swap.next.max(found.revision).0 + 1);
                 self.probe = Some(StoreRequest::Swap(swap));
             }
             (StoreReply::Swapped, Some(_)) => {
+                reached("coordinator: goes back to its store");
                 self.failure = None;
                 return true;
             }
             _ => {}
         }
         false
+    }
+}
+
+/// Whether the leader's record, in `memory`, may take the place of the one `found` in the real store.
+fn may_replace(found: &Contents, memory: &Contents) -> bool {
+    let (Ok(found), Ok(own)) = (Record::decode(found), Record::decode(memory)) else {
+        return false;
+    };
+    if found.view.cluster != own.view.cluster {
+        return false;
+    }
+    let is_newer = found.marking.edition().refutes(&own.marking.edition());
+    // A rewind that nobody has claimed gives way, since writes have been confirmed without it.
+    let is_only_rewound = found.is_just_rewound();
+    if is_newer && is_only_rewound {
+        tracing::warn!(
+            "the store has been rewound, but the cluster has since gone on from the witnesses' \
+             record, which lacks nothing; undoing the rewind"
+        );
+    }
+    !is_newer || is_only_rewound || planted("write over a successor's record")
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_dpr::{WallTime, probe};
+
+    use super::*;
+    use crate::coordinator::Rewind;
+    use crate::coordinator::standby::tests::{config, gone_on};
+
+    /// Whether a leader that has `own` in memory writes it over what it has `found` in the real store.
+    fn replaces(own: &Contents, found: &Contents) -> bool {
+        let (now, mut fallback) = (Time::default(), Fallback::default());
+        fallback.note_reply(now, &StoreReply::Contents(own.clone()));
+        fallback.enter(now);
+        assert_eq!(fallback.poll_probe(now), Some(StoreRequest::Read));
+        let steps_down = fallback.handle_probe(now, StoreReply::Contents(found.clone()));
+        assert_eq!(fallback.poll_probe(now).is_none(), steps_down);
+        !steps_down
+    }
+
+    #[test]
+    fn a_leader_that_goes_back_to_its_store_replaces_no_record_that_a_later_leader_wrote() {
+        let old = gone_on(&config(), Contents::default(), 1);
+        let own = gone_on(&config(), old.clone(), 2);
+        let (mut rewound, rewind) = (old.clone(), Rewind::of(old.clone()).unwrap());
+        let swap = rewind.into_swap(None, &[NodeId(0)], &[], WallTime(3), [2; 32]);
+        rewound.call(StoreRequest::Swap(swap));
+        for found in [&Contents::default(), &old, &rewound] {
+            assert!(replaces(&own, found));
+        }
+        let stranger = CoordinatorConfig { entropy: [3; 32], ..config() };
+        assert!(!replaces(&own, &gone_on(&stranger, Contents::default(), 1)));
+        let later = gone_on(&config(), own.clone(), 4);
+        assert!(!replaces(&own, &later));
+        let bug = Some("write over a successor's record");
+        assert!(!cfg!(debug_assertions) || probe::observe(bug, || replaces(&own, &later)).0);
+        assert!(!replaces(&own, &gone_on(&config(), rewound, 4)));
     }
 }

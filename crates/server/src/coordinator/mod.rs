@@ -39,6 +39,7 @@ use tidemark_wire::{
 
 use self::abdications::{Abdications, Cause};
 use self::colleagues::Colleagues;
+pub use self::fallback::FALL_BACK_AFTER;
 use self::fallback::Fallback;
 use self::leader::{Leader, SignsOfLife, nodes_heard};
 use self::log_checks::{LogChecks, Obstacle};
@@ -70,6 +71,9 @@ pub struct CoordinatorConfig {
     pub latecomers: Vec<NodeId>,
     /// Whether other coordinators can reach the store.
     pub is_store_shared: bool,
+    /// How long there must have been no leader before it does without a shared store that fails.
+    /// If `None`, it never does.
+    pub fall_back_after: Option<Duration>,
     /// How long a shard's disks may stall before it is taken out of service, at the price of a
     /// rollback. Until then, and for ever if `None`, requests wait at the bounds.
     pub evict_stalled_after: Option<Duration>,
@@ -124,6 +128,7 @@ impl Coordinator {
     pub fn new(config: CoordinatorConfig, now: Now) -> Coordinator {
         Coordinator {
             colleagues: Colleagues::new(&config.colleagues),
+            fallback: Fallback::new(now.time, &config),
             config,
             links: Links::default(),
             visitors: BTreeMap::new(),
@@ -137,7 +142,6 @@ impl Coordinator {
             setbacks: Setbacks::default(),
             log_checks: LogChecks::default(),
             write_failure: WriteFailure::default(),
-            fallback: Fallback::new(now.time),
             refusal: None,
             is_stopping: false,
             exit_at: None,
@@ -283,7 +287,7 @@ impl Coordinator {
         if !self.fallback.is_active() {
             self.fallback.note_reply(now.time, &reply);
             self.handle_reply(now, reply);
-        } else if self.fallback.handle_probe(now.time, self.cluster(), reply) {
+        } else if self.fallback.handle_probe(now.time, reply) {
             self.step_down(now.time, "its store works again, so it claims that");
         }
     }

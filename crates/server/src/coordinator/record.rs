@@ -15,7 +15,7 @@ use tidemark_wire::{
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::lost::LostOperations;
-use super::rewind::Rewound;
+use super::rewind::{GivenUp, Rewound};
 use super::sealing::SealedKey;
 use super::witnesses::Marking;
 use super::{Contents, CoordinatorConfig, Swap};
@@ -42,6 +42,8 @@ const TERM: &str = "term";
 const LINEAGE: &str = "lineage";
 /// Only a store that has been rewound has this, and not one that an earlier release rewound.
 const REWOUND: &str = "rewound";
+/// Nor has it this until it has been claimed, beside a node that had a record.
+const GIVEN_UP: &str = "given-up";
 /// Only a store that was last claimed with a single witness has this.
 const ALONE_SINCE: &str = "alone-since";
 /// Only a leader that keeps a recovery cut writes this.
@@ -100,6 +102,7 @@ pub(super) struct Record {
     pub lineage: Lineage,
     /// The last of its rewinds.
     pub rewound: Option<Rewound>,
+    pub given_up: Option<GivenUp>,
     /// If its latest claims each had a single witness, the edition that the first of them found.
     pub alone_since: Option<Edition>,
     pub watched: Watched,
@@ -177,6 +180,7 @@ impl Record {
             sealed_key,
             lineage: Lineage::default(),
             rewound: None,
+            given_up: None,
             alone_since: None,
             watched: Watched::default(),
             lost: LostOperations::default(),
@@ -237,6 +241,8 @@ impl Record {
         let lost = read(contents, LOST).unwrap_or_default();
         let has_rewound = contents.entries.contains_key(REWOUND);
         let rewound = has_rewound.then(|| read(contents, REWOUND)).transpose()?;
+        let has_given_up = contents.entries.contains_key(GIVEN_UP);
+        let given_up = has_given_up.then(|| read(contents, GIVEN_UP)).transpose()?;
         let is_alone = contents.entries.contains_key(ALONE_SINCE);
         let alone_since = is_alone.then(|| read(contents, ALONE_SINCE)).transpose()?;
         let named: Option<(CoordinatorId, SocketAddr)> = read(contents, LEADER_ADDRESS).ok();
@@ -250,6 +256,7 @@ impl Record {
             sealed_key,
             lineage,
             rewound,
+            given_up,
             alone_since,
             watched,
             lost,
@@ -258,6 +265,11 @@ impl Record {
 
     pub fn decode_kept(kept: &Kept) -> Result<Record, String> {
         Record::decode(&contents_of(kept))
+    }
+
+    /// Whether `tidemark rewind` wrote it, and no coordinator has claimed it since.
+    pub fn is_just_rewound(&self) -> bool {
+        self.lineage.rewinds.last() == Some(&self.marking.term.id)
     }
 
     /// Whether this record has made progress in an era that another of the same lineage never had.
@@ -302,6 +314,7 @@ impl Record {
             sealed_key,
             lineage,
             rewound,
+            given_up,
             alone_since,
             ..
         } = self;
@@ -318,12 +331,14 @@ impl Record {
             entry(LINEAGE, lineage),
         ]);
         entries.extend(rewound.iter().map(|it| entry(REWOUND, it)));
+        entries.extend(given_up.iter().map(|it| entry(GIVEN_UP, it)));
         entries.extend(alone_since.iter().map(|it| entry(ALONE_SINCE, it)));
         entries.extend(leader_address.map(|address| entry(LEADER_ADDRESS, &(leader, address))));
         let recoveries = view.frontier.recoveries.iter();
         entries.extend(recoveries.map(|(ended, it)| entry(&recovery_name(ended), it)));
         let is_stale = |name: &&String| {
-            ([UNCHECKED, ALONE_SINCE].contains(&name.as_str()) || name.starts_with(RECOVERY_PREFIX))
+            ([UNCHECKED, GIVEN_UP, ALONE_SINCE].contains(&name.as_str())
+                || name.starts_with(RECOVERY_PREFIX))
                 && !entries.contains_key(name.as_str())
         };
         let deletes = found.entries.keys().filter(is_stale).cloned().collect();

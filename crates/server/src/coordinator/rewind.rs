@@ -6,13 +6,16 @@
 //! refused, since it names a rewind that the witness's record lacks.
 //!
 //! Such a record outranks every one that lacks the rewind, even if the operator has thought better of
-//! it and gone on from a snapshot. [`Rewound`] tells those records from the ones that were given up.
+//! it and gone on from a snapshot. [`Rewound`] tells those records from the ones that were given up by
+//! their times, and [`GivenUp`] by their eras, in case a clock was wrong.
+
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tidemark_dpr::{NodeId, Position, ShardId, WallTime, WorldLine};
-use tidemark_wire::{Copies, EraId, Eras, Mark, Phase, Term};
+use tidemark_wire::{Copies, EraId, Eras, Kept, Mark, Phase, Term};
 
-use super::record::{Record, write_unchecked};
+use super::record::{Lineage, Record, write_unchecked};
 use super::sealing::SealedKey;
 use super::witnesses::{MAX_WITNESSES, Marking, Nodes, in_turn};
 use super::{Contents, Swap};
@@ -24,8 +27,8 @@ const LEAP_TURNS: u32 = 1_000_000;
 
 /// The mark that a rewind made. The operator gave up what had been committed by then, and no more.
 ///
-/// Only the time tells the two apart, since the history that was lost may have had any eras. So the
-/// mark's time is no earlier than that of any change that the rewind knew of.
+/// Of a disk that nobody has read since, only the time tells which it is, since the history that was lost
+/// may have had any eras. So the mark's time is no earlier than that of any change that the rewind knew of.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Rewound(Mark);
 
@@ -51,6 +54,43 @@ impl Rewound {
 
     fn precedes(&self, mark: &Mark) -> bool {
         mark.cluster == self.0.cluster && mark.at > self.0.at
+    }
+}
+
+/// What a rewind gave up, as far as the first claim after it could see.
+#[derive(Serialize, Deserialize)]
+pub(super) struct GivenUp {
+    /// The witnesses that gave that claim a record of this history.
+    nodes: Nodes,
+    /// Of the newest of those records.
+    lineage: Lineage,
+    eras: Eras,
+}
+
+impl GivenUp {
+    pub fn of(records: &BTreeMap<NodeId, Kept>) -> Option<GivenUp> {
+        let newest = records.values().max_by_key(|it| it.edition.age_order())?;
+        let Record { lineage, view, .. } = Record::decode_kept(newest).ok()?;
+        let mut this = GivenUp { nodes: Nodes::new(), lineage, eras: view.eras };
+        let is_included = |kept| Record::decode_kept(kept).is_ok_and(|it| this.includes(&it));
+        this.nodes = records.iter().filter(|it| is_included(it.1)).map(|(&node, _)| node).collect();
+        Some(this)
+    }
+
+    fn includes(&self, other: &Record) -> bool {
+        other.lineage.rewinds.iter().all(|id| self.lineage.rewinds.contains(id))
+            && !other.has_parted_from(&self.lineage, &self.eras)
+    }
+
+    /// Whether `other` lacks the rewind, and has commits that were not seen to be given up, though its
+    /// time says that they were. A cluster that goes on from a snapshot does so in a new era.
+    pub fn lacks(&self, rewound: Option<Rewound>, other: &Record) -> bool {
+        rewound.is_some_and(|it| it.gave_up(other)) && !self.includes(other)
+    }
+
+    /// The same, of a node's record. A node that was away may have had anything.
+    pub fn lacks_from(&self, rewound: Option<Rewound>, node: NodeId, other: &Record) -> bool {
+        self.nodes.contains(&node) && self.lacks(rewound, other)
     }
 }
 
@@ -123,6 +163,7 @@ impl Rewind {
         let known_at = seen.map_or(mark.at, |it| it.at.max(mark.at));
         let mark = Mark { count, id, at: now, ..mark };
         record.rewound = Some(Rewound(Mark { at: now.max(known_at), ..mark }));
+        record.given_up = None;
         // The operator has vouched for the store, so a witness that has lost its record is no obstacle.
         let (term, former, unmarked) =
             (Term { number: count, id }, Nodes::new(), witnesses.clone());

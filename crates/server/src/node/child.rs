@@ -180,6 +180,8 @@ fn coordinate(cluster: &Cluster, node: NodeId) -> Result<(), Failure> {
             .filter(|id| usize::from(id.0) >= config.founders())
             .collect(),
         is_store_shared: !config.etcd.is_empty(),
+        // The witnesses of `up` share a disk, so only the store shows if that has gone back.
+        fall_back_after: (!cluster.is_local).then_some(coordinator::FALL_BACK_AFTER),
         // A node's memory limit is shared evenly by its workers, so its shards must be too.
         balance_above: Some(config.tuning.balance_above)
             .filter(|&effort| effort > 0 && config.tuning.max_memory.is_none()),

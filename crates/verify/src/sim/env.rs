@@ -65,6 +65,9 @@ pub struct Machine {
     pub next_worker_steps: Option<u64>,
 }
 
+/// How long a store that takes no writes keeps the caller of one waiting.
+pub const REFUSED_WRITE_HANGS: Duration = Duration::from_secs(5);
+
 #[derive(Default)]
 pub struct Store {
     contents: Contents,
@@ -72,9 +75,9 @@ pub struct Store {
     pub late: Vec<(Time, StoreRequest)>,
     pub stalled_until: Time,
     pub failing_until: Time,
-    /// For a story: it can be read, and takes no writes.
+    /// It can be read, and takes no writes.
     pub is_read_only: bool,
-    /// For a story: the store has split, and this host's coordinator reaches only these contents.
+    /// The store has split, and this host's coordinator reaches only these contents.
     pub split: Option<(Host, Contents)>,
     /// Its contents before each of the last few changes, newest first.
     past: VecDeque<Contents>,

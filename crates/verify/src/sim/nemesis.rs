@@ -10,7 +10,8 @@ use tidemark_server::coordinator::Contents;
 use tidemark_server::node::OnCrash;
 
 use super::env::{
-    COORDINATOR_PORT, Env, MAX_NODES, OPERATOR_HOST, PLAYER_HOSTS, RELAY_PORT, STORE_HOST,
+    COORDINATOR_PORT, Env, MAX_NODES, OPERATOR_HOST, PLAYER_HOSTS, REFUSED_WRITE_HANGS, RELAY_PORT,
+    STORE_HOST,
 };
 use super::network::{Host, Pid};
 use super::shape::Weather;
@@ -48,6 +49,8 @@ enum Fault {
     StoreFailure,
     /// The store is emptied or put back to an older copy, perhaps while every node is off.
     OldStore,
+    /// A shared store is out of reach, takes no writes or is split in two, for longer than other faults last.
+    BreakStore,
     ClockJump,
     Drain,
     AddNode,
@@ -141,6 +144,7 @@ enum Cure {
     Mend(Vec<(Host, Host)>),
     Hasten(Host),
     HealDisk(Host),
+    HealStore,
     SetClock(Host, i64),
     Undrain,
 }
@@ -156,6 +160,7 @@ pub struct Nemesis {
     is_harm_silent: bool,
     /// When the last of the faults so far ends.
     calm_at: Time,
+    store_broken_until: Time,
     /// Disks as they once were, each with the store of that moment.
     backups: BTreeMap<Host, (DiskImage, Contents)>,
 }
@@ -225,12 +230,16 @@ impl Nemesis {
             // `OOM` is hardest to get right for a request whose first attempt may yet arrive.
             self.inflict(world, Fault::Sever);
         }
+        if world.env.shape.has_brittle_store && world.env.now > self.store_broken_until {
+            self.inflict(world, Fault::BreakStore);
+        }
         self.inflict(world, fault);
     }
 
     fn inflict(&mut self, world: &mut World, fault: Fault) {
         let env = &mut world.env;
         let (host, until) = (env.dice.within(0..env.nodes), env.now + env.dice.millis(8..4000));
+        let until = if fault == Fault::BreakStore { until + Duration::from_secs(2) } else { until };
         if env.dice.chance(0.3) {
             self.backups.insert(host, (env.machines[host].disk.image(), env.store.copy()));
         }
@@ -245,7 +254,15 @@ impl Nemesis {
         });
         env.is_storming = env.shape.weather == Weather::Storm;
         self.calm_at = until.max(self.calm_at);
-        self.cures.insert(self.cures.partition_point(|(at, _)| *at <= until), (until, cure));
+        self.schedule(until, cure);
+        if fault == Fault::BreakStore && env.store.is_read_only {
+            // It is not over while a write that was sent during it still hangs.
+            self.schedule(until + REFUSED_WRITE_HANGS, Cure::Nothing);
+        }
+    }
+
+    fn schedule(&mut self, due: Time, cure: Cure) {
+        self.cures.insert(self.cures.partition_point(|(at, _)| *at <= due), (due, cure));
     }
 
     fn begin(&mut self, world: &mut World, fault: Fault, host: Host, until: Time) -> Option<Cure> {
@@ -314,6 +331,10 @@ impl Nemesis {
             Fault::StoreStall => env.store.stalled_until = until.max(env.store.stalled_until),
             Fault::StoreFailure => env.store.failing_until = until.max(env.store.failing_until),
             Fault::OldStore => return self.put_old_store(world),
+            Fault::BreakStore => {
+                self.store_broken_until = until;
+                return Some(break_store(env));
+            }
             Fault::ClockJump => return jump_clock(world, host),
             Fault::Drain => return Some(drain(env, host)),
             Fault::AddNode => add_node(world)?,
@@ -500,6 +521,22 @@ fn cut(world: &mut World, host: Host, from_all_nodes: bool) -> Cure {
     Cure::Mend(cuts)
 }
 
+fn break_store(env: &mut Env) -> Cure {
+    let (hosts, is_founded) = (0..env.shape.coordinators, env.status.is_some());
+    match env.dice.within(0..5) {
+        0 => env.store.is_read_only = true,
+        // Before that, each half might found a cluster, and only an operator could choose.
+        1 if is_founded => env.store.split = Some((env.dice.within(hosts), env.store.copy())),
+        _ => {
+            let cuts: Vec<_> =
+                hosts.filter(|_| env.dice.chance(0.9)).map(|host| (host, STORE_HOST)).collect();
+            env.network.cuts.extend(&cuts);
+            return Cure::Mend(cuts);
+        }
+    }
+    Cure::HealStore
+}
+
 fn jump_clock(world: &mut World, node: Host) -> Option<Cure> {
     let env = &mut world.env;
     let host = env.dice.pick(&[node, node, PLAYER_HOSTS[0]]);
@@ -523,6 +560,14 @@ fn apply(world: &mut World, cure: Cure) {
         }
         Cure::Hasten(host) => drop(env.network.delays.remove(&host)),
         Cure::HealDisk(host) => env.machines[host].disk.heal(),
+        Cure::HealStore => {
+            env.store.is_read_only = false;
+            // Either half of a split store may be the one that is kept.
+            if let Some((_, half)) = env.store.split.take() {
+                let kept = if env.dice.chance(0.5) { half } else { env.store.copy() };
+                env.store.put(env.now, kept);
+            }
+        }
         Cure::SetClock(host, offset_ms) => env.machines[host].wall_offset_ms = offset_ms,
         Cure::Undrain => env.draining = None,
     }

@@ -29,6 +29,8 @@ const PATIENCE: Duration = Duration::from_secs(10);
 const LONGEST_COMMIT: Duration = Duration::from_millis(500);
 /// One seed in this many runs its cluster as a crowd, and another commits only by its timers.
 const CROWD_EVERY: u64 = 4;
+/// One seed in this many has a brittle store, if it is a storm and could do without that store.
+const BRITTLE_STORE_EVERY: u64 = 7;
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 /// What the status says of a copy that has been left behind twice running.
 const OUTRUN: &str = "slower than the shard's writes";
@@ -48,7 +50,7 @@ pub struct Summary {
 
 pub fn run(seed: u64, on_crash: OnCrash) -> Result<Summary, String> {
     let mut dice = Dice::new(seed);
-    let shape = Shape {
+    let mut shape = Shape {
         is_crowd: seed % CROWD_EVERY == CROWD_EVERY - 1,
         min_checkpoint: Duration::from_secs(if seed % CROWD_EVERY == 1 { 3600 } else { 0 }),
         on_crash,
@@ -56,6 +58,10 @@ pub fn run(seed: u64, on_crash: OnCrash) -> Result<Summary, String> {
         has_late_attempts: !seed.is_multiple_of(3),
         ..Shape::draw(&mut dice)
     };
+    shape.has_brittle_store = seed % BRITTLE_STORE_EVERY == 2
+        && shape.weather == Weather::Storm
+        && shape.coordinators > 1
+        && shape.settings.copies > 1;
     let world = &mut World::new(Env::new(shape, dice));
     found(world);
     if world.env.shape.weather != Weather::Storm || world.env.dice.chance(0.9) {

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use tidemark_dpr::TombstoneLimits;
 use tidemark_log::{Limits, SpoolLimits};
+use tidemark_server::coordinator::FALL_BACK_AFTER;
 use tidemark_server::node::OnCrash;
 use tidemark_server::worker::Tuning;
 use tidemark_wire::Settings;
@@ -61,6 +62,8 @@ pub struct Shape {
     pub has_memory_limits: bool,
     /// Whether a token's attempts may arrive at any time after it has been answered.
     pub has_late_attempts: bool,
+    /// Whether a shared store breaks for seconds at a time, and the coordinators soon do without it.
+    pub has_brittle_store: bool,
 }
 
 impl Shape {
@@ -117,7 +120,13 @@ impl Shape {
             },
             has_memory_limits: is_storm && dice.chance(0.25),
             has_late_attempts: false,
+            has_brittle_store: false,
         }
+    }
+
+    /// The usual wait is longer than any random fault.
+    pub fn fall_back_after(&self) -> Duration {
+        if self.has_brittle_store { Duration::from_secs(1) } else { FALL_BACK_AFTER }
     }
 
     /// Whether workers keep next to no tombstones, so that an attempt need not be very late to matter.

@@ -60,6 +60,7 @@ fn a_seed_replays_its_run_exactly() {
 fn every_promise_holds_through_random_faults() {
     let results = Campaign::default().run(0..SEEDS_PER_CORE * cores() as u64);
     assert!(results.failures.is_empty(), "{results}");
+    assert!(results.reached.contains_key("coordinator: does without its store"), "{results}");
     assert!(results.reached.len() >= 30, "the runs have become too tame\n{results}");
 }
 

@@ -33,6 +33,10 @@ impl Leader {
         let has_parted = self.has_only_witness_besides(node)
             && self.marks.stored().edition().refutes(&kept.edition)
             && (theirs.has_parted_from(&self.lineage, &self.view.eras)
+                || self
+                    .given_up
+                    .as_ref()
+                    .is_some_and(|it| it.lacks_from(self.rewound, node, &theirs))
                 || self.has_gone_back_from(&theirs));
         has_parted || self.rewound.is_some_and(|it| it.is_outlived_by(&theirs))
     }

@@ -56,7 +56,7 @@ pub(super) use self::roster::{SignsOfLife, Vigil, nodes_heard};
 use self::survey::Surveys;
 use super::lost::LostOperations;
 use super::record::{self, Lineage, Record};
-use super::rewind::Rewound;
+use super::rewind::{GivenUp, Rewound};
 use super::witnesses::{Marking, Witnesses};
 use super::{CoordinatorConfig, Swap};
 
@@ -150,6 +150,7 @@ pub(super) struct Leader {
     marks: Marks,
     lineage: Lineage,
     rewound: Option<Rewound>,
+    given_up: Option<GivenUp>,
     alone_since: Option<Edition>,
     next: Batch,
     writing: Option<(Revision, Batch)>,
@@ -183,11 +184,23 @@ pub(super) struct Leader {
 impl Leader {
     pub fn new(
         config: CoordinatorConfig,
-        Record { view, positions, marking, lineage, rewound, alone_since, watched, lost, .. }: Record,
+        record: Record,
         witnesses: Witnesses,
         vigil: Vigil,
         now: Now,
     ) -> Leader {
+        let Record {
+            view,
+            positions,
+            marking,
+            lineage,
+            rewound,
+            given_up,
+            alone_since,
+            watched,
+            lost,
+            ..
+        } = record;
         let marks = Marks::new(marking, witnesses, config.mark_seed(), now);
         let (clock, now) = (ClusterClock::start(now), now.time);
         let mut finder = CutFinder::new(view.frontier.cut.clone(), positions);
@@ -198,6 +211,7 @@ impl Leader {
             finder,
             lineage,
             rewound,
+            given_up,
             alone_since,
             roster: Roster::new(&view, vigil, now),
             ailments: Ailments::default(),

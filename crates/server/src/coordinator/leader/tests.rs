@@ -55,6 +55,7 @@ impl Rig {
             founders: vec![1; WORKERS.into()],
             latecomers: Vec::new(),
             is_store_shared: true,
+            fall_back_after: None,
             evict_stalled_after: None,
             balance_above: None,
             max_memory_bytes: None,

@@ -20,7 +20,7 @@ use tidemark_wire::{
 use self::claim::{Claim, Draft};
 use super::leader::Vigil;
 use super::record::{Record, contents_of};
-use super::rewind::Rewound;
+use super::rewind::{GivenUp, Rewound};
 use super::witnesses::Witnesses;
 use super::wrong_disk::{self, two_histories};
 use super::{Contents, CoordinatorConfig, StoreReply, StoreRequest};
@@ -169,6 +169,8 @@ pub(super) struct Standby {
     rivals: Rivals,
     /// The newest record of each cluster that a witness has given.
     records: BTreeMap<ClusterId, Kept>,
+    /// Each witness's record, if the store has just been rewound.
+    given_up: BTreeMap<NodeId, Kept>,
     /// The nodes whose records are older than the draft, and yet of a history that it lacks.
     parted: BTreeSet<NodeId>,
     /// The record that the first of those put in doubt. A search has no draft to judge the next by.
@@ -205,6 +207,7 @@ impl Standby {
             claim: None,
             rivals: Rivals::default(),
             records: BTreeMap::new(),
+            given_up: BTreeMap::new(),
             parted: BTreeSet::new(),
             doubted: None,
             unrewound: BTreeSet::new(),
@@ -363,7 +366,7 @@ impl Standby {
             let (edition, cluster) = (record.edition, record.edition.mark.cluster);
             is_news |= is_founding || own.is_none_or(|own| edition.refutes(&own));
             let judged = draft.map(|draft| &draft.record).or(self.doubted.as_ref());
-            if judged.is_some_and(|judged| has_parted(&record, judged)) {
+            if judged.is_some_and(|judged| has_parted(node, &record, judged)) {
                 is_news |= self.parted.insert(node);
             }
             if draft.is_some_and(|draft| has_missed_a_rewind(&record, &draft.record)) {
@@ -371,6 +374,13 @@ impl Standby {
             }
             if draft.and_then(|it| it.record.rewound).is_some_and(|it| has_outlived(&record, it)) {
                 is_news |= self.outliver.replace(node).is_none();
+            }
+            if let Some(Draft { record: own, .. }) = draft
+                && own.is_just_rewound()
+                && own.view.cluster == cluster
+                && own.marking.witnesses.contains(&node)
+            {
+                self.given_up.insert(node, (*record).clone());
             }
             if self.records.get(&cluster).is_none_or(|known| edition.refutes(&known.edition)) {
                 self.records.insert(cluster, *record);
@@ -400,6 +410,10 @@ impl Standby {
             (self.claim, self.step, self.ask_at) = (None, Step::Read, now);
         } else if claim.has_term() {
             self.step = Step::Claim;
+            let record = &mut claim.draft.as_mut()?.record;
+            if record.is_just_rewound() {
+                record.given_up = GivenUp::of(&self.given_up);
+            }
             return Some(StoreRequest::Swap(claim.seal()));
         } else if now >= rivals.until.max(self.defers_until) {
             let number = rivals.promised.max(stored).number + 1;
@@ -735,7 +749,10 @@ impl Standby {
         // Nor need another be asked if only this machine has gone back to before the rewind.
         let is_only_old = newer.rewound.is_some_and(|it| it.gave_up(found))
             && self.unrewound.iter().all(|&node| node == config.node);
-        if is_rewound_alone || is_only_old || !eras.have_parted_from(frontier, &newer.view.eras) {
+        let has_gone_on = newer.given_up.as_ref().is_some_and(|it| it.lacks(newer.rewound, found));
+        if (!has_gone_on && (is_rewound_alone || is_only_old))
+            || !eras.have_parted_from(frontier, &newer.view.eras)
+        {
             return Ok(true);
         }
         // Terms do not order two histories. Only one disk strays at a time, so two nodes settle it.
@@ -826,12 +843,17 @@ fn decode(contents: &Contents) -> Result<Record, String> {
     })
 }
 
-/// Whether a record that seems older than `draft` is not from its past.
-fn has_parted(kept: &Kept, draft: &Record) -> bool {
+/// Whether a node's record that seems older than `draft` is not from its past.
+fn has_parted(node: NodeId, kept: &Kept, draft: &Record) -> bool {
     let is_older = draft.marking.edition().refutes(&kept.edition);
     is_older
-        && Record::decode_kept(kept)
-            .is_ok_and(|it| it.has_parted_from(&draft.lineage, &draft.view.eras))
+        && Record::decode_kept(kept).is_ok_and(|theirs| {
+            theirs.has_parted_from(&draft.lineage, &draft.view.eras)
+                || draft
+                    .given_up
+                    .as_ref()
+                    .is_some_and(|it| it.lacks_from(draft.rewound, node, &theirs))
+        })
 }
 
 /// Whether `draft` has been rewound, and has made progress since, with no trace of it in this record.

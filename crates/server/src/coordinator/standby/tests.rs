@@ -17,6 +17,7 @@ pub(in crate::coordinator) fn config() -> CoordinatorConfig {
         founders: vec![1],
         latecomers: Vec::new(),
         is_store_shared: false,
+        fall_back_after: None,
         evict_stalled_after: None,
         balance_above: None,
         max_memory_bytes: None,
@@ -88,14 +89,18 @@ fn no_cluster_is_founded_while_a_node_in_the_config_is_away_however_long_that_is
 }
 
 /// The store after a leader has begun an era in it, and has committed something at that time.
-fn gone_on(config: &CoordinatorConfig, mut store: Contents, at: u64) -> Contents {
+pub(in crate::coordinator) fn gone_on(
+    config: &CoordinatorConfig,
+    mut store: Contents,
+    at: u64,
+) -> Contents {
     let mut record = Record::decode(&store).unwrap_or_else(|_| Record::found(config));
     record.begin_era(config, Time(store.revision.0));
     record.open_token_key(config);
     record.view.revision.0 += 1;
     record.view.frontier.cut[ShardId(0)] = Version(at);
     let Edition { term, mark } = record.marking.edition();
-    record.marking.term.number = term.number + 1;
+    record.marking.term = Term { number: term.number + 1, id: at };
     record.marking.mark = Mark { count: mark.count + 1, at: WallTime(at), ..mark };
     store.call(StoreRequest::Swap(record.replace(&store)));
     store

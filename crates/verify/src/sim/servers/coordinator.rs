@@ -1,14 +1,12 @@
 //! A [`Coordinator`], and its thread that waits on the store.
 
-use std::time::Duration;
-
 use tidemark_dpr::probe::reached;
 use tidemark_dpr::{NodeId, Time};
 use tidemark_server::coordinator::{
     CROWD, Coordinator, CoordinatorConfig, CoordinatorStore, Site, StoreReply, StoreRequest,
 };
 
-use crate::sim::env::{COORDINATOR_PORT, Env, STORE_HOST};
+use crate::sim::env::{COORDINATOR_PORT, Env, REFUSED_WRITE_HANGS, STORE_HOST};
 use crate::sim::network::{Me, address};
 use crate::sim::process::{Inbox, Program, Wires};
 
@@ -46,6 +44,7 @@ impl CoordinatorProcess {
             founders: env.shape.founders.clone(),
             latecomers: Vec::new(),
             is_store_shared: env.shape.coordinators > 1,
+            fall_back_after: Some(env.shape.fall_back_after()),
             balance_above: env.shape.balance_above,
             max_memory_bytes: env.shape.room_for_moves,
             evict_stalled_after: env.shape.evict_stalled_after,
@@ -88,7 +87,7 @@ fn ask(env: &mut Env, me: Me, request: StoreRequest) -> (Time, Call) {
     let reply = match &mut env.store.split {
         _ if env.store.is_read_only && matches!(request, StoreRequest::Swap(_)) => {
             let failed = StoreReply::Failed("a simulated lack of space".into());
-            return (env.now + Duration::from_secs(5), Call::Answering(failed));
+            return (env.now + REFUSED_WRITE_HANGS, Call::Answering(failed));
         }
         Some((host, contents)) if *host == me.host => contents.call(request),
         _ => env.store.call(env.now, request),

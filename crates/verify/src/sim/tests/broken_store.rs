@@ -98,3 +98,37 @@ fn a_standby_that_is_cut_off_from_the_store_and_the_leader_does_not_take_over() 
     assert!(!reached.contains_key("coordinator: does without its store"));
     end(world).unwrap();
 }
+
+/// The only witness comes back with an old disk while the store is out of reach.
+fn start_an_old_disk_without_the_store(seed: u64) -> Result<(), String> {
+    let world = &mut cluster_with(seed, 2, 1, 2, |shape| shape.max_think_us = 400_000);
+    allow_rollbacks(world);
+    let leader = usize::from(status(world).leader.0);
+    world.power_off(1 - leader);
+    play(world, 3000);
+    let old = world.env.machines[leader].disk.image();
+    add_players(world);
+    play(world, 1000);
+    world.power_off(leader);
+    let (own, store) = (world.env.machines[leader].disk.image(), world.env.store.copy());
+    world.env.machines[leader].disk.restore(old);
+    world.env.network.cuts.extend((0..2).map(|host| (host, STORE_HOST)));
+    let leads = probe::times_reached(LEADS);
+    (0..2).for_each(|host| world.boot(host));
+    for _ in 0..15_000 {
+        play(world, 1);
+        if probe::times_reached(LEADS) > leads {
+            return Err("it leads with the old disk's record".into());
+        }
+    }
+    assert_eq!(world.env.store.copy().entries.get("term"), store.entries.get("term"));
+    world.power_off(leader);
+    world.env.machines[leader].disk.restore(own);
+    world.boot(leader);
+    end(world)
+}
+
+#[test]
+fn with_one_copy_an_old_disk_is_not_served_while_the_store_is_out_of_reach() {
+    guards_against("do without the store with one copy", start_an_old_disk_without_the_store);
+}
