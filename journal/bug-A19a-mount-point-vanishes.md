@@ -14,3 +14,5 @@ Others there show that a different cluster is still founded, and that a node wit
 
 **Cost.** To found the same cluster again where a mount point was deleted, an operator deletes the note, which the warning names. A note of a few hundred bytes stays behind for each disk that never comes back.
 A note from an earlier release has no description, and counts as it did until the node has started once.
+
+**An independent attempt.** By reading, and by rerunning its tests. It considered a mount point that is deleted, a config that changes, and a disk that comes back old, empty or damaged while it is mounted, which is never waited for. Nothing was found.

@@ -13,3 +13,5 @@
 failed before the fix. `nobody_waits_for_a_directory_that_was_only_bound_onto_itself_or_for_a_volume_that_is_new` guards the other side. They need root, and make the mounts by hand, without systemd or a container.
 
 **Cost.** A bind mount that is dropped on purpose is waited for like a disk, until its note is deleted. Linux has given mount ids since 5.8, and before that only devices are compared.
+
+**An independent attempt.** By reading, and by rerunning its tests. It considered self-binds, nested mounts and escaped paths. Nothing was found.

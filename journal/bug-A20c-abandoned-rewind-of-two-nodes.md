@@ -19,3 +19,6 @@ A store that lacks the rewind and was changed before it is only old. It is now w
 **Cost.** An optional entry in the store, `rewound`. One such disk stops the whole cluster until an operator chooses. So does a mark from a clock that was ahead, if `rewind` could not read that mark.
 A leader with a single witness admits a node from an earlier term only once that node has read its record from its disk.
 A store that is its own only witness still serves its own shards until another node joins, since it has nobody to ask.
+
+**An independent attempt.** Running the tests' cases with a clock that was ahead at the rewind found [A27](bug-A27-abandoned-rewind-and-a-wrong-clock.md). On real processes with two copies, three rewinds of a loaded cluster that then did without etcd caused no refusal.
+Reading found no way for one old disk of the same history to cause one while the clocks are right.

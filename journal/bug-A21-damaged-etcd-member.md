@@ -12,3 +12,5 @@ The next claim then takes the witnesses' record, and writes all of it as a new g
 
 **Cost.** Up to 21 bytes and a hash of the changed entries for each swap. A store of an earlier release is read unverified until its first swap, and an earlier release cannot write to one that has a checksum.
 The damaged member is not mended until the entry next changes. The coordinator names it in its log.
+
+**An independent attempt.** By reading, and by rerunning its tests. It considered a flipped bit in each word of the head, in its spaces and in a key, damage on every member, and a store of an earlier release. Nothing was found.

@@ -12,3 +12,6 @@ Node 1 came back, and the same leader committed more. The first machine then sta
 **Test.** `a_store_that_goes_back_with_its_only_witness_does_not_replace_what_its_leader_went_on_to_commit` in `crates/cli/tests/wrong_disks.rs`. It failed before the fix.
 
 **Cost.** An optional entry in the store, `alone-since`. The first machine still serves its own shards from the snapshot until the other joins, as a snapshot of a cluster of one node does.
+
+**An independent attempt.** By reading, and by rerunning its test. Nothing was found. What it costs cannot be avoided: that machine's files are just those of a sole witness that lost power, which must start alone.
+[guarantees.md](../docs/guarantees.md#what-is-not-promised) states it.

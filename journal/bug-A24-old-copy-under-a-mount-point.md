@@ -10,3 +10,5 @@ The cluster ran from the files underneath, as from a snapshot, and deleted its n
 **Test.** `an_old_copy_underneath_a_mount_point_is_not_served_but_a_directory_may_be_moved_there` in `crates/cli/tests/wrong_disks.rs`. It failed before the fix, and needs root.
 
 **Cost.** With two copies too, a node whose disk has died waits for an operator if such a copy lies underneath.
+
+**An independent attempt.** By reading, and by rerunning its tests. It considered a list that is damaged or left behind, and a directory that once stood in for its disk, which is served again, but only with two copies and as an old disk. Nothing was found.

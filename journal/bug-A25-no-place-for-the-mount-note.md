@@ -8,3 +8,6 @@ an empty cluster when that disk was missing, as in [A3](bug-A3-empty-cluster-fou
 **Test.** `no_cluster_is_founded_in_a_mount_point_by_a_node_with_a_read_only_config_and_no_home` in `crates/cli/tests/wrong_disks.rs`. It failed before the fix, and needs root.
 
 **Cost.** One more directory outside `dir`. A node that can keep nothing on any other disk, or whose `/var/tmp` is cleared, cannot tell a missing disk from its first day.
+
+**An independent attempt.** By reading, and by rerunning its test. Nothing was found. A node with no note sees just what it saw on its first day, when it had to found a cluster. Refusing to run without one would not help where the note
+is written and then lost, as in a container. [guarantees.md](../docs/guarantees.md#what-is-not-promised) states this limit.

@@ -10,3 +10,5 @@ When that copy came back, the coordinator refused to lead, and advised restoring
 **Test.** `a_store_from_just_after_a_rewind_is_written_again_though_the_logs_have_left_it_behind` (`old_store.rs`). It failed before the fix.
 
 **Cost.** None.
+
+**An independent attempt.** By reading, and by rerunning its test. It looked for a way to claim the unchecked store itself, also from the store in memory of [D33](bug-D33-old-member-breaks-etcd.md), and found none.

@@ -14,6 +14,8 @@ In 4 rounds of 12, etcd then took no more writes, or had two leaders in one term
 
 No cluster is founded or upgraded so, and a copy of a cluster never does it. A standby that waits for a rival's claim also used to blame the witnesses, and advised starting a node with an empty disk. It now says that it is a standby.
 
+It needs two copies, and `up` never does it ([A26](bug-A26-old-disk-while-etcd-is-down.md)).
+
 **Tests.** `sim/tests/broken_store.rs`. `the_witnesses_alone_carry_the_cluster_until_a_broken_store_works_again` also plants the old behaviour, and requires that to fail.
 On real processes, etcd broke in 9 rounds of 49. Each time the cluster served again by itself with nothing lost, and was healthy once etcd had been emptied.
 
@@ -25,3 +27,9 @@ One that has been deposed now waits half a second for its successor's word.
 If that leader has gone by the time etcd works, the coordinator refuses the rewound store, as [one that was given up](bug-A20c-abandoned-rewind-of-two-nodes.md).
 
 **What was passed over.** Never waiting for etcd would remove those ten seconds, but would change every takeover.
+
+**An independent attempt.** It found [A26](bug-A26-old-disk-while-etcd-is-down.md) and [E29](bug-E29-deposed-leader-overwrites-etcd.md). No random run of the simulator had reached this code, since no fault lasted ten seconds. Now one seed in seven, if it is a storm with
+two copies and a shared store, waits only a second, and has that store cut off, made read-only or split all through its other faults. No such run has lost a write or given a wrong answer. Two did not heal in time, and both showed a flaw in the new fault:
+one split the store before the cluster was founded, so that each half founded one, and one counted as over while its last write still hung.
+On real processes, etcd lost its quorum under load on the durable port, and then came a killed or paused leader, an old disk, a blackout or an etcd that came and went. No counter fell or repeated, and the cluster went back to etcd whenever that worked again.
+A rewind just before etcd stopped was undone, with nothing lost. That stays: the witnesses could vouch for their record, so there was nothing to give up, and to honour the rewind later would lose confirmed writes. The upgrade was only read.

@@ -9,3 +9,6 @@
 **Test.** `a_damaged_secret_beside_the_store_is_replaced_and_tokens_outlive_it` (`old_store.rs`). It failed before the fix.
 
 **Cost.** None.
+
+**An independent attempt.** By running. The secret was cut short at three lengths, given a flipped bit or a line break, and replaced by random bytes. Each time `up` started, with its data and its tokens.
+One that is cut short but is still text is used as it is.
