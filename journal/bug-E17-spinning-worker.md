@@ -19,7 +19,7 @@ Over the longest commands, 60 MB values, 9,000 shards and the cases of D3, D5, D
 **Cost.** An addition to a thread's counter for each read from a socket, walk over the shards and seal. None for a short request. A loop that spins just after long work, or mostly in the kernel, still gets up to 3 s.
 New code that can take long must say so, or allocate as it goes.
 
-**An independent attempt to break it.** By running a build that logged the processor time of each turn. It found two kinds of long work that were not announced:
-[TLS handshakes](bug-E31-tls-handshakes-kill-a-worker.md), which got a sound worker killed again and again, and [expiry on thousands of shards](bug-E32-expiry-on-thousands-of-shards.md). Both are fixed.
-No other unannounced turn reached 50 ms, at a load average of 400 on 32 cores, with 4 shards or 1,024: 100,000 token sessions, short expiries, snapshots, an adoption and a load, a backup, a restore,
-and the deletion of sets of two million members. Millions of receipts expiring, the undo of huge values and thousands of established links were only read. The rewritten watchdog test is stricter than the old one: half a second, where that allowed one.
+**An independent attempt to break it.** By running a build that logged the processor time of each turn. It found three kinds of long work that were not announced:
+[TLS handshakes](bug-E31-tls-handshakes-kill-a-worker.md), which got a sound worker killed again and again, [expiry on thousands of shards](bug-E32-expiry-on-thousands-of-shards.md), and [closing thousands of links](bug-E35-closing-many-links.md). All are fixed.
+No other unannounced turn reached 50 ms, at load averages of up to 400 on 32 cores, with 4 shards or 1,024: 100,000 token sessions, short expiries, snapshots, an adoption and a load, a backup, a restore,
+the deletion of sets of two million members, seven million receipts that expired, and an adoption and a rollback with some 200 MB uncommitted on each shard. The rewritten watchdog test is stricter than the old one: half a second, where that allowed one.

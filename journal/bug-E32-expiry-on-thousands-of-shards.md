@@ -5,7 +5,7 @@ The worker was not killed, probably since much of that was in the kernel. But it
 
 **Cause.** Each shard might delete 128 keys and sweep as many receipts in a turn, however many shards there were.
 
-**Fix.** At most 128 shards take such a step in one turn, and the next turn goes on from there. Shards with nothing due do not count.
+**Fix.** At most 128 shards take such a step in one turn, and the next turn goes on from there. Shards with nothing due do not count. In the same case, less than 0.1 s of any turn is now unannounced.
 
 **Test.** `keys_that_expire_on_many_shards_at_once_are_deleted_over_many_turns_and_fairly` in `crates/server/src/worker/tests/long_turns.rs` deleted 76,672 keys in one turn before the fix.
 

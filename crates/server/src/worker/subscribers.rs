@@ -4,13 +4,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidemark_dpr::{Incarnation, Now, Time};
+use tidemark_dpr::{Incarnation, Now, Time, long_turn};
 use tidemark_wire::{
     Beat, ClusterClock, ClusterTime, Feed, Link, Links, Message, Readings, Trust, View,
 };
 
 /// A question that has waited this many beats is dropped. Its client has gone elsewhere by then.
 const MAX_BEATS_WAITED: u64 = 100;
+/// The work of passing one in a search.
+const CONFIRM_WORK: usize = 10;
 
 #[derive(Default)]
 pub(super) struct Subscribers {
@@ -44,6 +46,7 @@ impl Subscribers {
 
     pub fn remove(&mut self, link: Link) {
         if self.links.remove(&link).is_some() {
+            long_turn::expect(self.confirms.len() * CONFIRM_WORK);
             self.confirms.retain(|&(_, asker), _| asker != link);
         }
     }

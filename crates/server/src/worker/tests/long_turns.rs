@@ -78,3 +78,16 @@ fn keys_that_expire_on_many_shards_at_once_are_deleted_over_many_turns_and_fairl
     }
     assert_eq!(before, [0; SHARDS - 1]);
 }
+
+#[test]
+fn closing_thousands_of_links_that_await_a_confirmation_is_announced() {
+    let mut rig = Rig::serving(usize::MAX);
+    let links: Vec<_> = (0..3000).map(|_| rig.worker.links().accept()).collect();
+    for &link in &links {
+        rig.worker.handle_event(Now::default(), Event::Accepted(link, Trust::Client));
+        rig.tell(link, Message::Subscribe);
+        rig.tell(link, Message::Confirm(1));
+    }
+    let closings: Vec<_> = links.into_iter().map(Event::Closed).collect();
+    assert!(is_announced(|| rig.worker.handle_events(Now::default(), &closings)));
+}
