@@ -300,4 +300,5 @@ out of service, and E breaks another promise. Those that are still open are also
 | E30 | [Rival claims on slow disks depose each other for minutes](bug-E30-rival-claims-on-slow-disks.md) |
 | E31 | [Strangers' TLS handshakes got a sound worker killed](bug-E31-tls-handshakes-kill-a-worker.md) |
 | E32 | [Keys that expired on thousands of shards took one turn of seconds](bug-E32-expiry-on-thousands-of-shards.md) |
+| E33 | [A throttled worker starves some writes](bug-E33-throttle-starves-long-writes.md) |
 | E35 | [Closing thousands of links was long work that was not announced](bug-E35-closing-many-links.md) |

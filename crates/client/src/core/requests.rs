@@ -264,6 +264,7 @@ impl<T> Core<T> {
     fn defer(&mut self, now: Time, shard: ShardId, key: Key) {
         let run = self.table[key].run();
         run.was_deferred = true;
+        run.waits_since.get_or_insert(self.subscription.cut_bits(shard));
         let queue = Until::Turn(shard, run.reply_limit);
         self.park(key, queue);
         self.turn_at.get_or_insert(now + TURN_EVERY);
@@ -279,6 +280,10 @@ impl<T> Core<T> {
         let round = (u128::from(now.0) / TURN_EVERY.as_nanos()) as usize;
         let share_a_shard = |a: &Until, b: &Until| matches!((a, b), (Until::Turn(a, _), Until::Turn(b, _)) if a == b);
         queues.chunk_by_mut(share_a_shard).for_each(|it| it.rotate_left(round % it.len()));
+        // So does each shard, since a worker's shards share its time and its memory.
+        let leader = queues.get(round % queues.len().max(1));
+        let lead = queues.iter().position(|it| leader.is_some_and(|to| share_a_shard(it, to)));
+        queues.rotate_left(lead.unwrap_or(0));
         self.turn_at = (!queues.is_empty()).then(|| now + TURN_EVERY);
         queues.into_iter().for_each(|queue| self.give_turn(now, queue));
     }

@@ -133,6 +133,32 @@ fn a_long_request_with_room_for_its_reply_does_not_wait_behind_a_crowd_without()
 }
 
 #[test]
+fn each_shards_deferred_requests_lead_in_turn() {
+    let mut script = Script::new();
+    (0..2).for_each(|shard| script.start(shard, Mode::Native, None));
+    script.sent().into_iter().for_each(|sent| script.answer(sent, Outcome::Deferred));
+    let mut leaders = [(); 2].map(|()| {
+        script.pass(10);
+        let offered = script.sent();
+        offered.iter().for_each(|&sent| script.answer(sent, Outcome::Deferred));
+        offered[0].request.shard
+    });
+    leaders.sort();
+    assert_eq!(leaders, [ShardId(0), ShardId(1)]);
+}
+
+#[test]
+fn a_deferred_request_says_how_many_versions_it_has_waited() {
+    let mut script = Script::new();
+    script.start(0, Mode::Native, None);
+    let first = script.one_sent();
+    script.answer(first, Outcome::Deferred);
+    script.commit([9, 9, 9]);
+    script.pass(10);
+    assert_eq!(script.one_sent().request.versions_waited, 9);
+}
+
+#[test]
 fn a_retry_that_waits_for_memory_holds_up_no_other_request() {
     let mut script = Script::new();
     script.start(0, Mode::Retry { stamp: Stamp(9) }, None);

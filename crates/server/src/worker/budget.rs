@@ -9,6 +9,8 @@
 //! Uncommitted work may take only a part of the memory that is free. Past that the worker is
 //! *throttled*: writes wait for a commit, which frees it. Each shard keeps a small share that only
 //! its own commits renew, so no shard waits for another to delete, or to make a short write.
+//! Others may take all the room that each commit makes, so writes that have waited for long have an
+//! allowance of their own.
 
 use std::time::Duration;
 
@@ -38,6 +40,8 @@ const SLOT_RESERVE_BYTES: isize = 8 << 20;
 const UNCOMMITTED_SHARE_DIVISOR: usize = 8;
 /// However little is free, it may take this fraction of one shard's bound, which is 2 MiB by default.
 const MIN_UNCOMMITTED_DIVISOR: usize = 16;
+/// A throttled write is overdue once it has waited this many versions, which a fair queue seldom takes.
+const OVERDUE_VERSIONS: u8 = 8;
 
 #[derive(Default)]
 pub(super) struct Budget {
@@ -61,6 +65,8 @@ pub(super) struct Budget {
     is_watching: bool,
     /// While the worker is throttled, what each shard may add to its uncommitted work.
     pub shard_share_bytes: Option<usize>,
+    /// While it is throttled, whether overdue writes have any of their own allowance left.
+    pub has_overdue_room: bool,
 }
 
 impl Budget {
@@ -97,6 +103,14 @@ impl Budget {
     pub fn uncommitted_allowance(&self, shard_bound: usize) -> Option<usize> {
         let part = |free: isize| free.max(0) as usize / UNCOMMITTED_SHARE_DIVISOR;
         self.free_bytes.map(|free| part(free).max(shard_bound.div_ceil(MIN_UNCOMMITTED_DIVISOR)))
+    }
+
+    /// Whether the worker is throttled, and yet takes a write that has waited this many versions.
+    #[inline]
+    pub fn spares(&self, versions_waited: u8) -> bool {
+        self.shard_share_bytes.is_some()
+            && self.has_overdue_room
+            && versions_waited >= OVERDUE_VERSIONS
     }
 
     #[inline]

@@ -167,10 +167,13 @@ impl Worker {
     fn throttle(&mut self, now: Time, allowance: usize) -> Option<usize> {
         let max_age = self.view.as_ref()?.settings.max_loss;
         let (mut bytes, mut stalled_bytes, mut unsealed_bytes, mut shards) = (0, 0, 0, 0);
+        let mut overdue_work = 0;
         for shard in self.shards.iter() {
             (bytes, shards) = (bytes + shard.uncommitted_bytes(), shards + 1);
             if shard.versions.oldest_uncommitted().is_some_and(|oldest| now >= oldest + max_age) {
                 stalled_bytes = stalled_bytes.max(shard.uncommitted_bytes());
+            } else {
+                overdue_work += shard.overdue_work;
             }
             if shard.versions.is_used() && shard.versions.open() == self.highest {
                 unsealed_bytes += shard.unsealed_bytes();
@@ -186,6 +189,7 @@ impl Worker {
         if self.budget.shard_share_bytes.is_none() {
             self.shards.for_each_untouched(Shard::note_throttled);
         }
+        self.budget.has_overdue_room = overdue_work < allowance;
         Some(allowance.div_ceil(2 * shards))
     }
 
@@ -365,7 +369,8 @@ impl Worker {
                 return None;
             }
             let is_admitted = is_open
-                && self.budget.shard_share_bytes.is_none_or(|it| shard.has_share_for(run, it))
+                && (self.budget.shard_share_bytes.is_none_or(|it| shard.has_share_for(run, it))
+                    || self.budget.spares(request.versions_waited))
                 && shard.admits(now.time, request.versions_waited, max_age, max_bytes);
             if is_open && !is_admitted && shard.versions.open() > self.highest {
                 (self.highest, self.tend_at) = (shard.versions.open(), now.time);

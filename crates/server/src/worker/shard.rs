@@ -122,6 +122,9 @@ pub(super) struct Shard {
     raised_bound: Option<usize>,
     /// What it had uncommitted when its worker was last throttled, less what it has committed since.
     bytes_before_throttle: usize,
+    /// The work of the overdue writes that have passed the throttle, until `overdue_until` commits.
+    pub overdue_work: usize,
+    overdue_until: Version,
     /// The replies that the open version has put in receipts, which are logged too.
     receipt_bytes: usize,
     /// All that has been logged in this tenure.
@@ -170,6 +173,8 @@ impl Shard {
             hash: RunningHash::default(),
             raised_bound: None,
             bytes_before_throttle: 0,
+            overdue_work: 0,
+            overdue_until: Version(0),
             receipt_bytes: 0,
             logged_effects: 0,
             logged_bytes: 0,
@@ -414,9 +419,10 @@ impl Shard {
         if run.is_import {
             self.import(request, out);
         } else {
+            let is_spared = budget.spares(request.versions_waited) && run.is_write;
             let is_backlogged = budget.is_backlogged()
                 || self.raised_bound.is_some()
-                || (run.may_grow && budget.shard_share_bytes.is_some());
+                || (run.may_grow && budget.shard_share_bytes.is_some() && !is_spared);
             let is_final = budget.allows_long() && !(is_backlogged && run.is_write);
             let mut limits = budget.limits(is_final, || self.store.memory_bytes());
             let room_bytes = request.reply_limit.bytes();
@@ -433,6 +439,9 @@ impl Shard {
             // What a transaction had written is not counted once it has failed.
             let reply_bytes = reply_bytes.max(limits.reply_bytes + 1);
             match refusal {
+                None if is_spared => {
+                    (self.overdue_work, self.overdue_until) = (self.overdue_work + work, open);
+                }
                 None => {}
                 Some(Refusal::Work | Refusal::Reply) if cannot_record && !is_final => {
                     return Outcome::Deferred;
@@ -680,6 +689,9 @@ impl Shard {
                 garbage.push(Box::new(undo.store));
             }
         });
+        if version >= self.overdue_until {
+            self.overdue_work = 0;
+        }
         let freed_bytes = held_bytes - self.versions.sealed_bytes();
         if freed_bytes > 0 {
             self.reserve.note_commit();
@@ -718,7 +730,7 @@ impl Shard {
                 self.receipts.undo(undo.receipts);
             }
         });
-        self.bytes_before_throttle = 0;
+        (self.bytes_before_throttle, self.overdue_work) = (0, 0);
         let committed = self.versions.committed_position();
         // If nothing was undone, a snapshot that is under way can go on.
         if self.writer.tip() != committed {

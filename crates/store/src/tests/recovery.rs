@@ -6,10 +6,11 @@ use std::collections::BTreeMap;
 use proptest::prelude::{ProptestConfig, any, proptest};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
+use tidemark_dpr::WallTime;
 
 use super::generate::{FLUSHES, Generator, TEMPLATES, templates};
 use super::{Shard, bulk, encode, load};
-use crate::{Command, Limits, Loader, Reply, SnapshotCursor, Store, commands};
+use crate::{Command, Limits, Loader, Refusal, Reply, SnapshotCursor, Store, commands};
 
 const ADDITIONS: &str = "debit K I; hdebit K M I; set K V ifeq V";
 
@@ -98,6 +99,28 @@ proptest! {
         sealed.iter().for_each(|(_, (redo, _))| replayed.apply(redo).unwrap());
         assert_eq!(replayed.digest(), game.shard.store.digest());
         assert_eq!(digest_at_the_end_of_time(replayed), digest_at_the_end_of_time(game.shard.store));
+    }
+
+    #[test]
+    fn a_request_that_is_not_accepted_leaves_no_trace(seed in any::<u64>()) {
+        let mut game = Game::new(seed);
+        let empty = game.shard.store.digest();
+        for _ in 0..100 {
+            game.play(10);
+            let commands = [game.command(), game.command()];
+            let commands = commands.iter().filter_map(|it| Some(Command::parse(it).ok()?.0));
+            let Shard { store, changes, now_ms, .. } = &mut game.shard;
+            let (before, mut reply) = ((store.digest(), changes.redo_len()), Vec::new());
+            let now = WallTime(*now_ms);
+            let execution = store.execute_if(commands, now, changes, &mut reply, Limits::NONE, |_| false);
+            assert_eq!((execution.refusal, reply.len()), (Some(Refusal::Memory), 0));
+            assert_eq!((store.digest(), changes.redo_len()), before);
+        }
+        let ((redo, undo), mut replayed) = (game.shard.changes.seal(), Store::new(!seed));
+        replayed.apply(&redo).unwrap();
+        assert_eq!(replayed.digest(), game.shard.store.digest());
+        game.shard.store.undo(undo);
+        assert_eq!(game.shard.store.digest(), empty);
     }
 
     #[test]

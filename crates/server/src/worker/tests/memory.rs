@@ -120,6 +120,27 @@ fn a_shard_that_cannot_commit_keeps_no_write_from_the_others() {
 }
 
 #[test]
+fn overdue_writes_pass_those_that_take_all_the_room_after_each_commit_but_not_by_much() {
+    let (short, long) = ("x".repeat(50_000), "x".repeat(250_000));
+    for (value, most) in [(&short, 30), (&long, 6)] {
+        let (mut rig, mut numbers) = (Rig::limited(16), 1..);
+        let mut set = |rig: &mut Rig, key: usize, value: &str| {
+            rig.runs(Time(0), numbers.next().unwrap(), &format!("set {} {value}", key % 8))
+        };
+        for _ in 0..3 {
+            rig.versions_waited = 0;
+            (0..100).for_each(|key| _ = set(&mut rig, key, &short));
+            assert!(!set(&mut rig, 0, value));
+            rig.versions_waited = Request::MAX_VERSIONS_WAITED;
+            let ran = (0..100).filter(|&key| set(&mut rig, key, value)).count();
+            assert!((1..=most).contains(&ran), "{ran} writes of {} bytes ran", value.len());
+            rig.tell(rig.coordinator, Message::Highest(WorldLine(1), rig.worker.highest.next()));
+            rig.commit();
+        }
+    }
+}
+
+#[test]
 fn a_client_that_keeps_changing_its_id_is_held_to_the_memory_limit() {
     let bytes_with_ids = |ids: u64| {
         let mut rig = Rig::serving(usize::MAX);
@@ -214,4 +235,39 @@ fn a_repeat_whose_refusal_cannot_be_recorded_is_not_told_that_it_will_never_run(
     assert_eq!(rig.in_last_slot(Attempt::Again, 2, "incr coins").0, Outcome::Refused);
     rig.worker.limit_memory(None);
     assert_eq!(rig.in_last_slot(Attempt::First, 2, "incr coins").0, Outcome::Refused);
+}
+
+#[test]
+fn attempts_in_any_order_agree_while_the_room_for_slots_comes_and_goes() {
+    let mut rig = Rig::limited(1);
+    rig.ask(1, &format!("rpush list{}", " x".repeat(2000)));
+    let lines = ["lpop list", "lpop list;incr coins", "lpop list;getex parcel"];
+    rig.ask(2, "setrange parcel 65535 x");
+    let length = |rig: &mut Rig| rig.ask(3, "llen list");
+    let mut outcomes = [0; 3];
+    for id in 0..600 {
+        rig.become_client(2000 + id);
+        let (Some(Reply::Int(before)), mut settled) = (length(&mut rig), None) else { panic!() };
+        for turn in 0..3 {
+            let draw = xxhash_rust::xxh3::xxh3_64(&(3 * id + turn).to_le_bytes()) as usize;
+            rig.worker.limit_memory([None, Some(0), Some(LIMIT_BYTES)][draw % 3]);
+            let attempt = if turn == id / 3 % 3 { Attempt::First } else { Attempt::Again };
+            let answer = rig.in_last_slot(attempt, 1, lines[id as usize % 3]);
+            if settled.is_none() && answer.0 != Outcome::OutOfMemory {
+                settled = Some(answer.clone());
+            }
+            assert!(settled.as_ref().is_none_or(|it| *it == answer));
+            let has_run = matches!(answer.0, Outcome::Ran(_));
+            assert_eq!(length(&mut rig), Some(Reply::Int(before - i64::from(has_run))));
+            outcomes[match answer.0 {
+                Outcome::Ran(_) => 0,
+                Outcome::Refused => 1,
+                Outcome::OutOfMemory => 2,
+                other => panic!("{other:?}"),
+            }] += 1;
+            rig.tell(rig.coordinator, Message::Highest(WorldLine(1), rig.worker.highest.next()));
+            rig.commit();
+        }
+    }
+    assert!(outcomes.iter().all(|&count| count > 0), "{outcomes:?}");
 }
