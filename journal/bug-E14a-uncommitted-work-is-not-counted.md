@@ -27,3 +27,7 @@ A quarter of the free memory gave 222 for values of 1 MB. What the largest value
 **Cost.** Side by side on a loaded machine, that workload ran at half the rate with values of 1 MB (1,213 against 2,540), and at three quarters with 60 MB.
 With no limit, a few comparisons for each request. With one, each turn also adds up the shards' uncommitted bytes. A worker that is nearly full takes only about 2 to 3 MiB of log and undo for each commit,
 and large writes may wait for as long as several of its shards are stalled.
+
+**An independent attempt to break it.** On real processes it found [E33](bug-E33-throttle-starves-long-writes.md). With that fixed, pipelines of short and long pushes on all three ports ran once and in order
+on a throttled cluster, through killed workers, a backup and a drain, with no error. The main job's mix on one worker that was 80% full ran at 616,000 operations a second, against 629,000 with ample memory,
+and had no timeout. Several stalled shards were considered only by reading.

@@ -13,4 +13,7 @@ as one that got `Busy` already did. And the client lets each shard's deferred re
 `a_deferred_request_says_how_many_versions_it_has_waited` in the client. All three fail without the fix.
 
 **Cost.** A throttled worker may hold a second allowance, and one more write. In four such workloads its peak resident size went from 134 to 163, 179 to 163, 180 to 206 and 198 to 202 MiB.
-A worker that is offered more than those two allowances for each commit still times writes out.
+
+**What is left of E14a's cost.** A nearly full worker takes only those two allowances for each commit, and deferred writes are served in turns, not oldest first. So a crowd of long writes can still get `TRYAGAIN`.
+With 96 clients that set values of 1 MB without a pause, or of 300 KB on one shard, some did. At 70b7443 none did, but the worker reached 527 and 311 MiB, against 140 and 170.
+Raising `max_uncommitted_bytes` raises the allowance.
