@@ -294,6 +294,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | E26a | [Two error texts were not those of Redis](bug-E26a-two-error-texts.md) |
 | E26b | [`ZSCAN` printed large whole scores differently from Redis](bug-E26b-large-scores-in-a-scan.md) |
 | E26c | [A negative weight on a score of zero gives `0`, where Redis gives `-0`](bug-E26c-negative-zero.md) |
+| E26d | [`ZSCAN` spells a large score differently from Redis in a set that was once large](bug-E26d-scan-of-a-set-that-has-shrunk.md) |
 | E27 | [`status` quoted the old failure of a witness that had since gone](bug-E27-stale-failure-of-a-witness.md) |
 | E28 | [A node's check of its ports accepted a client and reset it](bug-E28-port-check-resets-a-client.md) |
 | E29 | [A deposed leader that does without etcd may overwrite its successor's record there](bug-E29-deposed-leader-overwrites-etcd.md) |
@@ -302,3 +303,5 @@ out of service, and E breaks another promise. Those that are still open are also
 | E32 | [Keys that expired on thousands of shards took one turn of seconds](bug-E32-expiry-on-thousands-of-shards.md) |
 | E33 | [A throttled worker starves some writes](bug-E33-throttle-starves-long-writes.md) |
 | E35 | [Closing thousands of links was long work that was not announced](bug-E35-closing-many-links.md) |
+| E36 | [A worker that takes over 15 leases to be reaped costs a rollback](bug-E36-very-slow-reaping.md) |
+| E37 | [A worker that spins in the kernel, or just after long work, gets three seconds](bug-E37-spin-after-long-work.md) |

@@ -278,6 +278,13 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "open bug E37:")]
+    fn a_loop_that_spins_in_the_kernel_is_stuck_as_soon_as_one_that_is_paused() {
+        let checks = checks_until_stuck(&[FED], 0, 10);
+        assert_eq!(checks, u64::from(CHECKS_FOR_STUCK), "open bug E37: it gets longer");
+    }
+
+    #[test]
     fn neither_a_wait_for_a_processor_nor_a_pause_of_the_machine_counts_as_spinning() {
         assert_eq!(checks_until_stuck(&[FED], 1, 0), 50);
         let mut watchdog = having_heard(&[FED]);

@@ -231,3 +231,14 @@ fn a_zero_score_with_a_negative_weight_keeps_its_sign_as_in_redis() {
     let Reply::Double(score) = shard.say("zscore z m") else { panic!("it has no score") };
     assert!(score.is_sign_negative(), "open bug E26c: the score is {score}");
 }
+
+#[test]
+#[should_panic(expected = "open bug E26d:")]
+fn a_scan_of_a_sorted_set_that_was_once_large_spells_a_score_as_redis_does() {
+    let mut shard = Shard::new(0);
+    let long = "m".repeat(65);
+    shard.say(&format!("zadd z 1e17 a 0 {long}"));
+    assert_eq!(shard.say(&format!("zrem z {long}")), Reply::Int(1));
+    let page = Reply::Array(vec![bulk("0"), Reply::Array(vec![bulk("a"), bulk("1e+17")])]);
+    assert_eq!(shard.say("zscan z 0"), page, "open bug E26d: it is written out in full");
+}

@@ -87,23 +87,31 @@ fn a_paused_worker_that_is_alone_on_its_machine_is_replaced_with_no_rollback() {
     }
 }
 
+/// How many rollbacks it costs that a dead worker's memory takes this long to free.
+fn rollbacks_while_freeing(seed: u64, millis: u64, is_spoken_for: bool) -> u64 {
+    let world = &mut recovering(seed, 3, 1 + seed as usize % 2);
+    // Requests time out meanwhile.
+    allow_rollbacks(world);
+    world.kill(worker_on(world, 1), true, Duration::from_millis(millis));
+    let being_freed = world.env.machines[1].being_freed.clone();
+    let worker = tidemark_wire::WorkerId { node: tidemark_dpr::NodeId(1), index: 0 };
+    being_freed.lock().unwrap().extend(Some(worker).filter(|_| is_spoken_for));
+    play(world, millis);
+    being_freed.lock().unwrap().clear();
+    end(world)
+}
+
 #[test]
 fn a_worker_whose_memory_takes_seconds_to_free_is_replaced_with_no_rollback() {
-    let rollbacks = |seed, is_spoken_for| {
-        let world = &mut recovering(seed, 3, 1 + seed as usize % 2);
-        // Requests time out meanwhile.
-        allow_rollbacks(world);
-        world.kill(worker_on(world, 1), true, Duration::from_secs(7));
-        let being_freed = world.env.machines[1].being_freed.clone();
-        let worker = tidemark_wire::WorkerId { node: tidemark_dpr::NodeId(1), index: 0 };
-        being_freed.lock().unwrap().extend(Some(worker).filter(|_| is_spoken_for));
-        play(world, 7000);
-        being_freed.lock().unwrap().clear();
-        end(world)
-    };
     for seed in 0..4 {
-        assert_eq!([rollbacks(seed, true), rollbacks(seed, false)], [0, 1]);
+        assert_eq!([true, false].map(|it| rollbacks_while_freeing(seed, 7000, it)), [0, 1]);
     }
+}
+
+#[test]
+#[should_panic(expected = "open bug E36:")]
+fn a_worker_whose_memory_takes_over_fifteen_leases_to_free_is_replaced_with_no_rollback() {
+    assert_eq!(rollbacks_while_freeing(0, 13_000, true), 0, "open bug E36: it is given up on");
 }
 
 #[test]
