@@ -29,7 +29,7 @@ If that leader has gone by the time etcd works, the coordinator refuses the rewo
 **What was passed over.** Never waiting for etcd would remove those ten seconds, but would change every takeover.
 
 **An independent attempt.** It found [A26](bug-A26-old-disk-while-etcd-is-down.md) and [E29](bug-E29-deposed-leader-overwrites-etcd.md). No random run of the simulator had reached this code, since no fault lasted ten seconds. Now one seed in seven, if it is a storm with
-two copies and a shared store, waits only a second, and has that store cut off, made read-only or split all through its other faults. No such run has lost a write or given a wrong answer. Two did not heal in time, and both showed a flaw in the new fault:
-one split the store before the cluster was founded, so that each half founded one, and one counted as over while its last write still hung.
+two copies and a shared store, waits only a second, and has that store cut off, made read-only or split all through its other faults. No such run has lost a write or given a wrong answer. Four of about 17,000 did not heal in time, and showed two flaws in the new fault:
+it could split the store before the cluster was founded, so that each half founded one, and it counted as over while its last write still hung.
 On real processes, etcd lost its quorum under load on the durable port, and then came a killed or paused leader, an old disk, a blackout or an etcd that came and went. No counter fell or repeated, and the cluster went back to etcd whenever that worked again.
 A rewind just before etcd stopped was undone, with nothing lost. That stays: the witnesses could vouch for their record, so there was nothing to give up, and to honour the rewind later would lose confirmed writes. The upgrade was only read.

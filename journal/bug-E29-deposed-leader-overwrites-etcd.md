@@ -1,6 +1,6 @@
 # E29. A deposed leader that does without etcd may overwrite its successor's record there
 
-**How it showed.** It was found by reading [D33](bug-D33-old-member-breaks-etcd.md)'s fix. No run has reached it, since the leader must get through to etcd before it learns that it was deposed or cut off.
+**How it showed.** It was found by reading [D33](bug-D33-old-member-breaks-etcd.md)'s fix. The leader must get through to etcd before it learns that it was deposed or cut off. About one in a thousand of the simulator's runs that do without the store now finds a record that it must not replace.
 Its successor would lose the lead, and etcd would be old until the next claim.
 
 **Cause.** A leader that went back to etcd replaced any record of its own cluster.

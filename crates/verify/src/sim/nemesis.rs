@@ -246,18 +246,20 @@ impl Nemesis {
         let Some(cure) = self.begin(world, fault, host, until) else { return };
         let env = &mut world.env;
         tracing::info!("FAULT {fault:?} (node {host}) for {:?}, then {cure:?}", until - env.now);
+        // It is not over while a write that was sent during it still hangs.
+        let hangs = fault == Fault::BreakStore && env.store.is_read_only;
+        let ended = if hangs { until + REFUSED_WRITE_HANGS } else { until };
         env.history.faults.push(crate::history::Fault {
             what: format!("{fault:?}"),
             began: env.now,
-            ended: until,
+            ended,
             may_roll_back: env.shape.weather == Weather::Storm,
         });
         env.is_storming = env.shape.weather == Weather::Storm;
         self.calm_at = until.max(self.calm_at);
         self.schedule(until, cure);
-        if fault == Fault::BreakStore && env.store.is_read_only {
-            // It is not over while a write that was sent during it still hangs.
-            self.schedule(until + REFUSED_WRITE_HANGS, Cure::Nothing);
+        if hangs {
+            self.schedule(ended, Cure::Nothing);
         }
     }
 
