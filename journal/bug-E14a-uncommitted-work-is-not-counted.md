@@ -30,4 +30,5 @@ and large writes may wait for as long as several of its shards are stalled.
 
 **An independent attempt to break it.** On real processes it found [E33](bug-E33-throttle-starves-long-writes.md). With that fixed, pipelines of short and long pushes on all three ports ran once and in order
 on a throttled cluster, through killed workers, a backup and a drain, with no error. The main job's mix on one worker that was 80% full ran at 616,000 operations a second, against 629,000 with ample memory,
-and had no timeout. Several stalled shards were considered only by reading.
+and had no timeout. Writes flowed again after one of two nodes' disks had been frozen for 5 s.
+But the cost grows as commits slow down. On that slow disk, with the machine loaded, long writes ran at between a seventh and a fifth of 70b7443's rate, and in one run three writes got `TRYAGAIN` seconds after the thaw.

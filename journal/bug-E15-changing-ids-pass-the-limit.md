@@ -16,3 +16,7 @@ Expiring the oldest clients early was argued, and not built. It would turn hones
 
 **Cost.** With a limit, one more lookup for each native write. Such a client can still fill the memory, as any client can, and others' writes get `OOM` until its receipts expire. A new client's repeat then waits for room.
 If even the 8 MiB has been used up, a new native client can make only deletions that free more than their receipts take, a few hundred bytes in a low slot. Any deletion still works through a gateway.
+
+**An independent attempt to break it.** It found nothing, with two new tests. `a_request_that_is_not_accepted_leaves_no_trace` undoes random commands of every kind in the store.
+`attempts_in_any_order_agree_while_the_room_for_slots_comes_and_goes` sends a worker three attempts at each of 600 requests as its limit changes. None ran twice, or after a recorded refusal, or in part.
+That a client believes a bare refusal only of its sole attempt, so that no credit passes a debit, was checked by reading, and the cases of B2 and D4 still hold. No real native client changed its id.

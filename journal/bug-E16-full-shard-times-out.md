@@ -25,3 +25,6 @@ queue of small requests is served within about that many commits. The plain play
 
 **Cost.** A shard may hold 64 KiB more than its bound. While one is full, the whole cluster seals up to a few times for each commit, whatever `min_checkpoint_ms` says.
 A shard that is offered more than its disks can take still times commands out.
+
+**An independent attempt to break it.** It found nothing. The story and both of the worker's tests fail with the fix taken out, the story is as strict as it was, and seed 1034012 is clean.
+On real processes, 96 clients at one shard with a bound of 1,000 bytes, and at two with 64 KiB, got no timeout, and nor did writes of up to 1 MB beside them.
