@@ -44,7 +44,8 @@ fn losing_the_leading_coordinator_costs_no_rollback() {
 #[test]
 fn losing_any_member_of_etcd_costs_no_rollback() {
     let Some(etcd) = Etcd::start() else { return };
-    let mut cluster = three_nodes(&format!("--etcd {}", etcd.urls.join(",")));
+    // Nothing commits while etcd holds an election, and two in a row can outlast the default timeout.
+    let mut cluster = three_nodes(&format!("--op-timeout-ms 30000 --etcd {}", etcd.urls.join(",")));
     let load = Load::start(&cluster.gateway(1), SHARDS);
     for member in 0..3 {
         signal(etcd.pid(member), Signal::STOP);
