@@ -257,6 +257,9 @@ out of service, and E breaks another promise. Those that are still open are also
 | D32 | [A store from just after a rewind comes back, and is refused for good](bug-D32-store-from-just-after-a-rewind.md) |
 | D33 | [One machine's old disk breaks etcd, and the cluster stays down](bug-D33-old-member-breaks-etcd.md) |
 | D34 | [A damaged secret beside the store keeps `up` from starting](bug-D34-damaged-secret.md) |
+| D35 | [A slow claim is left alone for too short a time, and a hopeless one for too long](bug-D35-slow-claims.md) |
+| D36 | [Emptying the two ends of a cut can fill the other machines](bug-D36-a-cut-fills-the-other-nodes.md) |
+| D37 | [A cut between two nodes is never mended if one node feeds both gateways](bug-D37-complaint-credited-to-the-feeder.md) |
 | E1a | [With four nodes or more, a clean stop lost answered writes](bug-E1a-owners-miss-a-stop.md) |
 | E1b | [Keepers left while blocks were still coming](bug-E1b-keepers-leave-too-soon.md) |
 | E1c | [An empty new copy ended a shard's pause](bug-E1c-empty-copy-ends-a-pause.md) |

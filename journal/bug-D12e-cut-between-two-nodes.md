@@ -12,7 +12,7 @@ With real processes, both gateways used every shard again after 10 s.
 
 **What is left.** Both gateways work only if neither machine owns a shard, so no placement needs less memory than this one. Of three nodes, one would hold everything, and running out of memory there
 would fail every gateway. So a node is avoided only if the rest stay within three quarters of `max_memory`. With no limit, each may get 256 MiB more than the loss of one machine would give it.
-That always allows the first of the two. Beyond that, requests would have to be forwarded by a third node, which is a new feature.
+With two copies that always allows the first of the two. Beyond that, requests would have to be forwarded by a third node, which is a new feature.
 
 **Tests.** The stories `shards_leave_a_node_that_one_gateway_cannot_reach` and `a_cut_between_two_gateways_machines_moves_their_shards_once_though_it_flaps`.
 `two_machines_that_are_cut_apart_use_every_shard_though_the_rest_have_no_room` is expected to fail.

@@ -11,3 +11,6 @@
 **Cost.** One new message between coordinators. A claim that loses its witnesses, and still reaches the other coordinators, holds them back for up to 20 s. One that dies after it has spoken holds each rank back 0.6 s longer than the one before.
 
 **What was passed over.** Waiting longer for every rival would also wait longer for one that has died.
+
+**An independent attempt.** By running the story over 40 seeds at each of five speeds, and by cutting a claimant from its witnesses. The story's failures had nothing to do with D33's fallback, which none of them reached.
+The fix held up to syncs of four seconds. It failed at six, and its limit of 20 s delayed a takeover by that much. [D35](bug-D35-slow-claims.md) mends both, and replaces that limit and the waits by rank.

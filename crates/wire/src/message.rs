@@ -14,7 +14,7 @@ use tidemark_log::{Ack, CopyStatus, Job};
 
 use crate::{
     Bundle, ClusterTime, Edition, Feed, Lost, LostCounts, Member, Outline, Phase, Placement,
-    Readings, RestoreId, Revision, Settings, Show, Verdict, WorkerId,
+    Readings, RestoreId, Revision, Settings, Show, Term, Verdict, WorkerId,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -161,8 +161,9 @@ pub enum Message {
     Coordinators(ClusterId, Vec<SocketAddr>),
 
     /// A client to the worker that feeds it: its links to this process keep breaking, with nothing
-    /// answered. Only a peer is believed.
-    Unreachable(Incarnation),
+    /// answered. Only a peer is believed. The address is its first seed, which for a gateway is a worker
+    /// of its own node.
+    Unreachable(Incarnation, SocketAddr),
 
     /// A client to a worker, after its `Hello`: the requests that follow are for this process, which
     /// its view names. A copy of the cluster may have that address by now, with the same id.
@@ -185,8 +186,9 @@ pub enum Message {
     /// The standby on this node hears more of them. It goes back the same way.
     HearsMore(NodeId),
 
-    /// A coordinator to the others, over and over: its claim waits for the witnesses' disks.
-    Claiming(ClusterId),
+    /// A coordinator to the others, over and over: its claim of this term waits for the witnesses'
+    /// disks, and it hears this many nodes.
+    Claiming(ClusterId, Term, usize),
 }
 
 impl Message {
@@ -200,7 +202,7 @@ impl Message {
                 Message::Received { shard: ShardId(0), slot: 0, serial: 0 },
                 Message::Readings(Box::default()),
                 Message::Awaited(WorldLine(0), Version(0)),
-                Message::Unreachable(Incarnation(0)),
+                Message::Unreachable(Incarnation(0), ([0; 4], 0).into()),
                 Message::RequestsFor(Incarnation(0)),
                 Message::Lost(WorldLine(0), Lost::default()),
             ];
@@ -373,8 +375,9 @@ pub struct Pulse {
     pub is_copy_behind: bool,
     /// For some time it has had no lease, and its round trips to the leader have been too long for one.
     pub is_link_slow: bool,
-    /// The processes that the gateways which it feeds have failed to reach since it last said.
-    pub unreachable: Vec<Incarnation>,
+    /// The processes that the gateways which it feeds have failed to reach since it last said, each
+    /// with that gateway's node.
+    pub unreachable: Vec<(NodeId, Incarnation)>,
     /// Its link is slow, but that may be a relay's fault, and it has others left to try.
     pub is_rerouting: bool,
 }

@@ -572,7 +572,7 @@ impl<T> Core<T> {
         }
         let Some(peer) = self.peers.at(link) else { return };
         if let Some(process) = self.peers.note_failure(now, peer) {
-            self.subscription.send(&Message::Unreachable(process), &mut self.links);
+            self.subscription.report_unreachable(process, &mut self.links);
         }
         let until = now + self.peers.disconnect(peer, &mut self.links);
         for shard in ShardId::all(self.lanes.len()) {

@@ -70,7 +70,7 @@ impl Probes {
             if let Some(unanswered) = probe.link {
                 links.close(unanswered);
                 probe.answers = 0;
-                feed.send(&Message::Unreachable(probe.member.incarnation), links);
+                feed.report_unreachable(probe.member.incarnation, links);
             }
             let link = links.connect(probe.member.address);
             links.send(link, hello);

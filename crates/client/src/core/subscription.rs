@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use tidemark_dpr::{ClusterId, ShardId, Stamp, Time, Version, WorldLine};
+use tidemark_dpr::{ClusterId, Incarnation, ShardId, Stamp, Time, Version, WorldLine};
 use tidemark_wire::{
     ClusterClock, ClusterTime, Eras, Feed, Link, Links, Message, Point, TokenKey, View,
 };
@@ -170,6 +170,12 @@ impl Subscription {
         if self.awaited < Some((worldline, version)) {
             self.awaited = Some((worldline, version));
             self.send(&Message::Awaited(worldline, version), links);
+        }
+    }
+
+    pub fn report_unreachable(&self, process: Incarnation, links: &mut Links) {
+        if let Some(&nearest) = self.seeds.first() {
+            self.send(&Message::Unreachable(process, nearest), links);
         }
     }
 

@@ -202,13 +202,10 @@ impl Coordinator {
         *is_store_shared && !site.is_copy && self.refusal.is_none() && self.exit_at.is_none()
     }
 
-    /// Has a standby tell the others how it stands, and take the store in memory or give it up.
+    /// Has a standby take the store in memory, or give it up.
     fn review_fallback(&mut self, now: Time) {
         let is_due = self.fallback.is_review_due(now) && self.may_fall_back();
-        let (true, Role::Standby(standby)) = (is_due, &self.role) else { return };
-        if let Some(cluster) = self.likely_cluster().filter(|_| standby.is_claiming(now)) {
-            self.colleagues.tell(now, &Message::Claiming(cluster), &mut self.links);
-        }
+        let (true, Role::Standby(_)) = (is_due, &self.role) else { return };
         if let Some(cluster) = self.likely_cluster().filter(|_| self.fallback.is_leaderless(now)) {
             let word = Message::Leaderless(cluster, self.config.node);
             self.colleagues.tell(now, &word, &mut self.links);
@@ -241,6 +238,15 @@ impl Coordinator {
         let may = self.may_fall_back() && self.fallback.is_heartbeat_due(now);
         if let Some(cluster) = self.cluster().filter(|_| may) {
             self.colleagues.tell(now, &Message::Leading(cluster), &mut self.links);
+        }
+    }
+
+    /// Only while its store answers, since a claim that waits for that should be overtaken.
+    fn send_claim_notice(&mut self, now: Time) {
+        let (true, Role::Standby(standby)) = (self.may_fall_back(), &mut self.role) else { return };
+        if let Some((cluster, term)) = standby.poll_notice(now) {
+            let notice = Message::Claiming(cluster, term, self.nodes_in_touch(now).len());
+            self.colleagues.tell(now, &notice, &mut self.links);
         }
     }
 
@@ -371,6 +377,7 @@ impl Coordinator {
         let may_ask = !self.must_await_store() && self.refusal.is_none();
         if may_ask && self.exit_at.is_none() {
             self.lead_if_accepted(now);
+            self.send_claim_notice(now.time);
         }
         self.review_abdication(now.time);
         let request = match &mut self.role {
@@ -442,7 +449,8 @@ impl Coordinator {
 
     fn handle_message(&mut self, now: Time, link: Link, message: Message) {
         let cluster = self.cluster();
-        if let Message::Leading(of) | Message::Leaderless(of, _) | Message::Claiming(of) = message
+        if let Message::Leading(of) | Message::Leaderless(of, _) | Message::Claiming(of, ..) =
+            message
             && Some(of) != self.likely_cluster()
         {
             return;
@@ -464,11 +472,8 @@ impl Coordinator {
                     standby.handle_heartbeat(now);
                 }
             }
-            (Message::Claiming(_), Role::Standby(standby)) => {
-                standby.handle_claiming(now, &self.config)
-            }
-            (Message::Claiming(_), Role::Leader(_)) => {}
             (Message::Leaderless(_, node), _) => self.fallback.note_leaderless(now, node),
+            (Message::Claiming(_, term, heard), _) => self.handle_claim_notice(now, term, heard),
             (echo @ Message::Echo(_), _) => self.links.send(link, &echo),
             (Message::Join(join), _) => {
                 let worker = join.worker;
@@ -548,19 +553,30 @@ impl Coordinator {
         }
     }
 
+    /// The nodes that have joined it, and have spoken within half a lease.
+    fn nodes_in_touch(&self, now: Time) -> BTreeSet<NodeId> {
+        let alive = nodes_heard(&self.signs, now, self.config.settings.lease / 2);
+        let joined = self.visitors.values().flatten().map(|it| it.worker.node);
+        joined.filter(|node| alive.contains(node)).collect()
+    }
+
+    /// A claimant that hears fewer nodes may be waiting for a witness that it cannot reach.
+    fn handle_claim_notice(&mut self, now: Time, term: Term, heard: usize) {
+        let is_as_good = heard >= self.nodes_in_touch(now).len();
+        if let (true, Role::Standby(standby)) = (is_as_good, &mut self.role) {
+            standby.handle_notice(now, &self.config, term);
+        }
+    }
+
     /// A standby is stricter about whom it hears than the leader, so that a tie is no reason to move.
     fn handle_survey(&mut self, now: Time, link: Link, survey: &Survey) {
+        let in_touch = self.nodes_in_touch(now);
         let Role::Standby(standby) = &mut self.role else { return };
         let may_lead = self.refusal.is_none() && !self.is_stopping;
         if !may_lead || standby.cluster() != Some(survey.cluster) || !standby.sees_leader(now) {
             return;
         }
-        let alive = nodes_heard(&self.signs, now, self.config.settings.lease / 2);
-        let joined: BTreeSet<_> =
-            self.visitors.values().flatten().map(|it| it.worker.node).collect();
-        let heard =
-            survey.nodes.iter().filter(|node| alive.contains(node) && joined.contains(node));
-        if heard.count() > survey.heard {
+        if survey.nodes.iter().filter(|node| in_touch.contains(node)).count() > survey.heard {
             standby.note_hearing_more(now);
             self.links.send(link, &Message::HearsMore(self.config.node));
         }

@@ -504,10 +504,14 @@ impl Worker {
             }
             Message::Lost(ended, lost) => self.handle_lost(ended, lost),
             Message::Readings(readings) => self.subscribers.readings.add(&readings),
-            Message::Unreachable(process) if visitor.trust == Trust::Peer => {
-                self.subscribers.unreachable.insert(process);
+            Message::Unreachable(process, nearest) if visitor.trust == Trust::Peer => {
+                // A gateway keeps to whichever worker last fed it, which may be another node's.
+                let mut members = self.view.iter().flat_map(|view| view.layout.members());
+                let home = members.find(|(_, member)| member.address == nearest);
+                let node = home.map_or(self.config.worker.node, |(worker, _)| worker.node);
+                self.subscribers.unreachable.insert((node, process));
             }
-            Message::Unreachable(_) => {}
+            Message::Unreachable(..) => {}
             Message::Confirm(number) => {
                 self.subscribers.await_grant(link, number, self.uplink.request_beat());
                 self.tend_at = now.time;

@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidemark_dpr::{Incarnation, Now, Time, long_turn};
+use tidemark_dpr::{Incarnation, NodeId, Now, Time, long_turn};
 use tidemark_wire::{
     Beat, ClusterClock, ClusterTime, Feed, Link, Links, Message, Readings, Trust, View,
 };
@@ -20,7 +20,7 @@ pub(super) struct Subscribers {
     /// What they have measured, until the coordinator is next told.
     pub readings: Readings,
     /// The processes that they could not reach, likewise.
-    pub unreachable: BTreeSet<Incarnation>,
+    pub unreachable: BTreeSet<(NodeId, Incarnation)>,
     /// Each is told it after a whole view, and whenever the leader has told it.
     clock: Option<ClusterClock>,
     /// The newest `Confirm` of each link, by the beat whose grant will answer it.

@@ -129,7 +129,7 @@ impl Leader {
             let request = LeaseRequest { link, holder: member.incarnation, beat, arrived: now };
             self.ask_for_lease(now, worker, request, pulse.revision, links);
         }
-        pulse.unreachable.iter().for_each(|&it| self.handle_unreachable(now, worker.node, it));
+        pulse.unreachable.iter().for_each(|&(from, it)| self.handle_unreachable(now, from, it));
         pulse.readings.iter().for_each(|readings| self.readings.add(readings));
         for (ended, counts) in pulse.lost {
             self.lost.note(member.incarnation, ended, counts, self.view.frontier.worldline);

@@ -14,6 +14,7 @@ use crate::coordinator::record::Record;
 use crate::coordinator::witnesses::{MAX_WITNESSES, Witnesses};
 use crate::coordinator::{Contents, CoordinatorConfig};
 
+mod reach;
 mod retention;
 
 const WORKERS: u16 = 1000;

@@ -36,8 +36,10 @@ const PATIENCE: Duration = Duration::from_millis(450);
 const PATIENCE_PER_RANK: Duration = Duration::from_millis(60);
 /// For this long after it has heard more nodes than the leader, a standby takes over ahead of the rest.
 const PRECEDENCE_LASTS: Duration = Duration::from_secs(1);
-/// The others leave a claim alone for no longer than this, in case it cannot finish.
-const LONGEST_CLAIM: Duration = Duration::from_secs(20);
+/// A claim that takes longer than this tells the other coordinators, and again as often.
+const CLAIM_NOTICE_EVERY: Duration = Duration::from_millis(200);
+/// But for no longer than this, since one that hears other witnesses might do better.
+const CLAIM_NOTICES_LAST: Duration = Duration::from_secs(60);
 /// How long a leader that gave way stays out of the running.
 const ABDICATION: Duration = Duration::from_secs(2);
 /// How long a lost lead makes a coordinator more patient, and how many times that can double.
@@ -149,8 +151,6 @@ pub(super) struct Standby {
     resigned_at: Option<Revision>,
     /// Until when it defers to a leader that the store does not show.
     defers_until: Time,
-    /// When it last took a term.
-    claimed_at: Time,
     precedes_until: Time,
     began: Time,
     /// The revision that the store last showed, and when it first did.
@@ -166,6 +166,9 @@ pub(super) struct Standby {
     /// Whether a request is out. A reply without one is to a request made as leader.
     has_asked: bool,
     claim: Option<Claim>,
+    /// When it last took a term, and when it is next to tell the others of that.
+    claimed_at: Time,
+    notice_at: Time,
     rivals: Rivals,
     /// The newest record of each cluster that a witness has given.
     records: BTreeMap<ClusterId, Kept>,
@@ -195,7 +198,6 @@ impl Standby {
             ask_at: now,
             resigned_at: None,
             defers_until: Time::default(),
-            claimed_at: Time::default(),
             precedes_until: Time::default(),
             began: now,
             shown: None,
@@ -205,6 +207,8 @@ impl Standby {
             cluster,
             has_asked: false,
             claim: None,
+            claimed_at: now,
+            notice_at: now,
             rivals: Rivals::default(),
             records: BTreeMap::new(),
             given_up: BTreeMap::new(),
@@ -285,19 +289,6 @@ impl Standby {
         if config.is_store_shared {
             self.defers_until = self.defers_until.max(now + PATIENCE);
         }
-    }
-
-    /// If that claim fails, each rank waits for long enough to hear of the next one's.
-    pub fn handle_claiming(&mut self, now: Time, config: &CoordinatorConfig) {
-        let per_rank = PATIENCE + 2 * PATIENCE_PER_RANK;
-        self.defers_until = self.defers_until.max(now + PATIENCE + per_rank * config.rank as u32);
-    }
-
-    /// Whether the others should leave it to finish a claim that is slow.
-    pub fn is_claiming(&self, now: Time) -> bool {
-        self.claim.as_ref().is_some_and(Claim::has_term)
-            && !matches!(self.step, Step::Claim)
-            && (PATIENCE / 2..LONGEST_CLAIM).contains(&(now - self.claimed_at))
     }
 
     /// Until the store is next read, it may claim only with a witness's record.
@@ -418,10 +409,30 @@ impl Standby {
         } else if now >= rivals.until.max(self.defers_until) {
             let number = rivals.promised.max(stored).number + 1;
             let term = Term { number, id: config.term_id(now) };
-            (rivals.promised, rivals.settled, self.claimed_at) = (term, term, now);
+            (rivals.promised, rivals.settled) = (term, term);
             claim.witnesses = Witnesses::new(term, config.settings.copies);
+            (self.claimed_at, self.notice_at) = (now, now + CLAIM_NOTICE_EVERY);
         }
         None
+    }
+
+    /// Its claim, if it is time to tell the others of it. While the witnesses sync, the store shows
+    /// them nothing, and each would depose it with a claim that is just as slow.
+    pub fn poll_notice(&mut self, now: Time) -> Option<(ClusterId, Term)> {
+        let is_due = now >= self.notice_at && now - self.claimed_at < CLAIM_NOTICES_LAST;
+        let claim = self.claim.as_ref().filter(|it| is_due && it.has_term())?;
+        self.notice_at = now + CLAIM_NOTICE_EVERY;
+        Some((claim.draft.as_ref()?.record.view.cluster, claim.witnesses.term()))
+    }
+
+    /// It waits for that claim, and gives up its own if that is of a lower term.
+    pub fn handle_notice(&mut self, now: Time, config: &CoordinatorConfig, term: Term) {
+        let rivals = &mut self.rivals;
+        if term >= rivals.promised {
+            (rivals.promised, rivals.settled) = (term, term);
+            let patience = PATIENCE + PATIENCE_PER_RANK * config.rank as u32;
+            rivals.until = rivals.until.max(now + patience);
+        }
     }
 
     /// What it leads with, once the witnesses have accepted its claim.

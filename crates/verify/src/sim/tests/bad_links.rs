@@ -308,6 +308,22 @@ fn a_cut_between_two_gateways_machines_moves_their_shards_once_though_it_flaps()
 }
 
 #[test]
+fn a_cut_between_two_gateways_machines_is_mended_though_a_third_node_feeds_both() {
+    for seed in 0..2 {
+        let world = &mut busy_nodes(seed);
+        // For a moment only node 0 can feed those gateways, and they keep to it afterwards.
+        (1..3).for_each(|host| cut(world, host, 1..NODES));
+        play(world, 1800);
+        world.env.network.cuts.clear();
+        play(world, 1000);
+        (0..3).for_each(|_| add_players(world));
+        cut(world, 1, [2]);
+        play(world, 35_000);
+        assert!(owners(world).iter().all(|owner| ![1, 2].contains(&owner.0)), "seed {seed}");
+    }
+}
+
+#[test]
 #[should_panic(expected = "open bug D12e:")]
 fn two_machines_that_are_cut_apart_use_every_shard_though_the_rest_have_no_room() {
     let world = &mut cluster_with(0, 3, 2, 1, |shape| {
@@ -421,6 +437,20 @@ fn five_nodes(seed: u64) -> World {
     world
 }
 
+/// Of the coordinators, only node 2's is left with no whole copy of a shard when it is cut from nodes 3 and 4.
+fn five_nodes_led_by_the_third(seed: u64) -> World {
+    let mut world = five_nodes(seed);
+    if leader(&world) != 2 {
+        let rivals = world.processes().filter(|it| it.role == Role::Coordinator && it.me.host != 2);
+        for pid in rivals.map(|it| it.me.pid).collect::<Vec<_>>() {
+            world.kill(pid, true, Duration::from_secs(2));
+        }
+        play(&mut world, 4000);
+    }
+    assert_eq!(leader(&world), 2);
+    world
+}
+
 fn takeovers(story: impl FnOnce()) -> u64 {
     probe::observe(None, story).1.get("coordinator: takes the lead").copied().unwrap_or(0)
 }
@@ -440,13 +470,17 @@ fn a_leader_that_hears_three_nodes_of_five_strands_no_shard() {
             }
         });
         assert_eq!(later, 0, "seed {seed}");
+        // One rollback gives up on the two nodes, and one on the old leader's if either of them takes over.
+        let is_far = far.iter().any(|&nth| others[nth] == leader(world));
+        let rollbacks = status(world).worldline.0 - 1;
+        assert!(rollbacks <= if is_far { 2 } else { 1 }, "seed {seed}: {rollbacks}");
         heal_and_finish(world);
     }
 }
 
 #[test]
 fn the_lead_goes_to_the_standby_that_hears_more_and_not_to_the_next_in_rank() {
-    let world = &mut five_nodes(0);
+    let world = &mut five_nodes_led_by_the_third(0);
     let best = (0..3).rfind(|&host| host != leader(world)).unwrap();
     (0..3).filter(|&host| host != best).for_each(|host| cut(world, host, [3, 4]));
     assert_eq!(takeovers(|| play(world, 20_000)), 1);
@@ -472,7 +506,7 @@ fn a_leader_keeps_the_lead_while_no_standby_hears_more() {
 
 #[test]
 fn leaders_do_not_keep_giving_way_to_a_cut_that_follows_the_lead() {
-    let world = &mut five_nodes(0);
+    let world = &mut five_nodes_led_by_the_third(0);
     let count = takeovers(|| {
         for _ in 0..7 {
             cut(world, leader(world), [3, 4]);

@@ -473,6 +473,35 @@ fn one_of_several_coordinators_comes_to_lead_though_every_sync_takes_seconds() {
     }
 }
 
+/// A rival that began a claim meanwhile would depose the leader as soon as its promise was written.
+#[test]
+fn the_first_to_lead_keeps_the_lead_though_every_sync_is_slow() {
+    for (seed, millis) in (0..12).zip([300, 1000, 3000, 6000].into_iter().cycle()) {
+        let world = &mut with_a_shard_each(seed, 3, 2, 3);
+        power_off_all(world);
+        for host in 0..3 {
+            world.env.machines[host].disk_delay = Duration::from_millis(millis);
+            world.boot(host);
+        }
+        // Three promises and a record take six syncs at most, after the workers' own.
+        assert!((0..15).any(|_| does_within(world, millis, LEADS)), "seed {seed}");
+        assert!(!does_within(world, 8 * millis, CLAIMS), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_claim_that_has_lost_its_witnesses_holds_back_no_standby_that_hears_them() {
+    for seed in 0..4 {
+        let world = &mut with_a_shard_each(seed, 5, 2, 3);
+        let old = usize::from(status(world).leader.0);
+        world.power_off(old);
+        play_until(world, CLAIMS);
+        let first = usize::from(old == 0);
+        world.env.network.cuts.extend([3, 4].into_iter().flat_map(|it| [(first, it), (it, first)]));
+        assert!(does_within(world, 3000, LEADS), "seed {seed}");
+    }
+}
+
 /// Node 0 starts with an old disk and store. Node 1 loses power, and then node 0's own are put back.
 fn put_a_nodes_own_disk_back(seed: u64) -> Result<(), String> {
     let world = &mut with_a_shard_each(seed, 2, 1, 1);

@@ -57,6 +57,14 @@ impl Census {
 }
 
 impl Leader {
+    /// How many of these nodes shards may move to. One that is only briefly away counts.
+    pub fn count_takers(&self, now: Time, is_wanted: impl Fn(NodeId) -> bool) -> usize {
+        let census = self.census(now);
+        let is_taker = |it: Tally| !it.is_going && !it.is_unreachable && !it.is_shunned;
+        let nodes = self.view.layout.nodes.keys();
+        nodes.filter(|&&node| is_wanted(node) && is_taker(census.get(node))).count()
+    }
+
     pub(super) fn census(&self, now: Time) -> Census {
         let layout = &self.view.layout;
         let ids = layout.nodes.last_key_value().map_or(0, |(last, _)| usize::from(last.0) + 1);

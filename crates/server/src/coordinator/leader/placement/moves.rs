@@ -30,16 +30,16 @@ impl Leader {
                 return;
             }
             let is_draining = |node: NodeId| layout.nodes[&node].is_draining;
+            let must_empty = |node: NodeId| is_draining(node) || census.get(node).is_unreachable;
             let has_surplus = |node: NodeId| {
                 let tally = census.get(node);
-                let is_emptied =
-                    is_draining(node) || tally.is_unreachable || avoided.contains(&&node);
                 (tally.is_willing && tally.owned > emptiest.owned + 1)
-                    || (tally.owned > 0 && is_emptied)
+                    || (tally.owned > 0 && (must_empty(node) || avoided.contains(&&node)))
             };
             if !layout.nodes.keys().any(|&node| has_surplus(node)) {
                 return;
             }
+            let fits = self.fits_on(to);
             let is_movable = |shard: &ShardId| {
                 let placement = self.placement(*shard);
                 placement.phase == Phase::Serving
@@ -47,6 +47,7 @@ impl Leader {
                     && placement.heir.is_none()
                     && has_surplus(placement.owner)
                     && !self.plans.moves.contains_key(shard)
+                    && (avoided.is_empty() || must_empty(placement.owner) || fits(*shard))
             };
             // Best of all is a shard going back to the node that it was founded on.
             let merit = |shard: &ShardId| {
@@ -61,6 +62,7 @@ impl Leader {
             else {
                 return;
             };
+            drop(fits);
             self.plans.moves.insert(shard, to);
             census.transfer(layout.shards[shard.index()].owner, to);
             census.of(to).incoming += 1;
