@@ -20,3 +20,7 @@ With two copies that always allows the first of the two. Beyond that, requests w
 **Cost.** Two machines serve no shard during such a cut, and for a minute after it. A new leader does not know that they were avoided, so their shards return and leave once more.
 
 **What failed.** Ending the calls at the first answer. A cut that flapped then went unseen, and the shards came back into it.
+
+**An independent attempt.** By running, in the simulator: 40 cuts of a minute between two nodes, one way and both, and 40 runs with a gateway that was paused, starved or killed, or a worker that was held up.
+No node was emptied for those, and no shard moved to and fro. It found [D37](bug-D37-complaint-credited-to-the-feeder.md), and tests of the leader alone found [D36](bug-D36-a-cut-fills-the-other-nodes.md).
+By reading, disk space is not checked before a move, as in a drain. A copy that does not fit fails, and its move is dropped.

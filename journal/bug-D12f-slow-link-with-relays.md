@@ -15,3 +15,7 @@ slow the paths to some relays, the store, every link, and two machines at once.
 
 **What failed.** At first a worker said nothing until it had tried every relay. With slow links between two halves of seven nodes, the leader then gave up on them one by one, in four rollbacks, where it should have given way.
 In a sweep of that fault it now takes one rollback in four runs of six, and three at worst.
+
+**An independent attempt.** By running, in the simulator: 40 runs with one machine's links slowed by 150 to 700 ms, one way or both, with and without relays. None cost over one rollback or one takeover, and every shard committed afterwards.
+In 40 more, the leader, every coordinator or the relays were starved for a minute, in pauses of up to 700 ms. None cost a rollback, or over two takeovers. Those had five or seven nodes, so a real crowd was not tried.
+The story is as strict as the expected failure, which never checked for rollbacks.

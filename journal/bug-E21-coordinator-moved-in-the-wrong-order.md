@@ -11,3 +11,6 @@ The entry names the process that wrote it, so one that an earlier release has le
 **Test.** The story `a_node_that_restarts_first_as_the_new_coordinator_finds_the_old_leader`. With real processes, that order cost no rollback.
 
 **Cost.** A new, optional entry in the store. `status` still asks only the coordinators that its config names, so with the new config it finds no leader until the old one stops.
+
+**An independent attempt.** The story passed for 12 more seeds, and the move on real processes again cost no rollback. By reading only: a stale address is ignored unless it names the record's own leader.
+A forged one takes write access to etcd. It is then dialled like any colleague, and learns nothing without the peer secret. Nothing was found.

@@ -446,6 +446,7 @@ fn five_nodes_led_by_the_third(seed: u64) -> World {
             world.kill(pid, true, Duration::from_secs(2));
         }
         play(&mut world, 4000);
+        add_players(&mut world);
     }
     assert_eq!(leader(&world), 2);
     world
@@ -470,10 +471,7 @@ fn a_leader_that_hears_three_nodes_of_five_strands_no_shard() {
             }
         });
         assert_eq!(later, 0, "seed {seed}");
-        // One rollback gives up on the two nodes, and one on the old leader's if either of them takes over.
-        let is_far = far.iter().any(|&nth| others[nth] == leader(world));
-        let rollbacks = status(world).worldline.0 - 1;
-        assert!(rollbacks <= if is_far { 2 } else { 1 }, "seed {seed}: {rollbacks}");
+        assert!(status(world).worldline <= WorldLine(3), "seed {seed}: over two rollbacks");
         heal_and_finish(world);
     }
 }
