@@ -186,6 +186,8 @@ out of service, and E breaks another promise. Those that are still open are also
 | B20 | [A stock client that names no library can commit a credit whose debit was rolled back](bug-B20-unnamed-clients-reconnect-unseen.md) |
 | B20a | [ioredis up to 5.7 and node-redis 3 commit a credit whose debit was rolled back](bug-B20a-older-node-libraries-reconnect-unseen.md) |
 | B21 | [A leader that was suspended keeps the cluster's clock behind for good](bug-B21-suspended-leader-keeps-the-clock-behind.md) |
+| B22 | [One machine's monotonic clock jumps ahead, and every token dies](bug-B22-jumping-clock-kills-tokens.md) |
+| B23 | [A gateway refuses live tokens before it knows the cluster's time](bug-B23-new-leaders-clock-refuses-tokens.md) |
 | C1 | [With TLS on, one stranger stops the cluster](bug-C1-empty-tls-records.md) |
 | C2 | [A stranger on a dead worker's port becomes an operator](bug-C2-relayed-handshake.md) |
 | C3 | [With only the password, a client acts as a gateway](bug-C3-client-poses-as-a-gateway.md) |
@@ -305,6 +307,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | E31 | [Strangers' TLS handshakes got a sound worker killed](bug-E31-tls-handshakes-kill-a-worker.md) |
 | E32 | [Keys that expired on thousands of shards took one turn of seconds](bug-E32-expiry-on-thousands-of-shards.md) |
 | E33 | [A throttled worker starves some writes](bug-E33-throttle-starves-long-writes.md) |
+| E34 | [`lost_operations_total` can count an operation twice](bug-E34-late-client-counts-twice.md) |
 | E35 | [Closing thousands of links was long work that was not announced](bug-E35-closing-many-links.md) |
 | E36 | [A worker that takes over 15 leases to be reaped costs a rollback](bug-E36-very-slow-reaping.md) |
 | E37 | [A worker that spins in the kernel, or just after long work, gets three seconds](bug-E37-spin-after-long-work.md) |

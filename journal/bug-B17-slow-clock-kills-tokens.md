@@ -22,4 +22,6 @@ A token of an earlier release goes by the gateways' wall clocks until it is next
 same stamp. Storing the time would make an idle cluster write, so that a full or stalled disk could stop its reads.
 
 **An independent attempt to break it.** On real processes, it suspended the leader's machine, and found [B21](bug-B21-suspended-leader-keeps-the-clock-behind.md). It also kept tokens alive, with a clock a year ahead, until their receipts and cut had gone. No write ran twice and none was called committed, since stamps and cuts refuse
-such a token without a clock. A long stop expired a token. Rewinds and restores were only read. The early refusal above can also come in the moment before a new leader has heard from a worker with the old clock, and the first test waits that moment out.
+such a token without a clock. A long stop expired a token. Rewinds and restores were only read. The early refusal above could also come in the moment before a new leader had heard from a worker with the old clock.
+
+A second attempt showed that moment by running a gateway alone, and fixed it as [B23](bug-B23-new-leaders-clock-refuses-tokens.md). On real processes it also found [B22](bug-B22-jumping-clock-kills-tokens.md).

@@ -8,3 +8,6 @@ That very form now counts as naming a library. `INFO` in any other form does not
 **Test.** `an_older_library_is_known_by_its_ready_check` in `crates/server/tests/gateway/withheld.rs`, which failed before the fix. On real processes, all three libraries turned 100 coins into 130 before it, and none does now.
 
 **Cost.** That of [B4](bug-B4-default-clients-reconnect-unseen.md), for these libraries, and for someone who types `info` into `redis-cli` before any data command. `SESSION BEGIN` ends it.
+
+**An independent attempt to break it.** On real processes, it opened all three ports with `info` in six ways, and ran commands, transactions, tokens and waits. The replies were the same as without it, and only the session port's came later.
+Five debits that were answered after `info` outlived a kill of the whole cluster. `clients/stock/test.sh` passes. By reading, none of the project's clients or checkers sends `info` in that form.

@@ -10,4 +10,7 @@ A new leader that took the clock from a worker which had been suspended fell beh
 
 **Tests.** `a_leader_whose_clock_has_stood_still_is_told_the_time` in `worker/subscribers.rs`, and `a_leader_that_was_suspended_takes_the_clusters_time_from_a_worker_that_was_not` in the leader. Both failed before the fix.
 
-**Cost.** The cluster's clock runs with the fastest worker's. So a monotonic clock that jumped forward would age every token by that much. Linux keeps it from doing so.
+**Cost.** The cluster's clock runs with the fastest worker's. So a monotonic clock that jumped forward aged every token by that much.
+
+**An independent attempt to break it.** On real processes, it moved the monotonic clock of the leader's machine, and then another's, two days ahead. Every token died, which is [B22](bug-B22-jumping-clock-kills-tokens.md). Once that was fixed, `RETRY` of writes from before the jump ran none twice,
+and the suspended leader's case still held. By reading, a restarted worker has no clock to offer, and neither cuts nor receipts go by the cluster's clock. A token that outlives them is refused, and gets no wrong answer.

@@ -19,3 +19,5 @@ a count whose only holder dies in the second or so before it is stored. If one r
 rollback, although its client sends it again and is told of no loss. A native client that lies about its count now spoils the total for good, and not just for one leader.
 
 **An independent attempt to break it.** By reading, nothing is counted twice after a change of leader or a rewind, and what workers and the store keep is bounded. The changed tests ask for more than they did. One case was argued and not run: a client that hears of a rollback only after a sound shard has also moved takes that shard for a failed one, so its operations count twice.
+
+A second attempt ran that case on a client alone. It is real, and is open as [E34](bug-E34-late-client-counts-twice.md).

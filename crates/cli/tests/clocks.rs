@@ -49,7 +49,7 @@ fn a_token_outlives_a_gateway_whose_clock_is_far_behind_and_the_restart_that_men
     nodes[0].wait_until_ready();
     fleet.wait_until_healthy();
     let mut mended = connect(&fleet, 0);
-    eventually("the new leader to take the old clock", || !is_bad(&mut mended, &used));
+    assert!(!is_bad(&mut mended, &used));
     let (_, count): (String, u64) = right.call(&format!("SESSION DO {used} INCR n")).unwrap();
     assert_eq!(count, 2);
 }

@@ -3,6 +3,9 @@
 //! A leader starts one, and every worker and client keeps it running on its own monotonic clock. A
 //! worker whose clock has run for longer gives it to the leader. So one clock lasts for as long as the
 //! leader or any worker lives. It is not stored, since nothing runs it while the whole cluster is stopped.
+//!
+//! If two copies come to differ widely, one has stood still or the other has jumped, and nobody knows
+//! which. The leader then replaces the clock, so older tokens are judged as after a stop.
 
 use std::time::Duration;
 
@@ -12,7 +15,7 @@ use tidemark_dpr::{Now, Time, WallTime};
 /// What the cluster's clock showed at some moment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterTime {
-    /// The wall time of the leader that started it. It tells one clock from another.
+    /// The wall time at which it showed zero, by the leader that started it. It tells one clock from another.
     pub began: WallTime,
     pub elapsed_ms: u64,
     /// The most that any worker's wall clock has been seen to be ahead of that leader's.
@@ -24,6 +27,10 @@ impl ClusterTime {
     const MIN_AHEAD_MS: u64 = 1000;
     /// Copies of one clock may differ by this much, since messages take time.
     const MAX_LAG_MS: u64 = 200;
+    /// A clock whose copies differ by more than this is replaced.
+    const MAX_GAP_MS: u64 = 5000;
+    /// Its replacement starts this far ahead of them, so that none outranks it.
+    const HEAD_START_MS: u64 = 60_000;
 
     /// What the cluster's latest wall clock would show, so that one that is behind does not count.
     pub(crate) fn wall_ms(self) -> u64 {
@@ -38,10 +45,26 @@ impl ClusterTime {
 
     /// What the leader's time becomes when a worker answers it, if that changes it.
     pub fn corrected_by(self, theirs: ClusterTime) -> Option<ClusterTime> {
+        if self.contradicts(theirs) {
+            return Some(self.replacement(theirs));
+        }
         if theirs.began != self.began || theirs.outranks(self) {
             return theirs.outranks(self).then_some(theirs);
         }
         self.raised_to(WallTime(ClusterTime { ahead_ms: theirs.ahead_ms, ..self }.wall_ms()))
+    }
+
+    /// Whether these are copies of one clock, and too far apart for both to be right.
+    pub fn contradicts(self, other: ClusterTime) -> bool {
+        self.began == other.began && self.elapsed_ms.abs_diff(other.elapsed_ms) > Self::MAX_GAP_MS
+    }
+
+    /// Its wall time is the slower copy's. If that one stood still, the workers' wall clocks raise it.
+    fn replacement(self, other: ClusterTime) -> ClusterTime {
+        let elapsed_ms = self.elapsed_ms.max(other.elapsed_ms).saturating_add(Self::HEAD_START_MS);
+        let step_ms = elapsed_ms - self.elapsed_ms.min(other.elapsed_ms);
+        let began = WallTime(self.began.0.checked_sub(step_ms).unwrap_or(self.began.0 ^ 1));
+        ClusterTime { began, elapsed_ms, ..self }
     }
 
     /// Whether this has run for longer than `other`, which is another clock, or a copy of the same
@@ -77,6 +100,11 @@ impl ClusterClock {
     pub fn read(&self, now: Time) -> ClusterTime {
         let since_ms = now.0.saturating_sub(self.at.0) / 1_000_000;
         ClusterTime { elapsed_ms: self.showed.elapsed_ms.saturating_add(since_ms), ..self.showed }
+    }
+
+    /// Whether it has missed being told the time, as it also seems to when its monotonic clock jumps.
+    pub fn is_stale(&self, now: Time) -> bool {
+        now > self.at + 3 * Self::TELL_EVERY
     }
 
     /// What becomes of `copy` when it is told the time.

@@ -130,8 +130,8 @@ impl Client {
         self.pool.check_process()?;
         self.pool.check_cluster()?;
         let (state, basis) = match self.read_token(token, 0) {
-            // That view may only lack the newest era.
-            Err(error) if error == BadToken::OtherHistory.into() => {
+            // That view may only lack the newest era, or have come with a clock that will be given up.
+            Err(Error::BadToken(BadToken::OtherHistory | BadToken::Expired)) => {
                 self.read_token(token, self.session().confirm().await?)
             }
             outcome => outcome,

@@ -177,6 +177,16 @@ impl<T> Core<T> {
         Clocks { own: now, cluster: self.subscription.clock.map(|clock| clock.read(now.time)) }
     }
 
+    /// Unless it does, a token that seems to have expired may be good.
+    pub fn trusts_clock(&self, now: Time) -> bool {
+        self.subscription.trusts_clock(now)
+    }
+
+    /// Until it is, the clock may be a new leader's own, which is about to be given up.
+    pub fn is_clock_confirmed(&self) -> bool {
+        self.subscription.is_clock_confirmed
+    }
+
     /// Like [`confirm`](Self::confirm), with no session. Returns a number for
     /// [`is_confirmed`](Self::is_confirmed).
     pub fn ask_to_confirm(&mut self) -> u64 {

@@ -67,6 +67,11 @@ pub struct Subscription {
     /// Of the view.
     pub point: Point,
     pub clock: Option<ClusterClock>,
+    /// Whether a confirmation has come since it was told of that clock. A new leader starts one of its
+    /// own, and grants nothing until its witnesses have answered, and so have offered the old one.
+    pub is_clock_confirmed: bool,
+    /// The clock may have jumped. If it did, the leader will have replaced it by this time.
+    clock_doubted_until: Time,
     /// If it has one, it takes no view of any other.
     pub lineage: Option<Lineage>,
     pub seeds: Vec<SocketAddr>,
@@ -191,7 +196,7 @@ impl Subscription {
         if !self.source.as_ref().is_some_and(|source| source.has_whole) || number > self.asked {
             return false;
         }
-        self.heard_at = Some(now);
+        (self.heard_at, self.is_clock_confirmed) = (Some(now), true);
         (self.due, self.failures, self.failed_rounds) = (now + MAX_SILENCE, 0, 0);
         self.tried.retain(|&address| Some(address) == self.latest);
         let is_new = number > self.confirmed;
@@ -201,9 +206,23 @@ impl Subscription {
 
     /// Takes the source's `Clock`.
     pub fn set_clock(&mut self, now: Time, told: ClusterTime) {
-        if self.source.as_ref().is_some_and(|source| source.has_whole) {
-            self.clock = Some(ClusterClock::follow(self.clock, told, now));
+        if !self.source.as_ref().is_some_and(|source| source.has_whole) {
+            return;
         }
+        match self.clock.map(|clock| (clock.read(now), clock.is_stale(now))) {
+            Some((own, is_stale)) if own.began == told.began => {
+                if is_stale || (told.outranks(own) && told.contradicts(own)) {
+                    self.clock_doubted_until = now + 2 * ClusterClock::TELL_EVERY;
+                }
+            }
+            _ => self.is_clock_confirmed = false,
+        }
+        self.clock = Some(ClusterClock::follow(self.clock, told, now));
+    }
+
+    pub fn trusts_clock(&self, now: Time) -> bool {
+        let is_stale = self.clock.is_some_and(|clock| clock.is_stale(now));
+        self.is_clock_confirmed && !is_stale && now >= self.clock_doubted_until
     }
 
     /// Takes an item of the source's feed, or says why the source is not to be believed.

@@ -216,7 +216,8 @@ impl Conversation {
     }
 
     /// Turns a token from another history into a refusal. This view may only lack the newest era,
-    /// so it is confirmed first. Returns whether that is still under way.
+    /// so it is confirmed first, and so is the clock by which a token has expired. Returns whether that
+    /// is still under way.
     #[inline]
     fn awaits_history(
         &mut self,
@@ -224,6 +225,12 @@ impl Conversation {
         token: &mut Result<Token, Refusal>,
         too_late: Refusal,
     ) -> bool {
+        if matches!(token, Err(Refusal::BadToken(BadToken::Expired)))
+            && !turn.core.trusts_clock(turn.now.time)
+        {
+            *token = Err(too_late);
+            return !turn.is_overdue;
+        }
         let point = token.as_ref().ok().map(|token| token.basis.point);
         let Some(point) = point.filter(|&it| !turn.view().eras.include(it)) else { return false };
         self.confirming.take_if(|it| it.era != point.era);
@@ -244,6 +251,10 @@ impl Conversation {
     fn new_token(&mut self, turn: &mut Turn) -> Result<Step, Refusal> {
         if let Some(outcome) = turn.without_view(Refusal::CannotKnow) {
             return outcome;
+        }
+        // A new leader's own clock may be far off, and would date the token for good.
+        if !turn.core.is_clock_confirmed() && turn.core.clocks(turn.now).cluster.is_some() {
+            return if turn.is_overdue { Err(Refusal::CannotKnow) } else { Ok(Step::NeedsView) };
         }
         let mut session = turn.core.new_session();
         write_token(turn, &mut session, None, Basis::default(), &mut self.reply());

@@ -69,8 +69,8 @@ impl Subscribers {
         told: ClusterTime,
         links: &mut Links,
     ) -> Option<ClusterTime> {
-        let older = self.clock.map(|clock| clock.read(now.time)).filter(|own| own.outranks(told));
-        older.or_else(|| {
+        let own = self.clock.map(|clock| clock.read(now.time));
+        own.filter(|own| own.outranks(told) || own.contradicts(told)).or_else(|| {
             let clock = *self.clock.insert(ClusterClock::follow(self.clock, told, now.time));
             self.tell_time(now.time, self.links.keys().copied(), links);
             clock.read(now.time).raised_to(now.wall)
@@ -120,6 +120,9 @@ fn whole(view: &View, trust: Trust) -> Message {
 mod tests {
     use std::time::Duration;
 
+    use tidemark_dpr::{Session, SessionId, Stamp, WallTime};
+    use tidemark_wire::{Basis, Clocks, Token, TokenKey};
+
     use super::*;
 
     #[test]
@@ -132,5 +135,48 @@ mod tests {
             answer.map(|own| own.elapsed_ms / 1000)
         });
         assert_eq!(answers, [None, None, Some(3599)]);
+    }
+
+    /// The first clock is the leader's, and the others are workers'.
+    #[test]
+    fn a_monotonic_clock_that_jumps_ahead_ages_no_token_on_other_machines() {
+        const DAY: Duration = Duration::from_secs(86_400);
+        let (key, mut links) = (TokenKey([1; 32]), Links::default());
+        let start = Now { time: Time(0), wall: WallTime(1_800_000_000_000) };
+        for jumper in 0..3 {
+            let mut leader = ClusterClock::start(start);
+            let mut workers = [(); 2].map(|()| Subscribers::default());
+            let clocks = |worker: &Subscribers, own: Now| {
+                let cluster = worker.clock.map(|clock| clock.read(own.time));
+                Clocks { own, cluster }
+            };
+            let mut tell = |workers: &mut [Subscribers], nows: [Now; 3]| {
+                let mut answers = 0;
+                for (worker, &now) in workers.iter_mut().zip(&nows[1..]) {
+                    let told = leader.read(nows[0].time);
+                    let answer = worker.set_clock(now, told, &mut links);
+                    answers += usize::from(answer.is_some());
+                    if let Some(time) = answer.and_then(|theirs| told.corrected_by(theirs)) {
+                        leader = ClusterClock::showing(time, nows[0].time);
+                    }
+                }
+                answers
+            };
+            let mut nows = [start; 3];
+            tell(&mut workers, nows);
+            let (session, made) = (Session::new(SessionId(1)), clocks(&workers[0], start));
+            let text = Token::encode(&session, None, Stamp(1), Basis::default(), &key, made);
+
+            nows[jumper].time = start.time + 2 * DAY;
+            assert_eq!([(); 3].map(|()| tell(&mut workers, nows))[2], 0, "they come to agree");
+            for (idle, is_good) in [(DAY / 2, true), (DAY * 3 / 2, false)] {
+                for (worker, now) in workers.iter().zip(&nows[1..]) {
+                    let wall = WallTime(now.wall.0 + idle.as_millis() as u64);
+                    let used = clocks(worker, Now { time: now.time + idle, wall });
+                    let token = Token::decode(text.as_bytes(), &key, DAY, used);
+                    assert_eq!(token.is_ok(), is_good, "clock {jumper} jumped");
+                }
+            }
+        }
     }
 }

@@ -193,3 +193,33 @@ fn a_reset_ends_no_connection_before_its_replies_have_been_taken() {
     rig.pass_ms(30_000);
     assert!(rig.gateway.is_finished(id), "it must still give the password");
 }
+
+/// This is a limit, and docs/guarantees.md says why: each of those replies is the only copy of its value.
+#[test]
+fn paused_writers_keep_out_large_replies_until_they_read_and_lose_none_of_their_own() {
+    let (mut rig, large, modest) = (Rig::new(), value(8 * MIB), value(200_000));
+    let mut paused = Vec::new();
+    for (count, popped) in [(40, &large), (300, &modest)] {
+        for _ in 0..count {
+            let id = rig.connect_to(Port::Fast);
+            rig.send(id, "GETDEL {a}");
+            rig.serve_all(|_| Some(popped));
+            paused.push(id);
+        }
+    }
+    rig.pass_ms(600_000);
+    let (popped, bystander) = (rig.ran, rig.connect_to(Port::Fast));
+    let ask = |rig: &mut Rig, reply: &Reply| {
+        rig.send(bystander, "GET {b}");
+        rig.serve_all(|_| Some(reply));
+        rig.pass_ms(OP_TIMEOUT_MS);
+        rig.read(bystander)
+    };
+    assert_eq!(ask(&mut rig, &value(60_000)), ["$60000"]);
+    assert_eq!(ask(&mut rig, &modest), ["-TRYAGAIN"]);
+
+    let heard: Vec<_> = paused.into_iter().flat_map(|id| rig.read(id)).collect();
+    let values = heard.iter().filter(|line| line.starts_with('$')).count();
+    assert_eq!((heard.len(), values), (340, popped));
+    assert_eq!(ask(&mut rig, &modest), ["$200000"]);
+}

@@ -12,8 +12,8 @@ use tidemark_dpr::{
 use tidemark_server::gateway::{ConnectionId, Gateway, GatewayConfig, Port, Ports, Tag};
 use tidemark_store::{Command, Reply};
 use tidemark_wire::{
-    Event, Feed, Frame, Frames, Layout, Link, Member, Message, Node, Outcome, Phase, Placement,
-    Release, Revision, Settings, TokenKey, View,
+    ClusterTime, Event, Feed, Frame, Frames, Layout, Link, Member, Message, Node, Outcome, Phase,
+    Placement, Release, Revision, Settings, TokenKey, View,
 };
 
 pub const OP_TIMEOUT_MS: u64 = 3000;
@@ -243,6 +243,19 @@ impl Rig {
     pub fn confirm(&mut self) {
         self.publish();
         self.tell(&Message::Confirmed(self.asked));
+    }
+
+    /// The worker says that the cluster's clock was started this many days from now, and has run for so many.
+    pub fn tell_time(&mut self, began_days: i64, elapsed_days: u64) {
+        const DAY_MS: u64 = 86_400_000;
+        let began = WallTime(self.now.wall.0.saturating_add_signed(began_days * DAY_MS as i64));
+        let elapsed_ms = elapsed_days * DAY_MS;
+        self.tell(&Message::Clock(ClusterTime { began, elapsed_ms, ahead_ms: 0 }));
+    }
+
+    /// Only the gateway's wall clock moves.
+    pub fn step_wall_days(&mut self, days: i64) {
+        self.now.wall.0 = self.now.wall.0.saturating_add_signed(days * 86_400_000);
     }
 
     pub fn pass_ms(&mut self, ms: u64) {

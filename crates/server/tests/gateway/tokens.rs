@@ -186,6 +186,7 @@ fn a_lost_token_releases_nothing_because_its_numbers_are_used_again() {
 #[test]
 fn a_token_idle_past_the_ttl_is_refused() {
     let (mut rig, id, token) = after_one_write();
+    rig.confirm();
     rig.pass_ms(3_600_001);
     for command in ["DO _ GET k", "RETRY _ GET k", "INFO _", "WAIT 1 _", "ACK 1 _"] {
         let command = command.replace('_', &token);
@@ -248,4 +249,84 @@ fn a_gateway_that_lags_does_not_make_a_token_forget_how_far_it_has_seen() {
     copy.confirm();
     copy.pass_ms(5);
     assert_starts(copy.hear(id), "-BADTOKEN");
+}
+
+/// The leader's machine has restarted with its wall clock two days ahead. The old clock began a week ago.
+#[test]
+fn a_live_token_is_not_refused_before_a_new_leader_has_taken_over_the_clusters_clock() {
+    let mut before = Rig::new();
+    before.tell_time(-7, 7);
+    before.confirm();
+    let id = before.connect();
+    let token = before.new_token(id);
+    for has_new_clock in [true, false] {
+        let mut rig = Rig::new();
+        rig.step_wall_days(2);
+        if has_new_clock {
+            rig.tell_time(0, 0);
+        }
+        let id = rig.connect();
+        for (command, code) in [("INFO _", "-TRYAGAIN"), ("DO _ INCR {a}", "-INDOUBT")] {
+            assert_eq!(rig.say(id, &format!("SESSION {}", command.replace('_', &token))), "");
+            rig.pass_ms(OP_TIMEOUT_MS);
+            assert_eq!(rig.hear_codes(id), code);
+        }
+    }
+    for (elapsed_days, answer) in [(7, ":0"), (8, "-BADTOKEN")] {
+        let mut rig = Rig::new();
+        rig.step_wall_days(2);
+        rig.tell_time(0, 0);
+        let id = rig.connect();
+        assert_eq!(rig.say(id, &format!("SESSION WAIT 0 {token}")), "");
+        rig.tell_time(-9, elapsed_days);
+        rig.confirm();
+        rig.pass_ms(5);
+        assert_eq!(rig.hear_codes(id), answer);
+    }
+}
+
+/// The same, but that wall clock is two days behind, and then put right.
+#[test]
+fn no_token_is_dated_by_a_clock_that_a_new_leader_may_yet_give_up() {
+    let mut rig = Rig::new();
+    rig.step_wall_days(-2);
+    rig.tell_time(0, 0);
+    let id = rig.connect();
+    rig.send(id, "SESSION NEW");
+    rig.tell_time(-5, 7);
+    rig.confirm();
+    rig.pass_ms(5);
+    let token = rig.hear(id).split(' ').nth(1).unwrap().to_owned();
+    rig.step_wall_days(2);
+    assert_eq!(rig.say(id, &format!("SESSION WAIT 0 {token}")), ":0");
+}
+
+/// The monotonic clock that jumps is this gateway's, or that of the worker which tells it the time.
+#[test]
+fn a_gateway_calls_no_token_expired_just_after_the_clusters_clock_has_jumped() {
+    for (is_own, is_real) in [(true, false), (false, false), (true, true)] {
+        let mut rig = Rig::new();
+        rig.tell_time(0, 0);
+        rig.confirm();
+        let id = rig.connect();
+        let question = format!("SESSION WAIT 0 {}", rig.new_token(id));
+        if is_own {
+            rig.pass_ms(86_400_000);
+            rig.step_wall_days(-1);
+        }
+        assert_eq!(rig.say(id, &question), if is_own { "" } else { ":0" });
+        rig.publish();
+        rig.tell_time(0, 1);
+        rig.confirm();
+        assert_eq!(rig.say(id, if is_own { "" } else { &question }), "");
+        if is_real {
+            rig.pass_ms(OP_TIMEOUT_MS);
+            rig.pass_ms(20_000 - OP_TIMEOUT_MS);
+            assert_eq!(rig.say_codes(id, &question), "-TRYAGAIN -BADTOKEN");
+        } else {
+            rig.tell_time(-2, 2);
+            rig.pass_ms(5);
+            assert_eq!(rig.hear(id), ":0");
+        }
+    }
 }

@@ -74,7 +74,9 @@ fn a_leader_that_was_suspended_takes_the_clusters_time_from_a_worker_that_was_no
     let (now, own) = (rig.now.time, rig.leader.clock.read(rig.now.time));
     for elapsed_ms in [3_600_000, 5000] {
         rig.leader.handle_clock(now, ClusterTime { elapsed_ms, ..own }, &mut rig.links);
-        assert_eq!(rig.leader.clock.read(now).elapsed_ms, 3_600_000);
+        let taken = rig.leader.clock.read(now);
+        assert_eq!(taken.elapsed_ms, 3_660_000, "a replacement starts a minute ahead");
+        assert_ne!(taken.began, own.began);
     }
 }
 
