@@ -56,6 +56,22 @@ All but the first were expected to fail.
 | `lost_operations_are_counted_though_their_gateway_has_died` | `…_and_then_the_leader` | Stricter: it wants the exact count |
 | `a_full_shard_times_no_sessions_command_out_in_a_random_run` | Its seed is back in CI's sweep | The seed now has another story, so `a_full_shard_times_no_command_out_without_a_fault` is what guards [E16](bug-E16-full-shard-times-out.md) |
 
+## Tests that were changed after they failed
+
+Someone who wrote none of these changes read each beside what stood at 70b7443.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `clients_that_leave_large_frames…` | Its clients log in before they send | Stricter: a handshake that times out can no longer pass for the bound |
+| `callers_that_never_log_in…` | It counts turns, and not time | **A little was lost:** the caller behind the flood passed even if it was closed at once. It must now be greeted. The one that logs in comes after the flood has been accepted, since its second cannot be counted in turns |
+| `an_interrupted_restore…` | A pipe holds the command, where a signal raced it | As strict, and it wants the exact reason. It now always stops between two shards |
+| The tests of `machines.rs`, `old_store.rs` and `wrong_disks.rs`, and those that use `Fleet` | The default lease and timeout, where they had 3 s and 30 s | Stricter |
+| `wrong_disks.rs`, and `losing_any_member_of_etcd…` | The timeout of 30 s again, after one `TRYAGAIN` each at a load average of 450 to 850 | Stricter than at 70b7443, by the lease. It undoes part of a tightening, and neither judges how long a request takes. That the load caused the two timeouts is likely, but was not shown |
+| The simulator's `BreakStore`, which is new | It splits no store before the cluster is founded | Justified: each half founded a cluster, and a store of another cluster has to be refused. So that case needs an operator, and no random run covers it |
+| The same | A store that refuses writes counts as a fault for 5 s more | Justified: the fault itself holds a write for that long. No limit of the checker changed |
+
+About 3% of CI's seeds have new stories with that fault, and so no longer run their former ones.
+
 ## A panic that counted as a catch
 
 `one_of_two_nodes_accepts_nothing_alone…` came to take any panic for proof that it had caught its planted bug. Without the bug a panic still failed it, so no wrong system could pass.

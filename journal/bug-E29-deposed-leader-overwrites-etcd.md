@@ -10,3 +10,5 @@ Its successor would lose the lead, and etcd would be old until the next claim.
 **Test.** `a_leader_that_goes_back_to_its_store_replaces_no_record_that_a_later_leader_wrote`, in `coordinator/fallback.rs`. It also plants the old behaviour, and requires that to differ.
 
 **Cost.** None.
+
+**An independent attempt,** by reading and by running its test again, found nothing. The write is conditional on the revision that was judged, so a successor that writes in between is not overwritten. A later term that came to nothing only makes the leader step down and claim again.

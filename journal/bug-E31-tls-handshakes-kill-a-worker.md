@@ -11,3 +11,5 @@ The worker now survives six rounds with either key. Coordinators and relays shar
 **Test.** `one_poll_signs_for_only_so_many_callers_and_announces_that_it_is_long` in `crates/wire/tests/net.rs` signed 200 times in one poll before the fix.
 
 **Cost.** Such a burst still takes its processor time, in turns of up to a second with the larger key on a loaded machine. Links without TLS are not affected.
+
+**An independent attempt.** It found [E38](bug-E38-stray-bytes-hold-up-tls-callers.md), and showed it with a test. The rest was read: no handshake is forgotten, since one that is put off stays queued and the next poll does not wait. Dialled and established links are never put off.

@@ -10,3 +10,5 @@ The worker was not killed, probably since much of that was in the kernel. But it
 **Test.** `keys_that_expire_on_many_shards_at_once_are_deleted_over_many_turns_and_fairly` in `crates/server/src/worker/tests/long_turns.rs` deleted 76,672 keys in one turn before the fix.
 
 **Cost.** None with up to 128 shards on a worker. With more, expiry takes more turns, and each walks all the shards. No command sees them meanwhile, though `DBSIZE` counts them as before.
+
+**An independent attempt,** by reading and by running its test again, found nothing. Each pass goes on to the last shard before it starts again, so a shard that moves meanwhile can miss only one pass. Commands judge expiry by the time, and not by this sweep.

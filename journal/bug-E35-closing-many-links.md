@@ -8,3 +8,5 @@ It was not killed. But that time grows with the links and with the beats that ar
 **Fix.** The search is announced, so such a turn has its 3 s again. It costs nothing.
 
 **Test.** `closing_thousands_of_links_that_await_a_confirmation_is_announced` in `crates/server/src/worker/tests/long_turns.rs` failed before the fix.
+
+**An independent attempt,** by reading and by running its test again, found nothing. The search is announced before it is made, and it is still quadratic.

@@ -204,13 +204,17 @@ fn a_caller_that_gave_up_while_it_waited_to_be_accepted_is_not_even_read() {
     assert!(pair.server.hub.last_failure().unwrap().contains("gave up"));
 }
 
+fn allow_many_files() {
+    let files = rustix::process::getrlimit(rustix::process::Resource::Nofile);
+    let raised = rustix::process::Rlimit { current: files.maximum, ..files };
+    rustix::process::setrlimit(rustix::process::Resource::Nofile, raised).unwrap();
+}
+
 #[test]
 fn callers_that_never_log_in_make_way_for_one_that_does() {
     let mut server = End::new(&Security::default(), Trust::Peer);
     let address = server.hub.listen(([127, 0, 0, 1], 0).into()).unwrap();
-    let files = rustix::process::getrlimit(rustix::process::Resource::Nofile);
-    let raised = rustix::process::Rlimit { current: files.maximum, ..files };
-    rustix::process::setrlimit(rustix::process::Resource::Nofile, raised).unwrap();
+    allow_many_files();
     // They wait in the kernel's queue. Every other one says a little.
     let stranger = |number: usize| {
         let mut socket = TcpStream::connect(address).unwrap();
@@ -222,7 +226,9 @@ fn callers_that_never_log_in_make_way_for_one_that_does() {
     let last = TcpStream::connect(address).unwrap();
     last.set_read_timeout(Some(Duration::from_secs(10))).unwrap();
     (0..100).for_each(|_| server.turn());
-    last.peek(&mut [0]).expect("the caller behind them is still in the kernel's queue");
+    let greeted =
+        last.peek(&mut [0]).expect("the caller behind them is still in the kernel's queue");
+    assert_eq!(greeted, 1, "the caller behind them was closed before it was greeted");
     let mut client = End::new(&Security::default(), Trust::Client);
     let link = client.links.connect(address);
     let mut pair = Pair { server, client, address, link };
@@ -421,6 +427,28 @@ fn one_poll_signs_for_only_so_many_callers_and_announces_that_it_is_long() {
     assert!(answered <= 128, "it signed {answered} times in one poll");
     assert!(is_announced || answered < 20, "it signed {answered} times unannounced");
     server.until(|_| callers.iter().all(|caller| peek(caller) != Err(ErrorKind::WouldBlock)));
+}
+
+#[test]
+fn strangers_that_send_a_byte_at_a_time_put_off_no_callers_tls_handshake() {
+    allow_many_files();
+    let dir = tempfile::tempdir().unwrap();
+    let security = tls_in(dir.path(), "tidemark");
+    let mut hello = Vec::new();
+    bare_tls_client(security.tls.as_ref().unwrap()).write_tls(&mut hello).unwrap();
+    let mut server = End::new(&security, Trust::Peer);
+    let address = server.hub.listen(([127, 0, 0, 1], 0).into()).unwrap();
+    let strangers: Vec<_> = (0..400).map(|_| TcpStream::connect(address).unwrap()).collect();
+    let mut caller = TcpStream::connect(address).unwrap();
+    caller.set_nonblocking(true).unwrap();
+    (0..10).for_each(|_| server.turn());
+    // On a slow machine their second may be up, and they have been closed.
+    strangers.iter().for_each(|mut stranger| drop(stranger.write_all(&hello[..1])));
+    let _ = caller.write_all(&hello);
+
+    (0..3).for_each(|_| server.turn());
+    let answer = caller.peek(&mut [0]).map_err(|error| error.kind());
+    assert_ne!(answer, Err(ErrorKind::WouldBlock), "it still waits behind the strangers");
 }
 
 #[test]

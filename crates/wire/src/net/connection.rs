@@ -83,8 +83,9 @@ impl Connection {
         self.handshake.is_none()
     }
 
-    pub fn is_caller_in_tls_handshake(&self) -> bool {
-        self.link.is_none() && self.stream.is_in_tls_handshake()
+    /// How many costly steps of a TLS handshake a caller may yet ask for.
+    pub fn tls_steps_left(&self) -> usize {
+        if self.link.is_none() { self.stream.tls_steps_left() } else { 0 }
     }
 
     pub fn has_been_read(&self) -> bool {

@@ -33,7 +33,7 @@ const MAX_CALLERS: usize = 1024;
 /// be closed for their silence.
 const MAX_ACCEPTS_PER_POLL: usize = 64;
 /// Callers that have been accepted can still all speak at once, and each then costs a signature. A TLS
-/// handshake takes two steps, so this keeps up with the accepts.
+/// handshake takes at most two costly steps, so this keeps up with the accepts.
 const MAX_TLS_STEPS_PER_POLL: usize = 2 * MAX_ACCEPTS_PER_POLL;
 /// A signature with an RSA key of 4,096 bits, the slowest kind.
 const TLS_STEP_WORK: usize = 5_000_000;
@@ -279,15 +279,18 @@ impl Hub {
         let (mut tls_steps, mut put_off) = (0, Vec::new());
         for at in 0..self.reading.len() {
             let key = self.reading[at];
-            if self.connections[key].is_caller_in_tls_handshake() {
-                if tls_steps == MAX_TLS_STEPS_PER_POLL {
-                    put_off.push(key);
-                    continue;
-                }
-                tls_steps += 1;
+            let steps_left = self.connections[key].tls_steps_left();
+            if steps_left == 0 {
+                self.read(key, links, events);
+            } else if tls_steps == MAX_TLS_STEPS_PER_POLL {
+                put_off.push(key);
+            } else {
                 long_turn::expect(TLS_STEP_WORK);
+                self.read(key, links, events);
+                // A read that takes no step is not counted, or stray bytes could hold up real callers.
+                let left = self.connections.get(key).map_or(0, Connection::tls_steps_left);
+                tls_steps += usize::from(left < steps_left);
             }
-            self.read(key, links, events);
         }
         self.reading.clear();
         if !put_off.is_empty() {

@@ -108,8 +108,13 @@ impl Stream {
         &mut self.socket
     }
 
-    pub(super) fn is_in_tls_handshake(&self) -> bool {
-        self.tls.as_ref().is_some_and(|tls| tls.is_handshaking())
+    /// How many costly steps its TLS handshake may yet take: answering the hello, and exchanging keys.
+    /// Each lowers this, and no other read does.
+    pub(super) fn tls_steps_left(&self) -> usize {
+        self.tls.as_ref().filter(|tls| tls.is_handshaking()).map_or(0, |tls| {
+            usize::from(tls.protocol_version().is_none())
+                + usize::from(tls.negotiated_key_exchange_group().is_none())
+        })
     }
 
     /// Whether bytes that `write` took have yet to reach the socket.
