@@ -8,6 +8,6 @@ With a thousand that go on doing so, each of its two steps would wait for eight.
 **Fix.** A read counts only if it answers the hello, exchanges keys or ends the connection. So each caller counts at most twice, and a poll takes as many steps as its 64 new callers can ask for.
 A caller that has exchanged keys is never put off.
 
-**Test.** `strangers_that_send_a_byte_at_a_time_put_off_no_callers_tls_handshake` in `crates/wire/tests/net.rs` failed before the fix. E31's test still passes.
+**Test.** `strangers_that_send_a_byte_at_a_time_put_off_no_callers_tls_handshake` in `crates/wire/tests/net.rs` failed before the fix. E31's test still passes, and a real worker outlives six rounds of its case with the larger key, in TLS 1.3 and in 1.2. The delay was counted in polls, and not shown on real processes.
 
 **Cost.** None. A burst of real hellos is still answered in order, so a caller behind it may run out of time and dial again, as it could before E31.
