@@ -312,3 +312,4 @@ out of service, and E breaks another promise. Those that are still open are also
 | E36 | [A worker that takes over 15 leases to be reaped costs a rollback](bug-E36-very-slow-reaping.md) |
 | E37 | [A worker that spins in the kernel, or just after long work, gets three seconds](bug-E37-spin-after-long-work.md) |
 | E38 | [Strangers' stray bytes held up the TLS handshakes of real callers](bug-E38-stray-bytes-hold-up-tls-callers.md) |
+| E39 | [`status` says that nothing is running just after `ready`](bug-E39-status-before-the-list.md) |

@@ -27,7 +27,7 @@ impl Report {
     /// Of the cluster that `up` runs in `dir`.
     pub fn of_dir(dir: &Path) -> Result<Report, NodeError> {
         let listed = || ProcessList::read(dir, local::PROCESS_LIST_NAME);
-        if listed().iter().all(|process| process.state == State::Gone) {
+        if !ProcessList::is_any_alive(dir, local::PROCESS_LIST_NAME) {
             local::open(dir)?;
             let stopped = "the cluster is not running; start it with `tidemark up`";
             return Ok(Report::new(Vec::new(), Err(stopped.into())));

@@ -24,6 +24,8 @@ use super::{NodeError, Role};
 const ORPHAN_PATIENCE: Duration = Duration::from_secs(20);
 /// A supervisor that holds the lock has listed itself within this long.
 const LISTING_PATIENCE: Duration = Duration::from_millis(200);
+/// How long a reader waits for the holder of the lock to list anything.
+const FIRST_WRITE_PATIENCE: Duration = Duration::from_secs(5);
 /// A port on this machine that nobody listens on refuses at once.
 const CALL_TIMEOUT: Duration = Duration::from_millis(20);
 /// The file is written in place and padded to this for each process, so a full disk is harmless.
@@ -195,6 +197,20 @@ impl ProcessList {
         whole.into_iter().flatten().map(Process::checked).collect()
     }
 
+    /// Whether any process runs. The list can lag, so it is waited for while something holds the lock.
+    pub fn is_any_alive(dir: &Path, name: &str) -> bool {
+        let start = Instant::now();
+        while ProcessList::read(dir, name).iter().all(|process| process.state == State::Gone) {
+            let is_locked = File::open(path_of(dir, name))
+                .is_ok_and(|file| matches!(file.try_lock_shared(), Err(TryLockError::WouldBlock)));
+            if !is_locked || start.elapsed() > FIRST_WRITE_PATIENCE {
+                return false;
+            }
+            thread::sleep(Duration::from_millis(10));
+        }
+        true
+    }
+
     fn keep_written(&self, file: &File) {
         let ((listing, changed), identity) = (&*self.shared, identity(file));
         let mut file_bytes = file.metadata().map_or(0, |metadata| metadata.len() as usize);
@@ -218,4 +234,30 @@ impl ProcessList {
 
 fn path_of(dir: &Path, name: &str) -> PathBuf {
     dir.join("run").join(format!("{name}.json"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_supervisor_that_has_yet_to_write_its_list_is_not_taken_for_stopped() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = path_of(dir.path(), "up");
+        fs::create_dir(path.parent().unwrap()).unwrap();
+        let file = File::create(path).unwrap();
+        assert!(!ProcessList::is_any_alive(dir.path(), "up"));
+
+        file.lock().unwrap();
+        let mut supervisor = Process::new(Role::Supervisor, None, ([127, 0, 0, 1], 1).into());
+        supervisor.runs_as(std::process::id());
+        let contents = Contents { file: identity(&file), processes: vec![supervisor] };
+        let bytes = serde_json::to_vec(&contents).unwrap();
+        thread::scope(|scope| {
+            let reader = scope.spawn(|| ProcessList::is_any_alive(dir.path(), "up"));
+            thread::sleep(Duration::from_millis(100));
+            file.write_all_at(&bytes, 0).unwrap();
+            assert!(reader.join().unwrap());
+        });
+    }
 }
