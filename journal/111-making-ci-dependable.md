@@ -19,4 +19,4 @@ The outside check's default is now `recover`. [Open bugs](../docs/architecture.m
 - The whole suite has not been run ten times over.
 - At a load average of 400 to 600, some tests of backups and of large frames timed out once each, and passed later. Starvation is likely, and was not shown.
 - One run of a real-process case for D2a had a rollback at a load of 300, with 30 MiB free. Its cause was not found.
-- Clusters of `tidemark node` in the tests still have a lease of 3 s and a timeout of 30 s. Only the fault runner judges needless rollbacks at the defaults.
+- Some tests on real processes still have a lease of 3 to 5 s or a timeout of 30 s. [Most clusters of several nodes](112-tests-that-were-replaced.md#tests-that-were-changed-after-they-failed) now have the defaults.
