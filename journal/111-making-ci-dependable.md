@@ -1,6 +1,6 @@
 # Making CI dependable
 
-**Tests that failed now and then.** Each had a cause, and none was cured by a longer timeout.
+**Tests that failed now and then.** None has a longer timeout than it had at 253b789.
 
 | Test | Cause |
 | --- | --- |
@@ -8,6 +8,15 @@
 | `nothing_is_saved_in_the_mount_point_of_a_disk_that_is_unmounted` | The test looked for the reason among the running processes. A worker that exits at once is there for milliseconds in every three seconds. It now requires the reason among the problems, under that worker's name. A second reader found that stricter |
 | `a_disk_from_a_history_that_was_given_up_does_not_replace_the_one_that_went_on` | The coordinator did not judge a witness that answered late. It was fixed with A20 |
 | `another_clusters_disk_is_refused` | Probably another test's child inherited the directory's lock. It is now released explicitly. The failure was seen once, and not reproduced |
+| `a_clone_dials_none_of_the_originals_addresses_and_is_a_cluster_of_its_own` | A bug in the supervisor, E28. The test is unchanged |
+| `an_interrupted_restore_serves_nobody_until_another_finishes` | The test raced the restore with a signal, and the restore could finish first. It now holds the command at a fixed point |
+| Any test that read from a Redis client while a child exited | `SIGCHLD` interrupted the read. The tests' client now blocks it |
+
+**The default lease and timeout.** The clusters of several nodes that judge a needless rollback now have the default lease, and most have the default timeout. Two went back to their former 30 s, each after one `TRYAGAIN`:
+
+- `losing_any_member_of_etcd_costs_no_rollback` pauses each member just as the last wakes. In twelve runs of that sequence, with a probe that wrote straight to etcd, etcd itself took no write for up to 5.3 s.
+  Our stalls were never more than a second longer than etcd's. So no client can be answered within 3 s there.
+- In `wrong_disks.rs`, fifty clusters share the cores. At a load average of 450, two workers of one were silent for over a lease at once. Starvation is likely, and was not shown.
 
 **Checks that could not fail.** `.ci/run` sets `TIDEMARK_RUN_EVERY_TEST`, and a test or a fault run that lacks root, etcd, Redis or a stock client then fails. Elsewhere it prints that it was skipped.
 The outside check's default is now `recover`. [Open bugs](../docs/architecture.md#open-bugs) have tests that are expected to fail, and `.ci/known-issues` holds the README to them.
@@ -16,7 +25,8 @@ The outside check's default is now `recover`. [Open bugs](../docs/architecture.m
 
 **Not done yet.**
 
-- The whole suite has not been run ten times over.
+- The whole suite has not been run ten times over on one commit. It has run five times at load averages of 200 to 1,100, on commits from 70b7443 to 479b8fe, and each run failed something.
+  Those failures are above, but for two tests that a fix had just broken.
 - At a load average of 400 to 600, some tests of backups and of large frames timed out once each, and passed later. Starvation is likely, and was not shown.
 - One run of a real-process case for D2a had a rollback at a load of 300, with 30 MiB free. Its cause was not found.
 - Some tests on real processes still have a lease of 3 to 5 s or a timeout of 30 s. [Most clusters of several nodes](112-tests-that-were-replaced.md#tests-that-were-changed-after-they-failed) now have the defaults.

@@ -18,7 +18,7 @@ pub struct Mark {
     pub id: u64,
     /// The highest committed version. It is all that orders the records whose count is 0.
     pub highest: Version,
-    /// When the change was made. It is only shown to operators.
+    /// When the change was made. Operators see it, and it dates a record against a rewind.
     pub at: WallTime,
 }
 
