@@ -69,6 +69,12 @@ Someone who wrote none of these changes read each beside what stood at 70b7443.
 | `wrong_disks.rs`, and `losing_any_member_of_etcd…` | The timeout of 30 s again, after one `TRYAGAIN` each at a load average of 450 to 850 | Stricter than at 70b7443, by the lease. It undoes part of a tightening, and neither judges how long a request takes. That the load caused the two timeouts is likely, but was not shown |
 | The simulator's `BreakStore`, which is new | It splits no store before the cluster is founded | Justified: each half founded a cluster, and a store of another cluster has to be refused. So that case needs an operator, and no random run covers it |
 | The same | A store that refuses writes counts as a fault for 5 s more | Justified: the fault itself holds a write for that long. No limit of the checker changed |
+| `a_leader_that_hears_three_nodes_of_five…` | It allows two rollbacks at most | Stricter than with no bound. A bound of one for some cuts was tried and dropped, since the eviction of a stalled shard can cause the second. So a needless second one would pass |
+| `the_lead_goes_to_the_standby…`, and `…a_cut_that_follows_the_lead` | They arrange that node 2 leads | As strict: seed and assertions are the same, and nothing is arranged if it leads already |
+| `callers_that_never_log_in…`, again | The caller behind the flood must be greeted | Stricter: a closed connection now fails it |
+| `a_leader_that_was_suspended_takes…` | It expects a replacement of the clock | Justified by [B22](bug-B22-jumping-clock-kills-tokens.md). **A case was lost:** a leader that takes a later reading of its own clock. `a_leader_that_was_suspended_briefly…` now has it |
+| `a_token_idle_past_the_ttl_is_refused` | Its gateway is confirmed first | As strict. The test of [B23](bug-B23-new-leaders-clock-refuses-tokens.md) has the unconfirmed gateway |
+| `crates/cli/tests/clocks.rs` | It no longer waits for the new leader | Stricter |
 
 About 3% of CI's seeds have new stories with that fault, and so no longer run their former ones.
 

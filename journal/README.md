@@ -188,6 +188,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | B21 | [A leader that was suspended keeps the cluster's clock behind for good](bug-B21-suspended-leader-keeps-the-clock-behind.md) |
 | B22 | [One machine's monotonic clock jumps ahead, and every token dies](bug-B22-jumping-clock-kills-tokens.md) |
 | B23 | [A gateway refuses live tokens before it knows the cluster's time](bug-B23-new-leaders-clock-refuses-tokens.md) |
+| B24 | [A gateway whose copy of the cluster's clock is ahead refuses live tokens for good](bug-B24-gateway-stays-ahead-of-the-clock.md) |
 | C1 | [With TLS on, one stranger stops the cluster](bug-C1-empty-tls-records.md) |
 | C2 | [A stranger on a dead worker's port becomes an operator](bug-C2-relayed-handshake.md) |
 | C3 | [With only the password, a client acts as a gateway](bug-C3-client-poses-as-a-gateway.md) |

@@ -13,3 +13,6 @@ to have expired. At the timeout they get `TRYAGAIN`, or `INDOUBT` for `DO` and `
 **Cost.** `SESSION NEW` waits about 50 ms at a gateway that has just started, and gets `TRYAGAIN` there while there is no leader.
 
 **Limit.** If the witnesses that answer first have all restarted too, the leader has no older clock to take, and B17's rule for a stop of the whole cluster holds until another worker joins.
+
+**An independent attempt to break it.** It ran a gateway alone with no leader. `SESSION NEW` waits no longer than the timeout, and after one confirmation it is answered at once, as before. By reading, it waits again if the gateway takes another clock.
+By reading too, `SESSION ACK` and a native client can still date a token by an unconfirmed clock, in the moment before a new leader gives it up. That matters only if its wall clock is behind by about `--session-ttl`.

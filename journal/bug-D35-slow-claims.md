@@ -13,3 +13,6 @@
 The first case now takes about a second. With syncs of 0.5, 3, 6 and 9 s, each of 40 runs had one claim of the store, and kept its leader.
 
 **Cost.** Two more fields in that message. A claimant that hears as many nodes as its rivals, but other ones, and waits for a stalled disk among them, holds the rivals back for up to a minute.
+
+**An independent attempt to break it.** By reading, it found nothing. A notice only raises the term that a standby must pass, or makes it wait, so it cannot make two leaders. Of two claimants that ignore each other's notices,
+the one that hears more is outranked at the witnesses and claims again, and the other then gives up.

@@ -10,3 +10,6 @@ The shards go back at seven eighths, and the gap between the two keeps them from
 **Tests.** The five in `coordinator/leader/tests/reach.rs`.
 
 **Cost.** Fewer cuts are mended, and a cut that was mended comes back if the data outgrows the rest. While a node is avoided, no move is planned for evenness until every shard's size is known.
+
+**An independent attempt to break it.** By reading, it found nothing. It tried sizes at both margins, a drain while a node is avoided, and a shard of unknown size. The checks only choose among ordinary moves, so they cannot lose data.
+Only the node with the fewest shards is tried, so a shard that would fit on another may stay where it is.

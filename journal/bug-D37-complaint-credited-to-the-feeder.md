@@ -10,3 +10,6 @@ Likewise, two gateways with one feeder counted as one for [D12a](bug-D12a-unreac
 **Test.** The story `a_cut_between_two_gateways_machines_is_mended_though_a_third_node_feeds_both`.
 
 **Cost.** An address in the complaint, and a node's id in the pulse that carries it.
+
+**An independent attempt to break it.** By reading, it found nothing. Every node has a worker, and its gateway's seeds begin with it. An address that the view lacks is credited to the feeder, as before.
+A native client with the peer secret counts as the node of its first seed.

@@ -11,3 +11,6 @@ A caller that has exchanged keys is never put off.
 **Test.** `strangers_that_send_a_byte_at_a_time_put_off_no_callers_tls_handshake` in `crates/wire/tests/net.rs` failed before the fix. E31's test still passes, and a real worker outlives six rounds of its case with the larger key, in TLS 1.3 and in 1.2. The delay was counted in polls, and not shown on real processes.
 
 **Cost.** None. A burst of real hellos is still answered in order, so a caller behind it may run out of time and dial again, as it could before E31.
+
+**An independent attempt to break it.** By reading, it found nothing. It tried a retried hello, a resumed session, and a caller that closes while it is put off. No client certificate is asked for, so no costly step follows the exchange of keys.
+A read that is not counted is still announced as long work, so stray bytes lengthen that turn's allowance.

@@ -9,3 +9,5 @@
 **Test.** `a_supervisor_that_has_yet_to_write_its_list_is_not_taken_for_stopped` in `node/processes.rs`. It fails without the wait.
 
 **Cost.** `status` can take that long while killed processes are still exiting.
+
+**An independent attempt to break it.** By reading, it found nothing. The shared lock is held for an instant, and a supervisor that meets it tries again. A stopped cluster holds no lock, so its `status` does not wait.

@@ -72,6 +72,8 @@ pub struct Subscription {
     pub is_clock_confirmed: bool,
     /// The clock may have jumped. If it did, the leader will have replaced it by this time.
     clock_doubted_until: Time,
+    /// Since when its copy has been far ahead of every time that it was told.
+    clock_ahead_since: Option<Time>,
     /// If it has one, it takes no view of any other.
     pub lineage: Option<Lineage>,
     pub seeds: Vec<SocketAddr>,
@@ -208,6 +210,15 @@ impl Subscription {
     pub fn set_clock(&mut self, now: Time, told: ClusterTime) {
         if !self.source.as_ref().is_some_and(|source| source.has_whole) {
             return;
+        }
+        // Messages that have waited come all at once. If it stays ahead, its own copy is the wrong one,
+        // and no leader will hear of that.
+        let own = self.clock.map(|clock| clock.read(now));
+        let is_ahead = own.is_some_and(|own| own.outranks(told) && own.contradicts(told));
+        self.clock_ahead_since = is_ahead.then(|| self.clock_ahead_since.unwrap_or(now));
+        if self.clock_ahead_since.take_if(|at| now - *at >= ClusterClock::TELL_EVERY / 2).is_some()
+        {
+            self.clock = None;
         }
         match self.clock.map(|clock| (clock.read(now), clock.is_stale(now))) {
             Some((own, is_stale)) if own.began == told.began => {

@@ -253,6 +253,14 @@ impl Rig {
         self.tell(&Message::Clock(ClusterTime { began, elapsed_ms, ahead_ms: 0 }));
     }
 
+    /// The worker confirms this reading of a clock that began with the rig.
+    pub fn confirm_time(&mut self, elapsed_ms: u64) {
+        self.publish();
+        let began = WallTime(1_800_000_000_000);
+        self.tell(&Message::Clock(ClusterTime { began, elapsed_ms, ahead_ms: 0 }));
+        self.confirm();
+    }
+
     /// Only the gateway's wall clock moves.
     pub fn step_wall_days(&mut self, days: i64) {
         self.now.wall.0 = self.now.wall.0.saturating_add_signed(days * 86_400_000);

@@ -330,3 +330,50 @@ fn a_gateway_calls_no_token_expired_just_after_the_clusters_clock_has_jumped() {
         }
     }
 }
+
+/// The workers that jumped with it have restarted, so the leader replaces no clock.
+#[test]
+fn a_gateway_that_alone_is_ahead_goes_back_to_the_clusters_clock() {
+    let mut rig = Rig::new();
+    rig.confirm_time(0);
+    let id = rig.connect();
+    let question = format!("SESSION WAIT 0 {}", rig.new_token(id));
+    rig.pass_ms(86_400_000);
+    rig.step_wall_days(-1);
+    for elapsed_ms in [0, 10_000, 20_000] {
+        rig.confirm_time(elapsed_ms);
+        rig.pass_ms(10_000);
+    }
+    assert_eq!(rig.say_codes(id, &question), ":0");
+}
+
+/// Each pause lasts for twice the TTL, so a token that was dated by those messages would be dead.
+#[test]
+fn a_gateway_that_was_paused_is_not_set_back_by_the_times_that_waited_for_it() {
+    let mut rig = Rig::new();
+    rig.confirm_time(0);
+    let id = rig.connect();
+    for paused_at_ms in [0, 7_220_000] {
+        rig.pass_ms(7_200_000);
+        rig.confirm_time(paused_at_ms + 10_000);
+        rig.confirm_time(paused_at_ms + 20_000);
+        let question = format!("SESSION WAIT 0 {}", rig.new_token(id));
+        rig.pass_ms(20_000);
+        rig.confirm_time(paused_at_ms + 7_220_000);
+        assert_eq!(rig.say_codes(id, &question), ":0");
+    }
+}
+
+#[test]
+fn with_no_leader_only_a_gateway_that_was_never_confirmed_refuses_a_new_session() {
+    let mut rig = Rig::new();
+    rig.tell_time(0, 0);
+    let id = rig.connect();
+    assert_eq!(rig.say(id, "SESSION NEW"), "");
+    rig.pass_ms(OP_TIMEOUT_MS);
+    assert_eq!(rig.hear_codes(id), "-TRYAGAIN");
+
+    rig.confirm_time(OP_TIMEOUT_MS);
+    rig.pass_ms(600_000);
+    assert_starts(rig.say(id, "SESSION NEW"), "$");
+}

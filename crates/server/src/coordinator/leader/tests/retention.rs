@@ -81,6 +81,17 @@ fn a_leader_that_was_suspended_takes_the_clusters_time_from_a_worker_that_was_no
 }
 
 #[test]
+fn a_leader_that_was_suspended_briefly_catches_up_and_keeps_its_clock() {
+    let mut rig = Rig::leading_workers(config(), Record::found(&config()), 1);
+    let (now, own) = (rig.now.time, rig.leader.clock.read(rig.now.time));
+    let later = ClusterTime { elapsed_ms: own.elapsed_ms + 4000, ..own };
+    for theirs in [later, own] {
+        rig.leader.handle_clock(now, theirs, &mut rig.links);
+        assert_eq!(rig.leader.clock.read(now), later);
+    }
+}
+
+#[test]
 fn the_count_of_lost_operations_outlives_the_leader_and_the_workers_that_told_it() {
     let mut store = after_rollbacks(1, WallTime(0));
     let by_shards = Lost { on_sound: 3, on_failed: 4 };
