@@ -263,6 +263,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | D35 | [A slow claim is left alone for too short a time, and a hopeless one for too long](bug-D35-slow-claims.md) |
 | D36 | [Emptying the two ends of a cut can fill the other machines](bug-D36-a-cut-fills-the-other-nodes.md) |
 | D37 | [A cut between two nodes is never mended if one node feeds both gateways](bug-D37-complaint-credited-to-the-feeder.md) |
+| D38 | [A machine whose link brings a lease only at times is given shards again and again](bug-D38-slow-machine-gets-shards-again.md) |
 | E1a | [With four nodes or more, a clean stop lost answered writes](bug-E1a-owners-miss-a-stop.md) |
 | E1b | [Keepers left while blocks were still coming](bug-E1b-keepers-leave-too-soon.md) |
 | E1c | [An empty new copy ended a shard's pause](bug-E1c-empty-copy-ends-a-pause.md) |

@@ -9,6 +9,7 @@ struct Cluster {
     /// The memory that each shard takes.
     sizes: Vec<u64>,
     dead: Option<NodeId>,
+    slow: Option<NodeId>,
     is_cut: bool,
 }
 
@@ -18,7 +19,8 @@ impl Cluster {
         (config.settings.shards, config.settings.copies) = (sizes.len(), copies);
         (config.founders, config.max_memory_bytes) = (vec![1; nodes.into()], limit);
         let rig = Rig::leading_workers(config.clone(), Record::found(&config), nodes);
-        let mut cluster = Cluster { rig, sizes: sizes.to_vec(), dead: None, is_cut: false };
+        let mut cluster =
+            Cluster { rig, sizes: sizes.to_vec(), dead: None, slow: None, is_cut: false };
         cluster.play(2);
         cluster
     }
@@ -47,6 +49,7 @@ impl Cluster {
                         ..ShardState::default()
                     });
                 }
+                pulse.is_link_slow = self.slow == Some(worker.node);
                 if self.is_cut && [1, 2].contains(&worker.node.0) {
                     let other = WorkerId { node: NodeId(3 - worker.node.0), index: 0 };
                     pulse
@@ -134,4 +137,18 @@ fn with_one_copy_and_no_limit_a_node_is_given_little_more_than_it_has() {
         cluster.cut();
         assert_eq!(cluster.avoided(), avoided);
     }
+}
+
+#[test]
+#[should_panic(expected = "open bug D38:")]
+fn the_word_of_a_node_that_lost_its_shards_for_a_slow_link_moves_none_for_a_while() {
+    let mut cluster = Cluster::new(4, 2, None, &[1024; 4]);
+    cluster.slow = Some(NodeId(1));
+    cluster.play(20);
+    assert_eq!(cluster.rig.leader.announced.frontier.worldline.0, 2);
+    cluster.slow = None;
+    cluster.cut();
+    assert!(!cluster.rig.leader.is_avoided(NodeId(2)), "open bug D38: a sound node is emptied");
+    cluster.play(45);
+    assert_eq!(cluster.avoided(), 2);
 }
