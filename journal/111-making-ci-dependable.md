@@ -10,6 +10,7 @@
 | `another_clusters_disk_is_refused` | Probably another test's child inherited the directory's lock. It is now released explicitly. The failure was seen once, and not reproduced |
 | `a_clone_dials_none_of_the_originals_addresses_and_is_a_cluster_of_its_own` | A bug in the supervisor, E28. The test is unchanged |
 | `an_interrupted_restore_serves_nobody_until_another_finishes` | The test raced the restore with a signal, and the restore could finish first. It now holds the command at a fixed point |
+| `a_mount_point_that_has_gone_stops_no_cluster_with_other_nodes_nor_one_whose_note_is_deleted` | Its two nodes share a directory. If the second started first, it made the mount point again, and the first rightly waited. They now start in order |
 | Any test that read from a Redis client while a child exited | `SIGCHLD` interrupted the read. The tests' client now blocks it |
 
 **The default lease and timeout.** The clusters of several nodes that judge a needless rollback now have the default lease, and most have the default timeout. Two went back to their former 30 s, each after one `TRYAGAIN`:

@@ -12,3 +12,5 @@ A native client needs no second fault, and gets as far ahead if all the cluster'
 On real processes, one node's worker was killed as its clock jumped two days. Its gateway refused a live token from 20 s on, and with the fix accepts it after 10 s.
 
 **Cost.** A gateway that is paused twice, and hears only old messages in between, is set back by the second pause until it is next told the time. The tokens that it makes meanwhile live for that much less.
+
+**An independent attempt** was by reading only, and found nothing. A copy that is dropped is replaced in the same call, so the gateway is never left without one.

@@ -571,11 +571,15 @@ fn a_mount_point_that_has_gone_stops_no_cluster_with_other_nodes_nor_one_whose_n
         drop(disk);
         fs::remove_dir(fleet.0.dir()).unwrap();
         fleet.configure("", nodes);
-        let mut running: Vec<_> = (0..nodes).map(|id| fleet.spawn(id)).collect();
+        let mut running = vec![fleet.spawn(0)];
         if nodes == 1 {
             assert_waits(&running[0], ".mount\n");
             let said = running[0].output();
             fs::remove_file(said.rsplit_once("delete ").unwrap().1.trim()).unwrap();
+        } else {
+            // Node 1 shares the directory here, and would bring the mount point back.
+            eventually("node 0 to start", || running[0].output().contains("gateway started"));
+            running.push(fleet.spawn(1));
         }
         running.iter_mut().for_each(Running::wait_until_ready);
     }
