@@ -112,7 +112,7 @@ impl Leader {
         let presence = self.roster.workers.get_mut(&worker).filter(|p| p.link == Some(link));
         let Some(presence) = presence else { return };
         (presence.heard, presence.is_stopping) = (now, pulse.is_stopping);
-        presence.slow_since = pulse.is_link_slow.then(|| presence.slow_since.unwrap_or(now));
+        presence.note_link(now, pulse.is_link_slow);
         presence.is_rerouting = pulse.is_rerouting;
         if let Some(count) = pulse.work_done.filter(|&count| count != presence.work_done.0) {
             presence.work_done = (count, now);

@@ -5,6 +5,7 @@
 //! One node's word may be its own machine's fault. If it names several nodes, that only shows in the
 //! status. If it goes on naming just one, the fault lies between the two, and the one named is *avoided*:
 //! its shards are moved away too. Such a cut has two ends, so two nodes may be avoided, and never more.
+//! The word of a node whose own link has lately cost it its shards avoids nobody.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -82,6 +83,7 @@ impl Leader {
         }
         for (from, node) in lasting {
             if named[&from].len() == 1
+                && !self.roster.is_doubted(now, from)
                 && !self.is_avoided(node)
                 && self.complaints.avoided.len() < MAX_AVOIDED
                 && self.have_room(now, Some(node), Margin::Wide) == Some(true)

@@ -533,7 +533,6 @@ fn the_last_of_many_slow_links_to_recover_costs_no_rollback() {
 
 /// A lease can be had at 200 ms each way, and not at 300.
 #[test]
-#[should_panic(expected = "open bug D38:")]
 fn a_machine_whose_link_brings_a_lease_only_at_times_loses_its_shards_once() {
     for seed in 0..3 {
         let world = &mut four_nodes(seed);
@@ -545,7 +544,7 @@ fn a_machine_whose_link_brings_a_lease_only_at_times_loses_its_shards_once() {
             play(world, 12_000);
         }
         let rollbacks = status(world).worldline.0 - 1;
-        assert!(rollbacks <= 1, "open bug D38: {rollbacks} rollbacks with seed {seed}");
+        assert!(rollbacks <= 1, "{rollbacks} rollbacks with seed {seed}");
         assert!(!owners(world).contains(&NodeId(3)) && does_all_commit(world), "seed {seed}");
         world.env.network.lags.clear();
         play(world, 60_000);

@@ -26,6 +26,8 @@ pub(super) struct Tally {
     pub is_unreachable: bool,
     /// Its disk has lately failed a copy, and no drain has to make do with it.
     pub is_shunned: bool,
+    /// A slow link has lately cost it its shards, and some other node can take shards.
+    pub is_doubted: bool,
 }
 
 /// By node id.
@@ -54,13 +56,19 @@ impl Census {
     pub fn takers(&self) -> impl Iterator<Item = (NodeId, Tally)> + '_ {
         self.willing().filter(|(_, tally)| !tally.is_shunned)
     }
+
+    /// Those of them that are given shards which need not go to any node in particular.
+    pub fn trusted_takers(&self) -> impl Iterator<Item = (NodeId, Tally)> + '_ {
+        self.takers().filter(|(_, tally)| !tally.is_doubted)
+    }
 }
 
 impl Leader {
     /// How many of these nodes shards may move to. One that is only briefly away counts.
     pub fn count_takers(&self, now: Time, is_wanted: impl Fn(NodeId) -> bool) -> usize {
         let census = self.census(now);
-        let is_taker = |it: Tally| !it.is_going && !it.is_unreachable && !it.is_shunned;
+        let is_taker =
+            |it: Tally| !it.is_going && !it.is_unreachable && !it.is_shunned && !it.is_doubted;
         let nodes = self.view.layout.nodes.keys();
         nodes.filter(|&&node| is_wanted(node) && is_taker(census.get(node))).count()
     }
@@ -96,6 +104,11 @@ impl Leader {
         if !is_draining || census.willing().any(|(node, _)| !self.ailments.is_shunned(now, node)) {
             for &node in layout.nodes.keys() {
                 census.of(node).is_shunned = self.ailments.is_shunned(now, node);
+            }
+        }
+        if census.takers().any(|(node, _)| !self.roster.is_doubted(now, node)) {
+            for &node in layout.nodes.keys() {
+                census.of(node).is_doubted = self.roster.is_doubted(now, node);
             }
         }
         for (&shard, &to) in &self.plans.moves {

@@ -19,11 +19,11 @@ impl Leader {
     /// Empties draining nodes, and evens out the rest.
     pub(super) fn plan_moves(&mut self, census: &mut Census) {
         let layout = &self.view.layout;
-        let may_avoid = census.takers().any(|(node, _)| !self.is_avoided(node));
+        let may_avoid = census.trusted_takers().any(|(node, _)| !self.is_avoided(node));
         let avoided: Vec<_> =
             layout.nodes.keys().filter(|&&it| may_avoid && self.is_avoided(it)).collect();
         loop {
-            let takers = || census.takers().filter(|(node, _)| !avoided.contains(&node));
+            let takers = || census.trusted_takers().filter(|(node, _)| !avoided.contains(&node));
             let free = takers().filter(|(_, tally)| tally.incoming < MAX_MOVES_TO_A_NODE);
             let Some((to, emptiest)) = free.min_by_key(|(_, tally)| tally.owned) else { return };
             if takers().any(|(_, tally)| tally.owned < emptiest.owned) {

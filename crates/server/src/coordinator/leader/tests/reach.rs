@@ -140,7 +140,6 @@ fn with_one_copy_and_no_limit_a_node_is_given_little_more_than_it_has() {
 }
 
 #[test]
-#[should_panic(expected = "open bug D38:")]
 fn the_word_of_a_node_that_lost_its_shards_for_a_slow_link_moves_none_for_a_while() {
     let mut cluster = Cluster::new(4, 2, None, &[1024; 4]);
     cluster.slow = Some(NodeId(1));
@@ -148,7 +147,7 @@ fn the_word_of_a_node_that_lost_its_shards_for_a_slow_link_moves_none_for_a_whil
     assert_eq!(cluster.rig.leader.announced.frontier.worldline.0, 2);
     cluster.slow = None;
     cluster.cut();
-    assert!(!cluster.rig.leader.is_avoided(NodeId(2)), "open bug D38: a sound node is emptied");
+    assert!(!cluster.rig.leader.is_avoided(NodeId(2)), "a sound node is emptied");
     cluster.play(45);
     assert_eq!(cluster.avoided(), 2);
 }
