@@ -107,7 +107,8 @@ def a_link_that_is_far_quicker_than_a_lease_costs_no_rollback(cluster):
             with late(host(node), [host(other) for other in range(3) if other != node], 0.04):
                 time.sleep(1)
                 started = time.monotonic()
-                assert confirms(fleet, node) and time.monotonic() - started > 0.04, "no packet was late"
+                assert confirms(fleet, node), "a write was not confirmed in time"
+                assert time.monotonic() - started > 0.04, "no packet was late"
                 time.sleep(2)
 
 
