@@ -75,6 +75,7 @@ Someone who wrote none of these changes read each beside what stood at 70b7443.
 | `a_leader_that_was_suspended_takes…` | It expects a replacement of the clock | Justified by [B22](bug-B22-jumping-clock-kills-tokens.md). **A case was lost:** a leader that takes a later reading of its own clock. `a_leader_that_was_suspended_briefly…` now has it |
 | `a_token_idle_past_the_ttl_is_refused` | Its gateway is confirmed first | As strict. The test of [B23](bug-B23-new-leaders-clock-refuses-tokens.md) has the unconfirmed gateway |
 | `crates/cli/tests/clocks.rs` | It no longer waits for the new leader | Stricter |
+| `a_mount_point_that_has_gone_stops_no_cluster…` | Node 1 starts once node 0 has, where they raced | As strict: node 0 must still get past its note with the mount point gone, and both must become ready. In the other order node 1 made the mount point again in their shared directory, and node 0 then has to wait |
 
 About 3% of CI's seeds have new stories with that fault, and so no longer run their former ones.
 

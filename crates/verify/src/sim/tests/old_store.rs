@@ -557,3 +557,53 @@ fn a_slow_claim_is_left_to_finish_whichever_coordinator_begins_it() {
         assert!((0..35).any(|_| does_within(world, 1000, LEADS)), "seed {seed}");
     }
 }
+
+/// Node 0 becomes the only witness. It starts on an old disk and store, and claims with the other nodes'
+/// older record. It loses power before it has changed anything more, and then its own are put back.
+#[test]
+#[should_panic(expected = "open bug D39:")]
+fn a_claim_from_an_old_disk_that_came_to_nothing_does_not_keep_out_the_nodes_own_disk() {
+    let world = &mut with_a_shard_each(0, 3, 1, 1);
+    let take = |world: &World| (world.env.machines[0].disk.image(), world.env.store.copy());
+    let put = |world: &mut World, (disk, store)| {
+        world.env.machines[0].disk.restore(disk);
+        world.env.store.put(world.env.now, store);
+        world.boot(0);
+    };
+    let old = take(world);
+    for host in [2, 1] {
+        world.power_off(host);
+        play(world, 3000);
+    }
+    add_players(world);
+    play(world, 500);
+    world.power_off(0);
+    let own = take(world);
+
+    put(world, old);
+    (1..3).for_each(|host| world.boot(host));
+    let mut step = || probe::observe(None, || world.run_for(Duration::from_micros(40))).1;
+    assert!((0..100_000).any(|_| step().contains_key(LEADS)));
+    power_off_all(world);
+
+    // Two claims give its own record the higher term, whatever the terms' ids.
+    put(world, own);
+    play_until(world, LEADS);
+    world.power_off(0);
+    world.boot(0);
+    play_until(world, LEADS);
+
+    // The simulator panics if a coordinator refuses to lead.
+    let story = std::panic::AssertUnwindSafe(|| {
+        for host in 1..3 {
+            world.boot(host);
+            play(world, 1000);
+        }
+        end(world);
+    });
+    if let Err(panic) = std::panic::catch_unwind(story) {
+        let report = crate::sim::describe(&*panic);
+        assert!(!report.contains("has the record of another history"), "open bug D39: {report}");
+        std::panic::resume_unwind(panic);
+    }
+}
