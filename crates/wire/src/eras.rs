@@ -72,6 +72,12 @@ impl Eras {
         Point { era: self.current, progress }
     }
 
+    /// Where the last commit or rollback was made, if these eras have got to `frontier`.
+    pub fn last_progress(&self, frontier: &Frontier) -> Point {
+        let now = self.point(frontier);
+        self.ended.iter().copied().find(|end| end.progress == now.progress).unwrap_or(now)
+    }
+
     /// Whether these eras, which have got to `frontier`, made progress in one that `other` never had.
     /// A claim that came to nothing leaves an era too, but one with no progress.
     pub fn have_parted_from(&self, frontier: &Frontier, other: &Eras) -> bool {

@@ -51,7 +51,7 @@ impl Leader {
         self.alone_since.is_some_and(|since| marking.edition().refutes(&since))
             && before.len() > 1
             && *lineage == self.lineage
-            && !self.view.eras.include(view.eras.point(&view.frontier))
+            && !self.view.eras.include(view.eras.last_progress(&view.frontier))
     }
 
     fn has_only_witness_besides(&self, node: NodeId) -> bool {

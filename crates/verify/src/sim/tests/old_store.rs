@@ -561,7 +561,6 @@ fn a_slow_claim_is_left_to_finish_whichever_coordinator_begins_it() {
 /// Node 0 becomes the only witness. It starts on an old disk and store, and claims with the other nodes'
 /// older record. It loses power before it has changed anything more, and then its own are put back.
 #[test]
-#[should_panic(expected = "open bug D39:")]
 fn a_claim_from_an_old_disk_that_came_to_nothing_does_not_keep_out_the_nodes_own_disk() {
     let world = &mut with_a_shard_each(0, 3, 1, 1);
     let take = |world: &World| (world.env.machines[0].disk.image(), world.env.store.copy());
@@ -593,17 +592,9 @@ fn a_claim_from_an_old_disk_that_came_to_nothing_does_not_keep_out_the_nodes_own
     world.boot(0);
     play_until(world, LEADS);
 
-    // The simulator panics if a coordinator refuses to lead.
-    let story = std::panic::AssertUnwindSafe(|| {
-        for host in 1..3 {
-            world.boot(host);
-            play(world, 1000);
-        }
-        end(world);
-    });
-    if let Err(panic) = std::panic::catch_unwind(story) {
-        let report = crate::sim::describe(&*panic);
-        assert!(!report.contains("has the record of another history"), "open bug D39: {report}");
-        std::panic::resume_unwind(panic);
+    for host in 1..3 {
+        world.boot(host);
+        play(world, 1000);
     }
+    end(world);
 }
