@@ -151,6 +151,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | A25 | [A node with a read-only config and no state directory keeps no note of its disk](bug-A25-no-place-for-the-mount-note.md) |
 | A26 | [An old disk is served while etcd is down](bug-A26-old-disk-while-etcd-is-down.md) |
 | A27 | [A clock that is set back lets a store from an abandoned rewind replace the record](bug-A27-abandoned-rewind-and-a-wrong-clock.md) |
+| A28 | [With one copy, the old disk of an only witness is served](bug-A28-old-disk-of-an-only-witness.md) |
 | B1 | [Two workers served one shard, and the durable port gave stale reads](bug-B1-two-owners.md) |
 | B2 | [A credit ran behind a debit that was refused for its neighbours' sake](bug-B2-credit-behind-a-refused-run.md) |
 | B3a | [A repeated `DO` ran twice if its first attempt was over 30 s late](bug-B3a-late-attempt-runs-twice.md) |

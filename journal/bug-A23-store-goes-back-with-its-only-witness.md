@@ -13,5 +13,4 @@ Node 1 came back, and the same leader committed more. The first machine then sta
 
 **Cost.** An optional entry in the store, `alone-since`. The first machine still serves its own shards from the snapshot until the other joins, as a snapshot of a cluster of one node does.
 
-**An independent attempt.** By reading, and by rerunning its test. Nothing was found. What it costs cannot be avoided: that machine's files are just those of a sole witness that lost power, which must start alone.
-[guarantees.md](../docs/guarantees.md#limits-that-no-fix-can-remove) states it.
+**An independent attempt.** By reading, and by rerunning its test. Nothing was found. What it leaves is the open bug [A28](bug-A28-old-disk-of-an-only-witness.md).

@@ -1159,6 +1159,32 @@ fn a_store_that_goes_back_with_its_only_witness_does_not_replace_what_its_leader
 }
 
 #[test]
+#[should_panic(expected = "open bug A28:")]
+fn with_one_copy_the_old_disk_of_an_only_witness_is_not_served() {
+    let histories = Histories::begin(2);
+    let (fleet, key) = (&histories.fleet, key_on(0, SHARDS));
+    let mut running = fleet.start(2);
+    histories.keep_witnesses(&mut running, 1);
+    running[0].stop();
+    copy(&fleet.0.dir(), &histories.aside("old"));
+
+    let mut alone = fleet.spawn(0);
+    eventually("the gateway", || std::net::TcpStream::connect(fleet.0.gateway(0)).is_ok());
+    eventually("its shard to serve", || {
+        fleet.0.connect().call::<u64>(&format!("GET {key}")).is_ok()
+    });
+    let mut client = fleet.0.connect();
+    assert_eq!(client.call(&format!("INCR {key}")), Ok(2));
+    client.commit();
+    alone.stop();
+
+    histories.swap("old", FIRST_MACHINE);
+    let _running = fleet.start(2);
+    let count: u64 = fleet.0.connect().call(&format!("GET {key}")).unwrap();
+    assert_eq!(count, 2, "open bug A28: a confirmed write is missing");
+}
+
+#[test]
 fn a_lone_nodes_disk_from_a_rewind_that_was_given_up_does_not_replace_its_store() {
     abandon_a_rewind(1, 1).assert_refused(&["node-0"], 1);
 }
