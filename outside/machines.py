@@ -146,6 +146,9 @@ def main():
     parser.add_argument("--binary", default=f"{sys.path[0]}/../target/release/tidemark")
     parser.add_argument("--record", default="record.pickle.gz", help="the file that `record` writes and `check` reads")
     parser.add_argument("--seed", type=int, default=1)
+    # This avoids false alarms from promise 5, which assumes that clocks agree. It is off because it
+    # drops that check. Give it if you will set a clock wrong. No gain was measured, and
+    # journal/40-outside-check.md covers wrong clocks but not this flag.
     parser.add_argument("--wrong-clocks", action="store_true", help="clocks will disagree, which voids promise 5")
     parser.add_argument("--seconds", type=float, default=RECOVERY_S, help="how long `serves` keeps trying")
     options = parser.parse_args()

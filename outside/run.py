@@ -193,11 +193,17 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("shapes", nargs="*", default=every, help=f"of {', '.join(every)}; by default all")
     parser.add_argument("--binary", type=os.path.abspath, default=f"{sys.path[0]}/../target/release/tidemark")
+    # This adds the upgrades from an earlier release. It is off because it needs that release's
+    # binary. Give it after changing a format. No journal entry covers it, and no gain was measured.
     parser.add_argument("--old-binary", type=os.path.abspath, help="an earlier release, without which `upgrades` is left out")
     parser.add_argument("--dir", type=os.path.abspath, help="where the disks' images go")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--rounds", type=int, default=1, help="how often each shape meets each fault")
+    # This shortens a run to a few faults or rules, as in journal/40-outside-check.md. The gain was
+    # not measured. It is off so that all are checked. Use it to repeat a failure.
     parser.add_argument("--faults", default="", help="only the faults, or rules, whose names match this pattern")
+    # `rollback` makes each killed worker test a rollback (journal/108-the-outside-check-again.md).
+    # No gain was measured. It is off as it is for `up`. A full check runs both modes.
     parser.add_argument("--on-crash", choices=["rollback", "recover"], default="recover", help="for the shapes; run both")
     parser.add_argument("--jobs", type=int, default=2, help="shapes at once; each wants about two cores")
     parser.add_argument("--inside", help=argparse.SUPPRESS)

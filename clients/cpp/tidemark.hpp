@@ -188,6 +188,9 @@ class Session {
 
     void wait_committed() { call(tidemark_wait_committed); }
     void acknowledge() { call(tidemark_acknowledge); }
+    // A timeout bounds how long a call waits (journal/88-futures-that-do-their-own-io.md). No gain
+    // was measured. It is off because a command that times out is in doubt, and must be resolved.
+    // Set it if the caller cannot wait out an outage.
     void set_timeout(std::chrono::milliseconds timeout) { call(tidemark_set_timeout, detail::count(timeout)); }
     std::string token() { return get(tidemark_token); }
     uint64_t issued() { return get(tidemark_issued); }
@@ -215,6 +218,9 @@ class Session {
 /// A connection to a whole cluster. Threads may share it, and its sessions may outlive it.
 class Client {
   public:
+    // The password, the peer secret, TLS and the timeout are off unless `options` sets them.
+    // `tidemark_options` in crates/c/src/lib.rs says what each gains, why it is off, when to set it
+    // and which journal entry covers it.
     explicit Client(const std::string &gateway, const tidemark_options &options = {}) {
         detail::check(tidemark_connect(gateway.c_str(), &options, &owned_.handle));
     }
@@ -264,6 +270,9 @@ class Queue {
 
     size_t pending() const { return started_.size(); }
 
+    // A timeout lets the thread sleep until a call finishes. No gain was measured. It is off
+    // because a game's frame must not block (journal/98-the-c-library.md). Give one in a loop that
+    // has nothing else to do.
     /// Does the I/O, and runs the callbacks of the calls that have finished. Returns how many had.
     size_t poll(std::chrono::milliseconds timeout = {}) {
         size_t ready, taken = 0;

@@ -75,9 +75,22 @@ namespace Tidemark
     [StructLayout(LayoutKind.Sequential)]
     public sealed class Options
     {
+        // This admits the client to a cluster that has a password (journal/18-links-over-tcp.md).
+        // No gain was measured. It is off because it must match the cluster's. Set it if there is
+        // one.
         [MarshalAs(UnmanagedType.LPUTF8Str)] public string Password;
+        // This lets sessions pass between this client and gateways (journal/50-adoption-gaps.md).
+        // No gain was measured. It is off because the secret gives a peer's powers. Set it only if
+        // sessions must pass.
         [MarshalAs(UnmanagedType.LPUTF8Str)] public string PeerSecret;
+        // TLS keeps links from being read or taken over (journal/18-links-over-tcp.md). That gain
+        // has no figure, and an early build peaked at 6.9M operations a second with it, against
+        // 9.8M (journal/39-the-first-measurements.md). It is off because it must match the cluster.
+        // Set it if that has TLS.
         [MarshalAs(UnmanagedType.LPUTF8Str)] public string TlsCaFile;
+        // A timeout bounds how long a call waits (journal/88-futures-that-do-their-own-io.md). No
+        // gain was measured. It is off because a command that times out is in doubt, and must be
+        // resolved. Set it if the caller cannot wait out an outage.
         public uint TimeoutMs;
         public uint ConnectTimeoutMs;
     }
@@ -139,6 +152,8 @@ namespace Tidemark
         public object Resolve() => Deliver(it => unseen ?? new Outcome(Native.tidemark_resolve(it, out var reply), it, reply));
         public void WaitCommitted() => UseResolved(it => Checked(Native.tidemark_wait_committed(it), 0));
         public void Acknowledge() => Use(it => Checked(Native.tidemark_acknowledge(it), 0));
+        // This is `Options.TimeoutMs` for one session, and is off unless that is set. See there for
+        // when to set it (journal/88-futures-that-do-their-own-io.md).
         public void SetTimeout(uint timeoutMs) => Use(it => Checked(Native.tidemark_set_timeout(it, timeoutMs), 0));
         public string Token() => UseResolved(it => Marshal.PtrToStringAnsi(Checked(Native.tidemark_token(it, out var token), token)));
         public long Issued => Use(it => Checked(Native.tidemark_issued(it, out var number), number));
@@ -263,6 +278,9 @@ namespace Tidemark
         public Task WaitCommitted(Session session) => Start(session, (it, tag) => Native.tidemark_start_wait_committed(handle, it, tag));
         public Task<object> Resolve(Session session) => Start(session, (it, tag) => Native.tidemark_start_resolve(handle, it, tag), isResolve: true);
 
+        // A timeout lets the thread sleep until a call finishes. No gain was measured. It is off
+        // because a game's frame must not block (journal/98-the-c-library.md). Give one in a loop
+        // that has nothing else to do.
         /// <summary>Does the I/O, and completes the tasks of the calls that have finished. Returns how many had.</summary>
         public int Poll(uint timeoutMs = 0)
         {

@@ -65,6 +65,9 @@ def redis(masters=WORKERS, threads=THREADS, fsync="everysec", *rates):
 
 def echo(*rates):
     """[MILLIONS…]  the floor: workers that only echo. Needs FANOUT, the path of fanout.cpp"""
+    # FANOUT adds the echo, which shows the machine's own floor for reply times
+    # (journal/39-the-first-measurements.md). It has no gain to measure. It is off because that
+    # program is not in this repository. Set it if you have the source.
     if "FANOUT" not in os.environ:
         return print("echo: skipped, since FANOUT is not set")
     with rig.scratch() as work:

@@ -20,6 +20,11 @@ class Client:
     `socket_timeout` should be longer than the cluster's `--op-timeout-ms`.
     """
 
+    # A password and TLS (`rediss://`) are off because they must match the cluster. Put them in the
+    # URL if it has them; they keep out strangers and eavesdroppers (journal/18-links-over-tcp.md).
+    # redis-py's `decode_responses` gives text for bytes. It is off as in redis-py, whose replies
+    # this client keeps (journal/97-typed-commands.md). Set it if your values are text. No gain was
+    # measured for any of these.
     def __init__(self, *urls: str, patience_s: float = 30.0, **options: Any):
         self._gateways = Gateways(redis.asyncio.ConnectionPool, urls, options)
         self._patience_s = patience_s
@@ -78,6 +83,9 @@ class Session(BaseSession):
         """Runs a command exactly once, and returns its reply, which is not yet committed."""
         return await self._execute(command, None)
 
+    # A timeout bounds the wait. It is off so that a return means that the work is committed. Give
+    # one if the caller can go on without that. No journal entry covers it, and no gain was
+    # measured.
     async def wait_committed(self, timeout_s: float | None = None) -> bool:
         """Returns whether everything so far was committed in time."""
         return await self._drive(self._state.wait_committed(timeout_s))

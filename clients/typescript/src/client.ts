@@ -7,6 +7,11 @@ import { Session } from "./session.js";
 export interface ClientOptions {
   /** How long a call tries one gateway after another. The default is 30 s. */
   patienceMs?: number;
+  // A password and TLS (`rediss://`) are off because they must match the cluster. Give them if it
+  // has them; they keep out strangers and eavesdroppers (journal/18-links-over-tcp.md).
+  // `stringNumbers` gives every integer as a string. It is off as in ioredis, and integers are
+  // exact without it. Set it if you want one type, and not a number or a bigint. No journal entry
+  // covers that option, and no gain was measured for any of these.
   /** For ioredis. `commandTimeout` should be longer than the cluster's `--op-timeout-ms`. */
   redis?: RedisOptions;
 }

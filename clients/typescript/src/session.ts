@@ -148,6 +148,8 @@ export class Session {
     return this.#exclusively(() => this.#execute({ command, asBuffers: true }));
   }
 
+  // A timeout bounds the wait. It is off so that a return means that the work is committed. Give
+  // one if the caller can go on without that. No journal entry covers it, and no gain was measured.
   /** Returns whether everything so far was committed in time. */
   waitCommitted(timeoutMs = Infinity): Promise<boolean> {
     return this.#exclusively(async () => {

@@ -35,6 +35,10 @@ pub struct Args {
     /// How the measured operations reach Tidemark
     #[arg(long, value_enum, default_value = "reactor", conflicts_with = "redis")]
     client: ClientKind,
+    // A rate of 0 is a closed loop, which finds the peak: 16.3M operations a second in one run
+    // (docs/performance.md). It is off because it times operations from when they are sent, and
+    // understated Redis's peak (journal/42-measuring-against-redis.md). Use it for a peak rate, and
+    // not for reply times.
     /// Operations offered a second; 0 is as fast as it goes [default: the workload's]
     #[arg(long, value_name = "OPS")]
     rate: Option<f64>,
@@ -50,6 +54,9 @@ pub struct Args {
     /// Threads that generate load [default: a third of the cores, or a fifth with --client resp]
     #[arg(long, value_name = "T")]
     threads: Option<NonZero<u16>>,
+    // At 7M operations a second on a quiet host, couriers cut reply p99 from 1,615 and 1,471 µs to
+    // 347 and 371 µs (journal/09-sharing-connections.md). They are off below eight threads because
+    // each takes a core and slows a lone client. Ask for them if many threads talk to many workers.
     /// Threads that carry the others' requests on shared connections; with 0 each has its own
     /// [default: one for every six threads, if there are eight or more]
     #[arg(long, value_name = "N")]
@@ -60,18 +67,30 @@ pub struct Args {
     /// With --rate 0, the operations that each thread keeps in flight
     #[arg(long, value_name = "N", default_value = "2048")]
     in_flight: NonZero<usize>,
+    // Parts let several machines offer one load, as six did for 6M operations a second
+    // (docs/scaling.md, whose runs journal/37-a-real-network.md discusses). The flag's own gain was
+    // not measured. It is off because a part's checks are looser. Use it when one machine cannot
+    // offer the load.
     /// Play part I (from 0) of N. Start all N alike, and give their JSON to bench-merge
     #[arg(long, value_name = "I/N", value_parser = part, requires = "seed")]
     part: Option<Stripe>,
+    // This allows a run on a cluster that has other keys. It is off because the run may destroy
+    // them. Use it only if that data can be lost. No journal entry covers it, and no gain was
+    // measured.
     /// Run even if the cluster holds other data. Keys named as the workload's are overwritten
     #[arg(long)]
     overwrite: bool,
+    // This and `--restart-with` also check what the disks held (journal/87-wrong-servers.md). No
+    // gain was measured. They are off because they interrupt the cluster. Use one to check
+    // recovery, on a cluster that nobody else needs.
     /// After the audit, kill every worker of the cluster in --dir, and audit what they reload
     #[arg(long, conflicts_with_all = ["cluster", "redis", "restart_with"])]
     restart: bool,
     /// The same for any cluster: restart it with this shell command
     #[arg(long, value_name = "COMMAND")]
     restart_with: Option<String>,
+    // JSON can be read by a program. It is off because the text is for people. Use it in scripts,
+    // and for `bench-merge`. No journal entry covers it, and no gain was measured.
     /// Print the report as JSON
     #[arg(long)]
     json: bool,
@@ -81,6 +100,11 @@ pub struct Args {
 enum ClientKind {
     /// The low-level Rust API
     Reactor,
+    // This and `Resp` measure what an application gets (journal/89-one-generator-three-clients.md).
+    // They gain no speed: this one peaked at 3.1 to 3.9M operations a second, where the low-level
+    // API served 11M (journal/88-futures-that-do-their-own-io.md), and `Resp` at 2.2M
+    // (docs/performance.md). They are off because they cannot see the cut, so they time only a
+    // sample of commits. Choose the one that your application uses.
     /// The async Rust API
     Async,
     /// Token sessions over the Redis protocol, through the gateways
@@ -106,6 +130,8 @@ pub struct MergeArgs {
     /// What `tidemark bench --part I/N --json` printed, for every I
     #[arg(required = true)]
     reports: Vec<PathBuf>,
+    // JSON can be read by a program. It is off because the text is for people. Use it in scripts.
+    // No journal entry covers it, and no gain was measured.
     /// Print the report as JSON
     #[arg(long)]
     json: bool,

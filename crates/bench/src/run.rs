@@ -38,6 +38,8 @@ pub struct Settings {
     pub in_flight: usize,
     /// The cores that the threads take seats on while they measure, if there are enough.
     pub cores: Option<Cores>,
+    // This is `--overwrite`, which command.rs explains. No journal entry covers it, and no gain was
+    // measured.
     /// Whether to run on a cluster that holds other data.
     pub may_overwrite: bool,
 }

@@ -38,7 +38,14 @@ pub struct Shape {
     pub queues: u32,
     pub items: u32,
     pub state_bytes: [usize; 2],
+    // Above 0, states expire, which tests expiry under load. It is off because the main job has
+    // none. Set it as short-expiries.toml does. It has no gain to measure;
+    // journal/39-the-first-measurements.md has a run.
     pub state_ttl_s: u32,
+    // With 16 realms, only one lost work when a worker was killed
+    // (journal/39-the-first-measurements.md), or four on a later build (docs/performance.md). It is
+    // off, at 1, because the main job's players all interact. Raise it to measure how well failures
+    // are confined.
     pub realms: u32,
 }
 
@@ -49,12 +56,18 @@ pub struct Skew {
     pub other: f64,
     pub board: f64,
     pub queue: f64,
+    // Above 0, the hot keys move. It is off because the main job's stay put. Set it, as
+    // hot-keys.toml does, to test a moving load. It has no gain to measure;
+    // journal/39-the-first-measurements.md has a run.
     pub drift_s: f64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Burst {
+    // Above 0, the load comes in bursts. It is off because the main job is steady. Set it, as
+    // login-waves.toml does, to test bursts. It has no gain to measure;
+    // journal/39-the-first-measurements.md has a run.
     pub every_s: f64,
     pub for_s: f64,
     pub times: f64,
@@ -67,6 +80,9 @@ pub enum Action {
     ReadState,
     WriteState,
     Peek,
+    // This writes other players' states, so that they have several writers. It is off because the
+    // main job's mix lacks it. Give it a weight, as hot-keys.toml does, to test such keys. No
+    // journal entry covers it, and no gain was measured.
     Poke,
     Inventory,
     Loot,

@@ -48,11 +48,23 @@ pub struct tidemark_queue {
 /// Zero or null is the default for each.
 #[repr(C)]
 pub struct tidemark_options {
+    // This admits the client to a cluster that has a password (journal/18-links-over-tcp.md). No
+    // gain was measured. It is off because it must match the cluster's. Set it if there is one.
     pub password: *const c_char,
+    // This lets sessions pass between this client and gateways (journal/50-adoption-gaps.md). No
+    // gain was measured. It is off because the secret gives a peer's powers. Set it only if
+    // sessions must pass.
     /// With it the client is trusted as a gateway is, and shares the gateways' tokens.
     pub peer_secret: *const c_char,
+    // TLS keeps links from being read or taken over (journal/18-links-over-tcp.md). That gain has
+    // no figure, and an early build peaked at 6.9M operations a second with it, against 9.8M
+    // (journal/39-the-first-measurements.md). It is off because it must match the cluster. Set it
+    // if that has TLS.
     /// The PEM file of the cluster's authority. It turns TLS on.
     pub tls_ca_file: *const c_char,
+    // A timeout bounds how long a call waits (journal/88-futures-that-do-their-own-io.md). No gain
+    // was measured. It is off because a command that times out is in doubt, and must be resolved.
+    // Set it if the caller cannot wait out an outage.
     /// How long a command or a wait may take. The default is to wait for as long as it takes.
     pub timeout_ms: u32,
     /// The default is 10 seconds.
@@ -163,6 +175,8 @@ pub extern "C" fn tidemark_session_free(session: tidemark_session) -> tidemark_s
     status_of(|| handles::remove::<Slot>(session.id))
 }
 
+// This is `tidemark_options.timeout_ms` for one session, and is off unless that is set. See there
+// for when to set it (journal/88-futures-that-do-their-own-io.md).
 /// How long each of its commands and waits may take from now on. Zero is no limit.
 #[unsafe(no_mangle)]
 pub extern "C" fn tidemark_set_timeout(

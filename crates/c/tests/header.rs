@@ -9,6 +9,8 @@ fn the_header_is_current() {
     builder.generate().unwrap().write(&mut header);
 
     let path = root.join("../../clients/c/tidemark.h");
+    // `UPDATE_DOCS` writes the header afresh. It is off so that a stale one fails this test. Set it
+    // after changing the C interface. No journal entry covers it, and no gain was measured.
     if std::env::var_os("UPDATE_DOCS").is_some() {
         std::fs::write(&path, &header).unwrap();
     }

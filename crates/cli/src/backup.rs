@@ -24,6 +24,8 @@ pub struct BackupArgs {
 pub struct RestoreArgs {
     /// The directory of a backup
     from: PathBuf,
+    // This shows that a backup would load, with no cluster (journal/72-backups-of-any-size.md). No
+    // gain was measured. It is off because it restores nothing. Use it before you rely on a backup.
     /// Only check that the backup is whole and would load. This needs no cluster
     #[arg(long)]
     check: bool,

@@ -10,6 +10,9 @@ use tidemark_wire::net::{Security, TlsFiles};
 pub struct Args {
     #[command(flatten)]
     bench: tidemark_bench::Args,
+    // These two let the generator into a cluster that has a password or TLS
+    // (journal/18-links-over-tcp.md), and have no gain to measure. They are off because they must
+    // match the cluster. Give them if it asks for them and you do not use `--dir`.
     /// The file that holds the clients' password. With --dir, the cluster's own is used
     #[arg(long, value_name = "FILE", conflicts_with = "dir")]
     password_file: Option<PathBuf>,

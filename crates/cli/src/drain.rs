@@ -10,6 +10,9 @@ use crate::target::Target;
 pub struct Args {
     /// The node's id
     node: u16,
+    // This ends a drain, which otherwise outlasts the node's absence
+    // (journal/06-placement-and-copies.md). No gain was measured. It is off because it reverses the
+    // command. Use it once the node is back, or a new machine has taken its id.
     /// Let the node have shards again
     #[arg(long)]
     undo: bool,

@@ -19,8 +19,12 @@ pub fn start_logging() -> WorkerGuard {
         .buffered_lines_limit(MAX_QUEUED_LOG_LINES)
         .thread_name("log")
         .finish(std::io::stderr());
+    // `TIDEMARK_LOG=debug` says more. No reason for the default is recorded. Set it while you trace
+    // a problem. No journal entry covers it, and no gain was measured.
     let filter = EnvFilter::try_from_env("TIDEMARK_LOG").unwrap_or_else(|_| EnvFilter::new("info"));
     let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(writer);
+    // JSON lines can be read by a program. They are off because the text is for people. Turn them
+    // on for a log collector. No journal entry covers it, and no gain was measured.
     if std::env::var("TIDEMARK_LOG_FORMAT").is_ok_and(|format| format == "json") {
         logs.json().flatten_event(true).init();
     } else {

@@ -11,6 +11,9 @@ use crate::target::Target;
 
 #[derive(clap::Args)]
 pub struct Args {
+    // This lets a script rewind. It is off because a rewind loses committed writes for good. Use it
+    // only once you know what will be lost. No gain was measured, and journal/67-a-lost-store.md
+    // covers the command but not this flag.
     /// Do not ask first
     #[arg(long)]
     yes: bool,

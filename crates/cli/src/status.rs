@@ -13,6 +13,9 @@ use crate::target::Target;
 pub struct Args {
     #[command(flatten)]
     target: Target,
+    // This gives every shard, and `healthy`, in a form that programs can read. It is off because
+    // the text is for people. Use it in scripts. No journal entry covers it, and no gain was
+    // measured.
     /// Print one JSON object, with every shard
     #[arg(long)]
     json: bool,

@@ -16,8 +16,13 @@ use crate::{ConnectError, Core, Switchboard};
 pub struct Options {
     /// Workers to learn the cluster from, in order of preference. One that is alive is enough.
     pub seeds: Vec<SocketAddr>,
+    // This picks the interface, so that a firewall rule can tell this client apart. It is off
+    // because the kernel's choice usually serves. Set it on a machine with several addresses. No
+    // journal entry covers it, and no gain was measured.
     /// The address to connect from, if it matters.
     pub source_ip: Option<IpAddr>,
+    // The password, the peer secret and TLS are off unless given. `Security` says what each gains,
+    // why it is off and when to set it (journal/18-links-over-tcp.md).
     pub security: Security,
 }
 
@@ -54,6 +59,10 @@ impl<T> Reactor<T> {
         })
     }
 
+    // At 7M operations a second on a quiet host, couriers cut reply p99 from 1,615 and 1,471 µs to
+    // 347 and 371 µs (journal/09-sharing-connections.md). `new` does without them because each
+    // takes a core and slows a lone client. Use this in a process with many busy threads; `bench`
+    // does from eight.
     /// Like [`new`](Self::new), but its requests share the switchboard's connections.
     pub fn sharing(
         options: &Options,
@@ -69,6 +78,8 @@ impl<T> Reactor<T> {
         self.line.is_some()
     }
 
+    // This is off unless the reactor was made by `sharing`, which says what couriers gain and when
+    // to use them (journal/09-sharing-connections.md).
     /// Whether requests from now on go by the switchboard, if it has one, or on its own links. A
     /// courier saves packets when there are many requests, and only delays a few.
     #[inline]

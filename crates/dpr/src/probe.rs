@@ -9,6 +9,9 @@ pub type Paths = BTreeMap<&'static str, u64>;
 
 thread_local! {
     static REACHED: RefCell<Option<Paths>> = const { RefCell::new(None) };
+    // A planted bug shows that the simulator can fail: the rarest of the first 22 showed in one
+    // seed of 470 (journal/30-the-simulator.md). None is on by default, since each breaks a
+    // promise. Turn one on only in a test, or with `sim --plant`.
     static PLANTED: Cell<&'static str> = const { Cell::new("") };
 }
 

@@ -84,6 +84,8 @@ fn row(spec: &Spec) -> String {
 #[test]
 fn the_manual_in_docs_is_current() {
     let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/commands.md");
+    // `UPDATE_DOCS` writes the manual afresh. It is off so that a stale one fails this test. Set it
+    // after changing a command's description. No journal entry covers it, and no gain was measured.
     if std::env::var_os("UPDATE_DOCS").is_some() {
         std::fs::write(path, manual()).unwrap();
     }

@@ -35,6 +35,10 @@ impl Redis {
     fn start() -> Option<Redis> {
         let version = process::Command::new("redis-server").arg("--version").output();
         if !version.is_ok_and(|output| String::from_utf8_lossy(&output.stdout).contains("v=7.0.")) {
+            // `TIDEMARK_RUN_EVERY_TEST` makes a skipped check fail
+            // (journal/111-making-ci-dependable.md). No gain was measured. It is off so that a
+            // machine without root or a tool can run the rest. Set it where everything must run, as
+            // `.ci/run` does.
             let may_skip = std::env::var_os("TIDEMARK_RUN_EVERY_TEST").is_none();
             assert!(may_skip, "no test may be skipped, and this one needs redis-server 7.0");
             // The test runner would hide an `eprintln!`.

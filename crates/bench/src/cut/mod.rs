@@ -49,12 +49,17 @@ pub struct Args {
     /// What each version depends on
     #[arg(long, value_enum, default_value_t = Pattern::Dense)]
     deps: Pattern,
+    // This shows whether a stall makes the coordinator grow. Through one of 60 s at 8,192 shards,
+    // it went from 74.8 to 74.6 MB (journal/33-coordinator-at-8192-shards.md). No reason for the
+    // default is recorded. Use it after changing what the coordinator keeps.
     /// Then stall one shard's disk for this many seconds, and watch the coordinator's memory
     #[arg(long, value_name = "S", value_parser = clap::value_parser!(u64).range(1..=1800))]
     stall: Option<u64>,
     /// Where to make the coordinator's store; its fsync is part of the lag [default: temporary]
     #[arg(long, value_name = "D")]
     dir: Option<PathBuf>,
+    // JSON can be read by a program. It is off because the text is for people. Use it in scripts.
+    // No journal entry covers it, and no gain was measured.
     /// Print the result as JSON
     #[arg(long)]
     json: bool,

@@ -16,6 +16,10 @@ pub enum Pattern {
     /// Every version depends on every shard
     #[default]
     Dense,
+    // This and `Realms` test the coordinator on other dependencies, with no gain to measure: at
+    // 8,192 shards their p99 was 26 to 30 ms, against 21 to 28
+    // (journal/33-coordinator-at-8192-shards.md). No reason for the default is recorded. Choose
+    // them after changing how cuts are found or sent.
     /// Each version depends on up to two shards, drawn at random
     Sparse,
     /// Dense within each of 16 realms, and nothing between them

@@ -66,6 +66,9 @@ thread_local! {
 
 /// Says that a test cannot run here. Under `.ci/run` that fails it.
 pub fn skip(why: &str) {
+    // `TIDEMARK_RUN_EVERY_TEST` makes a skipped check fail (journal/111-making-ci-dependable.md).
+    // No gain was measured. It is off so that a machine without root or a tool can run the rest.
+    // Set it where everything must run, as `.ci/run` does.
     assert!(std::env::var_os("TIDEMARK_RUN_EVERY_TEST").is_none(), "no test may be skipped: {why}");
     IS_SKIPPED.set(true);
     let test = std::thread::current().name().unwrap_or_default().to_owned();

@@ -35,15 +35,27 @@ pub use session::Session;
 
 #[derive(Clone, Debug)]
 pub struct Config {
+    // The password, the peer secret and TLS are off unless given. `Security` says what each gains,
+    // why it is off and when to set it (journal/18-links-over-tcp.md).
     /// The password is enough. With the peer secret, the client is trusted as a gateway is.
     pub security: Security,
+    // This picks the interface, so that a firewall rule can tell this client apart. It is off
+    // because the kernel's choice usually serves. Set it on a machine with several addresses. No
+    // journal entry covers it, and no gain was measured.
     /// The address to connect from, if it matters.
     pub source_ip: Option<IpAddr>,
+    // Above 1, that many threads do their own I/O from the start
+    // (journal/88-futures-that-do-their-own-io.md). The setting's own gain was not measured. It is
+    // off because an idle client would keep more subscriptions and spinning tasks. Raise it if each
+    // thread has its own executor.
     /// How many of the application's threads always do their own I/O. Others share theirs, until the
     /// rate calls for more. Set it if each of several threads runs an executor of its own.
     pub threads: NonZeroUsize,
     /// How long connecting waits for a worker to describe the cluster.
     pub connect_timeout: Duration,
+    // A timeout bounds how long a call waits (journal/88-futures-that-do-their-own-io.md). No gain
+    // was measured. It is off because a command that times out is in doubt, and must be resolved.
+    // Set it if the caller cannot wait out an outage.
     /// How long each call may take, unless [`Session::within`] says otherwise. With none, a call
     /// waits for as long as the cluster is out of reach.
     pub timeout: Option<Duration>,

@@ -89,6 +89,8 @@ impl Session {
         }
     }
 
+    // This is `Config::timeout` for one call. See there for why it is off and when to set it
+    // (journal/88-futures-that-do-their-own-io.md).
     /// Gives the next call a timeout of its own. A command that cannot be sent in that time fails
     /// with [`Error::Unavailable`]. One that was sent and not answered fails with
     /// [`Error::TimedOut`], and goes on until it is [resolved](Self::resolve).

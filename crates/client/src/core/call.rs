@@ -12,6 +12,9 @@ pub struct Call<'a> {
     /// How many of the session's operation numbers they take.
     pub operations: u32,
     pub mode: Mode,
+    // A deadline bounds the wait. No gain was measured. With none, no call is left in doubt by a
+    // timeout, which would end a native session (journal/88-futures-that-do-their-own-io.md). Give
+    // one if the caller cannot wait out an outage.
     /// When to give up. Like every deadline here, it is rounded up to a whole millisecond.
     pub deadline: Option<Time>,
 }

@@ -128,6 +128,9 @@ impl<T> Core<T> {
         self.peers.restore = Some(id);
     }
 
+    // This lets a session outlive a slow command (journal/88-futures-that-do-their-own-io.md). No
+    // gain was measured. It is off because the driver must then poll for overdue requests. Turn it
+    // on in a driver that does, as the async client's does.
     /// From now on a request that may have run does not fail at its deadline, which would end a
     /// native session. It goes on, and [`poll_overdue`](Self::poll_overdue) says that it is late.
     pub fn outlast_deadlines_when_in_doubt(&mut self) {
@@ -147,6 +150,8 @@ impl<T> Core<T> {
         &mut self.links
     }
 
+    // This is off because it needs a switchboard. `Reactor::sharing` turns it on, and says what
+    // that gains and when to use it (journal/09-sharing-connections.md).
     /// Whether requests go on carried links from now on, or on links of this client's own.
     #[inline]
     pub fn carry_requests(&mut self, is_so: bool) {

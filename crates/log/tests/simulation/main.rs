@@ -353,6 +353,9 @@ fn run(seed: u64) -> World {
 
 #[test]
 fn copies_keep_every_promise_through_faults_and_are_current_soon_after() {
+    // `SEEDS=FIRST..LAST` runs other seeds than the usual 400, and `1000..17000` passed too
+    // (journal/16-snapshots-and-refills.md). No gain was measured, and no reason for the default is
+    // recorded. Set it after changing the log, or to replay a failure.
     let chosen = std::env::var("SEEDS").ok();
     let (first, last) = chosen.as_deref().unwrap_or("0..400").split_once("..").unwrap();
     let mut events = BTreeMap::<_, u64>::new();

@@ -71,6 +71,10 @@ pub struct CoordinatorConfig {
     pub latecomers: Vec<NodeId>,
     /// Whether other coordinators can reach the store.
     pub is_store_shared: bool,
+    // This keeps a cluster with two copies serving while etcd is broken, after an outage of ten
+    // seconds (journal/bug-D33-old-member-breaks-etcd.md). No other gain was measured. `tidemark
+    // node` turns it on. Leave it off under `up`, whose witnesses share a disk, so that only the
+    // store shows if that has gone back (journal/bug-A26-old-disk-while-etcd-is-down.md).
     /// How long there must have been no leader before it does without a shared store that fails.
     /// If `None`, it never does.
     pub fall_back_after: Option<Duration>,
@@ -79,6 +83,8 @@ pub struct CoordinatorConfig {
     pub evict_stalled_after: Option<Duration>,
     /// The effort a second above which a worker's shards may be shifted to others on its node.
     pub balance_above: Option<u64>,
+    // The limit is off unless `max_memory` is set. `Knobs` in node/config.rs says what it gains,
+    // why it is off and when to set it (journal/bug-E14a-uncommitted-work-is-not-counted.md).
     /// The limit on each node's data, if there is one.
     pub max_memory_bytes: Option<u64>,
     /// A waiting session ends no version that has been open for less than this.

@@ -36,6 +36,8 @@ pub struct ConnectionId(pub usize);
 pub struct GatewayConfig {
     /// How long a command may take from when it arrives.
     pub op_timeout: Duration,
+    // This is off unless the config has `password_file`. `Config` in node/config.rs says what it
+    // gains, why it is off and when to set it (journal/18-links-over-tcp.md).
     pub password: Option<String>,
     /// For errors that send a client to another port.
     pub ports: Ports,

@@ -30,6 +30,10 @@ pub struct Config {
     pub shards: usize,
     /// Nodes `0..founders` must all be present for the cluster to begin. By default, all.
     pub founders: Option<usize>,
+    // A second copy lets the cluster outlive a lost or stalled disk. With one disk frozen for 3 s,
+    // reply p99 was 16 ms, against 1.9 s with one copy (one run each,
+    // journal/38-a-stalled-disk.md). It is off below three founders because it needs three nodes.
+    // Use it wherever there are three machines.
     /// By default 2 with three or more founders, and otherwise 1.
     pub copies: Option<usize>,
     /// Holds `node-N/`, `coordinator/` and `run/`.
@@ -42,11 +46,26 @@ pub struct Config {
     pub durable_port: Option<u16>,
     /// On each node.
     pub workers: u16,
+    // etcd allows standby coordinators. With the leader killed, the longest write and commit took
+    // 486 to 523 ms, with no rollback (journal/25-coordinator-stores.md). It is off because you
+    // must run an etcd first. Set it if the cluster must outlive its coordinator's machine.
     /// Without it, one coordinator keeps an embedded store.
     pub etcd: Vec<String>,
+    // The peer secret keeps clients from acting as nodes or operators, and the password keeps
+    // strangers from the data. Both are off because you must supply them, and loopback needs
+    // neither. Set both to listen beyond loopback. Their effect was not measured
+    // (journal/18-links-over-tcp.md, journal/50-adoption-gaps.md).
     pub peer_secret_file: Option<PathBuf>,
     pub password_file: Option<PathBuf>,
+    // TLS keeps others on the path from reading or taking over a link
+    // (journal/18-links-over-tcp.md). That gain has no figure. It is off because it needs
+    // certificates, and it cost speed: a peak of 6.9M operations a second against 9.8M on an early
+    // build (journal/39-the-first-measurements.md). Set it on a network that you do not trust.
     pub tls: Option<TlsPaths>,
+    // This gives the links to etcd certificates of their own. It is off because those of `tls`
+    // serve otherwise. Set it for `https` URLs if there is no `tls`, or if etcd has another
+    // authority. No gain was measured, and journal/93-the-guide-to-the-letter.md only lists its
+    // tests.
     /// By default the same files as `tls`.
     pub etcd_tls: Option<EtcdTlsPaths>,
     pub tuning: Knobs,
@@ -69,6 +88,10 @@ pub struct NodeConfig {
     pub dir: Option<PathBuf>,
     /// Where its shards are kept, if not `dir/node-N`.
     pub data_dir: Option<PathBuf>,
+    // A coordinator on another node can take over from the leader. It is off on the other nodes
+    // because several need etcd; no reason is recorded for stopping at three. Set it to move a
+    // coordinator (journal/62-moving-a-coordinator.md). The gain from more than three was not
+    // measured.
     /// By default node 0 runs a coordinator, and with etcd so do nodes 1 and 2.
     pub coordinator: Option<bool>,
 }
@@ -92,6 +115,9 @@ impl From<&TlsPaths> for TlsFiles {
 #[serde(deny_unknown_fields)]
 pub struct EtcdTlsPaths {
     pub ca: PathBuf,
+    // With these two, etcd can admit only this cluster's nodes. They are off because `ca` is enough
+    // for any other etcd. Set them if it runs with `--client-cert-auth`. No gain was measured, and
+    // journal/93-the-guide-to-the-letter.md only lists their tests.
     pub cert: Option<PathBuf>,
     pub key: Option<PathBuf>,
 }
@@ -112,6 +138,11 @@ pub enum OnCrash {
     /// Nothing is lost. Its successor saves what it had answered, from shared memory
     #[default]
     Recover,
+    // This mode saves the shared memory (1.2 MB of a worker's 267 in one run), keeps memory in core
+    // dumps, and leaves a paused worker alone for longer. It showed no clear gain in rate: peaks of
+    // 10.0 to 11.0M a second, against 10.3 to 10.6M (docs/performance.md). It is off because one
+    // kill at 6M a second lost about 350,000 answered operations
+    // (journal/100-a-worker-that-dies.md). Choose it under a debugger, or to test rollbacks.
     /// The cluster rolls back, as it does for a lost machine
     Rollback,
 }
@@ -124,6 +155,11 @@ pub struct Knobs {
     /// How often a busy shard seals a version and writes it, when nobody waits for a commit
     #[arg(long, value_name = "MS", default_value_t = Knobs::default().checkpoint_ms)]
     pub checkpoint_ms: u64,
+    // Above 0 this can spare the disks. The setting itself was not measured, but in a trial at 6M
+    // operations a second, timers alone made 787 flushes a second, and sealing on demand 1,461 to
+    // 2,077. It is off because a quiet wait takes about 4 ms on demand, and 41 to 51 ms by the
+    // timer (journal/107-commit-on-demand.md). Raise it where syncs or wear cost more than the
+    // wait.
     /// How soon a session that waits for a commit can have a version sealed. Raise it to spare the
     /// disks' syncs. At checkpoint-ms, waiting hastens nothing
     #[arg(long, value_name = "MS", default_value_t = Knobs::default().min_checkpoint_ms)]
@@ -142,6 +178,10 @@ pub struct Knobs {
     /// How long a worker may be silent before its shards are taken from it
     #[arg(long, value_name = "MS", default_value_t = Knobs::default().lease_ms)]
     pub lease_ms: u64,
+    // Holding for ever, with 0, loses nothing to a stall: in one of 30 s with one copy, the default
+    // lost 0.60M operations. It is off because the other shards were then silent for 29 s, against
+    // 3.4 s (journal/38-a-stalled-disk.md). Choose it if there is one copy and every session needs
+    // every shard.
     /// How long a shard's disks may stall before it is rolled back; 0 holds for ever
     #[arg(long, value_name = "MS", default_value_t = Knobs::default().evict_stalled_ms)]
     pub evict_stalled_ms: u64,
@@ -152,9 +192,18 @@ pub struct Knobs {
     /// shifted to quieter workers of its node; 0 for never. Ignored with --max-memory
     #[arg(long, value_name = "EFFORT", default_value_t = Knobs::default().balance_above)]
     pub balance_above: u64,
+    // At 1,024 workers, relays cut the leader's packets from 76,000 a second to about 6,000
+    // (journal/54-relays.md, journal/55-relays-on-real-machines.md). They are off up to 128
+    // workers, where no gain is recorded, and they turn off commit on demand. Lower this to test
+    // them, or if the leader cannot keep up with its packets.
     /// With more workers than this, on several nodes, they reach the coordinators through relays
     #[arg(long, value_name = "WORKERS", default_value_t = Knobs::default().relay_above)]
     pub relay_above: usize,
+    // A limit refuses writes before the kernel kills a worker for memory. That gain was not
+    // measured, but a worker that was 80% full ran 616,000 operations a second, against 629,000
+    // (journal/bug-E14a-uncommitted-work-is-not-counted.md). It is off because the right size
+    // depends on the machine, and it stops shards from shifting (journal/08-shifting-shards.md).
+    // Set it wherever the data could outgrow the memory.
     /// The data that each node may hold before writes get OOM, such as 8GiB [default: no limit]
     #[arg(long, value_name = "SIZE")]
     #[serde(serialize_with = "exact_bytes", skip_serializing_if = "Option::is_none")]

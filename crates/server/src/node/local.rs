@@ -40,6 +40,9 @@ pub struct UpOptions {
     pub nodes: Option<usize>,
     /// In all.
     pub workers: Option<usize>,
+    // A second copy, etcd, the password and TLS are off unless `up` is asked for them. The fields
+    // of `Config` in config.rs say what each gains, why it is off, when to turn it on and which
+    // journal entry covers it.
     pub copies: Option<usize>,
     pub etcd: Option<Vec<String>>,
     pub password_file: Option<PathBuf>,

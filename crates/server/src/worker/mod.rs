@@ -87,6 +87,8 @@ pub struct Tuning {
     pub checkpoint: Duration,
     /// A shard is `Busy` while its uncommitted log and undo take more than this.
     pub max_uncommitted_bytes: usize,
+    // The limit is off unless `max_memory` is set. `Knobs` in node/config.rs says what it gains,
+    // why it is off and when to set it (journal/bug-E14a-uncommitted-work-is-not-counted.md).
     /// Commands that may grow the data are refused while this worker's shards take more.
     pub max_memory_bytes: Option<usize>,
     /// How far past that limit, at most, a token's write may be refused with a receipt of its own.
@@ -263,6 +265,9 @@ impl Worker {
         }
     }
 
+    // With a tail, a worker's death loses nothing, where one kill had lost about 350,000 operations
+    // (journal/100-a-worker-that-dies.md). A new worker has none because its driver must supply the
+    // memory. Call this unless `on_crash` is `rollback`.
     /// Keeps a tail in `memory`, and offers to adopt the one that is there. Call it before any event.
     #[must_use]
     pub fn with_tail(self, memory: Box<dyn TailMemory>, now: Now) -> Worker {

@@ -45,13 +45,24 @@ pub struct Args {
     /// Picks the faults and the commands, though not how they interleave [default: random]
     #[arg(long, value_name = "N")]
     seed: Option<u64>,
+    // This spends a run on a few kinds of fault, as journal/27-the-history-checker.md did to catch
+    // planted bugs. The gain was not measured. It is off so that a run meets every kind. Use it to
+    // reproduce a failure.
     /// Only these faults [default: all that the cluster's shape allows]
     #[arg(long, value_name = "KINDS", value_delimiter = ',')]
     faults: Vec<FaultKind>,
+    // This tests that shards refuse an old world-line, and it caught that bug when it was planted
+    // (journal/27-the-history-checker.md). One run had 250,000 requests in flight
+    // (journal/28-bugs-found-on-real-processes.md). It is off because it replaces the other faults.
+    // Use it after changing rollbacks.
     /// Instead, crash one worker with this many requests in flight, while stale sessions send on.
     /// It implies `--on-crash rollback`
     #[arg(long, value_name = "REQUESTS", conflicts_with_all = ["faults", "cluster"])]
     flood: Option<usize>,
+    // This checks a cluster on real machines (journal/36-faults-on-real-machines.md). No gain was
+    // measured. It is off because it injects no faults, and cannot judge whether a rollback had a
+    // cause. Use it when the faults are someone else's, with `--password-file` if that cluster has
+    // a password.
     /// Instead, only record and check, through these gateways. Someone else injects the faults,
     /// and must end them by `--seconds`. Nodes may stay dead if the rest can serve every shard
     #[arg(long, value_name = "ADDRESSES", value_delimiter = ',', conflicts_with = "faults")]
@@ -59,6 +70,8 @@ pub struct Args {
     /// The password of that cluster
     #[arg(long, value_name = "FILE", requires = "cluster")]
     password_file: Option<PathBuf>,
+    // This judges a saved history without a new run. It is off because it tests no cluster. Use it
+    // after changing the checker. No journal entry covers it, and no gain was measured.
     /// Instead, check again the history that a run left in `--dir`
     #[arg(long, conflicts_with_all = ["faults", "flood", "cluster"])]
     recheck: bool,
@@ -74,6 +87,9 @@ pub struct Args {
     /// The stock clients to run, at their default options [default: those that are installed]
     #[arg(long, value_name = "LIBRARIES", value_delimiter = ',', conflicts_with = "flood")]
     stock: Vec<LibraryName>,
+    // This puts shared connections under faults, and five such runs found no violation
+    // (journal/28-bugs-found-on-real-processes.md). No gain was measured, and no reason is recorded
+    // for leaving it off. Use it after changing couriers or trunks.
     /// Have the native clients share their connections, through this many couriers
     #[arg(long, value_name = "N")]
     couriers: Option<std::num::NonZero<usize>>,
@@ -90,19 +106,34 @@ struct Shape {
     nodes: usize,
     #[arg(long, value_name = "W", default_value_t = 6)]
     workers: usize,
+    // A second copy puts replication under faults, as in the runs that found the bugs of
+    // journal/28-bugs-found-on-real-processes.md. No gain was measured. It is off as it is for
+    // `up`. Use it after changing how copies are kept.
     #[arg(long, value_name = "K", default_value_t = 1)]
     copies: usize,
     #[arg(long, value_name = "MS")]
     checkpoint_ms: Option<u64>,
+    // With 100, three runs had 58 to 150 shifts among their faults
+    // (journal/28-bugs-found-on-real-processes.md). It is off so that the cluster has the default
+    // of `up`, which the usual load is too light to reach. Set it after changing shifts.
     /// As for `up`. A low one makes shards shift between a node's workers
     #[arg(long, value_name = "EFFORT")]
     balance_above: Option<u64>,
+    // With 0, relays meet faults too: two runs, with 93 faults, found no violation
+    // (journal/54-relays.md). It is off because so small a cluster has no relays by default. Set it
+    // after changing them.
     /// As for `up`. A low one makes workers reach the coordinators through relays
     #[arg(long, value_name = "WORKERS")]
     relay_above: Option<usize>,
+    // `rollback` makes each killed worker test a rollback. No gain was measured. It is off as it is
+    // for `up` (journal/100-a-worker-that-dies.md). Run both modes after changing the protocol, as
+    // CI does.
     /// As for `up`. With `recover`, killing or pausing workers must cost no rollback
     #[arg(long, value_name = "MODE", value_enum, default_value_t)]
     on_crash: OnCrash,
+    // This puts etcd and the standbys under faults (journal/28-bugs-found-on-real-processes.md). No
+    // gain was measured. It is off as it is for `up`, and needs etcd installed. Use it after
+    // changing the coordinator.
     /// Start three etcd members for the coordinators' store
     #[arg(long)]
     etcd: bool,
@@ -144,6 +175,9 @@ pub fn run(args: Args) -> Result<()> {
 
 /// Says what this machine lacks the means to test. Under `.ci/run` that fails the run.
 fn skip(what: impl std::fmt::Display) -> Result<()> {
+    // `TIDEMARK_RUN_EVERY_TEST` makes a skipped check fail (journal/111-making-ci-dependable.md).
+    // No gain was measured. It is off so that a machine without root or a tool can run the rest.
+    // Set it where everything must run, as `.ci/run` does.
     let may_skip = std::env::var_os("TIDEMARK_RUN_EVERY_TEST").is_none();
     ensure!(may_skip, "nothing may be skipped, but this run would skip {what}");
     println!("skipping {what}");

@@ -176,6 +176,11 @@ impl fmt::Display for Words {
 /// What a workload has beyond single commands on keys that last.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Extras {
+    // These three widen what a run checks. Adding expiry, transactions and the memory limit found
+    // one bug, in 10 of the first 213 seeds (journal/50-adoption-gaps.md). They are off so that
+    // each driver asks for what it can use: deletions make a flood's history too slow to check
+    // (journal/91-checking-the-fast-and-durable-ports.md). Turn them on wherever the driver and the
+    // checker allow.
     pub has_expiry: bool,
     pub has_deletions: bool,
     pub has_transactions: bool,

@@ -53,18 +53,27 @@ pub struct Args {
     /// The first seed
     #[arg(long)]
     seed: Option<u64>,
+    // `rollback` makes each killed worker test a rollback. No gain was measured. It is off as it is
+    // for `up` (journal/100-a-worker-that-dies.md). Run both modes after changing the protocol, as
+    // CI does.
     /// As for `up`. A seed tells a different story in each mode
     #[arg(long, value_name = "MODE", value_enum, default_value_t)]
     on_crash: OnCrash,
     /// [default: one for each core]
     #[arg(long)]
     threads: Option<NonZeroUsize>,
+    // This shows what happened in a run. It is off because it works on only one seed. Use it to
+    // replay a failure. No gain was measured, and journal/30-the-simulator.md covers the simulator
+    // but not this flag.
     /// Print faults and logs. Twice, also what sessions ask and hear; three times, every frame
     #[arg(long, short = 'v', action = clap::ArgAction::Count, requires = "seed", conflicts_with = "seeds")]
     trace: u8,
     /// Stop after this many seeds have failed
     #[arg(long, default_value_t = 10)]
     max_failures: usize,
+    // This shows whether the simulator would catch a bug. Of the first 22, fifteen showed within
+    // about 30 seeds, and the rarest in one of 470 (journal/30-the-simulator.md). It is off because
+    // it breaks the system on purpose. Use it after adding a planted bug or changing the checker.
     /// Switch on one planted bug, by its name in the source. Not in release builds
     #[arg(long, value_name = "BUG")]
     plant: Option<String>,
@@ -134,8 +143,13 @@ fn cores() -> usize {
 pub struct Campaign {
     pub threads: usize,
     pub max_failures: usize,
+    // This and `detail` are `--plant` and `--trace`, which `Args` explains
+    // (journal/30-the-simulator.md).
     pub bug: Option<&'static str>,
     pub detail: u8,
+    // `Recover` tests that a killed worker loses nothing (journal/100-a-worker-that-dies.md). No
+    // gain was measured. It is off here because the older tests were written for rollbacks
+    // (journal/96-tests-that-changed-with-their-code.md). Choose it in a test of dying workers.
     pub on_crash: OnCrash,
 }
 

@@ -28,15 +28,27 @@ pub struct Shape {
     /// How many workers each founding node runs.
     pub founders: Vec<u16>,
     pub settings: Settings,
+    // `Recover` tests that a killed worker loses nothing (journal/100-a-worker-that-dies.md). No
+    // gain was measured. It is off here because the older tests were written for rollbacks
+    // (journal/96-tests-that-changed-with-their-code.md). Choose it in a test of dying workers.
     pub on_crash: OnCrash,
     /// With more than one, their store is shared.
     pub coordinators: usize,
     pub evict_stalled_after: Option<Duration>,
     pub balance_above: Option<u64>,
+    // This tests relays and level cuts on a small cluster (journal/54-relays.md). No gain was
+    // measured. It is off because a real cluster of this size has neither. One seed in four turns
+    // it on, and so should a story about relays.
     /// Whether it is run as a large cluster is, with level cuts, and relays if it has two nodes.
     pub is_crowd: bool,
+    // This tests that moves respect a memory limit
+    // (journal/bug-D36-a-cut-fills-the-other-nodes.md). No gain was measured. It is off as
+    // `max_memory` is. Set it in a story about room for moves.
     /// The memory limit of a node, as the coordinator is told it.
     pub room_for_moves: Option<u64>,
+    // This is off, at zero, as `min_checkpoint_ms` is (journal/107-commit-on-demand.md). One seed
+    // in four raises it, and so should a story that needs uncommitted work. The gain was not
+    // measured.
     /// A long one leaves commits to the timers, so that more is uncommitted when a fault comes.
     pub min_checkpoint: Duration,
     /// How long faults go on, and the longest gap between two.
@@ -60,8 +72,15 @@ pub struct Shape {
     pub extras: Extras,
     /// Whether nodes now and then reach their memory limit, on top of a storm's other faults.
     pub has_memory_limits: bool,
+    // This tests repeats that come very late (journal/bug-B3a-late-attempt-runs-twice.md). No gain
+    // was measured. It is off in stories and in one seed of three, so that receipts stay unpinned,
+    // as most are in real use. Turn it on to test tombstones.
     /// Whether a token's attempts may arrive at any time after it has been answered.
     pub has_late_attempts: bool,
+    // No random run reached the code that does without the store until this was added
+    // (journal/bug-D33-old-member-breaks-etcd.md). No other gain was measured. It is off because it
+    // needs two copies and a shared store. One such storm in seven turns it on, and so should a
+    // story about that code.
     /// Whether a shared store breaks for seconds at a time, and the coordinators soon do without it.
     pub has_brittle_store: bool,
 }

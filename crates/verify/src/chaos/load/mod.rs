@@ -67,6 +67,8 @@ impl Target {
 #[derive(Clone, Copy, Debug)]
 pub struct Mix {
     pub native_clients: usize,
+    // This is `--couriers`, which chaos/mod.rs explains
+    // (journal/28-bugs-found-on-real-processes.md).
     /// With any, the native clients share their connections.
     pub couriers: Option<NonZero<usize>>,
     /// In all.
@@ -75,6 +77,7 @@ pub struct Mix {
     pub gateway_sessions: usize,
     /// Operations a second in all, while nothing is wrong.
     pub rate: u32,
+    // This is `--flood`, which chaos/mod.rs explains (journal/28-bugs-found-on-real-processes.md).
     /// Native sessions only write, never pause, and go on sending after they are told of a loss.
     pub is_flood: bool,
 }

@@ -48,6 +48,8 @@ pub struct EtcdOptions {
     /// Keeps apart the clusters that share an etcd.
     pub cluster_name: String,
     pub source_ip: Option<IpAddr>,
+    // This is off unless the config has `etcd_tls` or `tls`. `Config` in node/config.rs says what
+    // they gain, why they are off and when to set them (journal/18-links-over-tcp.md).
     /// For `https` URLs. With [`TlsFiles::trusting`], no certificate is shown to etcd.
     pub tls: Option<TlsFiles>,
 }
