@@ -311,7 +311,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | E31 | [Strangers' TLS handshakes got a sound worker killed](bug-E31-tls-handshakes-kill-a-worker.md) |
 | E32 | [Keys that expired on thousands of shards took one turn of seconds](bug-E32-expiry-on-thousands-of-shards.md) |
 | E33 | [A throttled worker starves some writes](bug-E33-throttle-starves-long-writes.md) |
-| E34 | [`lost_operations_total` can count an operation twice](bug-E34-late-client-counts-twice.md) |
+| E34 | [`lost_operations_total` could count an operation twice](bug-E34-late-client-counts-twice.md) |
 | E35 | [Closing thousands of links was long work that was not announced](bug-E35-closing-many-links.md) |
 | E36 | [A worker that takes over 15 leases to be reaped costs a rollback](bug-E36-very-slow-reaping.md) |
 | E37 | [A worker that spins in the kernel, or just after long work, gets three seconds](bug-E37-spin-after-long-work.md) |

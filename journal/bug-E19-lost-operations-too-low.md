@@ -20,4 +20,4 @@ rollback, although its client sends it again and is told of no loss. A native cl
 
 **An independent attempt to break it.** By reading, nothing is counted twice after a change of leader or a rewind, and what workers and the store keep is bounded. The changed tests ask for more than they did. One case was argued and not run: a client that hears of a rollback only after a sound shard has also moved takes that shard for a failed one, so its operations count twice.
 
-A second attempt ran that case on a client alone. It is real, and is open as [E34](bug-E34-late-client-counts-twice.md).
+A second attempt ran that case on a client alone. It is real, and was fixed as [E34](bug-E34-late-client-counts-twice.md).

@@ -154,7 +154,7 @@ impl Cluster {
     /// Tells of a rollback. The store keeps its data, which these tests do not look at again.
     fn roll_back(&self) {
         let view = &mut self.worker.lock().unwrap().view;
-        let recovery = Recovery { cut: view.frontier.cut.clone(), at: WallTime(1) };
+        let recovery = Recovery::new(view.frontier.cut.clone(), WallTime(1));
         view.apply(&Change::RolledBack(view.frontier.worldline, recovery.into()));
         view.frontier.fenced = view.frontier.worldline;
     }

@@ -1,6 +1,6 @@
 //! The commit point, and the history of rollbacks that sessions are judged by.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Index, IndexMut};
 use std::sync::Arc;
 
@@ -96,6 +96,31 @@ pub struct Recovery {
     pub cut: Cut,
     /// When, so that the record can go once every session that could need it has expired.
     pub at: WallTime,
+    /// The shards that were taken out of service for it, as ascending runs from a first to a last.
+    failed: Vec<(ShardId, ShardId)>,
+}
+
+impl Recovery {
+    /// One in which no shard is known to have failed.
+    pub fn new(cut: Cut, at: WallTime) -> Recovery {
+        Recovery { cut, at, failed: Vec::new() }
+    }
+
+    pub fn with_failed(self, shards: &BTreeSet<ShardId>) -> Recovery {
+        let mut failed: Vec<(ShardId, ShardId)> = Vec::new();
+        for &shard in shards {
+            match failed.last_mut() {
+                Some((_, last)) if last.0 + 1 == shard.0 => *last = shard,
+                _ => failed.push((shard, shard)),
+            }
+        }
+        Recovery { failed, ..self }
+    }
+
+    pub fn has_failed(&self, shard: ShardId) -> bool {
+        let run = self.failed.partition_point(|&(_, last)| last < shard);
+        self.failed.get(run).is_some_and(|&(first, _)| first <= shard)
+    }
 }
 
 /// What is known to be committed, and what is known to be lost. Any copy of it may be stale.

@@ -39,7 +39,7 @@ fn deliver(id: ShardId, shard: &mut Versions<()>, finder: &mut CutFinder) {
 }
 
 fn roll_back(frontier: &mut Frontier) {
-    let recovery = Recovery { cut: frontier.cut.clone(), at: WallTime(0) };
+    let recovery = Recovery::new(frontier.cut.clone(), WallTime(0));
     frontier.recoveries.insert(frontier.worldline, recovery.into());
     frontier.worldline = frontier.worldline.next();
     frontier.fenced = frontier.worldline;

@@ -36,7 +36,7 @@ impl Readings {
 pub struct Lost {
     /// On the shards that stayed in service.
     pub on_sound: u64,
-    /// On those whose tenure ended with the world-line.
+    /// On those that the rollback's record [names as failed](tidemark_dpr::Recovery::has_failed).
     pub on_failed: u64,
 }
 

@@ -113,7 +113,7 @@ impl Cluster {
             self.store.undo(undo);
         }
         let frontier = &mut self.frontier;
-        let recovery = Recovery { cut: frontier.cut.clone(), at: WallTime(0) };
+        let recovery = Recovery::new(frontier.cut.clone(), WallTime(0));
         frontier.recoveries.insert(frontier.worldline, Arc::new(recovery));
         frontier.worldline = frontier.worldline.next();
         frontier.fenced = frontier.worldline;

@@ -6,8 +6,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidemark_dpr::{Cut, Edge, ShardId, Tenure, Time, Version, WorldLine};
-use tidemark_wire::{Lost, Readings, View};
+use tidemark_dpr::{Cut, Edge, Frontier, Recovery, ShardId, Time, Version, WorldLine};
+use tidemark_wire::{Lost, Readings};
 
 use super::table::Key;
 
@@ -41,8 +41,6 @@ pub struct Meter {
     /// The same for earlier versions, until they commit. Shards' bounds on what is uncommitted
     /// bound this, and `awaiting_commit`.
     earlier: Vec<(Edge, u64)>,
-    /// By shard, as of the last news.
-    tenures: Vec<Tenure>,
     /// By the world-line that ended, until it is reported.
     pub lost: Vec<(WorldLine, Lost)>,
 }
@@ -84,14 +82,13 @@ impl Meter {
     }
 
     /// Must hear of a new world-line before any answer from it is counted.
-    pub fn follow(&mut self, now: Time, view: &View, has_layout: bool) {
-        let frontier = &view.frontier;
+    pub fn follow(&mut self, now: Time, frontier: &Frontier) {
         if let Some(cut) = frontier.cut_of(self.worldline) {
             self.commit(now, cut);
         }
         if self.worldline != frontier.worldline {
-            if let Some(cut) = frontier.cut_of(self.worldline) {
-                let lost = self.answered_beyond(cut, view);
+            if let Some(recovery) = frontier.recoveries.get(&self.worldline) {
+                let lost = self.lost_in(recovery);
                 self.lost.extend((lost != Lost::default()).then_some((self.worldline, lost)));
             }
             self.awaiting_commit.clear();
@@ -100,9 +97,6 @@ impl Meter {
             self.worldline = frontier.worldline;
         }
         self.latest.resize(frontier.cut.shards(), Default::default());
-        if has_layout {
-            self.tenures = view.layout.shards.iter().map(|placement| placement.tenure).collect();
-        }
     }
 
     fn commit(&mut self, now: Time, cut: &Cut) {
@@ -113,14 +107,13 @@ impl Meter {
         }
     }
 
-    fn answered_beyond(&self, cut: &Cut, view: &View) -> Lost {
+    fn lost_in(&self, recovery: &Recovery) -> Lost {
         let latest = ShardId::all(self.latest.len()).zip(&self.latest);
         let latest = latest.map(|(shard, &(version, count))| (Edge { shard, version }, count));
         let all = self.earlier.iter().copied().chain(latest);
         let mut lost = Lost::default();
-        for (at, count) in all.filter(|(at, _)| !cut.covers(at.shard, at.version)) {
-            let shard = at.shard.index();
-            lost.count(self.tenures.get(shard) != Some(&view.layout.shards[shard].tenure), count);
+        for (at, count) in all.filter(|(at, _)| !recovery.cut.covers(at.shard, at.version)) {
+            lost.count(recovery.has_failed(at.shard), count);
         }
         lost
     }

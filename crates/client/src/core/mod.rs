@@ -521,7 +521,7 @@ impl<T> Core<T> {
 
     fn handle_news(&mut self, now: Time, news: News) {
         let view = self.subscription.view.as_ref().expect("news is of it");
-        self.meter.follow(now, view, news.has_layout);
+        self.meter.follow(now, &view.frontier);
         if news.has_layout || news.has_worldline {
             self.reroute(now, news.has_worldline);
         }

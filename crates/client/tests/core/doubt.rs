@@ -276,7 +276,7 @@ fn a_retry_is_judged_by_the_cut_that_ended_its_world_line() {
     let first = script.one_sent();
     script.answer(first, ran(5));
     // The client misses the rollback, and next hears of a cut that has used version 5 again.
-    let recovery = Recovery { cut: [Version(4); 3].into_iter().collect(), at: script.now.wall };
+    let recovery = Recovery::new([Version(4); 3].into_iter().collect(), script.now.wall);
     script.view.apply(&Change::RolledBack(WorldLine(1), recovery.into()));
     script.view.apply(&Change::Cut([Version(9); 3].into_iter().collect()));
     script.view.revision.0 += 2;

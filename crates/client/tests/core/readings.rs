@@ -1,7 +1,7 @@
 //! What the client tells its worker about its own requests.
 
 use tidemark_client::Mode;
-use tidemark_dpr::{Recovery, Version, WallTime, WorldLine};
+use tidemark_dpr::{Recovery, ShardId, Version, WallTime, WorldLine};
 use tidemark_wire::{Change, Lost, Message, Outcome, Readings};
 
 use crate::script::{Script, ran};
@@ -68,11 +68,10 @@ fn every_answer_beyond_a_rollbacks_cut_is_counted_once_though_no_session_asks() 
 /// The shard's worker saw the rollback alone, and counted the same operation as on a sound shard.
 /// The leader adds the two kinds.
 #[test]
-#[should_panic(expected = "open bug E34")]
 fn a_shard_that_moved_after_a_rollback_is_not_counted_among_those_that_failed_in_it() {
     let mut script = Script::new();
     script.session_after(&[(0, 4)]);
-    let recovery = Recovery { cut: [Version(3); 3].into_iter().collect(), at: WallTime(0) };
+    let recovery = Recovery::new([Version(3); 3].into_iter().collect(), WallTime(0));
     script.view.apply(&Change::RolledBack(WorldLine(1), recovery.into()));
     let moved = &mut script.view.layout.shards[0];
     moved.tenure = moved.tenure.next();
@@ -80,5 +79,18 @@ fn a_shard_that_moved_after_a_rollback_is_not_counted_among_those_that_failed_in
     script.feed_whole();
     let [(WorldLine(1), lost)] = lost(&mut script)[..] else { panic!("it reports once") };
     assert_eq!(lost.on_sound + lost.on_failed, 1);
-    assert_eq!(lost.on_failed, 0, "open bug E34: the operation will be counted twice");
+    assert_eq!(lost.on_failed, 0, "the operation will be counted twice");
+}
+
+#[test]
+fn an_answer_counts_as_on_a_failed_shard_if_the_rollback_names_that_shard() {
+    let mut script = Script::new();
+    script.session_after(&[(0, 4), (1, 4), (1, 4), (2, 4), (2, 4), (2, 4), (2, 4)]);
+    let recovery = Recovery::new([Version(3); 3].into_iter().collect(), WallTime(0))
+        .with_failed(&[ShardId(0), ShardId(2)].into());
+    script.view.apply(&Change::RolledBack(WorldLine(1), recovery.into()));
+    script.view.layout.shards.iter_mut().for_each(|it| it.tenure = it.tenure.next());
+    script.view.revision.0 += 2;
+    script.feed_whole();
+    assert_eq!(lost(&mut script), [(WorldLine(1), Lost { on_sound: 2, on_failed: 5 })]);
 }

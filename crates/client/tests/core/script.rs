@@ -223,7 +223,7 @@ impl Script {
 
     /// Ends the world-line at `cut`, without fencing it.
     pub fn roll_back(&mut self, cut: [u64; 3]) {
-        let recovery = Recovery { cut: cut.into_iter().map(Version).collect(), at: self.now.wall };
+        let recovery = Recovery::new(cut.into_iter().map(Version).collect(), self.now.wall);
         let cut = Change::Cut(recovery.cut.clone());
         let ended = Change::RolledBack(self.view.frontier.worldline, Arc::new(recovery));
         self.step(vec![cut, ended], self.view.frontier.fenced);

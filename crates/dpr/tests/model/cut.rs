@@ -143,7 +143,7 @@ impl State {
     }
 
     fn roll_back(&mut self) {
-        let recovery = Recovery { cut: self.finder.cut().clone(), at: WallTime(0) };
+        let recovery = Recovery::new(self.finder.cut().clone(), WallTime(0));
         self.frontier.recoveries.insert(self.frontier.worldline, recovery.into());
         self.frontier.worldline = self.frontier.worldline.next();
         self.finder.roll_back();
@@ -211,7 +211,7 @@ impl Cluster {
     fn catch_up(&self, state: &mut State, player: usize) {
         let (player, mut frontier) = (&mut state.players[player], state.frontier.clone());
         if !self.has(Rule::JudgeByOwnCut) {
-            let current = Recovery { cut: frontier.cut.clone(), at: WallTime(0) };
+            let current = Recovery::new(frontier.cut.clone(), WallTime(0));
             frontier.recoveries.values_mut().for_each(|kept| *kept = current.clone().into());
         }
         if let Standing::Lost(loss) = player.session.catch_up(&frontier)

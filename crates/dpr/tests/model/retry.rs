@@ -275,7 +275,7 @@ impl Retries {
         });
         state.sealed = state.applied.len();
         let frontier = &mut state.frontier;
-        let recovery = Recovery { cut: frontier.cut.clone(), at: WallTime(0) };
+        let recovery = Recovery::new(frontier.cut.clone(), WallTime(0));
         frontier.recoveries.insert(frontier.worldline, recovery.into());
         frontier.worldline = frontier.worldline.next();
         frontier.fenced = frontier.worldline;

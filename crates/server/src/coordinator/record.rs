@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tidemark_dpr::{ClusterId, Cut, Frontier, NodeId, Position, ShardId, Time, WorldLine};
+use tidemark_dpr::{
+    ClusterId, Cut, Frontier, NodeId, Position, Recovery, ShardId, Time, WorldLine,
+};
 use tidemark_wire::{
     Change, Copies, Edition, EraId, Eras, Kept, Layout, Node, Phase, Placement, Revision, Settings,
     TokenKey, View,
@@ -204,7 +206,9 @@ impl Record {
         let mut frontier = Frontier { worldline, cut, recoveries: Default::default(), fenced };
         for name in contents.entries.keys() {
             if let Some(Ok(ended)) = name.strip_prefix(RECOVERY_PREFIX).map(str::parse) {
-                frontier.recoveries.insert(WorldLine(ended), Arc::new(read(contents, name)?));
+                frontier
+                    .recoveries
+                    .insert(WorldLine(ended), Arc::new(read_recovery(contents, name)?));
             }
         }
         let has_restore = contents.entries.contains_key(RESTORE);
@@ -416,6 +420,11 @@ fn head(view: &View, leader: CoordinatorId) -> (String, Vec<u8>) {
 
 fn entry(name: &str, value: &impl Serialize) -> (String, Vec<u8>) {
     (name.to_owned(), postcard::to_stdvec(value).expect("a vector takes any write"))
+}
+
+/// An earlier release's entry ends before the failed shards.
+fn read_recovery(contents: &Contents, name: &str) -> Result<Recovery, String> {
+    read(contents, name).or_else(|_| read(contents, name).map(|(cut, at)| Recovery::new(cut, at)))
 }
 
 fn read<T: DeserializeOwned>(contents: &Contents, name: &str) -> Result<T, String> {

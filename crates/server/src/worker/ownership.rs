@@ -64,12 +64,11 @@ impl Worker {
 
     /// If the view has ended this world-line, counts what is about to be undone or given up.
     fn count_undone(&mut self, worldline: WorldLine) {
-        let Some(View { frontier, layout, .. }) = &self.view else { return };
+        let Some(View { frontier, .. }) = &self.view else { return };
         let Some(recovery) = frontier.recoveries.get(&worldline) else { return };
         let mut lost = Lost::default();
         for shard in self.shards.iter_mut() {
-            let has_failed = layout.shards[shard.id.index()].tenure != shard.tenure;
-            lost.count(has_failed, shard.answered_after(recovery.cut[shard.id]));
+            lost.count(recovery.has_failed(shard.id), shard.answered_after(recovery.cut[shard.id]));
         }
         self.lost.retain(|&ended, _| LostCounts::is_recent(ended, frontier.worldline));
         if lost != Lost::default() {

@@ -119,7 +119,7 @@ impl Rig {
 
     fn roll_back(&mut self) {
         let frontier = &mut self.view.frontier;
-        let recovery = Recovery { cut: frontier.cut.clone(), at: Now::default().wall };
+        let recovery = Recovery::new(frontier.cut.clone(), Now::default().wall);
         frontier.recoveries.insert(frontier.worldline, recovery.into());
         frontier.worldline = frontier.worldline.next();
         self.announce();

@@ -208,7 +208,7 @@ impl Rig {
     /// Loses all that is not committed. The gateway does not hear of it yet.
     pub fn roll_back(&mut self) {
         let frontier = &mut self.view.frontier;
-        let recovery = Recovery { cut: frontier.cut.clone(), at: self.now.wall };
+        let recovery = Recovery::new(frontier.cut.clone(), self.now.wall);
         frontier.recoveries.insert(frontier.worldline, Arc::new(recovery));
         frontier.worldline = frontier.worldline.next();
         frontier.fenced = frontier.worldline;

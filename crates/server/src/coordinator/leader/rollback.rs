@@ -202,7 +202,8 @@ impl Leader {
         self.finder.roll_back();
         let (ended, cut) = (self.view.frontier.worldline, self.finder.cut().clone());
         (self.highest, self.demand) = (cut.highest().next(), Default::default());
-        self.decide(Change::RolledBack(ended, Arc::new(Recovery { cut, at: now.wall })));
+        let recovery = Recovery::new(cut, now.wall).with_failed(&failure.shards);
+        self.decide(Change::RolledBack(ended, Arc::new(recovery)));
         for &shard in &failure.shards {
             self.assign(now.time, shard, self.view.layout.shards[shard.index()].owner);
         }

@@ -150,7 +150,7 @@ fn a_snapshot_outlasts_rollbacks_that_undo_nothing_in_its_shard() {
     (0..20).for_each(|_| bench.step());
     for _ in 0..40 {
         let frontier = &mut bench.rig.view.frontier;
-        let recovery = Recovery { cut: frontier.cut.clone(), at: bench.now.wall };
+        let recovery = Recovery::new(frontier.cut.clone(), bench.now.wall);
         frontier.recoveries.insert(frontier.worldline, recovery.into());
         frontier.worldline = frontier.worldline.next();
         (0..20).for_each(|_| bench.step());

@@ -151,3 +151,13 @@ fn the_word_of_a_node_that_lost_its_shards_for_a_slow_link_moves_none_for_a_whil
     cluster.play(45);
     assert_eq!(cluster.avoided(), 2);
 }
+
+#[test]
+fn a_rollback_names_the_shards_that_failed_and_no_others() {
+    let mut cluster = Cluster::new(4, 2, None, &[1; 12]);
+    cluster.dead = Some(NodeId(2));
+    cluster.play(10);
+    let recovery = cluster.rig.leader.announced.frontier.recoveries.values().next().unwrap();
+    let failed: Vec<_> = (0..12).filter(|&it| recovery.has_failed(ShardId(it))).collect();
+    assert_eq!(failed, [6, 7, 8]);
+}

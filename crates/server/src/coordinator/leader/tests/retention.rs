@@ -19,7 +19,7 @@ fn config() -> CoordinatorConfig {
 fn after_rollbacks(count: u32, at: WallTime) -> Contents {
     let (mut record, mut store) = (Record::found(&config()), Contents::default());
     for ended in 1..=count {
-        let recovery = Recovery { cut: Cut::zero(1), at };
+        let recovery = Recovery::new(Cut::zero(1), at);
         record.view.apply(&Change::RolledBack(WorldLine(ended), recovery.into()));
     }
     store.call(StoreRequest::Swap(record.replace(&store)));
@@ -100,5 +100,18 @@ fn the_count_of_lost_operations_outlives_the_leader_and_the_workers_that_told_it
         for _ in 0..2 {
             assert_eq!(lead_hearing(&mut store, 2, WallTime(0), &pulse).lost.total(), 7);
         }
+    }
+}
+
+#[test]
+fn a_stored_rollback_names_its_failed_shards_unless_an_earlier_release_wrote_it() {
+    let mut store = after_rollbacks(1, WallTime(7));
+    let older = Recovery::new(Cut::zero(1), WallTime(7));
+    let newer = older.clone().with_failed(&[ShardId(0)].into());
+    let entries = [postcard::to_stdvec(&(&older.cut, older.at)), postcard::to_stdvec(&newer)];
+    for (entry, recovery) in entries.into_iter().zip([older, newer]) {
+        *store.entries.get_mut("recovery/1").unwrap() = entry.unwrap();
+        let frontier = Record::decode(&store).unwrap().view.frontier;
+        assert_eq!(*frontier.recoveries[&WorldLine(1)], recovery);
     }
 }
