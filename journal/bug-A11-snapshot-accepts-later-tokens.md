@@ -20,7 +20,7 @@ under a deadline that moved with each try, which the simulator found as a stuck 
 `the_view_of_a_cluster_that_has_gone_back_to_a_snapshot_is_never_taken` and `a_token_from_an_unknown_era_is_resumed_only_if_a_confirmed_view_has_that_era` (the client's).
 
 **Cost.** Tokens have format 3, and are 7 to 14 characters longer. Formats 1 and 2 are still read, and count as the start of the first era. The store has an optional entry, `eras`,
-of about 10 bytes an era. A token that is idle through 1,024 changes of leader is refused.
+of about 10 bytes an era. A token that was idle through 1,024 changes of leader was refused, which is [B25](bug-B25-many-leaders-kill-a-token.md).
 
 **An independent attempt to break it.** A review of lagging gateways, claims that fail and copies of a stopped cluster found nothing. The round-trip test of tokens did not compare the point, and now does.
 

@@ -9,8 +9,8 @@
 use serde::{Deserialize, Serialize};
 use tidemark_dpr::Frontier;
 
-/// A token that has been idle through more changes of leader than this is refused.
-const MAX_ENDED: usize = 1024;
+/// So many are remembered however old they are, and any more for as long as their tokens may live.
+const MIN_ENDED: usize = 1024;
 /// A worker may have missed the eras of a few leaders that did not last.
 const NEWEST_ENDED: usize = 3;
 
@@ -46,8 +46,23 @@ impl Eras {
 
     fn extend(&mut self, ended: &[Point], current: EraId) {
         self.ended.extend(ended);
-        self.ended.drain(..self.ended.len().saturating_sub(MAX_ENDED));
         self.current = current;
+    }
+
+    /// Whether there are more than it always remembers.
+    pub fn are_many(&self) -> bool {
+        self.ended.len() > MIN_ENDED
+    }
+
+    /// Forgets those before `era`, but for the ones that it always remembers.
+    pub fn forget_before(&mut self, era: EraId) {
+        let before = self.ended.iter().position(|end| end.era == era).unwrap_or(0);
+        self.ended.drain(..before.min(self.ended.len().saturating_sub(MIN_ENDED)));
+    }
+
+    /// It changes only when some are forgotten.
+    pub(crate) fn oldest(&self) -> EraId {
+        self.ended.first().map_or(self.current, |end| end.era)
     }
 
     /// Only the last few, for someone who has the rest.
@@ -86,7 +101,7 @@ impl Eras {
             return false;
         };
         let is_forgotten =
-            other.ended.len() == MAX_ENDED && other.ended[0].progress >= last.progress;
+            other.ended.len() >= MIN_ENDED && other.ended[0].progress >= last.progress;
         !is_forgotten && !other.include(Point { progress: 0, ..last })
     }
 
@@ -132,8 +147,9 @@ mod tests {
         assert!(one.have_parted_from(&frontier, &other));
 
         let mut later = one.clone();
-        for era in 4..2 * MAX_ENDED as u32 {
+        for era in 4..2 * MIN_ENDED as u32 {
             later.begin(EraId(era), &frontier);
+            later.forget_before(EraId(era - 1));
             assert!(!one.have_parted_from(&frontier, &later));
         }
     }

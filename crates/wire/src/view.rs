@@ -294,10 +294,11 @@ impl View {
             frontier,
             restore,
             restored,
-            eras: _,
+            eras,
         } = self;
         let Frontier { worldline, cut: _, recoveries, fenced: _ } = frontier;
         let rest = (cluster, token_key, settings, layout, worldline, recoveries, restore, restored);
+        let rest = (rest, eras.oldest());
         blake3::hash(&postcard::to_stdvec(&rest).expect("a vector takes any write")).into()
     }
 

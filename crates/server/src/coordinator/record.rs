@@ -8,7 +8,7 @@ use std::time::Duration;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tidemark_dpr::{
-    ClusterId, Cut, Frontier, NodeId, Position, Recovery, ShardId, Time, WorldLine,
+    ClusterId, Cut, Frontier, NodeId, Position, Recovery, ShardId, Time, WallTime, WorldLine,
 };
 use tidemark_wire::{
     Change, Copies, Edition, EraId, Eras, Kept, Layout, Node, Phase, Placement, Revision, Settings,
@@ -35,6 +35,8 @@ const MARK: &str = "mark";
 const RESTORED: &str = "restored";
 /// One from before there were eras lacks this.
 const ERAS: &str = "eras";
+/// Only one that has had many eras has this.
+const DATED_ERA: &str = "dated-era";
 /// Only a store that has been rewound, and not claimed since, may have this.
 const UNCHECKED: &str = "unchecked";
 /// An earlier release had the key in the head, in the clear.
@@ -107,6 +109,8 @@ pub(super) struct Record {
     pub given_up: Option<GivenUp>,
     /// If its latest claims each had a single witness, the edition that the first of them found.
     pub alone_since: Option<Edition>,
+    /// An era and when it began, so that those before it can be forgotten once their tokens have expired.
+    pub dated_era: Option<(EraId, WallTime)>,
     pub watched: Watched,
     pub lost: LostOperations,
 }
@@ -184,6 +188,7 @@ impl Record {
             rewound: None,
             given_up: None,
             alone_since: None,
+            dated_era: None,
             watched: Watched::default(),
             lost: LostOperations::default(),
         }
@@ -262,6 +267,7 @@ impl Record {
             rewound,
             given_up,
             alone_since,
+            dated_era: read(contents, DATED_ERA).ok(),
             watched,
             lost,
         })
@@ -306,6 +312,17 @@ impl Record {
         self.alone_since = (self.marking.audience().count() == 1).then_some(since);
     }
 
+    /// For a claim that has begun its era at that time.
+    pub fn forget_old_eras(&mut self, now: WallTime) {
+        let retention_ms = self.view.settings.retention().as_millis() as u64;
+        match self.dated_era.filter(|&(_, began)| began <= now) {
+            Some((_, began)) if now.0 - began.0 <= retention_ms => return,
+            Some((era, _)) => self.view.eras.forget_before(era),
+            None => {}
+        }
+        self.dated_era = self.view.eras.are_many().then(|| (self.view.point().era, now));
+    }
+
     /// The swap that puts this record, at its own revision, in the place of `found`. What only leaders
     /// count stays as it is there.
     pub fn replace(&self, found: &Contents) -> Swap {
@@ -320,6 +337,7 @@ impl Record {
             rewound,
             given_up,
             alone_since,
+            dated_era,
             ..
         } = self;
         let mut entries = BTreeMap::from([
@@ -337,11 +355,12 @@ impl Record {
         entries.extend(rewound.iter().map(|it| entry(REWOUND, it)));
         entries.extend(given_up.iter().map(|it| entry(GIVEN_UP, it)));
         entries.extend(alone_since.iter().map(|it| entry(ALONE_SINCE, it)));
+        entries.extend(dated_era.iter().map(|it| entry(DATED_ERA, it)));
         entries.extend(leader_address.map(|address| entry(LEADER_ADDRESS, &(leader, address))));
         let recoveries = view.frontier.recoveries.iter();
         entries.extend(recoveries.map(|(ended, it)| entry(&recovery_name(ended), it)));
         let is_stale = |name: &&String| {
-            ([UNCHECKED, GIVEN_UP, ALONE_SINCE].contains(&name.as_str())
+            ([UNCHECKED, GIVEN_UP, ALONE_SINCE, DATED_ERA].contains(&name.as_str())
                 || name.starts_with(RECOVERY_PREFIX))
                 && !entries.contains_key(name.as_str())
         };

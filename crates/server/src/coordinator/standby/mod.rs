@@ -486,7 +486,7 @@ impl Standby {
         if !std::mem::take(&mut self.has_asked) {
             return Ok(());
         }
-        let now = now.time;
+        let Now { time: now, wall } = now;
         self.ask_at = now + WATCH_EVERY;
         let claim = self.claim.take();
         match (std::mem::replace(&mut self.step, Step::Read), reply) {
@@ -513,7 +513,10 @@ impl Standby {
                 let draft = match self.consider(now, config, &contents, is_quiet)? {
                     Plan::Wait => return Ok(()),
                     Plan::Search => None,
-                    Plan::Claim(draft) => Some(*draft),
+                    Plan::Claim(mut draft) => {
+                        draft.record.forget_old_eras(wall);
+                        Some(*draft)
+                    }
                 };
                 // The witnesses' answers still count if the store has not moved since.
                 self.step = Step::Check(contents.revision);

@@ -156,3 +156,32 @@ fn a_rewind_gives_up_only_what_came_before_it() {
 fn a_rewind_that_most_witnesses_never_saw_is_refused_whatever_the_clocks_said() {
     assert!(is_rewind_refused(30, 2));
 }
+
+/// Has a new coordinator claim the store at that time, with no witnesses to ask, and gives its view.
+fn claim_at(store: &mut Contents, wall: WallTime) -> tidemark_wire::View {
+    let (config, now) = (config(), Now { time: Time(store.revision.0), wall });
+    let mut standby = Standby::new(now.time, None);
+    let reply = store.call(standby.poll_store(now.time, &config, [].into_iter()).unwrap());
+    standby.handle_store(now, &config, Setbacks::default(), reply).unwrap();
+    let mut record = standby.claim.unwrap().draft.unwrap().record;
+    record.view.revision.0 += 1;
+    store.call(StoreRequest::Swap(record.replace(store)));
+    record.view
+}
+
+#[test]
+fn an_era_is_remembered_for_as_long_as_its_tokens_live_however_often_the_leader_changes() {
+    let mut store = gone_on(&config(), Contents::default(), 1);
+    let retention_ms = config().settings.retention().as_millis() as u64;
+    let (changes_per_retention, mut points) = (1100, Vec::new());
+    let mut workers = Record::decode(&store).unwrap().view;
+    for change in 0..4 * changes_per_retention {
+        let view = claim_at(&mut store, WallTime(change * retention_ms / changes_per_retention));
+        points.push(view.point());
+        let oldest_live = points[change.saturating_sub(changes_per_retention) as usize];
+        assert!(view.eras.include(oldest_live), "after {change} changes");
+        workers = workers.fill_in(view.outline()).unwrap_or_else(|| view.clone());
+        assert!(workers.eras == view.eras, "after {change} changes");
+    }
+    assert!(!workers.eras.include(points[changes_per_retention as usize]), "they pile up");
+}
