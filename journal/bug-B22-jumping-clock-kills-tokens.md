@@ -17,7 +17,9 @@ After a replacement, a gateway whose wall clock is behind accepts older tokens f
 **Limits.** The promises assume that clocks run at about the same rate. One that runs fast by less than a half still shortens tokens' lives in proportion. The shards of the machine that jumped let their receipts expire, as they did before B17,
 so a `RETRY` of an earlier write there can get `BADTOKEN`. It never runs twice. A native client whose own monotonic clock jumps by `--session-ttl` cannot resume
 others' tokens for up to 15 s. In a cluster of one machine, nothing can tell a jump from time that has passed.
+None of these breaks a promise. Only P1, P2, P3 and P19 are promised whatever the clocks say, and each case ends in a refusal or a late expiry, with nothing lost or run twice. P25 allows a `RETRY` to get `BADTOKEN`.
+An expired token that gets `TRYAGAIN` runs nothing, and gets `BADTOKEN` once the gateway knows the time.
 
 **An independent attempt to break it.** By reading, it tried a change of leader during a jump, late messages, and a token that outlives its receipts or its cut. Stamps and cuts refuse that one without any clock.
 Across two clocks a token expires only if the gateways' wall clocks say so, which is never earlier than before B17. It found [B24](bug-B24-gateway-stays-ahead-of-the-clock.md), and showed it by running a gateway alone.
-One case is left, by reading: a worker that has jumped, and was cut off while the clock was replaced, brings the old clock back, and so ends the tokens that the old one dated.
+It left one case, which is now fixed as [B26](bug-B26-replaced-clock-comes-back.md): a worker that has jumped, and was cut off while the clock was replaced, brings the old clock back, and so ends the tokens that the old one dated.

@@ -2,7 +2,7 @@
 //!
 //! The key that gateways sign tokens with is in the view, and goes no further than peers.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use tidemark_dpr::{Incarnation, NodeId, Now, Time, long_turn};
 use tidemark_wire::{
@@ -13,6 +13,7 @@ use tidemark_wire::{
 const MAX_BEATS_WAITED: u64 = 100;
 /// The work of passing one in a search.
 const CONFIRM_WORK: usize = 10;
+const MAX_FORMER_CLOCKS: usize = 16;
 
 #[derive(Default)]
 pub(super) struct Subscribers {
@@ -23,6 +24,8 @@ pub(super) struct Subscribers {
     pub unreachable: BTreeSet<(NodeId, Incarnation)>,
     /// Each is told it after a whole view, and whenever the leader has told it.
     clock: Option<ClusterClock>,
+    /// Those that it has followed before, newest first. A worker that was away may bring one back.
+    former_clocks: VecDeque<ClusterClock>,
     /// The newest `Confirm` of each link, by the beat whose grant will answer it.
     confirms: BTreeMap<(u64, Link), u64>,
 }
@@ -70,7 +73,14 @@ impl Subscribers {
         links: &mut Links,
     ) -> Option<ClusterTime> {
         let own = self.clock.map(|clock| clock.read(now.time));
-        own.filter(|own| own.outranks(told) || own.contradicts(told)).or_else(|| {
+        let mut former = self.former_clocks.iter().map(|clock| clock.read(now.time));
+        let objection = own.filter(|own| own.outranks(told) || own.contradicts(told));
+        objection.or_else(|| former.find(|it| it.contradicts(told))).or_else(|| {
+            if own.is_some_and(|own| own.began != told.began) {
+                self.former_clocks.retain(|clock| clock.read(now.time).began != told.began);
+                self.former_clocks.truncate(MAX_FORMER_CLOCKS - 1);
+                self.clock.into_iter().for_each(|clock| self.former_clocks.push_front(clock));
+            }
             let clock = *self.clock.insert(ClusterClock::follow(self.clock, told, now.time));
             self.tell_time(now.time, self.links.keys().copied(), links);
             clock.read(now.time).raised_to(now.wall)
@@ -176,6 +186,47 @@ mod tests {
                     let token = Token::decode(text.as_bytes(), &key, DAY, used);
                     assert_eq!(token.is_ok(), is_good, "clock {jumper} jumped");
                 }
+            }
+        }
+    }
+
+    #[test]
+    fn a_worker_that_jumped_and_was_cut_off_does_not_bring_a_replaced_clock_back() {
+        const DAY: Duration = Duration::from_secs(86_400);
+        let (key, mut links) = (TokenKey([1; 32]), Links::default());
+        let start = Now { time: Time(0), wall: WallTime(1_800_000_000_000) };
+        for has_new_leader in [false, true] {
+            let mut leader = ClusterClock::start(start).read(start.time);
+            let mut workers = [(); 3].map(|()| Subscribers::default());
+            let mut nows = [start; 3];
+            // Tells these workers the time until none has an answer.
+            let mut tell = |leader: &mut ClusterTime, workers: &mut [Subscribers], nows: &[Now]| {
+                for _ in 0..4 {
+                    for (worker, &now) in workers.iter_mut().zip(nows) {
+                        let answer = worker.set_clock(now, *leader, &mut links);
+                        *leader = answer.and_then(|it| leader.corrected_by(it)).unwrap_or(*leader);
+                    }
+                }
+                let mut all = workers.iter_mut().zip(nows);
+                assert!(all.all(|(it, &now)| it.set_clock(now, *leader, &mut links).is_none()));
+            };
+            tell(&mut leader, &mut workers, &nows);
+            let (session, made) =
+                (Session::new(SessionId(1)), Clocks { own: start, cluster: Some(leader) });
+            let text = Token::encode(&session, None, Stamp(1), Basis::default(), &key, made);
+
+            // The first is cut off, and jumps far. A small jump of the second has the clock replaced.
+            nows[0].time = start.time + 2 * DAY;
+            nows[1].time = start.time + Duration::from_secs(10);
+            tell(&mut leader, &mut workers[1..], &nows[1..]);
+            if has_new_leader {
+                leader = ClusterClock::start(Now { wall: WallTime(start.wall.0 + 1), ..start })
+                    .read(start.time);
+            }
+            tell(&mut leader, &mut workers, &nows);
+            for (worker, &own) in workers.iter().zip(&nows) {
+                let used = Clocks { own, cluster: worker.clock.map(|it| it.read(own.time)) };
+                assert!(Token::decode(text.as_bytes(), &key, DAY, used).is_ok());
             }
         }
     }
