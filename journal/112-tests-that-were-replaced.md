@@ -89,3 +89,13 @@ But a panic that had nothing to do with the bug would have hidden that the story
 None was eased. `crates/verify/src/checker` is unchanged. The simulator and `.ci/run` each lost an exception for E16.
 The outside checker now accepts `OOM`, but only in a history that has a memory limit. It requires that such a write never ran, that it halted a connection's session, and that it took a token's number.
 The stories of [D12f](bug-D12f-slow-link-with-relays.md) and [D12g](bug-D12g-leader-hears-a-bare-majority.md) allow rollbacks now that they run to their end, since giving up on a machine is one. Before, they never reached the checker.
+
+## What the checkers allow that they did not at 253b789
+
+A later review compared `crates/verify/src/checker`, the simulator's players and verdicts, and the outside check's checker and older rules with 253b789. Beside `OOM`, it found three allowances. Each is the cost of a fix, and none excuses a lost write or a wrong value.
+
+| Allowance | Why |
+| --- | --- |
+| A token's write may get `INDOUBT` at once, if the token is older than a rollback or a dropped tombstone | [B3a](bug-B3a-late-attempt-runs-twice.md) and [B3b](bug-B3b-lost-write-runs-later.md). It replaces an exception by which a lost write could survive |
+| If a machine is lost for good, and `status` asks for an empty one in its place, the simulator supplies it and waits again | [A1](bug-A1-old-disk-votes.md). 253b789 went on with no operator there, and could lose commits by doing so |
+| `a_client_that_does_not_read_waits_and_loses_nothing` has a timeout of a minute, and lets the socket take 112 MiB | [B5c](bug-B5c-long-pipeline-deadlocks.md). After the timeout, such a client's oldest commands are refused |

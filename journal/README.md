@@ -152,6 +152,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | A26 | [An old disk is served while etcd is down](bug-A26-old-disk-while-etcd-is-down.md) |
 | A27 | [A clock that is set back lets a store from an abandoned rewind replace the record](bug-A27-abandoned-rewind-and-a-wrong-clock.md) |
 | A28 | [With one copy, the old disk of an only witness is served](bug-A28-old-disk-of-an-only-witness.md) |
+| A29 | [A snapshot of every disk is served while an intact etcd is out of reach](bug-A29-snapshot-while-etcd-is-down.md) |
 | B1 | [Two workers served one shard, and the durable port gave stale reads](bug-B1-two-owners.md) |
 | B2 | [A credit ran behind a debit that was refused for its neighbours' sake](bug-B2-credit-behind-a-refused-run.md) |
 | B3a | [A repeated `DO` ran twice if its first attempt was over 30 s late](bug-B3a-late-attempt-runs-twice.md) |
@@ -190,6 +191,8 @@ out of service, and E breaks another promise. Those that are still open are also
 | B22 | [One machine's monotonic clock jumps ahead, and every token dies](bug-B22-jumping-clock-kills-tokens.md) |
 | B23 | [A gateway refuses live tokens before it knows the cluster's time](bug-B23-new-leaders-clock-refuses-tokens.md) |
 | B24 | [A gateway whose copy of the cluster's clock is ahead refuses live tokens for good](bug-B24-gateway-stays-ahead-of-the-clock.md) |
+| B25 | [A live token is refused after 1,024 changes of leader](bug-B25-many-leaders-kill-a-token.md) |
+| B26 | [A worker that jumped and was cut off brings a replaced clock back](bug-B26-replaced-clock-comes-back.md) |
 | C1 | [With TLS on, one stranger stops the cluster](bug-C1-empty-tls-records.md) |
 | C2 | [A stranger on a dead worker's port becomes an operator](bug-C2-relayed-handshake.md) |
 | C3 | [With only the password, a client acts as a gateway](bug-C3-client-poses-as-a-gateway.md) |
@@ -317,3 +320,5 @@ out of service, and E breaks another promise. Those that are still open are also
 | E37 | [A worker that spins in the kernel, or just after long work, gets three seconds](bug-E37-spin-after-long-work.md) |
 | E38 | [Strangers' stray bytes held up the TLS handshakes of real callers](bug-E38-stray-bytes-hold-up-tls-callers.md) |
 | E39 | [`status` says that nothing is running just after `ready`](bug-E39-status-before-the-list.md) |
+| E40 | [In an outage, a very long pipeline is refused before its timeout](bug-E40-refused-before-the-timeout.md) |
+| E41 | [Writers that have stopped reading keep other clients' large replies out](bug-E41-paused-writers-keep-replies-out.md) |

@@ -18,7 +18,7 @@ and a sector that has not changed is not written. With `strace`, a change was on
 Each worker of a witness has two files, `record.N.0` and `.1`, of twice the record's size and at least 8 KiB. So the first start after an upgrade
 needs that much room on a majority of the disks. The store has two more entries, `term` and `lineage`.
 
-Under `up`, the secret that seals the key for tokens lies beside the store. If that whole directory is lost, the data returns and tokens get `BADTOKEN`.
+Under `up`, the secret that seals the key for tokens lies beside the store. If that whole directory is lost, the data returns. So do tokens, by [the former keys](bug-C5-token-key-in-etcd.md) in `run/`, as a later review saw on real processes.
 
 **An independent attempt.** Besides the faults under [A1](bug-A1-old-disk-votes.md), it followed the guide to replace a member of etcd and to empty all three, and upgraded on a
 nearly full disk. It put back a store from before two founders were drained and removed, with five nodes and with thirteen. Those worked. It found [A16](bug-A16-disk-from-an-abandoned-history.md) and [D21](bug-D21-copy-is-not-repaired.md). Also, a record's file grew only once it was too

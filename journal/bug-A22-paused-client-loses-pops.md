@@ -20,4 +20,4 @@ A client could already keep its room by writing a byte each minute.
 The cost above is real: 40 such clients with 8 MiB replies and 200 with 200 kB ones got a bystander's 200 kB replies refused for as long as they stayed. By reading, a client without the password can hold no such room.
 
 A second attempt ran that cost on a gateway alone, as `paused_writers_keep_out_large_replies_until_they_read_and_lose_none_of_their_own`, and found no fix that loses nothing. A popped value's reply is its only copy. The gateway learns that a client has paused only after the pop has run,
-and cannot tell it from one that will read in a moment. So enough such clients fill any bound, on memory or on a disk, and it must then drop a value or refuse a new reply. A share for each connection would be 4 KiB at the limit on connections. [guarantees.md](../docs/guarantees.md#limits-that-no-fix-can-remove) states the limit.
+and cannot tell it from one that will read in a moment. So enough such clients fill any bound, on memory or on a disk, and it must then drop a value or refuse a new reply. A share for each connection would be 4 KiB at the limit on connections. It is listed as the open bug [E41](bug-E41-paused-writers-keep-replies-out.md).

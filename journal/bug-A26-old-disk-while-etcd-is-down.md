@@ -13,5 +13,6 @@ On real processes, neither cluster now gives an answer from the old disk.
 **Cost.** With one copy, or under `up`, a broken etcd needs an operator again.
 
 **What no fix can do.** If every machine that answers is started from one snapshot while etcd is broken, that snapshot is served, as it always is without etcd. To the nodes that is the same as a power cut during D33.
+It is listed as the open bug [A29](bug-A29-snapshot-while-etcd-is-down.md).
 
 **An independent attempt,** by reading and by running the simulator's test again, found nothing. It looked for a single witness in a cluster with two copies. A leader keeps two, so only a rewind beside one node leaves one, and that is the limit above.

@@ -10,7 +10,7 @@ A large command waits for room only until its timeout. When a thread holds too m
 
 **Tests.** `in_an_outage_every_pipeline_can_be_written_and_is_soon_answered` and `a_large_command_that_waits_for_room_is_read_meanwhile_and_refused_in_time` in `crates/server/tests/gateway/intake.rs`.
 
-**Cost.** Shedding also refuses commands for shards that are well, and some before their own timeout. A command's time runs from when it is read, so those read far ahead have only a quarter of it left for a second fault.
+**Cost.** Shedding also refuses commands for shards that are well, and some before their own timeout, which is the open bug [E40](bug-E40-refused-before-the-timeout.md). A command's time runs from when it is read, so those read far ahead have only a quarter of it left for a second fault.
 
 **A wrong turn.** Any backlog restarted the commands' time, as the client's own delay. With a backlog of only 64 KiB, the errors themselves did that, and 12,000 commands were answered 900 at a time. A backlog that is read at once no longer counts.
 

@@ -18,3 +18,4 @@ The lead passes only to one that hears more, so a cut that is the same for all m
 **An independent attempt.** By running, in the simulator: 160 cuts of a leader from two nodes, some one way. Every shard committed afterwards, with at most one takeover and two rollbacks, and the story now asserts that bound too.
 A leader that keeps the lead can also cost a second rollback, if a shard with only one copy left is evicted before another has been built. Clean stops of two nodes cost no takeover.
 Two of the stories passed only for seeds at which node 2 led, so they now see to that. By reading, no standby answers the survey while etcd is broken, so such a cut is then not mended.
+That breaks no promise. P62 is about one machine, in a cluster whose etcd works, and P20 counts from when the cut ends. Giving way would also stop every shard for ten seconds there, and the standby's precedence would not outlast them.

@@ -25,6 +25,7 @@ One that has been deposed now waits half a second for its successor's word.
 **Cost.** Two new messages between coordinators, of which the leader sends ten a second to each. With etcd broken, the cluster is down for ten seconds first, and again at each change of leader. If etcd breaks between
 `tidemark rewind` and the first read of that store, and the witnesses can vouch for their record, the cluster goes on from that record and the rewind is overwritten.
 If that leader has gone by the time etcd works, the coordinator refuses the rewound store, as [one that was given up](bug-A20c-abandoned-rewind-of-two-nodes.md).
+It also serves a snapshot of every disk while etcd is out of reach, which is the open bug [A29](bug-A29-snapshot-while-etcd-is-down.md).
 
 **What was passed over.** Never waiting for etcd would remove those ten seconds, but would change every takeover.
 

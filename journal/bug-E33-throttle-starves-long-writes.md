@@ -17,6 +17,8 @@ as one that got `Busy` already did. And the client lets each shard's deferred re
 **What is left of E14a's cost.** A nearly full worker takes only those two allowances for each commit, and deferred writes are served in turns, not oldest first. So a crowd of long writes can still get `TRYAGAIN`.
 With 96 clients that set values of 1 MB without a pause, or of 300 KB on one shard, some did. At 70b7443 none did, but the worker reached 527 and 311 MiB, against 140 and 170.
 Raising `max_uncommitted_bytes` raises the allowance.
+That is a cost in availability, and breaks no promise. Those writes are more than the worker can commit within its memory limit, which P45 puts first. Each is refused only at its timeout and has no effect, as P38 and P29 say.
+P48 bounds what one request may do, and no promise gives a rate for long writes.
 
 **An independent attempt,** by reading and by running its tests again, found nothing. A request holds its session until it is answered, so the turns reorder only different sessions, and no credit can pass its debit.
 An overdue write passes only the throttle: its shard's own bounds, the memory limit and the record of what it depends on all still apply. A client that overstates its wait gains no more than the second allowance.

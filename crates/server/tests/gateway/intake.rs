@@ -132,6 +132,33 @@ fn in_an_outage_every_pipeline_can_be_written_and_is_soon_answered() {
 }
 
 #[test]
+#[should_panic(expected = "open bug E40:")]
+fn in_an_outage_no_command_of_a_long_pipeline_is_refused_before_its_timeout() {
+    const COMMANDS: usize = 6000;
+    let mut rig = Rig::new();
+    rig.stop_serving();
+    let (id, set) = (rig.connect_to(Port::Fast), encode(&["SET", "{a}", &"x".repeat(30_000)]));
+    let (mut sent_at, mut refused, mut now_ms) = (Vec::new(), 0, 0);
+    // It reads its replies as it writes, so nothing but the outage holds it up.
+    while refused < COMMANDS {
+        assert!(now_ms < 4 * OP_TIMEOUT_MS, "only {refused} were answered");
+        while sent_at.len() < COMMANDS && rig.gateway.wants_input(id) {
+            rig.gateway.handle_input(id, &set);
+            rig.settle();
+            sent_at.push(now_ms);
+        }
+        for line in rig.read(id) {
+            assert_eq!(line, "-TRYAGAIN");
+            let waited_ms = now_ms - sent_at[refused];
+            assert!(waited_ms >= OP_TIMEOUT_MS, "open bug E40: refused after {waited_ms} ms");
+            refused += 1;
+        }
+        rig.pass_ms(50);
+        now_ms += 50;
+    }
+}
+
+#[test]
 fn a_large_command_that_waits_for_room_is_read_meanwhile_and_refused_in_time() {
     let mut rig = Rig::new();
     let set = encode(&["SET", "{a}", &"x".repeat(45_000_000)]);

@@ -194,20 +194,38 @@ fn a_reset_ends_no_connection_before_its_replies_have_been_taken() {
     assert!(rig.gateway.is_finished(id), "it must still give the password");
 }
 
-/// This is a limit, and docs/guarantees.md says why: each of those replies is the only copy of its value.
-#[test]
-fn paused_writers_keep_out_large_replies_until_they_read_and_lose_none_of_their_own() {
-    let (mut rig, large, modest) = (Rig::new(), value(8 * MIB), value(200_000));
+/// Clients that each pop a value, which they have not read ten minutes later.
+fn pause_writers(rig: &mut Rig) -> Vec<ConnectionId> {
     let mut paused = Vec::new();
-    for (count, popped) in [(40, &large), (300, &modest)] {
+    for (count, popped) in [(40, value(8 * MIB)), (300, value(200_000))] {
         for _ in 0..count {
             let id = rig.connect_to(Port::Fast);
             rig.send(id, "GETDEL {a}");
-            rig.serve_all(|_| Some(popped));
+            rig.serve_all(|_| Some(&popped));
             paused.push(id);
         }
     }
     rig.pass_ms(600_000);
+    paused
+}
+
+#[test]
+#[should_panic(expected = "open bug E41:")]
+fn paused_writers_cost_a_bystander_nothing() {
+    let (mut rig, modest) = (Rig::new(), value(200_000));
+    pause_writers(&mut rig);
+    let bystander = rig.connect_to(Port::Fast);
+    rig.send(bystander, "GET {b}");
+    rig.serve_all(|_| Some(&modest));
+    rig.pass_ms(OP_TIMEOUT_MS);
+    assert_eq!(rig.read(bystander), ["$200000"], "open bug E41: its reply found no room");
+}
+
+/// What must hold in spite of E41. Each of those replies is the only copy of its value.
+#[test]
+fn paused_writers_keep_out_large_replies_until_they_read_and_lose_none_of_their_own() {
+    let (mut rig, modest) = (Rig::new(), value(200_000));
+    let paused = pause_writers(&mut rig);
     let (popped, bystander) = (rig.ran, rig.connect_to(Port::Fast));
     let ask = |rig: &mut Rig, reply: &Reply| {
         rig.send(bystander, "GET {b}");

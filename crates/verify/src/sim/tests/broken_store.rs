@@ -132,3 +132,29 @@ fn start_an_old_disk_without_the_store(seed: u64) -> Result<(), String> {
 fn with_one_copy_an_old_disk_is_not_served_while_the_store_is_out_of_reach() {
     guards_against("do without the store with one copy", start_an_old_disk_without_the_store);
 }
+
+/// The store is intact, and would show that the disks are old.
+#[test]
+#[should_panic(expected = "open bug A29:")]
+fn a_snapshot_of_every_disk_is_not_served_while_the_store_is_out_of_reach() {
+    let world = &mut three_nodes(0);
+    let old: Vec<_> = (0..3).map(|host| world.env.machines[host].disk.image()).collect();
+    let committed = |world: &World| status(world).shards[0].committed;
+    let before = committed(world);
+    add_players(world);
+    play(world, 1000);
+    assert!(committed(world) > before);
+    for (host, disk) in old.into_iter().enumerate() {
+        world.power_off(host);
+        world.env.machines[host].disk.restore(disk);
+        world.env.network.cuts.push((host, STORE_HOST));
+    }
+    (0..3).for_each(|host| world.boot(host));
+    let leads = || {
+        (0..15_000).any(|_| {
+            play(world, 1);
+            probe::times_reached(LEADS) > 0
+        })
+    };
+    assert!(!probe::observe(None, leads).0, "open bug A29: it leads from the snapshot");
+}

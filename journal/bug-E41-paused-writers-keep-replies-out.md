@@ -1,0 +1,11 @@
+# E41. Writers that have stopped reading keep other clients' large replies out
+
+**Open.** It came with the fix for [A22](bug-A22-paused-client-loses-pops.md), and was listed as a limit that no fix can remove. A review of the journal numbered it, since it breaks P48 and P67.
+
+**How it shows.** Forty clients pop 8 MiB each and 300 pop 200 kB, and none reads its reply. On that gateway thread, another client's `GET` of 200 kB gets `TRYAGAIN` for as long as they stay. Replies of up to 64 KiB are served.
+Clients that have only read can [do the same](bug-E4b-greedy-readers-halt-a-bystander.md) to replies of about their own size, but they are dropped after a minute.
+
+**How far the argument goes.** A22 shows that enough such clients fill any bound, and that the gateway must then lose a popped value or refuse a reply. That is sound, and losing the value is worse. But it does not show that the bound must be as low as 256 MiB.
+Writing unread replies to a disk would raise it, and is a new feature. So is a setting that drops a writer after some time.
+
+**Test.** `paused_writers_cost_a_bystander_nothing`, in `crates/server/tests/gateway/replies.rs`, is expected to fail.
