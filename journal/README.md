@@ -316,7 +316,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | E33 | [A throttled worker starves some writes](bug-E33-throttle-starves-long-writes.md) |
 | E34 | [`lost_operations_total` could count an operation twice](bug-E34-late-client-counts-twice.md) |
 | E35 | [Closing thousands of links was long work that was not announced](bug-E35-closing-many-links.md) |
-| E36 | [A worker that takes over 15 leases to be reaped costs a rollback](bug-E36-very-slow-reaping.md) |
+| E36 | [A worker that took over 15 leases to be reaped cost a rollback](bug-E36-very-slow-reaping.md) |
 | E37 | [A worker that spins in the kernel, or just after long work, gets three seconds](bug-E37-spin-after-long-work.md) |
 | E38 | [Strangers' stray bytes held up the TLS handshakes of real callers](bug-E38-stray-bytes-hold-up-tls-callers.md) |
 | E39 | [`status` says that nothing is running just after `ready`](bug-E39-status-before-the-list.md) |

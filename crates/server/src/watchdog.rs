@@ -32,6 +32,10 @@ const MAX_SHORT_TURN_TICKS: u64 = 50;
 const TICKS_PER_CHECK: u64 = CHECK_EVERY.as_millis() as u64 / 10;
 /// What a worker adds as a turn proves long, at most once between two feeds.
 const LONG_TURN: u64 = 1;
+const MEASURE_EVERY: Duration = Duration::from_secs(1);
+/// The processor time that freeing a process may take, and as much again for each GiB that it held.
+/// A GiB of small pages takes a fifth of this or less.
+const FREEING_TICKS: u64 = 100;
 
 /// What a worker adds as its loop turns. Each is more than most of an hour of the one before adds up to.
 #[derive(Clone, Copy)]
@@ -61,6 +65,31 @@ pub(crate) struct Watchdog {
     spun_ticks: u64,
     /// Whether a long turn had begun when it last spoke.
     is_turn_long: bool,
+    freeing: Freeing,
+    measure_at: Instant,
+}
+
+/// The kernel's work on a process that has ended.
+///
+/// Nothing shows how much of the memory is left. But the work is in proportion to what the process held,
+/// so processor time counts as progress until there has been far more of it than that could need.
+#[derive(Default)]
+struct Freeing {
+    /// As last measured while it lived.
+    memory_kib: u64,
+    /// The process's processor time when it was first seen being freed.
+    first_ticks: Option<u64>,
+    /// `None` unless it was being freed at the last check.
+    progress: Option<u64>,
+}
+
+impl Freeing {
+    /// Takes the processor time of all the process's threads, if it is being freed.
+    fn note_look(&mut self, ticks: Option<u64>) {
+        let allowed = FREEING_TICKS + FREEING_TICKS * self.memory_kib / (1 << 20);
+        let used = ticks.map(|ticks| ticks.saturating_sub(*self.first_ticks.get_or_insert(ticks)));
+        self.progress = used.map(|used| used.min(allowed));
+    }
 }
 
 /// The processor time that a thread has had.
@@ -84,6 +113,16 @@ fn thread_states(pid: u32) -> impl Iterator<Item = char> {
     threads.filter_map(|thread| Some(inspect(&thread.path())?.0))
 }
 
+/// What a process holds in memory and in swap. One that has begun to exit no longer says.
+fn memory_kib(pid: u32) -> Option<u64> {
+    let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
+    let kib = |name: &str| {
+        let value = status.lines().find_map(|line| line.strip_prefix(name))?;
+        value.split_whitespace().next()?.parse::<u64>().ok()
+    };
+    Some(kib("VmRSS:")? + kib("VmSwap:").unwrap_or(0))
+}
+
 /// Whether every thread of a process has ended, and only a debugger keeps it from being reaped.
 pub(crate) fn is_held_after_its_end(pid: u32) -> bool {
     let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
@@ -94,7 +133,7 @@ pub(crate) fn is_held_after_its_end(pid: u32) -> bool {
 
 /// Whether a process has ended but for the kernel's work on it, such as freeing its memory. One that
 /// waits inside a frozen file system has not.
-pub(crate) fn is_being_freed(pid: u32) -> bool {
+fn is_being_freed(pid: u32) -> bool {
     let threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
     let stats = threads.filter_map(|it| fs::read_to_string(it.path().join("stat")).ok());
     are_running_their_exit(stats)
@@ -128,6 +167,8 @@ impl Watchdog {
             ticks: None,
             spun_ticks: 0,
             is_turn_long: false,
+            freeing: Freeing::default(),
+            measure_at: Instant::now(),
         };
         Ok((watchdog, stdout))
     }
@@ -143,8 +184,24 @@ impl Watchdog {
             if self.missed_checks > 1 {
                 self.look_at(pid);
             }
+            self.follow_freeing(now, pid);
             self.check_at = now + CHECK_EVERY;
         }
+    }
+
+    fn follow_freeing(&mut self, now: Instant, pid: u32) {
+        if now >= self.measure_at {
+            self.measure_at = now + MEASURE_EVERY;
+            self.freeing.memory_kib = memory_kib(pid).unwrap_or(self.freeing.memory_kib);
+        }
+        let is_freed = self.missed_checks > 0 && is_being_freed(pid);
+        let process = is_freed.then(|| inspect(format!("/proc/{pid}").as_ref())).flatten();
+        self.freeing.note_look(process.map(|(_, ticks)| ticks.all));
+    }
+
+    /// If the process has ended and is being freed, a count that rises as that makes progress.
+    pub fn freeing_progress(&self) -> Option<u64> {
+        self.freeing.progress
     }
 
     /// Empties the counter, and says whether the loop has turned since the last time.
@@ -303,6 +360,18 @@ mod tests {
         assert!(!is_freed([('Z', exiting), ('D', live)]));
         assert!(!is_freed([('Z', exiting), ('D', exiting)]));
         assert!(!is_being_freed(std::process::id()));
+    }
+
+    #[test]
+    fn freeing_makes_progress_only_while_it_runs_and_for_as_long_as_its_memory_could_need() {
+        let mut freeing = Freeing { memory_kib: 30 << 20, ..Freeing::default() };
+        let looks = [None, Some(500), Some(501), Some(501), None, Some(3599), Some(9000)];
+        let progress = looks.map(|ticks| {
+            freeing.note_look(ticks);
+            freeing.progress
+        });
+        assert_eq!(progress, [None, Some(0), Some(1), Some(1), None, Some(3099), Some(3100)]);
+        assert!(memory_kib(std::process::id()).is_some_and(|kib| kib > 0));
     }
 
     #[test]

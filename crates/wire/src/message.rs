@@ -189,6 +189,10 @@ pub enum Message {
     /// A coordinator to the others, over and over: its claim of this term waits for the witnesses'
     /// disks, and it hears this many nodes.
     Claiming(ClusterId, Term, usize),
+
+    /// A supervisor's lifeline to every coordinator: this worker has died, and the kernel has made
+    /// progress in freeing its memory. A successor will start once that is done.
+    Freeing(WorkerId),
 }
 
 impl Message {

@@ -467,6 +467,9 @@ impl Coordinator {
                 self.signs.insert(worker, now);
                 self.colleagues.add_listener(link, cluster, &mut self.links);
             }
+            (Message::Freeing(worker), Role::Leader(leader)) => leader.handle_freeing(now, worker),
+            // A new leader counts a worker's silence only from when it began to lead.
+            (Message::Freeing(_), _) => {}
             (Message::Colleague(of, address), _) => {
                 if Some(of) == cluster && self.config.is_store_shared {
                     self.colleagues.handle_introduction(now, of, address, &mut self.links);

@@ -31,8 +31,8 @@ use super::{
     monitor,
 };
 use crate::relay;
-use crate::watchdog::{Watchdog, is_being_freed, is_held_after_its_end};
-use crate::worker::{Lifeline, SharedMemory};
+use crate::watchdog::{Watchdog, is_held_after_its_end};
+use crate::worker::{BeingFreed, Lifeline, SharedMemory};
 
 const MAX_QUEUED_SIGNALS: usize = 16;
 /// A worker may die again before the coordinator has heard of its predecessor.
@@ -116,7 +116,7 @@ struct Supervisor {
     being_freed: BTreeMap<NodeId, Workers>,
 }
 
-type Workers = Arc<Mutex<Vec<WorkerId>>>;
+type Workers = Arc<Mutex<BeingFreed>>;
 
 /// Call it on the main thread: a child is killed when the *thread* that started it ends.
 pub fn supervise(
@@ -304,11 +304,9 @@ impl Post {
         self.running.as_ref()?.watchdog.as_ref()
     }
 
-    fn worker_being_freed(&self) -> Option<WorkerId> {
+    fn worker_being_freed(&self) -> Option<(WorkerId, u64)> {
         let Role::Worker(index) = self.process.role else { return None };
-        let is_silent = !self.watchdog()?.silent_for().is_zero();
-        let is_freed = is_silent && is_being_freed(self.running.as_ref()?.child.id());
-        is_freed.then_some(WorkerId { node: self.node, index })
+        Some((WorkerId { node: self.node, index }, self.watchdog()?.freeing_progress()?))
     }
 
     fn kill_if_hung(&mut self, hung_after: Duration) {

@@ -44,6 +44,7 @@ pub(super) struct Line {
     strands: BTreeMap<Strand, Carried>,
     closed: Vec<Strand>,
     signs: BTreeSet<WorkerId>,
+    freeing: BTreeSet<WorkerId>,
     has_news: bool,
     bundle_at: Time,
     echo_at: Time,
@@ -61,6 +62,7 @@ impl Line {
             strands: BTreeMap::new(),
             closed: Vec::new(),
             signs: BTreeSet::new(),
+            freeing: BTreeSet::new(),
             has_news: false,
             bundle_at: Time::default(),
             echo_at: Time::default(),
@@ -99,6 +101,10 @@ impl Line {
 
     pub fn note_sign(&mut self, worker: WorkerId) {
         self.signs.insert(worker);
+    }
+
+    pub fn note_freeing(&mut self, worker: WorkerId) {
+        self.freeing.insert(worker);
     }
 
     /// Passes a bundle on. Returns the links that the coordinator has closed.
@@ -152,6 +158,9 @@ impl Line {
             let link = self.connection.get_or_insert_with(dial).link;
             for worker in std::mem::take(&mut self.signs) {
                 links.send(link, &Message::Alive(worker));
+            }
+            for worker in std::mem::take(&mut self.freeing) {
+                links.send(link, &Message::Freeing(worker));
             }
             links.send(link, &Message::Echo(now));
         }

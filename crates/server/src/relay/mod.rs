@@ -102,6 +102,9 @@ impl Relay {
                     }
                     self.lines.iter_mut().for_each(|line| line.note_sign(worker));
                 }
+                Some(Message::Freeing(worker)) => {
+                    self.lines.iter_mut().for_each(|line| line.note_freeing(worker));
+                }
                 Some(Message::Via(coordinator)) => self.open(link, coordinator),
                 _ => self.close(link),
             }

@@ -11,6 +11,7 @@ use tidemark_log::MemDisk;
 use tidemark_server::coordinator::{Contents, CoordinatorStore, StoreReply, StoreRequest};
 use tidemark_server::gateway::{Port, Ports};
 use tidemark_server::relay;
+use tidemark_server::worker::BeingFreed;
 use tidemark_wire::{ClusterStatus, WorkerId};
 
 use super::dice::Dice;
@@ -58,7 +59,7 @@ pub struct Machine {
     /// The workers that its supervisor has seen exit.
     pub dead: Vec<(WorkerId, Incarnation)>,
     /// Those that have been killed, and whose memory is still being freed.
-    pub being_freed: Arc<Mutex<Vec<WorkerId>>>,
+    pub being_freed: Arc<Mutex<BeingFreed>>,
     /// The memory that its supervisor holds for each worker, by index.
     pub tails: BTreeMap<u16, TailBytes>,
     /// The next worker to start here is killed after so many steps.

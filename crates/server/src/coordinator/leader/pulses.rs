@@ -179,6 +179,10 @@ impl Leader {
         self.write_within(now, if is_urgent { Duration::ZERO } else { self.beat_patience() });
     }
 
+    pub fn handle_freeing(&mut self, now: Time, worker: WorkerId) {
+        self.roster.workers.entry(worker).or_default().freeing_at = Some(now);
+    }
+
     pub fn handle_detour(&mut self, now: Time, detour: Detour) {
         let Detour { worker, incarnation, worldline, highest, reports } = detour;
         if self.view.layout.member(worker).is_some_and(|it| it.incarnation == incarnation) {

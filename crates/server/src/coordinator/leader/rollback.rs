@@ -87,7 +87,8 @@ impl Leader {
                 reached("coordinator: evicts a stalled shard");
             }
             let state = self.heard[shard.index()].state.as_ref();
-            let is_abandoned = state.is_some_and(|state| state.stage == Stage::Abandoned);
+            let is_abandoned = state.is_some_and(|state| state.stage == Stage::Abandoned)
+                && !self.awaits_dead_keeper(now, shard);
             if is_abandoned {
                 reached("coordinator: rolls back for a tail that cannot be persisted");
             }
@@ -130,8 +131,9 @@ impl Leader {
         let disks = |state: &ShardState| -> BTreeSet<_> {
             state.copies.iter().map(|copy| copy.node).collect()
         };
-        let stalled_disks: BTreeSet<_> =
-            states().filter(|state| state.stalled_for > limit).map(disks).collect();
+        let is_at_fault = |state: &&ShardState| !self.awaits_dead_keeper(now, state.shard);
+        let overdue = states().filter(|state| state.stalled_for > limit);
+        let stalled_disks: BTreeSet<_> = overdue.filter(is_at_fault).map(disks).collect();
         if stalled_disks.is_empty() {
             return BTreeSet::new();
         }
@@ -141,7 +143,14 @@ impl Leader {
             is_idle && takes_writes && stalled_disks.contains(&disks(state))
         };
         let stalled = states().filter(|state| state.stalled_for > limit / 2 || would_stall(state));
-        stalled.map(|state| state.shard).collect()
+        stalled.filter(is_at_fault).map(|state| state.shard).collect()
+    }
+
+    /// Whether a copy on another node takes no blocks because its worker is still being freed.
+    fn awaits_dead_keeper(&self, now: Time, shard: ShardId) -> bool {
+        let Placement { owner, copies, .. } = self.placement(shard);
+        let mut others = copies.iter().filter(|&node| node != owner);
+        others.any(|&node| self.roster.is_being_freed(now, self.view.layout.worker_on(node, shard)))
     }
 
     pub(super) fn in_service(&self) -> impl Iterator<Item = ShardId> + '_ {

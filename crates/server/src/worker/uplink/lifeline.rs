@@ -10,8 +10,10 @@
 //! link that brings none. In a large cluster it speaks through two relays at once instead, so that
 //! losing one silences nobody. While neither answers, it goes straight to the coordinators as well.
 //!
-//! A supervisor's lifeline also speaks for any of its workers whose memory the kernel is still freeing.
+//! A supervisor's lifeline also speaks for any of its workers whose memory the kernel is still freeing,
+//! and says when that has made progress.
 
+use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -26,6 +28,9 @@ const SIGNS_PER_LEASE: u32 = 4;
 const RELAYS: usize = 2;
 /// Links that pass the relays over are kept this long, in case they are needed again.
 const KEEP_UNUSED_FOR: Duration = Duration::from_secs(10);
+
+/// The dead workers whose memory is being freed, each with a count that rises as that makes progress.
+pub type BeingFreed = BTreeMap<WorkerId, u64>;
 
 /// A coordinator or a relay.
 struct Hearer {
@@ -80,7 +85,9 @@ impl Hearer {
 pub struct Lifeline {
     worker: WorkerId,
     /// Those that it speaks for besides.
-    others: Arc<Mutex<Vec<WorkerId>>>,
+    others: Arc<Mutex<BeingFreed>>,
+    /// The same, as of the last sign.
+    told: BeingFreed,
     links: Links,
     coordinators: Vec<Hearer>,
     relays: Vec<Hearer>,
@@ -101,6 +108,7 @@ impl Lifeline {
         Lifeline {
             worker,
             others: Arc::default(),
+            told: BeingFreed::new(),
             links: Links::default(),
             coordinators: coordinators.iter().map(Hearer::new).collect(),
             relays: relays.iter().take(RELAYS).map(Hearer::new).collect(),
@@ -112,7 +120,7 @@ impl Lifeline {
     }
 
     /// Has each sign of life also name whoever is then in `others`.
-    pub fn speaking_for(self, others: Arc<Mutex<Vec<WorkerId>>>) -> Lifeline {
+    pub fn speaking_for(self, others: Arc<Mutex<BeingFreed>>) -> Lifeline {
         Lifeline { others, ..self }
     }
 
@@ -145,7 +153,12 @@ impl Lifeline {
         }
         self.sign_at = now + self.interval;
         let others = self.others.lock().expect("nobody panics with it").clone();
-        let signs: Vec<_> = [self.worker].into_iter().chain(others).map(Message::Alive).collect();
+        let alive = [&self.worker].into_iter().chain(others.keys()).map(|&it| Message::Alive(it));
+        // A death alone is no progress, or successors that keep dying would be waited for without end.
+        let advanced =
+            others.iter().filter(|&(it, count)| self.told.get(it).is_some_and(|told| told < count));
+        let signs: Vec<_> = alive.chain(advanced.map(|(&it, _)| Message::Freeing(it))).collect();
+        self.told = others;
         let sign = |hearer: &mut Hearer, links: &mut Links| {
             signs.iter().for_each(|sign| hearer.tell(sign, links));
         };

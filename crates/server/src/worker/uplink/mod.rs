@@ -22,7 +22,7 @@ use tidemark_wire::{Beat, Feed, Join, Link, Message, Outline, Pulse, Revision, S
 use self::demand::{Demand, Load};
 use self::detour::Detoured;
 use self::lag::Lag;
-pub use self::lifeline::Lifeline;
+pub use self::lifeline::{BeingFreed, Lifeline};
 use self::route::{Route, Way};
 use super::backlog::Backlog;
 use super::{Exit, Worker};

@@ -87,17 +87,28 @@ fn a_paused_worker_that_is_alone_on_its_machine_is_replaced_with_no_rollback() {
     }
 }
 
+/// Has node 1's supervisor speak for its dead worker for this long, with progress every so often.
+fn free_for(world: &mut World, millis: u64, progress_every_ms: u64) {
+    let being_freed = world.env.machines[1].being_freed.clone();
+    let worker = tidemark_wire::WorkerId { node: tidemark_dpr::NodeId(1), index: 0 };
+    for done in (0..millis).step_by(progress_every_ms as usize) {
+        *being_freed.lock().unwrap().entry(worker).or_default() += 1;
+        play(world, progress_every_ms.min(millis - done));
+    }
+}
+
 /// How many rollbacks it costs that a dead worker's memory takes this long to free.
 fn rollbacks_while_freeing(seed: u64, millis: u64, is_spoken_for: bool) -> u64 {
     let world = &mut recovering(seed, 3, 1 + seed as usize % 2);
     // Requests time out meanwhile.
     allow_rollbacks(world);
     world.kill(worker_on(world, 1), true, Duration::from_millis(millis));
-    let being_freed = world.env.machines[1].being_freed.clone();
-    let worker = tidemark_wire::WorkerId { node: tidemark_dpr::NodeId(1), index: 0 };
-    being_freed.lock().unwrap().extend(Some(worker).filter(|_| is_spoken_for));
-    play(world, millis);
-    being_freed.lock().unwrap().clear();
+    if is_spoken_for {
+        free_for(world, millis, 100)
+    } else {
+        play(world, millis)
+    }
+    world.env.machines[1].being_freed.lock().unwrap().clear();
     end(world)
 }
 
@@ -109,9 +120,93 @@ fn a_worker_whose_memory_takes_seconds_to_free_is_replaced_with_no_rollback() {
 }
 
 #[test]
-#[should_panic(expected = "open bug E36:")]
 fn a_worker_whose_memory_takes_over_fifteen_leases_to_free_is_replaced_with_no_rollback() {
-    assert_eq!(rollbacks_while_freeing(0, 13_000, true), 0, "open bug E36: it is given up on");
+    assert_eq!(rollbacks_while_freeing(0, 13_000, true), 0, "it is given up on");
+}
+
+/// Three nodes with two copies, whose node 1 has a worker that takes this long to be freed.
+fn slow_to_free(seed: u64, is_crowd: bool, millis: u64) -> World {
+    let mut world = cluster_with(seed, 3, 2, 3, |shape| {
+        (shape.on_crash, shape.settings.shards, shape.roaming) = (OnCrash::Recover, 3, 3);
+        shape.is_crowd = is_crowd;
+    });
+    allow_rollbacks(&mut world);
+    world.kill(worker_on(&world, 1), true, Duration::from_millis(millis));
+    world
+}
+
+#[test]
+fn freeing_that_is_starved_is_waited_for_through_relays_and_by_a_new_leader() {
+    for (seed, is_crowd) in [(0, false), (1, true)] {
+        let world = &mut slow_to_free(seed, is_crowd, 60_000);
+        free_for(world, 20_000, 4000);
+        let host = usize::from(status(world).leader.0);
+        let leader =
+            world.processes().find(|it| (it.me.host, it.role) == (host, Role::Coordinator));
+        world.kill(leader.unwrap().me.pid, true, Duration::from_secs(3));
+        free_for(world, 40_000, 4000);
+        world.env.machines[1].being_freed.lock().unwrap().clear();
+        assert_eq!(end(world), 0, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_dead_worker_is_given_up_on_fifteen_leases_after_its_freeing_stops_making_progress() {
+    for (seed, is_crowd) in [(0, false), (1, true)] {
+        let world = &mut slow_to_free(seed, is_crowd, 40_000);
+        free_for(world, 13_000, 100);
+        assert_eq!(status(world).worldline.0, 1, "seed {seed}");
+        play(world, 18 * world.env.shape.settings.lease.as_millis() as u64);
+        assert_eq!(status(world).worldline.0, 2, "seed {seed}");
+        play(world, 17_000);
+        world.env.machines[1].being_freed.lock().unwrap().clear();
+        assert_eq!(end(world), 1, "seed {seed}");
+    }
+}
+
+/// How many rollbacks it costs that these nodes' workers die together, and take this long to be freed.
+fn rollbacks_while_freeing_several(seed: u64, millis: &[Option<u64>]) -> u64 {
+    let world = &mut cluster_with(seed, millis.len(), 2, 1, |shape| {
+        (shape.on_crash, shape.settings.shards, shape.roaming) =
+            (OnCrash::Recover, millis.len(), 3);
+        shape.evict_stalled_after = Some(Duration::from_secs(4));
+    });
+    allow_rollbacks(world);
+    // So that the tails have blocks to persist.
+    let until = world.env.now + Duration::from_millis(400);
+    world.env.machines.iter_mut().for_each(|machine| machine.disk_stalled_until = until);
+    play(world, 390);
+    let dying: Vec<_> = (0..millis.len()).filter_map(|host| Some((host, millis[host]?))).collect();
+    for &(host, millis) in &dying {
+        world.kill(worker_on(world, host), true, Duration::from_millis(millis));
+    }
+    for done in (0..=*millis.iter().flatten().max().unwrap()).step_by(100) {
+        for &(host, millis) in &dying {
+            let worker =
+                tidemark_wire::WorkerId { node: tidemark_dpr::NodeId(host as u16), index: 0 };
+            *world.env.machines[host].being_freed.lock().unwrap() =
+                (done < millis).then_some((worker, done)).into_iter().collect();
+        }
+        play(world, 100);
+    }
+    end(world)
+}
+
+#[test]
+fn a_shard_is_not_evicted_while_the_workers_that_keep_its_copies_are_being_freed() {
+    for (seed, first) in [(0, 100), (1, 7000), (2, 20_000)] {
+        assert_eq!(rollbacks_while_freeing_several(seed, &[None, Some(first), Some(20_000)]), 0);
+    }
+}
+
+#[test]
+fn a_tail_is_not_abandoned_while_the_workers_that_keep_its_copies_are_being_freed() {
+    for seed in 0..3 {
+        // Shard 5 has its copies on the last three nodes, and most witnesses stay up.
+        let millis = [None, None, None, None, Some(20_000), Some(100), Some(20_000)];
+        assert_eq!(rollbacks_while_freeing_several(seed, &millis), 0);
+        assert_eq!(rollbacks_while_freeing_several(seed, &[Some(100), Some(7000), Some(7000)]), 0);
+    }
 }
 
 #[test]
