@@ -305,8 +305,8 @@ out of service, and E breaks another promise. Those that are still open are also
 | E25 | [`RANDOMKEY` was too much work while many keys expired](bug-E25-randomkey-among-expired-keys.md) |
 | E26a | [Two error texts were not those of Redis](bug-E26a-two-error-texts.md) |
 | E26b | [`ZSCAN` printed large whole scores differently from Redis](bug-E26b-large-scores-in-a-scan.md) |
-| E26c | [A negative weight on a score of zero gives `0`, where Redis gives `-0`](bug-E26c-negative-zero.md) |
-| E26d | [`ZSCAN` spells a large score differently from Redis in a set that was once large](bug-E26d-scan-of-a-set-that-has-shrunk.md) |
+| E26c | [A negative weight on a score of zero gave `0`, where Redis gives `-0`](bug-E26c-negative-zero.md) |
+| E26d | [`ZSCAN` spelled a large score differently from Redis in a set that was once large](bug-E26d-scan-of-a-set-that-has-shrunk.md) |
 | E27 | [`status` quoted the old failure of a witness that had since gone](bug-E27-stale-failure-of-a-witness.md) |
 | E28 | [A node's check of its ports accepted a client and reset it](bug-E28-port-check-resets-a-client.md) |
 | E29 | [A deposed leader that does without etcd may overwrite its successor's record there](bug-E29-deposed-leader-overwrites-etcd.md) |

@@ -4,7 +4,7 @@
 
 **Cause.** Redis packs a small set, keeps its whole scores up to 2^62 as integers, and gives those in a scan as they are stored.
 
-**Fix.** A set of up to 128 members of up to 64 bytes is printed the same way. Redis never packs a set again once it has been large, and there the spelling of such a score depends on history that we do not keep. The number is the same.
+**Fix.** A set of up to 128 members of up to 64 bytes is printed the same way. Redis never packs a set again once it has been large, and there the spelling of such a score depends on history that we did not keep until [E26d](bug-E26d-scan-of-a-set-that-has-shrunk.md).
 
 **Test.** `a_scan_of_a_small_sorted_set_prints_large_whole_scores_as_redis_does` in `crates/store/tests/redis.rs` failed before the fix.
 

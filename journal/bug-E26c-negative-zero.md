@@ -1,11 +1,24 @@
-# E26c. A negative weight on a score of zero gives `0`, where Redis gives `-0`
+# E26c. A negative weight on a score of zero gave `0`, where Redis gives `-0`
 
-**Open.**
+**How it showed.** The promise check met it in the comparison of [E26a](bug-E26a-two-error-texts.md), with `ZUNION`, `ZINTER` and their `STORE` forms.
 
-**How it shows.** In the comparison of [E26a](bug-E26a-two-error-texts.md), with `ZUNION`, `ZINTER` and their `STORE` forms. Only the row of `ZADD` says that a score has one zero.
+**What Redis does.** This is from the source of 7.0.15, and was checked by running it. The two zeros are equal wherever scores are compared, so `ZADD` never replaces one by the other, and `MIN` and `MAX` keep the first.
+A reply that is computed keeps its sign. What is stored depends on the set's encoding: a *packed* set, of up to 128 members of up to 64 bytes, stores `-0` as `0`, and any other keeps it.
+The `STORE` forms pack their result if it is small enough. `ZRANGESTORE` adds a member at a time, so those that come before the set outgrows its packing lose their sign, unless it is a range of over 128 ranks.
 
-**Cause.** A score is kept as an integer that sorts as its double does. The two zeros are equal, so they must be one integer, or members would be ordered by the sign of their zero.
+**Cause.** A score was kept as an integer that sorts as its double does, and the two zeros were one integer.
 
-**What would fix it.** Keep the sign beside the score, in memory and in the log. That changes every comparison and the log's format for a difference that no client's arithmetic can see, and was not built.
+**Fix.** They are now two, and only the order treats them as one. [`zset_packing.rs`](../crates/store/src/commands/zset_packing.rs) has Redis's rules, and uses the record of [E26d](bug-E26d-scan-of-a-set-that-has-shrunk.md).
+The log could already hold any double. The row of `ZADD` no longer has an exception, and the comparison with Redis no longer reads `-0` as `0`.
 
-**Test.** `a_zero_score_with_a_negative_weight_keeps_its_sign_as_in_redis` in `crates/store/src/tests/stories.rs` is expected to fail.
+**Tests.** In `crates/store/tests/redis.rs`, `a_zero_score_keeps_its_sign_where_it_does_in_redis`, `replies_are_those_of_redis_for_zeros_and_sets_that_grow_and_shrink` and the three older random comparisons all failed before the fix.
+`signed_zeros_and_a_sets_history_are_the_same_after_undo_recovery_and_restore` is in `crates/store/src/tests/stories.rs`.
+
+A draft of the new random comparison met a range by name in a set with unequal scores, which has no defined answer. Its own commands are therefore never given stray arguments.
+
+The test that was expected to fail was itself wrong. It wanted `-0` from `ZSCORE` after a `ZUNIONSTORE` of one short member, where Redis gives `0`. It now wants that `0`, and `-0` from `ZUNION` and from a stored set that is not packed.
+
+**Cost.** A comparison and an addition for most uses of a score's order. The loop that finds a rank does without them, and counts again if the score is a zero.
+Under cachegrind, a smaller run of the example `tidewater` took about 27 more instructions for each `ZINCRBY`, one more for each command of its mix, and none more for `ZREVRANK`.
+By the clock the new build was slower in about three quarters of nine pairs of runs, usually by 10% to 30%. But the machine's load was near 200, and one build's times varied by more than that. It was not timed on a quiet machine.
+Storing a `-0` in a small set reads all of its members. An earlier release reads a logged `-0` as `0`.

@@ -371,6 +371,11 @@ pub struct Held<'d, 's, 'k> {
 
 impl Held<'_, '_, '_> {
     #[inline(always)]
+    pub fn db(&self) -> &Db<'_> {
+        self.db
+    }
+
+    #[inline(always)]
     fn entry(&self) -> Option<&Entry> {
         Some(self.db.table().item(self.at.place?))
     }

@@ -35,6 +35,8 @@ pub enum Effect<'a> {
     Field(Kind, &'a [u8], Option<Scalar<'a>>),
     /// A sorted set's member has this score or is absent.
     Score(&'a [u8], Option<Score>),
+    /// Whether a sorted set has lost members while it was too large for Redis to pack.
+    WasLarge(bool),
     /// A list has this element, or none, at an absolute index.
     Element(i64, Option<&'a [u8]>),
     /// There are no keys.
@@ -76,6 +78,8 @@ mod op {
     pub const RESTORE: u8 = 22;
     pub const PUT_HASH: u8 = 23;
     pub const PUT_SET: u8 = 24;
+    pub const WAS_LARGE: u8 = 25;
+    pub const WAS_NOT_LARGE: u8 = 26;
     pub const SAME_KEY: u8 = 0x80;
 }
 
@@ -119,6 +123,8 @@ impl<'a> Effect<'a> {
             }
             Effect::Score(_, Some(_)) => op::SCORE,
             Effect::Score(_, None) => op::NO_SCORE,
+            Effect::WasLarge(true) => op::WAS_LARGE,
+            Effect::WasLarge(false) => op::WAS_NOT_LARGE,
             Effect::Element(_, Some(_)) => op::ELEMENT,
             Effect::Element(_, None) => op::NO_ELEMENT,
             Effect::Clear => op::CLEAR,
@@ -168,7 +174,11 @@ impl<'a> Effect<'a> {
                     varint::put_bytes(out, element);
                 }
             }
-            Effect::Delete | Effect::Open(_) | Effect::Clear | Effect::Restore => {}
+            Effect::Delete
+            | Effect::Open(_)
+            | Effect::WasLarge(_)
+            | Effect::Clear
+            | Effect::Restore => {}
         }
     }
 
@@ -204,6 +214,8 @@ impl<'a> Effect<'a> {
             op::WHOLE_SCORE => score(take_string(input)?, varint::take_signed(input)? as f64)?,
             op::SCORE => score(take_string(input)?, varint::take_f64(input)?)?,
             op::NO_SCORE => Effect::Score(take_string(input)?, None),
+            op::WAS_LARGE => Effect::WasLarge(true),
+            op::WAS_NOT_LARGE => Effect::WasLarge(false),
             op::ELEMENT => Effect::Element(take_index(input)?, Some(take_string(input)?)),
             op::NO_ELEMENT => Effect::Element(take_index(input)?, None),
             op::CLEAR => Effect::Clear,

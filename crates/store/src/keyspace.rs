@@ -104,6 +104,12 @@ impl Keyspace {
             Effect::Expire(deadline) => self.expire(at, deadline, past),
             Effect::Field(kind, name, value) => self.field(at, kind, name, value, past),
             Effect::Score(member, score) => self.score(at, member, score, past),
+            Effect::WasLarge(was_large) => self.edit(at, Kind::Zset, false, past, |entry, past| {
+                if let Some(Collection::Zset(zset)) = entry.collection_mut() {
+                    let old = std::mem::replace(&mut zset.was_large, was_large);
+                    past.record(at.key.name, Effect::WasLarge(old));
+                }
+            }),
             Effect::Element(index, element) => {
                 self.edit(at, Kind::List, element.is_some(), past, |entry, past| {
                     if let Some(Collection::List(list)) = entry.collection_mut() {

@@ -248,7 +248,7 @@ pub fn format_double(out: &mut Vec<u8>, x: f64) {
     let mut buffer = Cursor::new([0; 32]);
     write!(buffer, "{:.16e}", x.abs()).expect("17 digits and an exponent fit");
     let text = &buffer.get_ref()[..buffer.position() as usize];
-    out.extend((x < 0.0).then_some(b'-'));
+    out.extend(x.is_sign_negative().then_some(b'-'));
     let Some((&[first, b'.', ref rest @ .., b'e'], exponent)) = text.split_first_chunk::<19>()
     else {
         return out.extend(text.iter().map(u8::to_ascii_lowercase));

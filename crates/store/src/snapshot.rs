@@ -98,6 +98,7 @@ pub(crate) fn describe(entry: &Entry, mut emit: impl FnMut(Effect)) {
         return emit(Effect::recreating(entry).expect("it is not a collection"));
     };
     emit(Effect::Open(collection.kind()));
+    history(collection).into_iter().for_each(&mut emit);
     match collection {
         // Nothing moves meanwhile, and a copy is built fastest in order.
         Collection::Zset(zset) => zset.visit(0..zset.len(), false, &|_| true, |item| {
@@ -113,6 +114,11 @@ pub(crate) fn describe(entry: &Entry, mut emit: impl FnMut(Effect)) {
     if let Some(deadline) = entry.deadline() {
         emit(Effect::Expire(Some(deadline)));
     }
+}
+
+/// What a collection remembers besides its cells.
+fn history(collection: &Collection) -> Option<Effect<'static>> {
+    matches!(collection, Collection::Zset(zset) if zset.was_large).then_some(Effect::WasLarge(true))
 }
 
 /// How far the walk inside one collection has come.
@@ -149,6 +155,9 @@ impl Progress {
             writer.write_for_same_key(out, effect);
             out.len() < end
         });
+        if let Some(effect) = history(collection).filter(|_| is_done) {
+            writer.write_for_same_key(out, effect);
+        }
         // It comes last, or a store that imports the key might expire it when it is half written.
         if let Some(deadline) = entry.deadline().filter(|_| is_done) {
             writer.write_for_same_key(out, Effect::Expire(Some(deadline)));

@@ -254,7 +254,7 @@ impl Store {
     }
 
     /// A hash of all that commands can observe, except the order within hashes and sets. It is
-    /// the same for equal data whatever the seed or history. Reads everything: for tests.
+    /// the same for equal data whatever the seed or layout. Reads everything: for tests.
     pub fn digest(&self) -> u64 {
         self.keyspace.table().iter().map(digest).fold(0, u64::wrapping_add)
     }
@@ -278,6 +278,9 @@ fn digest(entry: &Entry) -> u64 {
                 .for_each(|(at, text)| add(&(at - span.start).to_le_bytes(), text));
         }
         Value::Boxed(Collection::Zset(zset)) => {
+            if zset.was_large {
+                add(&[], &[]);
+            }
             zset.visit(0..zset.len(), false, &|_| true, |item| {
                 add(item.member.as_bytes(), &item.score.get().to_le_bytes());
             })

@@ -131,9 +131,6 @@ fn canonical(name: &str, reply: Resp) -> Resp {
             "spop" | "srandmember" | "hrandfield" | "zrandmember" | "randomkey",
             Resp::Text(kind @ ('=' | ','), _),
         ) => Resp::Text(kind, String::new()),
-        (_, Resp::Text(kind, zero)) if zero == "-0" && name.starts_with('z') => {
-            Resp::Text(kind, "0".into())
-        }
         (_, text @ Resp::Text(..)) => text,
         (_, Resp::Many(kind, all)) => {
             let all: Vec<_> = all.into_iter().map(|one| canonical(name, one)).collect();
@@ -272,4 +269,68 @@ fn a_scan_of_a_small_sorted_set_prints_large_whole_scores_as_redis_does() {
         "m".repeat(65)
     );
     assert_eq!(differing(&commands).unwrap_or_default(), [""; 0]);
+}
+
+/// As many members as Redis packs, with this score.
+fn packed_members(score: &str) -> String {
+    (0..128).map(|n| format!("{score} m{n:03}")).collect::<Vec<_>>().join(" ")
+}
+
+#[test]
+fn a_zero_score_keeps_its_sign_where_it_does_in_redis() {
+    let (long, many) = ("m".repeat(65), packed_members("0"));
+    let commands = format!(
+        "zadd z 0 a 0 b; zunion 1 z weights -1 withscores; zinter 2 z z weights -1 -1 withscores; \
+         zunion 2 z z weights -1 1 aggregate max withscores; \
+         zunion 2 z z weights 1 -1 aggregate min withscores; \
+         zunionstore small 1 z weights -1; zscore small a; \
+         zincrby z -0 c; zadd z incr -0 d; zrange z 0 -1 withscores; \
+         zadd z -0 {long} -0 e 0 f -0 g; zadd z ch -0 a 0 e; zincrby z 0 e; zincrby z -0 e; \
+         zadd z gt ch 0 g; zrange z 0 -1 withscores; zscan z 0 match e count 1000; \
+         zadd many {many} 0 z; zunionstore many 1 many weights -1; zscore many m000; \
+         zrangestore part many 0 -1; zrange part 0 -1 withscores; \
+         zrangestore part many 0 127; zrange part 0 -1 withscores; \
+         zrangestore part many 0 0 byscore; zrange part 0 -1 withscores; \
+         zrangestore part many + - bylex rev; zrange part 0 -1 withscores"
+    );
+    assert_eq!(differing(&commands).unwrap_or_default(), [""; 0]);
+}
+
+#[test]
+fn a_sorted_set_that_was_once_large_is_scanned_as_in_redis() {
+    let (long, many) = ("m".repeat(65), packed_members("1"));
+    let huge = (0..5000).map(|n| format!("1 {n}")).collect::<Vec<_>>().join(" ");
+    for (add, remove) in [
+        (format!("0 {long}"), format!("zrem z {long}")),
+        (format!("0 {long}"), "zpopmin z".into()),
+        (many.clone(), "zrem z m000".into()),
+        (many.clone(), "zremrangebyrank z 0 5".into()),
+        (many, "zmpop 1 z min count 128".into()),
+        (huge, "zremrangebyscore z 1 1".into()),
+    ] {
+        let scan = |key| format!("zscan {key} 0 match a count 1000");
+        let commands = format!(
+            "zadd z 1e17 a {add}; {remove}; {}; copy z y; rename y x; {}; \
+             zunionstore x 1 x; {}; del z; zadd z 1e17 a; {}",
+            scan("z"),
+            scan("x"),
+            scan("x"),
+            scan("z"),
+        );
+        assert_eq!(differing(&commands).unwrap_or_default(), [""; 0], "{remove}");
+    }
+}
+
+#[test]
+fn replies_are_those_of_redis_for_zeros_and_sets_that_grow_and_shrink() {
+    // Unspoilt, or a stray key would get unequal scores, and then a range by name has no right answer.
+    let zeros = "!zadd K *-0,M *0,M -0|0|1e17 M; !zadd K ?gt|lt ?ch ?incr -0|0 M; !zincrby K -0|0 M; \
+                 !zunionstore K 2 K K weights -1|1|0 -1|-0 ?aggregate,min|aggregate,max; \
+                 !zinter 2 K K weights -1|1 -1|1 ?aggregate,min|aggregate,max withscores; \
+                 !zrangestore K K 0,-1|-inf,inf,byscore|inf,-inf,byscore,rev; \
+                 !zrange K 0 -1 withscores; !zscan K 0 count 1000; !zpopmax K I; \
+                 !zrank K M; !zcount K S S";
+    for members in [12, 30, 400] {
+        compare(true, 4, members, [zeros; 20].join(";").leak());
+    }
 }

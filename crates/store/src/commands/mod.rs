@@ -20,6 +20,7 @@ mod sets;
 mod strings;
 mod table;
 mod zset_algebra;
+mod zset_packing;
 mod zset_ranges;
 mod zsets;
 

@@ -3,7 +3,7 @@
 
 use super::args::parse_float;
 use super::sets::{Distinct, Op, lookup_work};
-use super::{Fail, Family, Out, Outcome, SYNTAX, fail, grow, read, zsets};
+use super::{Fail, Family, Out, Outcome, SYNTAX, fail, grow, read, zset_packing, zsets};
 use crate::command::{Args, Keys};
 use crate::data::{Fields, Key, Kind, Score, Scored, Text, Zset};
 use crate::db::Db;
@@ -145,8 +145,9 @@ impl<'d, 's> Plan<'d, 's> {
                 b"aggregate" if self.op != Op::Diff => {
                     self.aggregate = match args.word().ok_or(SYNTAX)?.get() {
                         b"sum" => sum,
-                        b"min" => f64::min,
-                        b"max" => f64::max,
+                        // Of two zeros the first stays, which `f64::min` does not promise.
+                        b"min" => |total, next| if next < total { next } else { total },
+                        b"max" => |total, next| if next > total { next } else { total },
                         _ => return Err(SYNTAX),
                     };
                 }
@@ -227,7 +228,8 @@ fn show(db: &mut Db, mut args: Args, out: &mut Out, op: Op, name: &str) -> Outco
 
 fn store(db: &mut Db, mut args: Args, out: &mut Out, op: Op, name: &str) -> Outcome {
     let key = db.key(args.bytes());
-    let items = Plan::new(db, &mut args, op, name)?.with_options(args, true)?.run()?;
+    let mut items = Plan::new(db, &mut args, op, name)?.with_options(args, true)?.run()?;
+    zset_packing::pack_whole(&mut items);
     zsets::store(db, key, &items, out)
 }
 

@@ -3,11 +3,12 @@
 
 use std::ops::Range;
 
-use super::args;
 use super::{Fail, Family, Out, Outcome, SYNTAX, fail, grow, read, write, zsets};
+use super::{args, zset_packing as packing};
 use crate::command::{Args, Keys};
 use crate::data::{Scored, Zset};
 use crate::db::{Db, is_mostly_removed};
+use crate::effect::Effect;
 use crate::limits::cost;
 
 pub const FAMILY: Family = Family {
@@ -182,7 +183,13 @@ fn zrangestore(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     let (to, from) = (db.key(args.bytes()), db.key(args.bytes()));
     let query = Query::parse(args, None, true)?;
     let items = db.zset(from)?.map(|zset| zsets::copy(db, zset, query.ranks(db, zset)));
-    let items = items.transpose()?.unwrap_or_default();
+    let mut items = items.transpose()?.unwrap_or_default();
+    match query.bounds {
+        // Redis knows the length of a range of ranks beforehand, and does not begin to pack a long one.
+        Bounds::Ranks(..) if items.len() > packing::MAX_MEMBERS => {}
+        _ if query.down => packing::pack_while_small(items.iter_mut().rev()),
+        _ => packing::pack_while_small(items.iter_mut()),
+    }
     zsets::store(db, to, &items, out)
 }
 
@@ -200,7 +207,12 @@ fn remove(db: &mut Db, mut args: Args, out: &mut Out, by: By) -> Outcome {
     if is_mostly_removed(ranks.len(), zset.len()) {
         let mut kept = zsets::copy(db, zset, 0..ranks.start)?;
         kept.extend(zsets::copy(db, zset, ranks.end..zset.len())?);
+        let was_large =
+            (1..=packing::MAX_MEMBERS).contains(&kept.len()) && !packing::is_packed(db, zset);
         db.rebuild(key, kept.iter().map(zsets::adding))?;
+        if was_large {
+            db.write(key, Effect::WasLarge(true))?;
+        }
     } else {
         let items = zsets::copy(db, zset, ranks.clone())?;
         zsets::remove(db, key, &items)?;

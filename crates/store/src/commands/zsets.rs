@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use super::args::{NOT_FLOAT, Word, parse_float};
 use super::scan::{self, Scan};
+use super::zset_packing as packing;
 use super::{Done, Fail, Family, Out, Outcome, SYNTAX, fail, grow, pick, read, write};
 use crate::command::{Args, Keys};
 use crate::data::{Key, Scalar, Score, Scored, Zset};
@@ -15,9 +16,7 @@ use crate::reply::{Item, format_double};
 
 const NAN: Fail = fail("ERR resulting score is not a number (NaN)");
 /// `ZSCAN` returns a set this small whole and in order, as Redis does.
-const SCANNED_WHOLE: usize = 128;
-/// Redis packs such a set if no member is longer than this. `ZSCAN` then prints whole scores in full.
-const PACKED_MEMBER: usize = 64;
+const SCANNED_WHOLE: usize = packing::MAX_MEMBERS;
 /// The work of printing a score.
 const PRINT_WORK: usize = 600;
 
@@ -26,8 +25,7 @@ pub const FAMILY: Family = Family {
     commands: &[
         grow("zadd", -4, zadd)
             .reach(Reach::NewScore)
-            .doc("key [NX|XX] [GT|LT] [CH] [INCR] (score member)…", "Sets scores.")
-            .differs("A score of `-0` is stored as `0`."),
+            .doc("key [NX|XX] [GT|LT] [CH] [INCR] (score member)…", "Sets scores."),
         grow("zincrby", 4, zincrby)
             .reach(Reach::AddedScore)
             .doc("key amount member", "Adds to a score."),
@@ -79,9 +77,13 @@ pub fn copy(db: &Db, zset: &Zset, ranks: Range<usize>) -> Result<Vec<Scored>, Re
     Ok(items)
 }
 
-pub fn remove(db: &mut Db, key: Key, items: &[Scored]) -> Result<(), Refusal> {
-    items.iter().try_for_each(|item| db.write(key, Effect::Score(item.member.as_bytes(), None)))?;
-    db.delete_if_empty(key)
+pub fn remove(db: &mut Db, key: Key, items: &[Scored]) -> Result<(), Fail> {
+    let mut members = items.iter().map(|item| item.member.as_bytes());
+    if db.zset(key)?.is_some_and(|zset| packing::hides_size(zset, members.clone())) {
+        db.write(key, Effect::WasLarge(true))?;
+    }
+    members.try_for_each(|member| db.write(key, Effect::Score(member, None)))?;
+    Ok(db.delete_if_empty(key)?)
 }
 
 pub fn adding(item: &Scored) -> Effect<'_> {
@@ -166,7 +168,8 @@ impl AddOptions {
             return Ok(None);
         }
         let new = if self.incr { Score::new(old.get() + given.get()).ok_or(NAN)? } else { given };
-        Ok(((!self.gt || new > old) && (!self.lt || new < old)).then_some(new))
+        let change = new.order().cmp(&old.order());
+        Ok(((!self.gt || change.is_gt()) && (!self.lt || change.is_lt())).then_some(new))
     }
 }
 
@@ -177,10 +180,12 @@ fn zadd(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     let (mut counted, mut last) = (0, None);
     for (score, member) in args.pairs() {
         db.charge(cost::reading(key.name.len()))?;
-        let old = db.zset(key)?.and_then(|zset| zset.score(member));
+        let zset = db.zset(key)?;
+        let old = zset.and_then(|zset| zset.score(member));
         last = options.decide(old, parse_score(score)?)?;
-        if last.is_some() && last != old {
-            db.write_inline(key, Effect::Score(member, last))?;
+        if let Some(new) = last.filter(|new| Some(new.order()) != old.map(Score::order)) {
+            let kept = packing::kept(db, zset, member, new);
+            db.write_inline(key, Effect::Score(member, Some(kept)))?;
             counted += usize::from(old.is_none() || options.ch);
         }
     }
@@ -194,9 +199,13 @@ fn zincrby(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
         b"nx" | b"xx" | b"gt" | b"lt" | b"ch" | b"incr" => SYNTAX,
         _ => error,
     })?;
-    let old = key.zset()?.and_then(|zset| zset.score(member));
-    let new = Score::new(old.map_or(0.0, Score::get) + amount.get()).ok_or(NAN)?;
-    key.write(Effect::Score(member, Some(new)))?;
+    let zset = key.zset()?;
+    let old = zset.and_then(|zset| zset.score(member));
+    let new = old.map_or(Some(amount), |old| Score::new(old.get() + amount.get())).ok_or(NAN)?;
+    // A zero that stays a zero keeps its sign, whatever that of the reply.
+    let unchanged = old.filter(|old| old.order() == new.order());
+    let kept = unchanged.unwrap_or_else(|| packing::kept(key.db(), zset, member, new));
+    key.write(Effect::Score(member, Some(kept)))?;
     Ok(out.score(Some(new)))
 }
 
@@ -205,7 +214,10 @@ fn zrem(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     let mut removed = 0;
     for member in args {
         db.charge(cost::LOOKUP + cost::reading(key.name.len()))?;
-        if db.zset(key)?.is_some_and(|zset| zset.score(member).is_some()) {
+        if let Some(zset) = db.zset(key)?.filter(|zset| zset.score(member).is_some()) {
+            if packing::hides_size(zset, [member].into_iter()) {
+                db.write(key, Effect::WasLarge(true))?;
+            }
             db.write(key, Effect::Score(member, None))?;
             removed += 1;
         }
@@ -309,9 +321,8 @@ fn zscan(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
             (scan.wants(db, zset.spread(), item.member.as_bytes()), scan.goes_on(db))
         };
         if zset.len() <= SCANNED_WHOLE {
-            is_packed = true;
+            is_packed = packing::is_packed(db, zset);
             zset.visit(0..zset.len(), false, &db.payer(), |item| {
-                is_packed &= item.member.as_bytes().len() <= PACKED_MEMBER;
                 items.extend(offer(item).0.then_some(item))
             });
         } else {

@@ -2,14 +2,16 @@
 
 use super::Text;
 
-/// A double that is not NaN, as an integer that sorts the same way. There is one zero.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+/// A double that is not NaN. The two zeros are different scores, but have one [order](Self::order).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Score(u64);
 
 impl Score {
+    pub const NEGATIVE_ZERO: Score = Score((1 << 63) - 1);
+
     #[inline]
     pub fn new(x: f64) -> Option<Self> {
-        let bits = (x + 0.0).to_bits();
+        let bits = x.to_bits();
         (!x.is_nan()).then_some(Score(if bits >> 63 == 0 { bits | 1 << 63 } else { !bits }))
     }
 
@@ -18,10 +20,22 @@ impl Score {
         f64::from_bits(if self.0 >> 63 == 1 { self.0 & !(1 << 63) } else { !self.0 })
     }
 
+    /// An integer that compares as the double does.
+    #[inline(always)]
+    pub fn order(self) -> u64 {
+        self.0 + u64::from(self == Score::NEGATIVE_ZERO)
+    }
+
+    /// As a packed set keeps it, with no sign on a zero.
+    #[inline]
+    pub fn packed(self) -> Score {
+        Score(self.order())
+    }
+
     /// The [digest](Scored::digest) of an item with this score, whose member has this prefix.
     #[inline(always)]
     pub fn digest(self, prefix: u64) -> u128 {
-        u128::from(self.0) << 64 | u128::from(prefix)
+        u128::from(self.order()) << 64 | u128::from(prefix)
     }
 }
 
@@ -39,6 +53,13 @@ impl Scored {
     #[inline(always)]
     pub fn digest(&self) -> u128 {
         self.score.digest(self.member.prefix())
+    }
+
+    /// A digest that is quicker to make. It compares rightly with that of any item whose score is
+    /// not a zero.
+    #[inline(always)]
+    pub fn signed_digest(&self) -> u128 {
+        u128::from(self.score.0) << 64 | u128::from(self.member.prefix())
     }
 
     /// Whether this sorts strictly before `other`.

@@ -223,22 +223,59 @@ fn a_version_knows_which_keys_it_changed_however_often_it_is_asked() {
 }
 
 #[test]
-#[should_panic(expected = "open bug E26c:")]
 fn a_zero_score_with_a_negative_weight_keeps_its_sign_as_in_redis() {
+    let is_negative = |reply| matches!(reply, Reply::Double(x) if x == 0.0 && x.is_sign_negative());
     let mut shard = Shard::new(0);
     shard.say("zadd z 0 m");
+    let Reply::Pairs(mut pairs) = shard.say("zunion 1 z weights -1 withscores") else { panic!() };
+    assert!(is_negative(pairs.remove(0).1));
     assert_eq!(shard.say("zunionstore z 1 z weights -1"), Reply::Int(1));
-    let Reply::Double(score) = shard.say("zscore z m") else { panic!("it has no score") };
-    assert!(score.is_sign_negative(), "open bug E26c: the score is {score}");
+    assert!(!is_negative(shard.say("zscore z m")), "Redis packs this set, and drops the sign");
+    shard.say(&format!("zadd z 1 {}", "m".repeat(65)));
+    assert_eq!(shard.say("zunionstore z 1 z weights -1"), Reply::Int(2));
+    assert!(is_negative(shard.say("zscore z m")));
 }
 
 #[test]
-#[should_panic(expected = "open bug E26d:")]
 fn a_scan_of_a_sorted_set_that_was_once_large_spells_a_score_as_redis_does() {
     let mut shard = Shard::new(0);
     let long = "m".repeat(65);
     shard.say(&format!("zadd z 1e17 a 0 {long}"));
     assert_eq!(shard.say(&format!("zrem z {long}")), Reply::Int(1));
     let page = Reply::Array(vec![bulk("0"), Reply::Array(vec![bulk("a"), bulk("1e+17")])]);
-    assert_eq!(shard.say("zscan z 0"), page, "open bug E26d: it is written out in full");
+    assert_eq!(shard.say("zscan z 0"), page);
+}
+
+#[test]
+fn signed_zeros_and_a_sets_history_are_the_same_after_undo_recovery_and_restore() {
+    let (mut shard, long) = (Shard::new(0), "m".repeat(65));
+    shard.say(&format!("zadd z 1e17 big 1 {long} 0 a -0 b 0 c -0 d"));
+    shard.say("zadd small 1e17 big");
+    let (first, _) = shard.changes.seal();
+    let before = shard.store.digest();
+    shard.say(&format!("zrem z {long}"));
+    let (second, undo) = shard.changes.seal();
+
+    let (mut snapshot, mut restored) = (Vec::new(), Store::new(1));
+    shard.store.snapshot_step(&mut Default::default(), &mut snapshot, usize::MAX >> 1);
+    for mut key in shard.store.export() {
+        let mut effects = Vec::new();
+        assert!(key.write(&mut effects, usize::MAX >> 1));
+        restored.import(&effects, &mut Default::default()).unwrap();
+    }
+    let scan = ["a", "0", "b", "-0", "c", "0", "d", "-0", "big", "1e+17"];
+    let page = Reply::Array(vec![bulk("0"), Reply::Array(scan.map(bulk).into())]);
+    let stores = [&[&first[..], &second][..], &[&snapshot], &[&snapshot, &second]];
+    for store in stores.map(|parts| super::load(2, parts)).into_iter().chain([restored]) {
+        assert_eq!(store.digest(), shard.store.digest());
+        assert_eq!(Shard { store, ..Shard::new(0) }.say("zscan z 0"), page);
+    }
+    shard.store.undo(undo);
+    assert_eq!(shard.store.digest(), before);
+
+    shard.say(&format!("zadd small 1 {long}"));
+    shard.say(&format!("zrem small {long}"));
+    shard.store.undo(shard.changes.seal().1);
+    let in_full = Reply::Array(["big", "100000000000000000"].map(bulk).into());
+    assert_eq!(shard.say("zscan small 0"), Reply::Array(vec![bulk("0"), in_full]));
 }

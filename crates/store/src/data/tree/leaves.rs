@@ -223,10 +223,10 @@ impl Leaves {
         let item = self.item(handle);
         let (digest, mut below, mut tied) = (item.digest(), 0, 0);
         for (_, other) in self.items_of(handle.leaf()) {
-            below += usize::from(other.digest() < digest);
-            tied += usize::from(other.digest() == digest);
+            below += usize::from(other.signed_digest() < digest);
+            tied += usize::from(other.signed_digest() == digest);
         }
-        if tied == 1 {
+        if tied == 1 && item.score.get() != 0.0 {
             return below;
         }
         self.count(handle.leaf(), |other| other.precedes(item))

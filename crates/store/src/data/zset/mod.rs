@@ -69,6 +69,8 @@ pub struct Zset {
     order: Tree,
     heap_bytes: usize,
     pile: Option<Box<Pile>>,
+    /// See [`Effect::WasLarge`](crate::effect::Effect::WasLarge).
+    pub was_large: bool,
 }
 
 impl Zset {
@@ -78,6 +80,7 @@ impl Zset {
             order: Tree::new(region),
             heap_bytes: 0,
             pile: None,
+            was_large: false,
         }
     }
 

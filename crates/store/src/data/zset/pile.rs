@@ -84,8 +84,8 @@ impl Pile {
         let items = self.items.into_values().zip((0..).map(Handle::at));
         sorted.extend(items.filter(|(item, _)| item.score != Scored::VACANT.score));
         // Comparing numbers alone takes no branches.
-        sorted.sort_unstable_by_key(|(item, _)| item.score);
-        for tied in sorted.chunk_by_mut(|(a, _), (b, _)| a.score == b.score) {
+        sorted.sort_unstable_by_key(|(item, _)| item.score.order());
+        for tied in sorted.chunk_by_mut(|(a, _), (b, _)| a.score.order() == b.score.order()) {
             tied.sort_unstable_by(|(a, _), (b, _)| a.member.compare(&b.member));
         }
         sorted
