@@ -11,4 +11,4 @@
 **Cost.** None.
 
 **An independent attempt.** By running. The secret was cut short at three lengths, given a flipped bit or a line break, and replaced by random bytes. Each time `up` started, with its data and its tokens.
-One that is cut short but is still text is used as it is.
+One that is cut short but is still text was used as it was, which is [E43](bug-E43-secret-cut-short.md).

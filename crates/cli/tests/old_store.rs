@@ -352,7 +352,7 @@ fn a_damaged_secret_beside_the_store_is_replaced_and_tokens_outlive_it() {
     let counters = count_and_commit(&cluster);
     let token: String = cluster.connect().call("SESSION NEW").unwrap();
     let file = store(&cluster).join("peer-secret");
-    for damage in [&[0xff; 65][..], &[], &[0; 65]] {
+    for damage in [&[0xff; 65][..], &[], &[0; 65], b"7", &[b'7'; 63]] {
         cluster.stop();
         fs::write(&file, damage).unwrap();
         cluster.start("");

@@ -196,7 +196,8 @@ fn plan(options: &UpOptions, old: Option<Config>) -> Result<Config, NodeError> {
 /// Whether it is missing or plainly damaged. Only this cluster's processes know it, so a new one will do.
 fn is_secret_lost(path: &Path) -> bool {
     match fs::read_to_string(path) {
-        Ok(secret) => secret.trim().is_empty() || secret.contains('\0'),
+        // Every release has written it in this form.
+        Ok(secret) => blake3::Hash::from_hex(secret.trim_end()).is_err(),
         Err(error) => {
             matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::InvalidData)
                 || tidemark_log::is_media_error(&error)
