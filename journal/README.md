@@ -322,4 +322,5 @@ out of service, and E breaks another promise. Those that are still open are also
 | E39 | [`status` says that nothing is running just after `ready`](bug-E39-status-before-the-list.md) |
 | E40 | [In an outage, a very long pipeline is refused before its timeout](bug-E40-refused-before-the-timeout.md) |
 | E41 | [Writers that have stopped reading keep other clients' large replies out](bug-E41-paused-writers-keep-replies-out.md) |
+| E42 | [A restore of an old backup stops at the memory limit if its worker is killed late](bug-E42-restore-forgets-its-allowance.md) |
 | E43 | [A secret of `up` that is cut short is used as it is](bug-E43-secret-cut-short.md) |

@@ -52,6 +52,7 @@ pub struct Keyspace {
     entries: Entries,
     timers: Timers,
     leads: Leads,
+    lists_and_zsets: usize,
     /// What sorted sets have spent on changes, beyond the usual price.
     pub unpaid_work: usize,
 }
@@ -62,6 +63,7 @@ impl Keyspace {
             entries: Entries::new(seed),
             timers: Timers::default(),
             leads: Leads::default(),
+            lists_and_zsets: 0,
             unpaid_work: 0,
         }
     }
@@ -79,6 +81,10 @@ impl Keyspace {
     #[inline]
     pub fn leads(&self) -> &Leads {
         &self.leads
+    }
+
+    pub fn lists_and_zsets(&self) -> usize {
+        self.lists_and_zsets
     }
 
     pub fn memory_bytes(&self) -> usize {
@@ -133,6 +139,7 @@ impl Keyspace {
                 self.delete(self.locate(key), past);
                 let hash = key.hash;
                 let timer = self.timers.change(hash, None, entry.deadline());
+                self.lists_and_zsets += usize::from(is_list_or_zset(&entry));
                 let place = self.entries.adopt(hash, entry);
                 self.entries.edit(place, |entry| entry.set_timer(timer));
             }
@@ -165,6 +172,7 @@ impl Keyspace {
                 let timer = self.timers.change(key.hash, entry.timer(), deadline);
                 let is_copied = copy_to_past(entry, past);
                 if let Some(old) = entry.overwrite(timer, value).filter(|_| !is_copied) {
+                    self.lists_and_zsets -= usize::from(is_list_or_zset(&old));
                     past.keep(Displaced::Entry(old));
                 }
             },
@@ -177,6 +185,7 @@ impl Keyspace {
         self.timers.change(key.hash, entry.timer(), None);
         let is_copied = copy_to_past(entry, past);
         if let Some(entry) = self.entries.remove(place).filter(|_| !is_copied) {
+            self.lists_and_zsets -= usize::from(is_list_or_zset(&entry));
             past.keep(Displaced::Entry(entry));
         }
     }
@@ -252,6 +261,7 @@ impl Keyspace {
             Kind::List | Kind::Zset => {
                 let collection = Collection::new(kind, self.table().seed(), self.table().region());
                 let entry = Entry::boxed(key.tag(), key.name, None, collection);
+                self.lists_and_zsets += 1;
                 return self.entries.adopt(key.hash, entry);
             }
         };
@@ -309,6 +319,10 @@ impl Keyspace {
             }
         });
     }
+}
+
+fn is_list_or_zset(entry: &Entry) -> bool {
+    matches!(entry.kind(), Kind::List | Kind::Zset)
 }
 
 /// Records the whole of an entry that is about to go, if it is small enough to copy.

@@ -5,7 +5,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::changes::{Changes, Garbage, Undo};
 use crate::command::Command;
-use crate::data::{Collection, Entry, Fields, Kind, ROOT_BYTES, Value};
+use crate::data::{Collection, Entry, Fields, ROOT_BYTES, Value};
 use crate::db::Db;
 use crate::dice::{Dice, UndoneDraws};
 use crate::effect::{Corrupt, Effect, Reader};
@@ -205,12 +205,10 @@ impl Store {
         changes.import(&mut self.keyspace, effects)
     }
 
-    /// At least as much as earlier releases left out of the memory of the keys that these effects
-    /// make. They did not count the fixed parts of lists and sorted sets.
-    pub fn once_uncounted_bytes(effects: &[u8]) -> usize {
-        let effects = Reader::new(effects).flatten();
-        ROOT_BYTES
-            * effects.filter(|(_, it)| matches!(it, Effect::Open(Kind::List | Kind::Zset))).count()
+    /// About as much as earlier releases left out of [`memory_bytes`](Self::memory_bytes), or more.
+    /// They did not count the fixed parts of lists and sorted sets.
+    pub fn once_uncounted_bytes(&self) -> usize {
+        ROOT_BYTES * self.keyspace.lists_and_zsets()
     }
 
     /// Deletes keys that have expired, looking at no more than `max_keys`. Returns whether more

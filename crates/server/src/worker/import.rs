@@ -51,9 +51,6 @@ impl<'a> Piece<'a> {
 pub(super) struct Import {
     batch: u64,
     effects: Vec<u8>,
-    /// For all batches so far. It is left out of the restore's memory, so that an earlier release's
-    /// full cluster still fits a like one.
-    pub once_uncounted_bytes: usize,
 }
 
 impl Import {
@@ -68,7 +65,6 @@ impl Import {
         if self.effects.len() < piece.batch_bytes {
             return Piece::TAKEN;
         }
-        self.once_uncounted_bytes += Store::once_uncounted_bytes(&self.effects);
         match store.import(&std::mem::take(&mut self.effects), changes) {
             Ok(()) => Piece::TAKEN,
             Err(error) => Reply::Error(format!("ERR {error}")),
@@ -102,23 +98,5 @@ mod tests {
         assert_eq!(send(2, 4), (false, false), "it is of another batch");
         assert_eq!([send(1, 4), send(1, 4)], [(true, false), (false, false)]);
         assert_eq!(send(1, 8), (true, true));
-    }
-
-    #[test]
-    fn what_earlier_releases_did_not_count_is_added_up_over_all_batches() {
-        let (mut import, mut store) = (Import::default(), Store::new(1));
-        let lines = ["set a x", "rpush b x", "zadd c 1 x"];
-        let totals = lines.map(|line| {
-            let (mut changes, mut command) = (Changes::default(), vec![]);
-            encode_command(&mut command, &line.split(' ').map(str::as_bytes).collect::<Vec<_>>());
-            let (mut source, mut bytes) = (Store::new(0), Vec::new());
-            let command = Command::parse(&command).unwrap().0;
-            source.execute(command, WallTime(0), &mut changes, &mut vec![]);
-            source.snapshot_step(&mut Default::default(), &mut bytes, usize::MAX >> 1);
-            let piece = Piece { batch: 1, offset: 0, batch_bytes: bytes.len(), bytes: &bytes };
-            assert_eq!(import.take(piece, &mut store, &mut changes), Piece::TAKEN);
-            import.once_uncounted_bytes
-        });
-        assert!(totals[0] == 0 && totals[1] >= 240 && totals[2] >= totals[1] + 128, "{totals:?}");
     }
 }

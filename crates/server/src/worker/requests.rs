@@ -282,7 +282,8 @@ impl Worker {
 
     #[cold]
     fn is_too_full_to_import(&self) -> bool {
-        let excused = |shard: &Shard| shard.import.as_ref().map_or(0, |it| it.once_uncounted_bytes);
+        // So that an earlier release's full cluster still fits a like one.
+        let excused = |shard: &Shard| shard.store.once_uncounted_bytes();
         let used: usize =
             self.shards.iter().map(|it| it.memory_bytes().saturating_sub(excused(it))).sum();
         self.config.tuning.max_memory_bytes.is_some_and(|limit| used > memory_limit(limit))

@@ -76,6 +76,14 @@ fn digest_at_the_end_of_time(store: Store) -> u64 {
     let digest = shard.store.digest();
     shard.say("keys *");
     assert_eq!(shard.store.digest(), digest, "an expired key had no alarm");
+    let mut count = |kind| {
+        let reply = shard.say(&format!("scan 0 count 10000 type {kind}"));
+        let Reply::Array(page) = &reply else { panic!("{reply:?}") };
+        let Reply::Array(keys) = &page[1] else { panic!("{reply:?}") };
+        keys.len()
+    };
+    let roots = count("list") + count("zset");
+    assert_eq!(shard.store.once_uncounted_bytes(), roots * crate::data::ROOT_BYTES);
     digest
 }
 
@@ -98,6 +106,7 @@ proptest! {
         let mut replayed = Store::new(!seed);
         sealed.iter().for_each(|(_, (redo, _))| replayed.apply(redo).unwrap());
         assert_eq!(replayed.digest(), game.shard.store.digest());
+        assert_eq!(replayed.once_uncounted_bytes(), game.shard.store.once_uncounted_bytes());
         assert_eq!(digest_at_the_end_of_time(replayed), digest_at_the_end_of_time(game.shard.store));
     }
 

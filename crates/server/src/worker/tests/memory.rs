@@ -271,3 +271,33 @@ fn attempts_in_any_order_agree_while_the_room_for_slots_comes_and_goes() {
     }
     assert!(outcomes.iter().all(|&count| count > 0), "{outcomes:?}");
 }
+
+#[test]
+fn a_restore_goes_on_in_shards_that_were_loaded_with_what_earlier_releases_did_not_count() {
+    let mut rig = Rig::limited(1);
+    rig.view.restore = Some(Restore { id: RestoreId(1), is_filling: true });
+    rig.announce();
+    rig.tell(rig.visitor, Message::Restoring(RestoreId(1)));
+    let fill = |rig: &mut Rig, effect: &[u8]| {
+        let store = &mut rig.worker.shards.get_mut(SHARD).unwrap().store;
+        store.apply(b"\x15\x00").expect("it is cleared");
+        let mut keys = 0u32..;
+        while store.memory_bytes() <= import::memory_limit(LIMIT_BYTES) {
+            let (opcode, operands) = effect.split_at(1);
+            let key = keys.next().unwrap().to_le_bytes();
+            store.apply(&[opcode, &[4], &key, operands].concat()).unwrap();
+        }
+    };
+    let is_taken = |rig: &mut Rig, number| {
+        let piece = import::Piece { batch: number, offset: 0, batch_bytes: 0, bytes: &[] }.encode();
+        let (frame, mut bytes) = (rig.request(number, "ping"), Vec::new());
+        let Some(Ok(Frame::Request(request))) = Frames(&frame).next() else { panic!() };
+        Request { commands: &piece, ..request }.encode(&mut bytes);
+        matches!(rig.turn(Time(0), &[bytes])[0].0, Outcome::Ran(_))
+    };
+    fill(&mut rig, b"\x13\x00\x01x");
+    assert!(is_taken(&mut rig, 1), "lists of one element counted for much less");
+    fill(&mut rig, &[b"\x13\x00\x80\x80\x04".as_slice(), &[0; 64 << 10]].concat());
+    rig.worker.limit_memory(Some(0));
+    assert!(!is_taken(&mut rig, 2), "long elements always counted");
+}
