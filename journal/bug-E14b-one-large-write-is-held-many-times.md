@@ -1,14 +1,38 @@
 # E14b. `max_memory` leaves out the buffers that one write passes through
 
-**Open.** It is what the fix of [E14a](bug-E14a-uncommitted-work-is-not-counted.md) left.
+**Open, and narrower than it was.** It is what the fix of [E14a](bug-E14a-uncommitted-work-is-not-counted.md) left. A long request is now counted with its copies. Other ways to those buffers are not.
 
-**How it shows.** Two clients that set and delete values of 60 MB take a worker to between 700 and 820 MiB under a limit of 128 MiB. With eight clients and 8 MB it is 304 MiB.
+**What is promised.** P45 says that "a worker ends at most 2 MiB past" the limit. In the guide of 253b789 that limit is on "data and receipts", which is what the promise check adds up, and this bug does not take those past it.
+But the design also says that nothing a client sends may take a worker "far past its memory", and the guide offers `max_memory` against the kernel's OOM killer. That is what this breaks.
 
-**Cause.** A write is admitted if its data fits. But it is also in the link's buffer, in the log, in the tail and perhaps in a snapshot's chunk, and the allocator keeps what those free.
-The committed blocks that are kept for a copy that lags, up to 32 MiB for each shard, are not counted either.
+**How it showed.** Two clients that set and deleted values of 60 MB took a worker to between 700 and 826 MiB under a limit of 128 MiB.
 
-**What was tried.** Making writes wait took it down from 1,167 MiB, but no wait helps a single write: one client alone reaches 575 MiB.
+**Cause.** A write was admitted if its data fitted. But it is also in the link's buffer, in the log, in the tail and perhaps in a snapshot's chunk, and the allocator keeps what those free. One write of 60 MB took 7.7 times its length.
 
-**What would fix it.** Share one copy of a large value among those buffers, or refuse a write unless several times its size is free. The first changes the whole path of a write. The second would refuse values that fit today.
+**What was built.** Two changes were measured. *Refusal* gives `OOM`, before it runs, to a request of over 4 MiB that may add data, unless eight copies of it would fit. *Purging* makes the allocator give back each block of over 4 MiB as it is freed.
+These are a worker's peak resident sizes in MiB, with its tail, on 128 shards. Each is one run of 5 s on a very busy machine. An idle worker takes about 30.
 
-**Test.** `one_large_write_takes_no_more_than_the_memory_limit` in `crates/server/src/worker/tests/memory.rs` is expected to fail. It covers only the copy in the log.
+| Limit | Clients' work | Before | Refusal | Purging | Both |
+| --- | --- | --- | --- | --- | --- |
+| 128 | One sets 60 MB, once | 470 | 152 | 343 | 98 |
+| 128 | Two set and delete 60 MB | 826 | 228 | 476 | 156 |
+| 128 | Eight set and delete 8 MB | 273 | 264 | 180 | 195 |
+| 128 | Two fill it with values of 8 MB | 294 | 233 | 255 | 178 |
+| 128 | Eight fill it with values of 10 KB | 244 | 272 | | |
+| 1,024 | Two set and delete 60 MB | 1,047 | 1,016 | 599 | 606 |
+
+The refusal was kept. With it, long requests took the worker no further than short ones do. Purging was not kept. Even with both, three of the four runs at 128 MiB ended past the limit,
+and it makes the event loop fault in fresh pages for every large value and reply, with or without a limit. Its cost in speed could not be told from the noise.
+
+**Cost.** A large value that would fit as data may be refused. One of 64 MiB needs 512 MiB free in its worker's share, and values of 8 MB fill only about half of 128 MiB. Nothing changes with no limit, for deletions, or for a restore.
+
+**What is left.**
+
+- A short command on a large value, such as `RENAME` or `COPY`, still sends the whole value through the log, and so does a snapshot. `RENAME` must work at the limit, and a snapshot cannot be refused.
+- A request is read whole before it is refused, which is most of the 228 MiB above.
+- The resident size is about twice a limit of 128 MiB even with short values. The committed blocks that are kept for a copy that lags, up to 32 MiB for each shard, are not counted either.
+
+To share one copy of a large value among the data, the log, the tail and snapshots would mend the first. That changes the whole path of a write, and was not built.
+
+**Tests.** In `crates/server/src/worker/tests/memory.rs`, `one_large_write_takes_no_more_than_the_memory_limit` was the expected failure, and now passes. It used to require that its write ran. It now requires `OOM`, and that the write runs
+under a limit eight times as large. `a_short_command_on_a_large_value_takes_no_more_than_the_memory_limit` is expected to fail. Both see only the copy in the log.
