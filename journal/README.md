@@ -153,6 +153,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | A27 | [A clock that is set back lets a store from an abandoned rewind replace the record](bug-A27-abandoned-rewind-and-a-wrong-clock.md) |
 | A28 | [With one copy, the old disk of an only witness is served](bug-A28-old-disk-of-an-only-witness.md) |
 | A29 | [A snapshot of every disk is served while an intact etcd is out of reach](bug-A29-snapshot-while-etcd-is-down.md) |
+| A30 | [A second upgrade threw away what the earlier release had committed since the first was backed out](bug-A30-upgrade-after-a-back-out.md) |
 | B1 | [Two workers served one shard, and the durable port gave stale reads](bug-B1-two-owners.md) |
 | B2 | [A credit ran behind a debit that was refused for its neighbours' sake](bug-B2-credit-behind-a-refused-run.md) |
 | B3a | [A repeated `DO` ran twice if its first attempt was over 30 s late](bug-B3a-late-attempt-runs-twice.md) |

@@ -9,6 +9,6 @@ In the simulator, `status` then showed `committed` going down. By reading, that 
 Everything that the nodes can read is the same. P20 says that they must serve in the first run with no operator, and P17 says that they must not in the second.
 
 **The choice.** Waiting for etcd after every blackout would end this bug, and would bring D33 back for a blackout. That was not built. The first run needs one old disk, which the contract says that a cluster survives. The second needs every disk to be old at once, and its writes are gone from every
-disk whatever the cluster does. A cluster without etcd, or whose etcd is in the same snapshot, serves the snapshot in any case.
+disk whatever the cluster does. A cluster without etcd, or whose etcd is in the same snapshot, serves the snapshot in any case. So D33 was the worse bug, and its fix stays.
 
 **Test.** `a_snapshot_of_every_disk_is_not_served_while_the_store_is_out_of_reach`, in `sim/tests/broken_store.rs`, is expected to fail.

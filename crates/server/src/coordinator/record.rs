@@ -11,8 +11,8 @@ use tidemark_dpr::{
     ClusterId, Cut, Frontier, NodeId, Position, Recovery, ShardId, Time, WallTime, WorldLine,
 };
 use tidemark_wire::{
-    Change, Copies, Edition, EraId, Eras, Kept, Layout, Node, Phase, Placement, Revision, Settings,
-    TokenKey, View,
+    Change, Copies, Edition, EraId, Eras, Kept, Layout, Mark, Node, Phase, Placement, Revision,
+    Settings, Term, TokenKey, View,
 };
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -50,6 +50,8 @@ const REWOUND: &str = "rewound";
 const GIVEN_UP: &str = "given-up";
 /// Only a store that was last claimed with a single witness has this.
 const ALONE_SINCE: &str = "alone-since";
+/// Only a store that was upgraded from before there were terms has this, until it is rewound.
+const UPGRADED_AT: &str = "upgraded-at";
 /// Only a leader that keeps a recovery cut writes this.
 const WATCHED: &str = "watched";
 /// Only one that has heard of lost operations writes this.
@@ -111,6 +113,8 @@ pub(super) struct Record {
     pub alone_since: Option<Edition>,
     /// An era and when it began, so that those before it can be forgotten once their tokens have expired.
     pub dated_era: Option<(EraId, WallTime)>,
+    /// The last change that a release from before there were terms made to it.
+    pub upgraded_at: Option<Mark>,
     pub watched: Watched,
     pub lost: LostOperations,
 }
@@ -189,6 +193,7 @@ impl Record {
             given_up: None,
             alone_since: None,
             dated_era: None,
+            upgraded_at: None,
             watched: Watched::default(),
             lost: LostOperations::default(),
         }
@@ -254,6 +259,11 @@ impl Record {
         let given_up = has_given_up.then(|| read(contents, GIVEN_UP)).transpose()?;
         let is_alone = contents.entries.contains_key(ALONE_SINCE);
         let alone_since = is_alone.then(|| read(contents, ALONE_SINCE)).transpose()?;
+        let is_upgraded = contents.entries.contains_key(UPGRADED_AT);
+        let upgraded_at = match marking.term == Term::default() {
+            true => Some(marking.mark),
+            false => is_upgraded.then(|| read(contents, UPGRADED_AT)).transpose()?,
+        };
         let named: Option<(CoordinatorId, SocketAddr)> = read(contents, LEADER_ADDRESS).ok();
         let leader_address = named.filter(|(of, _)| *of == leader).map(|(_, address)| address);
         Ok(Record {
@@ -268,6 +278,7 @@ impl Record {
             given_up,
             alone_since,
             dated_era: read(contents, DATED_ERA).ok(),
+            upgraded_at,
             watched,
             lost,
         })
@@ -285,6 +296,13 @@ impl Record {
     /// Whether this record has made progress in an era that another of the same lineage never had.
     pub fn has_parted_from(&self, lineage: &Lineage, eras: &Eras) -> bool {
         self.lineage == *lineage && self.view.eras.have_parted_from(&self.view.frontier, eras)
+    }
+
+    /// Whether an earlier release made that change after the upgrade that this record comes from, as it
+    /// can once an upgrade has been backed out. If it went back further first, only the time shows it.
+    pub fn was_upgraded_before(&self, change: &Mark) -> bool {
+        let last = self.upgraded_at.unwrap_or(self.marking.mark);
+        change.refutes(&last) || (change.cluster == last.cluster && change.at > last.at)
     }
 
     /// Gives the view its key for tokens, and seals that under the present peer secret. If no secret
@@ -338,6 +356,7 @@ impl Record {
             given_up,
             alone_since,
             dated_era,
+            upgraded_at,
             ..
         } = self;
         let mut entries = BTreeMap::from([
@@ -356,11 +375,12 @@ impl Record {
         entries.extend(given_up.iter().map(|it| entry(GIVEN_UP, it)));
         entries.extend(alone_since.iter().map(|it| entry(ALONE_SINCE, it)));
         entries.extend(dated_era.iter().map(|it| entry(DATED_ERA, it)));
+        entries.extend(upgraded_at.iter().map(|it| entry(UPGRADED_AT, it)));
         entries.extend(leader_address.map(|address| entry(LEADER_ADDRESS, &(leader, address))));
         let recoveries = view.frontier.recoveries.iter();
         entries.extend(recoveries.map(|(ended, it)| entry(&recovery_name(ended), it)));
         let is_stale = |name: &&String| {
-            ([UNCHECKED, GIVEN_UP, ALONE_SINCE, DATED_ERA].contains(&name.as_str())
+            ([UNCHECKED, GIVEN_UP, ALONE_SINCE, DATED_ERA, UPGRADED_AT].contains(&name.as_str())
                 || name.starts_with(RECOVERY_PREFIX))
                 && !entries.contains_key(name.as_str())
         };

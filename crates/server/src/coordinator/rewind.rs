@@ -163,7 +163,7 @@ impl Rewind {
         let known_at = seen.map_or(mark.at, |it| it.at.max(mark.at));
         let mark = Mark { count, id, at: now, ..mark };
         record.rewound = Some(Rewound(Mark { at: now.max(known_at), ..mark }));
-        record.given_up = None;
+        (record.given_up, record.upgraded_at) = (None, None);
         // The operator has vouched for the store, so a witness that has lost its record is no obstacle.
         let (term, former, unmarked) =
             (Term { number: count, id }, Nodes::new(), witnesses.clone());

@@ -78,6 +78,8 @@ struct Evidence {
     has_data: Option<NodeId>,
     newest: Option<(ClusterId, Revision)>,
     marks: BTreeMap<NodeId, Edition>,
+    /// Those from before there were terms, even if the same disk has a record with one.
+    bare: BTreeMap<NodeId, Mark>,
     /// The cluster that each node's disk is of.
     clusters: BTreeMap<NodeId, ClusterId>,
 }
@@ -86,6 +88,9 @@ impl Evidence {
     fn note_mark(&mut self, node: NodeId, mark: Edition) {
         self.has_data = Some(node);
         self.clusters.insert(node, mark.mark.cluster);
+        if mark.term == Term::default() {
+            self.bare.insert(node, mark.mark);
+        }
         let known = self.marks.entry(node).or_insert(mark);
         *known = std::cmp::max_by_key(*known, mark, Edition::age_order);
     }
@@ -632,6 +637,7 @@ impl Standby {
         let (mut record, source) = match (self.newer_record(now, config, found.as_ref()), found) {
             (Some(source), found) => {
                 let record = decode(&source)?;
+                self.check_upgrade(found.as_ref(), &record)?;
                 if let Some(found) = &found
                     && !self.may_replace(now, config, found, &record)?
                 {
@@ -720,6 +726,21 @@ impl Standby {
         let is_newer =
             |it: &&Kept| found.is_none_or(|own| it.edition.refutes(&own.marking.edition()));
         self.records.get(&cluster).filter(is_newer).map(contents_of)
+    }
+
+    /// An earlier release leaves the witnesses' records alone. So those of an upgrade that was backed out
+    /// outrank all that it has committed since.
+    fn check_upgrade(&self, found: Option<&Record>, newer: &Record) -> Result<(), String> {
+        let stored = found.and_then(|it| it.upgraded_at);
+        if !stored.iter().chain(self.evidence.bare.values()).any(|it| newer.was_upgraded_before(it))
+        {
+            return Ok(());
+        }
+        Err("a witness has the record of an upgrade that was backed out, and the earlier release has \
+             run since. To keep all that the earlier release committed, stop every node, and run \
+             `tidemark rewind` on the store that it last used. To keep the witness's history, delete \
+             the store and empty every disk that the earlier release has used since"
+            .to_owned())
     }
 
     /// A witness's `newer` record takes the place of the one `found` only if it is of the same history,

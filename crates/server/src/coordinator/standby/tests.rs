@@ -106,6 +106,22 @@ pub(in crate::coordinator) fn gone_on(
     store
 }
 
+/// From a witness that has this record.
+fn report_of(theirs: Contents) -> Verdict {
+    let edition = Record::decode(&theirs).unwrap().marking.edition();
+    let entries = theirs.entries.into_iter().map(|(name, value)| (name, value.into())).collect();
+    let record = Some(Box::new(Kept { entries, edition, revision: theirs.revision }));
+    Verdict {
+        term: Term::default(),
+        round: 0,
+        writes: false,
+        run: Run { incarnation: Incarnation(1), losses: 0 },
+        is_suspect: true,
+        promised: edition.term,
+        answer: Answer::Report { held: Some(edition), record },
+    }
+}
+
 /// Whether a store that was rewound at that time, and used, is refused when `nodes` of its three
 /// witnesses have a record that lacks the rewind, and was last changed at time 20.
 fn is_rewind_refused(at: u64, nodes: u16) -> bool {
@@ -116,18 +132,7 @@ fn is_rewind_refused(at: u64, nodes: u16) -> bool {
     store.call(StoreRequest::Swap(rewind.into_swap(None, &all, &[], WallTime(at), [2; 32])));
     let mut store = gone_on(&config, store, 40);
 
-    let edition = Record::decode(&theirs).unwrap().marking.edition();
-    let entries = theirs.entries.into_iter().map(|(name, value)| (name, value.into())).collect();
-    let record = Some(Box::new(Kept { entries, edition, revision: theirs.revision }));
-    let verdict = Verdict {
-        term: Term::default(),
-        round: 0,
-        writes: false,
-        run: Run { incarnation: Incarnation(1), losses: 0 },
-        is_suspect: true,
-        promised: edition.term,
-        answer: Answer::Report { held: Some(edition), record },
-    };
+    let verdict = report_of(theirs);
     let mut standby = Standby::new(Time::default(), None);
     let mut read = |standby: &mut Standby, time| {
         let reply = store.call(standby.poll_store(time, &config, [].into_iter()).unwrap());
@@ -184,4 +189,51 @@ fn an_era_is_remembered_for_as_long_as_its_tokens_live_however_often_the_leader_
         assert!(workers.eras == view.eras, "after {change} changes");
     }
     assert!(!workers.eras.include(points[changes_per_retention as usize]), "they pile up");
+}
+
+/// A store as a release from before there were terms left it, at that change and time.
+fn of_earlier_release(config: &CoordinatorConfig, count: u64, at: u64) -> Contents {
+    let (mut record, mut store) = (Record::found(config), Contents::default());
+    record.view.revision = Revision(count);
+    record.marking.mark = Mark { count, id: at, at: WallTime(at), ..record.marking.mark };
+    store.call(StoreRequest::Swap(record.replace(&store)));
+    store
+}
+
+/// Whether `store` is refused beside a witness that has the record of an upgrade, which was made at
+/// change 5 and time 10, and ran until time 20. Another disk may have an earlier release's mark.
+fn is_refused_beside_upgrade(mut store: Contents, bare: Option<Contents>) -> bool {
+    let config = config();
+    let upgraded = gone_on(&config, of_earlier_release(&config, 5, 10), 15);
+    let upgraded = gone_on(&config, upgraded, 20);
+    let held = Some(Record::decode(&upgraded).unwrap().marking.edition());
+    let witness =
+        Join { worker: WorkerId { node: NodeId(1), index: 0 }, mark: held, ..blank_join() };
+    let verdict = report_of(upgraded);
+    let mark = bare.map(|it| Record::decode(&it).unwrap().marking.edition());
+    let join = Join { is_blank: false, mark, ..blank_join() };
+    let mut standby = Standby::new(Time::default(), None);
+    let mut read = |standby: &mut Standby, time| {
+        let reply =
+            store.call(standby.poll_store(time, &config, [&join, &witness].into_iter()).unwrap());
+        standby.handle_store(Now { time, ..Now::default() }, &config, Setbacks::default(), reply)
+    };
+    let (first, link) = (read(&mut standby, Time::default()), Links::default().accept());
+    standby.handle_verdict(Time::default(), &config, (&witness, link), verdict);
+    first.and_then(|()| read(&mut standby, Time::default() + WATCH_EVERY)).is_err()
+}
+
+#[test]
+fn the_record_of_an_upgrade_that_was_backed_out_replaces_nothing_that_came_after_it() {
+    let earlier = |count, at| of_earlier_release(&config(), count, at);
+    // It went on from the same change, also with a slow clock, or from an older one.
+    for (count, at) in [(6, 30), (6, 1), (3, 30)] {
+        assert!(is_refused_beside_upgrade(earlier(count, at), None));
+        assert!(is_refused_beside_upgrade(Contents::default(), Some(earlier(count, at))));
+    }
+    assert!(is_refused_beside_upgrade(gone_on(&config(), earlier(6, 30), 40), None));
+    for (count, at) in [(5, 10), (3, 5)] {
+        assert!(!is_refused_beside_upgrade(earlier(count, at), None));
+        assert!(!is_refused_beside_upgrade(Contents::default(), Some(earlier(count, at))));
+    }
 }
