@@ -7,6 +7,7 @@
 **Fix.** `up` and `node` refuse to start if the limit is too low for a worker's even share of the copies. The error says what is needed, and to raise the limit or add workers.
 
 **Test.** `more_shards_than_a_worker_may_keep_files_open_for_are_refused` in `crates/cli/tests/bad_input.rs`.
+It was later run with the check switched off, and failed: `up` did not exit, and the worker logged `Too many open files` from shard 140 on.
 
 **Cost.** None. It refuses only what cannot work, so a worker that is just within the limit, or that takes on a lost node's copies, can still run out. It then logs the same error as before.
 The unit file sets a limit of a million.

@@ -15,6 +15,11 @@ Its word alone gets no node avoided. Failover, copies, witnesses and leases do n
 **What it does not cover.** A new leader does not know of the doubt, and a link that is well for over 45 s is trusted again, so either can cost one more rollback. A worker that is given up on for silence, and had not said that its link was slow, is not doubted.
 The time that the first failover takes is unchanged: about 15 s if the slow machine was the leader's.
 
+Both were later measured in the simulator, with four nodes and six seeds of two minutes each, and the checker passed every run. Neither was given a number, since neither breaks a promise on the list.
+
+- With the leader's machine 300 ms late, another led after 5 to 8 s, and the one rollback came after 12 to 15 s. With 300 and 200 ms by turns it came after 29 s, in the second spell of 300 ms. P62 sets no time, and its check allows 30 s for every shard to commit.
+- With a marginal link and the leader killed twice, four seeds had one more rollback for each new leader, and two had none. Each came 14 s after the change, in the link's next slow spell. So it had a fault of its own, as P21 asks.
+
 **An independent attempt** found no reason to undo it. In the simulator, with one seed each and a node doubted, it ran a drain (three nodes, four, and four with relays), a cut between two sound nodes, a cut to the doubted one, a stalled disk, a dead node, and three nodes of four made slow in turn.
 Every shard went on committing, only the dead node and the slow links cost rollbacks, and the checker passed. Two nodes, and every node doubted at once, were checked by reading: the doubt is ignored when no other node can take shards.
 It found one more cost. A drain passes over the doubted node too, so with three nodes the last one takes every shard until the doubt ends, and needs the memory for them.
