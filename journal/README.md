@@ -154,6 +154,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | A28 | [With one copy, the old disk of an only witness is served](bug-A28-old-disk-of-an-only-witness.md) |
 | A29 | [A snapshot of every disk is served while an intact etcd is out of reach](bug-A29-snapshot-while-etcd-is-down.md) |
 | A30 | [A second upgrade threw away what the earlier release had committed since the first was backed out](bug-A30-upgrade-after-a-back-out.md) |
+| A31 | [After a start from a snapshot, a token was told that a missing debit was committed](bug-A31-snapshot-while-no-shard-serves.md) |
 | B1 | [Two workers served one shard, and the durable port gave stale reads](bug-B1-two-owners.md) |
 | B2 | [A credit ran behind a debit that was refused for its neighbours' sake](bug-B2-credit-behind-a-refused-run.md) |
 | B3a | [A repeated `DO` ran twice if its first attempt was over 30 s late](bug-B3a-late-attempt-runs-twice.md) |
@@ -325,3 +326,5 @@ out of service, and E breaks another promise. Those that are still open are also
 | E41 | [Writers that have stopped reading keep other clients' large replies out](bug-E41-paused-writers-keep-replies-out.md) |
 | E42 | [A restore of an old backup stops at the memory limit if its worker is killed late](bug-E42-restore-forgets-its-allowance.md) |
 | E43 | [A secret of `up` that is cut short is used as it is](bug-E43-secret-cut-short.md) |
+| E44 | [`drain` reported success for an order that was not durable](bug-E44-drain-is-not-durable.md) |
+| E45 | [A block-level copy of a cluster accepts the original's earlier tokens](bug-E45-block-copy-looks-like-a-move.md) |

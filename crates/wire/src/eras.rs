@@ -5,6 +5,9 @@
 //! takes the lead begins an *era*, with a random id, and notes how far the one before had got. A
 //! token names the [`Point`] that it has seen. One from the lost history names an era that the copy
 //! never had, or a point past the end of one that it did have.
+//!
+//! A token may also have work that no view showed as committed yet. A copy rolls that back, but only if
+//! some shard was in service. So a leader begins another era when the first shard enters service.
 
 use serde::{Deserialize, Serialize};
 use tidemark_dpr::Frontier;
@@ -42,6 +45,13 @@ impl Eras {
     /// Ends the current era at `frontier`.
     pub fn begin(&mut self, next: EraId, frontier: &Frontier) {
         self.extend(&[self.point(frontier)], next);
+    }
+
+    /// Ends the era of `end` there, unless it has ended already.
+    pub(crate) fn begin_after(&mut self, end: Point, next: EraId) {
+        if self.current == end.era {
+            self.extend(&[end], next);
+        }
     }
 
     fn extend(&mut self, ended: &[Point], current: EraId) {

@@ -15,7 +15,7 @@ use tidemark_dpr::{
     ClusterId, Cut, Frontier, Incarnation, NodeId, Position, Recovery, ShardId, Tenure, WorldLine,
 };
 
-use crate::{Eras, Point, TokenKey};
+use crate::{EraId, Eras, Point, TokenKey};
 
 /// Counts the coordinators' writes to their store. Of two views, the higher revision is the newer.
 #[derive(
@@ -231,6 +231,8 @@ pub enum Change {
     Forget(WorldLine),
     Restore(Restore),
     Restored(RestoreId),
+    /// An era has ended at this point, and this one has begun.
+    Era(Point, EraId),
 }
 
 /// Everything that changed since the feed's previous item.
@@ -336,6 +338,7 @@ impl View {
             Change::Forget(ended) => drop(frontier.recoveries.remove(ended)),
             Change::Restore(restore) => self.restore = Some(*restore),
             Change::Restored(id) => (self.restore, self.restored) = (None, Some(*id)),
+            Change::Era(end, next) => self.eras.begin_after(*end, *next),
         }
     }
 }

@@ -143,7 +143,11 @@ impl StandIn {
                 shard.placement.clone_from(placement);
             }
             Change::RolledBack(..) => bail!("the coordinator rolled back, with no fault"),
-            Change::Shard(..) | Change::Forget(_) | Change::Restore(_) | Change::Restored(_) => {}
+            Change::Shard(..)
+            | Change::Forget(_)
+            | Change::Restore(_)
+            | Change::Restored(_)
+            | Change::Era(..) => {}
         }
         Ok(())
     }

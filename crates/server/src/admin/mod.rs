@@ -23,7 +23,7 @@ const ASK_TIMEOUT: Duration = Duration::from_secs(1);
 /// A coordinator that says no may be leading a moment later.
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(50);
 const DRAIN_POLL: Duration = Duration::from_millis(100);
-/// How long a drain waits while no coordinator answers.
+/// How long a drain waits while no coordinator answers, or for its order to be durable.
 const DRAIN_PATIENCE: Duration = Duration::from_secs(30);
 
 #[derive(Debug, thiserror::Error)]
@@ -34,6 +34,11 @@ pub enum AdminError {
     Refused(String),
     #[error("node {0} is no longer draining; someone has undone it")]
     Undone(NodeId),
+    #[error(
+        "the order for node {0} is not durable, and may or may not take effect later. Mend what \
+         `tidemark status` names, and give it again"
+    )]
+    NotDurable(NodeId),
     #[error(transparent)]
     Io(#[from] io::Error),
 }
@@ -60,8 +65,19 @@ impl Admin {
         self.ask(&Message::GetHealth(node), ASK_TIMEOUT)
     }
 
+    /// Repeats the order until the status shows it. An answer alone does not make it durable.
     pub fn set_draining(&self, node: NodeId, drains: bool) -> Result<ClusterStatus, AdminError> {
-        self.ask(&Message::SetDraining(node, drains), 3 * ASK_TIMEOUT)
+        let (order, deadline) =
+            (Message::SetDraining(node, drains), Instant::now() + DRAIN_PATIENCE);
+        let mut status = self.ask(&order, 3 * ASK_TIMEOUT)?;
+        while status.draining.contains(&node) != drains {
+            if Instant::now() > deadline {
+                return Err(AdminError::NotDurable(node));
+            }
+            thread::sleep(ASK_AGAIN_AFTER);
+            status = self.ask(&order, DRAIN_PATIENCE)?;
+        }
+        Ok(status)
     }
 
     /// The step has been taken once the view shows it. An answer alone does not make it durable.

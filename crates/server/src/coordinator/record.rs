@@ -144,6 +144,12 @@ impl CoordinatorConfig {
         xxh3_64_with_seed(&now.0.to_le_bytes(), self.derive_id("tidemark term ids") as u64)
     }
 
+    pub(super) fn era_after(&self, last: EraId, now: Time) -> EraId {
+        let input = [last.0.into(), now.0].map(u64::to_le_bytes);
+        let id = blake3::keyed_hash(&self.derive("tidemark era ids"), input.as_flattened());
+        EraId(u32::from_le_bytes(*id.as_bytes().first_chunk().expect("a hash is longer")))
+    }
+
     pub(super) fn shared_address(&self) -> Option<SocketAddr> {
         self.site.address.filter(|_| self.is_store_shared)
     }
@@ -323,9 +329,7 @@ impl Record {
 
     /// Every claim must, since nothing shows whether the record has been claimed before, in a copy.
     pub fn begin_era(&mut self, config: &CoordinatorConfig, now: Time) {
-        let id = blake3::keyed_hash(&config.derive("tidemark era ids"), &now.0.to_le_bytes());
-        let id = u32::from_le_bytes(*id.as_bytes().first_chunk().expect("a hash is longer"));
-        self.view.eras.begin(EraId(id), &self.view.frontier);
+        self.view.eras.begin(config.era_after(self.view.point().era, now), &self.view.frontier);
         let since = self.alone_since.unwrap_or(self.marking.edition());
         self.alone_since = (self.marking.audience().count() == 1).then_some(since);
     }
@@ -415,6 +419,7 @@ pub(super) fn write(
             Change::RolledBack(ended, recovery) => {
                 swap.puts.push(entry(&recovery_name(ended), recovery))
             }
+            Change::Era(..) => swap.puts.push(entry(ERAS, &view.eras)),
             Change::Forget(ended) => swap.deletes.push(recovery_name(ended)),
             Change::Cut(_)
             | Change::Node(..)

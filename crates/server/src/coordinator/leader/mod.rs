@@ -444,6 +444,7 @@ impl Leader {
         if !may_change {
             self.next.changes = std::mem::take(&mut batch.changes);
         } else if !batch.changes.is_empty() || self.marks.needs_change() || self.must_save(now) {
+            batch.changes.extend(self.begin_era_of_service(now));
             let marking = self.marks.next(now, self.view.frontier.cut.highest());
             let (positions, leader) = (self.finder.positions(), self.config.process_id());
             record::write(&mut swap, &self.view, positions, leader, &marking, &batch.changes);

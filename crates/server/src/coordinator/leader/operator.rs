@@ -12,6 +12,8 @@ pub enum OrderError {
     NoSuchNode(NodeId),
     #[error("node {0} is the last that could take shards; add another first")]
     LastNode(NodeId),
+    #[error("the last order for node {0} is not durable yet; `tidemark status` says why")]
+    EarlierOrder(NodeId),
     #[error("another restore has taken this one's place")]
     RestoreReplaced,
 }
@@ -46,6 +48,11 @@ impl Leader {
             return Err(OrderError::LastNode(id));
         }
         if node.is_draining != is_draining {
+            // The status would show this order as carried out, and the earlier one could still outlive it.
+            if self.announced.layout.nodes.get(&id).is_some_and(|it| it.is_draining) == is_draining
+            {
+                return Err(OrderError::EarlierOrder(id));
+            }
             self.decide(Change::Node(id, Node { is_draining, ..node.clone() }));
         }
         Ok(())

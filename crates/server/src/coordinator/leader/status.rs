@@ -61,7 +61,7 @@ impl Leader {
             member,
             is_up: self.roster.is_up(now, layout, worker),
         });
-        let draining = self.view.layout.nodes.iter().filter(|(_, node)| node.is_draining);
+        let draining = layout.nodes.iter().filter(|(_, node)| node.is_draining);
         ClusterStatus {
             healthy: self.failure.is_none() && shards.iter().all(|shard| shard.problem.is_none()),
             worldline: self.announced.frontier.worldline,

@@ -20,7 +20,7 @@ use std::time::Duration;
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{NodeId, ShardId, Time};
 use tidemark_log::{CopyState, CopyStatus};
-use tidemark_wire::{Links, Message, Phase, Placement, ShardState, Stage, WorkerId};
+use tidemark_wire::{Change, Links, Message, Phase, Placement, ShardState, Stage, View, WorkerId};
 
 use super::Leader;
 use super::status::NOTABLE_LAG_BYTES;
@@ -36,6 +36,19 @@ fn is_in_service(placement: &Placement) -> bool {
 }
 
 impl Leader {
+    /// A copy of a record with no shard in service would use the same versions again, with no rollback.
+    /// So the swap that ends that state also begins an era, and has it last, so that it has no progress.
+    pub(super) fn begin_era_of_service(&mut self, now: Time) -> Option<Change> {
+        let serves = |view: &View| view.layout.shards.iter().any(is_in_service);
+        if serves(&self.announced) || !serves(&self.view) {
+            return None;
+        }
+        let end = self.view.point();
+        let change = Change::Era(end, self.config.era_after(end.era, now));
+        self.view.apply(&change);
+        Some(change)
+    }
+
     pub(super) fn review_stops(&mut self, now: Time, links: &mut Links) {
         let stopping: BTreeMap<_, _> = self.roster.stopping().collect();
         // After a lease, those that a partition has cut off no longer seem to be up.

@@ -253,6 +253,34 @@ fn a_cold_start_sends_at_most_ten_megabytes_in_a_tenth_of_a_second() {
 }
 
 #[test]
+fn a_copy_from_before_any_shard_served_lacks_the_point_of_every_answer() {
+    let mut rig = Rig::founded();
+    let mut copy = rig.leader.announced.clone();
+    while rig.serving() == 0 {
+        copy = rig.leader.announced.clone();
+        rig.turn();
+    }
+    let (earlier, answered) = (copy.point(), rig.leader.announced.point());
+    assert_eq!(answered.progress, earlier.progress);
+    copy.eras.begin(tidemark_wire::EraId(1), &copy.frontier);
+    assert!(!copy.eras.include(answered));
+    assert!(copy.eras.include(earlier) && rig.leader.announced.eras.include(earlier));
+}
+
+#[test]
+fn the_status_shows_a_drain_only_once_the_witnesses_have_it() {
+    let (mut rig, node) = (Rig::founded(), NodeId(500));
+    rig.turn();
+    rig.leader.set_draining(node, true).unwrap();
+    assert_eq!(rig.leader.status(rig.now.time).draining, []);
+    assert!(rig.leader.set_draining(node, false).is_err());
+    (0..3).for_each(|_| drop(rig.turn()));
+    assert_eq!(rig.leader.status(rig.now.time).draining, [node]);
+    rig.leader.set_draining(node, false).unwrap();
+    assert_eq!(rig.leader.status(rig.now.time).draining, [node]);
+}
+
+#[test]
 fn a_new_leader_needs_under_a_hundred_bytes_for_a_worker_that_has_the_layout() {
     let mut old = Rig::founded();
     old.turn();
