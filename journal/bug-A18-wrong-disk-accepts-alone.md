@@ -16,3 +16,5 @@ its shards said "restore this disk", and node 1's shards served. Node 1 then los
 
 **An independent attempt to break it** found [E22](bug-E22-stop-beside-a-node-that-may-not-accept-alone.md), with a simulator story. By reading, a node stays proven if it joins again before its old link is seen to close,
 but the leader and its store have then outlived it, so no loss was found there.
+
+**Since then,** the fix of [A28](bug-A28-old-disk-of-an-only-witness.md) holds back the repair if the store and the disk are old together. The story deletes the store, to reach the same state.

@@ -6,10 +6,12 @@
 //! [`run()`] drives it with real sockets and a real store.
 //!
 //! `standby` and `leader` are the two roles, `store` is where they write, and `record` is what.
-//! `witnesses` keep the record too, in case the store goes back, and `site` and `wrong_disk` keep
-//! out clones and other nodes' disks. `fallback` does without a shared store that has stopped working.
+//! `witnesses` keep the record too, in case the store goes back, and `alone` limits the one that shares its
+//! disk. `site` and `wrong_disk` keep out clones and other nodes' disks.
+//! `fallback` does without a shared store that has stopped working.
 
 mod abdications;
+mod alone;
 mod colleagues;
 mod fallback;
 mod leader;
@@ -33,8 +35,8 @@ use std::time::Duration;
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{ClusterId, NodeId, Now, Time};
 use tidemark_wire::{
-    Answer, Bundle, Event, Frame, Frames, Join, Link, Links, Message, Settings, Strands, Survey,
-    Term, Trust, Verdict,
+    Answer, Bundle, Edition, Event, Frame, Frames, Join, Link, Links, Message, Settings, Strands,
+    Survey, Term, Trust, Verdict,
 };
 
 use self::abdications::{Abdications, Cause};
@@ -46,7 +48,7 @@ use self::log_checks::{LogChecks, Obstacle};
 pub use self::rewind::Rewind;
 pub use self::run::{CoordinatorError, CoordinatorOptions, run};
 pub use self::sealing::SealingKey;
-pub use self::site::Site;
+pub use self::site::{Note, Site};
 use self::standby::{Setbacks, Standby};
 pub use self::store::{Contents, CoordinatorStore, StoreReply, StoreRequest, Swap, embedded, etcd};
 use self::write_failure::WriteFailure;
@@ -119,6 +121,8 @@ pub struct Coordinator {
     request: Option<StoreRequest>,
     /// Whether the store has a request of ours. It is given one at a time.
     is_store_busy: bool,
+    /// Likewise for the note.
+    is_noting: bool,
     abdications: Abdications,
     setbacks: Setbacks,
     log_checks: LogChecks,
@@ -144,6 +148,7 @@ impl Coordinator {
             role: Role::Standby(Box::new(Standby::new(now.time, None))),
             request: None,
             is_store_busy: false,
+            is_noting: false,
             abdications: Abdications::default(),
             setbacks: Setbacks::default(),
             log_checks: LogChecks::default(),
@@ -451,6 +456,21 @@ impl Coordinator {
         self.write_failure.note_request(&request);
         self.fallback.note_request(&request);
         Some(request)
+    }
+
+    /// An edition to keep outside the store's disk, for [`Site::notes`] at the next start. There is no
+    /// other until it has been synced.
+    pub fn poll_note(&mut self, now: Now) -> Option<Edition> {
+        let (Role::Leader(leader), false) = (&self.role, self.is_noting) else { return None };
+        leader.wanted_note(now.time).inspect(|_| self.is_noting = true)
+    }
+
+    pub fn handle_noted(&mut self, now: Now, edition: Edition) {
+        reached("coordinator: notes a change outside its store's disk");
+        self.is_noting = false;
+        if let Role::Leader(leader) = &mut self.role {
+            leader.handle_noted(now.time, edition, &mut self.links);
+        }
     }
 
     fn handle_message(&mut self, now: Time, link: Link, message: Message) {

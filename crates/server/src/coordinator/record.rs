@@ -58,6 +58,8 @@ const WATCHED: &str = "watched";
 const LOST: &str = "lost-operations";
 /// Only a shared store has this. It names its coordinator too, since an earlier release leaves it behind.
 const LEADER_ADDRESS: &str = "leader-address";
+/// Only an embedded store with one copy has this. It names its coordinator for the same reason.
+const STORE_NODE: &str = "store-node";
 const RECOVERY_PREFIX: &str = "recovery/";
 const NO_KEY: TokenKey = TokenKey([0; 32]);
 
@@ -101,6 +103,8 @@ pub(super) struct Record {
     pub leader: CoordinatorId,
     /// Where that process listens, for a standby whose config does not name it.
     pub leader_address: Option<SocketAddr>,
+    /// That process's node, if it keeps the rules for going on alone. An earlier release's did not.
+    pub store_node: Option<NodeId>,
     pub marking: Marking,
     /// The key for tokens as it is stored. The view has it only once it has been
     /// [opened](Record::open_token_key). `None` for an earlier release's.
@@ -154,6 +158,11 @@ impl CoordinatorConfig {
         self.site.address.filter(|_| self.is_store_shared)
     }
 
+    /// Its node, if one disk there may hold the store, a witness and the only copy of a shard.
+    pub(super) fn store_node(&self) -> Option<NodeId> {
+        (!self.is_store_shared && self.settings.copies == 1).then_some(self.node)
+    }
+
     pub(super) fn process_id(&self) -> CoordinatorId {
         CoordinatorId(self.derive_id("tidemark coordinator id"))
     }
@@ -192,6 +201,7 @@ impl Record {
             positions,
             leader: config.process_id(),
             leader_address: config.shared_address(),
+            store_node: config.store_node(),
             marking,
             sealed_key,
             lineage: Lineage::default(),
@@ -272,11 +282,14 @@ impl Record {
         };
         let named: Option<(CoordinatorId, SocketAddr)> = read(contents, LEADER_ADDRESS).ok();
         let leader_address = named.filter(|(of, _)| *of == leader).map(|(_, address)| address);
+        let named: Option<(CoordinatorId, NodeId)> = read(contents, STORE_NODE).ok();
+        let store_node = named.filter(|(of, _)| *of == leader).map(|(_, node)| node);
         Ok(Record {
             view,
             positions,
             leader,
             leader_address,
+            store_node,
             marking,
             sealed_key,
             lineage,
@@ -353,6 +366,7 @@ impl Record {
             positions,
             leader,
             leader_address,
+            store_node,
             marking,
             sealed_key,
             lineage,
@@ -381,6 +395,7 @@ impl Record {
         entries.extend(dated_era.iter().map(|it| entry(DATED_ERA, it)));
         entries.extend(upgraded_at.iter().map(|it| entry(UPGRADED_AT, it)));
         entries.extend(leader_address.map(|address| entry(LEADER_ADDRESS, &(leader, address))));
+        entries.extend(store_node.map(|node| entry(STORE_NODE, &(leader, node))));
         let recoveries = view.frontier.recoveries.iter();
         entries.extend(recoveries.map(|(ended, it)| entry(&recovery_name(ended), it)));
         let is_stale = |name: &&String| {

@@ -12,7 +12,7 @@ use tidemark_server::coordinator::{Contents, CoordinatorStore, StoreReply, Store
 use tidemark_server::gateway::{Port, Ports};
 use tidemark_server::relay;
 use tidemark_server::worker::BeingFreed;
-use tidemark_wire::{ClusterStatus, WorkerId};
+use tidemark_wire::{ClusterStatus, Edition, WorkerId};
 
 use super::dice::Dice;
 use super::network::{Host, Me, Network, Socket, address};
@@ -146,6 +146,8 @@ pub struct Env {
     /// How many hosts are nodes.
     pub nodes: usize,
     pub store: Store,
+    /// The note that the only coordinator keeps on another disk than its store's.
+    pub note: Option<Edition>,
     pub history: History,
     /// The first fault of a storm has begun, and the last has not.
     pub is_storming: bool,
@@ -196,6 +198,7 @@ impl Env {
             machines: (0..=OPERATOR_HOST).map(machine).collect(),
             nodes: shape.founders.len(),
             store: Store::default(),
+            note: None,
             history,
             is_storming: false,
             is_settling: false,

@@ -13,6 +13,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{Leader, Requests};
 use crate::coordinator::Swap;
+use crate::coordinator::alone::{Alone, is_drained};
 use crate::coordinator::witnesses::{MAX_WITNESSES, Marking, Nodes, Witnesses, in_turn};
 
 /// A change that has waited this long for its witnesses is worth an operator's attention.
@@ -37,6 +38,9 @@ pub(super) struct Marks {
     wanted: Nodes,
     /// Other nodes that are shown the record, so that each has it before it becomes a witness.
     candidates: Nodes,
+    pub alone: Alone,
+    /// The last edition that this leader has had noted.
+    noted: Option<Edition>,
     seed: u64,
     wall: WallTime,
 }
@@ -45,7 +49,7 @@ impl Marks {
     /// `seed` must be random.
     pub fn new(stored: Marking, witnesses: Witnesses, seed: u64, now: Now) -> Marks {
         let (wanted, candidates, wall) = (stored.witnesses.clone(), Nodes::new(), now.wall);
-        let (held, requests, unconfirmed_since) = Default::default();
+        let (held, requests, unconfirmed_since, alone, noted) = Default::default();
         Marks {
             stored,
             held,
@@ -54,6 +58,8 @@ impl Marks {
             witnesses,
             wanted,
             candidates,
+            alone,
+            noted,
             seed,
             wall,
         }
@@ -108,10 +114,38 @@ impl Marks {
 
     /// The held change, if it may now be announced.
     pub fn release(&mut self) -> Option<Step> {
-        let is_synced = self.witnesses.have_synced(&self.stored)
+        let is_synced = (self.witnesses.have_synced(&self.stored) && !self.lacks_note())
             || planted("announce before the witnesses")
             || planted("announce before it is durable");
         self.held.take_if(|_| is_synced).map(|(_, step)| step)
+    }
+
+    /// Whether the held change must be noted, because only the store's machine has it, or because on
+    /// that machine only the store has it.
+    fn lacks_note(&self) -> bool {
+        let (Alone::WithNote(own) | Alone::Never(own)) = self.alone else { return false };
+        let Some((_, step)) = &self.held else { return false };
+        let has_accepted = |node| self.witnesses.has_accepted(node, &self.stored);
+        let audience = || self.stored.audience();
+        let is_alone = !audience().any(|node| node != own && has_accepted(node));
+        let is_lagging = self.alone == Alone::WithNote(own)
+            && audience().any(|node| node == own && !has_accepted(node));
+        ((is_alone && !step.changes.is_empty()) || is_lagging)
+            && self.noted != Some(self.stored.edition())
+    }
+
+    /// While another witness answers, the change waits for that one instead.
+    fn wanted_note(&self, now: Time) -> Option<Edition> {
+        let Marks { stored, witnesses, .. } = self;
+        let is_awaited = |it| !witnesses.has_accepted(it, stored) && !witnesses.is_late(now, it);
+        (self.lacks_note() && witnesses.have_synced(stored) && !stored.audience().any(is_awaited))
+            .then(|| stored.edition())
+    }
+
+    /// An earlier release, or a cluster that was smaller, may have left the store's machine as the only
+    /// witness. No lease is granted until it has another, so no shard serves.
+    fn lacks_second_witness(&self) -> bool {
+        matches!(self.alone, Alone::Never(own) if self.stored.witnesses.iter().eq([&own]))
     }
 
     pub fn hold_requests(&mut self, now: Time, requests: Requests) {
@@ -121,6 +155,9 @@ impl Marks {
 
     /// The next that may be answered.
     pub fn release_requests(&mut self) -> Option<Requests> {
+        if self.lacks_second_witness() {
+            return None;
+        }
         let Marks { stored, requests, witnesses, .. } = self;
         requests.front().filter(|it| witnesses.have_confirmed(stored, it.1.round))?;
         let (_, released) = requests.pop_front()?;
@@ -156,7 +193,16 @@ impl Leader {
     }
 
     fn witness_excuse(&self, now: Time) -> String {
-        let excuses = self.marks.witnesses.excuses(now, &self.marks.stored);
+        let excuses = if self.marks.lacks_second_witness() {
+            "with one copy, the machine with the store may not be the only one. Start another node"
+                .to_owned()
+        } else if self.marks.wanted_note(now).is_some() {
+            "a witness is away, and the coordinator has yet to write its note of the last change \
+             instead. See its log"
+                .to_owned()
+        } else {
+            self.marks.witnesses.excuses(now, &self.marks.stored)
+        };
         format!("nothing commits until the store's witnesses answer: {excuses}")
     }
 
@@ -173,6 +219,22 @@ impl Leader {
         self.answer_confirmed(now, links);
         self.announce_witnessed(now, links);
         self.ask_witnesses(now, links);
+    }
+
+    /// A change that relaxes the rule is itself announced under the stricter one.
+    pub(super) fn rule_for_going_alone(&self) -> Alone {
+        let rule = |layout| Alone::of(self.config.store_node(), layout);
+        rule(&self.view.layout).max(rule(&self.announced.layout))
+    }
+
+    /// The edition that must be noted before the held change can be announced.
+    pub fn wanted_note(&self, now: Time) -> Option<Edition> {
+        self.marks.wanted_note(now)
+    }
+
+    pub fn handle_noted(&mut self, now: Time, edition: Edition, links: &mut Links) {
+        self.marks.noted = Some(edition);
+        self.announce_witnessed(now, links);
     }
 
     pub fn witnessed_term(&self) -> Term {
@@ -194,14 +256,14 @@ impl Leader {
     /// Keeps the witnesses that answer, and fills their number up with other nodes that do.
     ///
     /// Failing that, the witnesses become fewer, so that the cluster can outlast one failure after
-    /// another. But with two copies they stay two, so that the record outlives any one disk.
+    /// another. But with two copies they stay two, so that the record outlives any one disk. So
+    /// they do if the one that is left [may not go on alone](crate::coordinator::alone).
     pub(super) fn review_witnesses(&mut self, now: Now) {
-        self.marks.wall = now.wall;
+        (self.marks.wall, self.marks.alone) = (now.wall, self.rule_for_going_alone());
         self.review_proven_disks(now.time);
         let (layout, marks, now) = (&self.view.layout, &self.marks, now.time);
         let has_any = |is_so: &dyn Fn(&Placement) -> bool| layout.shards.iter().any(is_so);
         let is_draining = |node: NodeId| layout.nodes.get(&node).is_none_or(|it| it.is_draining);
-        let is_drained = |node| is_draining(node) && !has_any(&|at| at.copies.contains(&node));
         // A node that is stopping lingers after its last shard, for long enough to be replaced.
         // If they all stop, they all stay witnesses, so that the next start can do without any one.
         let is_going =
@@ -238,9 +300,12 @@ impl Leader {
                 }
             }
         }
-        let fewest = self.view.settings.copies;
+        let fewest = match marks.alone {
+            Alone::Never(own) if wanted.iter().all(|&node| node == own) => 2,
+            _ => self.view.settings.copies,
+        };
         let mut spare: Vec<_> =
-            current.difference(&wanted).filter(|&&it| !is_drained(it)).collect();
+            current.difference(&wanted).filter(|&&it| !is_drained(layout, it)).collect();
         spare.sort_by_key(|&&node| (is_overdue(node), is_leaving(node)));
         let spare: Nodes =
             spare.into_iter().copied().take(fewest.saturating_sub(wanted.len())).collect();
@@ -268,7 +333,7 @@ impl Leader {
             return;
         }
         let (layout, roster) = (&self.view.layout, &self.roster);
-        let Marks { stored, witnesses, candidates, .. } = &mut self.marks;
+        let Marks { stored, witnesses, candidates, alone, .. } = &mut self.marks;
         let has_loaded = |shard: ShardId| {
             let stage = self.heard[shard.index()].state.as_ref().map(|state| &state.stage);
             matches!(stage, Some(Stage::Loaded | Stage::Serving))
@@ -281,6 +346,7 @@ impl Leader {
         let linked = stored.audience().chain(candidates.iter().copied());
         let linked = linked.filter(|&node| !roster.links_to(node).is_empty());
         witnesses.proven = linked
+            .filter(|&node| *alone != Alone::Never(node))
             .filter(|&node| witnesses.proven.contains(&node) || has_all_loaded(node))
             .collect();
     }

@@ -207,7 +207,7 @@ impl Leader {
         for (shard, placement) in ShardId::all(view.settings.shards).zip(&view.layout.shards) {
             finder.set_in_service(shard, !matches!(placement.phase, Phase::Loading(_)));
         }
-        Leader {
+        let mut leader = Leader {
             finder,
             lineage,
             rewound,
@@ -259,7 +259,9 @@ impl Leader {
             announced: view.clone(),
             view,
             config,
-        }
+        };
+        leader.marks.alone = leader.rule_for_going_alone();
+        leader
     }
 
     /// Whether a standby might do better.

@@ -23,6 +23,8 @@ pub(super) struct Draft {
     pub record: Record,
     /// What it was read from, which is the store or a witness's copy.
     pub source: Contents,
+    /// For [`Witnesses::beside_store`].
+    pub beside_store: Option<(NodeId, Edition)>,
 }
 
 impl Draft {
@@ -76,12 +78,14 @@ impl Claim {
     /// Whether the reports so far show that the draft has every change that was announced.
     pub fn is_vouched_for(&mut self) -> bool {
         let Claim { draft, witnesses, is_stale, .. } = self;
+        witnesses.beside_store = draft.as_ref().and_then(|it| it.beside_store);
         draft.as_ref().is_some_and(|it| !*is_stale && witnesses.check(&it.record.marking))
     }
 
     /// Puts the claim's term on the draft, and gives the swap that makes the store hold it.
     pub fn seal(&mut self) -> Swap {
-        let Draft { record, source } = self.draft.as_mut().expect("it has been vouched for");
+        let Draft { record, source, .. } = self.draft.as_mut().expect("it has been vouched for");
+        self.witnesses.beside_store = None;
         if source.revision != Revision::default() && *source != self.found {
             reached("coordinator: writes a store again that has gone back");
             tracing::warn!(
@@ -97,7 +101,7 @@ impl Claim {
     }
 
     pub fn handle_swapped(&mut self) {
-        let Draft { record, source } = self.draft.as_ref().expect("it was sealed");
+        let Draft { record, source, .. } = self.draft.as_ref().expect("it was sealed");
         self.witnesses.offer(record.marking.mark, Contents::default().swap_to(source));
         self.found = source.clone();
     }

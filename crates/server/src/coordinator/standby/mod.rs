@@ -18,12 +18,13 @@ use tidemark_wire::{
 };
 
 use self::claim::{Claim, Draft};
+use super::alone::may_have_gone_on;
 use super::leader::Vigil;
 use super::record::{Record, contents_of};
 use super::rewind::{GivenUp, Rewound};
 use super::witnesses::Witnesses;
 use super::wrong_disk::{self, two_histories};
-use super::{Contents, CoordinatorConfig, StoreReply, StoreRequest};
+use super::{Contents, CoordinatorConfig, Note, StoreReply, StoreRequest};
 
 const WATCH_EVERY: Duration = Duration::from_millis(50);
 const FOUND_EVERY: Duration = Duration::from_millis(10);
@@ -510,7 +511,7 @@ impl Standby {
                 if claim.as_ref().is_some_and(|it| it.found.revision == revision) =>
             {
                 (self.step, self.claim) = (Step::Accept, claim);
-                self.explain_claim(now);
+                self.explain_claim(now, config);
             }
             (step, StoreReply::Contents(contents)) => {
                 self.note_revision(now, contents.revision);
@@ -528,10 +529,12 @@ impl Standby {
                 let earlier = claim.filter(|it| it.found == contents);
                 let mut claim =
                     earlier.unwrap_or_else(|| Claim::new(now, contents, config.settings.copies));
-                claim.is_stale = draft.as_ref().is_some_and(|it| self.has_heard_more(it));
+                claim.is_stale = draft.as_ref().is_some_and(|it| {
+                    self.has_heard_more(it) || config.site.note_beyond(it.edition()).is_some()
+                });
                 claim.draft = draft;
                 self.claim = Some(claim);
-                self.explain_claim(now);
+                self.explain_claim(now, config);
             }
             (_, StoreReply::Revision(revision)) => {
                 let for_rank = PATIENCE_PER_RANK * config.rank as u32;
@@ -579,7 +582,7 @@ impl Standby {
             || heard > draft.record.view.revision
     }
 
-    fn explain_claim(&mut self, now: Time) {
+    fn explain_claim(&mut self, now: Time, config: &CoordinatorConfig) {
         let Some(Claim { draft: Some(Draft { record, .. }), witnesses, began, .. }) = &self.claim
         else {
             return;
@@ -590,7 +593,17 @@ impl Standby {
         let excuses = witnesses.excuses(now, &record.marking);
         let (Revision(stored), Revision(heard)) =
             (record.view.revision, self.evidence.heard(record.view.cluster));
-        self.excuse = if heard > stored {
+        // Until its own node has answered, it may be only the store that is old.
+        let note = config.site.note_beyond(record.marking.edition());
+        let note = note.filter(|_| self.evidence.marks.contains_key(&config.node));
+        self.excuse = if let Some(Note { place, .. }) = note {
+            format!(
+                "node {} has an old disk: it went on alone after the newest record that has been \
+                 found. Put its newest disk and store back. To give up what it confirmed since, \
+                 delete {place} and start it again",
+                config.node
+            )
+        } else if heard > stored {
             format!(
                 "the coordinator's store is at revision {stored} but workers have heard {heard}, so \
                  it waits for witnesses that have a newer record: {excuses}"
@@ -634,6 +647,7 @@ impl Standby {
                 return Ok(Plan::Wait);
             }
         }
+        let beside_store = config.store_node().zip(found.as_ref().map(|it| it.marking.edition()));
         let (mut record, source) = match (self.newer_record(now, config, found.as_ref()), found) {
             (Some(source), found) => {
                 let record = decode(&source)?;
@@ -680,6 +694,10 @@ impl Standby {
         record.view.settings = config.settings.clone();
         record.view.settings.lease = lease;
         (record.leader, record.leader_address) = (config.process_id(), config.shared_address());
+        let beside_store = beside_store.filter(|&(node, found)| {
+            may_have_gone_on(&record, node) && config.site.note_beyond(found).is_none()
+        });
+        record.store_node = config.store_node();
         record.begin_era(config, now);
         record.open_token_key(config);
         if self.is_elsewhere {
@@ -690,7 +708,7 @@ impl Standby {
                 record.lineage.copied_by = Some(config.process_id());
             }
         }
-        Ok(Plan::Claim(Box::new(Draft { record, source })))
+        Ok(Plan::Claim(Box::new(Draft { record, source, beside_store })))
     }
 
     /// An embedded store is copied along with its cluster, but one in etcd stays the original's.
@@ -840,7 +858,7 @@ impl Standby {
         let mut awaited = founders.chain(config.latecomers.iter().copied());
         let Some(node) = awaited.find(|node| !self.evidence.joined.contains(node)) else {
             let (record, source) = (Record::found(config), Contents::default());
-            return Ok(Plan::Claim(Box::new(Draft { record, source })));
+            return Ok(Plan::Claim(Box::new(Draft { record, source, beside_store: None })));
         };
         self.excuse = format!("the cluster is new, and waits for node {node} to join");
         self.ask_at = now + if config.is_store_shared { WATCH_EVERY } else { FOUND_EVERY };

@@ -41,6 +41,8 @@ const ASK_ALL_AFTER: Duration = Duration::from_millis(50);
 const SHOW_EVERY: Duration = Duration::from_millis(250);
 /// A witness that has accepted nothing for this long, though it was asked, is overdue.
 const OVERDUE_AFTER: Duration = Duration::from_secs(1);
+/// One that has owed an answer for this long is late, and a note may stand in for it.
+const LATE_AFTER: Duration = Duration::from_millis(250);
 /// One that has accepted a record this lately was not lost at the same moment as one that is overdue.
 const PROMPT_WITHIN: Duration = Duration::from_millis(500);
 
@@ -160,15 +162,29 @@ pub(super) struct Witnesses {
     check_round: u64,
     lease_round: u64,
     offer: Option<Offer>,
-    /// With one copy, the nodes that have had all their shards loaded since they last joined.
+    /// With one copy, the nodes that have had all their shards loaded since they last joined, and may
+    /// therefore accept alone.
     pub proven: Nodes,
+    /// In a claim, the node that shares a disk with the store, if it may have gone on
+    /// [alone](super::alone), and the edition that was found in the store.
+    pub beside_store: Option<(NodeId, Edition)>,
 }
 
 impl Witnesses {
     pub fn new(term: Term, copies: usize) -> Witnesses {
         let (quorum, nodes) = (Quorum::new(copies), BTreeMap::new());
-        let (round, check_round, lease_round, offer, proven) = Default::default();
-        Witnesses { term, quorum, nodes, round, check_round, lease_round, offer, proven }
+        let (round, check_round, lease_round, offer, proven, beside_store) = Default::default();
+        Witnesses {
+            term,
+            quorum,
+            nodes,
+            round,
+            check_round,
+            lease_round,
+            offer,
+            proven,
+            beside_store,
+        }
     }
 
     pub fn term(&self) -> Term {
@@ -326,11 +342,24 @@ impl Witnesses {
                 // It has accepted a record that it can no longer give.
                 Some(held) if held.refutes(&marking.edition()) => Standing::Empty,
                 None if !marking.unmarked.contains(&node) => Standing::Empty,
+                Some(held) if was_suspect && self.has_gone_back(node, held, marking) => {
+                    Standing::Old
+                }
                 _ if was_suspect => Standing::Suspect,
                 _ => Standing::Sound,
             })
         };
         self.nodes.get(&node)?.peers.values().filter_map(of_peer).max()
+    }
+
+    /// Whether the node, which holds `held`, has gone back along with the store.
+    ///
+    /// Every change is written to the store first. So a store that lacks one has gone back, and if the
+    /// witness beside it is no newer, nothing shows what the two went on to accept alone.
+    fn has_gone_back(&self, node: NodeId, held: Edition, marking: &Marking) -> bool {
+        self.beside_store.is_some_and(|(own, found)| {
+            own == node && marking.edition().refutes(&found) && !held.refutes(&found)
+        }) && !planted("a machine that has gone back counts")
     }
 
     fn is_quorum(&self, group: &Nodes, is_so: impl Fn(&Witness) -> bool) -> bool {
@@ -365,6 +394,17 @@ impl Witnesses {
         self.is_quorum(nodes, |it| it.accepted.is_some() && now - it.accepted_at < PROMPT_WITHIN)
     }
 
+    pub fn has_accepted(&self, node: NodeId, marking: &Marking) -> bool {
+        self.nodes.get(&node).is_some_and(|it| it.accepted == Some(marking.mark.count))
+    }
+
+    /// Whether it has no link, or has been slow to accept.
+    pub fn is_late(&self, now: Time, node: NodeId) -> bool {
+        self.nodes.get(&node).is_none_or(|it| {
+            it.peers.is_empty() || it.owing_since.is_some_and(|since| now - since > LATE_AFTER)
+        })
+    }
+
     /// Whether it has accepted some record since it last joined.
     pub fn has_a_record(&self, node: NodeId) -> bool {
         self.nodes.get(&node).is_some_and(|it| it.accepted.is_some())
@@ -395,6 +435,7 @@ impl Witnesses {
             (Some(reason), _) => format!("failed: {reason}"),
             (None, None) => "has not answered".to_owned(),
             (None, Some(Standing::Empty)) => "has lost its record".to_owned(),
+            (None, Some(Standing::Old)) => "has an old disk, and so has the store".to_owned(),
             (None, Some(Standing::Suspect)) => "has restarted".to_owned(),
             (None, Some(Standing::Sound)) => "is ready".to_owned(),
         };
@@ -414,7 +455,10 @@ impl Witnesses {
             missing.map(|node| self.trouble(node, marking)).unzip();
         let is_any_empty = standings.contains(&Some(Standing::Empty));
         let spares_one = marking.groups().all(|group| self.quorum.spares_one(group.len()));
-        let advice = if !standings.contains(&None) && is_any_empty {
+        let advice = if !standings.contains(&None) && standings.contains(&Some(Standing::Old)) {
+            "Put that machine's newest disk back, since it may have confirmed writes alone. If that \
+             is lost, delete the store to give those up and go on from the other nodes' record"
+        } else if !standings.contains(&None) && is_any_empty {
             "Put a lost disk back. If none can be, and the store is known to be the newest, \
              `tidemark rewind` starts from it"
         } else if spares_one && !is_any_empty {

@@ -10,6 +10,8 @@ use tidemark_dpr::probe::planted;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Standing {
     Empty,
+    /// Its disk is known to have gone back, so it is worth no more than an empty one.
+    Old,
     /// It has restarted, so its disk may be an old one.
     Suspect,
     Sound,
@@ -44,7 +46,7 @@ impl Quorum {
         for standing in reports {
             answers += 1;
             match standing {
-                Standing::Empty if !planted("an empty disk counts") => empty += 1,
+                Standing::Empty | Standing::Old if !planted("an empty disk counts") => empty += 1,
                 Standing::Suspect if !planted("a check strikes out no suspect") => suspects += 1,
                 _ => {}
             }

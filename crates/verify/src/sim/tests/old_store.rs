@@ -109,6 +109,8 @@ fn leads_beside_an_empty_witness(bug: Option<&'static str>, nodes: usize) -> boo
     world.env.store.go_back(world.env.now, Some(2)).unwrap();
     let disk = world.env.machines[0].disk.image();
     world.env.machines[0].disk.wipe();
+    // A note would hold the claim back too.
+    world.env.note = None;
     (0..nodes).for_each(|host| world.boot(host));
     if does_with(bug, world, 3000, CLAIMS) {
         return true;
@@ -244,15 +246,149 @@ fn a_leader_that_is_cut_off_does_not_make_its_own_node_the_only_witness() {
 }
 
 #[test]
-fn with_one_copy_nodes_may_fail_one_after_another_down_to_the_last() {
-    let world = &mut with_a_shard_each(0, 3, 1, 1);
-    world.power_off(2);
+fn with_one_copy_and_a_shared_store_nodes_may_fail_one_after_another_down_to_the_last() {
+    let world = &mut with_a_shard_each(0, 3, 1, 3);
+    let last = usize::from(status(world).leader.0);
+    let others = [(last + 2) % 3, (last + 1) % 3];
+    world.power_off(others[0]);
     play(world, 2000);
-    world.power_off(1);
+    world.power_off(others[1]);
     time_to_rollback(world);
-    assert!(commits_on(world, 0));
-    (1..3).for_each(|host| world.boot(host));
+    assert!(commits_on(world, last));
+    others.into_iter().for_each(|host| world.boot(host));
     end(world);
+}
+
+#[test]
+fn with_one_copy_and_an_embedded_store_nodes_may_fail_one_after_another_down_to_two() {
+    let world = &mut with_a_shard_each(0, 4, 1, 1);
+    world.power_off(3);
+    play(world, 2000);
+    world.power_off(2);
+    time_to_rollback(world);
+    assert!(commits_on(world, 0) && commits_on(world, 1));
+    (2..4).for_each(|host| world.boot(host));
+    end(world);
+}
+
+#[test]
+fn the_machine_with_the_store_commits_nothing_alone_if_there_are_two_other_nodes() {
+    needs_the_rule("the store's machine goes on alone", |bug| {
+        let world = &mut with_a_shard_each(0, 3, 1, 1);
+        let commits = probe::observe(bug, || {
+            for host in [2, 1] {
+                world.power_off(host);
+                play(world, 3000);
+            }
+            commits_on(world, 0)
+        });
+        (1..3).for_each(|host| world.boot(host));
+        end(world);
+        commits.0
+    });
+}
+
+/// The story of the promise check that found D39. Node 0 cannot have gone on alone, so neither of its
+/// disks is held back, though each is older than node 1's record when it comes.
+#[test]
+fn with_two_other_nodes_the_machine_with_the_store_may_start_on_an_old_disk_and_then_its_own() {
+    let world = &mut with_a_shard_each(0, 3, 1, 1);
+    let take = |world: &World| (world.env.machines[0].disk.image(), world.env.store.copy());
+    let old = take(world);
+    for host in [2, 1] {
+        world.power_off(host);
+        play(world, 3000);
+    }
+    world.power_off(0);
+    let own = take(world);
+    for (disk, store) in [old, own] {
+        power_off_all(world);
+        world.env.machines[0].disk.restore(disk);
+        world.env.store.put(world.env.now, store);
+        (0..2).for_each(|host| world.boot(host));
+        assert!(does_within(world, 3000, LEADS));
+    }
+    world.boot(2);
+    end(world);
+}
+
+/// An earlier release would have left it so.
+#[test]
+fn an_only_witness_beside_the_store_grants_no_lease_until_one_of_two_other_nodes_is_back() {
+    if !cfg!(debug_assertions) {
+        return;
+    }
+    let world = &mut with_a_shard_each(0, 3, 1, 1);
+    for host in [2, 1] {
+        world.power_off(host);
+        probe::observe(Some("the store's machine goes on alone"), || play(world, 3000));
+    }
+    world.power_off(0);
+    world.boot(0);
+    assert!(!does_within(world, 3000, "coordinator: grants a lease"));
+    world.boot(2);
+    play(world, 3000);
+    assert!(commits_on(world, 0));
+    world.boot(1);
+    end(world);
+}
+
+/// Node 0 commits alone for `millis`, and comes back with its disk and store from before that. They
+/// are from when node 1 went, or from earlier, and then the note has gone back with them.
+fn claims_after_going_on_alone(bug: Option<&'static str>, is_earlier: bool, millis: u64) -> bool {
+    let world = &mut with_a_shard_each(0, 2, 1, 1);
+    let take = |world: &World| {
+        (world.env.machines[0].disk.image(), world.env.store.copy(), world.env.note)
+    };
+    let put = |world: &mut World, (disk, store, note)| {
+        power_off_all(world);
+        world.env.machines[0].disk.restore(disk);
+        world.env.store.put(world.env.now, store);
+        world.env.note = if is_earlier { note } else { world.env.note };
+        (0..2).for_each(|host| world.boot(host));
+    };
+    let earlier = take(world);
+    play(world, 500);
+    world.power_off(1);
+    let old = if is_earlier { earlier } else { take(world) };
+    let before = status(world).worldline;
+    probe::observe(bug, || play(world, millis));
+    assert!(status(world).worldline > before, "nothing was announced");
+    world.power_off(0);
+    let own = take(world);
+    put(world, old);
+    if does_with(bug, world, 3000, CLAIMS) {
+        return true;
+    }
+    put(world, own);
+    end(world);
+    false
+}
+
+#[test]
+fn an_old_store_beside_a_witness_that_only_lagged_is_written_again() {
+    let world = &mut with_a_shard_each(0, 2, 1, 1);
+    world.kill(worker_on(world, 0), true, Duration::from_secs(5));
+    let (old, before) = (world.env.store.copy(), status(world).worldline);
+    play(world, 950);
+    assert!(status(world).worldline > before, "nothing was announced");
+    power_off_all(world);
+    world.env.store.put(world.env.now, old);
+    (0..2).for_each(|host| world.boot(host));
+    end(world);
+}
+
+/// By the later time, node 0 is the only witness.
+#[test]
+fn an_old_disk_of_the_machine_with_the_store_is_not_taken_if_it_may_have_gone_on_alone() {
+    for millis in [950, 3000] {
+        needs_the_rule("the store's machine goes on alone", |bug| {
+            claims_after_going_on_alone(bug, false, millis)
+        });
+        needs_the_rule("a machine that has gone back counts", |bug| {
+            claims_after_going_on_alone(bug, true, millis)
+        });
+    }
 }
 
 /// The standby cannot tell this from a store that was put back after the other node went on alone.
@@ -502,14 +638,16 @@ fn a_claim_that_has_lost_its_witnesses_holds_back_no_standby_that_hears_them() {
     }
 }
 
-/// Node 0 starts with an old disk and store. Node 1 loses power, and then node 0's own are put back.
+/// Node 0 starts with an old disk. Node 1 loses power, and then node 0's own is put back. The store and
+/// the note are deleted each time, or they would hold the claim back.
 fn put_a_nodes_own_disk_back(seed: u64) -> Result<(), String> {
     let world = &mut with_a_shard_each(seed, 2, 1, 1);
-    let take = |world: &World| (world.env.machines[0].disk.image(), world.env.store.copy());
-    let put = |world: &mut World, (disk, store)| {
+    let take = |world: &World| world.env.machines[0].disk.image();
+    let put = |world: &mut World, disk| {
         power_off_all(world);
         world.env.machines[0].disk.restore(disk);
-        world.env.store.put(world.env.now, store);
+        world.env.store.put(world.env.now, Default::default());
+        world.env.note = None;
         (0..2).for_each(|host| world.boot(host));
     };
     let old = take(world);
@@ -558,29 +696,28 @@ fn a_slow_claim_is_left_to_finish_whichever_coordinator_begins_it() {
     }
 }
 
-/// Node 0 becomes the only witness. It starts on an old disk and store, and claims with the other nodes'
-/// older record. It loses power before it has changed anything more, and then its own are put back.
+/// Node 0 becomes the only witness. It starts on an old disk, with its store and note deleted, and claims
+/// with node 1's older record. It loses power before it has changed anything more, and then its own are put back.
 #[test]
 fn a_claim_from_an_old_disk_that_came_to_nothing_does_not_keep_out_the_nodes_own_disk() {
-    let world = &mut with_a_shard_each(0, 3, 1, 1);
+    let world = &mut with_a_shard_each(0, 2, 1, 1);
     let take = |world: &World| (world.env.machines[0].disk.image(), world.env.store.copy());
     let put = |world: &mut World, (disk, store)| {
         world.env.machines[0].disk.restore(disk);
         world.env.store.put(world.env.now, store);
         world.boot(0);
     };
-    let old = take(world);
-    for host in [2, 1] {
-        world.power_off(host);
-        play(world, 3000);
-    }
+    let old = (take(world).0, Default::default());
+    world.power_off(1);
+    play(world, 3000);
     add_players(world);
     play(world, 500);
     world.power_off(0);
     let own = take(world);
 
+    world.env.note = None;
     put(world, old);
-    (1..3).for_each(|host| world.boot(host));
+    world.boot(1);
     let mut step = || probe::observe(None, || world.run_for(Duration::from_micros(40))).1;
     assert!((0..100_000).any(|_| step().contains_key(LEADS)));
     power_off_all(world);
@@ -592,9 +729,7 @@ fn a_claim_from_an_old_disk_that_came_to_nothing_does_not_keep_out_the_nodes_own
     world.boot(0);
     play_until(world, LEADS);
 
-    for host in 1..3 {
-        world.boot(host);
-        play(world, 1000);
-    }
+    world.boot(1);
+    play(world, 1000);
     end(world);
 }

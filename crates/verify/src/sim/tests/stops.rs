@@ -136,8 +136,8 @@ fn the_keepers_of_copies_stay_until_the_owner_has_committed() {
 }
 
 /// Nodes 2 to 4 own nothing. They are let go, and have yet to exit when the owners are told to stop.
-fn stop_the_owners_last(seed: u64) -> Result<(), String> {
-    let world = &mut cluster_with(seed, 5, 1, 1, |shape| {
+fn stop_the_owners_last(seed: u64, coordinators: usize) -> Result<(), String> {
+    let world = &mut cluster_with(seed, 5, 1, coordinators, |shape| {
         (shape.max_disk_us, shape.max_latency_us, shape.max_store_us) = (400, 1000, 400);
         shape.retune = |_| Tuning::default();
         shape.is_crowd = false;
@@ -150,7 +150,10 @@ fn stop_the_owners_last(seed: u64) -> Result<(), String> {
 
 #[test]
 fn nodes_that_have_been_let_go_are_not_made_witnesses_again_while_a_shard_is_in_service() {
-    long_jobs::guards_against("count on witnesses that are stopping", stop_the_owners_last);
+    // With an embedded store, node 0 does not become the only witness, so the bug does not show.
+    (0..3).for_each(|seed| stop_the_owners_last(seed, 1).unwrap());
+    let story = |seed| stop_the_owners_last(seed, 5);
+    long_jobs::guards_against("count on witnesses that are stopping", story);
 }
 
 #[test]
