@@ -167,7 +167,7 @@ impl Conversation {
     /// What becomes of a data command that may not be sent to a shard now.
     #[inline]
     fn hold_data(&mut self, turn: &Turn) -> Option<Result<Step, Refusal>> {
-        if !self.outbox.is_empty() {
+        if !self.outbox.is_empty() || self.withheld.would_be_delayed(turn) {
             return Some(Ok(Step::Later));
         }
         if let Some(refusal) = self.refusal_if_halted(turn) {

@@ -53,6 +53,14 @@ impl Withheld {
         self.entries.is_empty()
     }
 
+    /// Whether the current command could keep the oldest reply from leaving for well past its time, as
+    /// none leaves while a request is in flight.
+    #[inline]
+    pub fn would_be_delayed(&self, turn: &Turn) -> bool {
+        let latest = |oldest: &Entry| with_grace(Time(0), oldest.due, turn.config.op_timeout);
+        self.entries.front().is_some_and(|oldest| turn.deadline > latest(oldest))
+    }
+
     /// Takes the replies that [`Conversation::withhold`] announced, or else one of the gateway's own.
     pub fn push(&mut self, replies: Vec<u8>) {
         self.bytes += replies.capacity();

@@ -9,6 +9,7 @@ mod overlap;
 mod plain;
 mod replies;
 mod rig;
+mod silence;
 mod tokens;
 mod withheld;
 

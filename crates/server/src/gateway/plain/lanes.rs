@@ -4,6 +4,7 @@
 //! them in *batches*, one at a time, since a worker may reorder requests or refuse some of them.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use hashbrown::{HashMap, HashSet};
 use slab::Slab;
@@ -14,6 +15,7 @@ use tidemark_store::reply::Reader;
 
 use super::queue::{EntryId, Part, Queue, State};
 use crate::gateway::conversation::{Purpose, Turn};
+use crate::gateway::deadlines::with_grace;
 use crate::gateway::limits::{Demand, Forecast, Grant, KEPT_DEPTH, MAX_SHARED_REPLY_BYTES};
 use crate::gateway::refusal::Refusal;
 
@@ -40,8 +42,31 @@ pub struct Bounds {
     pub is_joined: bool,
     /// Only parts before this one are sent.
     pub end: EntryId,
-    /// No part is due before this.
+    pub extension: Extension,
+}
+
+/// The time that parts are given beyond their own.
+#[derive(Clone, Copy, Default)]
+pub struct Extension {
+    /// Being held back is no fault of the cluster's, so it gives parts their whole time again.
     pub earliest_due: Time,
+    /// A timeout after the client last had a reply to read, or asked for one. It hears nothing until the
+    /// front is answered, so the front is never given its whole time from any later moment.
+    pub front_due: Time,
+}
+
+impl Bounds {
+    /// The part is not due before this. A command of several parts goes on while they keep moving.
+    #[inline]
+    pub fn earliest_due(self, id: EntryId, grace_until: Time, op_timeout: Duration) -> Time {
+        let Extension { earliest_due, front_due } = self.extension;
+        if id >= self.front_end {
+            return earliest_due.max(grace_until);
+        }
+        let last_grace = with_grace(Time(0), front_due, op_timeout);
+        let grace_until = if self.is_joined { grace_until } else { grace_until.min(last_grace) };
+        earliest_due.min(front_due).max(grace_until)
+    }
 }
 
 #[derive(Default)]
@@ -160,17 +185,18 @@ impl Lanes {
         turn: &mut Turn,
         queue: &mut Queue,
         shard: ShardId,
-        Bounds { front_end, is_joined, end, earliest_due }: Bounds,
+        bounds: Bounds,
     ) -> bool {
         let lane = self.lanes.get_mut(&shard).expect("it is ready");
-        let earliest = earliest_due.max(lane.grace_until);
-        let first = loop {
+        let Bounds { front_end, is_joined, end, .. } = bounds;
+        let (first, earliest) = loop {
             let Some((id, _)) = lane.queued else { return true };
             if id >= end {
                 return false;
             }
+            let earliest = bounds.earliest_due(id, lane.grace_until, turn.config.op_timeout);
             if turn.now.time < queue.part(id).due.max(earliest) {
-                break id;
+                break (id, earliest);
             }
             lane.pop(queue);
             queue.part(id).state = State::Failed(Box::new(Refusal::NotRun));
@@ -448,6 +474,6 @@ impl Lane {
 /// A session of no name, whose only uncommitted operation ran at `after`.
 #[inline]
 pub fn session_after(worldline: WorldLine, after: Option<Edge>, now: Time) -> Session {
-    let span = after.map(|edge| (1, edge, std::time::Duration::ZERO));
+    let span = after.map(|edge| (1, edge, Duration::ZERO));
     Session::restore(SessionId(0), worldline, 1, span, now)
 }

@@ -11,7 +11,7 @@ use tidemark_dpr::{Edge, ShardId, Time, WorldLine};
 use tidemark_store::Command;
 use tidemark_store::reply::{Malformed, Reader};
 
-use super::lanes::{BatchId, Bounds, Lanes, session_after};
+use super::lanes::{BatchId, Bounds, Extension, Lanes, session_after};
 use super::queue::{EntryId, Kind, Part, Queue, State};
 use super::split::{Join, Split};
 use super::wait::{Wait, Writes};
@@ -39,10 +39,11 @@ pub struct Pipeline {
     watches: usize,
     /// Whether some lane was last kept from sending because too much of replies was held.
     is_held_back: bool,
-    /// That is no fault of the cluster's, so such a lane's parts get their whole time again.
-    earliest_due: Time,
-    /// When the front gives up waiting for room for its reply.
-    room_due: Option<Time>,
+    /// Whether that was because the client had not read them.
+    is_backlogged: bool,
+    /// Whether the front was last kept from sending for want of room for its reply.
+    lacks_room: bool,
+    extension: Extension,
     alarm: Option<Time>,
 }
 
@@ -59,8 +60,9 @@ impl Pipeline {
             watched: None,
             watches: 0,
             is_held_back: false,
-            earliest_due: Time(0),
-            room_due: None,
+            is_backlogged: false,
+            lacks_room: false,
+            extension: Extension::default(),
             alarm: None,
         }
     }
@@ -102,11 +104,13 @@ impl Pipeline {
 
     #[inline]
     pub fn push_command(&mut self, shard: ShardId, it: Command, due: Time, protocol: Protocol) {
+        self.note_arrival(due);
         self.push_part(shard, it.as_bytes(), it.is_write(), due, protocol);
     }
 
     pub fn push_split(&mut self, split: Split, is_write: bool, due: Time, protocol: Protocol) {
         let Split { join, parts, commands } = split;
+        self.note_arrival(due);
         self.is_exclusive = join.is_cluster_wide();
         self.queue.push(Kind::Join(Box::new(join)), protocol, &[]);
         for (shard, range) in parts {
@@ -121,6 +125,13 @@ impl Pipeline {
     /// A reply that is already written out.
     pub fn push_answered(&mut self, reply: &[u8]) {
         self.queue.push(Kind::Answered, Protocol::default(), reply);
+    }
+
+    #[inline]
+    fn note_arrival(&mut self, due: Time) {
+        if self.is_empty() {
+            self.extension.front_due = self.extension.front_due.max(due);
+        }
     }
 
     #[inline]
@@ -161,24 +172,19 @@ impl Pipeline {
     pub fn send(&mut self, turn: &mut Turn, is_backlogged: bool) {
         // Replies that wait for the front's can be freed only by letting the front run.
         let window_end = self.queue.ids().start + self.lanes.window(turn.room.bytes);
-        let front = self.front_parts();
-        let end = if is_backlogged { 0 } else { window_end.max(front.end) };
-        let (now, was_lacking) = (turn.now.time, std::mem::take(&mut turn.lacks_room));
-        let (is_joined, earliest_due) = (front.len() > 1, self.earliest_due);
-        let bounds = Bounds { front_end: front.end, is_joined, end, earliest_due };
+        let mut bounds = self.bounds();
+        bounds.end = if is_backlogged { 0 } else { window_end.max(bounds.front_end) };
+        let was_lacking = std::mem::take(&mut turn.lacks_room);
         self.is_held_back = self.lanes.send(turn, &mut self.queue, bounds);
-        if !turn.lacks_room {
-            self.room_due = None;
-        } else if *self.room_due.get_or_insert(now + turn.config.op_timeout) <= now {
-            self.room_due = None;
-            self.timeouts.note(turn, None);
-            for id in front {
-                if let Part { state: State::Queued, shard, .. } = *self.queue.part(id) {
-                    self.lanes.expire(&mut self.queue, shard, Refusal::NoRoom);
-                }
-            }
-        }
+        (self.is_backlogged, self.lacks_room) = (is_backlogged, turn.lacks_room);
         turn.lacks_room |= was_lacking;
+    }
+
+    /// Those that admit only the front.
+    #[inline]
+    fn bounds(&mut self) -> Bounds {
+        let (front, extension) = (self.front_parts(), self.extension);
+        Bounds { front_end: front.end, is_joined: front.len() > 1, end: front.end, extension }
     }
 
     /// Writes the replies whose turn has come, up to the backlog, and returns whether there was one.
@@ -189,13 +195,19 @@ impl Pipeline {
         if self.lanes.review(&mut self.queue, &view.frontier) {
             self.settled_until = 0;
         }
+        let whole_time = turn.now.time + turn.config.op_timeout;
         if self.is_held_back {
-            self.earliest_due = turn.now.time + turn.config.op_timeout;
+            self.extension.earliest_due = whole_time;
+        }
+        if self.is_backlogged {
+            self.extension.front_due = whole_time;
         }
         self.alarm = None;
         let front = self.queue.ids().start;
         let most_bytes = turn.room.backlog_bytes;
-        while output.bytes().len() < most_bytes && self.answer_front(turn, output.tail())? {}
+        while output.bytes().len() < most_bytes && self.answer_front(turn, output.tail())? {
+            (self.extension.front_due, self.lacks_room) = (whole_time, false);
+        }
         let has_answered = self.queue.ids().start != front;
         if has_answered && self.is_empty() {
             self.is_exclusive = false;
@@ -258,12 +270,20 @@ impl Pipeline {
             State::Failed(_) => true,
             State::Sent => false,
             State::Queued => {
-                let due = due.max(self.earliest_due).max(self.lanes.grace_until(shard));
+                let (grace_until, timeout) =
+                    (self.lanes.grace_until(shard), turn.config.op_timeout);
+                let due = due.max(self.bounds().earliest_due(id, grace_until, timeout));
                 if now < due {
                     self.alarm = Some(due);
                     return false;
                 }
-                self.lanes.expire(&mut self.queue, shard, Refusal::NotRun);
+                let why = if self.lacks_room {
+                    self.timeouts.note(turn, None);
+                    Refusal::NoRoom
+                } else {
+                    Refusal::NotRun
+                };
+                self.lanes.expire(&mut self.queue, shard, why);
                 true
             }
             State::Replied(..) if !self.is_durable || planted("answer before the commit") => true,
