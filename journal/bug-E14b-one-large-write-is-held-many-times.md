@@ -1,6 +1,6 @@
 # E14b. `max_memory` leaves out the buffers that one write passes through
 
-**Open, and narrower than it was.** It is what the fix of [E14a](bug-E14a-uncommitted-work-is-not-counted.md) left. A long request is now counted with its copies. Other ways to those buffers are not.
+**Open, after an attempt that was undone.** It is what the fix of [E14a](bug-E14a-uncommitted-work-is-not-counted.md) left, and its author found it.
 
 **What is promised.** P45 says that "a worker ends at most 2 MiB past" the limit. In the guide of 253b789 that limit is on "data and receipts", which is what the promise check adds up, and this bug does not take those past it.
 But the design also says that nothing a client sends may take a worker "far past its memory", and the guide offers `max_memory` against the kernel's OOM killer. That is what this breaks.
@@ -21,12 +21,13 @@ These are a worker's peak resident sizes in MiB, with its tail, on 128 shards. E
 | 128 | Eight fill it with values of 10 KB | 244 | 272 | | |
 | 1,024 | Two set and delete 60 MB | 1,047 | 1,016 | 599 | 606 |
 
-The refusal was kept. With it, long requests took the worker no further than short ones do. Purging was not kept. Even with both, three of the four runs at 128 MiB ended past the limit,
+With the refusal, long requests took the worker no further than short ones do. Purging was not kept. Even with both, three of the four runs at 128 MiB ended past the limit,
 and it makes the event loop fault in fresh pages for every large value and reply, with or without a limit. Its cost in speed could not be told from the noise.
 
-**Cost.** A large value that would fit as data may be refused. One of 64 MiB needs 512 MiB free in its worker's share, and values of 8 MB fill only about half of 128 MiB. Nothing changes with no limit, for deletions, or for a restore.
+**Why the refusal was undone.** It landed as 384d0a7. A tester then showed that an empty `up --max-memory 512MiB` with 16 workers refused a `SET` of 5 MB, with an error that said that the memory was used up.
+253b789 takes that value, and P44 promises it. So the refusal broke plain use, which is worse than this bug, and it did not end this bug either.
 
-**What is left.**
+**What neither change mends.**
 
 - A short command on a large value, such as `RENAME` or `COPY`, still sends the whole value through the log, and so does a snapshot. `RENAME` must work at the limit, and a snapshot cannot be refused.
 - A request is read whole before it is refused, which is most of the 228 MiB above.
@@ -34,5 +35,4 @@ and it makes the event loop fault in fresh pages for every large value and reply
 
 To share one copy of a large value among the data, the log, the tail and snapshots would mend the first. That changes the whole path of a write, and was not built.
 
-**Tests.** In `crates/server/src/worker/tests/memory.rs`, `one_large_write_takes_no_more_than_the_memory_limit` was the expected failure, and now passes. It used to require that its write ran. It now requires `OOM`, and that the write runs
-under a limit eight times as large. `a_short_command_on_a_large_value_takes_no_more_than_the_memory_limit` is expected to fail. Both see only the copy in the log.
+**Test.** `one_large_write_takes_no_more_than_the_memory_limit` in `crates/server/src/worker/tests/memory.rs` is expected to fail. It covers only the copy in the log.

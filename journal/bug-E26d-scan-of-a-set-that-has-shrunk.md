@@ -12,3 +12,5 @@ The flag is part of a store's digest, so the random tests of undo, replay and fu
 
 **Cost.** The log's format has two more opcodes, of which one is only in an undo. An earlier release refuses a log, snapshot or backup that has the other, as *from a newer release*.
 Each collection that is not packed into its key's entry takes 8 bytes more.
+
+**An independent attempt.** That of [E26c](bug-E26c-negative-zero.md) covered this too, and found nothing.

@@ -12,3 +12,6 @@ A second restore also went on from the first one's sum, after it had deleted the
 The random tests of undo and replay check the count. The same restore on real processes, with the worker killed past 625 MiB, now finishes.
 
 **Cost.** An addition when a list or a sorted set comes or goes.
+
+**An independent attempt.** A tester restored a full backup of 253b789, of 1,157,560 lists, with the worker killed at 635 and at 653 MiB. Both finished. Sorted sets and two copies were not tried.
+The new tests had lost the old one's floor of 240 bytes for a list, and it has been put back.

@@ -10,3 +10,5 @@ One hexadecimal digit is guessed in 16 tries, by a local user who could then pos
 **Test.** `a_damaged_secret_beside_the_store_is_replaced_and_tokens_outlive_it` (`old_store.rs`) now also leaves one digit, and 63. It failed before the fix.
 
 **Cost.** A secret in another form that someone has put in that file by hand is replaced.
+
+**An independent attempt.** A tester tried twelve forms of the secret, with one copy and with two, on a directory of 253b789. Each was rightly kept or replaced, and the data and a token survived.

@@ -28,11 +28,6 @@ const SHORT_WORK_PER_TURN: usize = 50_000_000;
 pub(super) const MAX_REPLY_BYTES: usize = MAX_FRAME_BYTES / 4;
 /// As in Redis, the write that crosses the memory limit is taken, but only if it ends this near.
 const MEMORY_SLACK_BYTES: usize = 2 << 20;
-/// A large value is in memory about this many times on its way to the disks: in the link's buffer,
-/// the data, the log, the tail and a snapshot's chunk, and in what those buffers outgrow.
-const LARGE_WRITE_COPIES: usize = 8;
-/// Up to this length a write fits in buffers that a busy worker keeps anyway.
-const LARGE_WRITE_BYTES: usize = 4 << 20;
 const MIN_RESERVE_BYTES: usize = 512 << 10;
 /// Long writes may leave as much uncommitted as this many full shards, however many there are.
 const BACKLOG_SHARDS: usize = 4;
@@ -158,14 +153,6 @@ impl Budget {
     #[inline]
     pub fn is_out_of_memory(&self) -> bool {
         self.free_bytes.is_some_and(|free| free < 0)
-    }
-
-    /// Whether a request of this length, which may grow the data, fits with all its copies.
-    #[inline]
-    pub fn has_room_for_copies(&self, request_bytes: usize) -> bool {
-        let room = |free| MEMORY_SLACK_BYTES.saturating_add_signed(free) / LARGE_WRITE_COPIES;
-        request_bytes <= LARGE_WRITE_BYTES
-            || self.free_bytes.is_none_or(|free| request_bytes <= room(free))
     }
 
     /// Whether there is room for the receipt of a write that is refused.

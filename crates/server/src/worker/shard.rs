@@ -429,9 +429,6 @@ impl Shard {
             limits.reply_bytes = limits.reply_bytes.min(room_bytes);
             let (store, changes) = (&mut self.store, &mut self.changes);
             let Execution { work, reply_bytes, refusal } = match cost {
-                _ if run.may_grow && !budget.has_room_for_copies(request.commands.len()) => {
-                    Execution { work: 0, reply_bytes: 0, refusal: Some(Refusal::Memory) }
-                }
                 None => store.execute_within(run.commands(), now.wall, changes, out, limits),
                 Some(cost) => {
                     let accepts = |write| budget.allows_receipt(cost, Some(write));

@@ -82,6 +82,7 @@ fn digest_at_the_end_of_time(store: Store) -> u64 {
         let Reply::Array(keys) = &page[1] else { panic!("{reply:?}") };
         keys.len()
     };
+    const { assert!(crate::data::ROOT_BYTES >= 240, "earlier releases left that out of a list") };
     let roots = count("list") + count("zset");
     assert_eq!(shard.store.once_uncounted_bytes(), roots * crate::data::ROOT_BYTES);
     digest
