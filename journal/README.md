@@ -196,6 +196,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | B25 | [A live token is refused after 1,024 changes of leader](bug-B25-many-leaders-kill-a-token.md) |
 | B26 | [A worker that jumped and was cut off brings a replaced clock back](bug-B26-replaced-clock-comes-back.md) |
 | B28 | [A gateway could be silent for two timeouts, so a stock client wrote twice](bug-B28-silence-past-the-timeout.md) |
+| B29 | [Freeing a C queue dropped a final doubt, and `resolve` then said "not sent" of a debit that ran](bug-B29-freed-queue-drops-a-final-doubt.md) |
 | C1 | [With TLS on, one stranger stops the cluster](bug-C1-empty-tls-records.md) |
 | C2 | [A stranger on a dead worker's port becomes an operator](bug-C2-relayed-handshake.md) |
 | C3 | [With only the password, a client acts as a gateway](bug-C3-client-poses-as-a-gateway.md) |

@@ -7,7 +7,8 @@ the driver overwrites them once the call has returned. The answer is a line of `
     connect PATIENCE_MS TIMEOUT_MS URL…   replaces the client that sessions are opened on
     open S [TOKEN]                        starts or resumes a session, and calls it S
     execute S ARG…
-    abandon S MICROSECONDS ARG…           cancels or interrupts the call then: `abandoned`
+    abandon S MICROSECONDS ARG…           cancels or interrupts the call then: `abandoned`. With the
+                                          trait `queue`, -1 abandons it once it has finished
     resolve S                             `nothing` if no command is in doubt
     wait S | acknowledge S | token S | issued S
     trade S PAYER PAYEE AMOUNT            calls the language's example

@@ -42,7 +42,11 @@ LIBRARIES = {
         [RUST_EXAMPLES / "trade"],
         {"fork", "pipelining"},
     ),
-    "c": ([NATIVE_BUILD / "driver-c"], [NATIVE_BUILD / "trade-c"], {"fork", "pipelining"}),
+    "c": (
+        [NATIVE_BUILD / "driver-c"],
+        [NATIVE_BUILD / "trade-c"],
+        {"fork", "pipelining", "queue"},
+    ),
     "cpp": ([NATIVE_BUILD / "driver-cpp"], [NATIVE_BUILD / "trade-cpp"], {"fork", "pipelining"}),
     "csharp": (
         ["mono", NATIVE_BUILD / "driver.exe"],

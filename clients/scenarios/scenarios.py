@@ -210,6 +210,20 @@ class Scenarios(unittest.TestCase):
                 ann.execute("GET", "other")
         self.assertEqual((ann.resolve(), self.cluster.get("counter")), (2, b"2"))
 
+    @needs("queue")
+    def test_a_final_doubt_that_was_never_taken_from_its_queue_is_told_by_resolve(self):
+        ann = self.start()
+        with self.proxy.rule("counter", hold_reply=True):
+            self.driver.start("abandon", "ann", -1, "x" + b"INCR".hex(), "x" + b"counter".hex())
+            until(lambda: self.cluster.get("counter"))
+            self.cluster.replace()
+            with self.fails("abandoned"):
+                self.driver.finish()
+        with self.fails("in doubt", is_final=True):
+            ann.resolve()
+        with self.fails("ended"):
+            ann.resolve()
+
     def test_no_session_goes_on_in_a_cluster_that_has_taken_the_place_of_its_own(self):
         ann = self.start()
         bob = Session(self.driver, "bob")

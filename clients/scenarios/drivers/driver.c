@@ -62,7 +62,8 @@ static int64_t now_us(void) {
     return now.tv_sec * 1000000 + now.tv_nsec / 1000;
 }
 
-// With a time, the command is started on a queue, which is freed then.
+// With a time, the command is started on a queue, which is freed then. If that is negative, it is
+// freed once the completion is ready.
 static int execute(FILE *out, tidemark_session session, char **words, const char *after_us) {
     tidemark_bytes args[MAX_WORDS] = {0};
     size_t count = 0;
@@ -79,7 +80,8 @@ static int execute(FILE *out, tidemark_session session, char **words, const char
         done.status = tidemark_start_execute(queue, session, args, count, 0);
         for (size_t at = 0; at < count; at++) memset(words[at], 0, args[at].length);
         size_t ready = 0;
-        while (done.status == TIDEMARK_OK && !ready && now_us() < deadline) tidemark_poll(queue, 0, &ready);
+        while (done.status == TIDEMARK_OK && !ready && (*after_us == '-' || now_us() < deadline))
+            tidemark_poll(queue, *after_us == '-' ? 1000 : 0, &ready);
         bool is_taken = done.status != TIDEMARK_OK || (now_us() < deadline && !tidemark_next(queue, &done));
         tidemark_queue_free(queue);
         if (!is_taken) return ABANDONED;

@@ -131,12 +131,12 @@ impl Queue {
     }
 }
 
-/// A command that was running, or that ran and was not collected, is left for a resolve.
+/// A command that was running, or that may have run and was not collected, is left for a resolve.
 impl Drop for Queue {
     fn drop(&mut self) {
         for Finished { mut lease, outcome, .. } in self.finished.drain(..) {
-            if let Outcome::Answered(reply) = outcome {
-                lease.unseen = Some(reply);
+            if outcome.is_told_once() {
+                lease.unseen = Some(outcome);
             }
         }
     }

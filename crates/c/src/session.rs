@@ -7,7 +7,7 @@ use std::ops::{Deref, DerefMut};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use tidemark_client::{Error, Replies, ReplyItem, ReplyReader, Rollback, Session};
+use tidemark_client::{Error, ErrorKind, Replies, ReplyItem, ReplyReader, Rollback, Session};
 
 use crate::handles::{self, lock};
 use crate::status::tidemark_status::*;
@@ -37,8 +37,8 @@ pub struct State {
     pub session: Session,
     pub timeout: Option<Duration>,
     pub command: Command,
-    /// The reply to a command whose completion was never collected. It awaits a resolve.
-    pub unseen: Option<Replies>,
+    /// The outcome of a command whose completion was never collected. It awaits a resolve.
+    pub unseen: Option<Outcome>,
     /// The one that the caller has been told of, and has not acknowledged.
     pub rollback: Option<Box<Rollback>>,
     pub token: Option<Arc<CString>>,
@@ -58,6 +58,17 @@ pub enum Outcome {
     Committed,
     NothingInDoubt,
     Failed(Box<Error>),
+}
+
+impl Outcome {
+    /// Whether it says that a command ran, or may have, and the session will not say so again.
+    pub fn is_told_once(&self) -> bool {
+        match self {
+            Outcome::Answered(_) => true,
+            Outcome::Failed(error) => error.kind() == ErrorKind::InDoubt { is_final: true },
+            Outcome::Committed | Outcome::NothingInDoubt => false,
+        }
+    }
 }
 
 /// The use of a session, which goes back to its slot however the call ends.
@@ -108,10 +119,10 @@ impl State {
     pub async fn perform(&mut self, call: Call) -> Outcome {
         let attempt = async {
             if let Call::Resolve = call {
-                let reply = match self.unseen.take() {
-                    Some(reply) => Some(reply),
-                    None => self.session.resolve_encoded().await.transpose()?,
-                };
+                if let Some(outcome) = self.unseen.take() {
+                    return Ok(outcome);
+                }
+                let reply = self.session.resolve_encoded().await.transpose()?;
                 return Ok(reply.map_or(Outcome::NothingInDoubt, Outcome::Answered));
             }
             self.check_seen()?;
