@@ -79,6 +79,12 @@ Someone who wrote none of these changes read each beside what stood at 70b7443.
 
 About 3% of CI's seeds have new stories with that fault, and so no longer run their former ones.
 
+## A story that passed by luck
+
+`a_disk_that_stays_full_or_frozen…` requires `healthy` 20 s after its fault. After the fixes of E34 and A31 had shifted its timing, seed 7 failed that, with a sound copy that had fallen behind.
+That seed draws the slowest disks, and an owner that retains 20,000 bytes of log behind a window of 8,192. With no fault at all, such a copy was behind for over a third of 90 s. The real limits are 32 MiB and 8 MiB.
+Every case still runs as it did. One that is not healthy on those disks must have lost the bad disk's copies, and must pass the whole story again with only that retention raised.
+
 ## A panic that counted as a catch
 
 `one_of_two_nodes_accepts_nothing_alone…` came to take any panic for proof that it had caught its planted bug. Without the bug a panic still failed it, so no wrong system could pass.

@@ -18,4 +18,6 @@ By reading, so had one that was taken between a claim and the first shard's load
 **What would not do.** A rollback at every start with no shard in service would make a clean stop count as one, which was [E1d](bug-E1d-stop-counts-as-a-rollback.md).
 Counting a load as progress would make a claim that came to nothing look like another history, which was [D39](bug-D39-claim-from-an-old-disk.md).
 
+**An independent attempt** found [A35](bug-A35-snapshot-while-some-shards-serve.md).
+
 **What no fix can do.** A token that 253b789 wrote names no era, so one from after a snapshot may look just like one from before it. Such tokens must still open, and the last expires one `--session-ttl` after the upgrade.

@@ -15,3 +15,5 @@ On real processes, `up`'s coordinator was killed 1,040 times. An idle token then
 They shrink only at a later claim, and each worker then fetches one whole view. The span is measured by the coordinators' wall clocks. So a clock that is wrong by about `--session-ttl` can still have eras forgotten early, though never the last 1,024.
 
 **Not chosen.** Accepting a token that is older than every era which is remembered. It may be from a history that a snapshot gave up, which is A11.
+
+**An independent attempt.** A tester killed the coordinator 1,150 times under load, and 1,600 times with a `session_ttl` of 15 s, so that eras were forgotten. None of 275 idle tokens was refused within its life.

@@ -12,3 +12,5 @@ An order that reverses one which is not durable yet waits for that one, since th
 **Test.** `the_status_shows_a_drain_only_once_the_witnesses_have_it` in `crates/server/src/coordinator/leader/tests.rs`. It failed before the fix. Both forms of the tester's case now end with that error.
 
 **Cost.** The command takes at least one more question, 50 ms later.
+
+**An independent attempt.** A tester made 258 drains and undos succeed, beside paused nodes and abandoned reverse orders, with and without etcd. Each survived a blackout that came at once.

@@ -104,6 +104,16 @@ impl Leader {
         }
     }
 
+    /// Whether shards are in service, and no process on record for one has joined. If this record is a
+    /// copy, the rollback must come before any other shard uses its next versions again.
+    pub(super) fn may_be_a_copy(&self) -> bool {
+        let layout = &self.view.layout;
+        let mut owners = self.in_service().map(|shard| layout.owner(shard)).peekable();
+        owners.peek().is_some()
+            && owners.all(|owner| self.roster.admitted(layout, owner).is_none())
+            && !planted("serve before a copy's rollback")
+    }
+
     /// Whether a shard that is loaded could commit with only the processes that stay.
     pub(super) fn may_enter_service(&self, now: Time, shard: ShardId) -> bool {
         let (layout, state) = (&self.view.layout, self.heard[shard.index()].state.as_ref());

@@ -276,3 +276,36 @@ fn one_of_two_nodes_stays_for_the_shards_of_the_other_if_that_may_not_accept_alo
         stop_beside_a_node_whose_shard_does_not_load,
     );
 }
+
+/// Two nodes of four are stopped, and the others lose power. That leaves the same disks as a snapshot
+/// does, whose original may have gone on. One node then starts late, so the leader waits for it.
+fn start_with_some_shards_in_service(seed: u64) -> Result<(), String> {
+    let world = &mut cluster_with(seed, 4, 1, 1, |shape| {
+        (shape.max_latency_us, shape.max_disk_us, shape.max_store_us) = (1000, 1000, 1000);
+        (shape.settings.shards, shape.settings.lease) = (4, Duration::from_secs(3));
+    });
+    allow_rollbacks(world);
+    stop_nodes(world, &[(3, 0)]);
+    play(world, 1000);
+    stop_nodes(world, &[(2, 0)]);
+    play(world, 1000);
+    (0..2).for_each(|host| world.power_off(host));
+    let since = world.env.now;
+    (0..3).for_each(|host| world.boot(host));
+    while status(world).worldline == WorldLine(1) {
+        assert!(world.env.now - since < Duration::from_secs(30), "there is no rollback");
+        if status(world).shards[2].placement.phase == tidemark_wire::Phase::Serving {
+            return Err("a shard may use its versions again before the rollback".into());
+        }
+        play(world, 10);
+    }
+    start_again(world, [3])
+}
+
+#[test]
+fn no_shard_enters_service_before_the_rollback_of_a_record_that_may_be_a_copy() {
+    super::long_jobs::guards_against(
+        "serve before a copy's rollback",
+        start_with_some_shards_in_service,
+    );
+}

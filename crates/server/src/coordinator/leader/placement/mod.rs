@@ -267,7 +267,7 @@ impl Leader {
             if frontier.fenced < frontier.worldline && !planted("serve before the fence") {
                 return;
             }
-            if !self.may_enter_service(now, shard) {
+            if !self.may_enter_service(now, shard) || self.may_be_a_copy() {
                 return;
             }
             self.plans.attempts.remove(&shard);
