@@ -272,6 +272,16 @@ impl View {
         self.eras.point(&self.frontier)
     }
 
+    /// A start from a snapshot uses revisions again, so they order only the views of one era.
+    pub fn is_later_than(&self, other: &View) -> bool {
+        let theirs = other.point();
+        if self.point().era == theirs.era {
+            self.revision > other.revision
+        } else {
+            self.eras.include(theirs)
+        }
+    }
+
     pub fn outline(&self) -> Outline {
         let changes = vec![Change::Cut(self.frontier.cut.clone())];
         let step = Step { revision: self.revision, changes, fenced: self.frontier.fenced };

@@ -22,7 +22,7 @@ use super::driver::{Driver, Help, Job, Key, Outcome, UNLED_AFTER};
 use super::fork::Process;
 use super::search::{Finding, Origin, SEARCH_AFTER, Search};
 use crate::core::Lineage;
-use crate::{ConnectError, Options, Reactor, Switchboard};
+use crate::{ConnectError, Core, Options, Reactor, Switchboard};
 
 /// About a round trip to a worker on the same machine or rack.
 const SPIN: Duration = Duration::from_micros(150);
@@ -227,8 +227,9 @@ impl Shared {
     }
 
     fn newest_driver(&self) -> Option<&Driver> {
-        let revision = |it: &&Driver| it.with_core(|core, _| core.view().map(|view| view.revision));
-        self.made().max_by_key(revision)
+        // Progress comes first, since a start from a snapshot uses revisions again.
+        let age = |core: &Core<_>| core.view().map(|view| (core.point().progress, view.revision));
+        self.made().max_by_key(|it| it.with_core(|core, _| age(core)))
     }
 
     /// `None` until the first driver has been made.

@@ -258,15 +258,22 @@ impl Subscription {
                     "its cluster has gone back to an old copy, and lacks what was committed",
                 );
             }
-            (Feed::Whole(whole), view) => {
-                view.as_ref().is_none_or(|view| whole.revision > view.revision)
+            (Feed::Whole(whole), Some(view))
+                if whole.revision > view.revision && !whole.is_later_than(view) =>
+            {
+                return Err("it belongs to a history that its cluster has left");
             }
+            (Feed::Whole(whole), view) => view.as_ref().is_none_or(|it| whole.is_later_than(it)),
             (Feed::Step(step), _) if source.has_whole => step.changes_layout(),
             (Feed::Step(_), _) => return Err("its feed did not begin with a whole view"),
         };
         (source.has_whole, self.heard_at) = (true, Some(now));
         let before = self.view.as_ref().map(|view| (view.frontier.worldline, view.frontier.fenced));
         match (&mut self.view, feed) {
+            (Some(view), Feed::Whole(mut whole)) if has_layout => {
+                whole.frontier.fenced = whole.frontier.fenced.max(view.frontier.fenced);
+                *view = *whole;
+            }
             (Some(view), feed) => view.follow(&feed),
             (None, Feed::Whole(whole)) => self.view = Some(*whole),
             (None, Feed::Step(_)) => unreachable!("a step follows a whole view"),

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use tidemark_client::Mode;
+use tidemark_client::{Failure, Mode};
 use tidemark_dpr::{ClusterId, Session, SessionId, WorldLine};
 use tidemark_wire::Message;
 
@@ -126,4 +126,28 @@ fn the_view_of_a_cluster_that_has_gone_back_to_a_snapshot_is_never_taken() {
     script.feed_whole();
     assert_eq!(script.core.view(), ours.as_ref());
     assert!(script.core.refusal().unwrap().contains("has gone back"));
+}
+
+#[test]
+fn a_view_from_a_later_era_is_taken_whatever_its_revision_and_is_never_left_for_the_old_one() {
+    let mut script = Script::new();
+    let snapshot = script.view.clone();
+    // These raise the revision, and commit nothing.
+    (0..3).for_each(|_| script.fence());
+    let session = script.session_after(&[(0, 1)]);
+    script.core.wait_committed(script.now, session, None, 0);
+
+    let original = std::mem::replace(&mut script.view, snapshot);
+    script.view.eras.begin(tidemark_wire::EraId(1), &script.view.frontier);
+    script.feed_whole();
+    script.roll_back([0, 0, 0]);
+    script.fence();
+    let (copy, link) = (script.view.clone(), script.feed.unwrap());
+    assert_eq!(script.core.view(), Some(&copy));
+    assert!(matches!(script.failure(), Failure::Lost(_)));
+
+    script.view = original;
+    script.feed_whole();
+    assert_eq!(script.core.view(), Some(&copy));
+    assert!(!script.core.links().is_open(link));
 }

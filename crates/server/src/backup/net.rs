@@ -170,7 +170,10 @@ impl Net {
     fn follow(&mut self, link: Link, message: Message) -> Result<(), BackupError> {
         let has_whole = self.feed == Some((link, true));
         match (message, &mut self.view) {
-            (Message::Feed(Feed::Whole(whole)), Some(view)) if !Lineage::of(view).has(&whole) => {
+            (Message::Feed(Feed::Whole(whole)), Some(view))
+                if !Lineage::of(view).has(&whole)
+                    || whole.is_later_than(view) != (whole.revision > view.revision) =>
+            {
                 return Err(Interrupted("the cluster has gone back to an old copy".to_owned()));
             }
             (Message::Feed(Feed::Whole(whole)), view) => {
