@@ -17,3 +17,6 @@ The tester's case was run again in six forms. Each was refused, and had every wr
 If the earlier release was started from an older copy than the one that was upgraded, and has made fewer changes since, only the times show it. A clock that was set back before the upgrade can get a store refused that is only old, and the error's second remedy mends that.
 
 **What would not do.** Choosing the earlier release's history with no operator, since both may have confirmed writes. Dropping the record from each disk that has a newer bare mark would miss the nodes that were not among that release's three witnesses.
+
+**An independent attempt.** A tester made 60 random back-outs, and 14 more with etcd. One lost writes, which is [A36](bug-A36-back-out-and-a-lost-store.md). In seven, the abandoned upgrade had itself been rewound, and the refusal came back after the rewind.
+A second rewind mended both of the two in which it was tried.

@@ -14,3 +14,6 @@ In the leader's tests, `a_rollback_names_the_shards_that_failed_and_no_others`, 
 **Cost.** The view has changed, so the protocol is now 7. Each rollback's record grows by a byte, and two to six more for each run of failed shards. The store's format stays, since the runs come last in the entry, and an entry without them names no shard.
 
 **Not chosen.** Counts for each shard would put thousands of numbers in a pulse. Taking the larger of the two totals never counts twice, but it misses more when a gateway and a worker die together, which was E19.
+
+**An independent attempt.** A tester paused a gateway through a rollback and a drain, a second failure or a paused worker. The metric equalled what sessions were told in eight rounds of eight.
+Stores of earlier builds with up to 69 rollbacks, embedded and in etcd, gave all 120 tokens the same verdict after the upgrade.

@@ -13,7 +13,7 @@ use tidemark_dpr::{
 use tidemark_log::{Ack, CopyStatus, Job};
 
 use crate::{
-    Bundle, ClusterTime, Edition, Feed, Lost, LostCounts, Member, Outline, Phase, Placement,
+    Bundle, ClusterTime, Edition, Feed, Lost, LostCounts, Mark, Member, Outline, Phase, Placement,
     Readings, RestoreId, Revision, Settings, Show, Term, Verdict, WorkerId,
 };
 
@@ -335,6 +335,8 @@ pub struct DiskOrigin {
     pub is_stand_in: bool,
     /// Its shards, if it has no label. They are then the only sign of whose disk it is.
     pub unlabelled: Vec<ShardId>,
+    /// The newest mark that a release from before there were terms left on it, even beside a record.
+    pub bare_mark: Option<Mark>,
 }
 
 /// A request for a lease, which the grant repeats. The lease runs from `sent`.

@@ -208,8 +208,13 @@ impl Shared {
             // A node with a full disk must still run. The next confirmation tries again.
             tracing::debug!("cannot label {}: {error}", self.path.display());
         }
-        let origin =
-            DiskOrigin { cluster, is_copy, is_stand_in: self.mount.is_stand_in, unlabelled };
+        let origin = DiskOrigin {
+            cluster,
+            is_copy,
+            is_stand_in: self.mount.is_stand_in,
+            unlabelled,
+            bare_mark: None,
+        };
         Ok(Some(Root { dir, state, origin }))
     }
 

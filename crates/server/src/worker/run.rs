@@ -63,8 +63,9 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
     hub.advertise(options.advertise.ip());
     let stop = StopSignal::watch(hub.waker())?;
     let volume = Arc::new(dir.clone());
-    let (disk, on_disk) = dir.survey()?;
+    let (mut disk, on_disk) = dir.survey()?;
     let marks = MarkFile::new(volume.clone(), worker.index, options.incarnation);
+    disk.bare_mark = marks.newest_bare();
     Lifeline::new(worker, &coordinators, &relays, options.lease)
         .spawn(options.source_ip, &options.security)?;
     let member = Member { address: options.advertise, incarnation: options.incarnation };

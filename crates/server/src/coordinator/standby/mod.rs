@@ -89,9 +89,6 @@ impl Evidence {
     fn note_mark(&mut self, node: NodeId, mark: Edition) {
         self.has_data = Some(node);
         self.clusters.insert(node, mark.mark.cluster);
-        if mark.term == Term::default() {
-            self.bare.insert(node, mark.mark);
-        }
         let known = self.marks.entry(node).or_insert(mark);
         *known = std::cmp::max_by_key(*known, mark, Edition::age_order);
     }
@@ -281,6 +278,7 @@ impl Standby {
             evidence.has_data = Some(join.worker.node);
         }
         evidence.clusters.extend(join.disk.cluster.map(|cluster| (join.worker.node, cluster)));
+        evidence.bare.extend(join.disk.bare_mark.map(|mark| (join.worker.node, mark)));
         join.mark.into_iter().for_each(|mark| evidence.note_mark(join.worker.node, mark));
         let both = evidence.newest.into_iter().chain(join.seen);
         evidence.newest = both.max_by_key(|&(_, revision)| revision);

@@ -201,7 +201,7 @@ fn of_earlier_release(config: &CoordinatorConfig, count: u64, at: u64) -> Conten
 }
 
 /// Whether `store` is refused beside a witness that has the record of an upgrade, which was made at
-/// change 5 and time 10, and ran until time 20. Another disk may have an earlier release's mark.
+/// change 5 and time 10, and ran until time 20. Another disk has it too, and may have a bare mark.
 fn is_refused_beside_upgrade(mut store: Contents, bare: Option<Contents>) -> bool {
     let config = config();
     let upgraded = gone_on(&config, of_earlier_release(&config, 5, 10), 15);
@@ -210,8 +210,9 @@ fn is_refused_beside_upgrade(mut store: Contents, bare: Option<Contents>) -> boo
     let witness =
         Join { worker: WorkerId { node: NodeId(1), index: 0 }, mark: held, ..blank_join() };
     let verdict = report_of(upgraded);
-    let mark = bare.map(|it| Record::decode(&it).unwrap().marking.edition());
-    let join = Join { is_blank: false, mark, ..blank_join() };
+    let bare_mark = bare.map(|it| Record::decode(&it).unwrap().marking.mark);
+    let disk = DiskOrigin { bare_mark, ..DiskOrigin::default() };
+    let join = Join { is_blank: false, mark: held, disk, ..blank_join() };
     let mut standby = Standby::new(Time::default(), None);
     let mut read = |standby: &mut Standby, time| {
         let reply =

@@ -13,7 +13,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{ClusterId, Incarnation};
 use tidemark_log::Volume;
-use tidemark_wire::{Answer, Edition, Kept, Link, Run, Term, Verdict};
+use tidemark_wire::{Answer, Edition, Kept, Link, Mark, Run, Term, Verdict};
 
 use super::records::{self, Records};
 use super::slots::{Slot, Slots};
@@ -54,6 +54,11 @@ impl MarkFile {
     pub fn newest(&self) -> Option<Edition> {
         let noted = Slots::read(&*self.volume).ok()?.of_node().accepted;
         noted.or_else(|| Some(records::newest(&*self.volume).ok()?.0?.edition))
+    }
+
+    /// The newest mark from before there were terms. Another worker's slot may have one with a term.
+    pub fn newest_bare(&self) -> Option<Mark> {
+        Slots::read(&*self.volume).ok()?.newest_bare()
     }
 
     pub fn answer(&self, question: Question) -> (Link, Verdict) {

@@ -76,6 +76,13 @@ impl Slots {
         self.intact.values().copied().fold(Slot::default(), Slot::join)
     }
 
+    /// By its time, since an earlier release may have gone back to a lower count.
+    pub fn newest_bare(&self) -> Option<Mark> {
+        let editions = self.intact.values().filter_map(|slot| slot.accepted);
+        let bare = editions.filter(|it| it.term == Term::default()).map(|it| it.mark);
+        bare.max_by_key(|it| (it.at, it.age_order()))
+    }
+
     pub fn of_worker(&self, index: u16) -> Slot {
         let own = offsets(index).into_iter().filter_map(|offset| self.intact.get(&offset));
         own.copied().fold(Slot::default(), Slot::join)

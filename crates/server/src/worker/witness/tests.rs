@@ -190,3 +190,13 @@ fn the_marks_of_earlier_releases_are_reported_and_outlast_a_promise_on_a_full_di
         }
     }
 }
+
+#[test]
+fn an_earlier_releases_mark_is_not_hidden_by_another_workers_record() {
+    let disk = &MemDisk::new();
+    Witness::start(disk, 1).accept(edition(1, 5));
+    let bare = edition(0, 9).mark;
+    disk.overwrite(FILE, 0, &encode(&bare)).unwrap();
+    let marks = Witness::start(disk, 2).0;
+    assert_eq!((marks.newest(), marks.newest_bare()), (Some(edition(1, 5)), Some(bare)));
+}
