@@ -198,6 +198,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | B24 | [A gateway whose copy of the cluster's clock is ahead refuses live tokens for good](bug-B24-gateway-stays-ahead-of-the-clock.md) |
 | B25 | [A live token is refused after 1,024 changes of leader](bug-B25-many-leaders-kill-a-token.md) |
 | B26 | [A worker that jumped and was cut off brings a replaced clock back](bug-B26-replaced-clock-comes-back.md) |
+| B27 | [A token's transaction that a stock client repeats is told that it did not run](bug-B27-repeated-exec-told-not-run.md) |
 | B28 | [A gateway could be silent for two timeouts, so a stock client wrote twice](bug-B28-silence-past-the-timeout.md) |
 | B29 | [Freeing a C queue dropped a final doubt, and `resolve` then said "not sent" of a debit that ran](bug-B29-freed-queue-drops-a-final-doubt.md) |
 | C1 | [With TLS on, one stranger stops the cluster](bug-C1-empty-tls-records.md) |

@@ -355,6 +355,15 @@ class Scenarios(unittest.TestCase):
         self.assertEqual((ann.execute("INCR", "n"), ann("issued")), (1, 1))
 
     @needs("gateways")
+    def test_the_end_of_a_transaction_is_refused_and_not_sent(self):
+        ann = self.start(patience_ms=200)
+        with self.proxy.rule("SESSION") as sent:
+            for name in ("EXEC", "exec"):
+                with self.fails("refused"):
+                    ann.execute(name)
+        self.assertEqual((sent.matches, ann.execute("INCR", "n"), ann("issued")), (0, 1, 1))
+
+    @needs("gateways")
     def test_a_token_that_expires_during_a_retry_leaves_the_fate_unknown(self):
         ann = self.start("--session-ttl", "3")
         with self.proxy.rule("RETRY", hold_request=True), self.proxy.rule("counter", cut_reply=0):

@@ -137,6 +137,9 @@ class SessionState:
         if options and EMPTY_RESPONSE in options:  # As for `mget([])`, which needs no answer.
             return Outcome(self.progress, options[EMPTY_RESPONSE])
         self.sending = command = copy_of(command)
+        # A gateway would take it for the end of a repeat, and doubt it for ever.
+        if isinstance(command[0], (str, bytes)) and command[0].upper() in ("EXEC", b"EXEC"):
+            raise exceptions.ResponseError("a session runs only data commands")
         yield from self._renew()
         packed = self._gateways.pack("SESSION", "DO", self.progress.token, *command)
         # What could not be retried must not be tried.

@@ -194,6 +194,10 @@ export class Session {
   async #execute(given: Call): Promise<unknown> {
     const call = { ...given, command: copyOf(given.command) };
     this.#checkUsable();
+    // A gateway would take it for the end of a repeat, and doubt it for ever.
+    if (/^exec$/i.test(`${call.command[0]}`)) {
+      throw new ReplyError("ERR a session runs only data commands");
+    }
     // What could not be retried must not be tried.
     const retry = ["SESSION", "RETRY", this.#token, ...call.command];
     if (retry.length > MAX_REQUEST_ARGUMENTS || packedBytes(retry) > MAX_REQUEST_BYTES) {

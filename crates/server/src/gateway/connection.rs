@@ -17,6 +17,7 @@ use super::intake::{Hindrance, Intake, Shed, ShedCommands};
 use super::limits::{Holdings, LARGE_INPUT_BYTES, ROOM_POLL, Room};
 use super::port::Port;
 use super::resp::{Limits, Parser, ProtocolError};
+use super::withheld::Answering;
 
 /// How many commands a connection may start before the others have had a turn. It is about what one
 /// read brings, so that a pipeline leaves for its workers together.
@@ -303,14 +304,18 @@ impl Connection {
 
     #[inline]
     fn cork(&mut self, now: Time) {
-        let Conversation { port, session, plain, .. } = &self.conversation;
-        let (is_mid_pipeline, since) = match port {
-            Port::Session => (session.is_none() && !self.input.bytes().is_empty(), now),
-            Port::Fast => {
+        let Conversation { port, session, plain, transaction, answering, .. } = &self.conversation;
+        // If its connection broke once `MULTI` was answered, a library would send the rest again
+        // without it, and they would run singly.
+        let may_resend = *answering == Answering::AfterCommit;
+        let (is_mid_pipeline, since) = match (transaction, port) {
+            (Some(transaction), _) if may_resend => (true, transaction.opened_at),
+            (_, Port::Session) => (session.is_none() && !self.input.bytes().is_empty(), now),
+            (_, Port::Fast) => {
                 let arrived = *self.input_at.get_or_insert(now);
                 (self.is_one_pipeline && plain.awaits_workers(), arrived)
             }
-            Port::Durable => return,
+            (_, Port::Durable) => (false, now),
         };
         let is_worthwhile = (1..MAX_CORKED_BYTES).contains(&self.conversation.output.bytes().len());
         let until = self.corked_until.unwrap_or(since + MAX_CORK);

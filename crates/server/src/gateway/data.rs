@@ -94,6 +94,7 @@ impl SentRun {
 /// The commands since `MULTI`.
 #[derive(Default)]
 pub struct Transaction {
+    pub opened_at: Time,
     encoded: Vec<u8>,
     ends: Vec<usize>,
     is_spoiled: bool,
@@ -102,9 +103,13 @@ pub struct Transaction {
 }
 
 impl Transaction {
+    pub fn new(opened_at: Time) -> Transaction {
+        Transaction { opened_at, ..Transaction::default() }
+    }
+
     /// A command was refused, so `EXEC` will be too.
     pub fn spoil(&mut self) {
-        *self = Transaction { is_spoiled: true, is_shed: self.is_shed, ..Transaction::default() };
+        (self.encoded, self.ends, self.is_spoiled) = (Vec::new(), Vec::new(), true);
     }
 
     pub fn shed(&mut self) {

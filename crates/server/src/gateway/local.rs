@@ -7,6 +7,7 @@ use tidemark_wire::net::seeds_ticket;
 
 use super::catalog::{self, Feature, REDIS_VERSION, Verb};
 use super::conversation::{Conversation, Keyword, Step, Turn, integer};
+use super::data::Transaction;
 use super::plain::Wait;
 use super::port::Port;
 use super::refusal::Refusal;
@@ -47,7 +48,7 @@ impl Conversation {
                 self.reply().array(2).bulk(seconds.to_string()).bulk(micros.to_string());
             }
             (Verb::Multi, []) => {
-                self.transaction = Some(Box::default());
+                self.transaction = Some(Box::new(Transaction::new(turn.now.time)));
                 self.reply().ok();
             }
             (Verb::Exec, []) => return Err(Refusal::other("EXEC without MULTI")),

@@ -288,6 +288,8 @@ impl Conversation {
             (Some(transaction), _) => transaction.encode(turn.scratch)?,
             (None, None | Some(Verb::Ping | Verb::Echo)) => encode(turn.scratch, args)?,
             (None, Some(Verb::Unsupported(feature))) => return Err(feature.refusal(args[0])),
+            // A stock client repeats only what was unanswered, so the whole may have run before.
+            (None, Some(Verb::Exec)) if args.len() == 1 => return Err(Refusal::InDoubt),
             (None, Some(_)) => return Err(Refusal::other("a session runs only data commands")),
         };
         let (route, is_write) = (command.route()?, command.is_write());

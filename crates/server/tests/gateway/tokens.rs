@@ -1,7 +1,7 @@
 //! Token sessions at a gateway whose view may be behind.
 
 use tidemark_dpr::{ShardId, WorldLine};
-use tidemark_server::gateway::ConnectionId;
+use tidemark_server::gateway::{ConnectionId, Port};
 use tidemark_store::Reply;
 use tidemark_wire::Outcome;
 
@@ -376,4 +376,45 @@ fn with_no_leader_only_a_gateway_that_was_never_confirmed_refuses_a_new_session(
     rig.confirm_time(OP_TIMEOUT_MS);
     rig.pass_ms(600_000);
     assert_starts(rig.say(id, "SESSION NEW"), "$");
+}
+
+#[test]
+fn the_end_of_a_transaction_that_comes_alone_is_in_doubt() {
+    for port in [Port::Session, Port::Fast, Port::Durable] {
+        let mut rig = Rig::new();
+        let (first, second) = (rig.connect_to(port), rig.connect_to(port));
+        let token = rig.new_token(first);
+        let whole = format!("MULTI; INCR {{a}}; SESSION DO {token} EXEC");
+        assert_eq!(rig.say(first, &whole), "+OK +QUEUED");
+        rig.serve();
+        // A stock client repeats only what was unanswered when its connection broke.
+        for verb in ["DO", "RETRY"] {
+            assert_starts(rig.say(second, &format!("SESSION {verb} {token} exec")), "-INDOUBT");
+        }
+        assert_starts(rig.say(second, &format!("SESSION DO {token} EXEC now")), "-ERR");
+        assert_eq!((rig.ran, rig.requests().len()), (1, 0));
+    }
+}
+
+#[test]
+fn a_library_is_answered_for_no_part_of_a_transaction_that_it_is_still_writing() {
+    for port in [Port::Session, Port::Fast, Port::Durable] {
+        let mut rig = Rig::new();
+        let id = rig.connect_to(port);
+        let token = rig.new_token(id);
+        assert_eq!(rig.say(id, "MULTI") + &rig.say(id, "DISCARD"), "+OK+OK");
+        rig.say(id, "CLIENT SETINFO LIB-NAME ioredis");
+        for command in ["MULTI", "INCR {a}", "INCR {a}"] {
+            assert_eq!(rig.say(id, command), "");
+        }
+        assert_eq!(rig.say(id, &format!("SESSION DO {token} EXEC")), "+OK +QUEUED +QUEUED");
+        rig.serve();
+        rig.hear(id);
+
+        // One that waits for each reply is held up once.
+        assert_eq!(rig.say(id, "MULTI"), "");
+        rig.pass_ms(2);
+        assert_eq!(rig.hear(id), "+OK");
+        assert_eq!(rig.say(id, "INCR {a}"), "+QUEUED");
+    }
 }
