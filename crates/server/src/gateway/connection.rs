@@ -17,7 +17,6 @@ use super::intake::{Hindrance, Intake, Shed, ShedCommands};
 use super::limits::{Holdings, LARGE_INPUT_BYTES, ROOM_POLL, Room};
 use super::port::Port;
 use super::resp::{Limits, Parser, ProtocolError};
-use super::withheld::Answering;
 
 /// How many commands a connection may start before the others have had a turn. It is about what one
 /// read brings, so that a pipeline leaves for its workers together.
@@ -304,10 +303,10 @@ impl Connection {
 
     #[inline]
     fn cork(&mut self, now: Time) {
-        let Conversation { port, session, plain, transaction, answering, .. } = &self.conversation;
+        let Conversation { port, session, plain, transaction, .. } = &self.conversation;
         // If its connection broke once `MULTI` was answered, a library would send the rest again
         // without it, and they would run singly.
-        let may_resend = *answering == Answering::AfterCommit;
+        let may_resend = self.conversation.may_resend();
         let (is_mid_pipeline, since) = match (transaction, port) {
             (Some(transaction), _) if may_resend => (true, transaction.opened_at),
             (_, Port::Session) => (session.is_none() && !self.input.bytes().is_empty(), now),

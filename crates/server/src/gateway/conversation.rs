@@ -167,6 +167,8 @@ pub struct Conversation {
     /// It is then never dropped for room. A reply may be the only copy of what was popped, and even
     /// if that has left, a stock client would run its whole pipeline again.
     pub has_written_without_token: bool,
+    /// A plain command, or a token's, whatever became of it.
+    pub has_sent_data: bool,
     /// No further command will run.
     pub is_over: bool,
     /// Nothing more may be sent either, so the connection must be abandoned.
@@ -204,6 +206,7 @@ impl Conversation {
             stranger_until: None,
             has_given_password: false,
             has_written_without_token: false,
+            has_sent_data: false,
             is_over: false,
             is_broken: false,
             client_id,

@@ -55,6 +55,11 @@ pub enum Refusal {
         .0.session
     )]
     NoSession(Ports),
+    #[error(
+        "ERR this connection has sent no write, and a wait cannot speak for another's; \
+         send the writes and their wait as one pipeline"
+    )]
+    NothingToAwait,
     #[error("TRYAGAIN the shard could not be reached in time; the command was not executed")]
     NotRun,
     #[error("TRYAGAIN the gateway had no room for the command or its reply; it was not executed")]

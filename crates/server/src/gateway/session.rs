@@ -268,6 +268,7 @@ impl Conversation {
         text: &[u8],
         args: &[&[u8]],
     ) -> Result<Step, Refusal> {
+        self.has_sent_data = true;
         if let Some(outcome) = turn.without_view(Refusal::InDoubt) {
             // A refusal ends the transaction too, or the connection's next user would be inside it.
             self.transaction.take_if(|_| outcome.is_err());

@@ -98,6 +98,13 @@ impl Conversation {
         }
     }
 
+    /// Whether it has named a library, which may replace a broken connection unseen, and send on the
+    /// new one only what was unanswered.
+    #[inline]
+    pub fn may_resend(&self) -> bool {
+        self.answering == Answering::AfterCommit
+    }
+
     /// Call it before writing the replies, or the errors, to this many data commands.
     #[inline]
     pub fn withhold(&mut self, turn: &Turn, commands: u32, due: Time) {

@@ -290,6 +290,24 @@ fn a_lost_write_is_reported_once_and_only_to_a_wait() {
 }
 
 #[test]
+fn a_wait_that_a_library_may_have_repeated_without_its_write_is_refused() {
+    for (port, has_token) in BOTH.into_iter().flat_map(|port| [(port, false), (port, true)]) {
+        let (mut rig, id) = connected(port);
+        rig.say(id, "CLIENT SETINFO LIB-NAME ioredis");
+        assert_eq!(rig.say_codes(id, "WAITAOF 1 0 0; SESSION WAIT 100"), "-ERR -ERR");
+        let token = rig.new_token(id);
+        assert_eq!(rig.say_codes(id, "WAITAOF 1 0 0"), "-ERR");
+
+        let prefix = if has_token { format!("SESSION DO {token}") } else { String::new() };
+        rig.send(id, &format!("{prefix} INCR {{a}}; WAITAOF 1 0 0"));
+        rig.serve();
+        commit(&mut rig);
+        assert!(rig.hear(id).ends_with(":1 *2 :1 :0"));
+        assert_eq!(rig.say(id, "SESSION WAIT 0"), ":1");
+    }
+}
+
+#[test]
 fn a_wait_covers_the_writes_of_tokens_too() {
     for port in BOTH {
         let (mut rig, id) = connected(port);

@@ -33,6 +33,7 @@ use split::Split;
 impl Conversation {
     #[inline]
     pub fn start_plain(&mut self, turn: &mut Turn, args: &[&[u8]]) -> Result<Step, Refusal> {
+        self.has_sent_data = true;
         if let Some(outcome) = self.hold_plain(turn, Refusal::NotRun) {
             return outcome;
         }
@@ -60,6 +61,7 @@ impl Conversation {
 
     /// A transaction is one plain command.
     pub fn exec_plain(&mut self, turn: &mut Turn) -> Result<Step, Refusal> {
+        self.has_sent_data = true;
         if let Some(outcome) = self.hold_plain(turn, Refusal::NotRun) {
             self.transaction.take_if(|_| outcome.is_err());
             return outcome;
@@ -76,6 +78,10 @@ impl Conversation {
 
     pub fn start_wait(&mut self, turn: &Turn, wait: Wait) -> Result<Step, Refusal> {
         self.hold_plain(turn, Refusal::CannotKnow).unwrap_or_else(|| {
+            // It may be the end of a repeat, whose writes went on another connection and are lost.
+            if self.may_resend() && !self.has_sent_data {
+                return Err(Refusal::NothingToAwait);
+            }
             self.plain.push_wait(wait, self.protocol);
             Ok(Step::Taken)
         })
