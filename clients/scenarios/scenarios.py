@@ -364,6 +364,16 @@ class Scenarios(unittest.TestCase):
         self.assertEqual((sent.matches, ann.execute("INCR", "n"), ann("issued")), (0, 1, 1))
 
     @needs("gateways")
+    def test_keys_in_different_slots_are_refused_while_the_first_gateway_stays_away(self):
+        ann = self.start(timeout_ms=1000, patience_ms=5000)
+        for node, command in enumerate([("MGET", "key{a}", "key{b}"), ("KEYS", "key")]):
+            with self.proxy.rule("key", hold_request=True, node=node) as held:
+                with self.fails("refused"):
+                    ann.execute(*command)
+            self.assertTrue(held.matches)
+        self.assertEqual((ann.execute("INCR", "n"), ann("issued")), (1, 1))
+
+    @needs("gateways")
     def test_a_token_that_expires_during_a_retry_leaves_the_fate_unknown(self):
         ann = self.start("--session-ttl", "3")
         with self.proxy.rule("RETRY", hold_request=True), self.proxy.rule("counter", cut_reply=0):

@@ -56,10 +56,13 @@ FIRST_PAUSE_S, LONGEST_PAUSE_S = 0.01, 0.5
 ONE_AT_A_TIME = "a session runs one call at a time"
 
 _ROLLBACK = re.compile(r"ROLLBACK worldline=(\d+) kept=(\d+) issued=(\d+)")
-# Refusals that depend on nothing but the command, so that no attempt at it can have run.
-_NEVER_RUNS = re.compile(
-    r"CROSSSLOT |ERR (unknown command (?!'SESSION')|wrong number of arguments"
-    r"|a session runs only|a cluster-wide command|\S+ is not supported)",
+# Refusals that depend on nothing but the command, so that no attempt at it can have run. A token's
+# command runs on one slot in every version.
+_NEVER_RUNS = re.compile(r"CROSSSLOT |ERR a cluster-wide command")
+# Those that depend on the gateway's version too, so that another may have run the command.
+_NEVER_RUNS_THERE = re.compile(
+    r"ERR (unknown command (?!'SESSION')|wrong number of arguments"
+    r"|a session runs only|\S+ is not supported)",
     re.IGNORECASE,
 )
 
@@ -188,8 +191,10 @@ class SessionState:
             code = _code(result)
             if code == "ROLLBACK":
                 raise self._translate(result)
+            if code and _NEVER_RUNS.match(text_of(result)):
+                return Outcome(self.progress._replace(in_doubt=None), result)
             # Any other error is about this attempt, and the first may have run all the same.
-            if code == "BADTOKEN" or (code and _NEVER_RUNS.match(text_of(result))):
+            if code == "BADTOKEN" or (code and _NEVER_RUNS_THERE.match(text_of(result))):
                 refusals.by_gateway[gateway] = result
         if refusal := refusals.bad_token():
             doubt = InDoubtError(command, is_final=True)

@@ -35,10 +35,15 @@ const LONGEST_PAUSE_MS = 500;
 /** A gateway's limits on one request. */
 const MAX_REQUEST_BYTES = 64 << 20;
 const MAX_REQUEST_ARGUMENTS = 1 << 20;
-/** Refusals that depend on nothing but the command, so that no attempt at it can have run. */
-const NEVER_RUNS = new RegExp(
-  "^(CROSSSLOT |ERR (unknown command (?!'SESSION')|wrong number of arguments" +
-    "|a session runs only|a cluster-wide command|\\S+ is not supported))",
+/**
+ * Refusals that depend on nothing but the command, so that no attempt at it can have run. A token's
+ * command runs on one slot in every version.
+ */
+const NEVER_RUNS = /^(CROSSSLOT |ERR a cluster-wide command)/;
+/** Those that depend on the gateway's version too, so that another may have run the command. */
+const NEVER_RUNS_THERE = new RegExp(
+  "^ERR (unknown command (?!'SESSION')|wrong number of arguments" +
+    "|a session runs only|\\S+ is not supported)",
   "i",
 );
 
@@ -257,13 +262,14 @@ export class Session {
         return this.#answered(call, result.reply);
       }
       cause = result.error;
-      if (result.code === "ROLLBACK") {
+      const neverRuns = result.kind === "refused" && NEVER_RUNS.test(cause.message);
+      if (neverRuns || result.code === "ROLLBACK") {
         this.#inDoubt = undefined;
         throw this.#translate(result);
       }
       // Any other error is about this attempt, and the first may have run all the same.
-      const neverRuns = result.kind === "refused" && NEVER_RUNS.test(cause.message);
-      if (neverRuns || result.code === "BADTOKEN") refusals.byGateway.set(gateway, result);
+      const neverRunsThere = result.kind === "refused" && NEVER_RUNS_THERE.test(cause.message);
+      if (neverRunsThere || result.code === "BADTOKEN") refusals.byGateway.set(gateway, result);
     }
     if (refusals.badToken) {
       const doubt = new InDoubtError(copyOf(call.command), { cause: refusals.badToken.error }, true);
