@@ -137,7 +137,9 @@ enum tidemark_status tidemark_client_free(struct tidemark_client client);
 enum tidemark_status tidemark_session_new(struct tidemark_client client,
                                           struct tidemark_session *session);
 
-// Takes over a session by the token that its last holder gave. It does not wait.
+// Takes over a session by the token that its last holder gave. It does not wait. If only the
+// cluster can tell that the token is bad, the session's commands and waits get
+// `TIDEMARK_BAD_TOKEN` instead, and none of them runs.
 enum tidemark_status tidemark_resume(struct tidemark_client client,
                                      const char *token,
                                      struct tidemark_session *session);

@@ -45,13 +45,17 @@ LIBRARIES = {
     "c": (
         [NATIVE_BUILD / "driver-c"],
         [NATIVE_BUILD / "trade-c"],
-        {"fork", "pipelining", "queue"},
+        {"fork", "pipelining", "queue", "resuming at once"},
     ),
-    "cpp": ([NATIVE_BUILD / "driver-cpp"], [NATIVE_BUILD / "trade-cpp"], {"fork", "pipelining"}),
+    "cpp": (
+        [NATIVE_BUILD / "driver-cpp"],
+        [NATIVE_BUILD / "trade-cpp"],
+        {"fork", "pipelining", "resuming at once"},
+    ),
     "csharp": (
         ["mono", NATIVE_BUILD / "driver.exe"],
         ["mono", NATIVE_BUILD / "trade.exe"],
-        {"pipelining"},
+        {"pipelining", "resuming at once"},
     ),
 }
 

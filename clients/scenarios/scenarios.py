@@ -386,6 +386,18 @@ class Scenarios(unittest.TestCase):
             with self.fails("ended"):
                 ann(verb)
 
+    @needs("resuming at once")
+    def test_resuming_does_not_wait_for_the_coordinator_and_an_expired_token_runs_nothing(self):
+        token = self.start("--session-ttl", "3", patience_ms=0)("token")
+        time.sleep(5)
+        # The client refuses it at once if it still trusts its clock. If not, its first call does.
+        with self.fails("bad token"):
+            with paused(self.cluster.pid("coordinator", 0)):
+                time.sleep(1)
+                ann = Session(self.driver, "ann", token)
+            ann.execute("INCR", "n")
+        self.assertIsNone(self.cluster.get("n"))
+
     @needs("gateways")
     def test_a_command_too_large_to_retry_is_not_sent(self):
         ann = self.start()

@@ -152,7 +152,9 @@ pub extern "C" fn tidemark_session_new(
     })
 }
 
-/// Takes over a session by the token that its last holder gave. It does not wait.
+/// Takes over a session by the token that its last holder gave. It does not wait. If only the
+/// cluster can tell that the token is bad, the session's commands and waits get
+/// `TIDEMARK_BAD_TOKEN` instead, and none of them runs.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn tidemark_resume(
     client: tidemark_client,
@@ -163,7 +165,7 @@ pub unsafe extern "C" fn tidemark_resume(
         let handle = output(session, tidemark_session { id: 0 })?;
         let connection = handles::get::<Connection>(client.id)?;
         // SAFETY: the caller's promise.
-        let resumed = block_on(connection.client.resume(unsafe { text(token) }?));
+        let resumed = connection.client.resume_at_once(unsafe { text(token) }?);
         handle.id = session::open(resumed.map_err(explain)?, connection.timeout);
         Ok(())
     })

@@ -595,3 +595,34 @@ fn a_token_from_an_unknown_era_is_resumed_only_if_a_confirmed_view_has_that_era(
         assert_eq!(block_on(client.resume(&token)).err(), refusal);
     }
 }
+
+#[test]
+fn a_token_that_is_resumed_at_once_runs_nothing_until_a_confirmed_view_has_judged_it() {
+    let original = Cluster::start(&Security::default());
+    {
+        let view = &mut original.worker.lock().unwrap().view;
+        view.eras.begin(EraId(1), &view.frontier);
+    }
+    let client = Client::connect_to_workers(vec![original.address], Config::default());
+    let token = block_on(block_on(client).unwrap().session().token()).unwrap();
+    let foreign = Error::from(BadToken::OtherHistory);
+    for (era, first, second) in [(1, Ok(1), Ok(2)), (2, Err(foreign.clone()), Err(foreign))] {
+        // Its worker confirms nothing yet.
+        let (cluster, client) = Cluster::with_client();
+        assert_eq!(block_on(client.resume_at_once(&token).unwrap().token()).unwrap(), token);
+        let (mut session, brief) =
+            (client.resume_at_once(&token).unwrap(), Duration::from_millis(20));
+        assert_eq!(block_on(session.within(brief).wait_committed()), Err(Error::Unavailable));
+        assert_eq!(
+            block_on(async { session.within(brief).incr("n").await }),
+            Err(Error::Unavailable)
+        );
+        abandon(session.incr("n").into_future());
+
+        cluster.worker.lock().unwrap().unannounced_era = Some(EraId(era));
+        block_on(async {
+            assert_eq!((session.incr("n").await, session.incr("n").await), (first, second));
+            assert_eq!(client.session().incr("n").await, Ok(if era == 1 { 3 } else { 1 }));
+        });
+    }
+}

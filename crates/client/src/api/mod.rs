@@ -22,11 +22,11 @@ use std::time::Duration;
 
 use futures_channel::oneshot;
 use rand::Rng;
-use tidemark_dpr::SessionId;
+use tidemark_dpr::{Now, SessionId};
 use tidemark_wire::net::{Security, os_rng};
-use tidemark_wire::{BadToken, Basis, Release, Token};
+use tidemark_wire::{BadToken, Release, Token};
 
-use crate::{ConnectError, Options, discover};
+use crate::{ConnectError, Core, Options, discover};
 pub use args::{Arg, Args, End, Place, Scores};
 pub use error::{Error, ErrorKind, Operation, Rollback};
 use pool::Pool;
@@ -139,40 +139,50 @@ impl Client {
     /// is good only if this client has the peer secret, and then no other kind is.
     /// The token must not be used again, nor have a command in doubt.
     pub async fn resume(&self, token: &str) -> Result<Session, Error> {
-        self.pool.check_process()?;
-        self.pool.check_cluster()?;
-        let (state, basis) = match self.read_token(token, 0) {
-            // That view may only lack the newest era, or have come with a clock that will be given up.
-            Err(Error::BadToken(BadToken::OtherHistory | BadToken::Expired)) => {
-                self.read_token(token, self.session().confirm().await?)
-            }
-            outcome => outcome,
-        }?;
-        let mut session = Session::new(self.pool.clone(), state, self.timeout);
-        session.basis = Some(Box::new(basis));
+        let mut session = self.resume_at_once(token)?;
+        session.judge_token(self.timeout).await?;
         Ok(session)
     }
 
-    fn read_token(
-        &self,
-        token: &str,
-        driver: usize,
-    ) -> Result<(tidemark_dpr::Session, Basis), Error> {
-        self.pool.driver(driver).with_core(|core, now| {
-            let view = core.view().expect("a driver that is in use has one");
-            let (ttl, clocks) = (view.settings.session_ttl, core.clocks(now));
-            let Token { session, receipt, basis, .. } =
-                Token::decode(token.as_bytes(), &view.token_key, ttl, clocks)?;
-            if !view.eras.include(basis.point) {
-                return Err(BadToken::OtherHistory.into());
+    /// Like [`resume`](Self::resume), but never waits for the cluster. A token that this client
+    /// cannot judge alone is judged by the session's first command or wait, before that is sent.
+    pub fn resume_at_once(&self, token: &str) -> Result<Session, Error> {
+        self.pool.check_process()?;
+        self.pool.check_cluster()?;
+        let (read, is_judged) = self.pool.driver(0).with_core(|core, now| {
+            match read_token(core, now, token) {
+                Err(BadToken::Expired) if core.trusts_clock(now.time) => {
+                    (Err(BadToken::Expired), true)
+                }
+                // That view may only lack the newest era, or have come with a clock that will be given up.
+                Err(BadToken::OtherHistory | BadToken::Expired) => {
+                    let key = &core.view().expect("a driver that is in use has one").token_key;
+                    (Token::decode(token.as_bytes(), key, Duration::MAX, core.clocks(now)), false)
+                }
+                read => (read, true),
             }
-            if let Some((shard, number)) = receipt {
-                let (worldline, session) = (session.worldline(), session.id());
-                core.release(Release { worldline, shard, session, number });
-            }
-            Ok((session, basis))
-        })
+        });
+        let Token { session, basis, .. } = read?;
+        let mut session = Session::new(self.pool.clone(), session, self.timeout);
+        session.basis = Some(Box::new(basis));
+        session.unjudged_token = (!is_judged).then(|| token.into());
+        Ok(session)
     }
+}
+
+/// Judges a token by this core's view and clock, and releases its receipt if it is good.
+fn read_token<T>(core: &mut Core<T>, now: Now, text: &str) -> Result<Token, BadToken> {
+    let view = core.view().expect("a driver that is in use has one");
+    let (ttl, clocks) = (view.settings.session_ttl, core.clocks(now));
+    let token = Token::decode(text.as_bytes(), &view.token_key, ttl, clocks)?;
+    if !view.eras.include(token.basis.point) {
+        return Err(BadToken::OtherHistory);
+    }
+    if let Some((shard, number)) = token.receipt {
+        let (worldline, session) = (token.session.worldline(), token.session.id());
+        core.release(Release { worldline, shard, session, number });
+    }
+    Ok(token)
 }
 
 /// Runs blocking work on a thread of its own, so as to stall no executor.

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::fmt;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tidemark_dpr::{AckError, ShardId, Time, WorldLine};
 use tidemark_store::command::CommandWriter;
@@ -14,7 +14,7 @@ use super::driver::{Job, Outcome};
 use super::pool::{Pool, Ticket};
 use super::replies::{Pending, Typed, convert};
 use super::uncommitted::Uncommitted;
-use super::{Args, Error, Rollback};
+use super::{Args, Error, Rollback, read_token};
 use crate::{Failure, Replies};
 
 /// A thread keeps a buffer of up to this size to encode its next command in.
@@ -50,6 +50,8 @@ pub struct Session {
     ended: Option<Box<Error>>,
     /// Of the token that it was resumed from.
     pub(super) basis: Option<Box<Basis>>,
+    /// That token, until a confirmed view has shown it to be good. Nothing is sent meanwhile.
+    pub(super) unjudged_token: Option<Box<str>>,
 }
 
 /// A wait for commit that ends with its future.
@@ -86,6 +88,7 @@ impl Session {
             next_timeout,
             ended,
             basis,
+            unjudged_token: None,
         }
     }
 
@@ -142,8 +145,11 @@ impl Session {
 
     #[inline]
     pub(super) async fn send(&mut self, command: impl Args) -> Result<Replies, Error> {
-        let timeout = self.next_timeout.take().or(self.timeout);
+        let mut timeout = self.next_timeout.take().or(self.timeout);
         self.check_current()?;
+        if self.unjudged_token.is_some() {
+            timeout = Box::pin(self.judge_token(timeout)).await?;
+        }
         let shard = self.prepare(&command)?;
         let job = Some((
             Job { shard: Some(shard), timeout, only_confirms: false },
@@ -190,13 +196,27 @@ impl Session {
     /// Waits until every operation so far is committed, and so will survive any failure.
     pub async fn wait_committed(&mut self) -> Result<(), Error> {
         let timeout = self.next_timeout.take().or(self.timeout);
+        self.check_current()?;
+        let timeout = self.judge_token(timeout).await?;
         self.wait(Job { shard: None, timeout, only_confirms: false }).await
     }
 
-    /// Waits until some driver's view has all that anyone has been told, and returns that driver.
-    pub(super) async fn confirm(mut self) -> Result<usize, Error> {
-        self.wait(Job { shard: None, timeout: self.timeout, only_confirms: true }).await?;
-        Ok(self.driver)
+    /// Judges any unjudged token by a view that has all that anyone has been told. A bad one ends
+    /// the session. Returns what is left of the timeout.
+    pub(super) async fn judge_token(
+        &mut self,
+        timeout: Option<Duration>,
+    ) -> Result<Option<Duration>, Error> {
+        let Some(token) = &self.unjudged_token else { return Ok(timeout) };
+        let (began, blank) = (Instant::now(), tidemark_dpr::Session::new(self.state.id()));
+        let mut asker = Session::new(self.pool.clone(), blank, None);
+        asker.wait(Job { shard: None, timeout, only_confirms: true }).await?;
+        let read =
+            self.pool.driver(asker.driver).with_core(|core, now| read_token(core, now, token));
+        let Token { session, basis, .. } = read.map_err(|bad| self.end(bad.into()))?;
+        (self.state, self.basis) = (session, Some(Box::new(basis)));
+        (self.driver, self.unjudged_token) = (asker.driver, None);
+        Ok(timeout.map(|timeout| timeout.saturating_sub(began.elapsed())))
     }
 
     async fn wait(&mut self, job: Job) -> Result<(), Error> {
@@ -214,6 +234,7 @@ impl Session {
     /// Repeating it does nothing, and never accepts a later loss.
     pub async fn acknowledge(&mut self, rollback: &Rollback) -> Result<(), Error> {
         self.check_usable()?;
+        self.judge_token(self.timeout).await?;
         if let Some(loss) = self.loss.take_if(|loss| loss.worldline == rollback.worldline) {
             let id = self.state.id();
             self.state = tidemark_dpr::Session::restore(id, loss.worldline, loss.kept, [], Time(0));
@@ -239,6 +260,11 @@ impl Session {
     /// This value is of no more use: two holders would each number their own operations.
     pub async fn token(&mut self) -> Result<String, Error> {
         self.check_usable()?;
+        // A new one would have this view's era and date, and so be good whatever the old one was.
+        if let Some(token) = self.unjudged_token.take() {
+            self.end(Error::Exported);
+            return Ok(token.into());
+        }
         let mut state = self.state.clone();
         let basis = self.basis.as_deref().copied().unwrap_or_default();
         // The session may have been with any driver, so only the newest view has all that it saw.
