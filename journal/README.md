@@ -156,6 +156,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | A30 | [A second upgrade threw away what the earlier release had committed since the first was backed out](bug-A30-upgrade-after-a-back-out.md) |
 | A31 | [After a start from a snapshot, a token was told that a missing debit was committed](bug-A31-snapshot-while-no-shard-serves.md) |
 | A32 | [A wait that a stock client repeats alone confirms a lost write](bug-A32-repeated-wait-confirms-lost-write.md) |
+| A33 | [A session that had seen more than its holder's view went on in a snapshot, and its missing debit was called committed](bug-A33-session-ahead-of-its-view.md) |
 | A34 | [After a start from a snapshot, a client skipped the rollback, and called a missing write committed](bug-A34-snapshot-with-a-lower-revision.md) |
 | A35 | [A31 remained if only some shards were out of service at the snapshot](bug-A35-snapshot-while-some-shards-serve.md) |
 | A36 | [A30 remained if the store was lost before the second upgrade](bug-A36-back-out-and-a-lost-store.md) |

@@ -626,3 +626,66 @@ fn a_token_that_is_resumed_at_once_runs_nothing_until_a_confirmed_view_has_judge
         });
     }
 }
+
+/// Starts the cluster from the view that it began with, and commits as far as the lost history did.
+fn start_from_snapshot(cluster: &Cluster) {
+    let worker = &mut *cluster.worker.lock().unwrap();
+    worker.view.frontier = tidemark_dpr::Frontier::new(4);
+    worker.view.eras.begin(EraId(1), &worker.view.frontier);
+    let recovery = Recovery::new(worker.view.frontier.cut.clone(), WallTime(1));
+    worker.view.apply(&Change::RolledBack(worker.view.frontier.worldline, recovery.into()));
+    worker.view.frontier.fenced = worker.view.frontier.worldline;
+    worker.view.frontier.cut = [worker.open; 4].into_iter().collect();
+    (worker.feeds_only_first, worker.unannounced_era) = (false, Some(EraId(2)));
+}
+
+#[test]
+fn a_session_that_was_resumed_by_a_lagging_view_does_not_go_on_in_a_snapshot() {
+    let (original, ahead) = Cluster::with_client();
+    let mut session = ahead.session();
+    block_on(session.incrby("gold:{ann}", -30)).unwrap();
+    original.commit();
+    block_on(session.wait_committed()).unwrap();
+    let token = block_on(session.token()).unwrap();
+
+    let cluster = Cluster::start(&Security::default());
+    let lagging = Client::connect_to_workers(vec![cluster.address], Config::default());
+    let lagging = block_on(lagging).unwrap();
+    let [mut credits, mut waits, mut hands_on] =
+        [(); 3].map(|()| block_on(lagging.resume(&token)).unwrap());
+    start_from_snapshot(&cluster);
+    let mut newcomer = lagging.session();
+    block_on(newcomer.incr("n")).unwrap();
+    block_on(newcomer.wait_committed()).unwrap();
+
+    let foreign = Some(Error::from(BadToken::OtherHistory));
+    assert_eq!(block_on(credits.incrby("gold:{bob}", 30)).err(), foreign);
+    assert_eq!(block_on(waits.wait_committed()).err(), foreign);
+    let token = block_on(hands_on.token()).unwrap();
+    assert_eq!(block_on(lagging.resume(&token)).err(), foreign);
+    assert_eq!(block_on(newcomer.incr("gold:{bob}")), Ok(1));
+}
+
+#[test]
+fn a_client_whose_drivers_disagree_about_a_snapshot_runs_no_credit_there_and_ends() {
+    let (cluster, client) = Cluster::with_client();
+    let (mut session, soon) = (client.session(), Duration::from_millis(20));
+    block_on(session.incrby("gold:{ann}", -30)).unwrap();
+    // Threads take the two drivers in turn, and the second never hears of the commit.
+    cluster.worker.lock().unwrap().feeds_only_first = true;
+    cluster.commit();
+    while on_a_new_thread(session.within(soon).wait_committed()).is_err() {}
+    start_from_snapshot(&cluster);
+
+    let began = std::time::Instant::now();
+    let mut credit = Err(Error::Unavailable);
+    while credit == Err(Error::Unavailable) {
+        assert!(began.elapsed() < Duration::from_secs(60), "the credit is never judged");
+        credit = on_a_new_thread(session.within(10 * soon).incrby("gold:{bob}", 30).into_future());
+    }
+    assert!(credit.is_err());
+    while on_a_new_thread(client.session().within(soon).wait_committed()) != Err(Error::Replaced) {
+        assert!(began.elapsed() < Duration::from_secs(60), "the client has not ended");
+        std::thread::sleep(soon);
+    }
+}

@@ -110,9 +110,17 @@ impl Eras {
         let Some(&[_, last]) = ends.windows(2).rfind(|it| it[1].progress > it[0].progress) else {
             return false;
         };
-        let is_forgotten =
-            other.ended.len() >= MIN_ENDED && other.ended[0].progress >= last.progress;
-        !is_forgotten && !other.include(Point { progress: 0, ..last })
+        !other.may_have_forgotten(last) && !other.include(Point { progress: 0, ..last })
+    }
+
+    fn may_have_forgotten(&self, point: Point) -> bool {
+        self.ended.len() >= MIN_ENDED && self.ended[0].progress >= point.progress
+    }
+
+    /// Whether `point` is not in this history, and is not so old that its era may be forgotten.
+    #[inline]
+    pub fn lack(&self, point: Point) -> bool {
+        !self.include(point) && !self.may_have_forgotten(point)
     }
 
     /// Whether `point` is in this history. If these eras are stale, it may be in a later one.

@@ -100,12 +100,6 @@ pub struct Basis {
 }
 
 impl Basis {
-    /// For a holder whose view is at `point`, and includes this one's. That view may lag.
-    #[inline]
-    pub fn seen_from(self, Point { era, progress }: Point) -> Basis {
-        Basis { point: Point { era, progress: progress.max(self.point.progress) }, ..self }
-    }
-
     /// The wall time by the monotonic clock, which is what has aged the session's replies since the
     /// token was read. So each reply keeps its exact wall time, and no rounding adds up.
     #[inline]

@@ -164,7 +164,9 @@ proptest! {
     fn a_token_gives_back_its_session(session in session(), receipt in option::of(any::<(u16, u64)>()), era: u32, progress: u64) {
         let receipt = receipt.map(|(shard, number)| (ShardId(shard), number));
         let point = Point { era: EraId(era), progress };
-        let text = Token::encode(&session, receipt, STAMP, Basis::default().seen_from(point), &KEY, NOW);
+        let mut basis = Basis::default();
+        basis.point = point;
+        let text = Token::encode(&session, receipt, STAMP, basis, &KEY, NOW);
         prop_assert!(text.bytes().all(|byte| byte.is_ascii_graphic()));
         let token = Token::decode(text.as_bytes(), &KEY, TTL, NOW);
         prop_assert_eq!(token.map(|it| (it.session, it.stamp, it.receipt, it.basis.point)), Ok((session, STAMP, receipt, point)));

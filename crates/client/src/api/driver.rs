@@ -17,9 +17,10 @@ use std::task::{Poll, Waker};
 use std::time::Duration;
 
 use slab::Slab;
-use tidemark_dpr::{Now, Session, ShardId, Time};
+use tidemark_dpr::{Now, ShardId, Time};
+use tidemark_wire::Point;
 
-use crate::{Call, Completion, Core, Failure, Mode, Reactor, Replies};
+use crate::{Call, Completion, Core, Failure, Lent, Mode, Reactor, Replies};
 
 /// A driver that no task has turned for this long is left to the pool's thread.
 pub const UNLED_AFTER: Duration = Duration::from_millis(1);
@@ -60,12 +61,13 @@ pub struct Key(usize);
 pub struct Tag {
     key: Key,
     is_command: bool,
+    seen: Option<Point>,
 }
 
 /// A call works on a copy of its session's state, which replaces the original with the result.
 enum Slot {
     Waiting(Option<Waker>),
-    Done(Session, Result<Replies, Failure>),
+    Done(Lent, Result<Replies, Failure>),
     Overdue,
     Stopped,
     Abandoned,
@@ -87,7 +89,7 @@ struct Calls {
 /// Each job comes with the length of its command, and the commands lie end to end.
 #[derive(Default)]
 struct Inbox {
-    jobs: Vec<(Key, Session, Job, usize)>,
+    jobs: Vec<(Key, Lent, Job, usize)>,
     commands: Vec<u8>,
 }
 
@@ -140,7 +142,7 @@ impl Driver {
     /// Returns `None` if the driver has stopped. The caller leads if nobody does, but its first turn
     /// comes only when it is next polled, so that other tasks' calls can join the batch.
     #[inline]
-    pub fn submit(&self, state: &Session, job: Job, command: &[u8], waker: &Waker) -> Option<Key> {
+    pub fn submit(&self, state: &Lent, job: Job, command: &[u8], waker: &Waker) -> Option<Key> {
         let slot = Slot::Waiting(Some(waker.clone()));
         let mut guard = lock(&self.calls);
         let calls = &mut *guard;
@@ -165,7 +167,7 @@ impl Driver {
     pub fn poll(
         &self,
         key: Key,
-        state: &mut Session,
+        state: &mut Lent,
         waker: &Waker,
         uses_couriers: bool,
     ) -> (Poll<Outcome>, Help) {
@@ -193,7 +195,7 @@ impl Driver {
     fn lead(
         &self,
         key: Key,
-        state: &mut Session,
+        state: &mut Lent,
         waker: &Waker,
         uses_couriers: bool,
     ) -> (Poll<Outcome>, Help) {
@@ -334,7 +336,9 @@ impl Driver {
             match &mut calls.slots[tag.key.0] {
                 Slot::Abandoned => drop(calls.slots.remove(tag.key.0)),
                 slot => {
-                    let waker = slot.fill(Slot::Done(session, result.map(|it| it.replies)));
+                    // Its next call may go to a driver that has not seen as much.
+                    let state = Lent { session, seen: Some(core.furthest(tag.seen)) };
+                    let waker = slot.fill(Slot::Done(state, result.map(|it| it.replies)));
                     if Some(tag.key) == leader { own_waker = waker } else { woken.extend(waker) }
                 }
             }
@@ -377,7 +381,7 @@ fn hand_over(mut calls: MutexGuard<Calls>, key: Key) {
 
 impl Calls {
     #[inline]
-    fn take_outcome(&mut self, key: Key, state: &mut Session) -> Option<Outcome> {
+    fn take_outcome(&mut self, key: Key, state: &mut Lent) -> Option<Outcome> {
         match &mut self.slots[key.0] {
             Slot::Waiting(_) | Slot::Abandoned => None,
             slot @ Slot::Overdue => {
@@ -416,7 +420,7 @@ impl Inbox {
             let deadline = timeout.and_then(|timeout| {
                 Some(Time(now.time.0.checked_add(timeout.as_nanos().try_into().ok()?)?))
             });
-            let tag = Tag { key, is_command: shard.is_some() };
+            let tag = Tag { key, is_command: shard.is_some(), seen: state.seen };
             count += usize::from(tag.is_command);
             match shard {
                 Some(shard) => {
@@ -436,7 +440,7 @@ impl Inbox {
 
 #[cfg(test)]
 mod tests {
-    use tidemark_dpr::SessionId;
+    use tidemark_dpr::{Session, SessionId};
 
     use super::*;
     use crate::Options;
@@ -446,7 +450,7 @@ mod tests {
         let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         let options = Options { seeds: vec![silent.local_addr().unwrap()], ..Options::default() };
         let driver = Driver::new(Reactor::new(&options).unwrap(), Duration::ZERO).unwrap();
-        let (mut session, waker) = (Session::new(SessionId(1)), Waker::noop());
+        let (mut session, waker) = (Session::new(SessionId(1)).into(), Waker::noop());
         let wait = Job { shard: None, timeout: None, only_confirms: false };
         let wanted = driver.submit(&session, wait, &[], waker).unwrap();
         for _ in 0..10 * MIN_ABANDONED {

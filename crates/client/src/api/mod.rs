@@ -162,9 +162,8 @@ impl Client {
                 read => (read, true),
             }
         });
-        let Token { session, basis, .. } = read?;
-        let mut session = Session::new(self.pool.clone(), session, self.timeout);
-        session.basis = Some(Box::new(basis));
+        let mut session = self.session();
+        session.take_over(read?);
         session.unjudged_token = (!is_judged).then(|| token.into());
         Ok(session)
     }

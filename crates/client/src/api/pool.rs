@@ -13,7 +13,6 @@ use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use rustix::event::{EventfdFlags, PollFd, PollFlags, eventfd};
-use tidemark_dpr::Session;
 use tidemark_wire::Trust;
 use tidemark_wire::net::Clock;
 
@@ -22,7 +21,7 @@ use super::driver::{Driver, Help, Job, Key, Outcome, UNLED_AFTER};
 use super::fork::Process;
 use super::search::{Finding, Origin, SEARCH_AFTER, Search};
 use crate::core::Lineage;
-use crate::{ConnectError, Core, Options, Reactor, Switchboard};
+use crate::{ConnectError, Core, Lent, Options, Reactor, Switchboard};
 
 /// About a round trip to a worker on the same machine or rack.
 const SPIN: Duration = Duration::from_micros(150);
@@ -140,7 +139,7 @@ impl Pool {
     #[inline]
     pub async fn call(
         &self,
-        state: &mut Session,
+        state: &mut Lent,
         mut job: Option<(Job, &[u8])>,
         ticket: &mut Option<Ticket>,
         driver_used: &mut usize,
@@ -237,6 +236,12 @@ impl Shared {
         self.newest_driver()?.with_core(|core, _| core.view().map(Lineage::of))
     }
 
+    /// A driver that lagged may have joined a snapshot which the others refuse.
+    fn has_any_parted_from(&self, lineage: &Lineage) -> bool {
+        let has_parted = |core: &Core<_>| core.view().is_some_and(|view| !lineage.has(view));
+        self.made().any(|it| it.with_core(|core, _| has_parted(core)))
+    }
+
     fn make_driver(&self, index: usize, timeout: Option<Duration>) -> Result<(), ConnectError> {
         let mut reactor = match &self.switchboard {
             Some(switchboard) => Reactor::sharing(&self.options, switchboard)?,
@@ -268,7 +273,16 @@ impl Shared {
         let (mut ready, clock) = (Vec::new(), Clock::new());
         let is_cut_off = |it: &Driver| it.with_core(|core, now| core.silence(now) >= SEARCH_AFTER);
         while !self.is_closed.load(SeqCst) {
-            match search.poll(|| self.made().any(is_cut_off).then(|| self.lineage())?) {
+            let mut have_parted = false;
+            let finding = search.poll(|| {
+                let lineage = self.made().any(is_cut_off).then(|| self.lineage())??;
+                have_parted = self.has_any_parted_from(&lineage);
+                Some(lineage).filter(|_| !have_parted)
+            });
+            match finding {
+                _ if have_parted => {
+                    return self.is_replaced.store(true, Release);
+                }
                 Some(Finding::Moved(seeds)) => {
                     self.made().for_each(|it| it.with_core(|core, _| core.reseed(seeds.clone())));
                 }

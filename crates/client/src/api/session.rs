@@ -8,14 +8,14 @@ use std::time::{Duration, Instant};
 use tidemark_dpr::{AckError, ShardId, Time, WorldLine};
 use tidemark_store::command::CommandWriter;
 use tidemark_store::{Command, Reply, Route, encode_command, shard_of};
-use tidemark_wire::{Basis, Token};
+use tidemark_wire::{BadToken, Basis, Token};
 
 use super::driver::{Job, Outcome};
 use super::pool::{Pool, Ticket};
 use super::replies::{Pending, Typed, convert};
 use super::uncommitted::Uncommitted;
 use super::{Args, Error, Rollback, read_token};
-use crate::{Failure, Replies};
+use crate::{Failure, Lent, Replies};
 
 /// A thread keeps a buffer of up to this size to encode its next command in.
 const MAX_SCRATCH_BYTES: usize = 64 << 10;
@@ -36,7 +36,7 @@ thread_local!(static SCRATCH: Cell<Vec<u8>> = const { Cell::new(Vec::new()) });
 /// nobody saw. Dropping any other future leaves the session as it was.
 pub struct Session {
     pool: Arc<Pool>,
-    state: tidemark_dpr::Session,
+    state: Lent,
     uncommitted: Uncommitted,
     /// The command under way, or one whose outcome nobody has seen.
     unresolved: Option<Ticket>,
@@ -49,7 +49,7 @@ pub struct Session {
     next_timeout: Option<Duration>,
     ended: Option<Box<Error>>,
     /// Of the token that it was resumed from.
-    pub(super) basis: Option<Box<Basis>>,
+    basis: Option<Box<Basis>>,
     /// That token, until a confirmed view has shown it to be good. Nothing is sent meanwhile.
     pub(super) unjudged_token: Option<Box<str>>,
 }
@@ -79,7 +79,7 @@ impl Session {
             Default::default();
         Session {
             pool,
-            state,
+            state: state.into(),
             uncommitted,
             unresolved,
             driver,
@@ -90,6 +90,12 @@ impl Session {
             basis,
             unjudged_token: None,
         }
+    }
+
+    /// Becomes the session that a token describes.
+    pub(super) fn take_over(&mut self, Token { session, basis, .. }: Token) {
+        self.state = Lent { session, seen: Some(basis.point) };
+        self.basis = Some(Box::new(basis));
     }
 
     // This is `Config::timeout` for one call. See there for why it is off and when to set it
@@ -110,17 +116,17 @@ impl Session {
 
     /// The world-line that it was in when it was last used. Each rollback begins a new one.
     pub fn worldline(&self) -> WorldLine {
-        self.state.worldline()
+        self.state.session.worldline()
     }
 
     /// The number of the latest answered operation. The first is 1.
     pub fn issued(&self) -> u64 {
-        self.state.issued()
+        self.state.session.issued()
     }
 
     /// How many operations were known to be committed when the session was last used.
     pub fn known_committed(&self) -> u64 {
-        self.state.committed()
+        self.state.session.committed()
     }
 
     /// Runs any command whose keys share a slot: its name, then its arguments.
@@ -208,13 +214,13 @@ impl Session {
         timeout: Option<Duration>,
     ) -> Result<Option<Duration>, Error> {
         let Some(token) = &self.unjudged_token else { return Ok(timeout) };
-        let (began, blank) = (Instant::now(), tidemark_dpr::Session::new(self.state.id()));
+        let (began, blank) = (Instant::now(), tidemark_dpr::Session::new(self.state.session.id()));
         let mut asker = Session::new(self.pool.clone(), blank, None);
         asker.wait(Job { shard: None, timeout, only_confirms: true }).await?;
         let read =
             self.pool.driver(asker.driver).with_core(|core, now| read_token(core, now, token));
-        let Token { session, basis, .. } = read.map_err(|bad| self.end(bad.into()))?;
-        (self.state, self.basis) = (session, Some(Box::new(basis)));
+        let token = read.map_err(|bad| self.end(bad.into()))?;
+        self.take_over(token);
         (self.driver, self.unjudged_token) = (asker.driver, None);
         Ok(timeout.map(|timeout| timeout.saturating_sub(began.elapsed())))
     }
@@ -226,7 +232,7 @@ impl Session {
             self.pool.call(&mut self.state, Some((job, &[])), &mut wait.1, &mut self.driver).await;
         drop(wait);
         let Outcome::Done(result) = outcome else { return Err(self.end_stopped()) };
-        self.uncommitted.drop_through(self.state.committed());
+        self.uncommitted.drop_through(self.state.session.committed());
         result.map(drop).map_err(|failure| self.explain(failure))
     }
 
@@ -236,16 +242,23 @@ impl Session {
         self.check_usable()?;
         self.judge_token(self.timeout).await?;
         if let Some(loss) = self.loss.take_if(|loss| loss.worldline == rollback.worldline) {
-            let id = self.state.id();
-            self.state = tidemark_dpr::Session::restore(id, loss.worldline, loss.kept, [], Time(0));
+            let id = self.state.session.id();
+            self.state.session =
+                tidemark_dpr::Session::restore(id, loss.worldline, loss.kept, [], Time(0));
             self.uncommitted = Uncommitted::default();
             return Ok(());
         }
         // It is a repeat or a mistake, or else an earlier holder of the session was told.
-        let (issued, state) = (self.issued(), &mut self.state);
+        let (issued, Lent { session, seen }) = (self.issued(), &mut self.state);
         let outcome = self.pool.driver(self.driver).with_core(|core, _| {
-            state.acknowledge(rollback.worldline, &core.view().expect("it is in use").frontier)
-        });
+            if seen.is_some_and(|seen| core.lacks(seen)) {
+                // That view may only be behind. The session's next command or wait will find out.
+                return Err(Error::Unavailable);
+            }
+            *seen = Some(core.furthest(*seen));
+            Ok(session
+                .acknowledge(rollback.worldline, &core.view().expect("it is in use").frontier))
+        })?;
         if self.issued() < issued {
             self.uncommitted = Uncommitted::default();
         }
@@ -265,13 +278,15 @@ impl Session {
             self.end(Error::Exported);
             return Ok(token.into());
         }
-        let mut state = self.state.clone();
-        let basis = self.basis.as_deref().copied().unwrap_or_default();
+        let Lent { session: mut state, seen } = self.state.clone();
+        let mut basis = self.basis.as_deref().copied().unwrap_or_default();
         // The session may have been with any driver, so only the newest view has all that it saw.
         let token = self.pool.newest_driver().with_core(|core, now| {
             let view = core.view().expect("it is in use");
-            state.catch_up(&view.frontier);
-            let basis = basis.seen_from(core.point());
+            basis.point = core.furthest(seen);
+            if !core.lacks(basis.point) {
+                state.catch_up(&view.frontier);
+            }
             Token::encode(
                 &state,
                 None,
@@ -294,7 +309,7 @@ impl Session {
         args.for_each(&mut |arg| writer.push(arg));
         writer.finish();
         let shard = self.shard_for(&command)?;
-        self.uncommitted.push(self.state.issued() + 1, &command);
+        self.uncommitted.push(self.state.session.issued() + 1, &command);
         command.clear();
         command.shrink_to(MAX_SCRATCH_BYTES);
         let _ = SCRATCH.try_with(|scratch| scratch.set(command));
@@ -306,7 +321,7 @@ impl Session {
         match outcome {
             Outcome::Done(result) => {
                 self.uncommitted.settle(result.is_ok());
-                self.uncommitted.drop_through(self.state.committed());
+                self.uncommitted.drop_through(self.state.session.committed());
                 result.map_err(|failure| self.explain(failure))
             }
             Outcome::Overdue => Err(Error::TimedOut),
@@ -354,6 +369,7 @@ impl Session {
                 Error::Rollback(Rollback::clone(loss))
             }
             Failure::Expired => Error::Expired,
+            Failure::OtherHistory => self.end(BadToken::OtherHistory.into()),
             Failure::InDoubt => {
                 // A doubt is only ever said of the call's own command, so later calls fail otherwise.
                 self.end(Error::Ended);

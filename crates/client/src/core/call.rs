@@ -2,6 +2,25 @@
 
 use smallvec::SmallVec;
 use tidemark_dpr::{Edge, Rollback, Session, ShardId, Stamp, Time, WorldLine};
+use tidemark_wire::{BadToken, Point};
+
+/// A session, and the furthest point that it has seen under other views than this core's.
+///
+/// A view that lags includes any point of its own era, but may go on to join a snapshot that lacks
+/// it. So the point is checked whenever the session is sent or judged.
+#[derive(Clone, Debug)]
+pub struct Lent {
+    pub session: Session,
+    pub seen: Option<Point>,
+}
+
+/// For a session that has known no other view.
+impl From<Session> for Lent {
+    #[inline]
+    fn from(session: Session) -> Lent {
+        Lent { session, seen: None }
+    }
+}
 
 /// A run of operations for one shard, executed together or not at all.
 #[derive(Clone, Copy, Debug)]
@@ -63,6 +82,9 @@ pub enum Failure {
     /// The session slept through a rollback that the cluster has since forgotten.
     #[error("the session has been idle for too long to know what it kept; start a new one")]
     Expired,
+    /// The cluster lacks what the session has seen. This attempt did not run.
+    #[error("{}", BadToken::OtherHistory)]
+    OtherHistory,
     /// The deadline passed. The request never ran and never will, or the wait was not over.
     #[error("the cluster could not serve it in time; it did not run")]
     NotRun,
@@ -92,6 +114,7 @@ pub struct Returned {
     pub(super) deadline: Option<Time>,
     /// As it was for the request, if an attempt at it may still run.
     pub(super) unanswered_in: Option<WorldLine>,
+    pub(super) seen: Option<Point>,
     pub(super) reply_bytes: usize,
 }
 

@@ -31,7 +31,7 @@ use tidemark_wire::{
     ReplyLimit, RestoreId, View,
 };
 
-pub use call::{Answer, Call, Completion, Failure, Mode, Replies, Returned};
+pub use call::{Answer, Call, Completion, Failure, Lent, Mode, Replies, Returned};
 use lane::{Lane, Route};
 use lists::{Chains, Groups};
 use meter::Meter;
@@ -176,6 +176,23 @@ impl<T> Core<T> {
         self.subscription.point
     }
 
+    /// Whether the view's history lacks a point. It may only be behind, unless it once included it.
+    #[inline]
+    pub fn lacks(&self, point: Point) -> bool {
+        self.view().is_some_and(|view| view.eras.lack(point))
+    }
+
+    /// How far a session has seen, once it has also seen the view. That may lag. A point that the
+    /// view lacks stays as it is, for the next holder to judge.
+    #[inline]
+    pub fn furthest(&self, seen: Option<Point>) -> Point {
+        match (seen, self.point()) {
+            (None, own) => own,
+            (Some(seen), _) if self.view().is_none_or(|view| view.eras.lack(seen)) => seen,
+            (Some(seen), own) => Point { progress: own.progress.max(seen.progress), ..own },
+        }
+    }
+
     /// For dating a token, or judging its age.
     #[inline]
     pub fn clocks(&self, now: Now) -> Clocks {
@@ -239,7 +256,7 @@ impl<T> Core<T> {
 
     /// Runs `call` as the session's next operations, once, however often it has to be sent.
     #[inline]
-    pub fn submit(&mut self, now: Now, session: Session, call: Call<'_>, tag: T) {
+    pub fn submit(&mut self, now: Now, session: impl Into<Lent>, call: Call<'_>, tag: T) {
         self.submit_within(now, session, call, ReplyLimit::NONE, tag);
     }
 
@@ -248,12 +265,12 @@ impl<T> Core<T> {
     pub fn submit_within(
         &mut self,
         now: Now,
-        session: Session,
+        session: impl Into<Lent>,
         call: Call<'_>,
         limit: ReplyLimit,
         tag: T,
     ) {
-        self.start(now, session, call, limit, None, tag);
+        self.start(now, session.into(), call, limit, None, tag);
     }
 
     /// Sends a request again, with a new limit and deadline.
@@ -267,16 +284,16 @@ impl<T> Core<T> {
         deadline: Option<Time>,
         tag: T,
     ) {
-        let Returned { shard, ref commands, operations, mode, unanswered_in, .. } = *request;
+        let Returned { shard, ref commands, operations, mode, unanswered_in, seen, .. } = *request;
         let call = Call { shard, commands, operations, mode, deadline };
-        self.start(now, session, call, limit, unanswered_in, tag);
+        self.start(now, Lent { session, seen }, call, limit, unanswered_in, tag);
     }
 
     #[inline]
     fn start(
         &mut self,
         now: Now,
-        session: Session,
+        lent: Lent,
         call: Call<'_>,
         reply_limit: ReplyLimit,
         unanswered_in: Option<WorldLine>,
@@ -285,9 +302,10 @@ impl<T> Core<T> {
         let Call { shard, commands, operations, mode, deadline } = call;
         if commands.len() > MAX_REQUEST_BYTES {
             let why = format!("ERR a request may take at most {MAX_REQUEST_BYTES} bytes");
-            let key = self.admit(now.time, session, Goal::Decide, &[], None, tag);
+            let key = self.admit(now.time, lent, Goal::Decide, &[], None, tag);
             return self.completions.push_back((key, Err(Failure::Invalid(why))));
         }
+        let session = &lent.session;
         let (kind, stamp, made_in) = match mode {
             Mode::Native | Mode::Read => (Kind::Native, Stamp::default(), session.worldline()),
             Mode::Token { stamp, made_in } => (Kind::Token, stamp, made_in),
@@ -312,23 +330,42 @@ impl<T> Core<T> {
             unanswered_in,
             held,
         };
-        let key = self.admit(now.time, session, Goal::Run(run), commands, deadline, tag);
+        let key = self.admit(now.time, lent, Goal::Run(run), commands, deadline, tag);
         if is_timed {
             self.meter.start(now.time, key);
         }
-        self.advance(now.time, key);
+        self.begin(now.time, key);
     }
 
     /// Completes once every operation of the session is committed, or it has lost some.
-    pub fn wait_committed(&mut self, now: Now, session: Session, deadline: Option<Time>, tag: T) {
-        let key = self.admit(now.time, session, Goal::Commit, &[], deadline, tag);
-        self.advance(now.time, key);
+    pub fn wait_committed(
+        &mut self,
+        now: Now,
+        session: impl Into<Lent>,
+        deadline: Option<Time>,
+        tag: T,
+    ) {
+        let key = self.admit(now.time, session.into(), Goal::Commit, &[], deadline, tag);
+        self.begin(now.time, key);
     }
 
     /// Completes once the view has all that anyone had been told when this was called, and the
     /// session has caught up with it. A session that has lost operations fails with `Lost`.
-    pub fn confirm(&mut self, now: Now, session: Session, deadline: Option<Time>, tag: T) {
-        let key = self.admit(now.time, session, Goal::Decide, &[], deadline, tag);
+    pub fn confirm(&mut self, now: Now, session: impl Into<Lent>, deadline: Option<Time>, tag: T) {
+        let key = self.admit(now.time, session.into(), Goal::Decide, &[], deadline, tag);
+        self.await_confirmation(key);
+    }
+
+    /// A view that lacks what a new entry has seen may only be behind, so it is confirmed first.
+    #[inline]
+    fn begin(&mut self, now: Time, key: Key) {
+        if self.table[key].seen.is_some_and(|seen| self.lacks(seen)) {
+            return self.await_confirmation(key);
+        }
+        self.advance(now, key);
+    }
+
+    fn await_confirmation(&mut self, key: Key) {
         let number = self.subscription.ask(&mut self.links);
         self.park(key, Until::Confirmed(number));
     }
@@ -433,7 +470,7 @@ impl<T> Core<T> {
     fn admit(
         &mut self,
         now: Time,
-        session: Session,
+        Lent { session, seen }: Lent,
         goal: Goal,
         commands: &[u8],
         deadline: Option<Time>,
@@ -441,7 +478,7 @@ impl<T> Core<T> {
     ) -> Key {
         let round_up = |due: Time| due.0.checked_next_multiple_of(DEADLINE_GRAIN_NS).map(Time);
         let deadline = deadline.and_then(|due| if due <= now { Some(due) } else { round_up(due) });
-        let pending = Pending { session, tag, deadline, place: Place::Nowhere, goal };
+        let pending = Pending { session, seen, tag, deadline, place: Place::Nowhere, goal };
         let key = self.table.insert(pending, commands);
         if let Some(deadline) = deadline {
             self.deadlines.insert(deadline, key);
@@ -528,8 +565,10 @@ impl<T> Core<T> {
         self.probe_refused_lanes(now);
         let cut = &self.subscription.view.as_ref().expect("news is of a view").frontier.cut;
         let woken = self.parked.take_from(Until::Decided, |until| match until {
-            Until::Decided => news.has_worldline || news.has_fence,
-            Until::Committed(shard, version) => news.has_worldline || cut.covers(shard, version),
+            Until::Decided => news.has_worldline || news.has_fence || news.has_era,
+            Until::Committed(shard, version) => {
+                news.has_worldline || news.has_era || cut.covers(shard, version)
+            }
             Until::Confirmed(_) => false,
             Until::Turn(..) => news.has_worldline,
         });

@@ -28,7 +28,11 @@ impl<T> Core<T> {
     #[inline]
     pub(super) fn advance(&mut self, now: Time, key: Key) {
         let Some(view) = &self.subscription.view else { return self.park(key, Until::Decided) };
-        let Pending { session, goal, deadline, .. } = &mut self.table[key];
+        let Pending { session, seen, goal, deadline, .. } = &mut self.table[key];
+        if seen.is_some_and(|seen| view.eras.lack(seen)) {
+            let failure = goal.unless_it_may_have_run(Failure::OtherHistory);
+            return self.complete(key, Err(failure));
+        }
         if matches!(goal, Goal::Run(run) if run.held.is_some()) {
             return self.advance_held(now, key);
         }
@@ -45,10 +49,7 @@ impl<T> Core<T> {
                 return self.complete(key, Err(Failure::Lost(rollback)));
             }
             Standing::Expired => {
-                // `Expired` says that it did not run. The answer to a retry says no such thing.
-                let may_have_run =
-                    matches!(goal, Goal::Run(run) if run.is_doubtful() && run.kind != Kind::Retry);
-                let failure = if may_have_run { Failure::InDoubt } else { Failure::Expired };
+                let failure = goal.unless_it_may_have_run(Failure::Expired);
                 return self.complete(key, Err(failure));
             }
         }
@@ -239,7 +240,7 @@ impl<T> Core<T> {
     #[cold]
     fn hand_back(&mut self, key: Key, reply_bytes: usize) {
         let (pending, commands) = self.table.with_commands(key);
-        let (deadline, run) = (pending.deadline, pending.run());
+        let (deadline, seen, run) = (pending.deadline, pending.seen, pending.run());
         let mode = match run.kind {
             Kind::Native if run.asks_last_change => Mode::Read,
             Kind::Native => Mode::Native,
@@ -253,6 +254,7 @@ impl<T> Core<T> {
             mode,
             deadline,
             unanswered_in: run.unanswered_in.filter(|_| run.kind != Kind::Native),
+            seen,
             reply_bytes: reply_bytes.max(run.reply_limit.bytes() + 1),
         };
         self.complete(key, Err(Failure::TooLong(Box::new(request))));
@@ -413,7 +415,7 @@ impl<T> Core<T> {
             (Goal::Run(run), _) if run.is_doubtful() || matches!(place, Place::InFlight(..)) => {
                 Failure::InDoubt
             }
-            (Goal::Commit, Some(view)) => {
+            (Goal::Commit, Some(view)) if !pending.seen.is_some_and(|it| view.eras.lack(it)) => {
                 pending.session.catch_up(&view.frontier);
                 Failure::NotRun
             }

@@ -25,6 +25,7 @@ pub struct News {
     pub has_layout: bool,
     pub has_worldline: bool,
     pub has_fence: bool,
+    pub has_era: bool,
 }
 
 /// What tells one history from another. A copy of a cluster, or one that has been rewound, keeps its
@@ -279,10 +280,11 @@ impl Subscription {
             (None, Feed::Step(_)) => unreachable!("a step follows a whole view"),
         }
         let view = self.view.as_ref().expect("it was just fed");
-        let after = &view.frontier;
+        let (after, era) = (&view.frontier, self.point.era);
         (self.stamp, self.point) = (after.stamp(), view.point());
         Ok(News {
             has_layout,
+            has_era: era != self.point.era,
             has_worldline: before.is_none_or(|(worldline, _)| worldline != after.worldline),
             has_fence: before.is_none_or(|(_, fenced)| fenced != after.fenced),
         })

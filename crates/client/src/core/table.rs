@@ -7,7 +7,9 @@ use std::ops::{Index, IndexMut};
 
 use tidemark_dpr::cache::prefetch;
 use tidemark_dpr::{Edge, Session, ShardId, Stamp, Time, Version, WorldLine};
-use tidemark_wire::{Link, ReplyLimit};
+use tidemark_wire::{Link, Point, ReplyLimit};
+
+use super::Failure;
 
 /// A free entry keeps a command buffer of up to this size.
 const MAX_KEPT_COMMAND_BYTES: usize = 4096;
@@ -25,6 +27,8 @@ impl Key {
 
 pub struct Pending<T> {
     pub session: Session,
+    /// See [`Lent`](super::Lent).
+    pub seen: Option<Point>,
     pub tag: T,
     pub deadline: Option<Time>,
     pub place: Place,
@@ -37,6 +41,16 @@ pub enum Goal {
     Commit,
     /// The session's standing is known.
     Decide,
+}
+
+impl Goal {
+    /// For a failure that says that it did not run. The answer to a retry says no such thing.
+    pub fn unless_it_may_have_run(&self, failure: Failure) -> Failure {
+        match self {
+            Goal::Run(run) if run.is_doubtful() && run.kind != Kind::Retry => Failure::InDoubt,
+            _ => failure,
+        }
+    }
 }
 
 pub struct Run {

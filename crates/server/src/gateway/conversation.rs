@@ -7,7 +7,7 @@ use std::fmt::Display;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use tidemark_client::{Answer, Call, Core, Failure, Mode, Returned};
+use tidemark_client::{Answer, Call, Core, Failure, Lent, Mode, Returned};
 use tidemark_dpr::{Now, Session, ShardId, Time};
 use tidemark_store::reply::{Malformed, Reader};
 use tidemark_wire::View;
@@ -426,10 +426,14 @@ impl Conversation {
         };
         let grant = turn.grant(demand).unwrap_or_else(|| turn.free_grant(is_first));
         turn.reserve(grant);
+        let seen = match &pending {
+            Pending::Errand(errand) => Some(errand.basis.point),
+            _ => None,
+        };
         let tag = self.suspend_for(turn, &session, pending, operations, grant.reserved_bytes);
         let call =
             Call { shard, commands: turn.scratch, operations, mode, deadline: Some(deadline) };
-        turn.core.submit_within(turn.now, session, call, grant.limit, tag);
+        turn.core.submit_within(turn.now, Lent { session, seen }, call, grant.limit, tag);
     }
 
     /// Writes the current command's reply.

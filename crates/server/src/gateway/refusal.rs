@@ -117,6 +117,7 @@ impl Refusal {
         match failure {
             Failure::Lost(rollback) => rollback.into(),
             Failure::Expired => BadToken::Expired.into(),
+            Failure::OtherHistory => BadToken::OtherHistory.into(),
             Failure::Stale => Refusal::Superseded,
             Failure::NotRun => Refusal::NotRun,
             Failure::TooLong(_) => Refusal::NoRoom,

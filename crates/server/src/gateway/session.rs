@@ -29,7 +29,7 @@ const WAIT_GRACE: Duration = Duration::from_secs(1);
 
 pub struct Errand {
     is_retry: bool,
-    basis: Basis,
+    pub basis: Basis,
     shard: ShardId,
     /// Where it leaves a receipt, if it is a write.
     writes: Option<ShardId>,
@@ -96,6 +96,10 @@ enum Verdict {
 impl Inquiry {
     fn judge(self, session: &mut Session, turn: &Turn) -> Verdict {
         let frontier = &turn.view().frontier;
+        // The view included it when it came, but may have lagged, and joined a snapshot since.
+        if matches!(self.holder, Holder::Token { basis, .. } if turn.core.lacks(basis.point)) {
+            return Verdict::Refuse(Failure::OtherHistory);
+        }
         let is_confirmed = self.stage == Stage::Confirmed;
         if let Question::Ack(worldline) = self.question {
             return match session.acknowledge(worldline, frontier) {
@@ -438,13 +442,15 @@ fn write_token(
     turn: &Turn,
     session: &mut Session,
     receipt: Option<(ShardId, u64)>,
-    basis: Basis,
+    mut basis: Basis,
     out: &mut Writer,
 ) {
     let view = turn.view();
-    session.catch_up(&view.frontier);
+    basis.point = turn.core.furthest(Some(basis.point));
+    if !turn.core.lacks(basis.point) {
+        session.catch_up(&view.frontier);
+    }
     let (stamp, key) = (turn.core.stamp(), &view.token_key);
-    let basis = basis.seen_from(turn.core.point());
     let clocks = turn.core.clocks(turn.now);
     Token::encode_for(session, receipt, stamp, basis, key, clocks, |text| _ = out.bulk(text));
 }

@@ -418,3 +418,26 @@ fn a_library_is_answered_for_no_part_of_a_transaction_that_it_is_still_writing()
         assert_eq!(rig.say(id, "INCR {a}"), "+QUEUED");
     }
 }
+
+#[test]
+fn a_token_that_is_ahead_of_the_view_is_judged_again_if_that_changes_while_its_command_waits() {
+    let (mut ahead, id, token) = after_one_write();
+    ahead.commit();
+    ahead.publish();
+    let token = ahead.run(id, &token, "GET {a}");
+    for command in ["DO _ INCR {a}", "WAIT 1000 _", "INFO _"] {
+        let mut lagging = Rig::new();
+        let id = lagging.connect();
+        lagging.set_second_shard_serving(false);
+        assert_eq!(lagging.say(id, &format!("SESSION {}", command.replace('_', &token))), "");
+
+        // The cluster starts from a snapshot, and commits as many versions as it has lost.
+        lagging.begin_era(1);
+        (0..3).for_each(|_| lagging.commit());
+        lagging.set_second_shard_serving(true);
+        lagging.confirm();
+        lagging.pass_ms(5);
+        assert!(lagging.requests().is_empty(), "{command}");
+        assert_eq!(lagging.hear_codes(id), "-BADTOKEN", "{command}");
+    }
+}

@@ -333,7 +333,9 @@ impl Lanes {
             }
             // One part's error must not stop the others.
             Failure::OutOfMemory | Failure::Invalid(_) if is_shared => part.requeue_alone(),
-            Failure::InDoubt | Failure::Stale | Failure::Expired => part.in_doubt(),
+            Failure::InDoubt | Failure::Stale | Failure::Expired | Failure::OtherHistory => {
+                part.in_doubt()
+            }
             Failure::NotRun | Failure::OutOfMemory | Failure::Invalid(_) => {
                 State::Failed(Box::new(Refusal::of_token(failure.clone())))
             }

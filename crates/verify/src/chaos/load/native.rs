@@ -187,7 +187,7 @@ pub fn record(
         Err(Failure::Lost(loss)) => Outcome::Rollback(*loss),
         Err(Failure::NotRun | Failure::OutOfMemory | Failure::TooLong(_)) => Outcome::NotRun,
         Err(Failure::InDoubt) => Outcome::Unknown,
-        Err(Failure::Expired | Failure::Stale) => Outcome::Expired,
+        Err(Failure::Expired | Failure::OtherHistory | Failure::Stale) => Outcome::Expired,
         Err(Failure::Invalid(why)) => Outcome::Error(why.as_str().into()),
     };
     for ask in ops.iter().map(|&op| Ask::Do(op)).chain(ops.is_empty().then_some(Ask::Info)) {

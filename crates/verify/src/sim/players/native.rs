@@ -126,7 +126,7 @@ pub fn next_reply(replies: &mut &[u8]) -> Reply {
 fn outcome_of(failure: &Failure) -> Outcome {
     match failure {
         Failure::Lost(rollback) => Outcome::Rollback(*rollback),
-        Failure::Expired | Failure::Stale => Outcome::Expired,
+        Failure::Expired | Failure::OtherHistory | Failure::Stale => Outcome::Expired,
         Failure::NotRun | Failure::OutOfMemory | Failure::TooLong(_) => Outcome::NotRun,
         Failure::InDoubt => Outcome::Unknown,
         Failure::Invalid(why) => Outcome::Error(why.as_str().into()),
