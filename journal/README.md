@@ -280,6 +280,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | D38 | [A machine whose link brings a lease only at times is given shards again and again](bug-D38-slow-machine-gets-shards-again.md) |
 | D39 | [A claim from an old disk keeps out the only witness's own disk](bug-D39-claim-from-an-old-disk.md) |
 | D40 | [With one gateway away, a command that can never run leaves its session in doubt](bug-D40-crossslot-stays-in-doubt.md) |
+| D41 | [`rewind` took one empty directory for every node's disk, and refused](bug-D41-rewind-on-an-empty-disk.md) |
 | E1a | [With four nodes or more, a clean stop lost answered writes](bug-E1a-owners-miss-a-stop.md) |
 | E1b | [Keepers left while blocks were still coming](bug-E1b-keepers-leave-too-soon.md) |
 | E1c | [An empty new copy ended a shard's pause](bug-E1c-empty-copy-ends-a-pause.md) |

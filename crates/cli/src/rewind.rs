@@ -41,8 +41,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     );
     if !plan.unchecked.is_empty() {
         println!(
-            "Shards {} are on other machines, so their logs were not checked. The nodes will read \
-             them as they start, and change nothing if one falls short.\n",
+            "Shards {} are on other machines, or on a disk that does not show whose it is, so their \
+             logs were not checked. The nodes will read them as they start, and change \
+             nothing if one falls short.\n",
             runs(&plan.unchecked)
         );
     }

@@ -401,3 +401,20 @@ fn a_rewind_reads_only_its_own_disk_where_every_machine_has_the_same_path_for_it
     let _nodes = fleet.start(2);
     assert_eq!(count(&fleet), 2);
 }
+
+#[test]
+fn a_rewind_does_not_take_one_empty_disk_for_that_of_every_node_with_the_same_path() {
+    let fleet = configured("", 2);
+    let mut nodes = fleet.start(2);
+    count(&fleet);
+    stop_all(&mut nodes);
+    fs::remove_dir_all(disk_of(&fleet, 0)).unwrap();
+    fs::create_dir(disk_of(&fleet, 0)).unwrap();
+    let real = fs::read(fleet.config()).unwrap();
+    fleet.set(1, "data_dir = 'data/node-0'");
+    assert!(fleet.run("rewind --yes").contains("Rewound"));
+    fs::write(fleet.config(), real).unwrap();
+    let _nodes: Vec<_> = (0..2).map(|id| fleet.spawn(id)).collect();
+    fleet.wait_for_problem("restore this disk");
+    assert_eq!(fleet.0.connect().call(&format!("GET {}", key_on(SHARDS - 1, SHARDS))), Ok(1));
+}

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::net::{TcpStream, UdpSocket};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,7 +14,7 @@ use tidemark_wire::{LogCheck, Mark};
 
 use crate::coordinator::embedded::EmbeddedStore;
 use crate::coordinator::{CoordinatorStore, Rewind, StoreReply, StoreRequest};
-use crate::data_dir::{DataDir, DataDirError};
+use crate::data_dir::DataDirError;
 use crate::node::{self, Cluster, Machine, ProcessList, Role, State, local};
 use crate::worker::{LogReader, MarkFile};
 
@@ -42,7 +43,7 @@ pub struct Plan {
     pub kept: (Mark, WorldLine),
     /// The newest change that a node on this machine has seen.
     pub seen: Option<Mark>,
-    /// The shards whose logs could not be checked, since they are on other machines.
+    /// The shards whose logs could not be checked, since no disk here is known to be theirs.
     pub unchecked: Vec<ShardId>,
     /// The shards whose only disk is empty. No store would bring them back.
     pub lost: Vec<ShardId>,
@@ -64,19 +65,15 @@ impl Plan {
             other => Err(failure(other)),
         }?;
         let mark = rewind.mark();
-        let here = cluster.machines.iter().filter(|(_, it)| is_here(it) && it.data_dir.is_dir());
-        // Every machine may listen on all its addresses, and have its disk at the same path.
-        let is_its_own = |dir: &DataDir| !matches!(dir.root(), Err(DataDirError::OtherNode { .. }));
-        let dirs = here.map(|(&node, _)| (node, cluster.data_dir(node)));
-        let disks: BTreeMap<NodeId, Arc<dyn Volume>> = dirs
-            .filter(|(_, dir)| is_its_own(dir))
-            .map(|(node, dir)| (node, Arc::new(dir) as _))
-            .collect();
-        let marks = disks
-            .values()
-            .filter_map(|disk| MarkFile::new(disk.clone(), 0, Incarnation(0)).newest());
+        let open = |&node: &NodeId| (node, Arc::new(cluster.data_dir(node)) as Arc<dyn Volume>);
+        let candidates = possible_owners(cluster);
+        // A mark counts whoever's disk it is on. Each directory is unlocked before the next is opened.
+        let marks = candidates.values().flatten().map(open);
+        let marks = marks.filter_map(|(_, disk)| MarkFile::new(disk, 0, Incarnation(0)).newest());
         let marks = marks.map(|edition| edition.mark);
         let seen = marks.filter(|it| it.cluster == mark.cluster).max_by_key(Mark::age_order);
+        let owners = candidates.values().filter_map(|nodes| owner_among(cluster, nodes));
+        let disks: BTreeMap<_, _> = owners.map(|node| open(&node)).collect();
         let nodes: Vec<NodeId> = cluster.config.nodes.iter().map(|node| node.id).collect();
         let is_empty = |node: &NodeId| {
             let has_no_mark = |disk| MarkFile::new(disk, 0, Incarnation(0)).newest().is_none();
@@ -114,6 +111,37 @@ fn is_running(cluster: &Cluster, (node, machine): &(&NodeId, &Machine)) -> bool 
 fn is_here(machine: &Machine) -> bool {
     // A node that listens on every address may be reached at a router's.
     machine.listen_ip.is_unspecified() || UdpSocket::bind((machine.listen_ip, 0)).is_ok()
+}
+
+/// Each data directory on this machine, with the nodes whose disk it may be.
+/// Every machine may listen on all its addresses, and have its disk at the same path.
+fn possible_owners(cluster: &Cluster) -> BTreeMap<PathBuf, Vec<NodeId>> {
+    let mut owners = BTreeMap::<_, Vec<_>>::new();
+    for (&node, machine) in cluster.machines.iter().filter(|(_, it)| is_here(it)) {
+        if let Ok(path) = machine.data_dir.canonicalize()
+            && path.is_dir()
+            && !matches!(cluster.data_dir(node).root(), Err(DataDirError::OtherNode { .. }))
+        {
+            owners.entry(path).or_default().push(node);
+        }
+    }
+    owners
+}
+
+/// Whose disk a directory is, by what it holds or else by this machine's addresses. If neither tells,
+/// it is left unread, and the nodes check their own logs as they start.
+fn owner_among(cluster: &Cluster, nodes: &[NodeId]) -> Option<NodeId> {
+    if let &[node] = nodes
+        && !cluster.data_dir(node).survey().is_ok_and(|(_, shards)| shards.is_empty())
+    {
+        return Some(node);
+    }
+    let has_address_here = |node: &&NodeId| {
+        let machine = &cluster.machines[node];
+        UdpSocket::bind((machine.source_ip().unwrap_or(machine.ip), 0)).is_ok()
+    };
+    let mut here = nodes.iter().filter(has_address_here);
+    here.next().copied().filter(|_| here.next().is_none())
 }
 
 fn open_store(cluster: &Cluster) -> Result<Box<dyn CoordinatorStore>, RewindError> {
