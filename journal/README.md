@@ -339,3 +339,4 @@ out of service, and E breaks another promise. Those that are still open are also
 | E44 | [`drain` reported success for an order that was not durable](bug-E44-drain-is-not-durable.md) |
 | E45 | [A block-level copy of a cluster accepts the original's earlier tokens](bug-E45-block-copy-looks-like-a-move.md) |
 | E46 | [`tidemark_resume` blocks for a whole outage](bug-E46-resume-blocks.md) |
+| E49 | [A stopping leader counted on a successor that did not run](bug-E49-successor-that-does-not-run.md) |

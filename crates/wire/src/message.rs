@@ -193,6 +193,11 @@ pub enum Message {
     /// A supervisor's lifeline to every coordinator: this worker has died, and the kernel has made
     /// progress in freeing its memory. A successor will start once that is done.
     Freeing(WorkerId),
+
+    /// A leader that is stopping to the other coordinators, over and over: who could follow it?
+    Resigning(ClusterId),
+    /// The standby on this node could.
+    MayFollow(ClusterId, NodeId),
 }
 
 impl Message {

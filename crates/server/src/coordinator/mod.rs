@@ -267,6 +267,15 @@ impl Coordinator {
             reached("coordinator: resigns");
             self.colleagues.tell(now, &Message::Resigned(revision), &mut self.links);
             self.exit_at = Some(now + RESIGNED_LINGER);
+        } else if leader.poll_ask_for_successor(now) {
+            self.colleagues.tell(now, &Message::Resigning(leader.cluster()), &mut self.links);
+        }
+    }
+
+    fn offer_to_follow(&mut self, now: Time, cluster: ClusterId) {
+        if self.may_fall_back() && !self.is_stopping {
+            let offer = Message::MayFollow(cluster, self.config.node);
+            self.colleagues.tell(now, &offer, &mut self.links);
         }
     }
 
@@ -475,8 +484,11 @@ impl Coordinator {
 
     fn handle_message(&mut self, now: Time, link: Link, message: Message) {
         let cluster = self.cluster();
-        if let Message::Leading(of) | Message::Leaderless(of, _) | Message::Claiming(of, ..) =
-            message
+        if let Message::Leading(of)
+        | Message::Leaderless(of, _)
+        | Message::Claiming(of, ..)
+        | Message::Resigning(of)
+        | Message::MayFollow(of, _) = message
             && Some(of) != self.likely_cluster()
         {
             return;
@@ -542,6 +554,10 @@ impl Coordinator {
             }
             (Message::Detoured(_), Role::Standby(_)) | (Message::Resigned(_), Role::Leader(_)) => {}
             (Message::Resigned(last), Role::Standby(standby)) => standby.handle_resigned(now, last),
+            (Message::Resigning(of), Role::Standby(_)) => self.offer_to_follow(now, of),
+            (Message::MayFollow(_, node), Role::Leader(leader)) => leader.handle_may_follow(node),
+            (Message::Resigning(_), Role::Leader(_))
+            | (Message::MayFollow(..), Role::Standby(_)) => {}
             (Message::Detour(detour) | Message::Detoured(detour), Role::Leader(leader)) => {
                 leader.handle_detour(now, detour);
             }

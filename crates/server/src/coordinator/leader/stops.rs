@@ -142,14 +142,20 @@ impl Leader {
         states().any(is_at_work) && states().all(|state| state.stalled_for < STALLED_AFTER)
     }
 
-    /// Whether it has been told to stop, and no other coordinator could follow it: none of their nodes
-    /// stays, or too few witnesses do. A node stops its workers first, so they give warning.
+    /// Whether it has been told to stop, and no other coordinator could follow it.
     pub(super) fn is_last_leader(&self, now: Time) -> bool {
+        let resignation = self.resignation.as_ref();
+        resignation
+            .is_some_and(|it| !self.has_successor(now, |node| it.may_be_followed_by(now, node)))
+    }
+
+    /// Whether another coordinator `runs` on a node that stays, and enough witnesses stay for its claim.
+    /// A node stops its workers first, so they give warning.
+    pub(super) fn has_successor(&self, now: Time, runs: impl Fn(NodeId) -> bool) -> bool {
         let mut others = self.config.site.coordinators.iter().filter(|&&it| it != self.config.node);
         let may_claim = |group: &Nodes| 2 * self.staying(now, group) > group.len();
-        self.resignation.is_some()
-            && !(others.any(|&node| self.does_node_stay(now, node))
-                && self.marks.groups().all(may_claim))
+        others.any(|&node| runs(node) && self.does_node_stay(now, node))
+            && self.marks.groups().all(may_claim)
     }
 
     /// A join does not say whether the worker is stopping, so it counts only from its first pulse.

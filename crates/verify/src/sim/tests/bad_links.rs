@@ -14,7 +14,7 @@ fn four_nodes(seed: u64) -> World {
     })
 }
 
-fn leader(world: &World) -> Host {
+pub(super) fn leader(world: &World) -> Host {
     usize::from(status(world).leader.0)
 }
 

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 
 use tidemark_server::worker::Tuning;
 
+use super::bad_links::leader;
 use super::*;
 
 /// How far a supervisor has got with stopping its node.
@@ -308,4 +309,38 @@ fn no_shard_enters_service_before_the_rollback_of_a_record_that_may_be_a_copy() 
         "serve before a copy's rollback",
         start_with_some_shards_in_service,
     );
+}
+
+/// The leader's config names another coordinator, whose node runs none, as in the middle of a move.
+#[test]
+fn a_stopping_leader_does_not_count_on_a_successor_that_does_not_run() {
+    for (seed, copies) in (0..3).flat_map(|seed| [(seed, 1), (seed, 2)]) {
+        let world = &mut cluster_with(seed, 3, copies, 2, |shape| shape.settings.shards = 3);
+        let first = leader(world);
+        let other =
+            world.processes().find(|it| it.role == Role::Coordinator && it.me.host != first);
+        world.kill(other.unwrap().me.pid, true, Duration::from_secs(3600));
+        stop_nodes(world, &[(first, 0), (1 - first, 4000), (2, 4000)]);
+        (0..3).for_each(|host| world.boot(host));
+        play(world, 3000);
+        assert_eq!(status(world).worldline, WorldLine(1), "seed {seed}, {copies} copies");
+        start_again(world, []).unwrap();
+    }
+}
+
+#[test]
+fn a_stopping_leader_releases_no_shard_if_a_successor_runs() {
+    for seed in 0..3 {
+        let world = &mut cluster_with(seed, 3, 2, 2, |shape| shape.settings.shards = 3);
+        let first = leader(world);
+        let tenures = |world: &World| -> Vec<_> {
+            status(world).shards.iter().map(|it| it.placement.tenure).collect()
+        };
+        let before = tenures(world);
+        let own = world.processes().find(|it| (it.me.host, it.role) == (first, Role::Coordinator));
+        world.stop(own.unwrap().me.pid);
+        play(world, 3000);
+        assert_eq!(tenures(world), before, "seed {seed}");
+        start_again(world, []).unwrap();
+    }
 }
