@@ -19,8 +19,8 @@ use tidemark_dpr::{ClientId, ClusterId, Recovery, Version, WallTime};
 use tidemark_store::{Changes, Command, Store};
 use tidemark_wire::net::Hub;
 use tidemark_wire::{
-    BadToken, Change, EraId, Eras, Event, Feed, Frame, Frames, Link, Links, Message, Outcome,
-    Phase, TokenKey, Trust, View,
+    BadToken, Change, ClusterTime, EraId, Eras, Event, Feed, Frame, Frames, Link, Links, Message,
+    Outcome, Phase, TokenKey, Trust, View,
 };
 
 /// Runs every shard in one version, which commits or rolls back when the test says so.
@@ -45,6 +45,8 @@ struct Worker {
     next_cluster: Option<ClusterId>,
     /// One that begins only when a client asks whether its view is up to date.
     unannounced_era: Option<EraId>,
+    /// What it says of the cluster's clock, before any other news.
+    time: Option<ClusterTime>,
 }
 
 impl Worker {
@@ -109,6 +111,7 @@ impl Cluster {
             subscribers: Vec::new(),
             next_cluster: None,
             unannounced_era: None,
+            time: None,
         };
         let worker = Arc::new(Mutex::new(worker));
         let shared = Arc::downgrade(&worker);
@@ -125,6 +128,9 @@ impl Cluster {
                 }
                 if worker.is_gone {
                     continue;
+                }
+                if let Some(time) = worker.time {
+                    links.broadcast(worker.subscribers.iter().copied(), &Message::Clock(time));
                 }
                 worker.view.revision.0 += 1;
                 let fed = worker.subscribers.iter().copied().filter(|&link| worker.is_fed(link));
@@ -688,4 +694,48 @@ fn a_client_whose_drivers_disagree_about_a_snapshot_runs_no_credit_there_and_end
         assert!(began.elapsed() < Duration::from_secs(60), "the client has not ended");
         std::thread::sleep(soon);
     }
+}
+
+#[test]
+fn a_token_is_not_called_expired_by_a_clock_that_has_just_jumped() {
+    let cluster = Cluster::start(&Security::default());
+    let client = Client::connect_to_workers(vec![cluster.address], Config::default());
+    let client = block_on(client).unwrap();
+    cluster.worker.lock().unwrap().unannounced_era = Some(EraId(1));
+    let tell_time = |began, elapsed_ms| {
+        let time = ClusterTime { began: WallTime(began), elapsed_ms, ahead_ms: 0 };
+        cluster.worker.lock().unwrap().time = Some(time);
+        // The client has heard it by the time that it hears of a later commit.
+        let mut session = client.session();
+        block_on(session.incr("n")).unwrap();
+        cluster.commit();
+        block_on(session.wait_committed()).unwrap();
+    };
+    tell_time(1, 0);
+    let token = block_on(client.session().token()).unwrap();
+    tell_time(1, 86_400_000);
+    let (mut session, brief) = (client.resume_at_once(&token).unwrap(), Duration::from_millis(200));
+    assert_eq!(block_on(session.within(brief).wait_committed()), Err(Error::Unavailable));
+    // The leader replaces that clock.
+    tell_time(0, 2 * 86_400_000);
+    assert_eq!(block_on(session.wait_committed()), Ok(()));
+}
+
+#[test]
+fn a_client_whose_view_is_old_does_not_set_a_tokens_stamp_back() {
+    let (original, ahead) = Cluster::with_client();
+    let mut session = ahead.session();
+    block_on(session.incr("n")).unwrap();
+    original.commit();
+    block_on(session.wait_committed()).unwrap();
+    let given = block_on(session.token()).unwrap();
+
+    let (_cluster, lagging) = Cluster::with_client();
+    let next = block_on(block_on(lagging.resume(&given)).unwrap().token()).unwrap();
+    let key = original.worker.lock().unwrap().view.token_key.clone();
+    let [given, next] = [given, next].map(|text| {
+        let now = tidemark_dpr::Now::default();
+        tidemark_wire::Token::decode(text.as_bytes(), &key, Duration::MAX, now).unwrap().stamp
+    });
+    assert_eq!((given.version(), next), (Version(1), given));
 }

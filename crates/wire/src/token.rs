@@ -95,6 +95,8 @@ pub enum BadToken {
 pub struct Basis {
     /// The furthest that any of the session's holders has seen.
     pub point: Point,
+    /// The next is no older, or a holder whose view is old would end the session.
+    stamp: Stamp,
     /// The wall clock less the monotonic one, when the last token was read.
     clock_offset_ms: u64,
 }
@@ -181,7 +183,7 @@ impl Token {
                 let span: Span = (issued - first, shard, step, age.as_millis() as u64);
                 length += put(&span, &mut bytes[length..]);
             }
-            length += put(&(stamp, basis.point, cluster), &mut bytes[length..]);
+            length += put(&(stamp.max(basis.stamp), basis.point, cluster), &mut bytes[length..]);
             let mac = key.mac(&bytes[..length]);
             bytes[length..][..MAC_BYTES].copy_from_slice(&mac);
             let signed = &bytes[..length + MAC_BYTES];
@@ -237,7 +239,7 @@ impl Token {
         if is_expired(made, clocks.cluster, idle, ttl) {
             return Err(BadToken::Expired);
         }
-        let basis = Basis { point, clock_offset_ms: wall.0.wrapping_sub(monotonic_ms(now)) };
+        let basis = Basis { point, stamp, clock_offset_ms: wall.0.wrapping_sub(monotonic_ms(now)) };
         Ok(Token { session, stamp, receipt: head.receipt, basis })
     }
 }

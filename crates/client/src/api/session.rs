@@ -207,8 +207,8 @@ impl Session {
         self.wait(Job { shard: None, timeout, only_confirms: false }).await
     }
 
-    /// Judges any unjudged token by a view that has all that anyone has been told. A bad one ends
-    /// the session. Returns what is left of the timeout.
+    /// Judges any unjudged token by a view that has all that anyone has been told, and a clock
+    /// that is trusted. A bad one ends the session. Returns what is left of the timeout.
     pub(super) async fn judge_token(
         &mut self,
         timeout: Option<Duration>,
@@ -216,13 +216,22 @@ impl Session {
         let Some(token) = &self.unjudged_token else { return Ok(timeout) };
         let (began, blank) = (Instant::now(), tidemark_dpr::Session::new(self.state.session.id()));
         let mut asker = Session::new(self.pool.clone(), blank, None);
-        asker.wait(Job { shard: None, timeout, only_confirms: true }).await?;
-        let read =
-            self.pool.driver(asker.driver).with_core(|core, now| read_token(core, now, token));
+        let time_left = || timeout.map(|timeout| timeout.saturating_sub(began.elapsed()));
+        let read = loop {
+            asker.wait(Job { shard: None, timeout: time_left(), only_confirms: true }).await?;
+            let (read, trusts_clock) = self
+                .pool
+                .driver(asker.driver)
+                .with_core(|core, now| (read_token(core, now, token), core.trusts_clock(now.time)));
+            // A clock that has jumped is about to be replaced.
+            if trusts_clock || !matches!(read, Err(BadToken::Expired)) {
+                break read;
+            }
+        };
         let token = read.map_err(|bad| self.end(bad.into()))?;
         self.take_over(token);
         (self.driver, self.unjudged_token) = (asker.driver, None);
-        Ok(timeout.map(|timeout| timeout.saturating_sub(began.elapsed())))
+        Ok(time_left())
     }
 
     async fn wait(&mut self, job: Job) -> Result<(), Error> {

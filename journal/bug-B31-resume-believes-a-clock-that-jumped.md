@@ -1,0 +1,14 @@
+# B31. A native client whose clock had jumped called fresh tokens expired
+
+**Found by** a tester of the native clients, on real processes. The entry of [B22](bug-B22-jumping-clock-kills-tokens.md) had admitted it as a limit.
+
+**How it showed.** A game server's monotonic clock jumped two days ahead. For 9 s it refused every token that another server had just made, as idle for longer than the session TTL. Nothing was lost or run twice.
+
+**Cause.** A gateway calls a token expired only while it trusts its copy of the cluster's clock. The native client had its view confirmed, and then believed the clock in any case.
+
+**Fix.** It asks for confirmations until the token is good or the clock is trusted (`judge_token` in `crates/client/src/api/session.rs`). If the call's time runs out first, it is *unavailable*, and the session can try again.
+
+**Test.** `a_token_is_not_called_expired_by_a_clock_that_has_just_jumped` in `crates/client/tests/sessions.rs`. It failed before the fix. The tester's case now refuses none of its 30 tokens.
+That case uses the C function, which since [E46](bug-E46-resume-blocks.md) leaves such a token to the session's first call. So only the test shows this fix.
+
+**Cost.** As at a gateway, a token that really has expired may wait 20 s for its refusal after a jump, or for as long as the client is not told the time. Each such call keeps one confirmation under way.
