@@ -203,6 +203,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | B27 | [A token's transaction that a stock client repeats is told that it did not run](bug-B27-repeated-exec-told-not-run.md) |
 | B28 | [A gateway could be silent for two timeouts, so a stock client wrote twice](bug-B28-silence-past-the-timeout.md) |
 | B29 | [Freeing a C queue dropped a final doubt, and `resolve` then said "not sent" of a debit that ran](bug-B29-freed-queue-drops-a-final-doubt.md) |
+| B30 | [A clock that has jumped is believed if the other workers have restarted](bug-B30-jumped-clock-is-believed-after-restarts.md) |
 | B31 | [A native client whose clock had jumped called fresh tokens expired](bug-B31-resume-believes-a-clock-that-jumped.md) |
 | C1 | [With TLS on, one stranger stops the cluster](bug-C1-empty-tls-records.md) |
 | C2 | [A stranger on a dead worker's port becomes an operator](bug-C2-relayed-handshake.md) |

@@ -10,4 +10,4 @@ That also works under a new leader, and no message has changed.
 
 **Test.** `a_worker_that_jumped_and_was_cut_off_does_not_bring_a_replaced_clock_back`, in `worker/subscribers.rs`, failed before the fix. No real processes were run.
 
-**Cost.** None to speak of. A worker that has restarted since has no such copy, and follows the old clock until another has answered.
+**Cost.** None to speak of. A worker that has restarted since has no such copy, and follows the old clock until another has answered. If all have restarted none does, which a tester found and is fixed as [B30](bug-B30-jumped-clock-is-believed-after-restarts.md).
