@@ -341,5 +341,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | E44 | [`drain` reported success for an order that was not durable](bug-E44-drain-is-not-durable.md) |
 | E45 | [A block-level copy of a cluster accepts the original's earlier tokens](bug-E45-block-copy-looks-like-a-move.md) |
 | E46 | [`tidemark_resume` blocks for a whole outage](bug-E46-resume-blocks.md) |
+| E47 | [A new leader evicts a shard whose keepers are being freed](bug-E47-new-leader-evicts-for-dead-keepers.md) |
+| E48 | [A clean stop while a dead worker is being freed costs a rollback](bug-E48-stop-while-a-worker-is-freed.md) |
 | E49 | [A stopping leader counted on a successor that did not run](bug-E49-successor-that-does-not-run.md) |
 | E50 | [A client that had long been cut off gave a live session a token that was too old](bug-E50-old-view-sets-a-stamp-back.md) |

@@ -81,6 +81,8 @@ struct Freeing {
     first_ticks: Option<u64>,
     /// `None` unless it was being freed at the last check.
     progress: Option<u64>,
+    /// The most progress that has been seen, and the checks since that was.
+    most: (u64, u32),
 }
 
 impl Freeing {
@@ -89,6 +91,14 @@ impl Freeing {
         let allowed = FREEING_TICKS + FREEING_TICKS * self.memory_kib / (1 << 20);
         let used = ticks.map(|ticks| ticks.saturating_sub(*self.first_ticks.get_or_insert(ticks)));
         self.progress = used.map(|used| used.min(allowed));
+        self.most = match self.progress {
+            Some(progress) if progress > self.most.0 => (progress, 0),
+            _ => (self.most.0, self.most.1.saturating_add(self.first_ticks.is_some().into())),
+        };
+    }
+
+    fn has_advanced_within(&self, limit: Duration) -> bool {
+        self.first_ticks.is_some() && CHECK_EVERY * self.most.1 < limit
     }
 }
 
@@ -202,6 +212,16 @@ impl Watchdog {
     /// If the process has ended and is being freed, a count that rises as that makes progress.
     pub fn freeing_progress(&self) -> Option<u64> {
         self.freeing.progress
+    }
+
+    /// Whether the process has ended, and freeing it began or made progress so lately.
+    pub fn has_freeing_advanced_within(&self, limit: Duration) -> bool {
+        self.freeing.has_advanced_within(limit)
+    }
+
+    /// Whether it has been seen to be freed, so that its silence is no hang.
+    pub fn has_ended(&self) -> bool {
+        self.freeing.first_ticks.is_some()
     }
 
     /// Empties the counter, and says whether the loop has turned since the last time.
@@ -372,6 +392,18 @@ mod tests {
         });
         assert_eq!(progress, [None, Some(0), Some(1), Some(1), None, Some(3099), Some(3100)]);
         assert!(memory_kib(std::process::id()).is_some_and(|kib| kib > 0));
+    }
+
+    #[test]
+    fn freeing_is_waited_for_only_so_long_after_its_last_progress() {
+        let mut freeing = Freeing::default();
+        let looks =
+            [None, Some(5), Some(6), None, Some(6), Some(7), Some(999), Some(1000), Some(1001)];
+        let is_awaited = looks.map(|ticks| {
+            freeing.note_look(ticks);
+            freeing.has_advanced_within(2 * CHECK_EVERY)
+        });
+        assert_eq!(is_awaited, [false, true, true, true, false, true, true, true, false]);
     }
 
     #[test]

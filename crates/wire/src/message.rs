@@ -147,7 +147,8 @@ pub enum Message {
     CheckLog(LogCheck),
     LogChecked(LogCheck, Result<(), String>),
 
-    /// The leader to a worker that is stopping: a shard needs it, and the disks are still at work.
+    /// The leader to a worker that is stopping: a shard needs it, and the disks are still at work or a dead
+    /// worker is being freed. A standby says it too in that last case.
     StillNeeded,
     /// No shard in service needs it to commit, and none that does will be put in service.
     MayExit,
@@ -191,7 +192,7 @@ pub enum Message {
     Claiming(ClusterId, Term, usize),
 
     /// A supervisor's lifeline to every coordinator: this worker has died, and the kernel has made
-    /// progress in freeing its memory. A successor will start once that is done.
+    /// progress in freeing its memory lately. A successor will start once that is done.
     Freeing(WorkerId),
 
     /// A leader that is stopping to the other coordinators, over and over: who could follow it?

@@ -116,6 +116,8 @@ pub struct Coordinator {
     /// Those of them that relays carry.
     strands: Strands,
     signs: SignsOfLife,
+    /// When, as a standby, it may next tell stopping workers to wait for a dead one's successor.
+    ask_to_stay_at: Time,
     colleagues: Colleagues,
     role: Role,
     request: Option<StoreRequest>,
@@ -145,6 +147,7 @@ impl Coordinator {
             questioned: BTreeSet::new(),
             strands: Strands::default(),
             signs: SignsOfLife::new(),
+            ask_to_stay_at: Time::default(),
             role: Role::Standby(Box::new(Standby::new(now.time, None))),
             request: None,
             is_store_busy: false,
@@ -500,8 +503,8 @@ impl Coordinator {
                 self.colleagues.add_listener(link, cluster, &mut self.links);
             }
             (Message::Freeing(worker), Role::Leader(leader)) => leader.handle_freeing(now, worker),
-            // A new leader counts a worker's silence only from when it began to lead.
-            (Message::Freeing(_), _) => {}
+            // It is repeated, so a new leader soon hears it.
+            (Message::Freeing(_), _) => self.ask_workers_to_stay(now),
             (Message::Colleague(of, address), _) => {
                 if Some(of) == cluster && self.config.is_store_shared {
                     self.colleagues.handle_introduction(now, of, address, &mut self.links);
@@ -678,6 +681,16 @@ impl Coordinator {
             self.links.send(link, &Message::Show(question));
         } else if let Some(replaced) = leader.handle_join(now, link, join, &mut self.links) {
             self.close(replaced);
+        }
+    }
+
+    /// Nobody may be able to lead until a dead worker's successor has started, since it is a witness.
+    fn ask_workers_to_stay(&mut self, now: Time) {
+        const EVERY: Duration = Duration::from_secs(1);
+        if now >= self.ask_to_stay_at {
+            self.ask_to_stay_at = now + EVERY;
+            let workers = self.visitors.iter().filter(|(_, join)| join.is_some());
+            self.links.broadcast(workers.map(|(&link, _)| link), &Message::StillNeeded);
         }
     }
 

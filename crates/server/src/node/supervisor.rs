@@ -49,6 +49,8 @@ const STEADY_AFTER: Duration = Duration::from_secs(10);
 /// A worker whose event loop stands still for this many leases is killed. The coordinator has given
 /// up on it by then, so this costs no rollback of its own. One that has the only copy of a shard is only resumed.
 const LEASES_FOR_A_HUNG_WORKER: u32 = 17;
+/// A stop waits this many leases for progress in freeing a dead worker, as the leader does.
+const LEASES_FOR_FREEING: u32 = 15;
 /// Once this many successors in a row may have died of a tail, the next gets an empty one.
 const FAILURES_FOR_A_BAD_TAIL: u32 = 3;
 /// A successor that is killed while it reads a tail this large may have been killed for its memory.
@@ -56,7 +58,8 @@ const LARGE_TAIL_BYTES: u64 = 16 << 20;
 
 /// Gateways go first, so that no new work comes; coordinators last, since the workers' last
 /// versions need one to commit. Each kind has this long before it is killed. A worker or a coordinator
-/// may be waiting for disks that are at work, so it is spared while its event loop turns.
+/// may be waiting for disks that are at work, so it is spared while its event loop turns. A dead
+/// worker that is owed a last successor is waited for while freeing it makes progress.
 const STOP_ORDER: [(&str, Duration); 3] = [
     ("gateway", Duration::from_secs(2)),
     ("worker", Duration::from_secs(6)),
@@ -260,10 +263,9 @@ impl Supervisor {
                 return true;
             }
             if Instant::now() >= deadline {
-                let is_at_work =
-                    |it: &Watchdog| it.silent_for() < patience / 2 || it.has_only_copy();
+                let lease = self.cluster.config.settings().lease;
                 let is_forced = signal == Signal::KILL || (has_warned && self.is_told_to_stop);
-                if is_forced || !left().filter_map(Post::watchdog).any(is_at_work) {
+                if is_forced || !left().any(|post| post.is_at_work(patience, lease)) {
                     return false;
                 }
                 if !std::mem::replace(&mut has_warned, true) {
@@ -309,6 +311,14 @@ impl Post {
         Some((WorkerId { node: self.node, index }, self.watchdog()?.freeing_progress()?))
     }
 
+    /// Whether a stop that has run out of `patience` should still wait for it.
+    fn is_at_work(&self, patience: Duration, lease: Duration) -> bool {
+        let Some(watchdog) = self.watchdog() else { return false };
+        let awaits_successor = self.last_successor == LastSuccessor::Allowed
+            && watchdog.has_freeing_advanced_within(lease * LEASES_FOR_FREEING);
+        watchdog.silent_for() < patience / 2 || watchdog.has_only_copy() || awaits_successor
+    }
+
     fn kill_if_hung(&mut self, hung_after: Duration) {
         let Some(Running { child, watchdog: Some(watchdog), was_killed_as_hung, .. }) =
             &mut self.running
@@ -317,7 +327,7 @@ impl Post {
         };
         watchdog.tick(Instant::now(), child.id());
         // A standby's event loop may sleep for any time, and a leader that hangs is deposed.
-        if self.process.role == Role::Coordinator {
+        if self.process.role == Role::Coordinator || watchdog.has_ended() {
             return;
         }
         // Killing it loses nothing, as long as a successor will be started.

@@ -68,7 +68,9 @@ impl Leader {
     }
 
     pub(super) fn review_resignation(&mut self, now: Time, links: &mut Links) {
-        if self.resignation.is_some() && self.are_disks_at_work() {
+        // If another leader can follow, that one waits for the successor.
+        let awaits_successor = self.is_last_leader(now) && self.roster.is_any_being_freed(now);
+        if self.resignation.is_some() && (self.are_disks_at_work() || awaits_successor) {
             self.resignation.iter_mut().for_each(|it| it.give_up_at = now + FLUSH_TIMEOUT);
         }
         let worldline = self.announced.frontier.worldline;

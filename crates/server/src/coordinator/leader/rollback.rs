@@ -147,10 +147,14 @@ impl Leader {
     }
 
     /// Whether a copy on another node takes no blocks because its worker is still being freed.
+    /// A new leader takes a lease to hear of that, whereas a shard's owner has timed the whole stall.
     fn awaits_dead_keeper(&self, now: Time, shard: ShardId) -> bool {
         let Placement { owner, copies, .. } = self.placement(shard);
         let mut others = copies.iter().filter(|&node| node != owner);
-        others.any(|&node| self.roster.is_being_freed(now, self.view.layout.worker_on(node, shard)))
+        let is_new = now - self.since < self.view.settings.lease;
+        let is_freed =
+            |node| self.roster.is_being_freed(now, self.view.layout.worker_on(node, shard));
+        others.any(|&node| is_new || is_freed(node))
     }
 
     pub(super) fn in_service(&self) -> impl Iterator<Item = ShardId> + '_ {

@@ -22,7 +22,7 @@ const LEASES_FOR_A_LIVE_NODE: u32 = 3;
 /// worker, and may take longer to reap a large one.
 const SUPERVISOR_PATIENCE: Duration = Duration::from_secs(3);
 /// And while its process is known to run. A long command ends by then; a wedged loop does not.
-/// For a dead process that is being freed, they count from the last progress in that.
+/// A dead process that is being freed gets as long after the last progress in that.
 const LEASES_FOR_A_LIVE_PROCESS: u32 = 15;
 /// And while its link is too slow for a lease. If the leader's own is the slow one, the other workers
 /// have said so by then.
@@ -69,7 +69,7 @@ pub(super) struct Presence {
     alive: Time,
     /// When it was last heard of by way of a standby.
     pub detoured: Option<Time>,
-    /// When its supervisor last saw progress in freeing a dead process's memory.
+    /// When its supervisor last said that freeing a dead process's memory has made progress lately.
     pub freeing_at: Option<Time>,
     pub is_stopping: bool,
     /// Since when it has said that its link is too slow to bring a lease.
@@ -335,7 +335,12 @@ impl Roster {
     /// Whether it has died, and freeing its memory has made progress lately enough to wait for a successor.
     pub fn is_being_freed(&self, now: Time, worker: WorkerId) -> bool {
         let freeing_at = self.workers.get(&worker).and_then(|presence| presence.freeing_at);
-        freeing_at.is_some_and(|at| now - at <= self.lease * LEASES_FOR_A_LIVE_PROCESS)
+        freeing_at.is_some_and(|at| now - at <= self.lease * LEASES_FOR_A_LIVE_NODE)
+    }
+
+    /// Any shard may depend on what such a worker ran, which only its successor can commit.
+    pub fn is_any_being_freed(&self, now: Time) -> bool {
+        self.workers.keys().any(|&worker| self.is_being_freed(now, worker))
     }
 
     /// Whether nothing at all has come from its machine for half a lease.

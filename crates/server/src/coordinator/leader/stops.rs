@@ -92,13 +92,13 @@ impl Leader {
                 links.send(link, &Message::ReleaseShards(shards));
             }
         }
-        let is_persisting = self.are_disks_at_work();
+        let is_worth_staying = self.are_disks_at_work() || self.roster.is_any_being_freed(now);
         let are_all_needed =
             lacks_witnesses && (is_any_in_service || self.is_dropping_a_lost_witness(now));
         for (worker, link) in stopping {
             if !(needed.contains(&worker) || are_all_needed) {
                 links.send(link, &Message::MayExit);
-            } else if is_persisting {
+            } else if is_worth_staying {
                 links.send(link, &Message::StillNeeded);
             }
         }

@@ -11,7 +11,7 @@
 //! losing one silences nobody. While neither answers, it goes straight to the coordinators as well.
 //!
 //! A supervisor's lifeline also speaks for any of its workers whose memory the kernel is still freeing,
-//! and says when that has made progress.
+//! and says whether that has made progress lately. It keeps saying so, since a new leader must know it too.
 
 use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
@@ -25,6 +25,8 @@ use tidemark_wire::net::{Clock, Hub, Security};
 use tidemark_wire::{Event, Frame, Frames, Link, Links, Message, Trust, WorkerId};
 
 const SIGNS_PER_LEASE: u32 = 4;
+/// How long progress in freeing a dead worker is reported for. The leader waits 3 leases more.
+const LEASES_FOR_PROGRESS: u32 = 12;
 const RELAYS: usize = 2;
 /// Links that pass the relays over are kept this long, in case they are needed again.
 const KEEP_UNUSED_FOR: Duration = Duration::from_secs(10);
@@ -88,6 +90,8 @@ pub struct Lifeline {
     others: Arc<Mutex<BeingFreed>>,
     /// The same, as of the last sign.
     told: BeingFreed,
+    /// When each count last rose, if that was lately.
+    progress: BTreeMap<WorkerId, Time>,
     links: Links,
     coordinators: Vec<Hearer>,
     relays: Vec<Hearer>,
@@ -109,6 +113,7 @@ impl Lifeline {
             worker,
             others: Arc::default(),
             told: BeingFreed::new(),
+            progress: BTreeMap::new(),
             links: Links::default(),
             coordinators: coordinators.iter().map(Hearer::new).collect(),
             relays: relays.iter().take(RELAYS).map(Hearer::new).collect(),
@@ -157,7 +162,11 @@ impl Lifeline {
         // A death alone is no progress, or successors that keep dying would be waited for without end.
         let advanced =
             others.iter().filter(|&(it, count)| self.told.get(it).is_some_and(|told| told < count));
-        let signs: Vec<_> = alive.chain(advanced.map(|(&it, _)| Message::Freeing(it))).collect();
+        self.progress.extend(advanced.map(|(&it, _)| (it, now)));
+        let recent = self.interval * SIGNS_PER_LEASE * LEASES_FOR_PROGRESS;
+        self.progress.retain(|_, at| now - *at <= recent);
+        let signs: Vec<_> =
+            alive.chain(self.progress.keys().map(|&it| Message::Freeing(it))).collect();
         self.told = others;
         let sign = |hearer: &mut Hearer, links: &mut Links| {
             signs.iter().for_each(|sign| hearer.tell(sign, links));

@@ -343,6 +343,7 @@ impl Worker {
             }
             Message::CheckLog(check) => self.log_checks.push((link, check)),
             Message::HearsMore(_) => self.links.broadcast(uplink.leader, &message),
+            Message::StillNeeded => self.handle_still_needed(now.time),
             _ if uplink.leader != Some(link) => {}
             Message::Survey(_) => self.links.broadcast(uplink.other_links(), &message),
             Message::Outline(outline) => self.handle_outline(now.time, link, outline),
@@ -357,7 +358,6 @@ impl Worker {
             Message::MayDelete(allowed) => self.handle_may_delete(allowed),
             Message::ReleaseShards(shards) => self.pause_for_release(&shards),
             Message::Preload(shard, committed) => self.handle_preload(now.time, shard, committed),
-            Message::StillNeeded => self.handle_still_needed(now.time),
             Message::MayExit => self.may_exit = self.stop_at.is_some(),
             Message::KeepRoomFor(bytes) => self.space.keep_room_for(bytes, now.time),
             Message::Noted => uplink.unanswered_since = None,

@@ -166,6 +166,15 @@ fn a_dead_worker_is_given_up_on_fifteen_leases_after_its_freeing_stops_making_pr
 
 /// How many rollbacks it costs that these nodes' workers die together, and take this long to be freed.
 fn rollbacks_while_freeing_several(seed: u64, millis: &[Option<u64>]) -> u64 {
+    rollbacks_while_freeing_and(seed, millis, |_, _| {})
+}
+
+/// The same, with something to do after each 100 ms of that.
+fn rollbacks_while_freeing_and(
+    seed: u64,
+    millis: &[Option<u64>],
+    meanwhile: impl Fn(&mut World, u64),
+) -> u64 {
     let world = &mut cluster_with(seed, millis.len(), 2, 1, |shape| {
         (shape.on_crash, shape.settings.shards, shape.roaming) =
             (OnCrash::Recover, millis.len(), 3);
@@ -187,6 +196,7 @@ fn rollbacks_while_freeing_several(seed: u64, millis: &[Option<u64>]) -> u64 {
             *world.env.machines[host].being_freed.lock().unwrap() =
                 (done < millis).then_some((worker, done)).into_iter().collect();
         }
+        meanwhile(world, done);
         play(world, 100);
     }
     end(world)
@@ -196,6 +206,60 @@ fn rollbacks_while_freeing_several(seed: u64, millis: &[Option<u64>]) -> u64 {
 fn a_shard_is_not_evicted_while_the_workers_that_keep_its_copies_are_being_freed() {
     for (seed, first) in [(0, 100), (1, 7000), (2, 20_000)] {
         assert_eq!(rollbacks_while_freeing_several(seed, &[None, Some(first), Some(20_000)]), 0);
+    }
+}
+
+#[test]
+fn nor_is_it_by_a_leader_that_takes_over_as_the_freeing_ends() {
+    for (seed, at) in [(0, 6000), (1, 11_900), (2, 12_000)] {
+        let kill_the_leader = |world: &mut World, done| {
+            if done == at {
+                let leader = world.processes().find(|it| it.role == Role::Coordinator);
+                world.kill(leader.unwrap().me.pid, true, Duration::from_millis(25));
+            }
+        };
+        let millis = [None, Some(12_000), Some(12_000)];
+        assert_eq!(rollbacks_while_freeing_and(seed, &millis, kill_the_leader), 0, "seed {seed}");
+    }
+}
+
+#[test]
+fn workers_that_are_stopped_stay_for_a_dead_one_that_is_being_freed() {
+    for (seed, copies, hosts) in [(0, 1, &[2][..]), (1, 1, &[0, 2]), (2, 2, &[0, 2])] {
+        let world = &mut recovering(seed, 3, copies);
+        allow_rollbacks(world);
+        let until = world.env.now + Duration::from_millis(400);
+        world.env.machines.iter_mut().for_each(|machine| machine.disk_stalled_until = until);
+        play(world, 390);
+        world.kill(worker_on(world, 1), true, Duration::from_secs(16));
+        free_for(world, 1000, 500);
+        let pids: Vec<_> = hosts.iter().map(|&host| worker_on(world, host)).collect();
+        pids.iter().for_each(|&pid| world.stop(pid));
+        // A supervisor that stops hands no tail on.
+        hosts.iter().for_each(|&host| world.env.machines[host].tails.clear());
+        free_for(world, 15_000, 2000);
+        world.env.machines[1].being_freed.lock().unwrap().clear();
+        play(world, 3000);
+        assert!(world.processes().all(|it| !pids.contains(&it.me.pid)), "they stay too long");
+        assert_eq!(end(world), 0, "seed {seed}");
+    }
+}
+
+#[test]
+fn so_does_one_whose_cluster_has_most_of_its_workers_being_freed() {
+    for (seed, stop_at, is_leader_killed) in [(0, 1000, false), (1, 12_000, false), (2, 1000, true)]
+    {
+        let stop = |world: &mut World, done| {
+            if done == stop_at {
+                world.stop(worker_on(world, 0));
+                world.env.machines[0].tails.clear();
+            } else if done == stop_at + 1000 && is_leader_killed {
+                let leader = world.processes().find(|it| it.role == Role::Coordinator);
+                world.kill(leader.unwrap().me.pid, true, Duration::from_millis(25));
+            }
+        };
+        let millis = [None, Some(20_000), Some(20_000)];
+        assert_eq!(rollbacks_while_freeing_and(seed, &millis, stop), 0, "seed {seed}");
     }
 }
 

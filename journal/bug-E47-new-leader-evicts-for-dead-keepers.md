@@ -1,0 +1,15 @@
+# E47. A new leader evicts a shard whose keepers are being freed
+
+**How it showed.** A tester of the fix for [E36](bug-E36-very-slow-reaping.md) killed the workers of two nodes of three, starved their freeing for 16 s, and killed the leader meanwhile.
+The next leader rolled back at once, because the sound node "could not persist its log". Up to 38 answered writes were lost, and their sessions were told. That breaks P50 and P51.
+
+**Cause.** A supervisor reported each step of progress once, and only the leader of that moment noted it. But a stall is timed by the shard's owner, so it was already overdue at the new leader's first review.
+
+**Fix.** The supervisor's lifeline repeats `Freeing` for 12 leases after the last progress, and the leader goes by it for 3 more, so the limit is still 15.
+In its first lease, a leader neither evicts nor abandons a shard that has a copy on another node, which gives it time to hear that.
+
+**Test.** `nor_is_it_by_a_leader_that_takes_over_as_the_freeing_ends`, in `crates/verify/src/sim/tests/dying_workers.rs`, failed before the fix. The tester's script had no rollback afterwards, once with etcd and once without.
+
+**Cost.** Just after a change of leader, such a shard is evicted up to a lease later. If another failure is rolled back within that lease, the shard costs a rollback of its own.
+
+**Not chosen.** Having standbys remember the progress. A coordinator that has just restarted would have heard none.
