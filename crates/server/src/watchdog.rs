@@ -36,6 +36,8 @@ const MEASURE_EVERY: Duration = Duration::from_secs(1);
 /// The processor time that freeing a process may take, and as much again for each GiB that it held.
 /// A GiB of small pages takes a fifth of this or less.
 const FREEING_TICKS: u64 = 100;
+/// Being freed for so many checks counts as progress once, since a starved process may not run for seconds.
+const CHECKS_FOR_SLOW_FREEING: u32 = 10;
 
 /// What a worker adds as its loop turns. Each is more than most of an hour of the one before adds up to.
 #[derive(Clone, Copy)]
@@ -79,6 +81,8 @@ struct Freeing {
     memory_kib: u64,
     /// The process's processor time when it was first seen being freed.
     first_ticks: Option<u64>,
+    /// How many checks have found it being freed.
+    checks: u32,
     /// `None` unless it was being freed at the last check.
     progress: Option<u64>,
     /// The most progress that has been seen, and the checks since that was.
@@ -90,7 +94,9 @@ impl Freeing {
     fn note_look(&mut self, ticks: Option<u64>) {
         let allowed = FREEING_TICKS + FREEING_TICKS * self.memory_kib / (1 << 20);
         let used = ticks.map(|ticks| ticks.saturating_sub(*self.first_ticks.get_or_insert(ticks)));
-        self.progress = used.map(|used| used.min(allowed));
+        self.checks = self.checks.saturating_add(ticks.is_some().into());
+        let is_slow = self.checks >= CHECKS_FOR_SLOW_FREEING;
+        self.progress = used.map(|used| used.min(allowed) + u64::from(is_slow));
         self.most = match self.progress {
             Some(progress) if progress > self.most.0 => (progress, 0),
             _ => (self.most.0, self.most.1.saturating_add(self.first_ticks.is_some().into())),
@@ -392,6 +398,16 @@ mod tests {
         });
         assert_eq!(progress, [None, Some(0), Some(1), Some(1), None, Some(3099), Some(3100)]);
         assert!(memory_kib(std::process::id()).is_some_and(|kib| kib > 0));
+    }
+
+    #[test]
+    fn a_second_of_waiting_to_be_freed_counts_as_progress_once() {
+        let mut freeing = Freeing::default();
+        let progress = [5, 10, 500].map(|looks| {
+            (0..looks).for_each(|_| freeing.note_look(Some(7)));
+            freeing.progress
+        });
+        assert_eq!(progress, [Some(0), Some(1), Some(1)]);
     }
 
     #[test]

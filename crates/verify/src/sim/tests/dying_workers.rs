@@ -98,15 +98,15 @@ fn free_for(world: &mut World, millis: u64, progress_every_ms: u64) {
 }
 
 /// How many rollbacks it costs that a dead worker's memory takes this long to free.
-fn rollbacks_while_freeing(seed: u64, millis: u64, is_spoken_for: bool) -> u64 {
+/// Its supervisor speaks for it only if `progress_every_ms` is given.
+fn rollbacks_while_freeing(seed: u64, millis: u64, progress_every_ms: Option<u64>) -> u64 {
     let world = &mut recovering(seed, 3, 1 + seed as usize % 2);
     // Requests time out meanwhile.
     allow_rollbacks(world);
     world.kill(worker_on(world, 1), true, Duration::from_millis(millis));
-    if is_spoken_for {
-        free_for(world, millis, 100)
-    } else {
-        play(world, millis)
+    match progress_every_ms {
+        Some(every_ms) => free_for(world, millis, every_ms),
+        None => play(world, millis),
     }
     world.env.machines[1].being_freed.lock().unwrap().clear();
     end(world)
@@ -115,13 +115,15 @@ fn rollbacks_while_freeing(seed: u64, millis: u64, is_spoken_for: bool) -> u64 {
 #[test]
 fn a_worker_whose_memory_takes_seconds_to_free_is_replaced_with_no_rollback() {
     for seed in 0..4 {
-        assert_eq!([true, false].map(|it| rollbacks_while_freeing(seed, 7000, it)), [0, 1]);
+        // In the second case there are signs of life, but no progress.
+        let cases = [Some(100), Some(7000), None];
+        assert_eq!(cases.map(|it| rollbacks_while_freeing(seed, 7000, it)), [0, 0, 1]);
     }
 }
 
 #[test]
 fn a_worker_whose_memory_takes_over_fifteen_leases_to_free_is_replaced_with_no_rollback() {
-    assert_eq!(rollbacks_while_freeing(0, 13_000, true), 0, "it is given up on");
+    assert_eq!(rollbacks_while_freeing(0, 13_000, Some(100)), 0, "it is given up on");
 }
 
 /// Three nodes with two copies, whose node 1 has a worker that takes this long to be freed.
