@@ -160,6 +160,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | A34 | [After a start from a snapshot, a client skipped the rollback, and called a missing write committed](bug-A34-snapshot-with-a-lower-revision.md) |
 | A35 | [A31 remained if only some shards were out of service at the snapshot](bug-A35-snapshot-while-some-shards-serve.md) |
 | A36 | [A30 remained if the store was lost before the second upgrade](bug-A36-back-out-and-a-lost-store.md) |
+| A37 | [A36 remained if the clocks had been fast until the upgrade was backed out](bug-A37-back-out-and-a-fast-clock.md) |
 | B1 | [Two workers served one shard, and the durable port gave stale reads](bug-B1-two-owners.md) |
 | B2 | [A credit ran behind a debit that was refused for its neighbours' sake](bug-B2-credit-behind-a-refused-run.md) |
 | B3a | [A repeated `DO` ran twice if its first attempt was over 30 s late](bug-B3a-late-attempt-runs-twice.md) |

@@ -16,3 +16,5 @@ Such a session stays in doubt until that gateway answers, because its command's 
 **Cost.** No later version may let a token's command span slots or shards under the same name.
 
 **Considered.** A majority, as for `BADTOKEN`, does not exist with two gateways, and could call a command not run that a newer gateway had run.
+
+**An independent attempt.** A tester reran the case in both libraries, got the same verdicts from 253b789 and this build for 1,470 commands, and ran three libraries through 34 faults. Nothing was found.

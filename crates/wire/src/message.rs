@@ -341,8 +341,8 @@ pub struct DiskOrigin {
     pub is_stand_in: bool,
     /// Its shards, if it has no label. They are then the only sign of whose disk it is.
     pub unlabelled: Vec<ShardId>,
-    /// The newest mark that a release from before there were terms left on it, even beside a record.
-    pub bare_mark: Option<Mark>,
+    /// The marks that a release from before there were terms left on it, even beside a record.
+    pub bare_marks: Vec<Mark>,
 }
 
 /// A request for a lease, which the grant repeats. The lease runs from `sent`.

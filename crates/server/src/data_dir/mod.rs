@@ -213,7 +213,7 @@ impl Shared {
             is_copy,
             is_stand_in: self.mount.is_stand_in,
             unlabelled,
-            bare_mark: None,
+            bare_marks: Vec::new(),
         };
         Ok(Some(Root { dir, state, origin }))
     }

@@ -65,7 +65,7 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
     let volume = Arc::new(dir.clone());
     let (mut disk, on_disk) = dir.survey()?;
     let marks = MarkFile::new(volume.clone(), worker.index, options.incarnation);
-    disk.bare_mark = marks.newest_bare();
+    disk.bare_marks = marks.bare();
     Lifeline::new(worker, &coordinators, &relays, options.lease)
         .spawn(options.source_ip, &options.security)?;
     let member = Member { address: options.advertise, incarnation: options.incarnation };

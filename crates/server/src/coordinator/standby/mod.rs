@@ -80,7 +80,7 @@ struct Evidence {
     newest: Option<(ClusterId, Revision)>,
     marks: BTreeMap<NodeId, Edition>,
     /// Those from before there were terms, even if the same disk has a record with one.
-    bare: BTreeMap<NodeId, Mark>,
+    bare: BTreeMap<NodeId, Vec<Mark>>,
     /// The cluster that each node's disk is of.
     clusters: BTreeMap<NodeId, ClusterId>,
 }
@@ -278,7 +278,9 @@ impl Standby {
             evidence.has_data = Some(join.worker.node);
         }
         evidence.clusters.extend(join.disk.cluster.map(|cluster| (join.worker.node, cluster)));
-        evidence.bare.extend(join.disk.bare_mark.map(|mark| (join.worker.node, mark)));
+        if !join.disk.bare_marks.is_empty() {
+            evidence.bare.insert(join.worker.node, join.disk.bare_marks.clone());
+        }
         join.mark.into_iter().for_each(|mark| evidence.note_mark(join.worker.node, mark));
         let both = evidence.newest.into_iter().chain(join.seen);
         evidence.newest = both.max_by_key(|&(_, revision)| revision);
@@ -748,7 +750,10 @@ impl Standby {
     /// outrank all that it has committed since.
     fn check_upgrade(&self, found: Option<&Record>, newer: &Record) -> Result<(), String> {
         let stored = found.and_then(|it| it.upgraded_at);
-        if !stored.iter().chain(self.evidence.bare.values()).any(|it| newer.was_upgraded_before(it))
+        if !stored
+            .iter()
+            .chain(self.evidence.bare.values().flatten())
+            .any(|it| newer.was_upgraded_before(it))
         {
             return Ok(());
         }

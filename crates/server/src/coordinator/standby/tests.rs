@@ -210,8 +210,8 @@ fn is_refused_beside_upgrade(mut store: Contents, bare: Option<Contents>) -> boo
     let witness =
         Join { worker: WorkerId { node: NodeId(1), index: 0 }, mark: held, ..blank_join() };
     let verdict = report_of(upgraded);
-    let bare_mark = bare.map(|it| Record::decode(&it).unwrap().marking.mark);
-    let disk = DiskOrigin { bare_mark, ..DiskOrigin::default() };
+    let bare_marks = bare.iter().map(|it| Record::decode(it).unwrap().marking.mark).collect();
+    let disk = DiskOrigin { bare_marks, ..DiskOrigin::default() };
     let join = Join { is_blank: false, mark: held, disk, ..blank_join() };
     let mut standby = Standby::new(Time::default(), None);
     let mut read = |standby: &mut Standby, time| {

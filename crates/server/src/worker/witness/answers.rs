@@ -56,9 +56,9 @@ impl MarkFile {
         noted.or_else(|| Some(records::newest(&*self.volume).ok()?.0?.edition))
     }
 
-    /// The newest mark from before there were terms. Another worker's slot may have one with a term.
-    pub fn newest_bare(&self) -> Option<Mark> {
-        Slots::read(&*self.volume).ok()?.newest_bare()
+    /// The marks from before there were terms. Another worker's slot may have one with a term.
+    pub fn bare(&self) -> Vec<Mark> {
+        Slots::read(&*self.volume).map_or(Vec::new(), |slots| slots.bare())
     }
 
     pub fn answer(&self, question: Question) -> (Link, Verdict) {

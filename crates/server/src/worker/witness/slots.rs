@@ -76,11 +76,12 @@ impl Slots {
         self.intact.values().copied().fold(Slot::default(), Slot::join)
     }
 
-    /// By its time, since an earlier release may have gone back to a lower count.
-    pub fn newest_bare(&self) -> Option<Mark> {
+    /// The highest and the latest, since an earlier release's count and its clock may each have gone back.
+    pub fn bare(&self) -> Vec<Mark> {
         let editions = self.intact.values().filter_map(|slot| slot.accepted);
         let bare = editions.filter(|it| it.term == Term::default()).map(|it| it.mark);
-        bare.max_by_key(|it| (it.at, it.age_order()))
+        let highest = bare.clone().max_by_key(Mark::age_order);
+        highest.into_iter().chain(bare.max_by_key(|it| it.at)).collect()
     }
 
     pub fn of_worker(&self, index: u16) -> Slot {

@@ -198,5 +198,16 @@ fn an_earlier_releases_mark_is_not_hidden_by_another_workers_record() {
     let bare = edition(0, 9).mark;
     disk.overwrite(FILE, 0, &encode(&bare)).unwrap();
     let marks = Witness::start(disk, 2).0;
-    assert_eq!((marks.newest(), marks.newest_bare()), (Some(edition(1, 5)), Some(bare)));
+    assert_eq!(marks.newest(), Some(edition(1, 5)));
+    assert!(marks.bare().contains(&bare));
+}
+
+#[test]
+fn an_earlier_releases_mark_is_not_hidden_by_an_older_one_from_a_fast_clock() {
+    let disk = &MemDisk::new();
+    let early = Mark { at: tidemark_dpr::WallTime(3_600_000), ..edition(0, 2).mark };
+    let later = edition(0, 9).mark;
+    disk.overwrite(FILE, 0, &encode(&early)).unwrap();
+    disk.overwrite(FILE, 128, &encode(&later)).unwrap();
+    assert_eq!(Witness::start(disk, 2).0.bare(), [later, early]);
 }

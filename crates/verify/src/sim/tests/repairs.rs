@@ -113,6 +113,9 @@ fn a_disk_that_stays_full_or_frozen_loses_its_copies_and_shards_with_no_rollback
         } else if !is_retuned && !status(world).healthy && world.env.shape.max_disk_us == 30_000 {
             // Unless those limits were drawn, this repeats the very same run, and fails.
             assert_eq!(copies_on(world, host), 0);
+            let is_behind =
+                |it: &String| it.contains("slower than") || it.contains("being refilled");
+            assert!(status(world).shards.iter().flat_map(|it| &it.problem).all(is_behind));
             cases.push((seed, coordinators, true));
         } else {
             assert!(status(world).healthy && copies_on(world, host) == 0, "{:?}", status(world));
