@@ -161,6 +161,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | A35 | [A31 remained if only some shards were out of service at the snapshot](bug-A35-snapshot-while-some-shards-serve.md) |
 | A36 | [A30 remained if the store was lost before the second upgrade](bug-A36-back-out-and-a-lost-store.md) |
 | A37 | [A36 remained if the clocks had been fast until the upgrade was backed out](bug-A37-back-out-and-a-fast-clock.md) |
+| A38 | [A resumed session counted writes that the cluster lacked as committed](bug-A38-unjudged-token-counts-as-committed.md) |
 | B1 | [Two workers served one shard, and the durable port gave stale reads](bug-B1-two-owners.md) |
 | B2 | [A credit ran behind a debit that was refused for its neighbours' sake](bug-B2-credit-behind-a-refused-run.md) |
 | B3a | [A repeated `DO` ran twice if its first attempt was over 30 s late](bug-B3a-late-attempt-runs-twice.md) |
@@ -346,3 +347,4 @@ out of service, and E breaks another promise. Those that are still open are also
 | E48 | [A clean stop while a dead worker is being freed costs a rollback](bug-E48-stop-while-a-worker-is-freed.md) |
 | E49 | [A stopping leader counted on a successor that did not run](bug-E49-successor-that-does-not-run.md) |
 | E50 | [A client that had long been cut off gave a live session a token that was too old](bug-E50-old-view-sets-a-stamp-back.md) |
+| E51 | [A good token that was resumed unjudged expired inside its session](bug-E51-unjudged-token-expires-in-its-session.md) |

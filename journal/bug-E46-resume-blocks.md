@@ -14,3 +14,5 @@ Until then the session gives back the very same token, since a new one would car
 `a_token_that_is_resumed_at_once_runs_nothing_until_a_confirmed_view_has_judged_it` in `crates/client/tests/sessions.rs`, which uses the new call. In the tester's script the call now takes 1 ms.
 
 **Cost.** In those three languages, a token from another history is refused by the session's first call, and no longer by `resume`.
+
+**An independent attempt.** A tester found two bugs that this fix caused: [A38](bug-A38-unjudged-token-counts-as-committed.md) and [E51](bug-E51-unjudged-token-expires-in-its-session.md).

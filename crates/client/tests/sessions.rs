@@ -602,6 +602,60 @@ fn a_token_from_an_unknown_era_is_resumed_only_if_a_confirmed_view_has_that_era(
     }
 }
 
+/// The token of a session that has committed one operation in era 1.
+fn committed_token_of_first_era() -> String {
+    let original = Cluster::start(&Security::default());
+    {
+        let view = &mut original.worker.lock().unwrap().view;
+        view.eras.begin(EraId(1), &view.frontier);
+    }
+    let client = Client::connect_to_workers(vec![original.address], Config::default());
+    let mut session = block_on(client).unwrap().session();
+    block_on(session.incr("n")).unwrap();
+    original.commit();
+    block_on(session.wait_committed()).unwrap();
+    block_on(session.token()).unwrap()
+}
+
+#[test]
+fn a_token_counts_nothing_as_committed_until_it_is_judged_good() {
+    let token = committed_token_of_first_era();
+    let foreign = Error::from(BadToken::OtherHistory);
+    for (era, verdict, committed) in [(1, Ok(()), 1), (2, Err(foreign), 0)] {
+        let (cluster, client) = Cluster::with_client();
+        let [mut session, mut exported] = [(); 2].map(|()| client.resume_at_once(&token).unwrap());
+        block_on(exported.token()).unwrap();
+        assert_eq!((session.known_committed(), exported.known_committed()), (0, 0));
+
+        cluster.commit();
+        cluster.worker.lock().unwrap().unannounced_era = Some(EraId(era));
+        assert_eq!(block_on(session.wait_committed()), verdict);
+        assert_eq!((session.issued(), session.known_committed()), (1, committed));
+    }
+}
+
+#[test]
+fn a_token_is_judged_by_its_age_when_it_was_resumed() {
+    let pause = Duration::from_millis(100);
+    for was_expired in [false, true] {
+        let began = std::time::Instant::now();
+        let token = committed_token_of_first_era();
+        let (cluster, client) = Cluster::with_client();
+        std::thread::sleep(pause);
+        let mut session = client.resume_at_once(&token).unwrap();
+        let ttl = if was_expired { pause / 2 } else { began.elapsed() + pause };
+        std::thread::sleep(ttl);
+
+        cluster.commit();
+        {
+            let worker = &mut *cluster.worker.lock().unwrap();
+            (worker.view.settings.session_ttl, worker.unannounced_era) = (ttl, Some(EraId(1)));
+        }
+        let refusal = was_expired.then_some(Error::from(BadToken::Expired));
+        assert_eq!(block_on(session.wait_committed()).err(), refusal);
+    }
+}
+
 #[test]
 fn a_token_that_is_resumed_at_once_runs_nothing_until_a_confirmed_view_has_judged_it() {
     let original = Cluster::start(&Security::default());

@@ -18,7 +18,7 @@ mod uncommitted;
 use std::net::{IpAddr, SocketAddr};
 use std::num::NonZeroUsize;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_channel::oneshot;
 use rand::Rng;
@@ -150,7 +150,7 @@ impl Client {
         self.pool.check_process()?;
         self.pool.check_cluster()?;
         let (read, is_judged) = self.pool.driver(0).with_core(|core, now| {
-            match read_token(core, now, token) {
+            match read_token(core, now, token, Duration::ZERO) {
                 Err(BadToken::Expired) if core.trusts_clock(now.time) => {
                     (Err(BadToken::Expired), true)
                 }
@@ -164,15 +164,21 @@ impl Client {
         });
         let mut session = self.session();
         session.take_over(read?);
-        session.unjudged_token = (!is_judged).then(|| token.into());
+        session.unjudged_token = (!is_judged).then(|| Box::new((token.into(), Instant::now())));
         Ok(session)
     }
 }
 
 /// Judges a token by this core's view and clock, and releases its receipt if it is good.
-fn read_token<T>(core: &mut Core<T>, now: Now, text: &str) -> Result<Token, BadToken> {
+/// It has not been idle for the time that a session has `held` it.
+fn read_token<T>(
+    core: &mut Core<T>,
+    now: Now,
+    text: &str,
+    held: Duration,
+) -> Result<Token, BadToken> {
     let view = core.view().expect("a driver that is in use has one");
-    let (ttl, clocks) = (view.settings.session_ttl, core.clocks(now));
+    let (ttl, clocks) = (view.settings.session_ttl.saturating_add(held), core.clocks(now));
     let token = Token::decode(text.as_bytes(), &view.token_key, ttl, clocks)?;
     if !view.eras.include(token.basis.point) {
         return Err(BadToken::OtherHistory);

@@ -50,8 +50,9 @@ pub struct Session {
     ended: Option<Box<Error>>,
     /// Of the token that it was resumed from.
     basis: Option<Box<Basis>>,
-    /// That token, until a confirmed view has shown it to be good. Nothing is sent meanwhile.
-    pub(super) unjudged_token: Option<Box<str>>,
+    /// That token and when it was resumed, until a confirmed view has shown it to be good. Nothing
+    /// is sent meanwhile.
+    pub(super) unjudged_token: Option<Box<(String, Instant)>>,
 }
 
 /// A wait for commit that ends with its future.
@@ -124,9 +125,11 @@ impl Session {
         self.state.session.issued()
     }
 
-    /// How many operations were known to be committed when the session was last used.
+    /// How many operations were known to be committed when the session was last used. It is 0
+    /// while its token is unjudged, and once the cluster is found to lack its history.
     pub fn known_committed(&self) -> u64 {
-        self.state.session.committed()
+        let is_foreign = self.ended.as_deref() == Some(&BadToken::OtherHistory.into());
+        if is_foreign || self.unjudged_token.is_some() { 0 } else { self.state.session.committed() }
     }
 
     /// Runs any command whose keys share a slot: its name, then its arguments.
@@ -213,16 +216,15 @@ impl Session {
         &mut self,
         timeout: Option<Duration>,
     ) -> Result<Option<Duration>, Error> {
-        let Some(token) = &self.unjudged_token else { return Ok(timeout) };
+        let Some((token, resumed_at)) = self.unjudged_token.as_deref() else { return Ok(timeout) };
         let (began, blank) = (Instant::now(), tidemark_dpr::Session::new(self.state.session.id()));
         let mut asker = Session::new(self.pool.clone(), blank, None);
         let time_left = || timeout.map(|timeout| timeout.saturating_sub(began.elapsed()));
         let read = loop {
             asker.wait(Job { shard: None, timeout: time_left(), only_confirms: true }).await?;
-            let (read, trusts_clock) = self
-                .pool
-                .driver(asker.driver)
-                .with_core(|core, now| (read_token(core, now, token), core.trusts_clock(now.time)));
+            let (read, trusts_clock) = self.pool.driver(asker.driver).with_core(|core, now| {
+                (read_token(core, now, token, resumed_at.elapsed()), core.trusts_clock(now.time))
+            });
             // A clock that has jumped is about to be replaced.
             if trusts_clock || !matches!(read, Err(BadToken::Expired)) {
                 break read;
@@ -283,9 +285,9 @@ impl Session {
     pub async fn token(&mut self) -> Result<String, Error> {
         self.check_usable()?;
         // A new one would have this view's era and date, and so be good whatever the old one was.
-        if let Some(token) = self.unjudged_token.take() {
+        if let Some((token, _)) = self.unjudged_token.as_deref().cloned() {
             self.end(Error::Exported);
-            return Ok(token.into());
+            return Ok(token);
         }
         let Lent { session: mut state, seen } = self.state.clone();
         let mut basis = self.basis.as_deref().copied().unwrap_or_default();
