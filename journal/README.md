@@ -162,6 +162,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | A36 | [A30 remained if the store was lost before the second upgrade](bug-A36-back-out-and-a-lost-store.md) |
 | A37 | [A36 remained if the clocks had been fast until the upgrade was backed out](bug-A37-back-out-and-a-fast-clock.md) |
 | A38 | [A resumed session counted writes that the cluster lacked as committed](bug-A38-unjudged-token-counts-as-committed.md) |
+| A39 | [An unknown command in a library's handshake let a lone wait confirm a lost write](bug-A39-unknown-command-lets-a-lone-wait-through.md) |
 | B1 | [Two workers served one shard, and the durable port gave stale reads](bug-B1-two-owners.md) |
 | B2 | [A credit ran behind a debit that was refused for its neighbours' sake](bug-B2-credit-behind-a-refused-run.md) |
 | B3a | [A repeated `DO` ran twice if its first attempt was over 30 s late](bug-B3a-late-attempt-runs-twice.md) |
@@ -207,6 +208,8 @@ out of service, and E breaks another promise. Those that are still open are also
 | B29 | [Freeing a C queue dropped a final doubt, and `resolve` then said "not sent" of a debit that ran](bug-B29-freed-queue-drops-a-final-doubt.md) |
 | B30 | [A clock that has jumped is believed if the other workers have restarted](bug-B30-jumped-clock-is-believed-after-restarts.md) |
 | B31 | [A native client whose clock had jumped called fresh tokens expired](bug-B31-resume-believes-a-clock-that-jumped.md) |
+| B32 | [A transaction with no token that had run was told `ERR EXEC without MULTI`](bug-B32-repeated-plain-exec-told-not-run.md) |
+| B33 | [On the session port the extra quarters of the timeout added up past 5 s, so a stock client wrote twice](bug-B33-quarters-add-up-on-the-session-port.md) |
 | C1 | [With TLS on, one stranger stops the cluster](bug-C1-empty-tls-records.md) |
 | C2 | [A stranger on a dead worker's port becomes an operator](bug-C2-relayed-handshake.md) |
 | C3 | [With only the password, a client acts as a gateway](bug-C3-client-poses-as-a-gateway.md) |

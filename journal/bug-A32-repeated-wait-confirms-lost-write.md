@@ -20,3 +20,5 @@ With three separate writes before each wait, the same script found 2 of 287,424 
 **Considered.** A first fix refused the wait until the connection had written. That also refused a whole pipeline of reads and a wait, for which 1 is true, and which the fault runner's checker expects.
 Holding a write's reply while a wait is queued behind it would widen that limit. A client that writes each command by itself is often answered for the first before the wait has come, so the
 rest would be unanswered for a whole commit, and would run again.
+
+**An independent attempt.** A tester found that an unknown command in a library's handshake turned the refusal off: [A39](bug-A39-unknown-command-lets-a-lone-wait-through.md).

@@ -21,3 +21,5 @@ the transaction ends, or for 2 ms. The replies then leave in one write.
 and one that never answered `MULTI` first would hang every client that waits for it. A client's own pipeline is safe, and the documents now say to use one.
 
 **Considered.** Holding every `QUEUED` until the reply to `EXEC` would be worse once `OK` has left: the queued commands would then be sent again after any break during the transaction's run.
+
+**An independent attempt.** A tester found the same wrong answer for a transaction with no token: [B32](bug-B32-repeated-plain-exec-told-not-run.md).

@@ -23,3 +23,5 @@ On the session port, a command that is due over a quarter of the timeout after t
 
 **What is left, by reading.** One command with many parts, such as `KEYS` or a long `MSET`, has no limit while its shards answer within each quarter of the timeout, even if rollbacks make them start again. A limit would fail a large one with no fault at all.
 On the session port the quarters for room, for a second request and for the commit can add up, if each of those ends at its last moment.
+
+**An independent attempt.** A tester made the quarters on the session port add up on real processes: [B33](bug-B33-quarters-add-up-on-the-session-port.md).

@@ -167,8 +167,11 @@ pub struct Conversation {
     /// It is then never dropped for room. A reply may be the only copy of what was popped, and even
     /// if that has left, a stock client would run its whole pipeline again.
     pub has_written_without_token: bool,
-    /// A plain command, or a token's, whatever became of it.
+    /// A plain command, or a token's, whatever became of it. An unknown command is neither, since
+    /// a library's handshake may hold one.
     pub has_sent_data: bool,
+    /// No later `EXEC` can then belong to a `MULTI` that went on another connection.
+    pub has_sent_multi_or_exec: bool,
     /// No further command will run.
     pub is_over: bool,
     /// Nothing more may be sent either, so the connection must be abandoned.
@@ -207,6 +210,7 @@ impl Conversation {
             has_given_password: false,
             has_written_without_token: false,
             has_sent_data: false,
+            has_sent_multi_or_exec: false,
             is_over: false,
             is_broken: false,
             client_id,

@@ -10,7 +10,7 @@ use super::conversation::{Conversation, Keyword, Step, Turn, integer};
 use super::data::Transaction;
 use super::plain::Wait;
 use super::port::Port;
-use super::refusal::Refusal;
+use super::refusal::{Halt, Refusal};
 use super::resp::Protocol;
 
 const MAX_NAME_BYTES: usize = 1024;
@@ -48,10 +48,11 @@ impl Conversation {
                 self.reply().array(2).bulk(seconds.to_string()).bulk(micros.to_string());
             }
             (Verb::Multi, []) => {
+                self.has_sent_multi_or_exec = true;
                 self.transaction = Some(Box::new(Transaction::new(turn.now.time)));
                 self.reply().ok();
             }
-            (Verb::Exec, []) => return Err(Refusal::other("EXEC without MULTI")),
+            (Verb::Exec, []) => return Err(self.refuse_lone_exec()),
             (Verb::Discard, []) => return Err(Refusal::other("DISCARD without MULTI")),
             (Verb::Client, [subcommand, args @ ..]) => self.client(subcommand, args)?,
             (Verb::Command, args) => catalog::command(&mut self.reply(), args)?,
@@ -96,6 +97,19 @@ impl Conversation {
             _ => return Err(Refusal::arity(catalog::name_of(args[0]))),
         }
         Ok(Step::Taken)
+    }
+
+    /// A library repeats only what was unanswered when its connection broke, so its first `EXEC`
+    /// may end a transaction that has run.
+    fn refuse_lone_exec(&mut self) -> Refusal {
+        let is_first = !std::mem::replace(&mut self.has_sent_multi_or_exec, true);
+        if !(is_first && self.may_resend()) {
+            return Refusal::other("EXEC without MULTI");
+        }
+        if self.port == Port::Session {
+            self.halt.get_or_insert(Halt::after(&Refusal::InDoubt, self.ports));
+        }
+        Refusal::InDoubt
     }
 
     fn hello(&mut self, turn: &Turn, args: &[&[u8]]) -> Result<(), Refusal> {

@@ -47,6 +47,14 @@ struct Entry {
     due: Time,
 }
 
+impl Entry {
+    /// Later commands and the wait for its commit share one quarter of the timeout past `due`.
+    #[inline]
+    fn latest(&self, turn: &Turn) -> Time {
+        with_grace(Time(0), self.due, turn.config.op_timeout)
+    }
+}
+
 impl Withheld {
     #[inline]
     pub fn is_empty(&self) -> bool {
@@ -57,8 +65,7 @@ impl Withheld {
     /// none leaves while a request is in flight.
     #[inline]
     pub fn would_be_delayed(&self, turn: &Turn) -> bool {
-        let latest = |oldest: &Entry| with_grace(Time(0), oldest.due, turn.config.op_timeout);
-        self.entries.front().is_some_and(|oldest| turn.deadline > latest(oldest))
+        self.entries.front().is_some_and(|oldest| turn.deadline > oldest.latest(turn))
     }
 
     /// Takes the replies that [`Conversation::withhold`] announced, or else one of the gateway's own.
@@ -149,6 +156,7 @@ impl Conversation {
         let Some(oldest) = self.withheld.entries.front() else { return };
         let Some(session) = self.session.take() else { return };
         let until = with_grace(oldest.due, turn.now.time, turn.config.op_timeout);
+        let until = until.min(oldest.latest(turn));
         let tag = self.suspend(turn, &session, Pending::Commit);
         turn.core.wait_committed(turn.now, session, Some(until), tag);
     }

@@ -308,6 +308,41 @@ fn a_wait_that_a_library_may_have_repeated_without_its_write_is_refused() {
 }
 
 #[test]
+fn an_unknown_command_in_a_librarys_handshake_is_no_data_command() {
+    for port in BOTH {
+        let (mut rig, id) = connected(port);
+        rig.say(id, "CLIENT SETINFO LIB-NAME ioredis");
+        assert_eq!(rig.say_codes(id, "READONLY; WAITAOF 1 0 0"), "-ERR -ERR");
+    }
+}
+
+#[test]
+fn an_exec_with_no_multi_is_in_doubt_only_where_a_library_may_have_repeated_it() {
+    const LIBRARY: &str = "CLIENT SETINFO LIB-NAME ioredis";
+    for port in Port::ALL {
+        let mut rig = Rig::new();
+        let [unnamed, fresh, used, cut_short] = [(); 4].map(|()| rig.connect_to(port));
+        assert_eq!(rig.say_codes(unnamed, "EXEC"), "-ERR");
+        rig.say(used, &format!("{LIBRARY}; MULTI; DISCARD"));
+        assert_eq!(rig.say_codes(used, "EXEC"), "-ERR");
+
+        // A repeat holds the end of at most one transaction whose `MULTI` was answered.
+        rig.say(fresh, LIBRARY);
+        assert_eq!(rig.say_codes(fresh, "EXEC; EXEC"), "-INDOUBT -ERR");
+        if port == Port::Session {
+            assert_eq!(rig.say_codes(fresh, "INCR {a}"), "-HALTED");
+        }
+
+        // It may begin among the queued commands.
+        rig.say(cut_short, LIBRARY);
+        rig.send(cut_short, "INCR {a}; EXEC");
+        rig.serve();
+        commit(&mut rig);
+        assert!(rig.hear(cut_short).starts_with(":1 -INDOUBT"), "{port:?}");
+    }
+}
+
+#[test]
 fn a_wait_covers_the_writes_of_tokens_too() {
     for port in BOTH {
         let (mut rig, id) = connected(port);

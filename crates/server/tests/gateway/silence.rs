@@ -108,3 +108,17 @@ fn a_reply_that_awaits_its_commit_does_not_also_wait_for_a_much_later_command() 
     });
     assert_eq!(heard, (2800 + GRACE_MS, "-INDOUBT".into()));
 }
+
+#[test]
+fn a_late_reply_that_has_waited_for_later_commands_gets_no_more_time_for_its_commit() {
+    let mut rig = Rig::new();
+    let id = rig.connect();
+    rig.say(id, "CLIENT SETINFO LIB-NAME stock");
+    rig.send(id, "INCR {a}; INCR {b}; INCR {a}");
+    let heard = first_heard(&mut rig, id, |rig, now_ms| {
+        if now_ms == 2900 || now_ms == 3600 {
+            rig.serve();
+        }
+    });
+    assert_eq!((heard, rig.ran), ((2900 + 2 * GRACE_MS, "-INDOUBT".into()), 2));
+}

@@ -58,7 +58,7 @@ pub const FAMILY: Family = Family {
         grow("exec", -1, exec)
             .keys(Keys::Nested)
             .doc("", "Runs the commands queued since `MULTI` as one operation.")
-            .differs("All their keys must be in one slot."),
+            .differs("All their keys must be in one slot. With no `MULTI`, a library's first gets `INDOUBT`."),
         read("ping", -1, ping).keys(Keys::None).doc("[message]", "Answers."),
         read("echo", 2, ping).keys(Keys::None).doc("message", "Returns the message."),
     ],

@@ -33,14 +33,15 @@ use split::Split;
 impl Conversation {
     #[inline]
     pub fn start_plain(&mut self, turn: &mut Turn, args: &[&[u8]]) -> Result<Step, Refusal> {
-        self.has_sent_data = true;
+        turn.scratch.clear();
         if let Some(outcome) = self.hold_plain(turn, Refusal::NotRun) {
+            self.has_sent_data |= outcome.is_err() && encode(turn.scratch, args).is_ok();
             return outcome;
         }
         let (view, due) = (turn.core.view().expect("it was not held"), turn.deadline);
         let overdue_at = turn.overdue_at();
-        turn.scratch.clear();
         let command = encode(turn.scratch, args)?;
+        self.has_sent_data = true;
         let is_write = command.is_write();
         self.has_written_without_token |= is_write;
         let split = match command.route().map(|route| shard_for(route, view)) {
