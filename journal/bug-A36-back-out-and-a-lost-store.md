@@ -12,3 +12,5 @@
 The tester's case then kept every write in twelve runs of twelve.
 
 **Cost.** An optional field in a join, within protocol 7.
+
+**An independent attempt.** A tester made 52 back-outs, 34 of them with a lost store or disk, on one to nine nodes. None lost a write, and none of 28 plain upgrades was refused. With wrong clocks writes were still lost, which is [A37](bug-A37-back-out-and-a-fast-clock.md).

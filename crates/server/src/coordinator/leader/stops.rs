@@ -107,6 +107,7 @@ impl Leader {
     /// Whether shards are in service, and no process on record for one has joined. If this record is a
     /// copy, the rollback must come before any other shard uses its next versions again.
     pub(super) fn may_be_a_copy(&self) -> bool {
+        reached("coordinator: looks through every shard for a recorded owner");
         let layout = &self.view.layout;
         let mut owners = self.in_service().map(|shard| layout.owner(shard)).peekable();
         owners.peek().is_some()

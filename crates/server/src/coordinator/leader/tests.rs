@@ -268,6 +268,16 @@ fn a_copy_from_before_any_shard_served_lacks_the_point_of_every_answer() {
 }
 
 #[test]
+fn a_review_looks_for_a_recorded_owner_once_however_many_shards_are_loaded() {
+    let mut rig = Rig::founded();
+    while rig.serving() == 0 {
+        let (_, reached) = tidemark_dpr::probe::observe(None, || rig.turn());
+        let walks = reached.get("coordinator: looks through every shard for a recorded owner");
+        assert!(walks.is_none_or(|&walks| walks == 1), "{walks:?}");
+    }
+}
+
+#[test]
 fn the_status_shows_a_drain_only_once_the_witnesses_have_it() {
     let (mut rig, node) = (Rig::founded(), NodeId(500));
     rig.turn();

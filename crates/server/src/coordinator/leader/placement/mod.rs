@@ -86,6 +86,7 @@ impl Leader {
         let mut census = self.census(now);
         self.dismiss_drained(now, &census);
         self.plan_moves(&mut census);
+        let may_be_a_copy = self.may_be_a_copy();
         for shard in ShardId::all(self.view.settings.shards) {
             if self.allowance.is_spent() {
                 return;
@@ -93,7 +94,7 @@ impl Leader {
             let phase = self.placement(shard).phase;
             match phase {
                 Phase::Loading(position) if self.shift_back(now, shard, position) => {}
-                Phase::Loading(_) => self.review_loading(now, shard, &mut census),
+                Phase::Loading(_) => self.review_loading(now, shard, may_be_a_copy, &mut census),
                 Phase::Serving | Phase::Leaving { .. } => self.review_move(now, shard, &mut census),
             }
             self.review_copies(now, shard, &mut census);
@@ -255,7 +256,13 @@ impl Leader {
     }
 
     /// Puts a loaded shard in service, or tries another copy.
-    fn review_loading(&mut self, now: Time, shard: ShardId, census: &mut Census) {
+    fn review_loading(
+        &mut self,
+        now: Time,
+        shard: ShardId,
+        may_be_a_copy: bool,
+        census: &mut Census,
+    ) {
         let (layout, roster) = (&self.view.layout, &self.roster);
         let (placement, worker) = (&layout.shards[shard.index()], layout.owner(shard));
         let stage = self.heard[shard.index()].state.as_ref().map(|state| &state.stage);
@@ -267,7 +274,7 @@ impl Leader {
             if frontier.fenced < frontier.worldline && !planted("serve before the fence") {
                 return;
             }
-            if !self.may_enter_service(now, shard) || self.may_be_a_copy() {
+            if may_be_a_copy || !self.may_enter_service(now, shard) {
                 return;
             }
             self.plans.attempts.remove(&shard);
