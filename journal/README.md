@@ -288,6 +288,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | D39 | [A claim from an old disk keeps out the only witness's own disk](bug-D39-claim-from-an-old-disk.md) |
 | D40 | [With one gateway away, a command that can never run leaves its session in doubt](bug-D40-crossslot-stays-in-doubt.md) |
 | D41 | [`rewind` took one empty directory for every node's disk, and refused](bug-D41-rewind-on-an-empty-disk.md) |
+| D42 | [With one copy, `drain` returned while its node was a witness that the store's machine needed](bug-D42-drain-of-a-needed-witness.md) |
 | D43 | [A35's check kept the leader of a large cluster from recovering](bug-D43-check-for-a-copy-stalls-the-leader.md) |
 | E1a | [With four nodes or more, a clean stop lost answered writes](bug-E1a-owners-miss-a-stop.md) |
 | E1b | [Keepers left while blocks were still coming](bug-E1b-keepers-leave-too-soon.md) |

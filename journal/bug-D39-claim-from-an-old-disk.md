@@ -19,4 +19,4 @@ That is the open bug [A28](bug-A28-old-disk-of-an-only-witness.md), and it lasts
 **The ways out of that refusal.** With node 0's own disk and store in place, `tidemark rewind` kept all that was confirmed on them, and lost what had been confirmed on the old disk. Every session and token ends.
 Deleting the store and emptying node 0's disk loses that node's shards, and so would emptying another node's, since there is one copy.
 
-**Since then,** the fix of [A28](bug-A28-old-disk-of-an-only-witness.md) has made node 0 of three never the only witness. The story now has two nodes, and deletes the store and the note to reach the same claim.
+**Since then,** the fix of [A28](bug-A28-old-disk-of-an-only-witness.md) has made node 0 of three never the only witness. The story now has two nodes, and deletes the store to reach the same claim.

@@ -1017,26 +1017,9 @@ impl Histories {
     fn put_the_snapshot_back(&self) {
         fs::rename(self.fleet.0.dir(), self.aside("abandoned")).unwrap();
         copy(&self.aside("snapshot"), &self.fleet.0.dir());
-        self.delete_notes();
     }
 
-    /// Of what node 0 did alone, as when they go back along with its whole machine.
-    fn delete_notes(&self) {
-        let places = [self.fleet.0.scratch().to_owned(), self.aside("state/tidemark")];
-        for entry in places.iter().flat_map(fs::read_dir).flatten().flatten() {
-            if entry.file_name().to_string_lossy().starts_with("alone-") {
-                fs::remove_file(entry.path()).unwrap();
-            }
-        }
-    }
-
-    /// No note is left to show it.
     fn swap(&self, from: &str, parts: &[&str]) {
-        self.swap_disks(from, parts);
-        self.delete_notes();
-    }
-
-    fn swap_disks(&self, from: &str, parts: &[&str]) {
         for part in parts {
             swap(&self.fleet.0.dir().join(part), &self.aside(from).join(part));
         }
@@ -1203,34 +1186,28 @@ fn read_the_write(histories: &Histories) -> u64 {
     histories.fleet.0.connect().call(&format!("GET {}", key_on(0, SHARDS))).unwrap()
 }
 
-/// With its disk and store `from` there, node 0 must wait and say `words`. With its own, nothing is lost.
-fn assert_old_disk_is_held_back(histories: &Histories, from: &str, words: &str) {
-    histories.swap_disks(from, FIRST_MACHINE);
+/// Both nodes start, and node 0 must wait because it may have an old disk.
+fn assert_is_held_back(histories: &Histories) {
     let mut running = [0, 1].map(|id| histories.fleet.spawn(id));
     let says = |words| running[0].output().contains(words);
-    eventually("it to wait or lead", || says(words) || says("leading"));
-    assert!(!says("leading"), "the old disk is served");
+    let wrong = ["leading", "another history"];
+    eventually("it to wait", || says("node 0 may have an old disk") || wrong.into_iter().any(says));
+    assert!(!wrong.into_iter().any(says), "{}", running[0].output());
     running.iter_mut().for_each(Running::stop);
-    histories.swap_disks(from, FIRST_MACHINE);
-    assert_eq!(read_the_write(histories), 2);
-}
-
-#[test]
-fn with_one_copy_the_old_disk_of_an_only_witness_is_not_served() {
-    let histories = confirm_a_write_alone();
-    assert_old_disk_is_held_back(&histories, "old", "node 0 has an old disk: it went on alone");
 }
 
 #[test]
 fn with_one_copy_a_whole_machine_that_is_older_than_the_other_nodes_record_is_not_served() {
     let histories = confirm_a_write_alone();
-    histories.delete_notes();
-    assert_old_disk_is_held_back(&histories, "snapshot", "has an old disk, and so has the store");
+    histories.swap("snapshot", FIRST_MACHINE);
+    assert_is_held_back(&histories);
+    histories.swap("snapshot", FIRST_MACHINE);
+    assert_eq!(read_the_write(&histories), 2);
 }
 
 #[test]
 #[should_panic(expected = "open bug A28:")]
-fn with_one_copy_and_two_nodes_a_whole_machine_that_goes_back_while_alone_is_not_served() {
+fn with_one_copy_the_old_disk_of_an_only_witness_is_not_served() {
     let histories = confirm_a_write_alone();
     histories.swap("old", FIRST_MACHINE);
     assert_eq!(read_the_write(&histories), 2, "open bug A28: a confirmed write is missing");
@@ -1293,5 +1270,20 @@ fn the_first_of_two_machines_rejoins_by_itself_with_a_store_from_before_a_rewind
     // gone back, and might have confirmed writes alone.
     histories.swap("snapshot", &["coordinator"]);
     histories.put_back_record("before", "node-0");
+    histories.assert_counters(2);
+}
+
+/// The two are of one history, so it must not be told to empty a disk. But it may have gone on alone.
+#[test]
+fn the_first_of_two_machines_waits_with_a_store_and_a_record_from_just_before_a_rewind() {
+    let histories = Histories::begin(2);
+    histories.count(1, 2);
+    copy(&histories.fleet.0.dir(), &histories.aside("before"));
+    histories.rewind();
+    histories.count(0, 2);
+    histories.swap("before", &["coordinator"]);
+    histories.put_back_record("before", "node-0");
+    assert_is_held_back(&histories);
+    fs::remove_dir_all(histories.fleet.0.dir().join("coordinator")).unwrap();
     histories.assert_counters(2);
 }

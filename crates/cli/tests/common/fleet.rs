@@ -50,7 +50,6 @@ impl Fleet {
     pub fn command(&self, words: &str) -> std::process::Command {
         let mut command = tidemark(words.split(' '));
         command.arg("--config").arg(self.config());
-        command.env("XDG_STATE_HOME", self.0.scratch().join("state"));
         command
     }
 

@@ -99,7 +99,7 @@ impl Admin {
             let held = status.shards.iter().filter(|shard| shard.placement.copies.contains(&node));
             let left = held.clone().filter(|shard| !is_spare_copy(&status, shard, node)).count();
             progress(left, &status);
-            if left == 0 {
+            if left == 0 && !is_needed_as_witness(&status, node) {
                 return Ok(held.count());
             }
             thread::sleep(DRAIN_POLL);
@@ -149,6 +149,20 @@ fn first_message(bytes: &[u8]) -> Option<Message> {
         Ok(Frame::Message(message)) => Some(*message),
         _ => None,
     }
+}
+
+/// The problem that the status shows while a node that has been drained must keep running.
+pub(crate) fn still_a_witness(node: NodeId) -> String {
+    format!(
+        "node {node} has been drained, but must run until another node can replace it as a witness \
+         of the store"
+    )
+}
+
+/// Whether the machine with the store could commit nothing without `node`, though it holds no shard.
+pub fn is_needed_as_witness(status: &ClusterStatus, node: NodeId) -> bool {
+    let words = still_a_witness(node);
+    status.shards.iter().flat_map(|shard| &shard.problem).any(|problem| problem.contains(&words))
 }
 
 /// Whether the copy on `node` has nowhere to go, and the shard serves and commits without it.

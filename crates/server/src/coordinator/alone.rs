@@ -1,16 +1,13 @@
 //! What the machine with an embedded store may do alone, with one copy.
 //!
 //! Its store and its witness go back together, so nothing on its disk could show that a change which
-//! only they had is missing. Something else must have seen each change:
+//! only they had is missing. There are two rules:
 //!
-//! - With two other nodes or more, that is another witness. The cluster still outlasts any one of them.
-//! - With one other node, that would stop every shard whenever it is down. So once it is late, each
-//!   change is *noted* outside the disk before it is announced. No claim takes a record older than the note.
-//! - With none, the disk is the whole cluster.
-//!
-//! The note may go back too. But if another node has a newer record than the store, and neither the note nor
-//! the witness beside the store does, the whole machine has gone back, and that witness counts as empty.
-//! So that one which only lagged is not taken for that, a change is also noted if that witness is late.
+//! 1. With two other nodes or more that are not drained, it accepts nothing alone. The cluster still
+//!    outlasts any one of them. With one, that would stop every shard whenever that node is down.
+//! 2. If it may have gone on alone, and another node has a newer record than both the store and the witness
+//!    beside it, that witness counts as empty. One that had only lagged would look the same. So changes wait
+//!    for that witness until it is due to be dropped, and a record that has dropped it needs no such care.
 
 use tidemark_dpr::NodeId;
 use tidemark_dpr::probe::planted;
@@ -24,7 +21,8 @@ pub(super) enum Alone {
     /// There are two copies, a shared store, or no other node.
     #[default]
     Freely,
-    WithNote(NodeId),
+    /// There is one other node.
+    InPair(NodeId),
     Never(NodeId),
 }
 
@@ -35,7 +33,7 @@ impl Alone {
         let others = layout.nodes.keys().filter(|&&node| node != own && !is_drained(layout, node));
         match others.take(2).count() {
             0 => Alone::Freely,
-            1 => Alone::WithNote(own),
+            1 => Alone::InPair(own),
             _ => Alone::Never(own),
         }
     }
@@ -48,6 +46,7 @@ pub(super) fn is_drained(layout: &Layout, node: NodeId) -> bool {
 
 /// Whether a change after this record may have been announced that only `node`, with the store, had.
 pub(super) fn may_have_gone_on(record: &Record, node: NodeId) -> bool {
-    Alone::of(record.store_node, &record.view.layout) != Alone::Never(node)
-        || record.marking.witnesses.len() == 1
+    let witnesses = &record.marking.witnesses;
+    let is_barred = Alone::of(record.store_node, &record.view.layout) == Alone::Never(node);
+    witnesses.contains(&node) && (!is_barred || witnesses.len() == 1)
 }

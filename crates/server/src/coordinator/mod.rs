@@ -35,8 +35,8 @@ use std::time::Duration;
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{ClusterId, NodeId, Now, Time};
 use tidemark_wire::{
-    Answer, Bundle, Edition, Event, Frame, Frames, Join, Link, Links, Message, Settings, Strands,
-    Survey, Term, Trust, Verdict,
+    Answer, Bundle, Event, Frame, Frames, Join, Link, Links, Message, Settings, Strands, Survey,
+    Term, Trust, Verdict,
 };
 
 use self::abdications::{Abdications, Cause};
@@ -48,7 +48,7 @@ use self::log_checks::{LogChecks, Obstacle};
 pub use self::rewind::Rewind;
 pub use self::run::{CoordinatorError, CoordinatorOptions, run};
 pub use self::sealing::SealingKey;
-pub use self::site::{Note, Site};
+pub use self::site::Site;
 use self::standby::{Setbacks, Standby};
 pub use self::store::{Contents, CoordinatorStore, StoreReply, StoreRequest, Swap, embedded, etcd};
 use self::write_failure::WriteFailure;
@@ -123,8 +123,6 @@ pub struct Coordinator {
     request: Option<StoreRequest>,
     /// Whether the store has a request of ours. It is given one at a time.
     is_store_busy: bool,
-    /// Likewise for the note.
-    is_noting: bool,
     abdications: Abdications,
     setbacks: Setbacks,
     log_checks: LogChecks,
@@ -151,7 +149,6 @@ impl Coordinator {
             role: Role::Standby(Box::new(Standby::new(now.time, None))),
             request: None,
             is_store_busy: false,
-            is_noting: false,
             abdications: Abdications::default(),
             setbacks: Setbacks::default(),
             log_checks: LogChecks::default(),
@@ -468,21 +465,6 @@ impl Coordinator {
         self.write_failure.note_request(&request);
         self.fallback.note_request(&request);
         Some(request)
-    }
-
-    /// An edition to keep outside the store's disk, for [`Site::notes`] at the next start. There is no
-    /// other until it has been synced.
-    pub fn poll_note(&mut self, now: Now) -> Option<Edition> {
-        let (Role::Leader(leader), false) = (&self.role, self.is_noting) else { return None };
-        leader.wanted_note(now.time).inspect(|_| self.is_noting = true)
-    }
-
-    pub fn handle_noted(&mut self, now: Now, edition: Edition) {
-        reached("coordinator: notes a change outside its store's disk");
-        self.is_noting = false;
-        if let Role::Leader(leader) = &mut self.role {
-            leader.handle_noted(now.time, edition, &mut self.links);
-        }
     }
 
     fn handle_message(&mut self, Now { time: now, wall }: Now, link: Link, message: Message) {

@@ -1,13 +1,12 @@
-//! The coordinator as a process: one thread for the event loop, one that waits on the store, and one
-//! that writes the note.
+//! The coordinator as a process: one thread for the event loop, and one that waits on the store.
 
 use std::net::{IpAddr, SocketAddr};
 use std::sync::mpsc::channel;
 use std::time::Duration;
 use std::{io, thread};
 
+use tidemark_wire::Trust;
 use tidemark_wire::net::{Clock, Hub, Security};
-use tidemark_wire::{Edition, Trust};
 
 use super::{Coordinator, CoordinatorConfig, CoordinatorStore};
 use crate::signals::StopSignal;
@@ -37,11 +36,9 @@ pub enum CoordinatorError {
 }
 
 /// Runs until SIGTERM or SIGINT, and then until what has been answered is committed.
-/// `write_note` returns once it has synced a [note](Coordinator::poll_note).
 pub fn run(
     CoordinatorOptions { config, listen, advertised_ip, source_ip, security }: CoordinatorOptions,
     mut store: Box<dyn CoordinatorStore>,
-    write_note: impl Fn(Edition) + Send + 'static,
 ) -> Result<(), CoordinatorError> {
     let mut hub = Hub::new(source_ip, &security, Trust::Peer)?;
     hub.listen(listen).map_err(|error| CoordinatorError::Listen(listen, error))?;
@@ -55,14 +52,6 @@ pub fn run(
             let _ = waker.wake();
         }
     })?;
-    let ((note, editions), (confirm, noted), waker) = (channel(), channel(), hub.waker());
-    thread::Builder::new().name("note".to_owned()).spawn(move || {
-        for edition in editions {
-            write_note(edition);
-            let _ = confirm.send(edition);
-            let _ = waker.wake();
-        }
-    })?;
 
     let clock = Clock::new();
     let mut coordinator = Coordinator::new(config, clock.now());
@@ -73,7 +62,6 @@ pub fn run(
         watchdog.tick(now.time, || Condition::Ordinary);
         events.drain(..).for_each(|event| coordinator.handle_event(now, event));
         replies.try_iter().for_each(|reply| coordinator.handle_store(clock.now(), reply));
-        noted.try_iter().for_each(|edition| coordinator.handle_noted(clock.now(), edition));
         if stop.take() {
             coordinator.stop(now);
         }
@@ -83,9 +71,6 @@ pub fn run(
         }
         if let Some(request) = coordinator.poll_store() {
             ask.send(request).map_err(|_| io::Error::other("the store's thread has died"))?;
-        }
-        if let Some(edition) = coordinator.poll_note(now) {
-            note.send(edition).map_err(|_| io::Error::other("the note's thread has died"))?;
         }
         hub.flush(coordinator.links());
         if now.time >= shrink_at {

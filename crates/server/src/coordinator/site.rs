@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use tidemark_dpr::NodeId;
-use tidemark_wire::{Edition, Layout, Member, WorkerId};
+use tidemark_wire::{Layout, Member, WorkerId};
 
 /// Where this coordinator's config says that the cluster runs. The default trusts every address.
 #[derive(Clone, Debug, Default)]
@@ -21,24 +21,9 @@ pub struct Site {
     pub address: Option<SocketAddr>,
     /// Whether this node's disk is a copy of one that ran at another address.
     pub is_copy: bool,
-    /// What this machine had noted when the coordinator started, of any cluster.
-    pub notes: Vec<Note>,
-}
-
-/// The last change that was announced without one of two witnesses. It is kept outside the store's disk.
-#[derive(Clone, Debug)]
-pub struct Note {
-    pub edition: Edition,
-    /// Where it is, for an operator.
-    pub place: String,
 }
 
 impl Site {
-    /// A note of a change that a record at `edition` lacks.
-    pub(super) fn note_beyond(&self, edition: Edition) -> Option<&Note> {
-        self.notes.iter().find(|note| note.edition.refutes(&edition))
-    }
-
     /// The address of a worker on record, if the record shows the cluster to be somewhere else.
     ///
     /// The config may be out of date about other nodes, so it is `own` that decides. If that has no

@@ -20,7 +20,6 @@ use serde::{Deserialize, Serialize};
 use tidemark_dpr::{Incarnation, NodeId};
 use tidemark_wire::WorkerId;
 
-use super::commit_note::CommitNote;
 use super::{Cluster, Machine, Role};
 use crate::coordinator::embedded::{EmbeddedError, EmbeddedStore};
 use crate::coordinator::etcd::{EtcdOptions, EtcdStore};
@@ -154,10 +153,6 @@ fn coordinate(cluster: &Cluster, node: NodeId) -> Result<(), Failure> {
         let node = config.nodes.iter().find(|node| usize::from(node.id.0) == id);
         node.and_then(|node| node.workers).unwrap_or(config.workers)
     };
-    let note = CommitNote::new(cluster, machine);
-    if config.etcd.is_empty() && config.copies() == 1 && config.nodes.len() == 2 {
-        note.reserve();
-    }
     let evict_stalled_after = Duration::from_millis(config.tuning.evict_stalled_ms);
     let config = CoordinatorConfig {
         node,
@@ -178,7 +173,6 @@ fn coordinate(cluster: &Cluster, node: NodeId) -> Result<(), Failure> {
                 .collect(),
             address: Some(machine.address(Role::Coordinator)),
             is_copy: machine.is_copy,
-            notes: if config.etcd.is_empty() { note.read() } else { Vec::new() },
         },
         settings: config.settings(),
         founders: (0..config.founders()).map(workers_on).collect(),
@@ -209,7 +203,6 @@ fn coordinate(cluster: &Cluster, node: NodeId) -> Result<(), Failure> {
             security,
         },
         store,
-        move |edition| note.write(edition),
     )?)
 }
 

@@ -45,8 +45,6 @@ pub struct Machine {
     pub(super) mount: Mount,
     /// From the peer secrets with which it ran before. Likewise.
     pub(super) former_sealing_keys: Vec<SealingKey>,
-    /// Where its config file is. Likewise.
-    pub(super) config_dir: Option<PathBuf>,
 }
 
 impl Machine {
@@ -70,7 +68,6 @@ impl Machine {
             is_copy: false,
             mount: Mount::default(),
             former_sealing_keys: Vec::new(),
-            config_dir: None,
         })
     }
 

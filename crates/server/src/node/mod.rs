@@ -9,7 +9,6 @@
 mod announce;
 mod child;
 mod cluster;
-mod commit_note;
 mod config;
 mod disks;
 pub mod local;
@@ -137,8 +136,6 @@ pub fn run(config_file: &Path, node: NodeId) -> Result<(), NodeError> {
     preflight(&mut cluster, &[node])?;
     let machine = cluster.machines.get_mut(&node).expect("it has been checked");
     machine.mount.is_stand_in |= missing_disk.is_some();
-    machine.config_dir =
-        std::path::absolute(config_file).ok().and_then(|it| Some(it.parent()?.into()));
     supervisor::supervise(cluster, &[node], list, Scribe::to_stderr())
 }
 

@@ -158,7 +158,7 @@ impl MountNote {
         };
         let saved = points.last().into_iter().chain(points.first()).find_map(|point| {
             save_beyond(point).or_else(|| {
-                make_last_resort_dir()?;
+                DirBuilder::new().mode(0o700).create(last_resort_dir()).ok()?;
                 save_beyond(point)
             })
         });
@@ -183,7 +183,7 @@ fn lines(points: &[PathBuf]) -> String {
 }
 
 /// Where this user's notes are, other than beside configs.
-pub(super) fn note_dirs() -> impl Iterator<Item = PathBuf> {
+fn note_dirs() -> impl Iterator<Item = PathBuf> {
     // Any user could have made a directory of that name.
     let is_own = |dir: &PathBuf| {
         dir.symlink_metadata().is_ok_and(|it| it.is_dir() && it.uid() == geteuid().as_raw())
@@ -193,11 +193,6 @@ pub(super) fn note_dirs() -> impl Iterator<Item = PathBuf> {
 
 fn last_resort_dir() -> PathBuf {
     format!("/var/tmp/tidemark-{}", geteuid().as_raw()).into()
-}
-
-/// `None` if it was there already, or cannot be made.
-pub(super) fn make_last_resort_dir() -> Option<()> {
-    DirBuilder::new().mode(0o700).create(last_resort_dir()).ok()
 }
 
 fn state_dir() -> Option<PathBuf> {

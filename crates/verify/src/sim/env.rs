@@ -12,7 +12,7 @@ use tidemark_server::coordinator::{Contents, CoordinatorStore, StoreReply, Store
 use tidemark_server::gateway::{Port, Ports};
 use tidemark_server::relay;
 use tidemark_server::worker::BeingFreed;
-use tidemark_wire::{ClusterStatus, Edition, WorkerId};
+use tidemark_wire::{ClusterStatus, WorkerId};
 
 use super::dice::Dice;
 use super::network::{Host, Me, Network, Socket, address};
@@ -146,8 +146,6 @@ pub struct Env {
     /// How many hosts are nodes.
     pub nodes: usize,
     pub store: Store,
-    /// The note that the only coordinator keeps on another disk than its store's.
-    pub note: Option<Edition>,
     pub history: History,
     /// The first fault of a storm has begun, and the last has not.
     pub is_storming: bool,
@@ -159,6 +157,8 @@ pub struct Env {
     pub status: Option<(Time, ClusterStatus)>,
     /// The node that the operator wants drained.
     pub draining: Option<NodeId>,
+    /// Those whose earlier drains it does not undo.
+    pub still_draining: Vec<NodeId>,
     /// A node that will never come back, unless the cluster asks for an empty one in its place.
     pub lost: Option<Host>,
     /// When a coordinator last did ask.
@@ -198,13 +198,13 @@ impl Env {
             machines: (0..=OPERATOR_HOST).map(machine).collect(),
             nodes: shape.founders.len(),
             store: Store::default(),
-            note: None,
             history,
             is_storming: false,
             is_settling: false,
             may_outrun: BTreeMap::new(),
             status: None,
             draining: None,
+            still_draining: Vec::new(),
             lost: None,
             replacement_asked_at: None,
             old_configs: Vec::new(),

@@ -12,6 +12,7 @@ use tidemark_wire::{
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{Leader, Requests};
+use crate::admin::still_a_witness;
 use crate::coordinator::Swap;
 use crate::coordinator::alone::{Alone, is_drained};
 use crate::coordinator::witnesses::{MAX_WITNESSES, Marking, Nodes, Witnesses, in_turn};
@@ -20,6 +21,8 @@ use crate::coordinator::witnesses::{MAX_WITNESSES, Marking, Nodes, Witnesses, in
 const NOTABLE_WAIT: Duration = Duration::from_secs(1);
 /// So is a round that has taken this long. An operator who waits for it gives up after a second.
 const NOTABLE_ROUND: Duration = Duration::from_millis(600);
+/// No change waits longer for a witness that it could do without.
+const LONGEST_LAG: Duration = Duration::from_millis(1500);
 /// The fewest that can do without any one of them.
 const ENOUGH_WITNESSES: usize = 3;
 
@@ -39,8 +42,6 @@ pub(super) struct Marks {
     /// Other nodes that are shown the record, so that each has it before it becomes a witness.
     candidates: Nodes,
     pub alone: Alone,
-    /// The last edition that this leader has had noted.
-    noted: Option<Edition>,
     seed: u64,
     wall: WallTime,
 }
@@ -49,7 +50,7 @@ impl Marks {
     /// `seed` must be random.
     pub fn new(stored: Marking, witnesses: Witnesses, seed: u64, now: Now) -> Marks {
         let (wanted, candidates, wall) = (stored.witnesses.clone(), Nodes::new(), now.wall);
-        let (held, requests, unconfirmed_since, alone, noted) = Default::default();
+        let (held, requests, unconfirmed_since, alone) = Default::default();
         Marks {
             stored,
             held,
@@ -59,7 +60,6 @@ impl Marks {
             wanted,
             candidates,
             alone,
-            noted,
             seed,
             wall,
         }
@@ -113,33 +113,24 @@ impl Marks {
     }
 
     /// The held change, if it may now be announced.
-    pub fn release(&mut self) -> Option<Step> {
-        let is_synced = (self.witnesses.have_synced(&self.stored) && !self.lacks_note())
+    pub fn release(&mut self, now: Time) -> Option<Step> {
+        let is_synced = (self.witnesses.have_synced(&self.stored) && !self.awaits_own_witness(now))
             || planted("announce before the witnesses")
             || planted("announce before it is durable");
         self.held.take_if(|_| is_synced).map(|(_, step)| step)
     }
 
-    /// Whether the held change must be noted, because only the store's machine has it, or because on
-    /// that machine only the store has it.
-    fn lacks_note(&self) -> bool {
-        let (Alone::WithNote(own) | Alone::Never(own)) = self.alone else { return false };
-        let Some((_, step)) = &self.held else { return false };
-        let has_accepted = |node| self.witnesses.has_accepted(node, &self.stored);
-        let audience = || self.stored.audience();
-        let is_alone = !audience().any(|node| node != own && has_accepted(node));
-        let is_lagging = self.alone == Alone::WithNote(own)
-            && audience().any(|node| node == own && !has_accepted(node));
-        ((is_alone && !step.changes.is_empty()) || is_lagging)
-            && self.noted != Some(self.stored.edition())
-    }
-
-    /// While another witness answers, the change waits for that one instead.
-    fn wanted_note(&self, now: Time) -> Option<Edition> {
-        let Marks { stored, witnesses, .. } = self;
-        let is_awaited = |it| !witnesses.has_accepted(it, stored) && !witnesses.is_late(now, it);
-        (self.lacks_note() && witnesses.have_synced(stored) && !stored.audience().any(is_awaited))
-            .then(|| stored.edition())
+    /// Whether the held change must wait for the witness beside the store, since one that lags would be
+    /// taken for an [old disk](crate::coordinator::alone) if the store went back.
+    fn awaits_own_witness(&self, now: Time) -> bool {
+        let (Alone::InPair(own), Some((since, _))) = (self.alone, &self.held) else { return false };
+        let stays = self.stored.witnesses.contains(&own) && self.wanted.contains(&own);
+        // One that keeps restarting is never overdue.
+        let is_given_up = self.witnesses.is_overdue(now, own) || now - *since > LONGEST_LAG;
+        stays
+            && !is_given_up
+            && !self.witnesses.has_accepted(own, &self.stored)
+            && !planted("the store's witness may lag")
     }
 
     /// An earlier release, or a cluster that was smaller, may have left the store's machine as the only
@@ -196,10 +187,6 @@ impl Leader {
         let excuses = if self.marks.lacks_second_witness() {
             "with one copy, the machine with the store may not be the only one. Start another node"
                 .to_owned()
-        } else if self.marks.wanted_note(now).is_some() {
-            "a witness is away, and the coordinator has yet to write its note of the last change \
-             instead. See its log"
-                .to_owned()
         } else {
             self.marks.witnesses.excuses(now, &self.marks.stored)
         };
@@ -225,16 +212,6 @@ impl Leader {
     pub(super) fn rule_for_going_alone(&self) -> Alone {
         let rule = |layout| Alone::of(self.config.store_node(), layout);
         rule(&self.view.layout).max(rule(&self.announced.layout))
-    }
-
-    /// The edition that must be noted before the held change can be announced.
-    pub fn wanted_note(&self, now: Time) -> Option<Edition> {
-        self.marks.wanted_note(now)
-    }
-
-    pub fn handle_noted(&mut self, now: Time, edition: Edition, links: &mut Links) {
-        self.marks.noted = Some(edition);
-        self.announce_witnessed(now, links);
     }
 
     pub fn witnessed_term(&self) -> Term {
@@ -278,8 +255,19 @@ impl Leader {
         // Two witnesses need each other, so a drained node that still runs is better than no third.
         let needs_the_drained = self.view.settings.copies > 1
             && layout.nodes.values().filter(|it| !it.is_draining).count() < ENOUGH_WITNESSES;
+        // The store's machine may need a second witness while every other node that answers is draining.
+        let can_stay = |node| {
+            !is_draining(node)
+                && !is_leaving(node)
+                && !is_overdue(node)
+                && !self.roster.links_to(node).is_empty()
+        };
+        let needs_the_draining = matches!(marks.alone, Alone::Never(own)
+            if !layout.nodes.keys().any(|&node| node != own && can_stay(node)))
+            && !planted("a draining node is never made a witness");
         let is_fit = |node: NodeId| {
-            let is_needed = needs_the_drained && layout.nodes.contains_key(&node);
+            let is_needed = (needs_the_drained && layout.nodes.contains_key(&node))
+                || (needs_the_draining && !is_drained(layout, node));
             (is_needed || !is_draining(node)) && !is_leaving(node)
         };
 
@@ -357,6 +345,13 @@ impl Leader {
         let is_held = held.as_ref().is_some_and(|(since, _)| now - *since > NOTABLE_WAIT);
         if is_held || self.marks.round_wait(now) > NOTABLE_ROUND {
             return Some((self.witness_excuse(now), true));
+        }
+        if let Some(own) = self.config.store_node() {
+            let is_kept = |&node: &NodeId| node != own && is_drained(&self.announced.layout, node);
+            let kept: Vec<_> = stored.audience().filter(is_kept).map(still_a_witness).collect();
+            if !kept.is_empty() {
+                return Some((kept.join("; "), false));
+            }
         }
         // An operator who sees no problem may take the next disk away.
         let is_blank = |node: &&NodeId| {

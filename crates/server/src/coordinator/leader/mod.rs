@@ -491,7 +491,7 @@ impl Leader {
     }
 
     fn announce_witnessed(&mut self, now: Time, links: &mut Links) {
-        let Some(step) = self.marks.release() else { return };
+        let Some(step) = self.marks.release(now) else { return };
         if !step.changes.is_empty() {
             self.view.revision = step.revision;
             self.announce(step, links);

@@ -24,7 +24,7 @@ use super::record::{Record, contents_of};
 use super::rewind::{GivenUp, Rewound};
 use super::witnesses::Witnesses;
 use super::wrong_disk::{self, two_histories};
-use super::{Contents, CoordinatorConfig, Note, StoreReply, StoreRequest};
+use super::{Contents, CoordinatorConfig, StoreReply, StoreRequest};
 
 const WATCH_EVERY: Duration = Duration::from_millis(50);
 const FOUND_EVERY: Duration = Duration::from_millis(10);
@@ -511,7 +511,7 @@ impl Standby {
                 if claim.as_ref().is_some_and(|it| it.found.revision == revision) =>
             {
                 (self.step, self.claim) = (Step::Accept, claim);
-                self.explain_claim(now, config);
+                self.explain_claim(now);
             }
             (step, StoreReply::Contents(contents)) => {
                 self.note_revision(now, contents.revision);
@@ -529,12 +529,10 @@ impl Standby {
                 let earlier = claim.filter(|it| it.found == contents);
                 let mut claim =
                     earlier.unwrap_or_else(|| Claim::new(now, contents, config.settings.copies));
-                claim.is_stale = draft.as_ref().is_some_and(|it| {
-                    self.has_heard_more(it) || config.site.note_beyond(it.edition()).is_some()
-                });
+                claim.is_stale = draft.as_ref().is_some_and(|it| self.has_heard_more(it));
                 claim.draft = draft;
                 self.claim = Some(claim);
-                self.explain_claim(now, config);
+                self.explain_claim(now);
             }
             (_, StoreReply::Revision(revision)) => {
                 let for_rank = PATIENCE_PER_RANK * config.rank as u32;
@@ -582,7 +580,7 @@ impl Standby {
             || heard > draft.record.view.revision
     }
 
-    fn explain_claim(&mut self, now: Time, config: &CoordinatorConfig) {
+    fn explain_claim(&mut self, now: Time) {
         let Some(Claim { draft: Some(Draft { record, .. }), witnesses, began, .. }) = &self.claim
         else {
             return;
@@ -593,17 +591,7 @@ impl Standby {
         let excuses = witnesses.excuses(now, &record.marking);
         let (Revision(stored), Revision(heard)) =
             (record.view.revision, self.evidence.heard(record.view.cluster));
-        // Until its own node has answered, it may be only the store that is old.
-        let note = config.site.note_beyond(record.marking.edition());
-        let note = note.filter(|_| self.evidence.marks.contains_key(&config.node));
-        self.excuse = if let Some(Note { place, .. }) = note {
-            format!(
-                "node {} has an old disk: it went on alone after the newest record that has been \
-                 found. Put its newest disk and store back. To give up what it confirmed since, \
-                 delete {place} and start it again",
-                config.node
-            )
-        } else if heard > stored {
+        self.excuse = if heard > stored {
             format!(
                 "the coordinator's store is at revision {stored} but workers have heard {heard}, so \
                  it waits for witnesses that have a newer record: {excuses}"
@@ -694,9 +682,7 @@ impl Standby {
         record.view.settings = config.settings.clone();
         record.view.settings.lease = lease;
         (record.leader, record.leader_address) = (config.process_id(), config.shared_address());
-        let beside_store = beside_store.filter(|&(node, found)| {
-            may_have_gone_on(&record, node) && config.site.note_beyond(found).is_none()
-        });
+        let beside_store = beside_store.filter(|&(node, _)| may_have_gone_on(&record, node));
         record.store_node = config.store_node();
         record.begin_era(config, now);
         record.open_token_key(config);

@@ -41,8 +41,6 @@ const ASK_ALL_AFTER: Duration = Duration::from_millis(50);
 const SHOW_EVERY: Duration = Duration::from_millis(250);
 /// A witness that has accepted nothing for this long, though it was asked, is overdue.
 const OVERDUE_AFTER: Duration = Duration::from_secs(1);
-/// One that has owed an answer for this long is late, and a note may stand in for it.
-const LATE_AFTER: Duration = Duration::from_millis(250);
 /// One that has accepted a record this lately was not lost at the same moment as one that is overdue.
 const PROMPT_WITHIN: Duration = Duration::from_millis(500);
 
@@ -352,7 +350,7 @@ impl Witnesses {
         self.nodes.get(&node)?.peers.values().filter_map(of_peer).max()
     }
 
-    /// Whether the node, which holds `held`, has gone back along with the store.
+    /// Whether the node, which holds `held`, may have gone back along with the store.
     ///
     /// Every change is written to the store first. So a store that lacks one has gone back, and if the
     /// witness beside it is no newer, nothing shows what the two went on to accept alone.
@@ -398,13 +396,6 @@ impl Witnesses {
         self.nodes.get(&node).is_some_and(|it| it.accepted == Some(marking.mark.count))
     }
 
-    /// Whether it has no link, or has been slow to accept.
-    pub fn is_late(&self, now: Time, node: NodeId) -> bool {
-        self.nodes.get(&node).is_none_or(|it| {
-            it.peers.is_empty() || it.owing_since.is_some_and(|since| now - since > LATE_AFTER)
-        })
-    }
-
     /// Whether it has accepted some record since it last joined.
     pub fn has_a_record(&self, node: NodeId) -> bool {
         self.nodes.get(&node).is_some_and(|it| it.accepted.is_some())
@@ -435,7 +426,7 @@ impl Witnesses {
             (Some(reason), _) => format!("failed: {reason}"),
             (None, None) => "has not answered".to_owned(),
             (None, Some(Standing::Empty)) => "has lost its record".to_owned(),
-            (None, Some(Standing::Old)) => "has an old disk, and so has the store".to_owned(),
+            (None, Some(Standing::Old)) => "may have an old disk, like the store".to_owned(),
             (None, Some(Standing::Suspect)) => "has restarted".to_owned(),
             (None, Some(Standing::Sound)) => "is ready".to_owned(),
         };
@@ -457,7 +448,8 @@ impl Witnesses {
         let spares_one = marking.groups().all(|group| self.quorum.spares_one(group.len()));
         let advice = if !standings.contains(&None) && standings.contains(&Some(Standing::Old)) {
             "Put that machine's newest disk back, since it may have confirmed writes alone. If that \
-             is lost, delete the store to give those up and go on from the other nodes' record"
+             is lost, or only the store has gone back, stop the node and delete the store. The \
+             cluster then goes on from the other nodes' record, without any such writes"
         } else if !standings.contains(&None) && is_any_empty {
             "Put a lost disk back. If none can be, and the store is known to be the newest, \
              `tidemark rewind` starts from it"

@@ -10,7 +10,7 @@ use tidemark_dpr::probe::planted;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Standing {
     Empty,
-    /// Its disk is known to have gone back, so it is worth no more than an empty one.
+    /// Its disk seems to have gone back with the store, so it is worth no more than an empty one.
     Old,
     /// It has restarted, so its disk may be an old one.
     Suspect,

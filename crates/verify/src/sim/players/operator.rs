@@ -64,7 +64,8 @@ impl Operator {
     /// A drain may be refused, so every other question is for the status alone.
     fn question(env: &mut Env) -> Message {
         let mut draining = env.status.iter().flat_map(|(_, status)| status.draining.clone());
-        match (draining.find(|&node| Some(node) != env.draining), env.draining) {
+        let is_wanted = |node| Some(node) == env.draining || env.still_draining.contains(&node);
+        match (draining.find(|&node| !is_wanted(node)), env.draining) {
             (Some(unwanted), _) => Message::SetDraining(unwanted, false),
             (None, Some(node)) if env.dice.chance(0.5) => Message::SetDraining(node, true),
             _ => Message::GetStatus,

@@ -3,9 +3,8 @@
 use tidemark_dpr::probe::reached;
 use tidemark_dpr::{NodeId, Time};
 use tidemark_server::coordinator::{
-    CROWD, Coordinator, CoordinatorConfig, CoordinatorStore, Note, Site, StoreReply, StoreRequest,
+    CROWD, Coordinator, CoordinatorConfig, CoordinatorStore, Site, StoreReply, StoreRequest,
 };
-use tidemark_wire::Edition;
 
 use crate::sim::env::{COORDINATOR_PORT, Env, REFUSED_WRITE_HANGS, STORE_HOST};
 use crate::sim::network::{Me, address};
@@ -16,8 +15,6 @@ pub struct CoordinatorProcess {
     wires: Wires,
     /// The call to the store, and when it moves on.
     call: Option<(Time, Call)>,
-    /// The note that is being written, and when it will have been synced.
-    note: Option<(Time, Edition)>,
     /// Only then may it refuse to lead.
     has_met_an_old_store: bool,
     has_stopped: bool,
@@ -36,9 +33,6 @@ impl CoordinatorProcess {
             site: Site {
                 coordinators: (0..env.shape.coordinators as u16).map(NodeId).collect(),
                 address: (!env.old_configs.is_empty()).then(|| address(me.host, COORDINATOR_PORT)),
-                notes: Vec::from_iter(
-                    env.note.map(|edition| Note { edition, place: "the note".into() }),
-                ),
                 ..Site::default()
             },
             colleagues: env
@@ -66,7 +60,6 @@ impl CoordinatorProcess {
             coordinator,
             wires: Wires::default(),
             call: None,
-            note: None,
             has_met_an_old_store: false,
             has_stopped: false,
         }
@@ -124,9 +117,6 @@ impl Program for CoordinatorProcess {
             Some((_, Call::Answering(reply))) => self.coordinator.handle_store(now, reply),
             None => {}
         }
-        if let Some((_, edition)) = self.note.take_if(|(due, _)| *due <= env.now) {
-            self.coordinator.handle_noted(now, edition);
-        }
         self.coordinator.tick(now);
         self.has_stopped = self.coordinator.has_stopped(now);
         if let Some(reason) = self.coordinator.refusal() {
@@ -140,12 +130,8 @@ impl Program for CoordinatorProcess {
             let due = env.now + env.dice.micros(50..env.shape.max_store_us);
             self.call = Some((due, Call::Asking(request)));
         }
-        if let Some(edition) = self.coordinator.poll_note(now) {
-            env.note = Some(edition);
-            self.note = Some((env.now + env.dice.micros(50..env.shape.max_store_us), edition));
-        }
         self.wires.flush(self.coordinator.links(), env, me);
-        let call = self.call.iter().map(|(due, _)| *due).chain(self.note.map(|(due, _)| due));
+        let call = self.call.iter().map(|(due, _)| *due);
         call.chain(env.true_time(me, self.coordinator.next_deadline())).min()
     }
 

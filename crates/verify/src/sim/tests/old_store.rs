@@ -1,5 +1,7 @@
 //! A store that has gone back, and what the witnesses that guard against it may cost.
 
+use tidemark_server::admin::is_needed_as_witness;
+
 use super::*;
 use crate::sim::run::settle;
 
@@ -109,8 +111,6 @@ fn leads_beside_an_empty_witness(bug: Option<&'static str>, nodes: usize) -> boo
     world.env.store.go_back(world.env.now, Some(2)).unwrap();
     let disk = world.env.machines[0].disk.image();
     world.env.machines[0].disk.wipe();
-    // A note would hold the claim back too.
-    world.env.note = None;
     (0..nodes).for_each(|host| world.boot(host));
     if does_with(bug, world, 3000, CLAIMS) {
         return true;
@@ -333,24 +333,62 @@ fn an_only_witness_beside_the_store_grants_no_lease_until_one_of_two_other_nodes
     end(world);
 }
 
-/// Node 0 commits alone for `millis`, and comes back with its disk and store from before that. They
-/// are from when node 1 went, or from earlier, and then the note has gone back with them.
-fn claims_after_going_on_alone(bug: Option<&'static str>, is_earlier: bool, millis: u64) -> bool {
-    let world = &mut with_a_shard_each(0, 2, 1, 1);
-    let take = |world: &World| {
-        (world.env.machines[0].disk.image(), world.env.store.copy(), world.env.note)
+/// Nodes 1 and 2 are down and draining, so node 0 needs node 3 as a witness. Gives whether node 1,
+/// once it is back, takes that place while it still has shards.
+fn replaces_a_drained_witness(bug: Option<&'static str>) -> bool {
+    let world = &mut cluster_with(0, 4, 1, 1, |shape| {
+        (shape.settings.shards, shape.roaming) = (16, 1);
+        (shape.max_latency_us, shape.max_disk_us, shape.max_store_us) = (1000, 4000, 4000);
+    });
+    allow_rollbacks(world);
+    let holds_any = |world: &World, node| {
+        status(world).shards.iter().any(|it| it.placement.copies.contains(&NodeId(node)))
     };
-    let put = |world: &mut World, (disk, store, note)| {
+    for host in [1, 2] {
+        world.power_off(host);
+        play(world, 3000);
+    }
+    for node in (1..4).map(NodeId) {
+        world.env.draining = Some(node);
+        world.env.still_draining.push(node);
+        probe::observe(bug, || play(world, 3000));
+    }
+    assert!(!holds_any(world, 3));
+    assert!(is_needed_as_witness(status(world), NodeId(3)), "its drain would have returned");
+
+    world.env.machines[1].disk_delay = Duration::from_millis(100);
+    world.boot(1);
+    let is_replaced = (0..1000).any(|_| {
+        probe::observe(bug, || play(world, 10));
+        holds_any(world, 1) && !is_needed_as_witness(status(world), NodeId(3))
+    });
+    world.env.machines[1].disk_delay = Duration::ZERO;
+    (world.env.draining, world.env.still_draining) = (None, Vec::new());
+    world.boot(2);
+    end(world);
+    is_replaced
+}
+
+#[test]
+fn a_drain_waits_for_a_witness_that_is_needed_and_a_draining_node_can_replace_it() {
+    needs_the_rule("a draining node is never made a witness", |bug| {
+        !replaces_a_drained_witness(bug)
+    });
+}
+
+/// Node 0 commits alone for `millis`, and comes back with its disk and store from before node 1 went.
+fn claims_after_going_on_alone(bug: Option<&'static str>, millis: u64) -> bool {
+    let world = &mut with_a_shard_each(0, 2, 1, 1);
+    let take = |world: &World| (world.env.machines[0].disk.image(), world.env.store.copy());
+    let put = |world: &mut World, (disk, store)| {
         power_off_all(world);
         world.env.machines[0].disk.restore(disk);
         world.env.store.put(world.env.now, store);
-        world.env.note = if is_earlier { note } else { world.env.note };
         (0..2).for_each(|host| world.boot(host));
     };
-    let earlier = take(world);
+    let old = take(world);
     play(world, 500);
     world.power_off(1);
-    let old = if is_earlier { earlier } else { take(world) };
     let before = status(world).worldline;
     probe::observe(bug, || play(world, millis));
     assert!(status(world).worldline > before, "nothing was announced");
@@ -365,30 +403,43 @@ fn claims_after_going_on_alone(bug: Option<&'static str>, is_earlier: bool, mill
     false
 }
 
-#[test]
-fn an_old_store_beside_a_witness_that_only_lagged_is_written_again() {
-    let world = &mut with_a_shard_each(0, 2, 1, 1);
-    world.kill(worker_on(world, 0), true, Duration::from_secs(5));
-    let (old, before) = (world.env.store.copy(), status(world).worldline);
-    play(world, 950);
-    assert!(status(world).worldline > before, "nothing was announced");
-    power_off_all(world);
-    world.env.store.put(world.env.now, old);
-    (0..2).for_each(|host| world.boot(host));
-    end(world);
-}
-
 /// By the later time, node 0 is the only witness.
 #[test]
 fn an_old_disk_of_the_machine_with_the_store_is_not_taken_if_it_may_have_gone_on_alone() {
     for millis in [950, 3000] {
-        needs_the_rule("the store's machine goes on alone", |bug| {
-            claims_after_going_on_alone(bug, false, millis)
-        });
         needs_the_rule("a machine that has gone back counts", |bug| {
-            claims_after_going_on_alone(bug, true, millis)
+            claims_after_going_on_alone(bug, millis)
         });
     }
+}
+
+/// Node 0's worker dies, and the store goes back to that moment once the rollback has been announced.
+/// Gives whether the store is then held back, as it is if node 0's witness was left to lag.
+fn is_held_back_beside_a_lagging_witness(bug: Option<&'static str>) -> bool {
+    let world = &mut with_a_shard_each(0, 2, 1, 1);
+    world.kill(worker_on(world, 0), true, Duration::from_secs(5));
+    let (old, before) = (world.env.store.copy(), status(world).worldline);
+    assert!((0..300).any(|_| {
+        probe::observe(bug, || play(world, 10));
+        status(world).worldline > before
+    }));
+    power_off_all(world);
+    world.env.store.put(world.env.now, old);
+    (0..2).for_each(|host| world.boot(host));
+    let is_held_back = !does_within(world, 3000, LEADS);
+    if is_held_back {
+        // This is the remedy that the coordinator names.
+        power_off_all(world);
+        world.env.store.put(world.env.now, Default::default());
+        (0..2).for_each(|host| world.boot(host));
+    }
+    end(world);
+    is_held_back
+}
+
+#[test]
+fn an_old_store_beside_a_witness_that_only_lagged_is_written_again() {
+    needs_the_rule("the store's witness may lag", is_held_back_beside_a_lagging_witness);
 }
 
 /// The standby cannot tell this from a store that was put back after the other node went on alone.
@@ -638,8 +689,8 @@ fn a_claim_that_has_lost_its_witnesses_holds_back_no_standby_that_hears_them() {
     }
 }
 
-/// Node 0 starts with an old disk. Node 1 loses power, and then node 0's own is put back. The store and
-/// the note are deleted each time, or they would hold the claim back.
+/// Node 0 starts with an old disk. Node 1 loses power, and then node 0's own is put back. The store is
+/// deleted each time, or it would hold the claim back.
 fn put_a_nodes_own_disk_back(seed: u64) -> Result<(), String> {
     let world = &mut with_a_shard_each(seed, 2, 1, 1);
     let take = |world: &World| world.env.machines[0].disk.image();
@@ -647,7 +698,6 @@ fn put_a_nodes_own_disk_back(seed: u64) -> Result<(), String> {
         power_off_all(world);
         world.env.machines[0].disk.restore(disk);
         world.env.store.put(world.env.now, Default::default());
-        world.env.note = None;
         (0..2).for_each(|host| world.boot(host));
     };
     let old = take(world);
@@ -696,7 +746,7 @@ fn a_slow_claim_is_left_to_finish_whichever_coordinator_begins_it() {
     }
 }
 
-/// Node 0 becomes the only witness. It starts on an old disk, with its store and note deleted, and claims
+/// Node 0 becomes the only witness. It starts on an old disk, with its store deleted, and claims
 /// with node 1's older record. It loses power before it has changed anything more, and then its own are put back.
 #[test]
 fn a_claim_from_an_old_disk_that_came_to_nothing_does_not_keep_out_the_nodes_own_disk() {
@@ -715,7 +765,6 @@ fn a_claim_from_an_old_disk_that_came_to_nothing_does_not_keep_out_the_nodes_own
     world.power_off(0);
     let own = take(world);
 
-    world.env.note = None;
     put(world, old);
     world.boot(1);
     let mut step = || probe::observe(None, || world.run_for(Duration::from_micros(40))).1;
