@@ -16,7 +16,7 @@ After a replacement, a gateway whose wall clock is behind accepts older tokens f
 
 **Limits.** The promises assume that clocks run at about the same rate. One that runs fast by less than a half still shortens tokens' lives in proportion. The shards of the machine that jumped let their receipts expire, as they did before B17,
 so a `RETRY` of an earlier write there can get `BADTOKEN`. It never runs twice. A native client whose own monotonic clock jumped called
-others' tokens expired, which is now fixed as [B31](bug-B31-resume-believes-a-clock-that-jumped.md). In a cluster of one machine, only the wall clock can tell a jump from time that has passed ([B30](bug-B30-jumped-clock-is-believed-after-restarts.md)).
+others' tokens expired, which is now fixed as [B31](bug-B31-resume-believes-a-clock-that-jumped.md). In a cluster of one machine, nothing can tell a jump from time that has passed.
 None of these breaks a promise. Only P1, P2, P3 and P19 are promised whatever the clocks say, and each case ends in a refusal or a late expiry, with nothing lost or run twice. P25 allows a `RETRY` to get `BADTOKEN`.
 An expired token that gets `TRYAGAIN` runs nothing, and gets `BADTOKEN` once the gateway knows the time.
 

@@ -10,4 +10,7 @@ That also works under a new leader, and no message has changed.
 
 **Test.** `a_worker_that_jumped_and_was_cut_off_does_not_bring_a_replaced_clock_back`, in `worker/subscribers.rs`, failed before the fix. No real processes were run.
 
-**Cost.** None to speak of. A worker that has restarted since has no such copy, and follows the old clock until another has answered. If all have restarted none does, which a tester found and is fixed as [B30](bug-B30-jumped-clock-is-believed-after-restarts.md).
+**Cost.** None to speak of. A worker that has restarted since has no such copy, and follows the old clock until another has answered.
+
+**An independent attempt.** A tester froze a real node and moved its monotonic clock two days ahead, also under a new leader, and made seven random rounds of jumps on five nodes. No token was refused.
+If the other workers had restarted, one was, which is the open bug [B30](bug-B30-jumped-clock-is-believed-after-restarts.md).

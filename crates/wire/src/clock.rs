@@ -5,8 +5,7 @@
 //! leader or any worker lives. It is not stored, since nothing runs it while the whole cluster is stopped.
 //!
 //! If two copies come to differ widely, one has stood still or the other has jumped, and nobody knows
-//! which. The leader then replaces the clock, so older tokens are judged as after a stop. It also does if
-//! the clock runs ahead of its own wall clock, since no other copy may be left to contradict a jump.
+//! which. The leader then replaces the clock, so older tokens are judged as after a stop.
 
 use std::time::Duration;
 
@@ -53,17 +52,6 @@ impl ClusterTime {
             return theirs.outranks(self).then_some(theirs);
         }
         self.raised_to(WallTime(ClusterTime { ahead_ms: theirs.ahead_ms, ..self }.wall_ms()))
-    }
-
-    /// Its replacement, if it has run far ahead of the leader's wall clock.
-    ///
-    /// That wall clock may be the wrong one, so [`Self::wall_ms`] stays as it is.
-    pub fn checked_against(self, wall: WallTime) -> Option<ClusterTime> {
-        let lead_ms = self.began.0.saturating_add(self.elapsed_ms).saturating_sub(wall.0);
-        let elapsed_ms = self.elapsed_ms.saturating_add(Self::HEAD_START_MS);
-        let began = WallTime(wall.0.checked_sub(elapsed_ms)?);
-        let ahead_ms = self.ahead_ms.saturating_add(lead_ms);
-        (lead_ms > Self::MAX_GAP_MS).then_some(ClusterTime { began, elapsed_ms, ahead_ms })
     }
 
     /// Whether these are copies of one clock, and too far apart for both to be right.

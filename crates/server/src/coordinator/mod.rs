@@ -289,7 +289,7 @@ impl Coordinator {
                         _ if !self.visitors.contains_key(&link) => return,
                         Ok(Frame::Message(message)) => match *message {
                             Message::Bundle(bundle) => self.handle_bundle(now, link, &bundle),
-                            message => self.handle_message(now, link, message),
+                            message => self.handle_message(now.time, link, message),
                         },
                         _ => self.close(link),
                     }
@@ -467,7 +467,7 @@ impl Coordinator {
         Some(request)
     }
 
-    fn handle_message(&mut self, Now { time: now, wall }: Now, link: Link, message: Message) {
+    fn handle_message(&mut self, now: Time, link: Link, message: Message) {
         let cluster = self.cluster();
         if let Message::Leading(of)
         | Message::Leaderless(of, _)
@@ -525,7 +525,7 @@ impl Coordinator {
             }
             (Message::Clock(theirs), Role::Leader(leader)) => {
                 if let Some(Some(_)) = self.visitors.get(&link) {
-                    leader.handle_clock(Now { time: now, wall }, theirs, &mut self.links);
+                    leader.handle_clock(now, theirs, &mut self.links);
                 }
             }
             (Message::Verdict(verdict), _) => self.handle_verdict(now, link, verdict),

@@ -261,7 +261,10 @@ impl Conversation {
             return if turn.is_overdue { Err(Refusal::CannotKnow) } else { Ok(Step::NeedsView) };
         }
         let mut session = turn.core.new_session();
-        write_token(turn, &mut session, None, Basis::default(), &mut self.reply());
+        // The default point is of the first era, which a cluster that has been rewound lacks.
+        let mut basis = Basis::default();
+        basis.point = turn.core.point();
+        write_token(turn, &mut session, None, basis, &mut self.reply());
         Ok(Step::Taken)
     }
 

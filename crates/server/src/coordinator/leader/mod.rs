@@ -350,7 +350,6 @@ impl Leader {
     }
 
     pub fn tick(&mut self, now: Now, signs: &SignsOfLife, links: &mut Links) {
-        self.check_clock(now, links);
         if self.grants.as_ref().is_some_and(|(by, _)| *by <= now.time) {
             self.send_grants(now.time, links);
         }

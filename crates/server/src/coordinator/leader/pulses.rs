@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tidemark_dpr::probe::planted;
-use tidemark_dpr::{Incarnation, Now, Time, Version};
+use tidemark_dpr::{Incarnation, Time, Version};
 use tidemark_wire::{
     Beat, ClusterClock, ClusterTime, Detour, Join, Link, Links, Message, Pulse, Revision,
     ShardReport, ShardState, WorkerId,
@@ -51,21 +51,11 @@ impl Leader {
 
     /// A worker has kept the clock running since an earlier leader, or while this one was suspended.
     /// Or it has a later wall clock.
-    pub fn handle_clock(&mut self, now: Now, theirs: ClusterTime, links: &mut Links) {
-        if let Some(time) = self.clock.read(now.time).corrected_by(theirs) {
-            self.set_clock(now.time, time.checked_against(now.wall).unwrap_or(time), links);
+    pub fn handle_clock(&mut self, now: Time, theirs: ClusterTime, links: &mut Links) {
+        if let Some(time) = self.clock.read(now).corrected_by(theirs) {
+            self.clock = ClusterClock::showing(time, now);
+            links.broadcast(self.roster.links(), &Message::Clock(time));
         }
-    }
-
-    pub(super) fn check_clock(&mut self, now: Now, links: &mut Links) {
-        if let Some(time) = self.clock.read(now.time).checked_against(now.wall) {
-            self.set_clock(now.time, time, links);
-        }
-    }
-
-    fn set_clock(&mut self, now: Time, time: ClusterTime, links: &mut Links) {
-        self.clock = ClusterClock::showing(time, now);
-        links.broadcast(self.roster.links(), &Message::Clock(time));
     }
 
     /// A worker behind a relay waits for the review, when one copy does for all who have asked.
