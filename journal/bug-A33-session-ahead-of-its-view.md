@@ -19,3 +19,5 @@ and `a_token_that_is_ahead_of_the_view_is_judged_again_if_that_changes_while_its
 
 **What would not do.** Making `resume` wait until the view has reached the token would miss the second driver, and the C function must not wait. The first attempt compared the drivers only after a search had found something,
 which a client with no gateway never does here. The second test showed that.
+
+**An independent attempt.** A tester made 52 starts from a snapshot, with 60 sessions that moved among gateways and four clients that were cut off. Nothing ran past a missing write, and nothing hung. But the fix had caused [D44](bug-D44-no-new-token-after-a-rewind.md).

@@ -17,3 +17,5 @@ The tester's case now gets `ROLLBACK`, and new sessions work. The changes to the
 **Cost.** A few more sums of the cut for each whole view.
 
 **Not chosen.** Ending the client would be safe too. But the copy has all that this client saw committed, and the same view was already taken if its revision happened to be higher.
+
+**An independent attempt.** In the rounds against A33's fix, workers and leaders were killed after the snapshot, and every client either rejoined or ended. Nine backups through changes of leader succeeded.

@@ -14,3 +14,5 @@ Every other failure either had no effect, or is told again by the session.
 The tester's case now gets `TIDEMARK_IN_DOUBT_FINAL`.
 
 **Cost.** None.
+
+**An independent attempt.** A tester had 24 debits in doubt as their cluster was replaced, and freed their queues at different moments. Each gave its final doubt once.

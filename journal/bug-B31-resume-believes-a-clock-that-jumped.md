@@ -12,3 +12,5 @@
 That case uses the C function, which since [E46](bug-E46-resume-blocks.md) leaves such a token to the session's first call. So only the test shows this fix.
 
 **Cost.** As at a gateway, a token that really has expired may wait 20 s for its refusal after a jump, or for as long as the client is not told the time. Each such call keeps one confirmation under way.
+
+**An independent attempt.** After a jump of two days, a tester had none of 56 fresh tokens refused, though calls waited for up to 18.5 s. With a time to live of 8 s and a jump of 15 s, some still were.

@@ -13,3 +13,5 @@
 **Cost.** None. The format is the same.
 
 **What is left.** By reading, a session that such a client makes itself, and hands over, still gets the old view's stamp. Its first write is refused, and it has run nothing since the link was cut.
+
+**An independent attempt.** A tester acknowledged a token at a gateway that had long been cut off, and it ran in three runs of three. A new token from such a gateway was still too old.
