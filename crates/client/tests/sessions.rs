@@ -47,6 +47,8 @@ struct Worker {
     unannounced_era: Option<EraId>,
     /// What it says of the cluster's clock, before any other news.
     time: Option<ClusterTime>,
+    /// The number of the newest confirmation that it was asked for.
+    asked: u64,
 }
 
 impl Worker {
@@ -68,6 +70,7 @@ impl Worker {
                 Message::Hello { client, .. } => self.clients.push((link, client)),
                 Message::Subscribe => self.subscribers.push(link),
                 Message::Confirm(number) => {
+                    self.asked = number;
                     let Some(era) = self.unannounced_era else { return };
                     self.view.eras.begin(era, &self.view.frontier);
                     self.view.revision.0 += 1;
@@ -112,6 +115,7 @@ impl Cluster {
             next_cluster: None,
             unannounced_era: None,
             time: None,
+            asked: 0,
         };
         let worker = Arc::new(Mutex::new(worker));
         let shared = Arc::downgrade(&worker);
@@ -770,6 +774,8 @@ fn a_token_is_not_called_expired_by_a_clock_that_has_just_jumped() {
     tell_time(1, 86_400_000);
     let (mut session, brief) = (client.resume_at_once(&token).unwrap(), Duration::from_millis(200));
     assert_eq!(block_on(session.within(brief).wait_committed()), Err(Error::Unavailable));
+    let asked = cluster.worker.lock().unwrap().asked;
+    assert!(asked <= 5, "it asked for {asked} confirmations, with no pause between them");
     // The leader replaces that clock.
     tell_time(0, 2 * 86_400_000);
     assert_eq!(block_on(session.wait_committed()), Ok(()));

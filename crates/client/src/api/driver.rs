@@ -36,11 +36,18 @@ const MAX_IDLE_BYTES: usize = 1 << 20;
 
 #[derive(Clone, Copy)]
 pub struct Job {
-    /// Where its command runs. With none, it waits for the session to be committed.
+    /// Where its command runs. With none, it only waits.
     pub shard: Option<ShardId>,
     pub timeout: Option<Duration>,
-    /// With no shard: it waits for the view to be confirmed, and not for a commit.
-    pub only_confirms: bool,
+    pub awaits: Awaits,
+}
+
+/// What a job with no shard waits for.
+#[derive(Clone, Copy)]
+pub enum Awaits {
+    Commit,
+    Confirmation,
+    Timeout,
 }
 
 pub enum Outcome {
@@ -415,7 +422,7 @@ impl Inbox {
     #[inline]
     fn start(&mut self, core: &mut Core<Tag>, now: Now) -> usize {
         let (mut unread, mut count) = (&self.commands[..], 0);
-        for (key, state, Job { shard, timeout, only_confirms }, length) in self.jobs.drain(..) {
+        for (key, state, Job { shard, timeout, awaits }, length) in self.jobs.drain(..) {
             let commands = unread.split_off(..length).expect("a job comes with its command");
             let deadline = timeout.and_then(|timeout| {
                 Some(Time(now.time.0.checked_add(timeout.as_nanos().try_into().ok()?)?))
@@ -428,8 +435,11 @@ impl Inbox {
                         Call { shard, commands, operations: 1, mode: Mode::Native, deadline };
                     core.submit(now, state, call, tag);
                 }
-                None if only_confirms => core.confirm(now, state, deadline, tag),
-                None => core.wait_committed(now, state, deadline, tag),
+                None => match awaits {
+                    Awaits::Commit => core.wait_committed(now, state, deadline, tag),
+                    Awaits::Confirmation => core.confirm(now, state, deadline, tag),
+                    Awaits::Timeout => core.sleep(now, state, deadline, tag),
+                },
             }
         }
         self.commands.clear();
@@ -451,7 +461,7 @@ mod tests {
         let options = Options { seeds: vec![silent.local_addr().unwrap()], ..Options::default() };
         let driver = Driver::new(Reactor::new(&options).unwrap(), Duration::ZERO).unwrap();
         let (mut session, waker) = (Session::new(SessionId(1)).into(), Waker::noop());
-        let wait = Job { shard: None, timeout: None, only_confirms: false };
+        let wait = Job { shard: None, timeout: None, awaits: Awaits::Commit };
         let wanted = driver.submit(&session, wait, &[], waker).unwrap();
         for _ in 0..10 * MIN_ABANDONED {
             driver.leave(driver.submit(&session, wait, &[], waker).unwrap(), true);

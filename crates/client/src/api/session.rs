@@ -10,7 +10,7 @@ use tidemark_store::command::CommandWriter;
 use tidemark_store::{Command, Reply, Route, encode_command, shard_of};
 use tidemark_wire::{BadToken, Basis, Token};
 
-use super::driver::{Job, Outcome};
+use super::driver::{Awaits, Job, Outcome};
 use super::pool::{Pool, Ticket};
 use super::replies::{Pending, Typed, convert};
 use super::uncommitted::Uncommitted;
@@ -19,6 +19,8 @@ use crate::{Failure, Lent, Replies};
 
 /// A thread keeps a buffer of up to this size to encode its next command in.
 const MAX_SCRATCH_BYTES: usize = 64 << 10;
+/// The pause between confirmations, while a token seems expired by a clock that is not trusted.
+const JUDGE_AGAIN_AFTER: Duration = Duration::from_millis(50);
 
 thread_local!(static SCRATCH: Cell<Vec<u8>> = const { Cell::new(Vec::new()) });
 
@@ -161,7 +163,7 @@ impl Session {
         }
         let shard = self.prepare(&command)?;
         let job = Some((
-            Job { shard: Some(shard), timeout, only_confirms: false },
+            Job { shard: Some(shard), timeout, awaits: Awaits::Commit },
             self.uncommitted.unanswered(),
         ));
         let outcome =
@@ -207,7 +209,7 @@ impl Session {
         let timeout = self.next_timeout.take().or(self.timeout);
         self.check_current()?;
         let timeout = self.judge_token(timeout).await?;
-        self.wait(Job { shard: None, timeout, only_confirms: false }).await
+        self.wait(Job { shard: None, timeout, awaits: Awaits::Commit }).await
     }
 
     /// Judges any unjudged token by a view that has all that anyone has been told, and a clock
@@ -221,13 +223,21 @@ impl Session {
         let mut asker = Session::new(self.pool.clone(), blank, None);
         let time_left = || timeout.map(|timeout| timeout.saturating_sub(began.elapsed()));
         let read = loop {
-            asker.wait(Job { shard: None, timeout: time_left(), only_confirms: true }).await?;
+            asker
+                .wait(Job { shard: None, timeout: time_left(), awaits: Awaits::Confirmation })
+                .await?;
             let (read, trusts_clock) = self.pool.driver(asker.driver).with_core(|core, now| {
                 (read_token(core, now, token, resumed_at.elapsed()), core.trusts_clock(now.time))
             });
             // A clock that has jumped is about to be replaced.
             if trusts_clock || !matches!(read, Err(BadToken::Expired)) {
                 break read;
+            }
+            let pause = time_left().map_or(JUDGE_AGAIN_AFTER, |left| left.min(JUDGE_AGAIN_AFTER));
+            let sleep = Job { shard: None, timeout: Some(pause), awaits: Awaits::Timeout };
+            match asker.wait(sleep).await {
+                Err(Error::Unavailable) if pause == JUDGE_AGAIN_AFTER => {}
+                ended => ended?,
             }
         };
         let token = read.map_err(|bad| self.end(bad.into()))?;

@@ -356,6 +356,12 @@ impl<T> Core<T> {
         self.await_confirmation(key);
     }
 
+    /// Fails with `NotRun` at the deadline. It waits for a confirmation that is never asked for.
+    pub(crate) fn sleep(&mut self, now: Now, session: Lent, deadline: Option<Time>, tag: T) {
+        let key = self.admit(now.time, session, Goal::Decide, &[], deadline, tag);
+        self.park(key, Until::Confirmed(u64::MAX));
+    }
+
     /// A view that lacks what a new entry has seen may only be behind, so it is confirmed first.
     #[inline]
     fn begin(&mut self, now: Time, key: Key) {

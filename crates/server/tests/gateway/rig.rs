@@ -261,6 +261,17 @@ impl Rig {
         self.confirm();
     }
 
+    pub fn set_session_ttl(&mut self, ttl: Duration) {
+        self.view.settings.session_ttl = ttl;
+        self.publish();
+    }
+
+    /// Only the gateway's monotonic clock moves.
+    pub fn jump_ms(&mut self, ms: u64) {
+        self.now.time = self.now.time + Duration::from_millis(ms);
+        self.settle();
+    }
+
     /// Only the gateway's wall clock moves.
     pub fn step_wall_days(&mut self, days: i64) {
         self.now.wall.0 = self.now.wall.0.saturating_add_signed(days * 86_400_000);

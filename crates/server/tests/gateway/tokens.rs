@@ -1,5 +1,7 @@
 //! Token sessions at a gateway whose view may be behind.
 
+use std::time::Duration;
+
 use tidemark_dpr::{ShardId, WorldLine};
 use tidemark_server::gateway::{ConnectionId, Port};
 use tidemark_store::Reply;
@@ -329,6 +331,38 @@ fn a_gateway_calls_no_token_expired_just_after_the_clusters_clock_has_jumped() {
             assert_eq!(rig.hear(id), ":0");
         }
     }
+}
+
+/// A native client decides by the same function whether to trust its clock.
+#[test]
+#[should_panic(expected = "open bug E53:")]
+fn a_short_jump_of_the_clock_expires_no_fresh_token_under_a_shorter_ttl() {
+    let [(mut sound, there), (mut jumping, here)] = [(); 2].map(|()| {
+        let mut rig = Rig::new();
+        rig.set_session_ttl(Duration::from_secs(8));
+        rig.confirm_time(0);
+        let id = rig.connect();
+        (rig, id)
+    });
+    let question = format!("SESSION WAIT 0 {}", sound.new_token(there));
+    assert_eq!(jumping.say_codes(here, &question), ":0");
+    jumping.jump_ms(15_000);
+    assert_ne!(jumping.say_codes(here, &question), "-BADTOKEN", "open bug E53: it is fresh");
+}
+
+/// Shards may have dropped receipts with that view's stamp, and then refuse the token's first write.
+#[test]
+#[should_panic(expected = "open bug E52:")]
+fn no_new_token_is_stamped_by_a_view_that_is_older_than_any_receipt() {
+    let mut rig = Rig::new();
+    rig.set_session_ttl(Duration::from_secs(3600));
+    rig.confirm_time(0);
+    let id = rig.connect();
+    rig.pass_ms(5000);
+    assert_starts(rig.say(id, "SESSION NEW"), "$");
+    rig.pass_ms(7_200_000);
+    let reply = rig.say(id, "SESSION NEW");
+    assert!(!reply.starts_with('$'), "open bug E52: it gave a token after two hours of silence");
 }
 
 /// The workers that jumped with it have restarted, so the leader replaces no clock.
