@@ -84,7 +84,7 @@ About 3% of CI's seeds have new stories with that fault, and so no longer run th
 `a_disk_that_stays_full_or_frozen…` requires `healthy` 20 s after its fault. After the fixes of E34 and A31 had shifted its timing, seed 7 failed that, with a sound copy that had fallen behind.
 That seed draws the slowest disks, and an owner that retains 20,000 bytes of log behind a window of 8,192. With no fault at all, such a copy was behind for over a third of 90 s. The real limits are 32 MiB and 8 MiB.
 Every case still runs as it did. One that is not healthy on those disks must have lost the bad disk's copies, and must pass the whole story again with only that retention raised.
-A second reader confirmed the cause: with no fault the seed was unhealthy in 46 samples of 90, and in none with the retention raised. At that reader's request, its only problems must also be copies that are behind.
+A second reader confirmed the cause: with no fault the seed was unhealthy in 46 samples of 90, and in none with the retention raised. At that reader's request, its shards' only problems must also be copies that are behind.
 
 ## A panic that counted as a catch
 

@@ -11,3 +11,5 @@
 **Test.** `an_earlier_releases_mark_is_not_hidden_by_an_older_one_from_a_fast_clock` in `crates/server/src/worker/witness/tests.rs`. It asks for a second mark, which the old code could not give. The tester's case was then refused in eight runs of eight.
 
 **Cost.** One more mark in the join of a disk that has been upgraded.
+
+**An independent attempt.** A tester made 17 back-outs, 16 of them with fast clocks, and all were refused. Seven plain upgrades with a lost store kept their writes.

@@ -17,3 +17,5 @@ The tester's case now rewinds, and node 1's shards serve. So do two forms of it 
 **Cost.** Where the addresses do not tell, as behind a router, the command cannot say which shards have lost their only disk. `status` says so after the start.
 
 **What would not do.** Giving the directory to the first node with that path would check the wrong node's shards on every other machine.
+
+**An independent attempt.** A tester made 19 more rewinds, with other addresses, numbers of copies, and empty or old disks. Each served exactly the keys that it should, or was rightly refused at the start.

@@ -18,3 +18,5 @@ The tester also noticed that E36 had taken a case out of E24's story, 7 s of sig
 **Cost.** Just after a change of leader, such a shard is evicted up to a lease later. If another failure is rolled back within that lease, the shard costs a rollback of its own.
 
 **Not chosen.** Having standbys remember the progress. A coordinator that has just restarted would have heard none.
+
+**An independent attempt.** A tester starved two dead workers beside a killed leader, with etcd and with relays, and had no rollback in three runs. Nor did 109 ordinary kills, pauses and restarts cost a needless one.

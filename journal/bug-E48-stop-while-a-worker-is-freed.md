@@ -21,3 +21,5 @@ The supervisor's limit has a test in `watchdog.rs`, but no test runs its loop. T
 **Cost.** A stop lasts for as long as the freeing does, and so may outlast a service manager's timeout. A stop that waits for a stalled disk gives up as much as 15 leases later if a worker has just been freed.
 
 **Limit.** A stopping worker that can reach no coordinator at all still leaves after 4 s.
+
+**An independent attempt.** A tester made 29 stops around a killed worker, 28 with its freeing starved, on one to three nodes, with both numbers of copies, etcd, relays and a killed leader. None cost a rollback.

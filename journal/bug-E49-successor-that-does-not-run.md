@@ -16,3 +16,5 @@ The story after it checks that no shard is released if a standby does run. The t
 **Cost.** Two new messages, within protocol 7. A leader whose standbys are all absent takes half a second longer to stop. If the only answer is later than that, the shards are released and loaded again needlessly, with no rollback.
 
 **What would not do.** The coordinators' introductions are remembered for ten seconds, so they would vouch for one that a restart has just removed. An open link to a standby may be a connection that is still being made, or lead to a paused process.
+
+**An independent attempt.** A tester made six stops in the middle of a move and 163 random ones, some with standbys killed or paused, and none cost a rollback. With etcd down all 27 did, which is [E54](bug-E54-stop-while-etcd-is-down.md).

@@ -199,7 +199,7 @@ fn an_earlier_releases_mark_is_not_hidden_by_another_workers_record() {
     disk.overwrite(FILE, 0, &encode(&bare)).unwrap();
     let marks = Witness::start(disk, 2).0;
     assert_eq!(marks.newest(), Some(edition(1, 5)));
-    assert!(marks.bare().contains(&bare));
+    assert_eq!(marks.bare(), [bare, bare]);
 }
 
 #[test]

@@ -344,3 +344,16 @@ fn a_stopping_leader_releases_no_shard_if_a_successor_runs() {
         start_again(world, []).unwrap();
     }
 }
+
+#[test]
+#[should_panic(expected = "open bug E54:")]
+fn a_stop_just_after_the_shared_store_has_gone_costs_no_rollback() {
+    let world = &mut cluster(0, 3, 2, 3);
+    allow_rollbacks(world);
+    world.env.network.cuts.extend((0..3).map(|host| (host, crate::sim::env::STORE_HOST)));
+    play(world, 200);
+    stop_nodes(world, &[(0, 0), (1, 0), (2, 0)]);
+    world.env.network.cuts.clear();
+    start_again(world, 0..3).unwrap();
+    assert!(status(world).worldline == WorldLine(1), "open bug E54: the stop cost a rollback");
+}
