@@ -210,6 +210,8 @@ out of service, and E breaks another promise. Those that are still open are also
 | B31 | [A native client whose clock had jumped called fresh tokens expired](bug-B31-resume-believes-a-clock-that-jumped.md) |
 | B32 | [A transaction with no token that had run was told `ERR EXEC without MULTI`](bug-B32-repeated-plain-exec-told-not-run.md) |
 | B33 | [On the session port the extra quarters of the timeout added up past 5 s, so a stock client wrote twice](bug-B33-quarters-add-up-on-the-session-port.md) |
+| B34 | [A write behind a repeated `EXEC` was told `HALTED`, though it had run](bug-B34-halted-write-had-run.md) |
+| B35 | [A cluster-wide command kept earlier replies waiting, so a stock client wrote twice](bug-B35-sweep-holds-earlier-replies.md) |
 | C1 | [With TLS on, one stranger stops the cluster](bug-C1-empty-tls-records.md) |
 | C2 | [A stranger on a dead worker's port becomes an operator](bug-C2-relayed-handshake.md) |
 | C3 | [With only the password, a client acts as a gateway](bug-C3-client-poses-as-a-gateway.md) |

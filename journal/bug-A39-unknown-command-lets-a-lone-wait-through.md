@@ -11,3 +11,5 @@
 **Test.** `an_unknown_command_in_a_librarys_handshake_is_no_data_command` in `crates/server/tests/gateway/plain.rs`, which failed before the fix. The tester's script then found none missing in two runs, of 81,013 writes.
 
 **Cost.** Such a connection now has A32's cost too: a wait before its first data command gets an error.
+
+**An independent attempt.** A tester reran the first case, with none of 129,463 confirmed writes missing, and tried the names of Redis's commands before a lone wait. Only data commands let it through.

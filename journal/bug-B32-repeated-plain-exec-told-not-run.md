@@ -17,3 +17,5 @@ Two of those ten runs still failed, with 3 and 5 of `ERR MULTI calls can not be 
 The next transaction's `MULTI` was then rightly refused, and its `EXEC` ran both. The script counts an error to any of the three commands. A client's own pipeline is not parted in that way.
 
 **Cost.** The reply differs from Redis's for a library that really forgets its first `MULTI`, and the command's row says so. On the session port, that connection must then send `SESSION RESET` or reconnect.
+
+**An independent attempt.** A tester ran about 49,000 ioredis transactions through kills of gateways and workers. None that ran got `ERR`, but the halt caused [B34](bug-B34-halted-write-had-run.md).

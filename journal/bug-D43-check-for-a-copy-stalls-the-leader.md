@@ -11,3 +11,5 @@
 **Test.** `a_review_looks_for_a_recorded_owner_once_however_many_shards_are_loaded` in `crates/server/src/coordinator/leader/tests.rs`. It failed before the fix. The tester's case then served within 2 s.
 
 **Cost.** None.
+
+**An independent attempt.** A tester reran the first case twice with 8,192 shards and once with 16,384, and each served within 3 s. Four random starts from a snapshot misled no token.

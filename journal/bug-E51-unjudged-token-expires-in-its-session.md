@@ -12,3 +12,5 @@ A session whose token is judged at once does not expire so, and the caller canno
 **Test.** `a_token_is_judged_by_its_age_when_it_was_resumed` in `crates/client/tests/sessions.rs`, which failed before the fix. It also checks that a token which had already expired is refused. In the tester's script the command now runs.
 
 **Cost.** That time is measured by the client's monotonic clock, so a jump of it can make the expiry late, which runs nothing twice. A session that hands its token on unjudged still gives the old one, with its old date.
+
+**An independent attempt.** A tester reran the first case, and held six unjudged tokens for three times their time to live, through rollbacks. The two that were committed went on, and the four with lost writes were refused.

@@ -128,7 +128,7 @@ impl Session {
     }
 
     /// How many operations were known to be committed when the session was last used. It is 0
-    /// while its token is unjudged, and once the cluster is found to lack its history.
+    /// while its token is unjudged, and once that is found to be of another history.
     pub fn known_committed(&self) -> u64 {
         let is_foreign = self.ended.as_deref() == Some(&BadToken::OtherHistory.into());
         if is_foreign || self.unjudged_token.is_some() { 0 } else { self.state.session.committed() }

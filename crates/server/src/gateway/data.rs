@@ -151,7 +151,7 @@ impl Conversation {
         let command = encode(turn.scratch, args)?;
         let (route, may_grow, has_write) =
             (command.route()?, command.may_grow(), command.is_write());
-        if let Some(outcome) = self.hold_data(turn) {
+        if let Some(outcome) = self.hold_data(turn, has_write) {
             return outcome;
         }
         match shard_for(route, turn.view()) {
@@ -171,12 +171,13 @@ impl Conversation {
 
     /// What becomes of a data command that may not be sent to a shard now.
     #[inline]
-    fn hold_data(&mut self, turn: &Turn) -> Option<Result<Step, Refusal>> {
+    fn hold_data(&mut self, turn: &Turn, may_write: bool) -> Option<Result<Step, Refusal>> {
         if !self.outbox.is_empty() || self.withheld.would_be_delayed(turn) {
             return Some(Ok(Step::Later));
         }
         if let Some(refusal) = self.refusal_if_halted(turn) {
-            return Some(Err(refusal));
+            let is_repeat = matches!(refusal, Refusal::Halted(halt) if halt.is_repeat);
+            return Some(Err(if is_repeat && may_write { Refusal::InDoubt } else { refusal }));
         }
         let outcome = turn.without_view(Refusal::NotRun)?;
         self.halt = outcome.as_ref().err().map(|refusal| Halt::after(refusal, self.ports));
@@ -333,7 +334,7 @@ impl Conversation {
     }
 
     fn exec(&mut self, turn: &mut Turn) -> Result<Step, Refusal> {
-        if let Some(outcome) = self.hold_data(turn) {
+        if let Some(outcome) = self.hold_data(turn, true) {
             self.transaction.take_if(|_| outcome.is_err());
             return outcome;
         }

@@ -107,7 +107,7 @@ impl Conversation {
             return Refusal::other("EXEC without MULTI");
         }
         if self.port == Port::Session {
-            self.halt.get_or_insert(Halt::after(&Refusal::InDoubt, self.ports));
+            self.halt.get_or_insert(Halt::in_repeat(self.ports));
         }
         Refusal::InDoubt
     }

@@ -14,6 +14,8 @@ use super::Ports;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Halt {
     first_error: &'static str,
+    /// The connection seems to repeat what was sent on one that broke, where its writes may have run.
+    pub is_repeat: bool,
     ports: Ports,
 }
 
@@ -25,7 +27,11 @@ impl Halt {
             Refusal::OutOfMemory => "OOM",
             _ => "ERR",
         };
-        Halt { first_error, ports }
+        Halt { first_error, is_repeat: false, ports }
+    }
+
+    pub fn in_repeat(ports: Ports) -> Halt {
+        Halt { is_repeat: true, ..Halt::after(&Refusal::InDoubt, ports) }
     }
 }
 

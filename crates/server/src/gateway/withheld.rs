@@ -65,7 +65,13 @@ impl Withheld {
     /// none leaves while a request is in flight.
     #[inline]
     pub fn would_be_delayed(&self, turn: &Turn) -> bool {
-        self.entries.front().is_some_and(|oldest| turn.deadline > oldest.latest(turn))
+        self.latest(turn).is_some_and(|latest| turn.deadline > latest)
+    }
+
+    /// When any request in flight must have ended, so that the oldest reply can leave.
+    #[inline]
+    pub fn latest(&self, turn: &Turn) -> Option<Time> {
+        self.entries.front().map(|oldest| oldest.latest(turn))
     }
 
     /// Takes the replies that [`Conversation::withhold`] announced, or else one of the gateway's own.

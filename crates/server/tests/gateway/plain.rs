@@ -330,7 +330,10 @@ fn an_exec_with_no_multi_is_in_doubt_only_where_a_library_may_have_repeated_it()
         rig.say(fresh, LIBRARY);
         assert_eq!(rig.say_codes(fresh, "EXEC; EXEC"), "-INDOUBT -ERR");
         if port == Port::Session {
-            assert_eq!(rig.say_codes(fresh, "INCR {a}"), "-HALTED");
+            // A write behind it may have run on the connection that broke.
+            let behind = "INCR {a}; GET {a}; MULTI; INCR {a}; EXEC";
+            assert_eq!(rig.say_codes(fresh, behind), "-INDOUBT -HALTED +OK +QUEUED -INDOUBT");
+            assert!(rig.requests().is_empty());
         }
 
         // It may begin among the queued commands.

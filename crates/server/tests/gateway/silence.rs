@@ -122,3 +122,21 @@ fn a_late_reply_that_has_waited_for_later_commands_gets_no_more_time_for_its_com
     });
     assert_eq!((heard, rig.ran), ((2900 + 2 * GRACE_MS, "-INDOUBT".into()), 2));
 }
+
+#[test]
+fn a_cluster_wide_command_keeps_no_earlier_reply_past_its_last_moment() {
+    let mut rig = Rig::new();
+    let id = rig.connect();
+    rig.say(id, "CLIENT SETINFO LIB-NAME stock");
+    rig.send(id, "INCR {a}; GET {b}; DBSIZE");
+    let heard = first_heard(&mut rig, id, |rig, now_ms| {
+        if [0, 2900, 3600].contains(&now_ms) {
+            rig.serve();
+        }
+        if now_ms == 3600 {
+            rig.commit();
+            rig.publish();
+        }
+    });
+    assert_eq!((heard, rig.ran), ((OP_TIMEOUT_MS + GRACE_MS, ":1".into()), 3));
+}
