@@ -110,6 +110,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 110 | [What became of the suspicions](110-suspicions.md) |
 | 111 | [Making CI dependable](111-making-ci-dependable.md) |
 | 112 | [Tests that were replaced](112-tests-that-were-replaced.md) |
+| 113 | [Testers](113-testers.md) |
 
 ## Bugs
 
@@ -293,6 +294,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | D42 | [With one copy, `drain` returned while its node was a witness that the store's machine needed](bug-D42-drain-of-a-needed-witness.md) |
 | D43 | [A35's check kept the leader of a large cluster from recovering](bug-D43-check-for-a-copy-stalls-the-leader.md) |
 | D44 | [After a rewind, every new token was bad](bug-D44-no-new-token-after-a-rewind.md) |
+| D45 | [With two nodes, an old store beside a witness that lagged is held back](bug-D45-old-store-beside-a-lagging-witness.md) |
 | E1a | [With four nodes or more, a clean stop lost answered writes](bug-E1a-owners-miss-a-stop.md) |
 | E1b | [Keepers left while blocks were still coming](bug-E1b-keepers-leave-too-soon.md) |
 | E1c | [An empty new copy ended a shard's pause](bug-E1c-empty-copy-ends-a-pause.md) |

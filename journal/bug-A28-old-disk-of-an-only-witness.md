@@ -29,7 +29,7 @@ So 253b789 went on alone with three nodes too. The regression came with the repa
    A store that is missing, or older than the witness beside it, is still written again. So deleting the store is how an operator gives up what was confirmed alone.
 
 A witness that had only lagged, beside an old store, would look like an old disk to rule 2. So with one other node, a change waits for the store's own witness until that is due to be dropped,
-and rule 2 does not apply to a record that has dropped it. A store that goes back to just before such a wait, with a blackout before the drop, is still held back, and the message says to delete it.
+and rule 2 does not apply to a record that has dropped it. What that leaves is the open bug [D45](bug-D45-old-store-beside-a-lagging-witness.md).
 
 The contract had gained an exception for this, which is gone.
 
@@ -50,7 +50,7 @@ The contract had gained an exception for this, which is gone.
 
 - With three nodes or more, nothing is served while only the store's machine is up. It then needs the last other witness back, and not just any node. If that one's disk is lost, it takes `tidemark rewind`.
   Undoing the drains of two nodes that are stopped has the same effect, until one is started.
-- With two nodes, a commit waits for the sync of the store's own witness, where either's did. If that witness is lost, commits stop for about a second, once. Neither was timed.
+- With two nodes, a commit waits for the sync of the store's own witness and then, unless that one may accept alone, for the other's, where either's did. If that witness is lost, commits stop for about a second, once. Neither was timed.
 - With two nodes, an old disk of the first keeps the second's shards out too. So does a store that lacks just one change, which was never announced, if only the second node had accepted it.
 - An optional entry in the store, `store-node`.
 - Rule 1 caused [D42](bug-D42-drain-of-a-needed-witness.md), which is fixed.

@@ -6,8 +6,8 @@
 //! 1. With two other nodes or more that are not drained, it accepts nothing alone. The cluster still
 //!    outlasts any one of them. With one, that would stop every shard whenever that node is down.
 //! 2. If it may have gone on alone, and another node has a newer record than both the store and the witness
-//!    beside it, that witness counts as empty. One that had only lagged would look the same. So changes wait
-//!    for that witness until it is due to be dropped, and a record that has dropped it needs no such care.
+//!    beside it, that witness counts as empty. One that had only lagged would look the same. So changes go
+//!    to that witness first until it is due to be dropped, and a record that has dropped it needs no such care.
 
 use tidemark_dpr::NodeId;
 use tidemark_dpr::probe::planted;

@@ -224,6 +224,10 @@ impl Leader {
     }
 
     pub fn ask_witnesses(&mut self, now: Time, links: &mut Links) {
+        // The other witness must not get ahead of that one either, even by a change that is never announced.
+        let is_awaited =
+            self.marks.awaits_own_witness(now) && !planted("the other witness may lead");
+        self.marks.witnesses.goes_first = self.config.store_node().filter(|_| is_awaited);
         let Marks { stored, witnesses, candidates, .. } = &mut self.marks;
         let audience = stored.audience().chain(candidates.iter().copied());
         let links_to = |node| self.roster.links_to(node);

@@ -166,6 +166,8 @@ pub(super) struct Witnesses {
     /// In a claim, the node that shares a disk with the store, if it may have gone on
     /// [alone](super::alone), and the edition that was found in the store.
     pub beside_store: Option<(NodeId, Edition)>,
+    /// For now the record is offered to this node alone.
+    pub goes_first: Option<NodeId>,
 }
 
 impl Witnesses {
@@ -182,6 +184,7 @@ impl Witnesses {
             offer,
             proven,
             beside_store,
+            goes_first: None,
         }
     }
 
@@ -247,7 +250,9 @@ impl Witnesses {
             }
             if let Some(offer) = &self.offer {
                 witness.ask_to_confirm(now, self.lease_round, &mut send);
-                witness.ask_to_accept(now, offer, &mut send);
+                if self.goes_first.is_none_or(|first| first == node) {
+                    witness.ask_to_accept(now, offer, &mut send);
+                }
             }
         }
     }

@@ -413,15 +413,22 @@ fn an_old_disk_of_the_machine_with_the_store_is_not_taken_if_it_may_have_gone_on
     }
 }
 
-/// Node 0's worker dies, and the store goes back to that moment once the rollback has been announced.
+/// Node 0's worker dies, and the store goes back to that moment once `is_time` says so.
 /// Gives whether the store is then held back, as it is if node 0's witness was left to lag.
-fn is_held_back_beside_a_lagging_witness(bug: Option<&'static str>) -> bool {
+fn is_held_back_beside_a_lagging_witness(
+    bug: Option<&'static str>,
+    is_time: impl Fn(&World, Duration, bool) -> bool,
+) -> bool {
     let world = &mut with_a_shard_each(0, 2, 1, 1);
     world.kill(worker_on(world, 0), true, Duration::from_secs(5));
-    let (old, before) = (world.env.store.copy(), status(world).worldline);
-    assert!((0..300).any(|_| {
-        probe::observe(bug, || play(world, 10));
-        status(world).worldline > before
+    let (old, since) = (world.env.store.copy(), world.env.now);
+    assert!((0..30_000).any(|_| {
+        let (_, reached) = probe::observe(bug, || world.run_for(Duration::from_micros(100)));
+        is_time(
+            world,
+            world.env.now - since,
+            reached.contains_key("coordinator: changes its witnesses"),
+        )
     }));
     power_off_all(world);
     world.env.store.put(world.env.now, old);
@@ -439,7 +446,25 @@ fn is_held_back_beside_a_lagging_witness(bug: Option<&'static str>) -> bool {
 
 #[test]
 fn an_old_store_beside_a_witness_that_only_lagged_is_written_again() {
-    needs_the_rule("the store's witness may lag", is_held_back_beside_a_lagging_witness);
+    needs_the_rule("the store's witness may lag", |bug| {
+        is_held_back_beside_a_lagging_witness(bug, |world, _, _| {
+            status(world).worldline > WorldLine(1)
+        })
+    });
+}
+
+#[test]
+fn so_is_one_from_a_blackout_while_a_change_waited_for_that_witness() {
+    needs_the_rule("the other witness may lead", |bug| {
+        is_held_back_beside_a_lagging_witness(bug, |_, waited, _| waited.as_millis() > 900)
+    });
+}
+
+#[test]
+#[should_panic(expected = "open bug D45:")]
+fn so_is_one_from_a_blackout_just_as_that_witness_is_dropped() {
+    let is_held_back = is_held_back_beside_a_lagging_witness(None, |_, _, is_dropped| is_dropped);
+    assert!(!is_held_back, "open bug D45: the store is held back");
 }
 
 /// The standby cannot tell this from a store that was put back after the other node went on alone.

@@ -1,0 +1,20 @@
+# Testers
+
+**Method.** Testers who had not written the code were given it, the promises and the known bugs, and tried to make real processes lose confirmed data or answer wrongly.
+A find had to repeat, and to pass with its trigger left out. Five took a part each: every promise, the core, the gateway and clients, the native clients, and the operator's tools. Then a new tester attacked each fix.
+
+**What they found.** Random faults under load found no lost commit and no wrong answer, in some 9,000 faults. Every find came from reading the code and then staging what it suggested.
+
+| Part | Bugs |
+| --- | --- |
+| The operator's tools | A30, A31, E44, E45 |
+| The core | A second way into A28 |
+| The gateway and clients | A32, B27, B28, D40, E46 |
+| The native clients | A33, A34, B29, B31, E50 |
+| Holes that a fix had left, or older bugs beside it | A35, A36, A37, A39, B30, B32, B33, B35, D41, E47, E48, E49, E52, E53, E54 |
+| Bugs that a fix had caused | A38, B34, D42, D43, D44, E51. The simulator found D45 |
+
+Three fixes were undone, since they caused worse bugs: the refusal of long writes for E14b, the note outside the directory for A28, and the comparison with the wall clock for B30.
+
+**What follows.** Most of the lost data needed a start from a snapshot of every disk, or an upgrade that was backed out. The testers of fixes kept finding more, so the newest fixes deserve the least trust.
+Each bug's entry says who found it, and what was run against its fix.
