@@ -11,7 +11,7 @@ A find had to repeat, and to pass with its trigger left out. Five took a part ea
 | The core | A second way into A28 |
 | The gateway and clients | A32, B27, B28, D40, E46 |
 | The native clients | A33, A34, B29, B31, E50 |
-| Holes that a fix had left, or older bugs beside it | A35, A36, A37, A39, B30, B32, B33, B35, D41, E47, E48, E49, E52, E53, E54 |
+| Holes that a fix had left, or older bugs beside it | A35, A36, A37, A39, B30, B32, B33, B35, B36, D41, D46, E47, E48, E49, E52, E53, E54 |
 | Bugs that a fix had caused | A38, B34, D42, D43, D44, E51. The simulator found D45 |
 
 Three fixes were undone, since they caused worse bugs: the refusal of long writes for E14b, the note outside the directory for A28, and the comparison with the wall clock for B30.

@@ -213,6 +213,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | B33 | [On the session port the extra quarters of the timeout added up past 5 s, so a stock client wrote twice](bug-B33-quarters-add-up-on-the-session-port.md) |
 | B34 | [A write behind a repeated `EXEC` was told `HALTED`, though it had run](bug-B34-halted-write-had-run.md) |
 | B35 | [A cluster-wide command kept earlier replies waiting, so a stock client wrote twice](bug-B35-sweep-holds-earlier-replies.md) |
+| B36 | [A cluster-wide command at the front of a pipeline can make a stock client write twice](bug-B36-sweep-at-the-front.md) |
 | C1 | [With TLS on, one stranger stops the cluster](bug-C1-empty-tls-records.md) |
 | C2 | [A stranger on a dead worker's port becomes an operator](bug-C2-relayed-handshake.md) |
 | C3 | [With only the password, a client acts as a gateway](bug-C3-client-poses-as-a-gateway.md) |
@@ -295,6 +296,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | D43 | [A35's check kept the leader of a large cluster from recovering](bug-D43-check-for-a-copy-stalls-the-leader.md) |
 | D44 | [After a rewind, every new token was bad](bug-D44-no-new-token-after-a-rewind.md) |
 | D45 | [With two nodes, an old store beside a witness that lagged is held back](bug-D45-old-store-beside-a-lagging-witness.md) |
+| D46 | [`drain` returned for a needed witness whenever another problem hid that](bug-D46-another-problem-hides-the-witness.md) |
 | E1a | [With four nodes or more, a clean stop lost answered writes](bug-E1a-owners-miss-a-stop.md) |
 | E1b | [Keepers left while blocks were still coming](bug-E1b-keepers-leave-too-soon.md) |
 | E1c | [An empty new copy ended a shard's pause](bug-E1c-empty-copy-ends-a-pause.md) |

@@ -85,3 +85,7 @@ To take it, make `Alone::of` give `Never` for one other node.
 A larger cluster is open to the same while at most one other node is not drained, or if the whole machine goes back to a time when it was the only witness, under an earlier release or before the cluster grew. It then serves until a node joins that has a later record.
 
 `with_one_copy_the_old_disk_of_an_only_witness_is_not_served` in `crates/cli/tests/wrong_disks.rs` is expected to fail.
+
+**An independent attempt.** After the second attempt was taken out, a tester ran 292 steps of stops, drains, kills, pauses, upgrades and old disks on two to four nodes under a checked load. Nothing confirmed was lost, and eight of eight snapshots from a healthy time were held back.
+In one timing, durable writes to the second node stalled for 1.03 s while the first node's worker was dead, where 7d9f33a took 0.07 s.
+The tester also found that the story of the lagging witness had lost its bound of 950 ms on the rollback. It now has one of 1.5 s, since the rollback waits for that witness.

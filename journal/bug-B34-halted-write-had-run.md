@@ -11,3 +11,5 @@
 **Test.** `an_exec_with_no_multi_is_in_doubt_only_where_a_library_may_have_repeated_it` in `crates/server/tests/gateway/plain.rs` now requires that, and failed before the fix. The tester's script then found none among 155,535 writes.
 
 **Cost.** A write that really is new is called doubtful too, until `SESSION RESET`.
+
+**An independent attempt.** A tester ran 24,013 transactions through kills of gateways and workers, with no wrong error and no credit without its debit.

@@ -11,3 +11,5 @@
 **Test.** `a_cluster_wide_command_keeps_no_earlier_reply_past_its_last_moment` in `crates/server/tests/gateway/silence.rs`. It failed before the fix. The tester's script was then answered after 3.76 s, and nothing ran twice.
 
 **Cost.** Such a command fails if it is behind other commands of a library's pipeline, and would take longer than the timeout and a quarter.
+
+**An independent attempt.** A tester ran 400 staged pipelines with no wrong counter. With the two commands swapped, the write still ran twice, which is [B36](bug-B36-sweep-at-the-front.md).

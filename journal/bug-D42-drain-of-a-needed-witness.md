@@ -14,3 +14,5 @@ With one copy and no etcd, `status` reports a drained node that is still a witne
 It also plants the old choice of witnesses, and requires that to fail. The tester's script passes.
 
 **Cost.** If two other nodes are down, the drain of the last other witness does not return until one is back.
+
+**An independent attempt.** A tester reran the first case and ten drains on three nodes, which passed, and then found [D46](bug-D46-another-problem-hides-the-witness.md).

@@ -11,3 +11,5 @@
 **Test.** `a_rewind_asks_first_and_then_uses_no_world_line_or_token_again` in `crates/cli/tests/old_store.rs` failed with A33's fix, and passes again. That fix had landed without it being run.
 
 **Cost.** None.
+
+**An independent attempt.** A tester used 210 new tokens across gateways, kills, restarts and two rewinds. All were accepted, and every token from before a rewind was refused.

@@ -8,6 +8,7 @@ The coordinator then says that the machine may have an old disk, and waits for a
 **Cause.** The second node has a change that the store and the witness beside it both lack. A snapshot of the whole machine leaves just the same files, and that machine may have gone on to confirm writes alone.
 
 **What is fixed.** A change was offered to both witnesses at once, and then waited for the first node's for up to a second. It now goes to that witness first, so the second cannot get ahead while it waits.
+That also goes for the change by which a larger cluster drains down to two nodes, which seed 1027980 showed to have been left out.
 
 **What is left.** When that witness is given up on, the change that was waiting goes to the second node, and the change that drops the witness follows. A blackout between those two, which is one round trip, still leaves that state.
 Making them one change would end it. That would put a second change on top of one that was never announced, which the witnesses' proof does not allow for, and it has not been built.
@@ -18,3 +19,5 @@ Making them one change would end it. That would put a second change on top of on
 The story that they share now takes the moment of its blackout as an argument, and looks for that moment every 100 µs.
 
 **Cost.** With two nodes, one copy and no etcd, the second witness gets each change one sync later. A commit waits for that too while the first node may not accept alone. That was not timed.
+
+**An independent attempt.** A tester hung the first node's worker, cut the power 0.2 to 1.6 s later, and put the old store back. All 14 clusters started by themselves, against five of eight before the change.

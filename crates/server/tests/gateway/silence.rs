@@ -140,3 +140,18 @@ fn a_cluster_wide_command_keeps_no_earlier_reply_past_its_last_moment() {
     });
     assert_eq!((heard, rig.ran), ((OP_TIMEOUT_MS + GRACE_MS, ":1".into()), 3));
 }
+
+#[test]
+#[should_panic(expected = "open bug B36:")]
+fn a_cluster_wide_command_at_the_front_lets_no_write_run_unanswered_for_five_seconds() {
+    let mut rig = Rig::new();
+    let id = rig.connect();
+    rig.say(id, "CLIENT SETINFO LIB-NAME stock");
+    rig.send(id, "DBSIZE; INCR {a}");
+    let (heard_ms, _) = first_heard(&mut rig, id, |rig, now_ms| {
+        if [2900, 3600, 4300].contains(&now_ms) {
+            rig.serve();
+        }
+    });
+    assert!(heard_ms < 5000 || rig.ran < 3, "open bug B36: nothing came for {heard_ms} ms");
+}

@@ -42,6 +42,8 @@ pub(super) struct Marks {
     /// Other nodes that are shown the record, so that each has it before it becomes a witness.
     candidates: Nodes,
     pub alone: Alone,
+    /// The store's node, if the next record has just one other. That may be before `alone` says so.
+    paired: Option<NodeId>,
     seed: u64,
     wall: WallTime,
 }
@@ -60,6 +62,7 @@ impl Marks {
             wanted,
             candidates,
             alone,
+            paired: None,
             seed,
             wall,
         }
@@ -123,7 +126,7 @@ impl Marks {
     /// Whether the held change must wait for the witness beside the store, since one that lags would be
     /// taken for an [old disk](crate::coordinator::alone) if the store went back.
     fn awaits_own_witness(&self, now: Time) -> bool {
-        let (Alone::InPair(own), Some((since, _))) = (self.alone, &self.held) else { return false };
+        let (Some(own), Some((since, _))) = (self.paired, &self.held) else { return false };
         let stays = self.stored.witnesses.contains(&own) && self.wanted.contains(&own);
         // One that keeps restarting is never overdue.
         let is_given_up = self.witnesses.is_overdue(now, own) || now - *since > LONGEST_LAG;
@@ -241,6 +244,9 @@ impl Leader {
     /// they do if the one that is left [may not go on alone](crate::coordinator::alone).
     pub(super) fn review_witnesses(&mut self, now: Now) {
         (self.marks.wall, self.marks.alone) = (now.wall, self.rule_for_going_alone());
+        let rules = [self.marks.alone, Alone::of(self.config.store_node(), &self.view.layout)];
+        let is_paired = rules.iter().any(|rule| matches!(rule, Alone::InPair(_)));
+        self.marks.paired = self.config.store_node().filter(|_| is_paired);
         self.review_proven_disks(now.time);
         let (layout, marks, now) = (&self.view.layout, &self.marks, now.time);
         let has_any = |is_so: &dyn Fn(&Placement) -> bool| layout.shards.iter().any(is_so);
@@ -343,19 +349,21 @@ impl Leader {
             .collect();
     }
 
+    /// Names the nodes that have been drained, and that the store's machine still needs as witnesses.
+    pub(super) fn needed_witnesses(&self) -> Option<String> {
+        let own = self.config.store_node()?;
+        let is_kept = |&node: &NodeId| node != own && is_drained(&self.announced.layout, node);
+        let kept: Vec<_> =
+            self.marks.stored.audience().filter(is_kept).map(still_a_witness).collect();
+        (!kept.is_empty()).then(|| kept.join("; "))
+    }
+
     /// What an operator should know about the witnesses, and whether it holds everything else up.
     pub(super) fn witness_problem(&self, now: Time) -> Option<(String, bool)> {
         let Marks { stored, held, witnesses, candidates, .. } = &self.marks;
         let is_held = held.as_ref().is_some_and(|(since, _)| now - *since > NOTABLE_WAIT);
         if is_held || self.marks.round_wait(now) > NOTABLE_ROUND {
             return Some((self.witness_excuse(now), true));
-        }
-        if let Some(own) = self.config.store_node() {
-            let is_kept = |&node: &NodeId| node != own && is_drained(&self.announced.layout, node);
-            let kept: Vec<_> = stored.audience().filter(is_kept).map(still_a_witness).collect();
-            if !kept.is_empty() {
-                return Some((kept.join("; "), false));
-            }
         }
         // An operator who sees no problem may take the next disk away.
         let is_blank = |node: &&NodeId| {

@@ -50,6 +50,13 @@ impl Leader {
                 shard.problem = Some(problem.clone());
             }
         }
+        // `drain` waits for these words to go, so no other problem may hide them.
+        if let Some(needed) = self.needed_witnesses() {
+            for shard in &mut shards {
+                let both = shard.problem.take().map(|own| format!("{own}; {needed}"));
+                shard.problem = both.or_else(|| Some(needed.clone()));
+            }
+        }
         if let Some(problem) = &self.store_problem {
             for shard in &mut shards {
                 let own = shard.problem.as_deref().unwrap_or("serving with the witnesses alone");

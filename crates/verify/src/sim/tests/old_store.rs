@@ -355,6 +355,11 @@ fn replaces_a_drained_witness(bug: Option<&'static str>) -> bool {
     }
     assert!(!holds_any(world, 3));
     assert!(is_needed_as_witness(status(world), NodeId(3)), "its drain would have returned");
+    world.env.machines[3].disk_stalled_until = world.env.now + Duration::from_secs(2);
+    for _ in 0..60 {
+        probe::observe(bug, || play(world, 50));
+        assert!(is_needed_as_witness(status(world), NodeId(3)), "another problem hides that");
+    }
 
     world.env.machines[1].disk_delay = Duration::from_millis(100);
     world.boot(1);
@@ -447,7 +452,8 @@ fn is_held_back_beside_a_lagging_witness(
 #[test]
 fn an_old_store_beside_a_witness_that_only_lagged_is_written_again() {
     needs_the_rule("the store's witness may lag", |bug| {
-        is_held_back_beside_a_lagging_witness(bug, |world, _, _| {
+        is_held_back_beside_a_lagging_witness(bug, |world, waited, _| {
+            assert!(waited < Duration::from_millis(1500), "the rollback waits for too long");
             status(world).worldline > WorldLine(1)
         })
     });
