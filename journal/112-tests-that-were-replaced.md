@@ -43,6 +43,9 @@ The rest each demanded a bug, or were only renamed.
 | `a_gateway_that_is_full_drops_the_connection…` (outside) | `a_gateway_that_is_full_refuses_the_command…` | The same, and the session must be halted |
 | `a_worker_that_has_the_only_copy…is_not_killed_for_a_pause…` | `…_is_resumed_and_not_killed…` | Stricter: the supervisor must resume it, where the test did |
 
+One was renamed after that reading. `with_one_copy_nodes_may_fail_one_after_another_down_to_the_last` keeps its strength with a shared store. **With an embedded store it asks less,** and goes down only to two nodes,
+which is the cost of the fix for [A28](bug-A28-old-disk-of-an-only-witness.md).
+
 ## Tests of 70b7443
 
 All but the first were expected to fail.
