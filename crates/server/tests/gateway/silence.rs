@@ -155,3 +155,22 @@ fn a_cluster_wide_command_at_the_front_lets_no_write_run_unanswered_for_five_sec
     });
     assert!(heard_ms < 5000 || rig.ran < 3, "open bug B36: nothing came for {heard_ms} ms");
 }
+
+#[test]
+fn a_series_of_rollbacks_does_not_put_off_a_command_for_several_shards_without_end() {
+    for command in ["MSET {a} 1 {b} 1", "DEL {a} {b}", "MGET {a} {b}", "FLUSHALL", "RANDOMKEY"] {
+        let mut rig = Rig::new();
+        let id = rig.connect_to(Port::Durable);
+        rig.send(id, command);
+        let (at_ms, _) = first_heard(&mut rig, id, |rig, now_ms| {
+            if now_ms % 400 == 0 {
+                rig.serve_all(|_| Some(&Reply::Int(1)));
+            } else if now_ms % 400 == 200 {
+                rig.roll_back();
+                rig.publish();
+            }
+        });
+        let in_time = OP_TIMEOUT_MS..=OP_TIMEOUT_MS + GRACE_MS;
+        assert!(in_time.contains(&at_ms), "{command}: {at_ms} ms");
+    }
+}

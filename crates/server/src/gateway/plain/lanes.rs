@@ -56,7 +56,7 @@ pub struct Extension {
 }
 
 impl Bounds {
-    /// The part is not due before this. A command of several parts goes on while they keep moving.
+    /// The part is not due before this.
     #[inline]
     pub fn earliest_due(self, id: EntryId, grace_until: Time, op_timeout: Duration) -> Time {
         let Extension { earliest_due, front_due } = self.extension;
@@ -64,8 +64,7 @@ impl Bounds {
             return earliest_due.max(grace_until);
         }
         let last_grace = with_grace(Time(0), front_due, op_timeout);
-        let grace_until = if self.is_joined { grace_until } else { grace_until.min(last_grace) };
-        earliest_due.min(front_due).max(grace_until)
+        earliest_due.min(front_due).max(grace_until.min(last_grace))
     }
 }
 
