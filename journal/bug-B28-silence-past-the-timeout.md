@@ -22,6 +22,6 @@ On the session port, a command that is due over a quarter of the timeout after t
 **Cost.** The first command waits less long for room if it has already waited for its shard. A library's stream of commands on the session port pauses for a commit that takes over a quarter of the timeout.
 
 **What is left, by reading.** One command with many parts, such as `KEYS` or a long `MSET`, has no limit while its shards answer within each quarter of the timeout, even if rollbacks make them start again. A limit would fail a large one with no fault at all.
-On the session port the quarters for room, for a second request and for the commit can add up, if each of those ends at its last moment.
+On the session port the quarters for room, for a second request and for the commit can add up, if each of those ends at its last moment. The fixes for [B36](bug-B36-sweep-at-the-front.md) and [B40](bug-B40-rollbacks-put-off-a-split-command.md) ended both.
 
 **An independent attempt.** A tester made the quarters on the session port add up on real processes: [B33](bug-B33-quarters-add-up-on-the-session-port.md).

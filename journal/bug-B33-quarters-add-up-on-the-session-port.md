@@ -14,6 +14,6 @@ The tester's script got its replies after 4.41 s in two runs, and nothing ran tw
 
 **Cost.** A reply that is still not committed by then gets `INDOUBT` at once, where it had up to a quarter of the timeout more.
 
-**What is left, by reading.** A reply that is too long for the gateway's room still gets a quarter to wait for room and another for its second request. Those can add to the quarters here, if each ends at its last moment.
+**What is left, by reading.** A reply that is too long for the gateway's room still gets a quarter to wait for room and another for its second request. Those can add to the quarters here, if each ends at its last moment. The fix for [B36](bug-B36-sweep-at-the-front.md) ended that.
 
 **An independent attempt.** A tester reran the first case, 600 staged pipelines and 90 s of mixed load. No counter was wrong, but 15 pipelines were silent for over 5 s. The longest had `DBSIZE`, which is [B35](bug-B35-sweep-holds-earlier-replies.md).

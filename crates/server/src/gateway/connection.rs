@@ -95,6 +95,10 @@ impl Connection {
     #[inline]
     pub fn receive(&mut self, bytes: &[u8]) {
         if !self.conversation.is_over && self.shed.error.is_none() {
+            let is_all_read =
+                self.input.bytes().is_empty() && self.conversation.output.bytes().is_empty();
+            let was_all_answered = is_all_read && !self.is_owed();
+            self.conversation.silence.note_input(bytes.len(), was_all_answered);
             self.input.tail().extend_from_slice(bytes);
             (self.is_starved, self.quiet_since) = (false, None);
             (self.is_one_pipeline, self.input_at) = (self.conversation.is_idle(), None);
@@ -103,6 +107,7 @@ impl Connection {
 
     pub fn end_input(&mut self) {
         self.has_input_ended = true;
+        self.conversation.silence.note_hang_up();
     }
 
     pub fn abandon(&mut self) {
@@ -134,10 +139,12 @@ impl Connection {
         session: Session,
         result: Result<Answer, Failure>,
     ) {
+        self.resume_silence(turn);
         match &mut self.abandoned_requests {
             Some(requests) => *requests -= 1,
             None => self.conversation.complete(turn, purpose, session, result),
         }
+        self.pause_silence(turn);
         if self.conversation.is_broken {
             self.abandon();
         }
@@ -192,14 +199,36 @@ impl Connection {
         }
     }
 
+    /// Whether some whole command is unanswered. A client that is still writing one is not yet waiting.
+    #[inline]
+    fn is_owed(&self) -> bool {
+        !self.conversation.is_idle() || !self.is_starved
+    }
+
+    #[inline]
+    fn resume_silence(&mut self, turn: &Turn) {
+        let had_replies = self.has_read_backlog || !self.conversation.output.bytes().is_empty();
+        self.conversation.silence.resume(turn, had_replies);
+    }
+
+    #[inline]
+    fn pause_silence(&mut self, turn: &Turn) {
+        let (has_replies, is_owed) = (!self.conversation.output.bytes().is_empty(), self.is_owed());
+        self.conversation.silence.pause(turn, has_replies, is_owed);
+    }
+
     #[inline]
     fn begin_turn(&mut self, turn: &Turn) {
+        self.resume_silence(turn);
         let (now, has_sent_all) = (turn.now.time, self.unsent().is_empty());
         (self.backlog_bytes, self.parked_until) = (turn.room.backlog_bytes, None);
         self.quiet_since = self.quiet_since.filter(|_| !has_sent_all).or(Some(now));
         if std::mem::take(&mut self.has_read_backlog) {
             let is_prompt = self.backlogged_at.take().is_none_or(|at| now < at + PROMPT_READ);
-            if !(has_sent_all && is_prompt) {
+            // A command that may have been given up keeps the time by which that is known.
+            let due = self.deadlines.next();
+            let is_given_up = due.is_some_and(|due| self.conversation.may_be_given_up(due));
+            if !(is_given_up || has_sent_all && is_prompt) {
                 self.deadlines.restart();
                 self.conversation.restart_unsent_run(turn);
             }
@@ -220,6 +249,7 @@ impl Connection {
             self.review_intake(turn);
         }
         self.cork(turn.now.time);
+        self.pause_silence(turn);
     }
 
     fn review_intake(&mut self, turn: &Turn) {
@@ -378,6 +408,7 @@ impl Connection {
             return Ok(false);
         };
         turn.is_overdue = due <= turn.now.time;
+        turn.may_be_given_up = self.conversation.may_be_given_up(due);
         turn.deadline = match turn.core.view() {
             Some(_) => with_grace(due, turn.now.time, turn.config.op_timeout),
             None => due,

@@ -22,6 +22,7 @@ use super::plain::{BatchId, Pipeline};
 use super::refusal::{Halt, Refusal};
 use super::resp::{Limits, Protocol, Writer};
 use super::session::{Confirming, Errand, Inquiry};
+use super::silence::Silence;
 use super::sweep::Sweep;
 use super::withheld::{Answering, Withheld};
 use super::{ConnectionId, GatewayConfig, Port, Ports};
@@ -53,6 +54,8 @@ pub struct Turn<'a> {
     pub deadline: Time,
     /// Whether that command has already waited for the whole timeout.
     pub is_overdue: bool,
+    /// Whether its client may have stopped waiting for it, and sent it again elsewhere.
+    pub may_be_given_up: bool,
     pub id: ConnectionId,
     pub core: &'a mut Core<Tag>,
     pub config: &'a GatewayConfig,
@@ -89,6 +92,13 @@ impl Turn<'_> {
         let outcome =
             || if self.now.time < self.deadline { Ok(Step::NeedsView) } else { Err(too_late) };
         self.core.view().is_none().then(outcome)
+    }
+
+    /// The same for a command without a token, which must not write if it may have been sent again.
+    #[inline]
+    pub fn hold(&self, may_write: bool, too_late: Refusal) -> Option<Result<Step, Refusal>> {
+        let is_refused = may_write && self.may_be_given_up;
+        if is_refused { Some(Err(Refusal::TooLate)) } else { self.without_view(too_late) }
     }
 }
 
@@ -147,6 +157,7 @@ pub struct Conversation {
     pub answering: Answering,
     /// That session's replies that wait for their commit. No token's command starts behind them.
     pub withheld: Withheld,
+    pub silence: Silence,
     /// What is unanswered. One or the other is empty.
     pub outbox: Outbox,
     pub plain: Pipeline,
@@ -198,6 +209,7 @@ impl Conversation {
             halt: None,
             answering: Answering::default(),
             withheld: Withheld::default(),
+            silence: Silence::default(),
             outbox: Outbox::default(),
             plain: Pipeline::new(port == Port::Durable),
             resumed: None,
@@ -321,13 +333,14 @@ impl Conversation {
     /// other commands, or behind replies that the client had not read, is not counted.
     #[inline]
     pub fn repeat_deferred(&mut self, turn: &mut Turn, is_backlogged: bool) -> bool {
+        let last_moment = self.last_moment(turn, true);
         let Some(deferred) = self.outbox.first_deferred() else { return false };
         if is_backlogged {
             deferred.due = None;
             return false;
         }
         let (now, timeout) = (turn.now.time, turn.config.op_timeout);
-        let due = *deferred.due.get_or_insert(now + timeout);
+        let due = last_moment.min(*deferred.due.get_or_insert(now + timeout));
         let known_bytes = deferred.request.reply_bytes();
         let grant = turn.grant(Demand {
             known_bytes,
@@ -339,7 +352,7 @@ impl Conversation {
             return false;
         }
         let (place, running, Deferred { session, request, .. }) = self.outbox.take_deferred();
-        match grant {
+        match grant.filter(|_| now < last_moment) {
             Some(grant) => self.resubmit(turn, place, running, (session, request), grant, due),
             None => {
                 self.plain.timeouts.note(turn, None);
@@ -362,6 +375,7 @@ impl Conversation {
         turn.reserve(grant);
         self.outbox.suspend(place, Running { reserved_bytes: grant.reserved_bytes, ..running });
         let due = with_grace(due, turn.now.time, turn.config.op_timeout);
+        let due = due.min(self.last_moment(turn, true));
         let tag = turn.tag(Purpose::Place(place));
         turn.core.resubmit(turn.now, session, &request, grant.limit, Some(due), tag);
     }
@@ -388,6 +402,12 @@ impl Conversation {
         self.file_reply(turn);
         (self.protocol, self.resumed) = (latest_protocol, None);
         self.outbox.drain(self.output.tail(), turn.spare);
+    }
+
+    /// Whether no reply in the outbox is owed before the current command's.
+    #[inline]
+    pub fn is_first(&self) -> bool {
+        self.outbox.is_first(self.place())
     }
 
     #[inline]
@@ -421,7 +441,8 @@ impl Conversation {
     #[inline]
     pub fn submit(&mut self, turn: &mut Turn, session: Session, to: Dispatch, pending: Pending) {
         let Dispatch { shard, operations, mode, deadline } = to;
-        let is_first = self.outbox.is_first(self.place());
+        let is_first = self.is_first();
+        let deadline = deadline.min(self.last_moment(turn, is_first));
         let demand = Demand {
             known_bytes: 0,
             expected_bytes: self.outbox.forecast.bytes() * operations as usize,
@@ -443,8 +464,7 @@ impl Conversation {
     /// Writes the current command's reply.
     #[inline]
     pub fn reply(&mut self) -> Writer<'_> {
-        let is_first =
-            self.outbox.is_first(self.place()) && self.plain.is_empty() && self.withheld.is_empty();
+        let is_first = self.is_first() && self.plain.is_empty() && self.withheld.is_empty();
         Writer::new(if is_first { self.output.tail() } else { &mut self.draft }, self.protocol)
     }
 
@@ -468,7 +488,8 @@ impl Conversation {
     /// Answers what plain commands it can, and returns whether there were any.
     #[inline]
     pub fn answer_plain(&mut self, turn: &mut Turn) -> bool {
-        self.plain.answer(turn, &mut self.output).unwrap_or_else(|error| {
+        let last_moment = self.last_moment(turn, true);
+        self.plain.answer(turn, &mut self.output, last_moment).unwrap_or_else(|error| {
             self.break_off(error);
             false
         })

@@ -61,6 +61,7 @@ impl Run {
         }
         let found = encode(turn.scratch, args).ok().filter(|c| self.may_grow || !c.may_grow());
         let is_write = found.is_some_and(|command| command.is_write());
+        let found = found.filter(|_| !(is_write && turn.may_be_given_up));
         let route = found.and_then(|command| command.route().ok());
         let belongs = route.and_then(|route| shard_for(route, turn.view())) == Some(self.shard);
         if belongs {
@@ -172,14 +173,14 @@ impl Conversation {
     /// What becomes of a data command that may not be sent to a shard now.
     #[inline]
     fn hold_data(&mut self, turn: &Turn, may_write: bool) -> Option<Result<Step, Refusal>> {
-        if !self.outbox.is_empty() || self.withheld.would_be_delayed(turn) {
+        if !self.outbox.is_empty() || self.would_delay_withheld(turn) {
             return Some(Ok(Step::Later));
         }
         if let Some(refusal) = self.refusal_if_halted(turn) {
             let is_repeat = matches!(refusal, Refusal::Halted(halt) if halt.is_repeat);
             return Some(Err(if is_repeat && may_write { Refusal::InDoubt } else { refusal }));
         }
-        let outcome = turn.without_view(Refusal::NotRun)?;
+        let outcome = turn.hold(may_write, Refusal::NotRun)?;
         self.halt = outcome.as_ref().err().map(|refusal| Halt::after(refusal, self.ports));
         Some(outcome)
     }
@@ -198,7 +199,7 @@ impl Conversation {
     #[inline]
     pub fn submit_run(&mut self, turn: &mut Turn, run: Run) {
         let Run { shard, operations, has_write, .. } = run;
-        self.has_written_without_token |= has_write;
+        self.note_write_if(has_write);
         let (commands, deadline) =
             (if operations > 1 { turn.scratch.clone() } else { Vec::new() }, turn.deadline);
         let run = SentRun { shard, deadline, sent: operations, unsent: 0, commands };

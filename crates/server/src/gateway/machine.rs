@@ -266,6 +266,7 @@ impl Gateway {
             now,
             deadline,
             is_overdue,
+            may_be_given_up: false,
             id,
             core,
             config,

@@ -14,6 +14,8 @@
 //!   library that may reconnect unseen gets their replies only once they are committed (`withheld`).
 //! - Those of tokens run at the same time, one for each session (`session`, `outbox`).
 //! - Plain ones, on the other two ports, run at the same time on different shards (`plain`).
+//!
+//! Whatever its commands, a library is not kept waiting until it sends a write again (`silence`).
 
 mod buffer;
 mod catalog;
@@ -33,6 +35,7 @@ mod port;
 mod refusal;
 pub mod resp;
 mod session;
+mod silence;
 mod sweep;
 mod tempo;
 mod withheld;

@@ -22,7 +22,7 @@ pub struct Halt {
 impl Halt {
     pub fn after(refusal: &Refusal, ports: Ports) -> Halt {
         let first_error = match refusal {
-            Refusal::NotRun | Refusal::NoRoom => "TRYAGAIN",
+            Refusal::NotRun | Refusal::NoRoom | Refusal::TooLate => "TRYAGAIN",
             Refusal::InDoubt => "INDOUBT",
             Refusal::OutOfMemory => "OOM",
             _ => "ERR",
@@ -70,6 +70,16 @@ pub enum Refusal {
     NotRun,
     #[error("TRYAGAIN the gateway had no room for the command or its reply; it was not executed")]
     NoRoom,
+    #[error(
+        "TRYAGAIN an earlier command took so long that your client may have sent this write again; \
+         it was not executed"
+    )]
+    TooLate,
+    #[error(
+        "TRYAGAIN the commit has not come yet, and a longer wait could make your client \
+         send its writes again; wait again on this connection"
+    )]
+    WaitCutShort,
     #[error("TRYAGAIN this gateway cannot learn the cluster's state just now")]
     CannotKnow,
     #[error("INDOUBT the command may or may not have been executed")]

@@ -57,6 +57,7 @@ pub struct Inquiry {
     question: Question,
     holder: Holder,
     stage: Stage,
+    last_moment: Time,
 }
 
 #[derive(Clone, Copy)]
@@ -198,7 +199,8 @@ impl Conversation {
         if self.outbox.is_running(session.id()) {
             return Ok(Step::Later);
         }
-        self.pursue(turn, session, Inquiry { question, holder, stage: Stage::Asked });
+        let last_moment = self.last_moment(turn, self.is_first());
+        self.pursue(turn, session, Inquiry { question, holder, stage: Stage::Asked, last_moment });
         Ok(Step::Taken)
     }
 
@@ -380,10 +382,12 @@ impl Conversation {
         let is_own = inquiry.holder == Holder::Connection;
         let outcome = match inquiry.judge(&mut session, turn) {
             Verdict::Wait { until } => {
+                let until = until.min(inquiry.last_moment);
                 let inquiry = Inquiry { stage: Stage::Waited, ..inquiry };
                 let tag = self.suspend(turn, &session, Pending::Inquiry(inquiry));
                 return turn.core.wait_committed(turn.now, session, Some(until), tag);
             }
+            Verdict::Confirm if turn.now.time >= inquiry.last_moment => Err(Refusal::CannotKnow),
             Verdict::Confirm if inquiry.stage < Stage::Confirmed => {
                 let deadline = match inquiry.question {
                     // Neither a pause nor a wait for the first view starts its timeout afresh.
@@ -393,6 +397,7 @@ impl Conversation {
                     }
                     _ => turn.deadline,
                 };
+                let deadline = deadline.min(inquiry.last_moment);
                 let inquiry = Inquiry { stage: Stage::Confirmed, ..inquiry };
                 let tag = self.suspend(turn, &session, Pending::Inquiry(inquiry));
                 return turn.core.confirm(turn.now, session, Some(deadline), tag);

@@ -142,15 +142,24 @@ impl Conversation {
         mut sweep: Box<Sweep>,
         result: Result<Answer, Failure>,
     ) {
-        let has_written = sweep.visited > 0 && matches!(sweep.goal, Goal::Flush);
+        let (now, is_flush) = (turn.now.time, matches!(sweep.goal, Goal::Flush));
         let outcome = match result.map(|answer| sweep.absorb(&answer.replies)) {
-            Ok(Ok(None)) => return self.visit(turn, session, sweep),
+            Ok(Ok(None)) if now < self.last_moment(turn, true) => {
+                return self.visit(turn, session, sweep);
+            }
             Ok(Ok(Some(whole))) => Ok(whole),
             Ok(Err(Malformed)) => Err(Failure::InDoubt),
             // `TRYAGAIN` would say that nothing was done.
-            Err(Failure::NotRun) if has_written => Err(Failure::InDoubt),
+            Ok(Ok(None)) | Err(Failure::NotRun) if is_flush && sweep.visited > 0 => {
+                Err(Failure::InDoubt)
+            }
+            Ok(Ok(None)) => Err(Failure::NotRun),
             Err(failure) => Err(failure),
         };
+        // A flush limits the silence only of what follows it, and only if that leaves time for its own
+        // commit. Otherwise a long one would fail with no fault at all.
+        let commit_due = with_grace(Time(0), now, turn.config.op_timeout);
+        self.note_write_if(is_flush && commit_due <= self.silence_limit(turn));
         self.session = Some(session);
         self.withhold(turn, 1, sweep.due);
         match outcome {

@@ -61,13 +61,6 @@ impl Withheld {
         self.entries.is_empty()
     }
 
-    /// Whether the current command could keep the oldest reply from leaving for well past its time, as
-    /// none leaves while a request is in flight.
-    #[inline]
-    pub fn would_be_delayed(&self, turn: &Turn) -> bool {
-        self.latest(turn).is_some_and(|latest| turn.deadline > latest)
-    }
-
     /// When any request in flight must have ended, so that the oldest reply can leave.
     #[inline]
     pub fn latest(&self, turn: &Turn) -> Option<Time> {
@@ -133,6 +126,14 @@ impl Conversation {
         }
     }
 
+    /// Whether the current command could keep the oldest reply from leaving for well past its time, as
+    /// none leaves while a request is in flight.
+    #[inline]
+    pub fn would_delay_withheld(&self, turn: &Turn) -> bool {
+        let latest = self.withheld.latest(turn);
+        latest.is_some_and(|latest| turn.deadline > latest.min(self.silence_limit(turn)))
+    }
+
     /// Whether the withheld replies must be settled before another command starts.
     #[inline]
     pub fn must_await_commit(&self, turn: &Turn) -> bool {
@@ -162,7 +163,7 @@ impl Conversation {
         let Some(oldest) = self.withheld.entries.front() else { return };
         let Some(session) = self.session.take() else { return };
         let until = with_grace(oldest.due, turn.now.time, turn.config.op_timeout);
-        let until = until.min(oldest.latest(turn));
+        let until = until.min(oldest.latest(turn)).min(self.last_moment(turn, true));
         let tag = self.suspend(turn, &session, Pending::Commit);
         turn.core.wait_committed(turn.now, session, Some(until), tag);
     }

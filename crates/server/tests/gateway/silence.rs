@@ -3,11 +3,13 @@
 
 use tidemark_server::gateway::{ConnectionId, Port};
 use tidemark_store::Reply;
+use tidemark_wire::Outcome;
 
 use crate::rig::{OP_TIMEOUT_MS, Rig};
 
 const STEP_MS: u64 = 50;
 const GRACE_MS: u64 = OP_TIMEOUT_MS / 4;
+const MAX_SILENCE_MS: u64 = OP_TIMEOUT_MS + 2 * GRACE_MS;
 
 /// Lets time pass until the client hears something, and returns when that was, and the first line.
 /// `meanwhile` is given the time before each step.
@@ -142,7 +144,6 @@ fn a_cluster_wide_command_keeps_no_earlier_reply_past_its_last_moment() {
 }
 
 #[test]
-#[should_panic(expected = "open bug B36:")]
 fn a_cluster_wide_command_at_the_front_lets_no_write_run_unanswered_for_five_seconds() {
     let mut rig = Rig::new();
     let id = rig.connect();
@@ -153,7 +154,165 @@ fn a_cluster_wide_command_at_the_front_lets_no_write_run_unanswered_for_five_sec
             rig.serve();
         }
     });
-    assert!(heard_ms < 5000 || rig.ran < 3, "open bug B36: nothing came for {heard_ms} ms");
+    assert!(heard_ms < 5000 || rig.ran < 3, "nothing came for {heard_ms} ms");
+}
+
+fn connect_library(rig: &mut Rig, port: Port) -> ConnectionId {
+    let id = rig.connect_to(port);
+    rig.say(id, "CLIENT SETINFO LIB-NAME stock");
+    id
+}
+
+fn serve_and_commit(rig: &mut Rig) {
+    rig.serve();
+    rig.commit();
+    rig.publish();
+}
+
+/// Makes a cluster-wide command take 5 s, though none of its requests times out. Each of the two
+/// shards first says that its reply is too long.
+fn sweep_slowly(rig: &mut Rig, now_ms: u64) {
+    match now_ms {
+        2900 | 4300 => rig.respond(Outcome::TooLong(1 << 20), &Reply::Int(1)),
+        3600 | 5000 => serve_and_commit(rig),
+        _ => {}
+    }
+}
+
+#[test]
+fn a_long_cluster_wide_command_is_answered_but_no_write_behind_it_runs() {
+    for (behind, codes) in [
+        ("INCR {a}; INCR {b}", ":2 -TRYAGAIN -HALTED"),
+        ("MULTI; INCR {a}; EXEC", ":2 +OK +QUEUED -TRYAGAIN"),
+        ("FLUSHALL", ":2 -TRYAGAIN"),
+        ("GET {a}; GET {a}; INCR {a}", ":2 :1 :1 -TRYAGAIN"),
+    ] {
+        let mut rig = Rig::new();
+        let id = connect_library(&mut rig, Port::Session);
+        rig.send(id, &format!("DBSIZE; {behind}"));
+        for now_ms in (STEP_MS..=5000).step_by(STEP_MS as usize) {
+            rig.pass_ms(STEP_MS);
+            sweep_slowly(&mut rig, now_ms);
+        }
+        while let Some(request) = rig.requests().first() {
+            assert_eq!(request, &["get"], "{behind}");
+            serve_and_commit(&mut rig);
+        }
+        assert_eq!(rig.hear_codes(id), codes);
+        rig.send(id, "SESSION RESET; INCR {a}");
+        assert_eq!(rig.requests(), [["incr"]]);
+    }
+}
+
+#[test]
+fn a_long_cluster_wide_command_that_is_sent_alone_has_no_limit() {
+    let large = format!("SET {{a}} {}", "x".repeat(2000));
+    for (before, pause_ms) in [("INCR {a}", 0), (&*large, OP_TIMEOUT_MS + STEP_MS)] {
+        for (command, reply) in [("DBSIZE", ":2"), ("FLUSHALL", ":1")] {
+            let mut rig = Rig::new();
+            let id = connect_library(&mut rig, Port::Session);
+            rig.send(id, before);
+            serve_and_commit(&mut rig);
+            assert_eq!(rig.hear(id), ":1");
+            rig.pass_ms(pause_ms);
+            rig.send(id, command);
+            assert_eq!(first_heard(&mut rig, id, sweep_slowly), (5000, reply.into()));
+            rig.send(id, "INCR {a}");
+            assert_eq!(rig.requests(), [["incr"]]);
+        }
+    }
+}
+
+#[test]
+fn a_client_that_is_no_library_may_write_behind_a_long_cluster_wide_command() {
+    let mut rig = Rig::new();
+    let id = rig.connect();
+    rig.send(id, "INCR {a}; DBSIZE; INCR {a}");
+    rig.serve();
+    rig.pass_ms(5);
+    assert_eq!(rig.hear(id), ":1");
+    assert_eq!(first_heard(&mut rig, id, sweep_slowly), (5000, ":2".into()));
+    assert_eq!(rig.requests(), [["incr"]]);
+}
+
+#[test]
+fn a_cluster_wide_command_ends_in_time_behind_a_write_that_is_already_answered() {
+    let mut rig = Rig::new();
+    let id = connect_library(&mut rig, Port::Session);
+    rig.send(id, "INCR {a}; SESSION INFO; DBSIZE");
+    serve_and_commit(&mut rig);
+    assert_eq!(rig.read(id)[0], ":1");
+    assert_eq!(first_heard(&mut rig, id, sweep_slowly).0, MAX_SILENCE_MS);
+}
+
+#[test]
+fn a_cluster_wide_command_ends_in_time_behind_a_flush() {
+    let mut rig = Rig::new();
+    let id = connect_library(&mut rig, Port::Session);
+    rig.send(id, "FLUSHALL; SESSION INFO; DBSIZE");
+    rig.serve();
+    serve_and_commit(&mut rig);
+    assert_eq!(rig.read(id)[0], ":1");
+    assert_eq!(first_heard(&mut rig, id, sweep_slowly).0, MAX_SILENCE_MS);
+}
+
+#[test]
+fn a_large_pipeline_is_still_one_if_its_start_is_answered_before_its_end_comes() {
+    let mut rig = Rig::new();
+    let id = connect_library(&mut rig, Port::Session);
+    rig.send(id, &format!("APPEND {{a}} {}", "x".repeat(2000)));
+    serve_and_commit(&mut rig);
+    assert_eq!(rig.hear(id), ":1");
+    rig.pass_ms(200);
+    rig.send(id, "DBSIZE");
+    assert_eq!(first_heard(&mut rig, id, sweep_slowly).0, MAX_SILENCE_MS);
+}
+
+#[test]
+fn a_flush_goes_no_further_once_its_library_has_given_up() {
+    let mut rig = Rig::new();
+    let id = connect_library(&mut rig, Port::Session);
+    rig.send(id, "FLUSHALL");
+    for (ms, bytes) in [(2900, 1 << 20), (700, 2 << 20), (700, 4 << 20)] {
+        rig.pass_ms(ms);
+        rig.respond(Outcome::TooLong(bytes), &Reply::Int(1));
+    }
+    rig.pass_ms(700);
+    rig.gateway.handle_end(id);
+    rig.serve();
+    assert!(rig.requests().is_empty(), "it could empty a shard after its repeat was confirmed");
+}
+
+#[test]
+fn a_second_request_for_a_long_reply_and_the_wait_for_its_commit_end_in_time() {
+    let mut rig = Rig::new();
+    let id = connect_library(&mut rig, Port::Session);
+    rig.send(id, "LPOP {a}");
+    let heard = first_heard(&mut rig, id, |rig, now_ms| match now_ms {
+        2900 => rig.respond(Outcome::TooLong(1 << 20), &Reply::Int(1)),
+        3600 => rig.respond(Outcome::TooLong(2 << 20), &Reply::Int(1)),
+        4300 => rig.serve(),
+        _ => {}
+    });
+    assert_eq!(heard, (MAX_SILENCE_MS, "-INDOUBT".into()));
+}
+
+#[test]
+fn a_reply_that_keeps_growing_does_not_keep_a_library_waiting_behind_its_write() {
+    for port in Port::ALL {
+        let mut rig = Rig::new();
+        let id = connect_library(&mut rig, port);
+        let token = rig.new_token(id);
+        rig.send(id, &format!("INCR {{a}}; SESSION DO {token} GET {{a}}"));
+        serve_and_commit(&mut rig);
+        assert_eq!(rig.hear(id), ":1");
+        let (at_ms, _) = first_heard(&mut rig, id, |rig, now_ms| {
+            if now_ms % 700 == 0 {
+                rig.respond(Outcome::TooLong((1 << 20) + 1000 * now_ms as u32), &Reply::Int(1));
+            }
+        });
+        assert_eq!(at_ms, MAX_SILENCE_MS, "{port:?}");
+    }
 }
 
 #[test]
@@ -172,5 +331,92 @@ fn a_series_of_rollbacks_does_not_put_off_a_command_for_several_shards_without_e
         });
         let in_time = OP_TIMEOUT_MS..=OP_TIMEOUT_MS + GRACE_MS;
         assert!(in_time.contains(&at_ms), "{command}: {at_ms} ms");
+    }
+}
+
+#[test]
+fn a_wait_ends_in_time_if_its_pipeline_has_written() {
+    for wait in ["WAITAOF 1 0 0", "SESSION WAIT 9000", "SESSION WAIT 9000 token"] {
+        let mut rig = Rig::new();
+        let id = connect_library(&mut rig, Port::Fast);
+        let token = rig.new_token(id);
+        let wait = wait.replace("token", &rig.run(id, &token, "INCR {a}"));
+        rig.send(id, &format!("INCR {{b}}; {wait}"));
+        rig.serve();
+        assert_eq!(rig.hear(id), ":1");
+        let heard = first_heard(&mut rig, id, |_, _| {});
+        assert_eq!(heard, (MAX_SILENCE_MS, "-TRYAGAIN".into()), "{wait}");
+    }
+}
+
+#[test]
+fn a_wait_at_the_front_ends_in_time_if_a_write_has_run_behind_it() {
+    let mut rig = Rig::new();
+    let id = connect_library(&mut rig, Port::Fast);
+    rig.send(id, "INCR {a}");
+    rig.serve();
+    rig.hear(id);
+    rig.send(id, "WAITAOF 1 0 0; INCR {b}");
+    rig.serve();
+    assert_eq!(first_heard(&mut rig, id, |_, _| {}), (MAX_SILENCE_MS, "-TRYAGAIN".into()));
+}
+
+#[test]
+fn a_long_wait_at_the_front_is_answered_but_no_write_that_waited_with_it_runs() {
+    for port in Port::ALL {
+        let mut rig = Rig::new();
+        let id = connect_library(&mut rig, port);
+        let token = rig.new_token(id);
+        let token = rig.run(id, &token, "INCR {a}");
+        rig.send(id, &format!("SESSION WAIT 9000 {token}; INCR {{b}}"));
+        rig.pass_ms(6000);
+        rig.commit();
+        rig.publish();
+        assert!(rig.requests().is_empty(), "{port:?}");
+        assert_eq!(rig.hear_codes(id), ":1 -TRYAGAIN", "{port:?}");
+    }
+}
+
+#[test]
+fn a_wait_that_is_sent_alone_has_no_limit() {
+    let mut rig = Rig::new();
+    let id = connect_library(&mut rig, Port::Fast);
+    rig.send(id, "INCR {a}");
+    rig.serve();
+    rig.hear(id);
+    rig.send(id, "WAITAOF 1 0 0");
+    let heard = first_heard(&mut rig, id, |rig, now_ms| {
+        if now_ms == 9000 {
+            rig.commit();
+            rig.publish();
+        }
+    });
+    assert_eq!(heard, (9000, "*2".into()));
+}
+
+#[test]
+fn the_time_that_a_library_takes_to_write_or_to_read_is_no_silence() {
+    for port in Port::ALL {
+        let (mut rig, huge) = (Rig::new(), Reply::Bulk(vec![b'x'; 20 << 20]));
+        let id = connect_library(&mut rig, port);
+        rig.gateway.handle_input(id, b"GET {a");
+        rig.settle();
+        rig.pass_ms(10_000);
+        rig.send(id, "}; SESSION NEW; DBSIZE; INCR {a}");
+        rig.serve_all(|name| Some(&huge).filter(|_| name == "get"));
+        for _ in 0..4 {
+            rig.serve_all(|name| Some(&Reply::Int(1)).filter(|_| name == "dbsize"));
+            rig.commit();
+            rig.publish();
+        }
+        rig.pass_ms(10_000);
+        let mut heard = rig.read(id);
+        for _ in 0..4 {
+            rig.serve_all(|_| Some(&Reply::Int(1)));
+            rig.commit();
+            rig.publish();
+            heard.extend(rig.read(id));
+        }
+        assert_eq!(heard[2..], [":2", ":1"], "{port:?}");
     }
 }

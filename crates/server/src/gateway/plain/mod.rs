@@ -34,7 +34,7 @@ impl Conversation {
     #[inline]
     pub fn start_plain(&mut self, turn: &mut Turn, args: &[&[u8]]) -> Result<Step, Refusal> {
         turn.scratch.clear();
-        if let Some(outcome) = self.hold_plain(turn, Refusal::NotRun) {
+        if let Some(outcome) = self.hold_plain(turn, false, Refusal::NotRun) {
             self.has_sent_data |= outcome.is_err() && encode(turn.scratch, args).is_ok();
             return outcome;
         }
@@ -43,7 +43,10 @@ impl Conversation {
         let command = encode(turn.scratch, args)?;
         self.has_sent_data = true;
         let is_write = command.is_write();
-        self.has_written_without_token |= is_write;
+        if is_write && turn.may_be_given_up {
+            return Err(Refusal::TooLate);
+        }
+        self.note_write_if(is_write);
         let split = match command.route().map(|route| shard_for(route, view)) {
             Ok(Some(shard)) if self.plain.timeouts.rules_out(shard, overdue_at) => {
                 return Err(Refusal::NotRun);
@@ -63,7 +66,7 @@ impl Conversation {
     /// A transaction is one plain command.
     pub fn exec_plain(&mut self, turn: &mut Turn) -> Result<Step, Refusal> {
         self.has_sent_data = true;
-        if let Some(outcome) = self.hold_plain(turn, Refusal::NotRun) {
+        if let Some(outcome) = self.hold_plain(turn, true, Refusal::NotRun) {
             self.transaction.take_if(|_| outcome.is_err());
             return outcome;
         }
@@ -72,13 +75,13 @@ impl Conversation {
         let command: Command = transaction.encode(turn.scratch)?;
         let view = turn.core.view().expect("it was not held");
         let shard = shard_for(command.route()?, view).expect("checked as each was queued");
-        self.has_written_without_token |= command.is_write();
+        self.note_write_if(command.is_write());
         self.plain.push_command(shard, command, turn.deadline, self.protocol);
         Ok(Step::Taken)
     }
 
     pub fn start_wait(&mut self, turn: &Turn, wait: Wait) -> Result<Step, Refusal> {
-        self.hold_plain(turn, Refusal::CannotKnow).unwrap_or_else(|| {
+        self.hold_plain(turn, false, Refusal::CannotKnow).unwrap_or_else(|| {
             // It may be the end of a repeat, whose writes went on another connection and are lost.
             if self.may_resend() && !self.has_sent_data {
                 return Err(Refusal::NothingToAwait);
@@ -90,7 +93,12 @@ impl Conversation {
 
     /// What becomes of a command that may not join the pipeline now. It never overtakes a token's.
     #[inline]
-    fn hold_plain(&self, turn: &Turn, too_late: Refusal) -> Option<Result<Step, Refusal>> {
-        if self.outbox.is_empty() { turn.without_view(too_late) } else { Some(Ok(Step::Later)) }
+    fn hold_plain(
+        &self,
+        turn: &Turn,
+        may_write: bool,
+        too_late: Refusal,
+    ) -> Option<Result<Step, Refusal>> {
+        if self.outbox.is_empty() { turn.hold(may_write, too_late) } else { Some(Ok(Step::Later)) }
     }
 }

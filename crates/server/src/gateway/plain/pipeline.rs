@@ -188,8 +188,14 @@ impl Pipeline {
     }
 
     /// Writes the replies whose turn has come, up to the backlog, and returns whether there was one.
+    /// A wait that is at the front already ends by `last_moment`. Parts never take that long.
     #[inline]
-    pub fn answer(&mut self, turn: &mut Turn, output: &mut Buffer) -> Result<bool, Malformed> {
+    pub fn answer(
+        &mut self,
+        turn: &mut Turn,
+        output: &mut Buffer,
+        mut last_moment: Time,
+    ) -> Result<bool, Malformed> {
         let Some(view) = turn.core.view() else { return Ok(false) };
         self.writes.follow(&view.frontier);
         if self.lanes.review(&mut self.queue, &view.frontier) {
@@ -205,7 +211,10 @@ impl Pipeline {
         self.alarm = None;
         let front = self.queue.ids().start;
         let most_bytes = turn.room.backlog_bytes;
-        while output.bytes().len() < most_bytes && self.answer_front(turn, output.tail())? {
+        while output.bytes().len() < most_bytes
+            && self.answer_front(turn, output.tail(), last_moment)?
+        {
+            last_moment = last_moment.max(whole_time);
             (self.extension.front_due, self.lacks_room) = (whole_time, false);
         }
         let has_answered = self.queue.ids().start != front;
@@ -218,7 +227,12 @@ impl Pipeline {
     }
 
     #[inline]
-    fn answer_front(&mut self, turn: &mut Turn, output: &mut Vec<u8>) -> Result<bool, Malformed> {
+    fn answer_front(
+        &mut self,
+        turn: &mut Turn,
+        output: &mut Vec<u8>,
+        last_moment: Time,
+    ) -> Result<bool, Malformed> {
         let parts = self.front_parts();
         for id in parts.start.max(self.settled_until)..parts.end {
             if !self.settle(turn, id) {
@@ -234,8 +248,11 @@ impl Pipeline {
             Kind::Wait(wait) => {
                 let mut reply = Writer::new(output, protocol);
                 if let Err((edge, until)) = wait.answer(turn, &mut self.writes, &mut reply) {
-                    self.watch(turn, edge, until);
-                    return Ok(false);
+                    if turn.now.time < last_moment {
+                        self.watch(turn, edge, until.min(last_moment));
+                        return Ok(false);
+                    }
+                    reply.error(Refusal::WaitCutShort);
                 }
             }
             Kind::Part(_) | Kind::Join(_) => {}

@@ -1,0 +1,111 @@
+//! How long a library may be left without a byte.
+//!
+//! A library that hears nothing for its own timeout sends its whole pipeline again, even the commands
+//! that were answered. Each step of a command has a deadline, but steps add up, and a cluster-wide
+//! command or a wait has no limit at all. So one rule stands above those deadlines: no write without
+//! a token shares a pipeline with a silence of over one and a half timeouts.
+//!
+//! - Once a write has started, whatever the connection waits for ends within that time.
+//! - Until then it may take as long as it needs. If it takes longer, the writes that waited behind it
+//!   are refused.
+//!
+//! Nothing marks where a pipeline ends. It is taken to have ended when all that came is answered,
+//! unless so much came that it may have been only the first piece.
+
+use std::time::Duration;
+
+use tidemark_dpr::Time;
+
+use super::conversation::{Conversation, Turn};
+
+/// Neither a library nor the network cuts a pipeline into pieces shorter than this, but for the last.
+const MIN_PIECE_BYTES: usize = 1024;
+
+#[derive(Default)]
+pub struct Silence {
+    /// When the client last had a byte to read, or was owed none.
+    since: Time,
+    is_owed: bool,
+    /// The last moment of the latest silence that was too long.
+    too_long_until: Option<Time>,
+    /// The current pipeline has started a write without a token.
+    has_written: bool,
+    /// The client has stopped sending, perhaps because it has given up.
+    has_hung_up: bool,
+    /// How much has come since all was last answered.
+    piece_bytes: usize,
+}
+
+fn max_silence(turn: &Turn) -> Duration {
+    turn.config.op_timeout * 3 / 2
+}
+
+impl Silence {
+    #[inline]
+    pub fn note_input(&mut self, bytes: usize, was_all_answered: bool) {
+        if was_all_answered {
+            self.has_written &= std::mem::take(&mut self.piece_bytes) >= MIN_PIECE_BYTES;
+        }
+        self.piece_bytes = self.piece_bytes.saturating_add(bytes);
+    }
+
+    pub fn note_hang_up(&mut self) {
+        self.has_hung_up = true;
+    }
+
+    /// Accounts for the time since [`pause`](Self::pause). Call it before any reply is written.
+    #[inline]
+    pub fn resume(&mut self, turn: &Turn, had_replies: bool) {
+        let now = turn.now.time;
+        if had_replies || !self.is_owed {
+            // No further piece of a large pipeline would have been so long in coming.
+            self.has_written &= self.is_owed || now < self.since + turn.config.op_timeout;
+            self.since = now;
+        } else if now > self.since + max_silence(turn) {
+            self.too_long_until = Some(now);
+        }
+    }
+
+    /// Call it when the connection has done all that it can for now.
+    #[inline]
+    pub fn pause(&mut self, turn: &Turn, has_replies: bool, is_owed: bool) {
+        if has_replies {
+            self.since = turn.now.time;
+        }
+        self.is_owed = is_owed;
+    }
+}
+
+impl Conversation {
+    #[inline]
+    pub fn note_write_if(&mut self, is_write: bool) {
+        self.has_written_without_token |= is_write;
+        self.silence.has_written |= is_write;
+    }
+
+    /// When a library must have heard something, if it is not to send its pipeline again.
+    #[inline]
+    pub fn silence_limit(&self, turn: &Turn) -> Time {
+        let is_silent = self.output.bytes().is_empty();
+        (if is_silent { self.silence.since } else { turn.now.time }) + max_silence(turn)
+    }
+
+    /// When a step that starts now must end, whatever its own deadline. One that is not `first` among
+    /// the tokens' commands has the earlier ones' replies to break the silence.
+    #[inline]
+    pub fn last_moment(&self, turn: &Turn, is_first: bool) -> Time {
+        let Silence { has_written, has_hung_up, .. } = self.silence;
+        match (self.may_resend() && (has_written || has_hung_up), is_first) {
+            (false, _) => Time(u64::MAX),
+            (true, true) => self.silence_limit(turn),
+            (true, false) => turn.now.time + max_silence(turn),
+        }
+    }
+
+    /// Whether a library may have given up on a command that was `due` then, and sent it again on
+    /// another connection.
+    #[inline]
+    pub fn may_be_given_up(&self, due: Time) -> bool {
+        self.may_resend() && self.silence.too_long_until.is_some_and(|until| due <= until)
+    }
+}
