@@ -259,10 +259,12 @@ impl Subscription {
                     "its cluster has gone back to an old copy, and lacks what was committed",
                 );
             }
+            // It may only be behind. But so would the original look if this were a snapshot's copy,
+            // and the steps that followed would then be another history's.
             (Feed::Whole(whole), Some(view))
-                if whole.revision > view.revision && !whole.is_later_than(view) =>
+                if whole.point().era != self.point.era && !whole.is_later_than(view) =>
             {
-                return Err("it belongs to a history that its cluster has left");
+                return Err("it is still in an era that its cluster has left");
             }
             (Feed::Whole(whole), view) => view.as_ref().is_none_or(|it| whole.is_later_than(it)),
             (Feed::Step(step), _) if source.has_whole => step.changes_layout(),

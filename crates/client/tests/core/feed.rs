@@ -3,8 +3,8 @@
 use std::net::SocketAddr;
 
 use tidemark_client::{Failure, Mode};
-use tidemark_dpr::{ClusterId, Session, SessionId, WorldLine};
-use tidemark_wire::Message;
+use tidemark_dpr::{ClusterId, Session, SessionId, WallTime, WorldLine};
+use tidemark_wire::{ClusterTime, EraId, Message, View};
 
 use crate::script::{Script, worker};
 
@@ -150,4 +150,63 @@ fn a_view_from_a_later_era_is_taken_whatever_its_revision_and_is_never_left_for_
     script.feed_whole();
     assert_eq!(script.core.view(), Some(&copy));
     assert!(!script.core.links().is_open(link));
+}
+
+/// The core has joined a copy that was started from a snapshot. Returns the original's view.
+fn join_a_copy(script: &mut Script) -> View {
+    let original = script.view.clone();
+    script.view.eras.begin(EraId(1), &script.view.frontier);
+    script.view.revision.0 += 1;
+    script.feed_whole();
+    original
+}
+
+#[test]
+fn an_original_that_runs_on_beside_its_copy_commits_nothing_for_the_copys_client() {
+    let mut script = Script::new();
+    let original = join_a_copy(&mut script);
+    let session = script.session_after(&[(0, 1)]);
+    script.core.wait_committed(script.now, session, None, 0);
+    script.pass_silently(400);
+
+    // It has committed nothing since the snapshot, so it looks as if it were only behind.
+    let copy = std::mem::replace(&mut script.view, original);
+    script.feed_whole();
+    script.fence();
+    script.commit([1, 1, 1]);
+    script.assert_quiet();
+    assert_eq!(script.core.view(), Some(&copy));
+
+    script.pass_silently(10);
+    script.view = copy;
+    script.feed_whole();
+    script.commit([1, 1, 1]);
+    assert!(script.done().result.is_ok());
+}
+
+#[test]
+fn a_worker_of_an_earlier_era_neither_confirms_the_view_nor_sets_the_clock() {
+    let mut script = Script::new();
+    script.view = join_a_copy(&mut script);
+    let number = confirm(&mut script, Session::new(SessionId(1)));
+    script.pass_silently(400);
+    script.feed_whole();
+    let time = ClusterTime { began: WallTime(1), elapsed_ms: 0, ahead_ms: 0 };
+    script.tell_feed(&Message::Clock(time));
+    script.tell_feed(&Message::Confirmed(number));
+    assert_eq!(script.core.clocks(script.now).cluster, None);
+    script.assert_quiet();
+}
+
+#[test]
+fn a_view_is_never_taken_from_a_cluster_that_has_forgotten_the_clients_era() {
+    let mut script = Script::new();
+    let ours = script.view.clone();
+    script.view.revision.0 += 1;
+    for era in 1..2000 {
+        script.view.eras.begin(EraId(era), &script.view.frontier);
+    }
+    script.view.eras.forget_before(EraId(1998));
+    script.feed_whole();
+    assert_eq!(script.core.view(), Some(&ours));
 }

@@ -176,6 +176,12 @@ impl Net {
             {
                 return Err(Interrupted("the cluster has gone back to an old copy".to_owned()));
             }
+            // If this cluster is a snapshot's copy, that worker may be the original's.
+            (Message::Feed(Feed::Whole(whole)), Some(view))
+                if whole.point().era != view.point().era && !whole.is_later_than(view) =>
+            {
+                self.leave_feed(UNCONFIRMED.to_owned());
+            }
             (Message::Feed(Feed::Whole(whole)), view) => {
                 view.get_or_insert_with(|| (*whole).clone()).follow(&Feed::Whole(whole));
                 self.feed = Some((link, true));
@@ -189,5 +195,67 @@ impl Net {
             _ => {}
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_dpr::{ClusterId, Frontier};
+    use tidemark_wire::net::Security;
+    use tidemark_wire::{EraId, Eras, Layout, Revision, Settings, TokenKey};
+
+    use super::*;
+
+    /// Of a cluster that has committed nothing, in its first era or its second.
+    fn view(is_second_era: bool, revision: u64) -> View {
+        let (second, frontier, mut eras) =
+            (Duration::from_secs(1), Frontier::new(1), Eras::default());
+        if is_second_era {
+            eras.begin(EraId(1), &frontier);
+        }
+        View {
+            revision: Revision(revision),
+            cluster: ClusterId(1),
+            token_key: TokenKey([1; 32]),
+            settings: Settings {
+                shards: 1,
+                copies: 1,
+                max_loss: second,
+                session_ttl: second,
+                lease: second,
+            },
+            layout: Layout { founders: 1, nodes: Default::default(), shards: Vec::new() },
+            frontier,
+            restore: None,
+            restored: None,
+            eras,
+        }
+    }
+
+    /// Whether a worker that offers `theirs` goes on to confirm the view.
+    fn is_believed(ours: View, theirs: View) -> Result<bool, BackupError> {
+        let mut net = Net {
+            hub: Hub::new(None, &Security::default(), Trust::Peer)?,
+            links: Links::default(),
+            seeds: vec![([127, 0, 0, 1], 1).into()],
+            tried: 0,
+            view: Some(ours),
+            feed: None,
+            switch_at: Instant::now(),
+            trouble: String::new(),
+            asked: 2,
+            confirmed: 1,
+        };
+        net.switch_feed();
+        let (link, _) = net.feed.unwrap();
+        net.follow(link, Message::Feed(Feed::Whole(theirs.into())))?;
+        net.follow(link, Message::Confirmed(2))?;
+        Ok(net.is_confirmed())
+    }
+
+    #[test]
+    fn a_backup_believes_a_worker_that_is_behind_only_within_one_era() {
+        assert!(is_believed(view(true, 9), view(true, 5)).unwrap());
+        assert!(!is_believed(view(true, 9), view(false, 5)).unwrap());
     }
 }
