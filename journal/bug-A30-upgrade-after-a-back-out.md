@@ -19,4 +19,4 @@ If the earlier release was started from an older copy than the one that was upgr
 **What would not do.** Choosing the earlier release's history with no operator, since both may have confirmed writes. Dropping the record from each disk that has a newer bare mark would miss the nodes that were not among that release's three witnesses.
 
 **An independent attempt.** A tester made 60 random back-outs, and 14 more with etcd. One lost writes, which is [A36](bug-A36-back-out-and-a-lost-store.md). In seven, the abandoned upgrade had itself been rewound, and the refusal came back after the rewind.
-A second rewind mended both of the two in which it was tried.
+A second rewind mended both of the two in which it was tried. That is [D49](bug-D49-rewind-after-a-rewound-upgrade.md).

@@ -113,6 +113,29 @@ fn an_old_store_is_not_taken_when_the_only_witness_is_damaged_until_it_is_rewoun
     assert_eq!(cluster.connect().counters(SHARDS), kept);
 }
 
+/// An upgrade is backed out like this, and the earlier release leaves the witnesses' records alone.
+#[test]
+fn one_rewind_is_enough_after_saved_files_are_put_back_over_a_cluster_that_was_rewound() {
+    let mut cluster = Cluster::up(SMALL);
+    let kept = count_and_commit(&cluster);
+    cluster.stop();
+    let (saved, records) = (cluster.scratch().join("saved"), cluster.scratch().join("records"));
+    copy(&cluster.dir(), &saved);
+    assert!(rewind(&cluster, "rewind").0);
+    cluster.start("");
+    count_and_commit(&cluster);
+    cluster.stop();
+
+    let disk = cluster.dir().join("node-0");
+    move_records(&disk, &records);
+    copy(&saved, &cluster.dir());
+    move_records(&disk, &cluster.scratch().join("saved-records"));
+    move_records(&records, &disk);
+    assert!(rewind(&cluster, "rewind").0);
+    cluster.start("");
+    assert_eq!(cluster.connect().counters(SHARDS), kept);
+}
+
 #[test]
 fn a_store_that_is_deleted_or_replaced_while_it_is_in_use_is_written_again() {
     let meddlings: [fn(&Path, &Path); 4] = [

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_dpr::{Incarnation, NodeId, ShardId, WorldLine};
+use tidemark_dpr::{Incarnation, NodeId, ShardId, WallTime, WorldLine};
 use tidemark_log::{LoadError, Volume};
 use tidemark_wire::net::Clock;
 use tidemark_wire::{LogCheck, Mark};
@@ -43,6 +43,8 @@ pub struct Plan {
     pub kept: (Mark, WorldLine),
     /// The newest change that a node on this machine has seen.
     pub seen: Option<Mark>,
+    /// The latest time of any such change. With two histories, it need not be the newest one's.
+    seen_at: WallTime,
     /// The shards whose logs could not be checked, since no disk here is known to be theirs.
     pub unchecked: Vec<ShardId>,
     /// The shards whose only disk is empty. No store would bring them back.
@@ -69,9 +71,10 @@ impl Plan {
         let candidates = possible_owners(cluster);
         // A mark counts whoever's disk it is on. Each directory is unlocked before the next is opened.
         let marks = candidates.values().flatten().map(open);
-        let marks = marks.filter_map(|(_, disk)| MarkFile::new(disk, 0, Incarnation(0)).newest());
-        let marks = marks.map(|edition| edition.mark);
-        let seen = marks.filter(|it| it.cluster == mark.cluster).max_by_key(Mark::age_order);
+        let marks = marks.flat_map(|(_, disk)| MarkFile::new(disk, 0, Incarnation(0)).traces());
+        let marks: Vec<_> = marks.filter(|it| it.cluster == mark.cluster).collect();
+        let seen = marks.iter().copied().max_by_key(Mark::age_order);
+        let seen_at = marks.iter().map(|it| it.at).max().unwrap_or(mark.at);
         let owners = candidates.values().filter_map(|nodes| owner_among(cluster, nodes));
         let disks: BTreeMap<_, _> = owners.map(|node| open(&node)).collect();
         let nodes: Vec<NodeId> = cluster.config.nodes.iter().map(|node| node.id).collect();
@@ -83,14 +86,16 @@ impl Plan {
         let lost =
             lost_shards(&rewind, &nodes.iter().copied().filter(is_empty).collect::<Vec<_>>());
         let unchecked = check_logs(&rewind, &disks, &nodes, &lost)?;
-        Ok(Plan { kept: (mark, rewind.worldline()), seen, unchecked, lost, nodes, rewind, store })
+        let kept = (mark, rewind.worldline());
+        Ok(Plan { kept, seen, seen_at, unchecked, lost, nodes, rewind, store })
     }
 
     pub fn carry_out(mut self) -> Result<(), RewindError> {
         let now = Clock::new().now().wall;
         // A lost shard's disk may be put back before the cluster starts.
         let unchecked = [self.unchecked, self.lost].concat();
-        let swap = self.rewind.into_swap(self.seen, &self.nodes, &unchecked, now, rand::random());
+        let seen = self.seen.map(|it| Mark { at: self.seen_at, ..it });
+        let swap = self.rewind.into_swap(seen, &self.nodes, &unchecked, now, rand::random());
         match self.store.call(StoreRequest::Swap(swap)) {
             StoreReply::Swapped => Ok(()),
             other => Err(failure(other)),

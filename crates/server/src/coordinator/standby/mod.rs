@@ -639,6 +639,7 @@ impl Standby {
         let (mut record, source) = match (self.newer_record(now, config, found.as_ref()), found) {
             (Some(source), found) => {
                 let record = decode(&source)?;
+                found.iter().try_for_each(|found| check_rewinds(found, &record))?;
                 self.check_upgrade(found.as_ref(), &record)?;
                 if let Some(found) = &found
                     && !self.may_replace(now, config, found, &record)?
@@ -760,13 +761,6 @@ impl Standby {
         newer: &Record,
     ) -> Result<bool, String> {
         let (own, theirs) = (&found.lineage, &newer.lineage);
-        if own.rewinds.iter().any(|id| !theirs.rewinds.contains(id)) {
-            return Err(
-                "the coordinator's store has been rewound, but it is an old copy that was \
-                        rewound once before. Stop every node, and run `tidemark rewind` again"
-                    .to_owned(),
-            );
-        }
         if own.copied_by != theirs.copied_by {
             // The store is from before this cluster was copied, and the witness's record from after.
             if !is_here(config, found) && is_here(config, newer) {
@@ -883,6 +877,16 @@ fn decode(contents: &Contents) -> Result<Record, String> {
     Record::decode(contents).map_err(|reason| {
         format!("the coordinator's store cannot be used: {reason}; restore it, or run the version that wrote it")
     })
+}
+
+/// A rewind leaps only past what its own machine has seen, so a witness's record may be `newer` still.
+fn check_rewinds(found: &Record, newer: &Record) -> Result<(), String> {
+    if found.lineage.rewinds.iter().all(|id| newer.lineage.rewinds.contains(id)) {
+        return Ok(());
+    }
+    Err("the coordinator's store has been rewound, but it is an old copy that was rewound once \
+         before. Stop every node, and run `tidemark rewind` again"
+        .to_owned())
 }
 
 /// Whether a node's record that seems older than `draft` is not from its past.

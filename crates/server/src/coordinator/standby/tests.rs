@@ -202,10 +202,17 @@ fn of_earlier_release(config: &CoordinatorConfig, count: u64, at: u64) -> Conten
 
 /// Whether `store` is refused beside a witness that has the record of an upgrade, which was made at
 /// change 5 and time 10, and ran until time 20. Another disk has it too, and may have a bare mark.
-fn is_refused_beside_upgrade(mut store: Contents, bare: Option<Contents>) -> bool {
+fn is_refused_beside_upgrade(store: Contents, bare: Option<Contents>) -> bool {
+    let upgraded = gone_on(&config(), of_earlier_release(&config(), 5, 10), 15);
+    refusal_beside(gone_on(&config(), upgraded, 20), store, bare).is_some()
+}
+
+fn refusal_beside(
+    upgraded: Contents,
+    mut store: Contents,
+    bare: Option<Contents>,
+) -> Option<String> {
     let config = config();
-    let upgraded = gone_on(&config, of_earlier_release(&config, 5, 10), 15);
-    let upgraded = gone_on(&config, upgraded, 20);
     let held = Some(Record::decode(&upgraded).unwrap().marking.edition());
     let witness =
         Join { worker: WorkerId { node: NodeId(1), index: 0 }, mark: held, ..blank_join() };
@@ -221,7 +228,7 @@ fn is_refused_beside_upgrade(mut store: Contents, bare: Option<Contents>) -> boo
     };
     let (first, link) = (read(&mut standby, Time::default()), Links::default().accept());
     standby.handle_verdict(Time::default(), &config, (&witness, link), verdict);
-    first.and_then(|()| read(&mut standby, Time::default() + WATCH_EVERY)).is_err()
+    first.and_then(|()| read(&mut standby, Time::default() + WATCH_EVERY)).err()
 }
 
 #[test]
@@ -237,4 +244,31 @@ fn the_record_of_an_upgrade_that_was_backed_out_replaces_nothing_that_came_after
         assert!(!is_refused_beside_upgrade(earlier(count, at), None));
         assert!(!is_refused_beside_upgrade(Contents::default(), Some(earlier(count, at))));
     }
+}
+
+fn rewound(mut store: Contents, at: u64) -> Contents {
+    let rewind = Rewind::of(store.clone()).unwrap();
+    let swap = rewind.into_swap(None, &[NodeId(0)], &[], WallTime(at), [at as u8; 32]);
+    store.call(StoreRequest::Swap(swap));
+    store
+}
+
+/// An upgrade that was made at change 5 and time 10, was rewound at time 16, and ran until time 20.
+fn rewound_upgrade() -> Contents {
+    let upgraded = gone_on(&config(), of_earlier_release(&config(), 5, 10), 15);
+    let mut store = rewound(upgraded, 16);
+    let mut record = Record::decode(&store).unwrap();
+    record.open_token_key(&config());
+    (record.marking.term.number, record.view.revision.0) =
+        (record.marking.term.number + 1, record.view.revision.0 + 1);
+    record.marking.mark.at = WallTime(20);
+    store.call(StoreRequest::Swap(record.replace(&store)));
+    store
+}
+
+#[test]
+fn a_rewind_that_could_not_see_an_abandoned_upgrades_rewind_is_told_to_be_made_again() {
+    let earlier = of_earlier_release(&config(), 6, 30);
+    let refusal = refusal_beside(rewound_upgrade(), rewound(earlier.clone(), 40), Some(earlier));
+    assert!(refusal.as_ref().unwrap().contains("run `tidemark rewind` again"), "{refusal:?}");
 }

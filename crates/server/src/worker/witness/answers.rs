@@ -56,6 +56,13 @@ impl MarkFile {
         noted.or_else(|| Some(records::newest(&*self.volume).ok()?.0?.edition))
     }
 
+    /// The marks of the newest note and of the newest record. An earlier release writes only notes,
+    /// so the record may be further on, in a history that was backed out.
+    pub fn traces(&self) -> Vec<Mark> {
+        let recorded = records::newest(&*self.volume).ok().and_then(|(it, _)| Some(it?.edition));
+        self.newest().into_iter().chain(recorded).map(|edition| edition.mark).collect()
+    }
+
     /// The marks from before there were terms. Another worker's slot may have one with a term.
     pub fn bare(&self) -> Vec<Mark> {
         Slots::read(&*self.volume).map_or(Vec::new(), |slots| slots.bare())
