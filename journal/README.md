@@ -165,6 +165,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | A38 | [A resumed session counted writes that the cluster lacked as committed](bug-A38-unjudged-token-counts-as-committed.md) |
 | A39 | [An unknown command in a library's handshake let a lone wait confirm a lost write](bug-A39-unknown-command-lets-a-lone-wait-through.md) |
 | A40 | [A client of a snapshot's copy took commits from the original](bug-A40-original-runs-beside-its-copy.md) |
+| A41 | [A30 remained if the abandoned upgrade had been rewound, and its clock was fast](bug-A41-back-out-of-a-rewound-upgrade.md) |
 | B1 | [Two workers served one shard, and the durable port gave stale reads](bug-B1-two-owners.md) |
 | B2 | [A credit ran behind a debit that was refused for its neighbours' sake](bug-B2-credit-behind-a-refused-run.md) |
 | B3a | [A repeated `DO` ran twice if its first attempt was over 30 s late](bug-B3a-late-attempt-runs-twice.md) |

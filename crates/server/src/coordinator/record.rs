@@ -50,7 +50,7 @@ const REWOUND: &str = "rewound";
 const GIVEN_UP: &str = "given-up";
 /// Only a store that was last claimed with a single witness has this.
 const ALONE_SINCE: &str = "alone-since";
-/// Only a store that was upgraded from before there were terms has this, until it is rewound.
+/// Only a store that was upgraded from before there were terms has this, and not if it was rewound first.
 const UPGRADED_AT: &str = "upgraded-at";
 /// Only a leader that keeps a recovery cut writes this.
 const WATCHED: &str = "watched";
@@ -117,7 +117,7 @@ pub(super) struct Record {
     pub alone_since: Option<Edition>,
     /// An era and when it began, so that those before it can be forgotten once their tokens have expired.
     pub dated_era: Option<(EraId, WallTime)>,
-    /// The last change that a release from before there were terms made to it.
+    /// The last change that a release from before there were terms made to it. A rewind gives it its own time.
     pub upgraded_at: Option<Mark>,
     pub watched: Watched,
     pub lost: LostOperations,

@@ -272,3 +272,13 @@ fn a_rewind_that_could_not_see_an_abandoned_upgrades_rewind_is_told_to_be_made_a
     let refusal = refusal_beside(rewound_upgrade(), rewound(earlier.clone(), 40), Some(earlier));
     assert!(refusal.as_ref().unwrap().contains("run `tidemark rewind` again"), "{refusal:?}");
 }
+
+#[test]
+fn an_upgrade_that_was_rewound_with_a_fast_clock_replaces_nothing_that_came_after_it() {
+    let earlier = |count, at| of_earlier_release(&config(), count, at);
+    let is_refused = |store, bare| refusal_beside(rewound_upgrade(), store, bare).is_some();
+    assert!(is_refused(earlier(6, 12), None));
+    assert!(is_refused(Contents::default(), Some(earlier(6, 12))));
+    assert!(!is_refused(earlier(5, 10), None));
+    assert!(!is_refused(Contents::default(), Some(earlier(5, 10))));
+}
