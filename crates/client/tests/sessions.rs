@@ -799,3 +799,27 @@ fn a_client_whose_view_is_old_does_not_set_a_tokens_stamp_back() {
     });
     assert_eq!((given.version(), next), (Version(1), given));
 }
+
+#[test]
+fn a_rollback_that_an_earlier_holder_was_told_of_is_not_denied_by_a_lagging_view() {
+    let (ahead, client) = Cluster::with_client();
+    let mut session = client.session();
+    block_on(session.incr("n")).unwrap();
+    ahead.roll_back();
+    let Err(Error::Rollback(rollback)) = block_on(session.wait_committed()) else { panic!() };
+    let token = block_on(session.token()).unwrap();
+
+    // Its worker has not heard of the rollback, and confirms nothing yet.
+    let (cluster, lagging) = Cluster::with_client();
+    let mut session = block_on(lagging.resume(&token)).unwrap();
+    let brief = Duration::from_millis(20);
+    assert_eq!(block_on(session.within(brief).acknowledge(&rollback)), Err(Error::Unavailable));
+
+    cluster.roll_back();
+    cluster.worker.lock().unwrap().unannounced_era = Some(EraId(1));
+    let mut other = rollback.clone();
+    other.worldline = rollback.worldline.next();
+    assert!(matches!(block_on(session.acknowledge(&other)), Err(Error::Invalid(_))));
+    assert_eq!(session.issued(), 1);
+    assert_eq!((block_on(session.acknowledge(&rollback)), session.issued()), (Ok(()), 0));
+}

@@ -258,10 +258,12 @@ impl Session {
     }
 
     /// Accepts a loss, so that the session can go on. Numbering resumes from `rollback.kept + 1`.
-    /// Repeating it does nothing, and never accepts a later loss.
+    /// Repeating it does nothing, and never accepts a later loss. If it was an earlier holder of the
+    /// session that was told, this may wait for the client to hear of that rollback.
     pub async fn acknowledge(&mut self, rollback: &Rollback) -> Result<(), Error> {
+        let timeout = self.next_timeout.take().or(self.timeout);
         self.check_usable()?;
-        self.judge_token(self.timeout).await?;
+        let timeout = self.judge_token(timeout).await?;
         if let Some(loss) = self.loss.take_if(|loss| loss.worldline == rollback.worldline) {
             let id = self.state.session.id();
             self.state.session =
@@ -270,6 +272,7 @@ impl Session {
             return Ok(());
         }
         // It is a repeat or a mistake, or else an earlier holder of the session was told.
+        self.hear_of(rollback.worldline, timeout).await?;
         let (issued, Lent { session, seen }) = (self.issued(), &mut self.state);
         let outcome = self.pool.driver(self.driver).with_core(|core, _| {
             if seen.is_some_and(|seen| core.lacks(seen)) {
@@ -285,8 +288,26 @@ impl Session {
         }
         outcome.map_err(|error| match error {
             AckError::Expired => Error::Expired,
-            error => Error::Invalid(error.to_string()),
+            AckError::Undecided => Error::Unavailable,
+            AckError::WrongWorldLine(_) => Error::Invalid(error.to_string()),
         })
+    }
+
+    /// Moves to a driver whose view has the rollback that began `worldline`, if anyone was told of it.
+    async fn hear_of(
+        &mut self,
+        worldline: WorldLine,
+        timeout: Option<Duration>,
+    ) -> Result<(), Error> {
+        let driver = self.pool.driver(self.driver);
+        let fenced = driver.with_core(|core, _| core.view().expect("it is in use").frontier.fenced);
+        if worldline > fenced.max(self.worldline()) {
+            let blank = tidemark_dpr::Session::new(self.state.session.id());
+            let mut asker = Session::new(self.pool.clone(), blank, None);
+            asker.wait(Job { shard: None, timeout, awaits: Awaits::Confirmation }).await?;
+            self.driver = asker.driver;
+        }
+        Ok(())
     }
 
     /// Hands the session over as a token, for [`resume`](super::Client::resume). Gateways accept it
