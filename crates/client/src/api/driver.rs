@@ -470,4 +470,22 @@ mod tests {
         assert!(driver.with_core(|core, _| core.pending()) <= MIN_ABANDONED);
         assert!(lock(&driver.calls).slots.len() <= MIN_ABANDONED);
     }
+
+    #[test]
+    fn nor_do_the_confirmations_and_pauses_of_dropped_resumes() {
+        let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let options = Options { seeds: vec![silent.local_addr().unwrap()], ..Options::default() };
+        for awaits in [Awaits::Confirmation, Awaits::Timeout] {
+            let driver = Driver::new(Reactor::new(&options).unwrap(), Duration::ZERO).unwrap();
+            let (mut session, waker) = (Session::new(SessionId(1)).into(), Waker::noop());
+            let job = Job { shard: None, timeout: None, awaits };
+            let wanted = driver.submit(&session, job, &[], waker).unwrap();
+            for _ in 0..10 * MIN_ABANDONED {
+                driver.leave(driver.submit(&session, job, &[], waker).unwrap(), true);
+                assert!(driver.poll(wanted, &mut session, waker, false).0.is_pending());
+            }
+            assert!(driver.with_core(|core, _| core.pending()) <= MIN_ABANDONED);
+            assert!(lock(&driver.calls).slots.len() <= MIN_ABANDONED);
+        }
+    }
 }

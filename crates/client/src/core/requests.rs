@@ -367,13 +367,17 @@ impl<T> Core<T> {
         self.parked.insert(until, key);
     }
 
-    /// Fails the waits for commit that nobody wants any more. It looks at every wait that there is.
+    /// Fails the waits that nobody wants any more. It looks at every wait that there is.
     pub(crate) fn end_waits(&mut self, now: Time, is_unwanted: impl Fn(&T) -> bool) {
-        let may_hold_waits = |until| matches!(until, Until::Decided | Until::Committed(..));
+        let may_hold_waits = |until| !matches!(until, Until::Turn(..));
         for key in self.parked.take_from(Until::Decided, may_hold_waits) {
             match &self.table[key] {
-                Pending { goal: Goal::Commit, tag, .. } if is_unwanted(tag) => {
+                Pending { goal: Goal::Commit | Goal::Decide, tag, .. } if is_unwanted(tag) => {
                     self.complete(key, Err(Failure::NotRun));
+                }
+                // To advance it would be to take its confirmation as given.
+                &Pending { place: Place::Parked(until @ Until::Confirmed(_)), .. } => {
+                    self.park(key, until);
                 }
                 _ => self.advance(now, key),
             }
