@@ -29,3 +29,4 @@ The hunt for bugs left faults that had been found only by reading, and others th
 | The list of eras outgrows a request to etcd | Shown, and then fixed: [D47](bug-D47-eras-outgrow-etcd.md) | The size of the record, with no real etcd |
 | `acknowledge` with a lagging view accepts a rollback that it was not told of, or the wrong one | Cannot happen: it accepts only the world-line that the caller names, and only if that is the one after the session's own. But it denied a real one: [B37](bug-B37-lagging-view-denies-a-rollback.md) | Its entry, and `Session::acknowledge` |
 | Dropped `resume` futures pile up in an outage | Shown, and then fixed: [D48](bug-D48-dropped-resumes-pile-up.md) | Its entry |
+| C# loses the sign of `-0.0` | Shown, and then fixed: [B38](bug-B38-csharp-drops-the-sign-of-zero.md) | Its entry |

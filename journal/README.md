@@ -218,6 +218,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | B36 | [A cluster-wide command at the front of a pipeline made a stock client write twice](bug-B36-sweep-at-the-front.md) |
 | B36 | [A cluster-wide command at the front of a pipeline can make a stock client write twice](bug-B36-sweep-at-the-front.md) |
 | B37 | [`acknowledge` on a resumed session denied a rollback that its client had not heard of](bug-B37-lagging-view-denies-a-rollback.md) |
+| B38 | [C# sent a negative zero as `0`](bug-B38-csharp-drops-the-sign-of-zero.md) |
 | B39 | [A long wait in a pipeline made a stock client write twice](bug-B39-long-wait-in-a-pipeline.md) |
 | B40 | [Rollbacks put off a command for several shards without end](bug-B40-rollbacks-put-off-a-split-command.md) |
 | C1 | [With TLS on, one stranger stops the cluster](bug-C1-empty-tls-records.md) |

@@ -417,12 +417,17 @@ namespace Tidemark
         {
             if (arg is byte[] bytes) return bytes;
             if (arg is string text) return StrictUtf8.GetBytes(text);
+            if (IsNegativeZero(arg)) return StrictUtf8.GetBytes("-0");
             if (arg is double real) return StrictUtf8.GetBytes(Exactly(real, "G15", "G17", it => it == real));
             if (arg is float single) return StrictUtf8.GetBytes(Exactly(single, "G7", "G9", it => (float)it == single));
             if (!(arg is int || arg is long || arg is uint || arg is ulong || arg is short || arg is ushort || arg is decimal))
                 throw new TidemarkException(Status.BadArgument, "an argument must be a string, a byte[] or a number");
             return StrictUtf8.GetBytes(((IFormattable)arg).ToString(null, CultureInfo.InvariantCulture));
         }
+
+        // Mono and .NET Framework write it as 0.
+        static bool IsNegativeZero(object arg) =>
+            (arg is double || arg is float) && BitConverter.DoubleToInt64Bits(Convert.ToDouble(arg)) == long.MinValue;
 
         // On Mono and .NET Framework, neither the format "R" nor double.Parse is always exact. But dividing 15 digits
         // by a small power of ten is rounded correctly, so it shows whether a brief form, such as 0.1, names the number.

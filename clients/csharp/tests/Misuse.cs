@@ -80,6 +80,13 @@ static class Misuse
         Expect(0.1, session.Execute("ZSCORE", "csharp", "a"));
         Expect("0.1", Encoding.UTF8.GetString((byte[])session.Execute("ECHO", 0.1)));
         Expect("0.1", Encoding.UTF8.GetString((byte[])session.Execute("ECHO", 0.1f)));
+        double negativeZero = BitConverter.Int64BitsToDouble(long.MinValue);
+        Expect("-0", Encoding.UTF8.GetString((byte[])session.Execute("ECHO", negativeZero)));
+        Expect("-0", Encoding.UTF8.GetString((byte[])session.Execute("ECHO", (float)negativeZero)));
+        Expect("0", Encoding.UTF8.GetString((byte[])session.Execute("ECHO", 0.0)));
+        var member = new string('m', 65); // Redis drops the sign in a set of short members.
+        session.Execute("ZADD", "csharp-zero", negativeZero, member);
+        Expect(long.MinValue, BitConverter.DoubleToInt64Bits((double)session.Execute("ZSCORE", "csharp-zero", member)));
         foreach (var score in new[] { 0.84551240822557006, -0.84551240822557006, 1e15, 1e-5, double.MaxValue, double.Epsilon })
         {
             session.Execute("ZADD", "csharp", score, "a");
