@@ -12,7 +12,9 @@ Once the copy's revisions passed the client's, their steps were applied to the l
 A client finds its newest driver by progress first. The tool that takes and restores backups followed views in the same way, and now stops if the two orders disagree.
 
 **Test.** `a_view_from_a_later_era_is_taken_whatever_its_revision_and_is_never_left_for_the_old_one` in `crates/client/tests/core/feed.rs`. It failed before the fix.
-The tester's case now gets `ROLLBACK`, and new sessions work. The changes to the choice of a driver and to the backup tool were made by reading, and have no test of their own.
+The tester's case now gets `ROLLBACK`, and new sessions work. The changes to the choice of a driver and to the backup tool were made by reading.
+Their tests are `a_token_is_written_by_the_driver_with_most_progress_whatever_its_revision` in `crates/client/tests/sessions.rs`,
+and `a_backup_stops_if_eras_and_revisions_disagree_about_which_view_is_later` in `crates/server/src/backup/net.rs`. Each fails with its change taken out.
 
 **Cost.** A few more sums of the cut for each whole view.
 

@@ -8,7 +8,7 @@
 
 **Fix.** It reports both the highest and the latest.
 
-**Test.** `an_earlier_releases_mark_is_not_hidden_by_an_older_one_from_a_fast_clock` in `crates/server/src/worker/witness/tests.rs`. It asks for a second mark, which the old code could not give. The tester's case was then refused in eight runs of eight.
+**Test.** `an_earlier_releases_mark_is_not_hidden_by_an_older_one_from_a_fast_clock` in `crates/server/src/worker/witness/tests.rs`. It fails if only the latest mark is reported, as it was before. The tester's case was then refused in eight runs of eight.
 
 **Cost.** One more mark in the join of a disk that has been upgraded.
 

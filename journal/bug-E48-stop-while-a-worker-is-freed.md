@@ -16,7 +16,9 @@ The author of this fix found a sibling in the simulator. If most witnesses are b
 A worker that has been seen being freed is no longer taken for hung.
 
 **Tests.** `workers_that_are_stopped_stay_for_a_dead_one_that_is_being_freed` and `so_does_one_whose_cluster_has_most_of_its_workers_being_freed`, in `crates/verify/src/sim/tests/dying_workers.rs`, each failed before its part of the fix.
-The supervisor's limit has a test in `watchdog.rs`, but no test runs its loop. The tester's three scenes, and a stop of every node with one copy, had no rollback afterwards on real processes. The corrected log line and the last leader's wait have no test.
+The supervisor's limit has a test in `watchdog.rs`. The tester's three scenes, and a stop of every node with one copy, had no rollback afterwards on real processes.
+Three tests came later, and each fails with its part taken out. `the_last_leader_stays_for_as_long_as_a_dead_worker_is_being_freed` is in `crates/server/src/coordinator/leader/tests.rs`.
+`a_stop_outlasts_its_patience_for_a_worker_that_is_being_freed_until_a_second_signal` and `a_worker_that_is_being_freed_is_not_taken_for_hung` are in `crates/server/src/node/supervisor.rs`. Their process is real, but the watchdog is only told that it is being freed.
 
 **Cost.** A stop lasts for as long as the freeing does, and so may outlast a service manager's timeout. A stop that waits for a stalled disk gives up as much as 15 leases later if a worker has just been freed.
 

@@ -823,3 +823,26 @@ fn a_rollback_that_an_earlier_holder_was_told_of_is_not_denied_by_a_lagging_view
     assert_eq!(session.issued(), 1);
     assert_eq!((block_on(session.acknowledge(&rollback)), session.issued()), (Ok(()), 0));
 }
+
+#[test]
+fn a_token_is_written_by_the_driver_with_most_progress_whatever_its_revision() {
+    let cluster = Cluster::start(&Security::default());
+    cluster.worker.lock().unwrap().view.revision.0 = 1 << 40;
+    let config = Config { threads: 2.try_into().unwrap(), ..Config::default() };
+    let client = block_on(Client::connect_to_workers(vec![cluster.address], config)).unwrap();
+    let mut session = client.session();
+    block_on(session.incr("n")).unwrap();
+    let key = {
+        // Only the first driver hears of the snapshot, whose revisions are lower.
+        let worker = &mut *cluster.worker.lock().unwrap();
+        (worker.feeds_only_first, worker.view.revision.0) = (true, 1);
+        worker.view.eras.begin(EraId(1), &worker.view.frontier);
+        worker.view.token_key.clone()
+    };
+    cluster.commit();
+    while on_a_new_thread(session.within(Duration::from_millis(20)).wait_committed()).is_err() {}
+
+    let (text, now) = (block_on(client.session().token()).unwrap(), tidemark_dpr::Now::default());
+    let token = tidemark_wire::Token::decode(text.as_bytes(), &key, Duration::MAX, now).unwrap();
+    assert_eq!(token.basis.point.era, EraId(1));
+}

@@ -230,6 +230,12 @@ impl Watchdog {
         self.freeing.first_ticks.is_some()
     }
 
+    /// As if a check had found the process being freed, which a test cannot make slow.
+    #[cfg(test)]
+    pub fn note_freeing(&mut self) {
+        self.freeing.note_look(Some(0));
+    }
+
     /// Empties the counter, and says whether the loop has turned since the last time.
     pub fn listen(&mut self) -> bool {
         let mut sum = [0; 8];

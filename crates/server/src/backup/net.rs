@@ -254,6 +254,13 @@ mod tests {
     }
 
     #[test]
+    fn a_backup_stops_if_eras_and_revisions_disagree_about_which_view_is_later() {
+        assert!(is_believed(view(false, 5), view(true, 9)).unwrap());
+        assert!(matches!(is_believed(view(false, 9), view(true, 5)), Err(Interrupted(_))));
+        assert!(matches!(is_believed(view(true, 5), view(false, 9)), Err(Interrupted(_))));
+    }
+
+    #[test]
     fn a_backup_believes_a_worker_that_is_behind_only_within_one_era() {
         assert!(is_believed(view(true, 9), view(true, 5)).unwrap());
         assert!(!is_believed(view(true, 9), view(false, 5)).unwrap());

@@ -495,6 +495,7 @@ fn backoff(failures: u32) -> Duration {
 
 #[cfg(test)]
 mod tests {
+    use std::io::Read;
     use std::os::unix::fs::FileExt;
     use std::process::Command;
 
@@ -515,6 +516,69 @@ mod tests {
             thread::sleep(Duration::from_millis(1));
             post.reap();
         }
+    }
+
+    /// A worker with a tail, which ignores SIGTERM, says nothing, and ends when its input does.
+    fn silent_worker(is_being_freed: bool) -> Post {
+        let mut command = Command::new("sh");
+        command.args(["-c", "trap '' TERM; echo; exec cat"]);
+        let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+        child.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+        let mut watchdog = Watchdog::new().unwrap().0;
+        if is_being_freed {
+            watchdog.note_freeing();
+        }
+        let mut post = Post::new(NodeId(0), Role::Worker(0), ([127, 0, 0, 1], 1).into());
+        post.tail = Some(SharedMemory::create_file().unwrap());
+        post.running = Some(Running {
+            child,
+            since: Instant::now(),
+            last_words: thread::spawn(String::new),
+            watchdog: Some(watchdog),
+            was_killed_as_hung: false,
+        });
+        post
+    }
+
+    #[test]
+    fn a_worker_that_is_being_freed_is_not_taken_for_hung() {
+        let is_taken_for_hung = |is_being_freed| {
+            let mut post = silent_worker(is_being_freed);
+            post.kill_if_hung(Duration::ZERO);
+            post.running.unwrap().was_killed_as_hung
+        };
+        assert_eq!([false, true].map(is_taken_for_hung), [true, false]);
+    }
+
+    #[test]
+    fn a_stop_outlasts_its_patience_for_a_worker_that_is_being_freed_until_a_second_signal() {
+        let is_waited_for = |is_being_freed, signal: Option<i32>| {
+            let (dir, (sender, signals)) = (tempfile::tempdir().unwrap(), sync_channel(0));
+            let config = "dir = 'data'\nshards = 1\n[[node]]\nid = 0\naddress = '127.0.0.1'";
+            let mut config: crate::node::Config = toml::from_str(config).unwrap();
+            config.tuning.lease_ms = 10_000;
+            let mut post = silent_worker(is_being_freed);
+            let input = post.running.as_mut().unwrap().child.stdin.take();
+            let mut supervisor = Supervisor {
+                cluster: Arc::new(Cluster::new(config).unwrap()),
+                me: post.process.clone(),
+                posts: vec![post],
+                list: ProcessList::claim(dir.path(), "test").unwrap(),
+                scribe: Scribe::to_stderr(),
+                signals,
+                is_told_to_stop: true,
+                being_freed: BTreeMap::new(),
+            };
+            // A signal is taken only while the supervisor waits, so the worker outlives its patience.
+            thread::spawn(move || {
+                while sender.send(signal.unwrap_or(SIGCHLD)).is_ok() && signal.is_some() {}
+                drop(input);
+            });
+            supervisor.end(|_| true, Signal::TERM, Duration::ZERO)
+        };
+        assert!(!is_waited_for(false, None));
+        assert!(is_waited_for(true, None));
+        assert!(!is_waited_for(true, Some(SIGTERM)));
     }
 
     #[test]

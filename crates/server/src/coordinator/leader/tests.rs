@@ -278,6 +278,23 @@ fn a_review_looks_for_a_recorded_owner_once_however_many_shards_are_loaded() {
 }
 
 #[test]
+fn the_last_leader_stays_for_as_long_as_a_dead_worker_is_being_freed() {
+    let mut rig = Rig::founded();
+    while rig.serving() == 0 {
+        rig.turn();
+    }
+    rig.leader.resign(rig.now.time);
+    for _ in 0..50 {
+        rig.leader.handle_freeing(rig.now.time, rig.workers[0].1);
+        rig.turn();
+        assert_eq!(rig.leader.has_resigned(rig.now.time), None);
+    }
+    // Three leases, and the three seconds that any leader waits.
+    (0..65).for_each(|_| drop(rig.turn()));
+    assert!(rig.leader.has_resigned(rig.now.time).is_some());
+}
+
+#[test]
 fn the_status_shows_a_drain_only_once_the_witnesses_have_it() {
     let (mut rig, node) = (Rig::founded(), NodeId(500));
     rig.turn();
