@@ -216,7 +216,6 @@ out of service, and E breaks another promise. Those that are still open are also
 | B34 | [A write behind a repeated `EXEC` was told `HALTED`, though it had run](bug-B34-halted-write-had-run.md) |
 | B35 | [A cluster-wide command kept earlier replies waiting, so a stock client wrote twice](bug-B35-sweep-holds-earlier-replies.md) |
 | B36 | [A cluster-wide command at the front of a pipeline made a stock client write twice](bug-B36-sweep-at-the-front.md) |
-| B36 | [A cluster-wide command at the front of a pipeline can make a stock client write twice](bug-B36-sweep-at-the-front.md) |
 | B37 | [`acknowledge` on a resumed session denied a rollback that its client had not heard of](bug-B37-lagging-view-denies-a-rollback.md) |
 | B38 | [C# sent a negative zero as `0`](bug-B38-csharp-drops-the-sign-of-zero.md) |
 | B39 | [A long wait in a pipeline made a stock client write twice](bug-B39-long-wait-in-a-pipeline.md) |
