@@ -730,6 +730,64 @@ fn with_two_copies_a_node_that_has_lost_its_disk_and_its_mount_point_is_refilled
 }
 
 #[test]
+fn a_directory_that_stood_in_for_a_disk_is_not_served_once_that_disk_has_been_back() {
+    let fleet = Fleet(Cluster::stopped());
+    let Some(aside) = SmallDisk::mount(fleet.0.scratch().join("aside")) else { return };
+    let dir = fleet.0.scratch().join("own");
+    fleet.configure("", 3);
+    fleet.set(2, "dir = 'own'");
+    let disk = bind(&aside, &dir);
+    let mut running = fleet.start(3);
+    fleet.wait_until_healthy();
+    running[2].stop();
+    let mut run_once = || {
+        running[2] = fleet.spawn(2);
+        running[2].wait_until_ready();
+        eventually("a label", || dir.join("node-2/label").exists());
+        fleet.wait_until_healthy();
+        running[2].stop();
+    };
+    drop(disk);
+    run_once();
+    let disk = bind(&aside, &dir);
+    run_once();
+    drop(disk);
+    assert_waits(&fleet.spawn(2), "from the old copy underneath");
+}
+
+#[test]
+fn up_waits_for_its_disk_however_the_directory_is_spelled() {
+    let cluster = Cluster::stopped();
+    let Some(aside) = SmallDisk::mount(cluster.scratch().join("aside")) else { return };
+    let spawn = |dir: &str| {
+        let mut up = Command::new(env!("CARGO_BIN_EXE_tidemark"));
+        up.args(["up", "--dir", dir, "--shards", "1", "--port", &cluster.ports.first.to_string()]);
+        up.current_dir(cluster.scratch()).env("XDG_STATE_HOME", cluster.scratch().join("state"));
+        Running::spawn(up)
+    };
+    let run_once = |dir: &str| {
+        let mut up = spawn(dir);
+        up.wait_until_ready();
+        up.stop();
+    };
+    let point = cluster.scratch().join("point");
+    let disk = bind(&aside, &point);
+    std::os::unix::fs::symlink("point/data", cluster.scratch().join("link")).unwrap();
+    run_once("point/data");
+    drop(disk);
+    for dir in ["point/data/", "state/../point/data", "link"] {
+        assert_waits(&spawn(dir), "is not mounted at");
+    }
+
+    // One directory has one note, so an earlier spelling's does not hold up a move to the disk beneath.
+    let disk = bind(&aside, &point);
+    run_once("link");
+    drop(disk);
+    copy(&aside.0.join("data"), &point.join("data"));
+    run_once("point/data");
+}
+
+#[test]
 fn up_waits_for_the_disk_that_holds_its_directory() {
     let cluster = Cluster::stopped();
     let Some(aside) = SmallDisk::mount(cluster.scratch().join("aside")) else { return };

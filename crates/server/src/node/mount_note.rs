@@ -7,12 +7,13 @@
 //! Some systems remove a mount point along with its disk. So the note also describes the cluster, and
 //! counts even then, unless the node is now being started as part of a different one.
 //!
-//! An old copy of the directory may lie underneath, from before it was moved to that disk. So the
-//! directory lists its mount points too, and only a copy that has the list may stand for it.
+//! An old copy of the directory may lie underneath, from before it was moved to that disk, or from
+//! a time when it stood in for the disk. So each start on the disk draws an id, which goes in the note
+//! and in the directory's own list of its mount points. Only a copy with that list may stand for it.
 
 use std::fs::DirBuilder;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
-use std::path::{Path, PathBuf};
+use std::path::{Component, Path, PathBuf};
 use std::time::Duration;
 use std::{env, fs, thread};
 
@@ -25,12 +26,16 @@ use crate::data_dir::Mount;
 
 const HEADING_END: &str = " is on the disks that are mounted at\n";
 const DESCRIPTION_START: &str = "\nIts cluster has\n";
+const START_ID_PREFIX: &str = "last start: ";
+/// As many as Linux follows in one path.
+const MAX_LINKS: usize = 40;
 const MOUNT_POLL: Duration = Duration::from_millis(100);
 
 pub(super) struct MountNote {
     dir: PathBuf,
+    name: String,
     file_name: String,
-    beside_config: Option<PathBuf>,
+    config_file: Option<PathBuf>,
     /// The directory's own list of its mount points.
     list: PathBuf,
 }
@@ -38,7 +43,7 @@ pub(super) struct MountNote {
 pub(super) struct MissingDisk {
     /// What to tell an operator.
     words: String,
-    points: Vec<PathBuf>,
+    list: String,
 }
 
 /// What a note says.
@@ -47,6 +52,14 @@ struct Noted {
     points: Vec<PathBuf>,
     /// One from an earlier release has none.
     description: Description,
+}
+
+impl Noted {
+    /// The list that the directory was given along with this note.
+    fn list(&self) -> String {
+        let start = self.description.0.iter().find(|line| line.starts_with(START_ID_PREFIX));
+        lines(&self.points) + start.map_or("", String::as_str)
+    }
 }
 
 /// As much as is known of a cluster's shape and addresses, one fact to a line.
@@ -81,22 +94,38 @@ impl MountNote {
         let file_name =
             format!("{name}-{:016x}.mount", xxh3_64(dir.as_os_str().as_encoded_bytes()));
         let config_file = config_file.and_then(|file| std::path::absolute(file).ok());
-        let beside_config = config_file.map(|file| file.with_file_name(&file_name));
         let list = dir.join(format!("run/{name}.points"));
-        MountNote { dir: dir.into(), file_name, beside_config, list }
+        MountNote { dir: dir.into(), name: name.into(), file_name, config_file, list }
     }
 
-    /// Where the note may be, best first.
+    /// Where the note may be written, best first.
     fn paths(&self) -> Vec<PathBuf> {
         let elsewhere = note_dirs().map(|dir| dir.join(&self.file_name));
-        self.beside_config.iter().cloned().chain(elsewhere).collect()
+        let beside_config = self.config_file.iter().map(|it| it.with_file_name(&self.file_name));
+        beside_config.chain(elsewhere).collect()
+    }
+
+    /// The directory's notes, however it or the config was spelled when they were written.
+    fn notes(&self) -> Vec<(PathBuf, Noted)> {
+        let configs = self.config_file.iter().flat_map(|file| [file.clone(), resolve(file)]);
+        let places = configs.filter_map(|file| Some(file.parent()?.into())).chain(note_dirs());
+        let is_named = |path: &PathBuf| {
+            let name = path.file_name().and_then(|name| name.to_str()?.strip_suffix(".mount"));
+            name.and_then(|name| name.rsplit_once('-')).is_some_and(|(name, _)| name == self.name)
+        };
+        let listed = places.flat_map(fs::read_dir).flatten().flatten().map(|entry| entry.path());
+        let dir = resolve(&self.dir);
+        // A directory may be closed to listing, and still be searched.
+        let paths = self.paths().into_iter().chain(listed.filter(is_named));
+        let notes = paths.filter_map(|path| read(&path).map(|noted| (path, noted)));
+        notes.filter(|(_, noted)| resolve(&noted.dir) == dir).collect()
     }
 
     /// A disk that held the directory, and is not mounted. `is_blank` is of what is there instead.
     pub fn missing_disk(&self, cluster: &Description, is_blank: bool) -> Option<MissingDisk> {
-        self.paths().iter().find_map(|path| {
-            let Noted { points, description, .. } = read(path).filter(|it| it.dir == self.dir)?;
-            let is_listed = || fs::read_to_string(&self.list).is_ok_and(|it| it == lines(&points));
+        self.notes().into_iter().find_map(|(path, noted)| {
+            let (list, Noted { points, description, .. }) = (noted.list(), noted);
+            let is_listed = || fs::read_to_string(&self.list).is_ok_and(|it| it == list);
             if !is_blank && (description.0.is_empty() || is_listed()) {
                 return None;
             }
@@ -110,7 +139,7 @@ impl MountNote {
                 if is_blank { "with an empty directory" } else { "from the old copy underneath" },
                 path.display()
             );
-            Some(MissingDisk { words, points })
+            Some(MissingDisk { words, list })
         })
     }
 
@@ -123,15 +152,15 @@ impl MountNote {
         }
     }
 
-    /// Lets the directory underneath stand for the one on that disk, once it has been refilled.
-    pub fn stand_in_for(&self, MissingDisk { words, points }: &MissingDisk) {
+    /// Lets the directory underneath stand for the one on that disk, until that one is used again.
+    pub fn stand_in_for(&self, MissingDisk { words, list }: &MissingDisk) {
         tracing::warn!("{words}");
-        self.write_list(points);
+        self.write_list(Some(list));
     }
 
     /// Without the list, a copy of the directory is only waited for.
-    fn write_list(&self, points: &[PathBuf]) {
-        if points.is_empty() || save(&self.list, &lines(points), 0o644).is_err() {
+    fn write_list(&self, list: Option<&str>) {
+        if list.is_none_or(|list| save(&self.list, list, 0o644).is_err()) {
             let _ = fs::remove_file(&self.list);
         }
     }
@@ -143,10 +172,13 @@ impl MountNote {
             std::iter::successors(Some(Mount::of(&self.dir).point), outer).collect();
         // The root file system is always there.
         points.pop();
-        self.write_list(&points);
+        let start = format!("{START_ID_PREFIX}{:016x}", rand::random::<u64>());
+        self.write_list((!points.is_empty()).then_some(&(lines(&points) + &start)));
         let (dir, description) = (self.dir.display(), cluster.0.join("\n"));
-        let text =
-            format!("{dir}{HEADING_END}{}{DESCRIPTION_START}{description}\n", lines(&points));
+        let text = format!(
+            "{dir}{HEADING_END}{}{DESCRIPTION_START}{description}\n{start}\n",
+            lines(&points)
+        );
         // Best is a place that outlasts all of those disks, and next one that outlasts the nearest.
         let save_beyond = |point: &PathBuf| {
             self.paths().into_iter().filter(|path| !Mount::of(path).point.starts_with(point)).find(
@@ -171,7 +203,9 @@ impl MountNote {
         // One that could not be written again, as on a full disk, may still name the right places.
         let is_right =
             |path: &Path| saved.is_none() && read(path).is_some_and(|it| it.points == points);
-        for stale in self.paths().iter().filter(|&it| Some(it) != saved.as_ref() && !is_right(it)) {
+        let is_saved = |path: &Path| saved.as_ref().is_some_and(|it| resolve(it) == resolve(path));
+        let all = self.paths().into_iter().chain(self.notes().into_iter().map(|(path, _)| path));
+        for stale in all.filter(|it| !is_saved(it) && !is_right(it)) {
             let _ = fs::remove_file(stale);
         }
         remove_notes_of_deleted_dirs();
@@ -180,6 +214,28 @@ impl MountNote {
 
 fn lines(points: &[PathBuf]) -> String {
     points.iter().map(|point| format!("{}\n", point.display())).collect()
+}
+
+/// An absolute path with no link and no `..`. Unlike [`Path::canonicalize`], it need not exist.
+fn resolve(path: &Path) -> PathBuf {
+    fn walk(mut at: PathBuf, path: &Path, links_left: &mut usize) -> PathBuf {
+        for part in path.components() {
+            match part {
+                Component::CurDir => {}
+                Component::ParentDir => _ = at.pop(),
+                _ => match fs::read_link(at.join(part)) {
+                    Ok(target) if *links_left > 0 => {
+                        *links_left -= 1;
+                        at = walk(at, &target, links_left);
+                    }
+                    _ => at.push(part),
+                },
+            }
+        }
+        at
+    }
+    let mut links_left = MAX_LINKS;
+    walk(PathBuf::new(), path, &mut links_left)
 }
 
 /// Where this user's notes are, other than beside configs.
