@@ -374,3 +374,4 @@ out of service, and E breaks another promise. Those that are still open are also
 | E52 | [A gateway that has long been cut off gives new tokens that are already too old](bug-E52-new-token-from-an-old-view.md) |
 | E53 | [After a clock jump of under 30 s, fresh tokens are called expired if the session TTL is shorter](bug-E53-short-jump-under-a-shorter-ttl.md) |
 | E54 | [A clean stop while etcd is down loses answered writes](bug-E54-stop-while-etcd-is-down.md) |
+| E55 | [Deadlines and longer names took a worker far past its memory limit](bug-E55-deadlines-and-names-pass-the-limit.md) |

@@ -113,11 +113,18 @@ impl<'s> Db<'s> {
         if is_too_much { Err(self.refuse(Refusal::Memory)) } else { Ok(()) }
     }
 
-    /// A command that is allowed at the memory limit could otherwise store any amount as a name.
-    pub fn expect_key(&self, key: Key) -> Result<(), Refusal> {
-        const LONG_NAME_BYTES: usize = 1024;
-        let is_data = key.name.len() > LONG_NAME_BYTES && !self.exists(key);
-        if is_data { self.expect_growth(key.name.len()) } else { Ok(()) }
+    /// Makes a change that is allowed at the memory limit, but that can add bytes on balance, as a
+    /// deadline or a longer name does. If it has, it is held to the limit like any other.
+    pub fn within_memory<T, E: From<Refusal>>(
+        &mut self,
+        change: impl FnOnce(&mut Self) -> Result<T, E>,
+    ) -> Result<T, E> {
+        let before = self.keyspace.memory_bytes();
+        let result = change(self)?;
+        if self.keyspace.memory_bytes() > before {
+            self.expect_growth(0)?;
+        }
+        Ok(result)
     }
 
     /// Pays for zeros that a string is about to be padded with. They take no room in the log, and
@@ -315,7 +322,10 @@ impl<'s> Db<'s> {
     /// Gives a key that exists a deadline, or deletes it if that has passed.
     pub fn expire_at(&mut self, key: Key, deadline: Deadline) -> Result<(), Refusal> {
         let passed = deadline <= self.now_ms;
-        self.write(key, if passed { Effect::Delete } else { Effect::Expire(Some(deadline)) })
+        if passed {
+            return self.write(key, Effect::Delete);
+        }
+        self.within_memory(|db| db.write(key, Effect::Expire(Some(deadline))))
     }
 
     #[inline]

@@ -17,7 +17,8 @@ For all of them:
 
 - The keys of one command must be in one slot, as in Redis Cluster. Use `{tags}`.
 - A command marked *grows* is refused with `OOM` at the memory limit, and also if it would end more
-  than 2 MiB past that limit. Nothing is evicted.
+  than 2 MiB past that limit. So is any other that would add a deadline, a longer name or a set
+  beyond those 2 MiB. Nothing is evicted.
 - A command marked *every shard* has no key, and cannot share a transaction with one that has.
 - A key's deadline is judged by the clock of the shard's machine. An expiry is a logged delete, so
   a key that has been seen to expire does not come back when a clock does.

@@ -93,8 +93,9 @@ fn rename(db: &mut Db, mut args: Args, replace: bool) -> Result<bool, Fail> {
     if !db.exists(from) {
         return Err(NO_SUCH_KEY);
     }
-    db.expect_key(to)?;
-    Ok(from.name != to.name && duplicate(db, from, to, replace)? && db.delete(from)?)
+    db.within_memory(|db| {
+        Ok(from.name != to.name && duplicate(db, from, to, replace)? && db.delete(from)?)
+    })
 }
 
 fn copy(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {

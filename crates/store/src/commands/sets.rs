@@ -177,10 +177,11 @@ fn smove(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     db.fields(to, Kind::Set)?;
     let present = db.fields(from, Kind::Set)?.get(member).is_some();
     if present && from.name != to.name {
-        db.expect_key(to)?;
-        add(db, to, member)?;
-        db.write(from, Effect::Field(Kind::Set, member, None))?;
-        db.delete_if_empty(from)?;
+        db.within_memory(|db| -> Result<(), Fail> {
+            add(db, to, member)?;
+            db.write(from, Effect::Field(Kind::Set, member, None))?;
+            Ok(db.delete_if_empty(from)?)
+        })?;
     }
     Ok(out.int(present))
 }

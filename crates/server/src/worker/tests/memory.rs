@@ -301,3 +301,45 @@ fn a_restore_goes_on_in_shards_that_were_loaded_with_what_earlier_releases_did_n
     rig.worker.limit_memory(Some(0));
     assert!(!is_taken(&mut rig, 2), "long elements always counted");
 }
+
+#[test]
+fn commands_that_are_allowed_at_the_limit_add_no_more_than_the_slack() {
+    const KEYS: u64 = 60_000;
+    let long = "n".repeat(200);
+    for (line, undo) in [
+        ("expire k# 1000", "persist k0"),
+        ("getex k# ex 1000", "getex k0 persist"),
+        (&format!("rename k# {long}#"), &format!("rename {long}0 k0")),
+        (&format!("smove set {long}# #"), &format!("smove {long}0 set 0")),
+    ] as [(&str, &str); 4]
+    {
+        let mut rig = Rig::limited(1);
+        rig.worker.limit_memory(None);
+        let mut number = 0;
+        let mut ask = |rig: &mut Rig, line: &str| {
+            number += 1;
+            let reply = rig.ask(number, line);
+            rig.tell(rig.coordinator, Message::Highest(WorldLine(1), rig.worker.highest.next()));
+            rig.commit();
+            reply
+        };
+        let ask_each = |rig: &mut Rig, ask: &mut dyn FnMut(&mut Rig, &str), line: &str| {
+            for first in (0..KEYS).step_by(100) {
+                let lines = (first..first + 100).map(|n| line.replace('#', &n.to_string()));
+                ask(rig, &lines.collect::<Vec<_>>().join(";"));
+            }
+        };
+        let bytes = |rig: &Rig| rig.worker.shards.get(SHARD).unwrap().memory_bytes();
+        ask_each(&mut rig, &mut |rig, line| _ = ask(rig, line), "set k# v;sadd set #");
+        let limit = bytes(&rig);
+        rig.worker.limit_memory(Some(limit));
+        ask_each(&mut rig, &mut |rig, line| _ = ask(rig, line), line);
+        let added = bytes(&rig) - limit;
+        assert!((1 << 20..(2 << 20) + (64 << 10)).contains(&added), "{line}: {added}");
+
+        rig.worker.limit_memory(Some(1));
+        for line in [undo, "rename k59999 j59999", "expire j59999 0", "del set"] {
+            assert!(ask(&mut rig, line).is_some_and(|it| !matches!(it, Reply::Error(_))), "{line}");
+        }
+    }
+}
