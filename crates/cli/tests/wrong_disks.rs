@@ -756,6 +756,55 @@ fn a_directory_that_stood_in_for_a_disk_is_not_served_once_that_disk_has_been_ba
 }
 
 #[test]
+fn an_old_copy_underneath_a_mount_point_is_not_served_though_the_shards_are_beside_the_directory() {
+    let fleet = Fleet(Cluster::stopped());
+    let Some(aside) = SmallDisk::mount(fleet.0.scratch().join("aside")) else { return };
+    let point = fleet.0.scratch().join("point");
+    fleet.configure("", 1);
+    fleet.set(0, "dir = 'point/own'\ndata_dir = 'point/shards'");
+    let run_once = || {
+        let mut running = fleet.start(1);
+        count_once(&fleet.0);
+        running[0].stop();
+    };
+    run_once();
+    copy(&point.join("."), &aside.0);
+    let disk = bind(&aside, &point);
+    run_once();
+    drop(disk);
+    assert_waits(&fleet.spawn(0), "from the old copy underneath");
+}
+
+#[test]
+fn a_node_waits_for_its_disk_though_its_config_is_given_from_another_directory() {
+    let fleet = Fleet(Cluster::stopped());
+    let Some(aside) = SmallDisk::mount(fleet.0.scratch().join("aside")) else { return };
+    let (scratch, dir) = (fleet.0.scratch(), fleet.0.scratch().join("own"));
+    fleet.configure("", 1);
+    fleet.set(0, &format!("dir = '{}'", dir.display()));
+    let spawn = |config: &Path| {
+        let mut node = tidemark(["node", "--id", "0", "--config", config.to_str().unwrap()]);
+        node.env("XDG_STATE_HOME", scratch.join("state"));
+        Running::spawn(node)
+    };
+    let (disk, mut node) = (bind(&aside, &dir), spawn(&fleet.config()));
+    node.wait_until_ready();
+    node.stop();
+    drop(disk);
+    let other = scratch.join("other/cluster.toml");
+    fs::create_dir(scratch.join("other")).unwrap();
+    fs::copy(fleet.config(), &other).unwrap();
+    let node = spawn(&other);
+    assert_waits(&node, "is not mounted at");
+
+    let output = node.output();
+    let note = output.split("delete ").nth(1).unwrap().split_whitespace().next().unwrap();
+    fs::remove_file(note).unwrap();
+    drop(node);
+    spawn(&fleet.config()).wait_until_ready();
+}
+
+#[test]
 fn up_waits_for_its_disk_however_the_directory_is_spelled() {
     let cluster = Cluster::stopped();
     let Some(aside) = SmallDisk::mount(cluster.scratch().join("aside")) else { return };

@@ -122,10 +122,12 @@ pub fn run(config_file: &Path, node: NodeId) -> Result<(), NodeError> {
     let (description, is_blank) =
         (Description::of(&cluster.config), disks::is_blank(&machine.data_dir));
     // With two copies, a disk that has died must be refilled with no operator. And a node whose data
-    // is elsewhere has lost no more than a store.
+    // is on another disk has lost no more than a store.
     let must_wait = match is_blank {
         true => cluster.config.copies() == 1,
-        false => machine.data_dir.starts_with(&machine.dir),
+        false => note.missing_disk(&description, is_blank).is_some_and(|disk| {
+            machine.data_dir.starts_with(&machine.dir) || disk.holds(&machine.data_dir)
+        }),
     };
     if must_wait {
         note.wait_for_disk(&description, is_blank);

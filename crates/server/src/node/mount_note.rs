@@ -12,7 +12,7 @@
 //! and in the directory's own list of its mount points. Only a copy with that list may stand for it.
 
 use std::fs::DirBuilder;
-use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, symlink};
 use std::path::{Component, Path, PathBuf};
 use std::time::Duration;
 use std::{env, fs, thread};
@@ -44,6 +44,13 @@ pub(super) struct MissingDisk {
     /// What to tell an operator.
     words: String,
     list: String,
+    point: PathBuf,
+}
+
+impl MissingDisk {
+    pub fn holds(&self, path: &Path) -> bool {
+        resolve(path).starts_with(&self.point)
+    }
 }
 
 /// What a note says.
@@ -137,9 +144,9 @@ impl MountNote {
                 self.dir.display(),
                 point.display(),
                 if is_blank { "with an empty directory" } else { "from the old copy underneath" },
-                path.display()
+                resolve(&path).display()
             );
-            Some(MissingDisk { words, list })
+            Some(MissingDisk { words, list, point: point.clone() })
         })
     }
 
@@ -153,7 +160,7 @@ impl MountNote {
     }
 
     /// Lets the directory underneath stand for the one on that disk, until that one is used again.
-    pub fn stand_in_for(&self, MissingDisk { words, list }: &MissingDisk) {
+    pub fn stand_in_for(&self, MissingDisk { words, list, .. }: &MissingDisk) {
         tracing::warn!("{words}");
         self.write_list(Some(list));
     }
@@ -208,7 +215,17 @@ impl MountNote {
         for stale in all.filter(|it| !is_saved(it) && !is_right(it)) {
             let _ = fs::remove_file(stale);
         }
+        saved.inspect(|note| self.link_to(note));
         remove_notes_of_deleted_dirs();
+    }
+
+    /// Lets a start with a config in another directory find a note that lies beside this one.
+    fn link_to(&self, note: &Path) {
+        let Some(dir) = state_dir().filter(|dir| !note.starts_with(dir)) else { return };
+        if self.config_file.as_ref().is_some_and(|config| config.parent() == note.parent()) {
+            let _ =
+                fs::create_dir_all(&dir).and_then(|()| symlink(note, dir.join(&self.file_name)));
+        }
     }
 }
 
@@ -275,11 +292,13 @@ fn is_unmounted(point: &Path) -> bool {
 
 fn remove_notes_of_deleted_dirs() {
     for entry in note_dirs().flat_map(fs::read_dir).flatten().flatten() {
-        if let Some(Noted { dir, points, .. }) = read(&entry.path())
-            && matches!(dir.try_exists(), Ok(false))
-            && !points.iter().any(|point| is_unmounted(point))
-        {
-            let _ = fs::remove_file(entry.path());
+        let path = entry.path();
+        let is_gone = |path: &Path| matches!(path.try_exists(), Ok(false));
+        let is_unused = |Noted { dir, points, .. }| {
+            is_gone(&dir) && !points.iter().any(|point| is_unmounted(point))
+        };
+        if (path.is_symlink() && is_gone(&path)) || read(&path).is_some_and(is_unused) {
+            let _ = fs::remove_file(path);
         }
     }
 }
