@@ -29,7 +29,7 @@ So 253b789 went on alone with three nodes too. The regression came with the repa
    A store that is missing, or older than the witness beside it, is still written again. So deleting the store is how an operator gives up what was confirmed alone.
 
 A witness that had only lagged, beside an old store, would look like an old disk to rule 2. So with one other node, a change waits for the store's own witness until that is due to be dropped,
-and rule 2 does not apply to a record that has dropped it. What that leaves is the open bug [D45](bug-D45-old-store-beside-a-lagging-witness.md).
+and rule 2 does not apply to a record that has dropped it. What that left was [D45](bug-D45-old-store-beside-a-lagging-witness.md), which is fixed.
 
 The contract had gained an exception for this, which is gone.
 

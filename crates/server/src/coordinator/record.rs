@@ -60,6 +60,8 @@ const LOST: &str = "lost-operations";
 const LEADER_ADDRESS: &str = "leader-address";
 /// Only an embedded store with one copy has this. It names its coordinator for the same reason.
 const STORE_NODE: &str = "store-node";
+/// Only a witness's copy may have this. It names the edition that passed over the store's own witness.
+const PASSED_OVER: &str = "passed-over";
 const RECOVERY_PREFIX: &str = "recovery/";
 const NO_KEY: TokenKey = TokenKey([0; 32]);
 
@@ -106,6 +108,8 @@ pub(super) struct Record {
     /// That process's node, if it keeps the rules for going on alone. An earlier release's did not.
     pub store_node: Option<NodeId>,
     pub marking: Marking,
+    /// Whether this very edition was kept without waiting for that node's witness.
+    pub has_passed_over: bool,
     /// The key for tokens as it is stored. The view has it only once it has been
     /// [opened](Record::open_token_key). `None` for an earlier release's.
     pub sealed_key: Option<SealedKey>,
@@ -203,6 +207,7 @@ impl Record {
             leader_address: config.shared_address(),
             store_node: config.store_node(),
             marking,
+            has_passed_over: false,
             sealed_key,
             lineage: Lineage::default(),
             rewound: None,
@@ -290,6 +295,7 @@ impl Record {
             leader,
             leader_address,
             store_node,
+            has_passed_over: read(contents, PASSED_OVER) == Ok(marking.edition()),
             marking,
             sealed_key,
             lineage,
@@ -400,7 +406,8 @@ impl Record {
         let recoveries = view.frontier.recoveries.iter();
         entries.extend(recoveries.map(|(ended, it)| entry(&recovery_name(ended), it)));
         let is_stale = |name: &&String| {
-            ([UNCHECKED, GIVEN_UP, ALONE_SINCE, DATED_ERA, UPGRADED_AT].contains(&name.as_str())
+            ([UNCHECKED, GIVEN_UP, ALONE_SINCE, DATED_ERA, UPGRADED_AT, PASSED_OVER]
+                .contains(&name.as_str())
                 || name.starts_with(RECOVERY_PREFIX))
                 && !entries.contains_key(name.as_str())
         };
@@ -466,6 +473,11 @@ pub(super) fn write_watched(swap: &mut Swap, watched: Watched) {
 
 pub(super) fn write_lost(swap: &mut Swap, lost: &LostOperations) {
     swap.puts.push(entry(LOST, lost));
+}
+
+/// The entry by which a witness's copy of `edition` says that it [passed over](super::alone) the store's witness.
+pub(super) fn passed_over(edition: Edition) -> (String, Vec<u8>) {
+    entry(PASSED_OVER, &edition)
 }
 
 fn recovery_name(ended: &WorldLine) -> String {

@@ -42,8 +42,8 @@ pub(super) struct Marks {
     /// Other nodes that are shown the record, so that each has it before it becomes a witness.
     candidates: Nodes,
     pub alone: Alone,
-    /// The store's node, if the next record has just one other. That may be before `alone` says so.
-    paired: Option<NodeId>,
+    /// The store's node, until its witness has accepted the stored change or has been passed over.
+    first: Option<NodeId>,
     seed: u64,
     wall: WallTime,
 }
@@ -62,7 +62,7 @@ impl Marks {
             wanted,
             candidates,
             alone,
-            paired: None,
+            first: None,
             seed,
             wall,
         }
@@ -88,6 +88,11 @@ impl Marks {
         self.wanted != *witnesses
             || !former.is_empty()
             || unmarked.iter().any(|&node| self.witnesses.has_a_record(node))
+            || self.witnesses.passed_over.is_some_and(|(own, _)| self.has_accepted(own))
+    }
+
+    fn has_accepted(&self, node: NodeId) -> bool {
+        self.witnesses.has_accepted(node, &self.stored)
     }
 
     /// For the next change, whose cut reaches `highest`.
@@ -104,8 +109,17 @@ impl Marks {
         Marking { term: *term, mark, witnesses: self.wanted.clone(), former, unmarked }
     }
 
-    /// The store now has `step`, by `swap`, under `marking`.
-    pub fn hold(&mut self, now: Time, (marking, swap): (Marking, Swap), step: Step) {
+    /// The store now has `step`, by `swap`, under `marking`. `own` is the store's node, if it may go on alone.
+    pub fn hold(
+        &mut self,
+        now: Time,
+        (marking, swap): (Marking, Swap),
+        step: Step,
+        own: Option<NodeId>,
+    ) {
+        self.first = own.filter(|own| {
+            marking.witnesses.contains(own) && !planted("the store's witness may lag")
+        });
         self.witnesses.offer(marking.mark, swap);
         if !marking.former.is_empty() {
             reached("coordinator: changes its witnesses");
@@ -116,24 +130,26 @@ impl Marks {
     }
 
     /// The held change, if it may now be announced.
-    pub fn release(&mut self, now: Time) -> Option<Step> {
-        let is_synced = (self.witnesses.have_synced(&self.stored) && !self.awaits_own_witness(now))
+    pub fn release(&mut self) -> Option<Step> {
+        let is_synced = (self.witnesses.have_synced(&self.stored) && self.awaited().is_none())
             || planted("announce before the witnesses")
             || planted("announce before it is durable");
-        self.held.take_if(|_| is_synced).map(|(_, step)| step)
+        let (_, step) = self.held.take_if(|_| is_synced)?;
+        self.witnesses.passed_over.take_if(|(_, count)| *count < self.stored.mark.count);
+        Some(step)
     }
 
-    /// Whether the held change must wait for the witness beside the store, since one that lags would be
+    /// The witness beside the store, if the held change must wait for it, since one that lags would be
     /// taken for an [old disk](crate::coordinator::alone) if the store went back.
-    fn awaits_own_witness(&self, now: Time) -> bool {
-        let (Some(own), Some((since, _))) = (self.paired, &self.held) else { return false };
-        let stays = self.stored.witnesses.contains(&own) && self.wanted.contains(&own);
+    fn awaited(&self) -> Option<NodeId> {
+        self.first.filter(|&own| !self.has_accepted(own))
+    }
+
+    /// Whether the held change has waited long enough for that witness.
+    fn has_given_up_on(&self, now: Time, own: NodeId) -> bool {
         // One that keeps restarting is never overdue.
-        let is_given_up = self.witnesses.is_overdue(now, own) || now - *since > LONGEST_LAG;
-        stays
-            && !is_given_up
-            && !self.witnesses.has_accepted(own, &self.stored)
-            && !planted("the store's witness may lag")
+        let is_late = self.held.as_ref().is_some_and(|(since, _)| now - *since > LONGEST_LAG);
+        is_late || self.witnesses.is_overdue(now, own) || !self.wanted.contains(&own)
     }
 
     /// An earlier release, or a cluster that was smaller, may have left the store's machine as the only
@@ -226,11 +242,45 @@ impl Leader {
         edition.refutes(&self.marks.stored.edition())
     }
 
+    /// The store's node, if a claim of the record as it stands could take it to have gone on alone.
+    pub(super) fn store_node_that_may_go_on(&self) -> Option<NodeId> {
+        let own = self.config.store_node();
+        let rules = [self.marks.alone, Alone::of(own, &self.view.layout)];
+        own.filter(|_| rules.iter().any(|rule| !matches!(rule, Alone::Never(_))))
+    }
+
+    /// Whether the held change could be announced without `own`. It is passed over only then, since it
+    /// can do nothing alone afterwards. A stopping node that owns no shard may have been let go already.
+    fn can_do_without(&self, now: Time, own: NodeId) -> bool {
+        let Marks { stored, witnesses, .. } = &self.marks;
+        let is_finishing = |node| {
+            let mut shards = self.announced.layout.shards.iter();
+            self.roster.stopping().any(|(worker, _)| worker.node == node)
+                && shards.any(|at| at.owner == node && !matches!(at.phase, Phase::Loading(_)))
+        };
+        let would_accept = |node| {
+            node != own
+                && !witnesses.is_overdue(now, node)
+                && (self.does_node_stay(now, node) || is_finishing(node))
+        };
+        stored.groups().all(|group| witnesses.are_enough(group, would_accept))
+    }
+
     pub fn ask_witnesses(&mut self, now: Time, links: &mut Links) {
+        self.marks.first = self.marks.awaited();
+        if let Some(own) = self.marks.first
+            && self.marks.has_given_up_on(now, own)
+            && self.can_do_without(now, own)
+        {
+            reached("coordinator: passes over the store's witness");
+            let passed_over = Some((own, self.marks.stored.mark.count));
+            self.marks.witnesses.passed_over =
+                passed_over.filter(|_| !planted("pass over a witness with no note"));
+            self.marks.first = None;
+        }
         // The other witness must not get ahead of that one either, even by a change that is never announced.
-        let is_awaited =
-            self.marks.awaits_own_witness(now) && !planted("the other witness may lead");
-        self.marks.witnesses.goes_first = self.config.store_node().filter(|_| is_awaited);
+        self.marks.witnesses.goes_first =
+            self.marks.first.filter(|_| !planted("the other witness may lead"));
         let Marks { stored, witnesses, candidates, .. } = &mut self.marks;
         let audience = stored.audience().chain(candidates.iter().copied());
         let links_to = |node| self.roster.links_to(node);
@@ -244,9 +294,6 @@ impl Leader {
     /// they do if the one that is left [may not go on alone](crate::coordinator::alone).
     pub(super) fn review_witnesses(&mut self, now: Now) {
         (self.marks.wall, self.marks.alone) = (now.wall, self.rule_for_going_alone());
-        let rules = [self.marks.alone, Alone::of(self.config.store_node(), &self.view.layout)];
-        let is_paired = rules.iter().any(|rule| matches!(rule, Alone::InPair(_)));
-        self.marks.paired = self.config.store_node().filter(|_| is_paired);
         self.review_proven_disks(now.time);
         let (layout, marks, now) = (&self.view.layout, &self.marks, now.time);
         let has_any = |is_so: &dyn Fn(&Placement) -> bool| layout.shards.iter().any(is_so);

@@ -480,7 +480,8 @@ impl Leader {
         }
         if let Some(marking) = marking {
             let fenced = self.announced.frontier.fenced;
-            self.marks.hold(now, marking, Step { revision, changes, fenced });
+            let own = self.store_node_that_may_go_on();
+            self.marks.hold(now, marking, Step { revision, changes, fenced }, own);
             self.ask_witnesses(now, links);
         }
         self.answer_confirmed(now, links);
@@ -490,7 +491,7 @@ impl Leader {
     }
 
     fn announce_witnessed(&mut self, now: Time, links: &mut Links) {
-        let Some(step) = self.marks.release(now) else { return };
+        let Some(step) = self.marks.release() else { return };
         if !step.changes.is_empty() {
             self.view.revision = step.revision;
             self.announce(step, links);

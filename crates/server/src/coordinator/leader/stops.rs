@@ -165,7 +165,7 @@ impl Leader {
             && self.roster.workers[&worker].has_answered
     }
 
-    fn does_node_stay(&self, now: Time, node: NodeId) -> bool {
+    pub(super) fn does_node_stay(&self, now: Time, node: NodeId) -> bool {
         let workers = self.view.layout.nodes.get(&node).map_or(0, |it| it.workers.len() as u16);
         (0..workers).any(|index| self.stays(now, WorkerId { node, index }))
     }

@@ -10,6 +10,7 @@ use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{NodeId, Time};
 use tidemark_wire::{Edition, Join, Link, Links, Revision, Term};
 
+use crate::coordinator::alone::may_have_gone_on;
 use crate::coordinator::record::Record;
 use crate::coordinator::witnesses::Witnesses;
 use crate::coordinator::{Contents, CoordinatorStore, StoreRequest, Swap};
@@ -30,6 +31,14 @@ pub(super) struct Draft {
 impl Draft {
     pub fn edition(&self) -> Edition {
         self.record.marking.edition()
+    }
+
+    /// The witness beside the store, if the claim needs it, and would make it look like an
+    /// [old disk](crate::coordinator::alone) by reaching the other one first.
+    fn first_witness(&self) -> Option<NodeId> {
+        let Record { store_node, marking, .. } = &self.record;
+        let is_needed = |own| marking.groups().any(|it| it.len() <= 2 && it.contains(&own));
+        store_node.filter(|&own| is_needed(own) && may_have_gone_on(&self.record, own))
     }
 
     pub fn is_founding(&self) -> bool {
@@ -71,6 +80,11 @@ impl Claim {
         // A node's record of any cluster shows that this one is not new.
         let is_known = self.draft.as_ref().is_some_and(|draft| !draft.is_founding());
         let known = marking.filter(|_| is_known).map(|it| it.edition());
+        let first = self.draft.as_ref().and_then(Draft::first_witness);
+        self.witnesses.goes_first = first.filter(|&own| {
+            marking.is_some_and(|it| !self.witnesses.has_accepted(own, it))
+                && !planted("a claim may leave the store's witness behind")
+        });
         let links_to = |node| by_node.get(&node).cloned().unwrap_or_default();
         self.witnesses.ask(now, known, audience.into_iter(), links_to, links);
     }

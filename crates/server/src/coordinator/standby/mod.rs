@@ -684,7 +684,7 @@ impl Standby {
         record.view.settings.lease = lease;
         (record.leader, record.leader_address) = (config.process_id(), config.shared_address());
         let beside_store = beside_store.filter(|&(node, _)| may_have_gone_on(&record, node));
-        record.store_node = config.store_node();
+        (record.store_node, record.has_passed_over) = (config.store_node(), false);
         record.begin_era(config, now);
         record.open_token_key(config);
         if self.is_elsewhere {

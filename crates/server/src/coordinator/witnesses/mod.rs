@@ -31,7 +31,7 @@ use tidemark_wire::{
 };
 
 use self::quorum::{Quorum, Standing};
-use super::Swap;
+use super::{Swap, record};
 
 /// So that a large cluster goes on when any four machines are lost at once.
 pub(super) const MAX_WITNESSES: usize = 9;
@@ -88,7 +88,7 @@ impl Marking {
         self.witnesses.union(&self.former).copied()
     }
 
-    fn groups(&self) -> impl Iterator<Item = &Nodes> {
+    pub fn groups(&self) -> impl Iterator<Item = &Nodes> {
         let former = Some(&self.former).filter(|it| !it.is_empty());
         [&self.witnesses].into_iter().chain(former)
     }
@@ -168,6 +168,9 @@ pub(super) struct Witnesses {
     pub beside_store: Option<(NodeId, Edition)>,
     /// For now the record is offered to this node alone.
     pub goes_first: Option<NodeId>,
+    /// The store's node, and the count of the last change that [passed it over](super::alone). It
+    /// accepts nothing alone until a later one has been announced.
+    pub passed_over: Option<(NodeId, u64)>,
 }
 
 impl Witnesses {
@@ -185,6 +188,7 @@ impl Witnesses {
             proven,
             beside_store,
             goes_first: None,
+            passed_over: None,
         }
     }
 
@@ -251,7 +255,12 @@ impl Witnesses {
             if let Some(offer) = &self.offer {
                 witness.ask_to_confirm(now, self.lease_round, &mut send);
                 if self.goes_first.is_none_or(|first| first == node) {
-                    witness.ask_to_accept(now, offer, &mut send);
+                    // That node may have the record already, and one edition is written only one way.
+                    let is_noted = self
+                        .passed_over
+                        .is_some_and(|(own, count)| own != node && count == offer.mark.count);
+                    let note = is_noted.then_some(Edition { term, mark: offer.mark });
+                    witness.ask_to_accept(now, offer, note, &mut send);
                 }
             }
         }
@@ -366,7 +375,12 @@ impl Witnesses {
     }
 
     fn is_quorum(&self, group: &Nodes, is_so: impl Fn(&Witness) -> bool) -> bool {
-        let agreed = || group.iter().filter(|it| self.nodes.get(it).is_some_and(&is_so));
+        self.are_enough(group, |node| self.nodes.get(&node).is_some_and(&is_so))
+    }
+
+    /// Whether those of `group` for which `is_so` holds could accept a change with no others.
+    pub fn are_enough(&self, group: &Nodes, is_so: impl Fn(NodeId) -> bool) -> bool {
+        let agreed = || group.iter().filter(|&&node| is_so(node));
         let count = agreed().count();
         count >= self.quorum.needed(group.len())
             && (count > 1 || group.len() == 1 || agreed().all(|&node| self.may_accept_alone(node)))
@@ -375,7 +389,9 @@ impl Witnesses {
     /// A node whose shards do not load may have the wrong disk. Its own will then be put back, and
     /// whatever it had accepted alone would be gone.
     pub fn may_accept_alone(&self, node: NodeId) -> bool {
-        self.proven.contains(&node)
+        let is_passed_over = self.passed_over.is_some_and(|(own, _)| own == node)
+            && !planted("a witness that was passed over accepts alone");
+        (self.proven.contains(&node) && !is_passed_over)
             || planted("half may accept")
             || planted("a wrong disk accepts alone")
     }
@@ -490,7 +506,14 @@ impl Witness {
         }
     }
 
-    fn ask_to_accept(&mut self, now: Time, offer: &Offer, send: &mut impl FnMut(Link, Ask)) {
+    /// `note` is the offer's edition, if the record is to say that it has passed a witness over.
+    fn ask_to_accept(
+        &mut self,
+        now: Time,
+        offer: &Offer,
+        note: Option<Edition>,
+        send: &mut impl FnMut(Link, Ask),
+    ) {
         let &Offer { mark, revision, ref entries } = offer;
         let count = Some(mark.count);
         let is_due = std::mem::replace(&mut self.shown, count) != count || now >= self.show_at;
@@ -508,7 +531,8 @@ impl Witness {
                 let part = |(changed, name, value): &(u64, String, Bytes)| {
                     (name.clone(), (Some(*changed) > peer.sent).then(|| value.clone()))
                 };
-                let (entries, cleared) = (entries.iter().map(part).collect(), peer.run);
+                let note = note.map(record::passed_over).map(|(name, it)| (name, Some(it.into())));
+                let (entries, cleared) = (entries.iter().map(part).chain(note).collect(), peer.run);
                 send(link, Ask::Accept { entries, mark, revision, cleared });
                 (peer.sent, peer.offered, peer.is_writing) = (count, count, true);
                 peer.ask_at = now + SHOW_EVERY;

@@ -467,10 +467,108 @@ fn so_is_one_from_a_blackout_while_a_change_waited_for_that_witness() {
 }
 
 #[test]
-#[should_panic(expected = "open bug D45:")]
 fn so_is_one_from_a_blackout_just_as_that_witness_is_dropped() {
-    let is_held_back = is_held_back_beside_a_lagging_witness(None, |_, _, is_dropped| is_dropped);
-    assert!(!is_held_back, "open bug D45: the store is held back");
+    needs_the_rule("pass over a witness with no note", |bug| {
+        is_held_back_beside_a_lagging_witness(bug, |_, _, is_dropped| is_dropped)
+    });
+}
+
+#[test]
+fn so_is_one_from_a_blackout_while_a_claim_waited_for_that_witness() {
+    needs_the_rule("a claim may leave the store's witness behind", |bug| {
+        let world = &mut with_a_shard_each(0, 2, 1, 1);
+        world.kill(coordinator_on(world, 0), true, Duration::from_millis(1));
+        let old = world.env.store.copy();
+        play_to_step(bug, world, CLAIMS);
+        slow_witness(world, 500);
+        probe::observe(bug, || play(world, 400));
+        slow_witness(world, 0);
+        power_off_all(world);
+        world.env.store.put(world.env.now, old);
+        (0..2).for_each(|host| world.boot(host));
+        let is_held_back = !does_within(world, 3000, LEADS);
+        if !is_held_back {
+            end(world);
+        }
+        is_held_back
+    });
+}
+
+const PASSES_OVER: &str = "coordinator: passes over the store's witness";
+
+/// Unlike a stall of node 0's disk, this does not hold up the store.
+fn slow_witness(world: &mut World, millis: u64) {
+    world.env.machines[0].disk_delay = Duration::from_millis(millis);
+}
+
+/// Stops within 100 µs of that path.
+fn play_to_step(bug: Option<&'static str>, world: &mut World, path: &str) {
+    let mut step = || probe::observe(bug, || world.run_for(Duration::from_micros(100))).1;
+    assert!((0..50_000).any(|_| step().contains_key(path)), "never reached: {path}");
+}
+
+/// Node 1 keeps the note that node 0 was passed over, and loses power `after_us` later. Node 0's disk then
+/// works again. Gives whether node 0, back on a snapshot from before, claims without what it had announced.
+fn forgets_after_being_passed_over(bug: Option<&'static str>, after_us: u64) -> bool {
+    let world = &mut with_a_shard_each(0, 2, 1, 1);
+    let take = |world: &World| (world.env.machines[0].disk.image(), world.env.store.copy());
+    let put = |world: &mut World, (disk, store)| {
+        power_off_all(world);
+        world.env.machines[0].disk.restore(disk);
+        world.env.store.put(world.env.now, store);
+        (0..2).for_each(|host| world.boot(host));
+    };
+    let old = take(world);
+    slow_witness(world, 1200);
+    add_players(world);
+    play_to_step(bug, world, PASSES_OVER);
+    slow_witness(world, 0);
+    probe::observe(bug, || world.run_for(Duration::from_micros(after_us)));
+    world.power_off(1);
+    let before = status(world).worldline;
+    probe::observe(bug, || play(world, 3000));
+    let has_gone_on = status(world).worldline > before;
+    let own = take(world);
+    if has_gone_on {
+        put(world, old);
+        if does_with(bug, world, 3000, CLAIMS) {
+            return true;
+        }
+    }
+    put(world, own);
+    end(world);
+    false
+}
+
+#[test]
+fn a_note_that_the_stores_witness_was_passed_over_excuses_no_disk_that_went_on_alone() {
+    needs_the_rule("a witness that was passed over accepts alone", |bug| {
+        (0..12).any(|step| forgets_after_being_passed_over(bug, 500 * step))
+    });
+}
+
+#[test]
+fn the_stores_witness_is_not_passed_over_for_one_that_has_gone_or_whose_disk_stalls() {
+    for is_gone in [true, false] {
+        let world = &mut with_a_shard_each(0, 2, 1, 1);
+        stall_disk(world, 1, 8000);
+        add_players(world);
+        play(world, 100);
+        if is_gone {
+            world.power_off(1);
+        } else {
+            play(world, 800);
+        }
+        slow_witness(world, 1200);
+        assert!(!does_within(world, 3000, PASSES_OVER), "{is_gone}");
+        slow_witness(world, 0);
+        play(world, 3000);
+        if is_gone {
+            assert!(commits_on(world, 0));
+            world.boot(1);
+        }
+        end(world);
+    }
 }
 
 /// The standby cannot tell this from a store that was put back after the other node went on alone.
