@@ -27,9 +27,9 @@ pub use frame::{
 pub use links::{Action, Event, Link, Links, Trust};
 pub use mark::{Answer, Ask, Edition, Kept, Mark, Run, Show, Term, Verdict};
 pub use message::{
-    BackupAsk, BackupPart, Beat, ClusterStatus, Deletions, Detour, DiskOrigin, Join, LogCheck,
-    Message, Pulse, Release, RestoreStep, ShardReport, ShardState, ShardStatus, Stage, Survey,
-    WorkerStatus,
+    BackupAsk, BackupPart, Beat, ClusterStatus, Deletions, Detour, DiskOrigin, Join, LastReports,
+    LogCheck, Message, Pulse, Release, RestoreStep, ShardReport, ShardState, ShardStatus, Stage,
+    Survey, WorkerStatus,
 };
 pub use readings::{Latencies, Lost, LostCounts, Readings};
 pub use token::{BadToken, Basis, Token, TokenKey};

@@ -199,6 +199,9 @@ pub enum Message {
     Resigning(ClusterId),
     /// The standby on this node could.
     MayFollow(ClusterId, NodeId),
+
+    /// A worker that stops with no leader at work, to every coordinator.
+    LastReports(LastReports),
 }
 
 impl Message {
@@ -402,6 +405,15 @@ pub struct Detour {
     pub worldline: WorldLine,
     pub highest: Version,
     pub reports: Vec<ShardReport>,
+}
+
+/// What a leader needs to commit all that a worker ran, once that worker has gone.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LastReports {
+    /// With every report above the cut.
+    pub detour: Detour,
+    /// The tenures that will run nothing more, each with its last version that holds an operation.
+    pub ends: Vec<(ShardId, Tenure, Version)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

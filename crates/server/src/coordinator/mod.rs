@@ -35,8 +35,8 @@ use std::time::Duration;
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{ClusterId, NodeId, Now, Time};
 use tidemark_wire::{
-    Answer, Bundle, Event, Frame, Frames, Join, Link, Links, Message, Settings, Strands, Survey,
-    Term, Trust, Verdict,
+    Answer, Bundle, Event, Frame, Frames, Join, LastReports, Link, Links, Message, Settings,
+    Strands, Survey, Term, Trust, Verdict, WorkerId,
 };
 
 use self::abdications::{Abdications, Cause};
@@ -118,6 +118,8 @@ pub struct Coordinator {
     signs: SignsOfLife,
     /// When, as a standby, it may next tell stopping workers to wait for a dead one's successor.
     ask_to_stay_at: Time,
+    /// The latest from each worker that has stopped with no leader at work, for whenever this one leads.
+    last_reports: BTreeMap<WorkerId, LastReports>,
     colleagues: Colleagues,
     role: Role,
     request: Option<StoreRequest>,
@@ -146,6 +148,7 @@ impl Coordinator {
             strands: Strands::default(),
             signs: SignsOfLife::new(),
             ask_to_stay_at: Time::default(),
+            last_reports: BTreeMap::new(),
             role: Role::Standby(Box::new(Standby::new(now.time, None))),
             request: None,
             is_store_busy: false,
@@ -366,6 +369,7 @@ impl Coordinator {
         reached("coordinator: takes the lead");
         tracing::info!(revision = record.view.revision.0, "leading");
         let mut leader = Leader::new(self.config.clone(), record, witnesses, vigil, now);
+        self.last_reports.values().for_each(|last| leader.handle_last_reports(now.time, last));
         leader.store_problem = self.fallback.problem();
         self.role = Role::Leader(Box::new(leader));
         for (link, join) in self.visitors.clone() {
@@ -545,6 +549,12 @@ impl Coordinator {
             | (Message::MayFollow(..), Role::Standby(_)) => {}
             (Message::Detour(detour) | Message::Detoured(detour), Role::Leader(leader)) => {
                 leader.handle_detour(now, detour);
+            }
+            (Message::LastReports(last), role) => {
+                if let Role::Leader(leader) = role {
+                    leader.handle_last_reports(now, &last);
+                }
+                self.last_reports.insert(last.detour.worker, last);
             }
             (Message::Survey(survey), _) => self.handle_survey(now, link, &survey),
             (Message::HearsMore(node), Role::Leader(leader)) => leader.handle_hears_more(now, node),

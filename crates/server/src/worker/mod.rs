@@ -58,8 +58,8 @@ use self::rehearsals::Rehearsals;
 pub use self::run::{WorkerError, WorkerOptions, run};
 use self::shard::{Shard, Shards};
 use self::subscribers::Subscribers;
-use self::tail::Tail;
-pub use self::tail::{SharedMemory, TailMemory};
+use self::tail::{Inheritance, Tail};
+pub use self::tail::{SharedMemory, TailFile, TailMemory};
 use self::taps::Backups;
 use self::uplink::Uplink;
 pub use self::uplink::{BeingFreed, Lifeline};
@@ -80,6 +80,8 @@ const DISK_AT_EASE: Duration = Duration::from_millis(60);
 const STOP_PATIENCE: Duration = Duration::from_secs(4);
 /// How long it then stays, so that the witnesses can be changed and its last messages leave.
 const STOP_LINGER: Duration = Duration::from_millis(150);
+/// Those that it sends as it exits may be lost, along with a relay that is stopping too.
+const LAST_REPORTS_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug)]
 pub struct Tuning {
@@ -186,6 +188,10 @@ pub struct Worker {
     log_checks: Vec<(Link, LogCheck)>,
     shards: Shards,
     tail: Option<Tail>,
+    /// What an earlier process left on disk as it stopped, until this one is admitted.
+    saved_tail: Option<Inheritance>,
+    /// How many processes may have had the shards that it adopts.
+    generation: u32,
     loads: Loads,
     /// What its disk threads have read for loads and to open copies.
     bytes_read: u64,
@@ -216,6 +222,7 @@ pub struct Worker {
     is_stop_put_off: bool,
     /// Once it is stopping, when it gives up waiting.
     stop_at: Option<Time>,
+    last_reports_at: Time,
     /// The leader has said that no shard needs it.
     may_exit: bool,
     /// Since when it has had nothing to wait for.
@@ -237,6 +244,8 @@ impl Worker {
             log_checks: Vec::new(),
             shards: Shards::default(),
             tail: None,
+            saved_tail: None,
+            generation: 0,
             loads: Loads::default(),
             bytes_read: 0,
             disk_progress: (0, None),
@@ -258,6 +267,7 @@ impl Worker {
             expire_from: 0,
             is_stop_put_off: false,
             stop_at: None,
+            last_reports_at: now.time,
             may_exit: false,
             unneeded_since: None,
             exit: None,
@@ -271,7 +281,8 @@ impl Worker {
     /// Keeps a tail in `memory`, and offers to adopt the one that is there. Call it before any event.
     #[must_use]
     pub fn with_tail(self, memory: Box<dyn TailMemory>, now: Now) -> Worker {
-        Worker { tail: Some(Tail::open(memory, now.time)), ..self }
+        let tail = Tail::open(memory, now.time);
+        Worker { generation: tail.generation(), tail: Some(tail), ..self }
     }
 
     /// Everything leaves by [`links`](Self::links) or [`poll_disk`](Self::poll_disk), and both do
@@ -390,6 +401,7 @@ impl Worker {
         }
         self.is_stop_put_off = false;
         self.stop_at.get_or_insert(now.time + STOP_PATIENCE);
+        self.last_reports_at = now.time + LAST_REPORTS_EVERY;
         self.shards.iter_mut().for_each(|shard| shard.writer.probe(now.time));
         self.uplink.send_states_soon();
         (self.tend_at, self.chores_at) = (now.time, now.time);
@@ -423,6 +435,10 @@ impl Worker {
         }
         let is_due = self.copies.is_closing()
             || now.time >= self.unneeded_since.map_or(*stop_at, |since| since + STOP_LINGER);
+        if is_needed && is_wanted && (is_due || now.time >= self.last_reports_at) {
+            self.last_reports_at = now.time + LAST_REPORTS_EVERY;
+            self.send_last_reports(now.time);
+        }
         if is_due && self.close_copies(now.time) {
             self.exit.get_or_insert(Exit::Stopped);
         }

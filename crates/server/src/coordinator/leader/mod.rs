@@ -35,7 +35,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidemark_dpr::probe::reached;
-use tidemark_dpr::{ClusterId, CutFinder, Deps, NodeId, Now, Position, ShardId, Time, Version};
+use tidemark_dpr::{
+    ClusterId, CutFinder, Deps, NodeId, Now, Position, ShardId, Tenure, Time, Version, WorldLine,
+};
 use tidemark_wire::{
     Change, ClusterClock, Edition, Feed, Link, Links, Message, Phase, Readings, Revision,
     ShardState, Step, View, WorkerId,
@@ -113,6 +115,9 @@ struct Heard {
     deps: Deps,
     /// The end of its log as last reported, and when that last moved.
     persisted: (Position, Time),
+    /// If the owner has stopped with all its versions persisted: its tenure, the world-line, and the
+    /// last version that holds an operation.
+    end: Option<(Tenure, WorldLine, Version)>,
 }
 
 pub(super) struct Leader {
@@ -365,6 +370,7 @@ impl Leader {
             self.connections = connections.collect::<BTreeSet<_>>().len();
             self.allowance.renew(now.time);
             self.send_views(links);
+            self.finish_for_stopped_owners(now.time);
             self.review_failures(now, links);
             self.review_resignation(now.time, links);
             if self.failure.is_none() {

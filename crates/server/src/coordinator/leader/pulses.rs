@@ -193,7 +193,7 @@ impl Leader {
         }
     }
 
-    fn handle_reports(
+    pub(super) fn handle_reports(
         &mut self,
         now: Time,
         from: WorkerId,

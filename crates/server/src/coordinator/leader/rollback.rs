@@ -96,7 +96,8 @@ impl Leader {
                 .or(is_abandoned.then_some("could not persist what its predecessor had run"))
                 .or(is_stalled.then_some("could not persist its log"))
         };
-        self.in_service().filter_map(|shard| Some((shard, cause_of(shard)?))).collect()
+        let at_risk = self.in_service().filter(|&shard| self.last_version(shard).is_none());
+        at_risk.filter_map(|shard| Some((shard, cause_of(shard)?))).collect()
     }
 
     /// Once a worker of a silent machine costs a rollback, the others go with it. They only spoke a
@@ -201,7 +202,7 @@ impl Leader {
     }
 
     /// The recovery cut, the new world-line and the failed shards' fate all go in one swap.
-    fn roll_back(&mut self, now: Now, failure: Failure) {
+    fn roll_back(&mut self, now: Now, mut failure: Failure) {
         // A flushed shard runs nothing more, so it holds back nobody who rounded up to it.
         let is_flushed = |shard: &ShardId| {
             !failure.shards.contains(shard)
@@ -211,6 +212,11 @@ impl Leader {
             reached("coordinator: a flush closes a shard");
             self.finder.close(shard, self.highest);
         }
+        // One whose owner has stopped could not follow into the next world-line.
+        let ended: Vec<_> =
+            self.in_service().filter(|&it| self.last_version(it).is_some()).collect();
+        ended.iter().for_each(|&shard| self.finder.close(shard, self.highest));
+        failure.shards.extend(ended);
         self.find_cut();
         self.finder.roll_back();
         let (ended, cut) = (self.view.frontier.worldline, self.finder.cut().clone());

@@ -4,13 +4,15 @@
 //! on it, the lifeline's too. So a worker whose beats go unanswered repeats its reports to the
 //! standbys, which pass them on. A report is true whichever way it comes, and the leader ignores
 //! those that it has. No lease is earned this way.
+//!
+//! A worker that has to stop while no leader is at work leaves its last reports with every coordinator.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidemark_dpr::probe::reached;
+use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{ShardId, Time, Version};
-use tidemark_wire::{Detour, Message, ShardReport};
+use tidemark_wire::{Detour, LastReports, Message, ShardReport};
 
 use crate::worker::Worker;
 
@@ -68,6 +70,24 @@ impl Worker {
         if may_be_awaited {
             self.keep_pace(now);
         }
+    }
+
+    /// With these, whoever leads next can commit what this worker ran before it has been started again.
+    pub(in crate::worker) fn send_last_reports(&mut self, now: Time) {
+        let is_wanted = !self.uplink.has_lease(now) && !planted("leave no last reports");
+        let Some(view) = self.admitted_view().filter(|_| is_wanted) else { return };
+        let (worldline, highest) = (view.frontier.worldline, self.highest);
+        let (mut reports, mut ends) = (Vec::new(), Vec::new());
+        for shard in self.shards.iter_mut() {
+            let (id, tenure) = (shard.id, shard.tenure);
+            let all = shard.versions.all_reports(|at| shard.writer.may_commit(at));
+            reports.extend(all.into_iter().map(|report| ShardReport { shard: id, tenure, report }));
+            ends.push((id, tenure, shard.versions.newest_used()));
+        }
+        let (worker, incarnation) = (self.config.worker, self.config.member.incarnation);
+        let detour = Detour { worker, incarnation, worldline, highest, reports };
+        let links = self.uplink.routes.iter().filter_map(|route| route.link);
+        self.links.broadcast(links, &Message::LastReports(LastReports { detour, ends }));
     }
 
     /// A version that depends on this worker commits only once this worker has passed its number.

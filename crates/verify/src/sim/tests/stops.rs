@@ -2,8 +2,9 @@
 //! rollback, so every answered operation survives.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use tidemark_server::worker::Tuning;
+use tidemark_server::worker::{TailFile, Tuning};
 
 use super::bad_links::leader;
 use super::*;
@@ -15,8 +16,20 @@ enum Step {
     Coordinator,
 }
 
+/// A stop that is to commit everything by itself. It fails if a worker has had to save its tail instead.
+fn stop_nodes(world: &mut World, plan: &[(Host, u64)]) -> Result<(), String> {
+    stop_and_save(world, plan);
+    let has_saved = |&&(host, _): &&(Host, u64)| {
+        let machine = &world.env.machines[host];
+        let file = |index| TailFile::new(Arc::new(machine.disk.clone()), index);
+        (0..machine.workers).any(|index| file(index).read().is_ok_and(|it| !it.is_empty()))
+    };
+    let first = plan.iter().find(has_saved);
+    first.map_or(Ok(()), |(host, _)| Err(format!("{plan:?}: node {host} gave up waiting")))
+}
+
 /// Stops each node at its time in milliseconds, as its supervisor would, and returns once all are off.
-fn stop_nodes(world: &mut World, plan: &[(Host, u64)]) {
+fn stop_and_save(world: &mut World, plan: &[(Host, u64)]) {
     let (began, mut waiting) = (world.env.now, plan.to_vec());
     let mut stopping = BTreeMap::new();
     let pids = |world: &World, host: Host, step: Step| -> Vec<Pid> {
@@ -80,7 +93,7 @@ fn stop_at_random(seed: u64, is_crowd: bool) -> Result<(), String> {
         (*host, at)
     };
     let plan: Vec<_> = order.iter().map(&mut when).collect();
-    stop_nodes(world, &plan);
+    stop_nodes(world, &plan)?;
     play(world, dice.pick(&[0, 500]));
     start_again(world, order).map_err(|why| {
         format!("{nodes} nodes, {copies} copies, {coordinators} coordinators, {plan:?}: {why}")
@@ -109,7 +122,7 @@ fn three_nodes_may_be_stopped_in_each_order_with_the_only_coordinator_among_them
     let orders = [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]];
     for (seed, order) in (0..).zip(orders) {
         let world = &mut cluster_with(seed, 3, 2, 1, |shape| shape.settings.shards = 3);
-        stop_nodes(world, &[(order[0], 0), (order[1], 2000), (order[2], 4000)]);
+        stop_nodes(world, &[(order[0], 0), (order[1], 2000), (order[2], 4000)]).unwrap();
         // Nobody is given up on while the others boot.
         world.boot(0);
         world.boot(1);
@@ -127,7 +140,7 @@ fn stop_with_blocks_on_their_way(seed: u64) -> Result<(), String> {
     let until = world.env.now + Duration::from_millis(1500);
     (1..3).for_each(|host| world.env.machines[host].disk_stalled_until = until);
     play(world, 200);
-    stop_nodes(world, &[(0, 0), (1, 0), (2, 0)]);
+    stop_nodes(world, &[(0, 0), (1, 0), (2, 0)])?;
     start_again(world, 0..3)
 }
 
@@ -145,7 +158,7 @@ fn stop_the_owners_last(seed: u64, coordinators: usize) -> Result<(), String> {
     });
     world.env.machines[1].disk_delay = Duration::from_millis(800);
     play(world, 100);
-    stop_nodes(world, &[(2, 0), (3, 25), (4, 50), (0, 75), (1, 75)]);
+    stop_nodes(world, &[(2, 0), (3, 25), (4, 50), (0, 75), (1, 75)])?;
     start_again(world, 0..5)
 }
 
@@ -170,7 +183,7 @@ fn workers_that_die_as_the_cluster_stops_lose_nothing_however_long_their_copies_
             world.kill(worker_on(world, host), true, Duration::from_millis(1));
         }
         play(world, 2);
-        stop_nodes(world, &[(0, 0), (1, 0), (2, 0)]);
+        stop_nodes(world, &[(0, 0), (1, 0), (2, 0)]).unwrap();
         start_again(world, 0..3).unwrap();
     }
 }
@@ -190,7 +203,7 @@ fn a_shard_with_one_copy_left_does_not_answer_until_a_new_one_is_filled() {
         });
         play(world, 3000);
         (3..5).for_each(|host| world.env.machines[host].disk_delay = Duration::from_millis(300));
-        stop_nodes(world, &[(1, 0), (2, 0)]);
+        stop_nodes(world, &[(1, 0), (2, 0)]).unwrap();
         play(world, 15_000);
         (3..5).for_each(|host| world.env.machines[host].disk_delay = Duration::ZERO);
         start_again(world, 1..3).unwrap();
@@ -201,7 +214,7 @@ fn a_shard_with_one_copy_left_does_not_answer_until_a_new_one_is_filled() {
 fn a_leader_goes_on_leading_once_most_nodes_have_been_stopped() {
     let world = &mut cluster_with(0, 7, 1, 3, |shape| shape.settings.shards = 7);
     let (_, reached) = probe::observe(None, || {
-        stop_nodes(world, &[(6, 0), (5, 500), (4, 1000), (3, 1500)]);
+        stop_nodes(world, &[(6, 0), (5, 500), (4, 1000), (3, 1500)]).unwrap();
         play(world, 3000);
     });
     assert!(!reached.contains_key("coordinator: abdicates"));
@@ -219,7 +232,7 @@ fn restart_just_after_a_loss(seed: u64) -> Result<(), String> {
     world.power_off(2);
     super::long_jobs::play_to_path(world, "coordinator: fences a world-line");
     play(world, seed % 4 * 50);
-    stop_nodes(world, &[(1, 0)]);
+    stop_nodes(world, &[(1, 0)])?;
     world.boot(1);
     play(world, 5000);
     if let Some(shard) = status(world).shards.iter().find(|shard| !shard.serves()) {
@@ -250,7 +263,7 @@ fn stop_beside_a_node_whose_shard_does_not_load(seed: u64) -> Result<(), String>
     allow_rollbacks(world);
     (0..4).for_each(|_| add_players(world));
     play(world, 1000);
-    stop_nodes(world, &[(0, 0), (1, 0)]);
+    stop_nodes(world, &[(0, 0), (1, 0)])?;
     let owned = status(world).shards.iter().rfind(|it| it.worker.node.0 == 0).unwrap();
     let (disk, dir) = (&world.env.machines[0].disk, format!("shard-{}", owned.shard));
     (0..20).for_each(|bits| assert!(disk.break_sector(bits, |it, _| it == dir)));
@@ -260,7 +273,7 @@ fn stop_beside_a_node_whose_shard_does_not_load(seed: u64) -> Result<(), String>
     let worldline = status(world).worldline;
     add_players(world);
     play(world, 100);
-    stop_nodes(world, &[(1, 0), (0, 1000)]);
+    stop_nodes(world, &[(1, 0), (0, 1000)])?;
     world.env.machines[0].disk.mend_sectors();
     (0..2).for_each(|host| world.boot(host));
     play(world, 3000);
@@ -286,9 +299,9 @@ fn start_with_some_shards_in_service(seed: u64) -> Result<(), String> {
         (shape.settings.shards, shape.settings.lease) = (4, Duration::from_secs(3));
     });
     allow_rollbacks(world);
-    stop_nodes(world, &[(3, 0)]);
+    stop_nodes(world, &[(3, 0)])?;
     play(world, 1000);
-    stop_nodes(world, &[(2, 0)]);
+    stop_nodes(world, &[(2, 0)])?;
     play(world, 1000);
     (0..2).for_each(|host| world.power_off(host));
     let since = world.env.now;
@@ -320,7 +333,7 @@ fn a_stopping_leader_does_not_count_on_a_successor_that_does_not_run() {
         let other =
             world.processes().find(|it| it.role == Role::Coordinator && it.me.host != first);
         world.kill(other.unwrap().me.pid, true, Duration::from_secs(3600));
-        stop_nodes(world, &[(first, 0), (1 - first, 4000), (2, 4000)]);
+        stop_nodes(world, &[(first, 0), (1 - first, 4000), (2, 4000)]).unwrap();
         (0..3).for_each(|host| world.boot(host));
         play(world, 3000);
         assert_eq!(status(world).worldline, WorldLine(1), "seed {seed}, {copies} copies");
@@ -345,15 +358,179 @@ fn a_stopping_leader_releases_no_shard_if_a_successor_runs() {
     }
 }
 
+fn cut_off_the_store(world: &mut World) {
+    let hosts = 0..world.env.nodes;
+    world.env.network.cuts.extend(hosts.map(|host| (host, crate::sim::env::STORE_HOST)));
+}
+
 #[test]
-#[should_panic(expected = "open bug E54:")]
 fn a_stop_just_after_the_shared_store_has_gone_costs_no_rollback() {
     let world = &mut cluster(0, 3, 2, 3);
     allow_rollbacks(world);
-    world.env.network.cuts.extend((0..3).map(|host| (host, crate::sim::env::STORE_HOST)));
+    cut_off_the_store(world);
     play(world, 200);
-    stop_nodes(world, &[(0, 0), (1, 0), (2, 0)]);
+    stop_and_save(world, &[(0, 0), (1, 0), (2, 0)]);
+    go_on(world, &[0, 1, 2], 0).unwrap();
+}
+
+fn without_its_store(seed: u64, nodes: usize, copies: usize) -> World {
+    let mut world = cluster_with(seed, nodes, copies, 3, |shape| {
+        (shape.settings.shards, shape.roaming) = (nodes + 2, nodes + 2);
+        shape.on_crash = if seed == 1 { OnCrash::Rollback } else { OnCrash::Recover };
+        shape.founders[1] = 2;
+    });
+    allow_rollbacks(&mut world);
+    cut_off_the_store(&mut world);
+    play(&mut world, 200);
+    world
+}
+
+/// Lets the store work again, and starts `hosts` at once or after `late_ms`.
+fn go_on(world: &mut World, hosts: &[Host], late_ms: u64) -> Result<(), String> {
     world.env.network.cuts.clear();
-    start_again(world, 0..3).unwrap();
-    assert!(status(world).worldline == WorldLine(1), "open bug E54: the stop cost a rollback");
+    play(world, late_ms);
+    hosts.iter().for_each(|&host| world.boot(host));
+    play(world, 5000);
+    crate::sim::run::await_health(world)?;
+    let has_rolled_back = status(world).worldline > WorldLine(1);
+    start_again(world, [])?;
+    if has_rolled_back { Err("the stop cost a rollback".into()) } else { Ok(()) }
+}
+
+#[test]
+fn nor_do_two_such_stops_in_a_row_with_any_copies_or_with_no_tail_in_memory() {
+    for copies in [1, 2] {
+        long_jobs::guards_against("save no tail at a stop", |seed| {
+            let world = &mut without_its_store(seed, 3, copies);
+            stop_and_save(world, &[(0, 0), (1, 2500 * seed), (2, 100)]);
+            (0..3).for_each(|host| world.boot(host));
+            play(world, 500);
+            stop_and_save(world, &[(0, 0), (1, 0), (2, 0)]);
+            go_on(world, &[0, 1, 2], 0)
+        });
+    }
+}
+
+#[test]
+fn nor_does_one_in_which_a_worker_dies() {
+    long_jobs::guards_against("save no tail at a stop", |seed| {
+        let world = &mut without_its_store(2 * seed, 3, 1);
+        play(world, 1500);
+        world.kill(worker_on(world, 2), true, Duration::from_millis(1));
+        play(world, 100);
+        stop_and_save(world, &[(0, 0), (1, 0), (2, 0)]);
+        go_on(world, &[0, 1, 2], 0)
+    });
+}
+
+#[test]
+fn nor_does_that_of_a_node_which_is_still_away_when_the_store_is_back() {
+    for copies in [1, 2] {
+        long_jobs::guards_against("leave no last reports", |seed| {
+            let world = &mut without_its_store(seed, 3, copies);
+            let host = (leader(world) + seed as usize) % 3;
+            stop_and_save(world, &[(host, 0)]);
+            go_on(world, &[host], 8000)
+        });
+    }
+}
+
+/// The leader stays, since its store only hangs. So the workers keep to their relays, which stop with them.
+#[test]
+fn nor_does_that_of_a_node_whose_last_reports_go_by_a_relay() {
+    for seed in 0..12 {
+        let world = &mut cluster_with(seed, 4, 1, 3, |shape| {
+            (shape.settings.shards, shape.is_crowd) = (4, true);
+        });
+        allow_rollbacks(world);
+        world.env.store.stalled_until = world.env.now + Duration::from_secs(9);
+        let host = (leader(world) + 1 + seed as usize % 3) % 4;
+        stop_and_save(world, &[(host, 200)]);
+        go_on(world, &[host], 9000).unwrap_or_else(|why| panic!("seed {seed}: {why}"));
+    }
+}
+
+#[test]
+#[should_panic(expected = "open bug E54:")]
+fn nor_does_that_of_a_cluster_which_starts_again_without_one_node() {
+    let world = &mut without_its_store(0, 5, 1);
+    stop_and_save(world, &[0, 1, 2, 3, 4].map(|host| (host, 0)));
+    (0..4).for_each(|host| world.boot(host));
+    if let Err(why) = go_on(world, &[4], 8000) {
+        assert_eq!(why, "the stop cost a rollback");
+        panic!("open bug E54: {why}");
+    }
+}
+
+/// The standby says that it could follow, so no shard is released. It then dies before each claim is done.
+#[test]
+fn a_stop_beside_a_successor_that_keeps_dying_costs_no_rollback() {
+    long_jobs::guards_against("save no tail at a stop", |seed| {
+        let copies = 1 + seed as usize % 2;
+        let world = &mut cluster_with(seed, 3, copies, 2, |shape| shape.settings.shards = 3);
+        allow_rollbacks(world);
+        let first = leader(world);
+        let coordinator = |world: &World, host| {
+            let is_it = |it: &&Process| (it.me.host, it.role) == (host, Role::Coordinator);
+            world.processes().find(is_it).map(|it| it.me.pid)
+        };
+        world.stop(coordinator(world, first).unwrap());
+        long_jobs::play_to_path(world, "coordinator: resigns");
+        (0..3).for_each(|host| world.stop(worker_on(world, host)));
+        while world.processes().any(|it| matches!(it.role, Role::Worker(_))) {
+            if let Some(pid) = coordinator(world, 1 - first) {
+                world.kill(pid, true, Duration::from_micros(500));
+            }
+            world.run_for(Duration::from_micros(900));
+            (0..3).for_each(|host| world.cancel_restarts(host));
+        }
+        (0..3).for_each(|host| world.power_off(host));
+        go_on(world, &[0, 1, 2], 0)
+    });
+}
+
+/// Node 4's shard is out of service when the store goes, and the others then save their tails.
+fn with_saved_tails_and_a_shard_out_of_service(seed: u64) -> World {
+    let mut world = cluster_with(seed, 5, 1, 3, |shape| {
+        (shape.max_latency_us, shape.max_disk_us, shape.max_store_us) = (1000, 1000, 1000);
+        (shape.settings.shards, shape.settings.lease) = (5, Duration::from_secs(3));
+    });
+    allow_rollbacks(&mut world);
+    stop_nodes(&mut world, &[(4, 0)]).unwrap();
+    play(&mut world, 1000);
+    cut_off_the_store(&mut world);
+    play(&mut world, 200);
+    stop_and_save(&mut world, &[(0, 0), (1, 0), (2, 0), (3, 0)]);
+    world.env.network.cuts.clear();
+    world
+}
+
+/// Those disks may be a snapshot, whose original went on. Node 3 starts late, so there will be a rollback.
+#[test]
+fn a_saved_tail_does_not_show_that_the_record_is_no_copy() {
+    long_jobs::guards_against("take an adopter for a first owner", |seed| {
+        let world = &mut with_saved_tails_and_a_shard_out_of_service(seed);
+        let since = world.env.now;
+        [0, 1, 2, 4].into_iter().for_each(|host| world.boot(host));
+        while status(world).worldline == WorldLine(1) {
+            assert!(world.env.now - since < Duration::from_secs(30), "there is no rollback");
+            if status(world).shards[4].placement.phase == tidemark_wire::Phase::Serving {
+                return Err("a shard may use its versions again before the rollback".into());
+            }
+            play(world, 10);
+        }
+        start_again(world, [3])
+    });
+}
+
+/// Here there is no rollback, so only a new era tells a copy's versions from its original's.
+#[test]
+fn the_first_shard_to_enter_service_after_saved_tails_begins_an_era() {
+    for seed in 0..3 {
+        let world = &mut with_saved_tails_and_a_shard_out_of_service(seed);
+        (0..5).for_each(|host| world.boot(host));
+        let (_, reached) = probe::observe(None, || play(world, 8000));
+        assert!(reached.contains_key("coordinator: begins an era of service"), "seed {seed}");
+        go_on(world, &[], 0).unwrap();
+    }
 }
