@@ -376,3 +376,5 @@ out of service, and E breaks another promise. Those that are still open are also
 | E53 | [After a clock jump of under 30 s, fresh tokens are called expired if the session TTL is shorter](bug-E53-short-jump-under-a-shorter-ttl.md) |
 | E54 | [A clean stop while etcd is down loses answered writes](bug-E54-stop-while-etcd-is-down.md) |
 | E55 | [Deadlines and longer names took a worker far past its memory limit](bug-E55-deadlines-and-names-pass-the-limit.md) |
+| E56 | [Changing the peer secret while the coordinator moved ended every token](bug-E56-new-secret-and-a-moved-coordinator.md) |
+| E57 | [Changing the peer secret as a coordinator's machine comes back empty ends every token](bug-E57-new-secret-and-an-empty-machine.md) |

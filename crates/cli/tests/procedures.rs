@@ -79,6 +79,34 @@ fn the_only_coordinator_is_moved_and_the_copy_that_is_left_behind_is_brought_up_
     assert_eq!(count(&fleet), 3);
 }
 
+/// Whether a token is still good after a stop in which the peer secret is changed and this is done.
+fn token_outlives_a_new_secret_and(change: impl FnOnce(&Fleet)) -> bool {
+    let fleet = configured("peer_secret_file = 'secret'", 3);
+    fs::write(fleet.0.scratch().join("secret"), "first").unwrap();
+    let mut nodes = fleet.start(3);
+    let token: String = fleet.0.connect().call("SESSION NEW").unwrap();
+    stop_all(&mut nodes);
+    fs::write(fleet.0.scratch().join("secret"), "second").unwrap();
+    change(&fleet);
+    let _nodes = fleet.start(3);
+    fleet.0.connect().call::<u64>(&format!("SESSION WAIT 0 {token}")).is_ok()
+}
+
+#[test]
+fn tokens_outlive_a_new_peer_secret_in_the_stop_that_moves_the_coordinator() {
+    assert!(token_outlives_a_new_secret_and(|fleet| {
+        fleet.set(0, "coordinator = false");
+        fleet.set(2, "coordinator = true");
+    }));
+}
+
+#[test]
+#[should_panic(expected = "open bug E57:")]
+fn tokens_outlive_a_new_peer_secret_though_the_coordinators_machine_has_lost_its_keys() {
+    let lose = |fleet: &Fleet| fs::remove_file(fleet.0.dir().join("run/node-0.keys")).unwrap();
+    assert!(token_outlives_a_new_secret_and(lose), "open bug E57: the token is refused");
+}
+
 #[test]
 fn a_dead_machine_that_ran_a_coordinator_is_replaced_at_a_new_address() {
     let Some(etcd) = Etcd::start() else { return };

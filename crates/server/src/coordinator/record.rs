@@ -338,6 +338,12 @@ impl Record {
             Some(sealed) => keys.find_map(|key| key.open(sealed, self.view.cluster)),
             None => Some(self.view.token_key.clone()),
         };
+        if opened.is_none() {
+            tracing::warn!(
+                "neither the peer secret nor a former one opens the key for tokens, so there is a \
+                 new key, and older tokens will get BADTOKEN"
+            );
+        }
         self.set_token_key(config, opened.unwrap_or_else(|| config.token_key()));
     }
 

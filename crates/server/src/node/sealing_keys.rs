@@ -12,12 +12,11 @@ use crate::coordinator::SealingKey;
 /// A few starts with a wrong secret must not push the right one out.
 const MAX_KEYS: usize = 8;
 
-/// Notes the present key, and tells the node's coordinator of the former ones.
+/// Notes the present key, and tells the node's coordinator of the former ones. A node that has no
+/// coordinator notes it too, since it may have one at its next start.
 pub(super) fn remember(cluster: &mut Cluster, node: NodeId) {
     let key = cluster.sealing_key();
-    let Some(machine) = cluster.machines.get_mut(&node).filter(|it| it.runs_coordinator) else {
-        return;
-    };
+    let Some(machine) = cluster.machines.get_mut(&node) else { return };
     let path = machine.dir.join(format!("run/node-{node}.keys"));
     let text = fs::read_to_string(&path).unwrap_or_default();
     let noted = text.lines().filter_map(|line| blake3::Hash::from_hex(line).ok());
