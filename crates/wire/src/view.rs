@@ -63,7 +63,12 @@ impl Settings {
     /// How long receipts and recovery cuts are kept: a session's life, and a margin for gateways'
     /// clocks and for a request that is under way as its token expires.
     pub fn retention(&self) -> Duration {
-        self.session_ttl + self.session_ttl.clamp(Duration::from_secs(10), Duration::from_secs(600))
+        self.session_ttl + self.retention_margin()
+    }
+
+    /// A token lives for the whole session TTL only if the view that stamps it is no older than this.
+    pub fn retention_margin(&self) -> Duration {
+        self.session_ttl.clamp(Duration::from_secs(10), Duration::from_secs(600))
     }
 }
 

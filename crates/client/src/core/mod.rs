@@ -204,9 +204,11 @@ impl<T> Core<T> {
         self.subscription.trusts_clock(now)
     }
 
-    /// Until it is, the clock may be a new leader's own, which is about to be given up.
-    pub fn is_clock_confirmed(&self) -> bool {
-        self.subscription.is_clock_confirmed
+    /// Whether a token that is made now would live for the session TTL. The clock may be a new
+    /// leader's own, which is about to be given up. Or the view may be so old that shards will soon
+    /// refuse its stamp.
+    pub fn may_make_token(&self, now: Time) -> bool {
+        self.subscription.may_make_token(now)
     }
 
     /// Like [`confirm`](Self::confirm), with no session. Returns a number for
@@ -548,7 +550,7 @@ impl<T> Core<T> {
                     for (ended, lost) in self.meter.lost.drain(..) {
                         self.subscription.send(&Message::Lost(ended, lost), &mut self.links);
                     }
-                    if self.subscription.confirm(now, number) {
+                    if self.subscription.confirm(now, number, &mut self.links) {
                         let answered = self.parked.take_from(Until::Confirmed(0), |until| {
                             until <= Until::Confirmed(number)
                         });

@@ -18,6 +18,8 @@ use super::peers::reconnect_delay;
 const MAX_SILENCE: Duration = Duration::from_millis(400);
 /// A new feed is given this many times as long at most, once every worker has been too slow.
 const MAX_PATIENCE: u32 = 3;
+/// After a longer gap, a confirmation that was not asked for may have waited through a pause.
+const MAX_CONFIRMATION_GAP: Duration = Duration::from_secs(5);
 
 /// What a feed item changed, beyond the cut.
 #[derive(Clone, Copy, Default)]
@@ -70,7 +72,7 @@ pub struct Subscription {
     pub clock: Option<ClusterClock>,
     /// Whether a confirmation has come since it was told of that clock. A new leader starts one of its
     /// own, and grants nothing until its witnesses have answered, and so have offered the old one.
-    pub is_clock_confirmed: bool,
+    is_clock_confirmed: bool,
     /// The clock may have jumped. If it did, the leader will have replaced it by this time.
     clock_doubted_until: Time,
     /// Since when its copy has been far ahead of every time that it was told.
@@ -90,6 +92,10 @@ pub struct Subscription {
     failures: u32,
     asked: u64,
     confirmed: u64,
+    /// When the view was last known to be up to date.
+    current_at: Option<Time>,
+    /// The confirmation that will show that again after a gap, and when it was asked for.
+    recheck: Option<(u64, Time)>,
     /// The newest version that a session has waited for.
     awaited: Option<(WorldLine, Version)>,
 }
@@ -195,7 +201,7 @@ impl Subscription {
     }
 
     /// Takes the source's `Confirmed`. Returns whether it answers anything new.
-    pub fn confirm(&mut self, now: Time, number: u64) -> bool {
+    pub fn confirm(&mut self, now: Time, number: u64, links: &mut Links) -> bool {
         if !self.source.as_ref().is_some_and(|source| source.has_whole) || number > self.asked {
             return false;
         }
@@ -204,7 +210,25 @@ impl Subscription {
         self.tried.retain(|&address| Some(address) == self.latest);
         let is_new = number > self.confirmed;
         self.confirmed = self.confirmed.max(number);
+        self.note_current(now, links);
         is_new
+    }
+
+    fn note_current(&mut self, now: Time, links: &mut Links) {
+        if let Some((_, asked_at)) = self.recheck.take_if(|(number, _)| *number <= self.confirmed) {
+            self.current_at = Some(asked_at);
+        }
+        if self.current_at.is_none_or(|at| now <= at + MAX_CONFIRMATION_GAP) {
+            self.current_at = Some(now);
+        } else if self.recheck.is_none() {
+            self.recheck = Some((self.ask(links), now));
+        }
+    }
+
+    pub fn may_make_token(&self, now: Time) -> bool {
+        let Some(view) = &self.view else { return false };
+        (self.is_clock_confirmed || self.clock.is_none())
+            && self.current_at.is_none_or(|at| now <= at + view.settings.retention_margin())
     }
 
     /// Takes the source's `Clock`.

@@ -199,6 +199,11 @@ impl Conversation {
         if self.outbox.is_running(session.id()) {
             return Ok(Step::Later);
         }
+        if let (Question::Ack(_), Holder::Token { .. }) = (question, holder)
+            && let Some(outcome) = unfit_to_make_token(turn)
+        {
+            return outcome;
+        }
         let last_moment = self.last_moment(turn, self.is_first());
         self.pursue(turn, session, Inquiry { question, holder, stage: Stage::Asked, last_moment });
         Ok(Step::Taken)
@@ -258,9 +263,8 @@ impl Conversation {
         if let Some(outcome) = turn.without_view(Refusal::CannotKnow) {
             return outcome;
         }
-        // A new leader's own clock may be far off, and would date the token for good.
-        if !turn.core.is_clock_confirmed() && turn.core.clocks(turn.now).cluster.is_some() {
-            return if turn.is_overdue { Err(Refusal::CannotKnow) } else { Ok(Step::NeedsView) };
+        if let Some(outcome) = unfit_to_make_token(turn) {
+            return outcome;
         }
         let mut session = turn.core.new_session();
         // The default point is of the first era, which a cluster that has been rewound lacks.
@@ -443,6 +447,12 @@ impl Conversation {
 fn decode(turn: &Turn, text: &[u8]) -> Result<Token, Refusal> {
     let view = turn.view();
     Ok(Token::decode(text, &view.token_key, view.settings.session_ttl, turn.core.clocks(turn.now))?)
+}
+
+/// `NEW` and `ACK` give a token without asking a shard, so they wait until it would be a sound one.
+fn unfit_to_make_token(turn: &Turn) -> Option<Result<Step, Refusal>> {
+    let outcome = || if turn.is_overdue { Err(Refusal::CannotKnow) } else { Ok(Step::NeedsView) };
+    (!turn.core.may_make_token(turn.now.time)).then(outcome)
 }
 
 /// Catching up first keeps the token short, and carries what this gateway knows to the next.

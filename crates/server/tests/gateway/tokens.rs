@@ -352,7 +352,6 @@ fn a_short_jump_of_the_clock_expires_no_fresh_token_under_a_shorter_ttl() {
 
 /// Shards may have dropped receipts with that view's stamp, and then refuse the token's first write.
 #[test]
-#[should_panic(expected = "open bug E52:")]
 fn no_new_token_is_stamped_by_a_view_that_is_older_than_any_receipt() {
     let mut rig = Rig::new();
     rig.set_session_ttl(Duration::from_secs(3600));
@@ -362,7 +361,26 @@ fn no_new_token_is_stamped_by_a_view_that_is_older_than_any_receipt() {
     assert_starts(rig.say(id, "SESSION NEW"), "$");
     rig.pass_ms(7_200_000);
     let reply = rig.say(id, "SESSION NEW");
-    assert!(!reply.starts_with('$'), "open bug E52: it gave a token after two hours of silence");
+    assert!(!reply.starts_with('$'), "it gave a token after two hours of silence");
+    rig.pass_ms(OP_TIMEOUT_MS);
+    assert_eq!(rig.hear_codes(id), "-TRYAGAIN");
+}
+
+/// An `ACK` gives a token with a new date too. The first confirmation may have waited through a pause.
+#[test]
+fn an_old_view_gives_tokens_again_once_it_is_confirmed_on_request() {
+    for command in ["SESSION NEW", "SESSION ACK 2 _"] {
+        let (mut rig, id, token) = after_one_write();
+        rig.roll_back();
+        rig.confirm_time(0);
+        rig.pass_ms(600_001);
+        assert_eq!(rig.say(id, &command.replace('_', &token)), "", "{command}");
+        for answer in ["", "$"] {
+            rig.confirm();
+            rig.pass_ms(5);
+            assert_eq!(rig.hear(id).get(..1).unwrap_or(""), answer, "{command}");
+        }
+    }
 }
 
 /// The workers that jumped with it have restarted, so the leader replaces no clock.
