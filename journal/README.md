@@ -373,7 +373,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | E50 | [A client that had long been cut off gave a live session a token that was too old](bug-E50-old-view-sets-a-stamp-back.md) |
 | E51 | [A good token that was resumed unjudged expired inside its session](bug-E51-unjudged-token-expires-in-its-session.md) |
 | E52 | [A gateway that had long been cut off gave new tokens that were already too old](bug-E52-new-token-from-an-old-view.md) |
-| E53 | [After a clock jump of under 30 s, fresh tokens are called expired if the session TTL is shorter](bug-E53-short-jump-under-a-shorter-ttl.md) |
+| E53 | [After a clock jump of under 30 s, fresh tokens were called expired if the session TTL was shorter](bug-E53-short-jump-under-a-shorter-ttl.md) |
 | E54 | [A clean stop while etcd is down loses answered writes](bug-E54-stop-while-etcd-is-down.md) |
 | E55 | [Deadlines and longer names took a worker far past its memory limit](bug-E55-deadlines-and-names-pass-the-limit.md) |
 | E56 | [Changing the peer secret while the coordinator moved ended every token](bug-E56-new-secret-and-a-moved-coordinator.md) |

@@ -15,6 +15,6 @@ That case uses the C function, which since [E46](bug-E46-resume-blocks.md) leave
 
 **An independent attempt.** After a jump of two days, a tester had none of 56 fresh tokens refused, though calls waited for up to 18.5 s. With a time to live of 8 s and a jump of 15 s, some still were.
 
-**An independent attempt.** A tester found that a short jump still goes unnoticed, which is open as [E53](bug-E53-short-jump-under-a-shorter-ttl.md). The tester also found that the new loop had no pause:
+**An independent attempt.** A tester found that a short jump still went unnoticed, which is now fixed as [E53](bug-E53-short-jump-under-a-shorter-ttl.md). The tester also found that the new loop had no pause:
 18 to 48 waiting sessions took 7 to 14 s of the client's processor time in 20 s. It now sleeps for 50 ms between confirmations, so such a call may end that much later. The test above counts the confirmations, and failed without the pause.
 In the tester's case, a jump of two days with a TTL of 8 s, the client now took 2.0 s of processor time, and refused no fresh token as expired (one run).

@@ -59,6 +59,12 @@ impl ClusterTime {
         self.began == other.began && self.elapsed_ms.abs_diff(other.elapsed_ms) > Self::MAX_GAP_MS
     }
 
+    /// How far this is ahead of another copy of the same clock, if messages' delay does not explain it.
+    pub fn lead_ms(self, other: ClusterTime) -> Option<u64> {
+        (self.began == other.began && self.outranks(other))
+            .then(|| self.elapsed_ms - other.elapsed_ms)
+    }
+
     /// Its wall time is the slower copy's. If that one stood still, the workers' wall clocks raise it.
     fn replacement(self, other: ClusterTime) -> ClusterTime {
         let elapsed_ms = self.elapsed_ms.max(other.elapsed_ms).saturating_add(Self::HEAD_START_MS);
@@ -100,6 +106,10 @@ impl ClusterClock {
     pub fn read(&self, now: Time) -> ClusterTime {
         let since_ms = now.0.saturating_sub(self.at.0) / 1_000_000;
         ClusterTime { elapsed_ms: self.showed.elapsed_ms.saturating_add(since_ms), ..self.showed }
+    }
+
+    pub fn set_back(&mut self, ms: u64) {
+        self.showed.elapsed_ms = self.showed.elapsed_ms.saturating_sub(ms);
     }
 
     /// Whether it has missed being told the time, as it also seems to when its monotonic clock jumps.

@@ -26,6 +26,7 @@ pub enum Message {
         cluster: Option<ClusterId>,
     },
     /// Asks for the feed, and a `Confirmed` several times a second while the feed is live.
+    /// Sent again on the same link, it asks only for a `Clock`.
     Subscribe,
     /// Asks for word that the feed has everything announced to anyone before this was sent.
     /// The numbers on one link grow, from 1.

@@ -151,7 +151,9 @@ impl Client {
         self.pool.check_cluster()?;
         let (read, is_judged) = self.pool.driver(0).with_core(|core, now| {
             match read_token(core, now, token, Duration::ZERO) {
-                Err(BadToken::Expired) if core.trusts_clock(now.time) => {
+                Err(BadToken::Expired)
+                    if core.has_surely_expired(now, token.as_bytes(), Duration::ZERO) =>
+                {
                     (Err(BadToken::Expired), true)
                 }
                 // That view may only lack the newest era, or have come with a clock that will be given up.

@@ -226,11 +226,15 @@ impl Session {
             asker
                 .wait(Job { shard: None, timeout: time_left(), awaits: Awaits::Confirmation })
                 .await?;
-            let (read, trusts_clock) = self.pool.driver(asker.driver).with_core(|core, now| {
-                (read_token(core, now, token, resumed_at.elapsed()), core.trusts_clock(now.time))
+            let (read, is_sure) = self.pool.driver(asker.driver).with_core(|core, now| {
+                let held = resumed_at.elapsed();
+                (
+                    read_token(core, now, token, held),
+                    core.has_surely_expired(now, token.as_bytes(), held),
+                )
             });
-            // A clock that has jumped is about to be replaced.
-            if trusts_clock || !matches!(read, Err(BadToken::Expired)) {
+            // A clock that has jumped is about to be set back or replaced.
+            if is_sure || !matches!(read, Err(BadToken::Expired)) {
                 break read;
             }
             let pause = time_left().map_or(JUDGE_AGAIN_AFTER, |left| left.min(JUDGE_AGAIN_AFTER));

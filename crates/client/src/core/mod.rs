@@ -16,6 +16,7 @@ mod meter;
 mod peers;
 mod probes;
 mod requests;
+mod silences;
 mod subscription;
 mod table;
 
@@ -27,8 +28,8 @@ use siphasher::sip128::SipHasher24;
 use tidemark_dpr::cache::prefetch_bytes;
 use tidemark_dpr::{ClientId, Now, Session, SessionId, ShardId, Stamp, Time, WorldLine};
 use tidemark_wire::{
-    Clocks, Event, Frame, Frames, Link, Links, MAX_REQUEST_BYTES, Message, Point, Release,
-    ReplyLimit, RestoreId, View,
+    BadToken, Clocks, Event, Frame, Frames, Link, Links, MAX_REQUEST_BYTES, Message, Point,
+    Release, ReplyLimit, RestoreId, Token, View,
 };
 
 pub use call::{Answer, Call, Completion, Failure, Lent, Mode, Replies, Returned};
@@ -199,9 +200,13 @@ impl<T> Core<T> {
         Clocks { own: now, cluster: self.subscription.clock.map(|clock| clock.read(now.time)) }
     }
 
-    /// Unless it does, a token that seems to have expired may be good.
-    pub fn trusts_clock(&self, now: Time) -> bool {
-        self.subscription.trusts_clock(now)
+    /// Unless it has, a token that seems to have expired may be good, since the clock may have jumped.
+    /// It has not been idle for the time that a session has `held` it.
+    pub fn has_surely_expired(&self, now: Now, token: &[u8], held: Duration) -> bool {
+        self.view().zip(self.subscription.clock_error(now.time)).is_some_and(|(view, error)| {
+            let ttl = view.settings.session_ttl.saturating_add(held + error);
+            Token::decode(token, &view.token_key, ttl, self.clocks(now)) == Err(BadToken::Expired)
+        })
     }
 
     /// Whether a token that is made now would live for the session TTL. The clock may be a new

@@ -13,9 +13,8 @@ use tidemark_wire::{
 };
 
 use super::peers::reconnect_delay;
+use super::silences::{MAX_SILENCE, Silences};
 
-/// A feed that has not been confirmed for this long is given up.
-const MAX_SILENCE: Duration = Duration::from_millis(400);
 /// A new feed is given this many times as long at most, once every worker has been too slow.
 const MAX_PATIENCE: u32 = 3;
 /// After a longer gap, a confirmation that was not asked for may have waited through a pause.
@@ -62,6 +61,20 @@ struct Source {
     has_whole: bool,
 }
 
+/// How far its copy of the clock has been ahead of every time that it was told `since`.
+#[derive(Clone, Copy)]
+struct Lead {
+    since: Time,
+    least_ms: u64,
+    latest_ms: u64,
+}
+
+impl Lead {
+    fn new(since: Time, ms: u64) -> Lead {
+        Lead { since, least_ms: ms, latest_ms: ms }
+    }
+}
+
 #[derive(Default)]
 pub struct Subscription {
     pub view: Option<View>,
@@ -75,8 +88,9 @@ pub struct Subscription {
     is_clock_confirmed: bool,
     /// The clock may have jumped. If it did, the leader will have replaced it by this time.
     clock_doubted_until: Time,
-    /// Since when its copy has been far ahead of every time that it was told.
-    clock_ahead_since: Option<Time>,
+    clock_lead: Option<Lead>,
+    /// Between confirmations, since it has had a clock.
+    silences: Silences,
     /// If it has one, it takes no view of any other.
     pub lineage: Option<Lineage>,
     pub seeds: Vec<SocketAddr>,
@@ -211,6 +225,12 @@ impl Subscription {
         let is_new = number > self.confirmed;
         self.confirmed = self.confirmed.max(number);
         self.note_current(now, links);
+        if self.clock.is_some() {
+            if self.silences.is_silent(now) {
+                self.send(&Message::Subscribe, links);
+            }
+            self.silences.note_heard(now);
+        }
         is_new
     }
 
@@ -236,15 +256,10 @@ impl Subscription {
         if !self.source.as_ref().is_some_and(|source| source.has_whole) {
             return;
         }
-        // Messages that have waited come all at once. If it stays ahead, its own copy is the wrong one,
-        // and no leader will hear of that.
-        let own = self.clock.map(|clock| clock.read(now));
-        let is_ahead = own.is_some_and(|own| own.outranks(told) && own.contradicts(told));
-        self.clock_ahead_since = is_ahead.then(|| self.clock_ahead_since.unwrap_or(now));
-        if self.clock_ahead_since.take_if(|at| now - *at >= ClusterClock::TELL_EVERY / 2).is_some()
-        {
-            self.clock = None;
+        if self.clock.is_none() {
+            self.silences.note_heard(now);
         }
+        self.drop_lead(now, told);
         match self.clock.map(|clock| (clock.read(now), clock.is_stale(now))) {
             Some((own, is_stale)) if own.began == told.began => {
                 if is_stale || (told.outranks(own) && told.contradicts(own)) {
@@ -256,9 +271,27 @@ impl Subscription {
         self.clock = Some(ClusterClock::follow(self.clock, told, now));
     }
 
-    pub fn trusts_clock(&self, now: Time) -> bool {
+    /// Messages that have waited come all at once. If the copy stays ahead, it is the wrong one, and
+    /// no leader will hear of that. So it is set back by the least that it was seen to be ahead.
+    fn drop_lead(&mut self, now: Time, told: ClusterTime) {
+        let Some(clock) = &mut self.clock else { return };
+        let Some(lead_ms) = clock.read(now).lead_ms(told) else { return self.clock_lead = None };
+        let lead = self.clock_lead.get_or_insert(Lead::new(now, lead_ms));
+        (lead.least_ms, lead.latest_ms) = (lead_ms.min(lead.least_ms), lead_ms);
+        // A worker that is out of touch with the leader may itself be a little behind.
+        let is_shown = clock.read(now).contradicts(told) || !self.silences.is_silent(now);
+        if is_shown && now >= lead.since + ClusterClock::TELL_EVERY / 2 {
+            clock.set_back(lead.least_ms);
+            self.clock_lead = clock.read(now).lead_ms(told).map(|ms| Lead::new(now, ms));
+        }
+    }
+
+    /// The most by which a jump may have put the clock ahead, if that is known.
+    pub fn clock_error(&self, now: Time) -> Option<Duration> {
         let is_stale = self.clock.is_some_and(|clock| clock.is_stale(now));
-        self.is_clock_confirmed && !is_stale && now >= self.clock_doubted_until
+        let is_known = self.is_clock_confirmed && !is_stale && now >= self.clock_doubted_until;
+        let lead = Duration::from_millis(self.clock_lead.map_or(0, |lead| lead.latest_ms));
+        is_known.then(|| lead + self.silences.total(now))
     }
 
     /// Takes an item of the source's feed, or says why the source is not to be believed.

@@ -186,11 +186,13 @@ impl Conversation {
         if let Some(outcome) = turn.without_view(Refusal::CannotKnow) {
             return outcome;
         }
-        let mut token = token.map(|text| decode(turn, text));
-        if token.as_mut().is_some_and(|it| self.awaits_history(turn, it, Refusal::CannotKnow)) {
+        let mut token = token.map(|&text| (text, decode(turn, text)));
+        if let Some((text, token)) = &mut token
+            && self.awaits_history(turn, text, token, Refusal::CannotKnow)
+        {
             return Ok(Step::NeedsView);
         }
-        let (session, holder) = match token.transpose()? {
+        let (session, holder) = match token.map(|(_, token)| token).transpose()? {
             Some(Token { session, receipt, basis, .. }) => {
                 (session, Holder::Token { receipt, basis })
             }
@@ -233,11 +235,12 @@ impl Conversation {
     fn awaits_history(
         &mut self,
         turn: &mut Turn,
+        text: &[u8],
         token: &mut Result<Token, Refusal>,
         too_late: Refusal,
     ) -> bool {
         if matches!(token, Err(Refusal::BadToken(BadToken::Expired)))
-            && !turn.core.trusts_clock(turn.now.time)
+            && !turn.core.has_surely_expired(turn.now, text, Duration::ZERO)
         {
             *token = Err(too_late);
             return !turn.is_overdue;
@@ -288,7 +291,7 @@ impl Conversation {
             return outcome;
         }
         let mut token = decode(turn, text);
-        if self.awaits_history(turn, &mut token, Refusal::InDoubt) {
+        if self.awaits_history(turn, text, &mut token, Refusal::InDoubt) {
             return Ok(Step::NeedsView);
         }
         let is_busy = |token: &Token| self.outbox.is_running(token.session.id());

@@ -24,7 +24,9 @@ pub(super) struct Subscribers {
     pub unreachable: BTreeSet<(NodeId, Incarnation)>,
     /// Each is told it after a whole view, and whenever the leader has told it.
     clock: Option<ClusterClock>,
-    /// Those that it has followed before, newest first. A worker that was away may bring one back.
+    /// Those that have subscribed again, and so are told the time at the next grant.
+    asking_time: BTreeSet<Link>,
+    /// The clocks that it has followed before, newest first. A worker that was away may bring one back.
     former_clocks: VecDeque<ClusterClock>,
     /// The newest `Confirm` of each link, by the beat whose grant will answer it.
     confirms: BTreeMap<(u64, Link), u64>,
@@ -41,7 +43,9 @@ impl Subscribers {
         links: &mut Links,
     ) {
         // A few bytes must not be able to ask for a whole view again and again.
-        if let (None, Some(view)) = (self.links.insert(link, trust), view) {
+        if self.links.insert(link, trust).is_some() {
+            self.asking_time.insert(link);
+        } else if let Some(view) = view {
             links.send(link, &whole(view, trust));
             self.tell_time(now, [link], links);
         }
@@ -49,6 +53,7 @@ impl Subscribers {
 
     pub fn remove(&mut self, link: Link) {
         if self.links.remove(&link).is_some() {
+            self.asking_time.remove(&link);
             long_turn::expect(self.confirms.len() * CONFIRM_WORK);
             self.confirms.retain(|&(_, asker), _| asker != link);
         }
@@ -105,7 +110,17 @@ impl Subscribers {
         }
     }
 
-    pub fn handle_grant(&mut self, beat: Beat, is_keepalive_due: bool, links: &mut Links) {
+    pub fn handle_grant(
+        &mut self,
+        now: Time,
+        beat: Beat,
+        is_keepalive_due: bool,
+        links: &mut Links,
+    ) {
+        let asking = std::mem::take(&mut self.asking_time);
+        if !asking.is_empty() {
+            self.tell_time(now, asking, links);
+        }
         while let Some(oldest) = self.confirms.first_entry()
             && oldest.key().0 <= beat.number
         {
@@ -145,6 +160,17 @@ mod tests {
             answer.map(|own| own.elapsed_ms / 1000)
         });
         assert_eq!(answers, [None, None, Some(3599)]);
+    }
+
+    #[test]
+    fn one_that_subscribes_again_is_told_the_time_once_at_the_next_grant() {
+        let (mut subscribers, mut links) = (Subscribers::default(), Links::default());
+        let (link, beat) = (links.accept(), Beat { number: 0, sent: Time(0), is_urgent: false });
+        let told = ClusterClock::start(Now::default()).read(Time(0));
+        subscribers.set_clock(Now::default(), told, &mut links);
+        (0..3).for_each(|_| subscribers.add(Time(0), link, Trust::Client, None, &mut links));
+        (0..2).for_each(|_| subscribers.handle_grant(Time(0), beat, false, &mut links));
+        assert_eq!(links.out(link)[..], Message::Clock(told).to_frame()[..]);
     }
 
     /// The first clock is the leader's, and the others are workers'.

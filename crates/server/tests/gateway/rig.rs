@@ -32,6 +32,8 @@ pub struct Rig {
     /// Frames that the worker has not answered.
     requests: VecDeque<(Link, Vec<u8>)>,
     pub releases: Vec<Release>,
+    /// Whether the gateway has subscribed again on its feed's link.
+    pub has_asked_time: bool,
     /// How many commands the worker has run.
     pub ran: usize,
 }
@@ -61,6 +63,7 @@ impl Rig {
             asked: 0,
             requests: VecDeque::new(),
             releases: Vec::new(),
+            has_asked_time: false,
             ran: 0,
         };
         rig.settle();
@@ -256,9 +259,14 @@ impl Rig {
     /// The worker confirms this reading of a clock that began with the rig.
     pub fn confirm_time(&mut self, elapsed_ms: u64) {
         self.publish();
+        self.tell_elapsed(elapsed_ms);
+        self.confirm();
+    }
+
+    /// The same with no confirmation.
+    pub fn tell_elapsed(&mut self, elapsed_ms: u64) {
         let began = WallTime(1_800_000_000_000);
         self.tell(&Message::Clock(ClusterTime { began, elapsed_ms, ahead_ms: 0 }));
-        self.confirm();
     }
 
     pub fn set_session_ttl(&mut self, ttl: Duration) {
@@ -322,7 +330,7 @@ impl Rig {
                 self.requests.push_back((link, frame));
             }
             Frame::Message(message) => match *message {
-                Message::Subscribe => self.feed = Some(link),
+                Message::Subscribe => self.has_asked_time = self.feed.replace(link) == Some(link),
                 Message::Confirm(number) => self.asked = number,
                 Message::Release(releases) => self.releases.extend(releases),
                 _ => {}

@@ -335,7 +335,6 @@ fn a_gateway_calls_no_token_expired_just_after_the_clusters_clock_has_jumped() {
 
 /// A native client decides by the same function whether to trust its clock.
 #[test]
-#[should_panic(expected = "open bug E53:")]
 fn a_short_jump_of_the_clock_expires_no_fresh_token_under_a_shorter_ttl() {
     let [(mut sound, there), (mut jumping, here)] = [(); 2].map(|()| {
         let mut rig = Rig::new();
@@ -347,7 +346,91 @@ fn a_short_jump_of_the_clock_expires_no_fresh_token_under_a_shorter_ttl() {
     let question = format!("SESSION WAIT 0 {}", sound.new_token(there));
     assert_eq!(jumping.say_codes(here, &question), ":0");
     jumping.jump_ms(15_000);
-    assert_ne!(jumping.say_codes(here, &question), "-BADTOKEN", "open bug E53: it is fresh");
+    assert_ne!(jumping.say_codes(here, &question), "-BADTOKEN", "it is fresh");
+}
+
+/// Lets the rig's clock run through these milliseconds, with a worker that is in touch with the leader.
+fn stay_in_touch(rig: &mut Rig, span_ms: std::ops::Range<u64>) {
+    for ms in span_ms.step_by(250) {
+        if ms % 10_000 == 0 {
+            rig.confirm_time(ms)
+        } else {
+            rig.confirm()
+        }
+        if std::mem::take(&mut rig.has_asked_time) {
+            rig.tell_elapsed(ms);
+        }
+        rig.pass_ms(250);
+    }
+}
+
+/// A token that was made when the cluster's clock showed this.
+fn token_of(elapsed_ms: u64) -> String {
+    let mut rig = Rig::new();
+    rig.confirm_time(elapsed_ms);
+    let id = rig.connect();
+    rig.new_token(id)
+}
+
+#[test]
+fn a_gateway_whose_clock_jumped_a_little_waits_until_it_is_right_and_runs_no_expired_token() {
+    for jump_ms in [2500, 4500, 15_000, 29_000] {
+        let mut rig = Rig::new();
+        rig.set_session_ttl(Duration::from_secs(2));
+        stay_in_touch(&mut rig, 0..250);
+        rig.jump_ms(jump_ms);
+        for ms in (250..60_000u64).step_by(250) {
+            let [fresh, expired] = [ms, ms.saturating_sub(2250)].map(|made_ms| {
+                let id = rig.connect();
+                rig.say_codes(id, &format!("SESSION WAIT 0 {}", token_of(made_ms)))
+            });
+            let (is_right, is_sure) = (ms > 10_000, ms > 10_000);
+            assert!(fresh == ":0" || (fresh.is_empty() && !is_right), "{jump_ms} {ms}: {fresh}");
+            assert!(expired == "-BADTOKEN" || (expired.is_empty() && !is_sure), "{jump_ms} {ms}");
+            stay_in_touch(&mut rig, ms..ms + 250);
+        }
+    }
+}
+
+#[test]
+fn a_silence_puts_off_a_refusal_by_no_more_than_its_length() {
+    let mut rig = Rig::new();
+    rig.set_session_ttl(Duration::from_secs(8));
+    stay_in_touch(&mut rig, 0..7000);
+    rig.pass_ms(1750);
+    stay_in_touch(&mut rig, 8750..9000);
+    let id = rig.connect();
+    assert_eq!(rig.say(id, &format!("SESSION DO {} INCR {{a}}", token_of(0))), "");
+    stay_in_touch(&mut rig, 9000..10_250);
+    assert_eq!((rig.hear_codes(id).as_str(), rig.requests().len()), ("-BADTOKEN", 0));
+}
+
+/// The simulator found this, when a silence was allowed for during 30 s.
+#[test]
+fn a_token_that_expired_in_an_outage_is_refused_soon_after_it() {
+    let mut rig = Rig::new();
+    rig.set_session_ttl(Duration::from_secs(8));
+    stay_in_touch(&mut rig, 0..1000);
+    rig.pass_ms(20_000);
+    stay_in_touch(&mut rig, 21_000..23_500);
+    let id = rig.connect();
+    assert_eq!(rig.say_codes(id, &format!("SESSION WAIT 0 {}", token_of(15_000))), "-BADTOKEN");
+}
+
+/// That worker was suspended, and no leader has corrected it yet.
+#[test]
+fn a_worker_that_is_a_little_behind_and_out_of_touch_sets_no_gateway_back() {
+    let mut rig = Rig::new();
+    rig.set_session_ttl(Duration::from_secs(8));
+    rig.confirm_time(0);
+    rig.pass_ms(4000);
+    for elapsed_ms in [0, 6000] {
+        rig.publish();
+        rig.tell_elapsed(elapsed_ms);
+        rig.pass_ms(if elapsed_ms == 0 { 6000 } else { 0 });
+    }
+    let id = rig.connect();
+    assert_ne!(rig.say(id, &format!("SESSION WAIT 0 {}", token_of(0))), ":0");
 }
 
 /// Shards may have dropped receipts with that view's stamp, and then refuse the token's first write.

@@ -16,6 +16,9 @@ use super::{BEAT_PATIENCE, Leader};
 
 /// A swap or a round that has taken this long may hold up grants for long enough to worry workers.
 const SLOW_WRITE: Duration = Duration::from_millis(20);
+/// A longer gap between a worker's beats, by its clock or the leader's, may be a jump of that clock.
+/// So the two compare the cluster's time at once, before any gateway has stopped allowing for a jump.
+const MAX_BEAT_GAP: Duration = Duration::from_millis(400);
 
 pub(super) struct LeaseRequest {
     pub link: Link,
@@ -126,6 +129,7 @@ impl Leader {
             return pulse.beat.into_iter().for_each(|_| links.send(link, &Message::Noted));
         }
         if let Some(beat) = pulse.beat {
+            self.note_beat(now, link, worker, beat);
             let request = LeaseRequest { link, holder: member.incarnation, beat, arrived: now };
             self.ask_for_lease(now, worker, request, pulse.revision, links);
         }
@@ -157,6 +161,14 @@ impl Leader {
         if let Some(failure) = self.failure.as_mut().filter(|_| pulse.is_flushed) {
             failure.note_flushed(worker);
             self.review_soon();
+        }
+    }
+
+    fn note_beat(&mut self, now: Time, link: Link, worker: WorkerId, beat: Beat) {
+        let presence = self.roster.workers.entry(worker).or_default();
+        let (sent, arrived) = std::mem::replace(&mut presence.last_beat, (beat.sent, now));
+        if (beat.sent - sent).max(now - arrived) > MAX_BEAT_GAP {
+            self.untold_time.insert(link);
         }
     }
 

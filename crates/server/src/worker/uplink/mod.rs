@@ -432,7 +432,7 @@ impl Worker {
         if is_keepalive_due {
             uplink.keepalive_at = now + KEEPALIVE_EVERY;
         }
-        self.subscribers.handle_grant(beat, is_keepalive_due, &mut self.links);
+        self.subscribers.handle_grant(now, beat, is_keepalive_due, &mut self.links);
     }
 
     pub(super) fn handle_awaited(&mut self, now: Time, worldline: WorldLine, version: Version) {

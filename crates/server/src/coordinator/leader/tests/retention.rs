@@ -2,7 +2,7 @@
 
 use tidemark_dpr::{Recovery, Session, SessionId, Stamp, WallTime, WorldLine};
 use tidemark_wire::{
-    Basis, Change, Clocks, ClusterClock, ClusterTime, Lost, LostCounts, Token, TokenKey,
+    Basis, Beat, Change, Clocks, ClusterClock, ClusterTime, Lost, LostCounts, Token, TokenKey,
 };
 
 use super::*;
@@ -91,6 +91,22 @@ fn a_leader_that_was_suspended_briefly_catches_up_and_keeps_its_clock() {
         rig.leader.handle_clock(now, theirs, &mut rig.links);
         assert_eq!(rig.leader.clock.read(now), later);
     }
+}
+
+#[test]
+fn a_worker_is_told_the_time_with_its_next_grant_if_either_clock_may_have_jumped() {
+    let mut rig = Rig::leading_workers(config(), Record::found(&config()), 1);
+    (0..3).for_each(|_| _ = rig.turn());
+    let ((link, worker), mut sent) = (rig.workers[0], rig.now.time);
+    let told = [(50, 50), (15_000, 50), (50, 50), (50, 15_000)].map(|(theirs_ms, own_ms)| {
+        sent = sent + Duration::from_millis(theirs_ms);
+        rig.now.time = rig.now.time + Duration::from_millis(own_ms);
+        let beat = Some(Beat { number: 1, sent, is_urgent: false });
+        let pulse = Pulse { beat, ..Pulse::default() };
+        rig.leader.handle_pulse(rig.now.time, link, worker, pulse, &mut rig.links);
+        rig.leader.untold_time.remove(&link)
+    });
+    assert_eq!(told, [false, true, false, true]);
 }
 
 /// No other worker has a copy of the clock, as when they have all restarted.
