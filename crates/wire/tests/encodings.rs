@@ -254,3 +254,10 @@ fn the_time_for_which_the_whole_cluster_was_stopped_ages_a_token() {
         assert_eq!(outcomes, [true, false], "{error}");
     }
 }
+
+#[test]
+#[should_panic(expected = "open bug B41:")]
+fn one_slow_wall_clock_does_not_keep_a_token_alive_after_a_stop() {
+    let (made, stop) = (clocks(Duration::ZERO, Duration::ZERO, 0), TTL * 2);
+    assert!(!is_good(made, clocks(stop, stop, -2)), "open bug B41: an expired token is taken");
+}
