@@ -224,6 +224,8 @@ out of service, and E breaks another promise. Those that are still open are also
 | B39 | [A long wait in a pipeline made a stock client write twice](bug-B39-long-wait-in-a-pipeline.md) |
 | B40 | [Rollbacks put off a command for several shards without end](bug-B40-rollbacks-put-off-a-split-command.md) |
 | B41 | [Once the cluster's clock has started again, one machine's wall clock decides at its gateway](bug-B41-one-wall-clock-decides.md) |
+| B42 | [With no fault, redis.asyncio sent a long pipeline again](bug-B42-slow-pipeline-is-sent-again.md) |
+| B45 | [redis.asyncio sends a pipeline again that is too long to read ahead](bug-B45-pipeline-too-long-to-read-ahead.md) |
 | C1 | [With TLS on, one stranger stops the cluster](bug-C1-empty-tls-records.md) |
 | C2 | [A stranger on a dead worker's port becomes an operator](bug-C2-relayed-handshake.md) |
 | C3 | [With only the password, a client acts as a gateway](bug-C3-client-poses-as-a-gateway.md) |

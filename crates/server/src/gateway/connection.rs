@@ -244,7 +244,7 @@ impl Connection {
             self.parked_until = Some(turn.now.time + ROOM_POLL);
         }
         if self.input.bytes().is_empty() {
-            self.intake = Intake::default();
+            self.intake.restart(self.conversation.is_idle());
         } else if !self.has_always_been_stranger() && !self.conversation.is_over {
             self.review_intake(turn);
         }
@@ -257,6 +257,7 @@ impl Connection {
             is_backlogged: self.is_backlogged(),
             is_overdue: self.deadlines.next().is_some_and(|due| due <= turn.now.time),
             has_timed_out: self.conversation.plain.timeouts.is_recent(turn),
+            may_resend: self.conversation.may_resend(),
         };
         if let Some(kept_bytes) = self.intake.review(turn, self.input.bytes().len(), why) {
             while self.input.bytes().len() > kept_bytes && self.shed_next(false) {}

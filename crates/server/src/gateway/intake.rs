@@ -2,7 +2,9 @@
 //!
 //! Usually reading stays only a little ahead, so a fast writer is slowed and loses nothing. But a stock
 //! client writes a whole pipeline before it reads any reply, and sends it all again if a write times
-//! out. So a connection whose commands have stalled goes on reading, while there is room.
+//! out. So a connection whose commands have stalled goes on reading, while there is room. Some
+//! libraries have one timeout for the whole write, so one that has been slowed for a second is read
+//! ahead too, however well its commands advance.
 //!
 //! When that room is full too, and the stall is one that may last, its oldest unstarted commands are
 //! *shed* to make room for more. Only their kinds are kept, and each is refused when its turn comes.
@@ -33,9 +35,10 @@ const STALL: Duration = Duration::from_secs(1);
 /// How often a connection that is not being read looks at why.
 const REVIEW_EVERY: Duration = Duration::from_millis(100);
 
-/// It starts afresh whenever the input is empty.
 #[derive(Default)]
 pub struct Intake {
+    /// When the client was first kept from writing, since all its commands were last answered.
+    slowed_at: Option<Time>,
     /// When commands last made progress, and how much of them has started since.
     progress: Option<(Time, usize)>,
     has_stalled: bool,
@@ -54,6 +57,8 @@ pub struct Hindrance {
     pub is_overdue: bool,
     /// An earlier command has lately timed out.
     pub has_timed_out: bool,
+    /// Its client may send them all again if it cannot soon finish writing them.
+    pub may_resend: bool,
 }
 
 impl Intake {
@@ -71,6 +76,13 @@ impl Intake {
         }
     }
 
+    /// The input is empty. Unless all is answered too, the client may be in the middle of a pipeline.
+    #[inline]
+    pub fn restart(&mut self, is_all_answered: bool) {
+        let slowed_at = self.slowed_at.filter(|_| !is_all_answered);
+        *self = Intake { slowed_at, ..Intake::default() };
+    }
+
     /// The client is reading its replies, so it is not stuck in a write.
     pub fn note_reading(&mut self) {
         self.kept_bytes = None;
@@ -81,7 +93,9 @@ impl Intake {
         let now = turn.now.time;
         self.progress.take_if(|(_, started)| *started >= PROGRESS_BYTES);
         let is_slow = now >= self.progress.get_or_insert((now, 0)).0 + STALL;
-        self.has_stalled |= is_slow || why.is_backlogged;
+        self.slowed_at = self.slowed_at.or((unread >= USUAL_READ_AHEAD_BYTES).then_some(now));
+        let may_give_up = why.may_resend && self.slowed_at.is_some_and(|at| now >= at + STALL);
+        self.has_stalled |= is_slow || why.is_backlogged || may_give_up;
         self.reads_far_ahead = self.has_stalled && turn.holdings.admits_read_ahead();
 
         let kept_bytes = self.kept_bytes.take();

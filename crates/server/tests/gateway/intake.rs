@@ -256,3 +256,47 @@ fn a_client_that_only_ever_writes_takes_no_room_from_others() {
     assert_eq!(rig.read(bystander), ["$1048576"]);
     assert!(!rig.gateway.wants_input(id) && !rig.gateway.is_finished(id));
 }
+
+/// Writes `SET`s of 16 kB as redis.asyncio does, with one timeout for them all, and returns how long
+/// that took. The cluster is sound, but runs and commits only `batch` requests every `every_ms`.
+fn write_to_a_slow_cluster(port: Port, sets: usize, batch: usize, every_ms: u64) -> u64 {
+    let mut rig = Rig::new();
+    let id = rig.connect_to(port);
+    rig.say(id, "CLIENT SETINFO LIB-NAME redis-py");
+    let set = encode(&["SET", "{a}", &"x".repeat(16_000)]);
+    let (mut unwritten, mut heard, mut written_ms) = (sets, Vec::new(), 0);
+    while heard.len() < sets {
+        while unwritten > 0 && rig.gateway.wants_input(id) {
+            rig.gateway.handle_input(id, &set);
+            rig.settle();
+            unwritten -= 1;
+        }
+        written_ms += if unwritten > 0 { every_ms } else { 0 };
+        rig.pass_ms(every_ms);
+        for _ in 0..batch {
+            if !rig.requests().is_empty() {
+                rig.serve();
+            }
+        }
+        rig.commit();
+        rig.publish();
+        heard.extend(rig.read(id));
+    }
+    assert_eq!((count(&heard, ":1"), rig.ran), (sets, sets));
+    written_ms
+}
+
+#[test]
+fn a_library_can_soon_write_a_long_pipeline_that_runs_slowly_but_never_stalls() {
+    for (port, batch, every_ms) in [(Port::Session, 1, 20), (Port::Durable, 4, 100)] {
+        let written_ms = write_to_a_slow_cluster(port, 3000, batch, every_ms);
+        assert!(written_ms < WRITE_TIMEOUT_MS / 2, "{port:?}: the write took {written_ms} ms");
+    }
+}
+
+#[test]
+#[should_panic(expected = "open bug B45:")]
+fn a_library_can_soon_write_a_pipeline_that_is_too_long_to_read_ahead() {
+    let written_ms = write_to_a_slow_cluster(Port::Session, 6000, 1, 20);
+    assert!(written_ms < WRITE_TIMEOUT_MS, "open bug B45: the write took {written_ms} ms");
+}
