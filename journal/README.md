@@ -225,6 +225,8 @@ out of service, and E breaks another promise. Those that are still open are also
 | B40 | [Rollbacks put off a command for several shards without end](bug-B40-rollbacks-put-off-a-split-command.md) |
 | B41 | [Once the cluster's clock has started again, one machine's wall clock decides at its gateway](bug-B41-one-wall-clock-decides.md) |
 | B42 | [With no fault, redis.asyncio sent a long pipeline again](bug-B42-slow-pipeline-is-sent-again.md) |
+| B43 | [A write that a library repeated unseen was told that it had not run](bug-B43-repeated-write-told-not-run.md) |
+| B44 | [A write that a library repeats unseen can get `OOM`, though it has run](bug-B44-repeated-write-gets-oom.md) |
 | B45 | [redis.asyncio sends a pipeline again that is too long to read ahead](bug-B45-pipeline-too-long-to-read-ahead.md) |
 | C1 | [With TLS on, one stranger stops the cluster](bug-C1-empty-tls-records.md) |
 | C2 | [A stranger on a dead worker's port becomes an operator](bug-C2-relayed-handshake.md) |

@@ -103,6 +103,10 @@ pub enum Keys {
 }
 
 impl Spec {
+    pub fn is_write(&self) -> bool {
+        self.access >= Access::Write
+    }
+
     /// The flags that Redis's `COMMAND` reports.
     pub fn flags(&self) -> &'static [&'static str] {
         match (self.access, self.keys) {

@@ -99,6 +99,7 @@ impl Connection {
                 self.input.bytes().is_empty() && self.conversation.output.bytes().is_empty();
             let was_all_answered = is_all_read && !self.is_owed();
             self.conversation.silence.note_input(bytes.len(), was_all_answered);
+            self.conversation.first_pipeline.note_input(bytes.len(), was_all_answered);
             self.input.tail().extend_from_slice(bytes);
             (self.is_starved, self.quiet_since) = (false, None);
             (self.is_one_pipeline, self.input_at) = (self.conversation.is_idle(), None);
@@ -220,6 +221,7 @@ impl Connection {
     #[inline]
     fn begin_turn(&mut self, turn: &Turn) {
         self.resume_silence(turn);
+        self.conversation.first_pipeline.begin_turn(turn, self.conversation.port);
         let (now, has_sent_all) = (turn.now.time, self.unsent().is_empty());
         (self.backlog_bytes, self.parked_until) = (turn.room.backlog_bytes, None);
         self.quiet_since = self.quiet_since.filter(|_| !has_sent_all).or(Some(now));
@@ -249,6 +251,7 @@ impl Connection {
             self.review_intake(turn);
         }
         self.cork(turn.now.time);
+        self.conversation.first_pipeline.end_turn(turn, self.conversation.has_sent_data);
         self.pause_silence(turn);
     }
 
@@ -288,15 +291,16 @@ impl Connection {
         if !self.finish_skipping()? {
             return Ok(false);
         }
-        let input = self.input.bytes();
+        let (input, may_be_repeat) = (self.input.bytes(), self.conversation.may_be_repeat());
+        let kind = |args: &[&[u8]], is_whole| Shed::of(args, is_whole, may_be_repeat);
         let whole = self.parser.parse(input, Limits::TRUSTED);
-        let whole = whole.map(|args| args.map(|it| (!it.is_empty()).then(|| Shed::of(&it, true))));
+        let whole = whole.map(|args| args.map(|it| (!it.is_empty()).then(|| kind(&it, true))));
         let is_long = input.len() + self.parser.held_bytes() >= MIN_PARTIAL_SHED_BYTES;
         let shed = match whole {
             Ok(Some(shed)) => shed,
             Ok(None) if !(even_if_partial && is_long) => return Ok(false),
             Ok(None) | Err(ProtocolError::TooLarge) => match self.parser.first_args(input) {
-                Some(args) => Some(Shed::of(&args, false)),
+                Some(args) => Some(kind(&args, false)),
                 None => return Ok(false),
             },
             Err(error) => return Err(error),

@@ -20,6 +20,7 @@ use super::limits::{Demand, Grant, Holdings, MAX_SHARED_REPLY_BYTES, Room};
 use super::outbox::{Deferred, Outbox, PlaceId, Running, SpareBuffers};
 use super::plain::{BatchId, Pipeline};
 use super::refusal::{Halt, Refusal};
+use super::repeat::FirstPipeline;
 use super::resp::{Limits, Protocol, Writer};
 use super::session::{Confirming, Errand, Inquiry};
 use super::silence::Silence;
@@ -158,6 +159,7 @@ pub struct Conversation {
     /// That session's replies that wait for their commit. No token's command starts behind them.
     pub withheld: Withheld,
     pub silence: Silence,
+    pub first_pipeline: FirstPipeline,
     /// What is unanswered. One or the other is empty.
     pub outbox: Outbox,
     pub plain: Pipeline,
@@ -178,7 +180,7 @@ pub struct Conversation {
     /// It is then never dropped for room. A reply may be the only copy of what was popped, and even
     /// if that has left, a stock client would run its whole pipeline again.
     pub has_written_without_token: bool,
-    /// A plain command, or a token's, whatever became of it. An unknown command is neither, since
+    /// With a token or without, whatever became of it. An unknown command is neither, since
     /// a library's handshake may hold one.
     pub has_sent_data: bool,
     /// No later `EXEC` can then belong to a `MULTI` that went on another connection.
@@ -210,6 +212,7 @@ impl Conversation {
             answering: Answering::default(),
             withheld: Withheld::default(),
             silence: Silence::default(),
+            first_pipeline: FirstPipeline::default(),
             outbox: Outbox::default(),
             plain: Pipeline::new(port == Port::Durable),
             resumed: None,
@@ -489,6 +492,7 @@ impl Conversation {
     #[inline]
     pub fn answer_plain(&mut self, turn: &mut Turn) -> bool {
         let last_moment = self.last_moment(turn, true);
+        self.plain.may_be_repeat = self.may_be_repeat();
         self.plain.answer(turn, &mut self.output, last_moment).unwrap_or_else(|error| {
             self.break_off(error);
             false

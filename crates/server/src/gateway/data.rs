@@ -82,6 +82,7 @@ pub struct SentRun {
     /// How many of its commands the request in flight holds, and how many wait behind it.
     sent: u32,
     unsent: u32,
+    has_write: bool,
     /// Those of its commands that may yet be sent singly.
     commands: Vec<u8>,
 }
@@ -96,6 +97,7 @@ impl SentRun {
 #[derive(Default)]
 pub struct Transaction {
     pub opened_at: Time,
+    pub has_write: bool,
     encoded: Vec<u8>,
     ends: Vec<usize>,
     is_spoiled: bool,
@@ -123,7 +125,9 @@ impl Transaction {
     }
 
     fn queue(&mut self, args: &[&[u8]]) -> Result<(), Refusal> {
-        if encode(&mut self.encoded, args)?.route()? == Route::EveryShard {
+        let command = encode(&mut self.encoded, args)?;
+        self.has_write |= command.is_write();
+        if command.route()? == Route::EveryShard {
             return Err(Refusal::other("a cluster-wide command is not allowed in a transaction"));
         }
         self.ends.push(self.encoded.len());
@@ -173,14 +177,17 @@ impl Conversation {
     /// What becomes of a data command that may not be sent to a shard now.
     #[inline]
     fn hold_data(&mut self, turn: &Turn, may_write: bool) -> Option<Result<Step, Refusal>> {
+        self.has_sent_data = true;
         if !self.outbox.is_empty() || self.would_delay_withheld(turn) {
             return Some(Ok(Step::Later));
         }
         if let Some(refusal) = self.refusal_if_halted(turn) {
             let is_repeat = matches!(refusal, Refusal::Halted(halt) if halt.is_repeat);
-            return Some(Err(if is_repeat && may_write { Refusal::InDoubt } else { refusal }));
+            let refusal = if is_repeat && may_write { Refusal::InDoubt } else { refusal };
+            return Some(Err(self.of_attempt(refusal, may_write)));
         }
         let outcome = turn.hold(may_write, Refusal::NotRun)?;
+        let outcome = outcome.map_err(|refusal| self.of_attempt(refusal, may_write));
         self.halt = outcome.as_ref().err().map(|refusal| Halt::after(refusal, self.ports));
         Some(outcome)
     }
@@ -202,7 +209,7 @@ impl Conversation {
         self.note_write_if(has_write);
         let (commands, deadline) =
             (if operations > 1 { turn.scratch.clone() } else { Vec::new() }, turn.deadline);
-        let run = SentRun { shard, deadline, sent: operations, unsent: 0, commands };
+        let run = SentRun { shard, deadline, sent: operations, unsent: 0, has_write, commands };
         let session = self.take_session();
         let to = Dispatch { shard, operations, mode: Mode::Native, deadline };
         self.submit(turn, session, to, Pending::Run(run));
@@ -227,7 +234,7 @@ impl Conversation {
             Err(Failure::Invalid(_) | Failure::TooLong(_)) if run.sent > 1 => run.unsent = run.sent,
             Err(failure) => {
                 self.withhold(turn, run.sent + run.unsent, run.deadline);
-                return self.fail_run(failure, run.sent, run.unsent);
+                return self.fail_run(failure, run.sent, run.unsent, run.has_write);
             }
         }
         if run.unsent > 0 {
@@ -251,6 +258,7 @@ impl Conversation {
     #[cold]
     fn submit_next(&mut self, turn: &mut Turn, mut run: SentRun) {
         if let Some(refusal) = self.refusal_if_halted(turn) {
+            let refusal = self.of_attempt(refusal, run.has_write);
             return (0..run.unsent).for_each(|_| _ = self.reply().error(&refusal));
         }
         let length = Command::parse(&run.commands).expect("it was checked").0.as_bytes().len();
@@ -266,21 +274,21 @@ impl Conversation {
     /// Answers each command of a run that failed. A lost session refuses whatever follows by
     /// itself, and any other failure halts the session.
     #[cold]
-    pub fn fail_data(&mut self, failure: Failure, commands: u32) {
-        self.fail_run(failure, commands, 0);
+    pub fn fail_data(&mut self, failure: Failure, commands: u32, has_write: bool) {
+        self.fail_run(failure, commands, 0, has_write);
     }
 
-    /// The same, where `unsent` more were waiting to be sent singly, and so cannot be in doubt.
+    /// The same, where `unsent` more were waiting to be sent singly, and so did not run here.
     #[cold]
-    fn fail_run(&mut self, failure: Failure, commands: u32, unsent: u32) {
-        let first = Refusal::of_connection(failure);
+    fn fail_run(&mut self, failure: Failure, commands: u32, unsent: u32, has_write: bool) {
+        let first = self.of_attempt(Refusal::of_connection(failure), has_write);
         let halt = Halt::after(&first, self.ports);
         // A rollback of withheld replies is never told, so it must halt the session too.
         if !matches!(first, Refusal::Rollback(_)) || !self.withheld.is_empty() {
             self.halt = Some(halt);
         }
         let rest = match first {
-            Refusal::Rollback(_) | Refusal::InDoubt => first.clone(),
+            Refusal::Rollback(_) | Refusal::InDoubt | Refusal::MayHaveRun => first.clone(),
             _ => Refusal::Halted(halt),
         };
         self.reply().error(first);
@@ -288,6 +296,7 @@ impl Conversation {
             self.reply().error(&rest);
         }
         let rest = if rest == Refusal::InDoubt { Refusal::Halted(halt) } else { rest };
+        let rest = self.of_attempt(rest, has_write);
         for _ in 0..unsent {
             self.reply().error(&rest);
         }
@@ -301,7 +310,7 @@ impl Conversation {
         args: &[&[u8]],
     ) -> Result<Step, Refusal> {
         if self.transaction.as_ref().is_some_and(|transaction| transaction.is_shed) {
-            let shed = Shed::of(args, true);
+            let shed = Shed::of(args, true, self.may_be_repeat());
             if shed.name().is_none() {
                 self.refuse_shed(turn, shed);
                 return Ok(Step::Taken);

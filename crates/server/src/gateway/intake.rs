@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use hashbrown::HashMap;
 use tidemark_dpr::{ShardId, Time};
+use tidemark_store::{Spec, commands};
 
 use super::catalog::Verb;
 use super::conversation::{Conversation, Keyword, Turn};
@@ -126,6 +127,8 @@ pub enum Shed {
     Reset,
     Quit,
     Data,
+    /// A write that may be a repeat. Others count as `Data`, so that their runs stay long.
+    RepeatedWrite,
     Exec,
     /// `SESSION DO` or `RETRY`, which may be a repeat of one that ran.
     Token,
@@ -135,7 +138,7 @@ pub enum Shed {
 
 impl Shed {
     /// `args` may be only the first of the command's.
-    pub fn of(args: &[&[u8]], is_whole: bool) -> Shed {
+    pub fn of(args: &[&[u8]], is_whole: bool, may_be_repeat: bool) -> Shed {
         let is_token = |word| matches!(Keyword::of(word).bytes(), b"DO" | b"RETRY");
         let Some((name, rest)) = args.split_first() else { return Shed::Data };
         match (Verb::named(name), rest) {
@@ -151,6 +154,7 @@ impl Shed {
             }
             (Some(Verb::Session), [word, ..]) if is_token(word) => Shed::Token,
             (Some(_), _) => Shed::Other,
+            (None, _) if may_be_repeat && is_write(name) => Shed::RepeatedWrite,
             (None, _) => Shed::Data,
         }
     }
@@ -162,9 +166,15 @@ impl Shed {
             Shed::Discard => Some(b"DISCARD"),
             Shed::Reset => Some(b"RESET"),
             Shed::Quit => Some(b"QUIT"),
-            Shed::Data | Shed::Exec | Shed::Token | Shed::TokenExec | Shed::Other => None,
+            Shed::Data | Shed::RepeatedWrite | Shed::Exec | Shed::Other => None,
+            Shed::Token | Shed::TokenExec => None,
         }
     }
+}
+
+fn is_write(name: &[u8]) -> bool {
+    let spec = commands().find(|spec| name.eq_ignore_ascii_case(spec.name.as_bytes()));
+    spec.is_some_and(Spec::is_write)
 }
 
 /// The commands that have been shed and not yet refused. They come before all that is in the input.
@@ -253,7 +263,16 @@ impl Conversation {
             self.execute(turn, &[name]);
             return;
         }
-        let is_data = shed == Shed::Data || self.transaction.is_some();
+        let is_data =
+            matches!(shed, Shed::Data | Shed::RepeatedWrite) || self.transaction.is_some();
+        let mut is_write = shed == Shed::RepeatedWrite;
+        if let Some(transaction) = &mut self.transaction {
+            transaction.has_write |= is_write;
+            is_write = transaction.has_write;
+        } else {
+            // It may end a transaction whose `MULTI` went on another connection.
+            is_write |= shed == Shed::Exec;
+        }
         self.transaction.take_if(|_| matches!(shed, Shed::Exec | Shed::TokenExec));
         // `EXECABORT` would say that it never ran, and with a token an earlier attempt may have.
         self.transaction.iter_mut().for_each(|transaction| transaction.shed());
@@ -261,12 +280,13 @@ impl Conversation {
             Refusal::InDoubt
         } else if is_data && self.port == Port::Session {
             self.refusal_if_halted(turn).unwrap_or_else(|| {
-                self.halt = Some(Halt::after(&Refusal::NoRoom, self.ports));
+                let refusal = self.of_attempt(Refusal::NoRoom, is_write);
+                self.halt = Some(Halt::after(&refusal, self.ports));
                 Refusal::NoRoom
             })
         } else {
             Refusal::NoRoom
         };
-        self.refuse(refusal);
+        self.refuse(self.of_attempt(refusal, is_write));
     }
 }

@@ -16,6 +16,7 @@
 //! - Plain ones, on the other two ports, run at the same time on different shards (`plain`).
 //!
 //! Whatever its commands, a library is not kept waiting until it sends a write again (`silence`).
+//! Nor is a fault said to have kept a write from running, if it may have been sent before (`repeat`).
 
 mod buffer;
 mod catalog;
@@ -33,6 +34,7 @@ mod outbox;
 mod plain;
 mod port;
 mod refusal;
+mod repeat;
 pub mod resp;
 mod session;
 mod silence;

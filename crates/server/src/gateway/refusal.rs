@@ -23,7 +23,7 @@ impl Halt {
     pub fn after(refusal: &Refusal, ports: Ports) -> Halt {
         let first_error = match refusal {
             Refusal::NotRun | Refusal::NoRoom | Refusal::TooLate => "TRYAGAIN",
-            Refusal::InDoubt => "INDOUBT",
+            Refusal::InDoubt | Refusal::MayHaveRun => "INDOUBT",
             Refusal::OutOfMemory => "OOM",
             _ => "ERR",
         };
@@ -84,6 +84,11 @@ pub enum Refusal {
     CannotKnow,
     #[error("INDOUBT the command may or may not have been executed")]
     InDoubt,
+    #[error(
+        "INDOUBT this attempt failed, but your client may have sent the write before, \
+         on a connection that broke"
+    )]
+    MayHaveRun,
     #[error("OOM command not allowed when used memory > 'maxmemory'.")]
     OutOfMemory,
     #[error("BADTOKEN {0}")]
@@ -126,6 +131,17 @@ impl Refusal {
         Refusal::Other(format!(
             "unknown subcommand or wrong number of arguments for '{shown}' of {command}"
         ))
+    }
+
+    /// Withdraws the claim that a fault kept a command from running, if an earlier attempt may have.
+    /// `OOM` stays, since the first write of every connection would otherwise never get it (B44).
+    pub fn doubted_if(self, may_have_run: bool) -> Refusal {
+        let is_fault = match &self {
+            Refusal::NotRun | Refusal::NoRoom | Refusal::TooLate => true,
+            Refusal::Halted(halt) => matches!(halt.first_error, "TRYAGAIN" | "INDOUBT"),
+            _ => false,
+        };
+        if is_fault && may_have_run { Refusal::MayHaveRun } else { self }
     }
 
     /// For `SESSION DO`.

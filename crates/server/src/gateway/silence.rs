@@ -19,7 +19,7 @@ use tidemark_dpr::Time;
 use super::conversation::{Conversation, Turn};
 
 /// Neither a library nor the network cuts a pipeline into pieces shorter than this, but for the last.
-const MIN_PIECE_BYTES: usize = 1024;
+pub const MIN_PIECE_BYTES: usize = 1024;
 
 #[derive(Default)]
 pub struct Silence {

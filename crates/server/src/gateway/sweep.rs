@@ -164,7 +164,7 @@ impl Conversation {
         self.withhold(turn, 1, sweep.due);
         match outcome {
             Ok(whole) => self.relay(&whole, 1),
-            Err(failure) => self.fail_data(failure, 1),
+            Err(failure) => self.fail_data(failure, 1, is_flush),
         }
     }
 

@@ -7,6 +7,7 @@ mod intake;
 mod order;
 mod overlap;
 mod plain;
+mod repeat;
 mod replies;
 mod rig;
 mod silence;

@@ -124,6 +124,16 @@ impl Rig {
         self.hear(id).split(' ').nth(2).unwrap().to_owned()
     }
 
+    /// Has a read answered, so that nothing which follows can be a library's repeat.
+    pub fn end_first_pipeline(&mut self, id: ConnectionId) {
+        self.send(id, "DBSIZE");
+        (0..SHARDS).for_each(|_| self.serve());
+        self.commit();
+        self.publish();
+        assert_eq!(self.hear(id), ":2");
+        self.pass_ms(1000);
+    }
+
     /// The names of the commands in each request that the worker holds.
     pub fn requests(&self) -> Vec<Vec<&'static str>> {
         let names = |(_, frame): &(Link, Vec<u8>)| match Frames(frame).next() {

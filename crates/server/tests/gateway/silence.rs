@@ -189,6 +189,7 @@ fn a_long_cluster_wide_command_is_answered_but_no_write_behind_it_runs() {
     ] {
         let mut rig = Rig::new();
         let id = connect_library(&mut rig, Port::Session);
+        rig.end_first_pipeline(id);
         rig.send(id, &format!("DBSIZE; {behind}"));
         for now_ms in (STEP_MS..=5000).step_by(STEP_MS as usize) {
             rig.pass_ms(STEP_MS);
@@ -366,6 +367,7 @@ fn a_long_wait_at_the_front_is_answered_but_no_write_that_waited_with_it_runs() 
     for port in Port::ALL {
         let mut rig = Rig::new();
         let id = connect_library(&mut rig, port);
+        rig.end_first_pipeline(id);
         let token = rig.new_token(id);
         let token = rig.run(id, &token, "INCR {a}");
         rig.send(id, &format!("SESSION WAIT 9000 {token}; INCR {{b}}"));

@@ -52,6 +52,7 @@ fn a_debit_that_is_rolled_back_is_never_given_as_done() {
 #[test]
 fn a_command_in_flight_at_a_rollback_is_not_told_of_operations_that_were_never_answered() {
     let (mut rig, id) = library();
+    rig.end_first_pipeline(id);
     rig.send(id, "DEBIT {a} 30; INCRBY {b} 30; INCR {a}");
     rig.serve();
     rig.roll_back();

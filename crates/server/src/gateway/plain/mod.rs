@@ -35,8 +35,11 @@ impl Conversation {
     pub fn start_plain(&mut self, turn: &mut Turn, args: &[&[u8]]) -> Result<Step, Refusal> {
         turn.scratch.clear();
         if let Some(outcome) = self.hold_plain(turn, false, Refusal::NotRun) {
-            self.has_sent_data |= outcome.is_err() && encode(turn.scratch, args).is_ok();
-            return outcome;
+            return outcome.map_err(|refusal| {
+                let command = encode(turn.scratch, args);
+                self.has_sent_data |= command.is_ok();
+                self.of_attempt(refusal, command.is_ok_and(Command::is_write))
+            });
         }
         let (view, due) = (turn.core.view().expect("it was not held"), turn.deadline);
         let overdue_at = turn.overdue_at();
@@ -44,12 +47,12 @@ impl Conversation {
         self.has_sent_data = true;
         let is_write = command.is_write();
         if is_write && turn.may_be_given_up {
-            return Err(Refusal::TooLate);
+            return Err(self.of_attempt(Refusal::TooLate, is_write));
         }
         self.note_write_if(is_write);
         let split = match command.route().map(|route| shard_for(route, view)) {
             Ok(Some(shard)) if self.plain.timeouts.rules_out(shard, overdue_at) => {
-                return Err(Refusal::NotRun);
+                return Err(self.of_attempt(Refusal::NotRun, is_write));
             }
             Ok(Some(shard)) => {
                 self.plain.push_command(shard, command, due, self.protocol);
@@ -67,8 +70,9 @@ impl Conversation {
     pub fn exec_plain(&mut self, turn: &mut Turn) -> Result<Step, Refusal> {
         self.has_sent_data = true;
         if let Some(outcome) = self.hold_plain(turn, true, Refusal::NotRun) {
-            self.transaction.take_if(|_| outcome.is_err());
-            return outcome;
+            let refused = self.transaction.take_if(|_| outcome.is_err());
+            let is_write = refused.is_some_and(|transaction| transaction.has_write);
+            return outcome.map_err(|refusal| self.of_attempt(refusal, is_write));
         }
         turn.scratch.clear();
         let transaction = self.transaction.take().expect("the caller checked");

@@ -30,6 +30,8 @@ pub struct Pipeline {
     writes: Writes,
     /// Of the connection's tokens too.
     pub timeouts: Timeouts,
+    /// Its writes may also have been sent on a connection that broke.
+    pub may_be_repeat: bool,
     /// The queue holds a cluster-wide command, which nothing may join.
     is_exclusive: bool,
     /// The parts before this one are known to be fit to answer.
@@ -55,6 +57,7 @@ impl Pipeline {
             lanes: Lanes::new(is_durable),
             writes: Writes::default(),
             timeouts: Timeouts::default(),
+            may_be_repeat: false,
             is_exclusive: false,
             settled_until: 0,
             watched: None,
@@ -340,7 +343,7 @@ impl Pipeline {
     fn answer_part(&mut self, turn: &Turn, part: Part, out: &mut Writer) -> Result<(), Malformed> {
         match self.outcome(&part) {
             Ok(reply) => out.value(&mut Reader::new(reply))?,
-            Err(refusal) => _ = out.error(refusal),
+            Err(refusal) => self.refuse(refusal, &part, out),
         }
         self.retire(turn, part, true);
         Ok(())
@@ -356,10 +359,15 @@ impl Pipeline {
         let whole = join.combine(&outcomes, parts[0].is_write)?;
         match &whole {
             Ok(reply) => out.value(&mut Reader::new(reply))?,
-            Err(refusal) => _ = out.error(refusal),
+            Err(refusal) => self.refuse(refusal, &parts[0], out),
         }
         parts.into_iter().for_each(|part| self.retire(turn, part, whole.is_ok()));
         Ok(())
+    }
+
+    #[cold]
+    fn refuse(&self, refusal: &Refusal, part: &Part, out: &mut Writer) {
+        out.error(refusal.clone().doubted_if(part.is_write && self.may_be_repeat));
     }
 
     #[inline]

@@ -1,0 +1,77 @@
+//! Which writes may have run on another connection.
+//!
+//! When a connection breaks, a library opens another and first sends again what was unanswered. That
+//! this attempt did not run says nothing of the earlier one. So until a library's first pipeline has
+//! ended, a write that a fault keeps from running gets `INDOUBT`, and not `TRYAGAIN` or `HALTED`.
+//!
+//! Nothing marks where a pipeline ends, and its start may be answered before the rest has come. It is
+//! taken to have ended when more comes after all was answered, and either of these holds:
+//!
+//! - What came last was too short to be a piece of a longer write.
+//! - The connection has been idle for the timeout.
+
+use std::time::Duration;
+
+use tidemark_dpr::Time;
+
+use super::conversation::{Conversation, Turn};
+use super::port::Port;
+use super::refusal::Refusal;
+use super::silence::MIN_PIECE_BYTES;
+
+/// Some libraries repeat each command in a write of its own. A plain command can be answered between
+/// two of those, so on its ports the first pipeline lasts at least this long. A session's reply waits
+/// for a commit, and by then the next write has come.
+const MIN_PLAIN_DURATION: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub struct FirstPipeline {
+    has_ended: bool,
+    /// When the first data command was started or refused.
+    began_at: Option<Time>,
+    last_turn_at: Time,
+    /// How much has come since all was last answered.
+    piece_bytes: usize,
+    /// The same for the piece before, from when a new one begins until its first turn.
+    answered_bytes: Option<usize>,
+}
+
+impl FirstPipeline {
+    #[inline]
+    pub fn note_input(&mut self, bytes: usize, was_all_answered: bool) {
+        if was_all_answered {
+            self.answered_bytes = Some(std::mem::take(&mut self.piece_bytes));
+        }
+        self.piece_bytes = self.piece_bytes.saturating_add(bytes);
+    }
+
+    /// It ends only while nothing is unanswered, so a command is judged the same whenever it fails.
+    #[inline]
+    pub fn begin_turn(&mut self, turn: &Turn, port: Port) {
+        let Some((bytes, began_at)) = self.answered_bytes.take().zip(self.began_at) else { return };
+        let now = turn.now.time;
+        let was_last = bytes < MIN_PIECE_BYTES || now >= self.last_turn_at + turn.config.op_timeout;
+        self.has_ended |=
+            was_last && (port == Port::Session || now >= began_at + MIN_PLAIN_DURATION);
+    }
+
+    #[inline]
+    pub fn end_turn(&mut self, turn: &Turn, has_sent_data: bool) {
+        self.last_turn_at = turn.now.time;
+        self.began_at = self.began_at.or(has_sent_data.then_some(turn.now.time));
+    }
+}
+
+impl Conversation {
+    /// Whether the commands that are unanswered may also have been sent on a connection that broke.
+    #[inline]
+    pub fn may_be_repeat(&self) -> bool {
+        self.may_resend() && !self.first_pipeline.has_ended
+    }
+
+    /// What a data command without a token is told, if this attempt at it was refused.
+    #[cold]
+    pub fn of_attempt(&self, refusal: Refusal, is_write: bool) -> Refusal {
+        refusal.doubted_if(is_write && self.may_be_repeat())
+    }
+}

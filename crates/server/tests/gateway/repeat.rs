@@ -1,0 +1,151 @@
+//! A library's first commands on a connection may have run on another, which broke.
+
+use tidemark_server::gateway::{ConnectionId, Port};
+use tidemark_store::Reply;
+use tidemark_wire::Outcome;
+
+use crate::rig::{OP_TIMEOUT_MS, Rig};
+
+fn connect(rig: &mut Rig, port: Port) -> ConnectionId {
+    let id = rig.connect_to(port);
+    rig.say(id, "CLIENT SETINFO LIB-NAME stock");
+    id
+}
+
+fn answer(rig: &mut Rig, id: ConnectionId, commands: &str) {
+    rig.send(id, commands);
+    rig.serve_all(|_| Some(&Reply::Int(1)));
+    rig.commit();
+    rig.publish();
+    assert_eq!(rig.hear(id), ":1");
+}
+
+/// What the commands get while no shard serves.
+fn in_outage(rig: &mut Rig, id: ConnectionId, commands: &str) -> String {
+    rig.stop_serving();
+    rig.send(id, commands);
+    (0..20).for_each(|_| rig.pass_ms(OP_TIMEOUT_MS / 10));
+    rig.hear_codes(id)
+}
+
+#[test]
+fn a_write_that_may_be_a_repeat_is_never_told_that_it_did_not_run() {
+    for (port, commands, codes) in [
+        (Port::Session, "INCR {a}; INCR {b}; GET {a}", "-INDOUBT -INDOUBT -HALTED"),
+        (Port::Session, "GET {a}; MULTI; INCR {b}; EXEC", "-TRYAGAIN +OK +QUEUED -INDOUBT"),
+        (Port::Session, "FLUSHALL", "-INDOUBT"),
+        (Port::Session, "DBSIZE", "-TRYAGAIN"),
+        (Port::Fast, "INCR {a}; GET {a}; DEL {a} {b}", "-INDOUBT -TRYAGAIN -INDOUBT"),
+        (Port::Durable, "INCR {a}; MGET {a} {b}", "-INDOUBT -TRYAGAIN"),
+        (Port::Durable, "MULTI; INCR {a}; EXEC", "+OK +QUEUED -INDOUBT"),
+        (Port::Durable, "MULTI; GET {a}; EXEC", "+OK +QUEUED -TRYAGAIN"),
+    ] {
+        let mut rig = Rig::new();
+        let id = connect(&mut rig, port);
+        assert_eq!(in_outage(&mut rig, id, commands), codes, "{port:?}: {commands}");
+
+        let mut rig = Rig::without_view(None);
+        let id = connect(&mut rig, port);
+        rig.send(id, commands);
+        rig.pass_ms(OP_TIMEOUT_MS);
+        assert_eq!(rig.hear_codes(id), codes, "{port:?}, with no view: {commands}");
+    }
+}
+
+#[test]
+fn a_write_that_may_be_a_repeat_is_in_doubt_behind_a_long_wait_or_a_rollback() {
+    for port in Port::ALL {
+        let mut rig = Rig::new();
+        let (other, id) = (rig.connect(), connect(&mut rig, port));
+        let token = rig.new_token(other);
+        let token = rig.run(other, &token, "INCR {a}");
+        rig.send(id, &format!("SESSION WAIT 9000 {token}; INCR {{b}}"));
+        rig.pass_ms(6000);
+        rig.commit();
+        rig.publish();
+        assert_eq!((rig.hear_codes(id), rig.requests().len()), (":1 -INDOUBT".into(), 0));
+    }
+    let mut rig = Rig::new();
+    let id = connect(&mut rig, Port::Session);
+    rig.send(id, "DEBIT {a} 30; INCRBY {b} 30; INCR {a}");
+    rig.serve();
+    rig.roll_back();
+    rig.publish();
+    assert_eq!(rig.hear_codes(id), "-INDOUBT -INDOUBT -INDOUBT");
+}
+
+#[test]
+fn a_write_that_cannot_be_a_repeat_keeps_its_exact_error() {
+    let long = format!("SET {{a}} {}", "x".repeat(2000));
+    for port in Port::ALL {
+        let codes = if port == Port::Session { "-TRYAGAIN -HALTED" } else { "-TRYAGAIN -TRYAGAIN" };
+        for (first, pause_ms) in [("INCR {a}", 1000), (&long, OP_TIMEOUT_MS)] {
+            let mut rig = Rig::new();
+            let id = connect(&mut rig, port);
+            answer(&mut rig, id, first);
+            rig.pass_ms(pause_ms);
+            assert_eq!(in_outage(&mut rig, id, "INCR {a}; INCR {b}"), codes, "{port:?}");
+        }
+        let mut rig = Rig::new();
+        let unnamed = rig.connect_to(port);
+        assert_eq!(in_outage(&mut rig, unnamed, "INCR {a}; INCR {b}"), codes, "{port:?}");
+    }
+}
+
+#[test]
+fn a_repeat_may_go_on_after_its_start_is_answered() {
+    let long = format!("SET {{a}} {}", "x".repeat(2000));
+    let pieces = Port::ALL.map(|port| (port, long.as_str(), OP_TIMEOUT_MS - 1));
+    for (port, first, pause_ms) in pieces.into_iter().chain([(Port::Fast, "INCR {a}", 999)]) {
+        let mut rig = Rig::new();
+        let id = connect(&mut rig, port);
+        answer(&mut rig, id, first);
+        rig.pass_ms(pause_ms);
+        assert_eq!(in_outage(&mut rig, id, "INCR {a}"), "-INDOUBT", "{port:?}");
+    }
+}
+
+#[test]
+fn a_repeated_write_that_is_shed_is_in_doubt_and_a_read_is_not() {
+    let value = "x".repeat(30_000);
+    let commands =
+        format!("SET {{a}} {value}\nGET {{a}}\nMULTI\nSET {{a}} {value}\nGET {{a}}\nEXEC\n");
+    let (mut rig, reply) = (Rig::new(), Reply::Bulk(vec![b'x'; 200_000]));
+    let id = connect(&mut rig, Port::Fast);
+    for _ in 0..2000 {
+        while !rig.gateway.wants_input(id) {
+            rig.pass_ms(50);
+        }
+        rig.gateway.handle_input(id, commands.as_bytes());
+        rig.serve_all(|_| Some(&reply));
+    }
+    let mut heard = Vec::new();
+    while heard.len() < 6 * 2000 {
+        rig.serve_all(|_| Some(&reply));
+        rig.pass_ms(2);
+        heard.extend(rig.read(id));
+    }
+    for (at, code) in [(0, "-INDOUBT"), (1, "-TRYAGAIN"), (5, "-INDOUBT")] {
+        let mut errors: Vec<_> = heard.chunks(6).map(|replies| &replies[at]).collect();
+        errors.retain(|line| line.starts_with('-'));
+        errors.dedup();
+        assert_eq!(errors, [code], "command {at}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "open bug B44:")]
+fn a_repeated_write_that_ran_does_not_get_oom() {
+    let mut rig = Rig::new();
+    let broken = connect(&mut rig, Port::Durable);
+    rig.send(broken, "RPUSH {a} x");
+    rig.serve();
+    rig.gateway.handle_reset(broken);
+    rig.commit();
+    rig.publish();
+
+    let replacement = connect(&mut rig, Port::Durable);
+    rig.send(replacement, "RPUSH {a} x");
+    rig.respond(Outcome::OutOfMemory, &Reply::Nil);
+    assert_ne!(rig.hear_codes(replacement), "-OOM", "open bug B44: the write is committed");
+}

@@ -1,0 +1,27 @@
+# B43. A write that a library repeated unseen was told that it had not run
+
+**Found by** a tester of the clients, on real processes. 253b789 does it too.
+
+**How it showed.** Twenty default redis-py clients wrote while their gateway and worker were killed. The gateway came back at once, and the shard took over 3 s to load.
+Each write in flight got `TRYAGAIN`, and was in the committed data. That happened on the durable and session ports.
+
+**Cause.** The first attempt had run. The library sent it again on a new connection, where it reached no shard, and the gateway spoke only for that attempt.
+[B27](bug-B27-repeated-exec-told-not-run.md), [B32](bug-B32-repeated-plain-exec-told-not-run.md) and [B34](bug-B34-halted-write-had-run.md) had covered only a lone `EXEC` and what follows it.
+
+**Fix.** A repeat is the first thing that a new connection sends. So in a library's first pipeline, a write gets `INDOUBT` in place of `TRYAGAIN`, and of the `HALTED` that follows a `TRYAGAIN` or `INDOUBT` (`gateway/repeat.rs`).
+That covers transactions, split and cluster-wide writes, a gateway with no view, and writes that are shed or refused for lateness. Later commands keep their exact errors. So do connections that name no library, or send `SESSION BEGIN`.
+
+The first pipeline has ended when more comes after all was answered, if the last piece was under 1 KiB or the connection has been idle for the timeout.
+On the fast and durable ports it also lasts at least a second, since ioredis repeats each command in a write of its own.
+
+**Tests.** Those in `crates/server/tests/gateway/repeat.rs`. Three were seen to fail before the fix, and another checks that exact errors stay.
+Three older tests required `TRYAGAIN` or `HALTED` for a write in a library's first pipeline. They now have a read answered first, and require the same errors.
+The tester's script then found no wrong answer in one run on each port. Of the writes that got `INDOUBT`, 20 of 20 and 19 of 40 were in the data.
+
+**Cost.** A new write in a first pipeline is called doubtful too. So is every write of a connection that never has all its commands answered, or never sends under 1 KiB and never rests.
+On the session port, a read that travels with such a write shares its `INDOUBT`.
+
+**What was not chosen.** Doubting every write of a library would take `TRYAGAIN` and `HALTED` from all stock clients. Changing only an error's words would leave its code false.
+
+**What is left.** `OOM` is the open bug [B44](bug-B44-repeated-write-gets-oom.md). By reading, two kinds of repeat look like new work, and can still get `TRYAGAIN`.
+One is sent on a pooled connection that has already been used. The other comes from a client that stops between two short writes of its repeat, until the first is answered. On the fast and durable ports that must also take a second.
