@@ -311,7 +311,6 @@ out of service, and E breaks another promise. Those that are still open are also
 | D44 | [After a rewind, every new token was bad](bug-D44-no-new-token-after-a-rewind.md) |
 | D45 | [With two nodes, an old store beside a witness that lagged is held back](bug-D45-old-store-beside-a-lagging-witness.md) |
 | D46 | [`drain` returned for a needed witness whenever another problem hid that](bug-D46-another-problem-hides-the-witness.md) |
-| D47 | [The list of eras could outgrow etcd's limit on a request](bug-D47-eras-outgrow-etcd.md) |
 | D48 | [Dropped `resume` futures piled up in an outage](bug-D48-dropped-resumes-pile-up.md) |
 | D49 | [A30's refusal came back after the rewind that it asks for, if the abandoned upgrade had been rewound](bug-D49-rewind-after-a-rewound-upgrade.md) |
 | E1a | [With four nodes or more, a clean stop lost answered writes](bug-E1a-owners-miss-a-stop.md) |

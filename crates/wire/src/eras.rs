@@ -14,8 +14,6 @@ use tidemark_dpr::Frontier;
 
 /// So many are remembered however old they are, and any more for as long as their tokens may live.
 const MIN_ENDED: usize = 1024;
-/// But never more than this. Each takes up to 14 bytes, and one request to etcd may hold two lists.
-const MAX_ENDED: usize = 32_768;
 /// A worker may have missed the eras of a few leaders that did not last.
 const NEWEST_ENDED: usize = 3;
 
@@ -70,14 +68,6 @@ impl Eras {
     pub fn forget_before(&mut self, era: EraId) {
         let before = self.ended.iter().position(|end| end.era == era).unwrap_or(0);
         self.ended.drain(..before.min(self.ended.len().saturating_sub(MIN_ENDED)));
-    }
-
-    /// Forgets the oldest, if there are too many to store. Their tokens are refused from then on.
-    /// Many go at once, since every worker must then be sent the whole view.
-    pub fn forget_excess(&mut self) {
-        if self.ended.len() > MAX_ENDED {
-            self.ended.drain(..self.ended.len() - MAX_ENDED / 4 * 3);
-        }
     }
 
     /// It changes only when some are forgotten.

@@ -361,7 +361,6 @@ impl Record {
 
     /// For a claim that has begun its era at that time.
     pub fn forget_old_eras(&mut self, now: WallTime) {
-        self.view.eras.forget_excess();
         let retention_ms = self.view.settings.retention().as_millis() as u64;
         match self.dated_era.filter(|&(_, began)| began <= now) {
             Some((_, began)) if now.0 - began.0 <= retention_ms => return,

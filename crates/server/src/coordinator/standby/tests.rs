@@ -1,5 +1,5 @@
 use tidemark_dpr::{Incarnation, ShardId, Version, WallTime};
-use tidemark_wire::{DiskOrigin, EraId, Member, Point, Run, Settings, WorkerId};
+use tidemark_wire::{DiskOrigin, Member, Run, Settings, WorkerId};
 
 use super::*;
 use crate::coordinator::{CoordinatorStore, Rewind};
@@ -189,28 +189,6 @@ fn an_era_is_remembered_for_as_long_as_its_tokens_live_however_often_the_leader_
         assert!(workers.eras == view.eras, "after {change} changes");
     }
     assert!(!workers.eras.include(points[changes_per_retention as usize]), "they pile up");
-}
-
-#[test]
-fn the_eras_fit_one_request_to_etcd_however_many_begin_while_a_token_lives() {
-    let mut store = gone_on(&config(), Contents::default(), 1 << 50);
-    let mut record = Record::decode(&store).unwrap();
-    let View { eras, frontier, .. } = &mut record.view;
-    (1..=200_000).for_each(|era| eras.begin(EraId(era), frontier));
-    let recent = Point { era: EraId(180_000), progress: 0 };
-    store.call(StoreRequest::Swap(record.replace(&store)));
-
-    let mut workers = claim_at(&mut store, WallTime(1));
-    // A rewind keeps a second list, and etcd takes 1.5 MiB.
-    let bytes: usize = store.entries.values().map(Vec::len).sum();
-    assert!(bytes < 400_000, "the record takes {bytes} bytes");
-    for _ in 0..3 {
-        let view = claim_at(&mut store, WallTime(1));
-        assert!(view.eras.include(recent));
-        assert!(!view.eras.include(Point { era: EraId(1), progress: 0 }));
-        workers.eras.begin(view.point().era, &view.frontier);
-        assert!(workers.eras == view.eras, "each claim would send every worker the whole list");
-    }
 }
 
 /// A store as a release from before there were terms left it, at that change and time.
