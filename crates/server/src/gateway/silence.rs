@@ -10,7 +10,7 @@
 //!   are refused.
 //!
 //! Nothing marks where a pipeline ends. It is taken to have ended when all that came is answered,
-//! unless so much came that it may have been only the first piece.
+//! unless so much came, or so much comes next, that those may be two pieces of one.
 
 use std::time::Duration;
 
@@ -18,7 +18,7 @@ use tidemark_dpr::Time;
 
 use super::conversation::{Conversation, Turn};
 
-/// Neither a library nor the network cuts a pipeline into pieces shorter than this, but for the last.
+/// Neither a library nor the network cuts a pipeline between two pieces that are both shorter than this.
 pub const MIN_PIECE_BYTES: usize = 1024;
 
 #[derive(Default)]
@@ -30,6 +30,8 @@ pub struct Silence {
     too_long_until: Option<Time>,
     /// The current pipeline has started a write without a token.
     has_written: bool,
+    /// The piece before this one had, and belongs to the pipeline if this one proves long.
+    had_written: bool,
     /// The client has stopped sending, perhaps because it has given up.
     has_hung_up: bool,
     /// How much has come since all was last answered.
@@ -44,9 +46,11 @@ impl Silence {
     #[inline]
     pub fn note_input(&mut self, bytes: usize, was_all_answered: bool) {
         if was_all_answered {
+            self.had_written = self.has_written;
             self.has_written &= std::mem::take(&mut self.piece_bytes) >= MIN_PIECE_BYTES;
         }
         self.piece_bytes = self.piece_bytes.saturating_add(bytes);
+        self.has_written |= self.had_written && self.piece_bytes >= MIN_PIECE_BYTES;
     }
 
     pub fn note_hang_up(&mut self) {
@@ -59,7 +63,9 @@ impl Silence {
         let now = turn.now.time;
         if had_replies || !self.is_owed {
             // No further piece of a large pipeline would have been so long in coming.
-            self.has_written &= self.is_owed || now < self.since + turn.config.op_timeout;
+            let may_go_on = self.is_owed || now < self.since + turn.config.op_timeout;
+            self.has_written &= may_go_on;
+            self.had_written &= may_go_on;
             self.since = now;
         } else if now > self.since + max_silence(turn) {
             self.too_long_until = Some(now);

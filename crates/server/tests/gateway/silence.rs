@@ -351,6 +351,28 @@ fn a_wait_ends_in_time_if_its_pipeline_has_written() {
 }
 
 #[test]
+fn a_wait_ends_in_time_if_a_short_piece_has_written_just_before_its_long_one() {
+    for (pause_ms, expected) in [(0, "-TRYAGAIN"), (OP_TIMEOUT_MS + 1, ":1")] {
+        let mut rig = Rig::new();
+        let id = connect_library(&mut rig, Port::Fast);
+        rig.send(id, "INCR {a}");
+        rig.serve();
+        assert_eq!(rig.hear(id), ":1");
+        rig.pass_ms(pause_ms);
+        rig.send(id, &format!("GET {{a}}{}; SESSION WAIT 9000", "x".repeat(6001)));
+        rig.serve();
+        rig.hear(id);
+        let (_, heard) = first_heard(&mut rig, id, |rig, now_ms| {
+            if now_ms == 6000 {
+                rig.commit();
+                rig.publish();
+            }
+        });
+        assert_eq!(heard, expected);
+    }
+}
+
+#[test]
 fn a_wait_at_the_front_ends_in_time_if_a_write_has_run_behind_it() {
     let mut rig = Rig::new();
     let id = connect_library(&mut rig, Port::Fast);
