@@ -248,6 +248,28 @@ fn a_hint_releases_only_the_receipt_with_its_number() {
 }
 
 #[test]
+fn a_later_retry_waits_for_no_newer_version_than_the_pins() {
+    let (mut receipts, retry) = (Receipts::default(), claim(1, Attempt::Retry));
+    let names = |version| Verdict::Repeat { version: Version(version), replies: b"ok" };
+    let mut log = Vec::new();
+    receipts.record(&claim(1, Attempt::First), Version(1), b"ok");
+    receipts.seal(&mut log);
+    assert_eq!(receipts.check(&retry, Version(4)), names(4));
+    let pin = receipts.seal(&mut Vec::new());
+    assert_eq!(receipts.check(&retry, Version(5)), names(4));
+
+    // A pin that is undone is made again, and so is waited for again.
+    receipts.undo(pin);
+    assert_eq!(receipts.check(&claim(1, Attempt::Again), Version(2)), names(1));
+    receipts.seal(&mut log);
+    assert_eq!(receipts.check(&retry, Version(3)), names(2));
+
+    let mut loaded = Receipts::default();
+    loaded.apply(&log).unwrap();
+    assert_eq!(loaded.check(&retry, Version(9)), names(1));
+}
+
+#[test]
 fn a_retry_pins_the_receipt_and_is_answered_in_the_pins_own_version() {
     let (mut receipts, first) = (Receipts::default(), claim(1, Attempt::First));
     receipts.record(&first, Version(1), b"ok");

@@ -103,3 +103,26 @@ fn through_a_rollback_the_fast_port_loses_a_write_and_the_durable_port_runs_it_a
     assert_eq!(fast.call("GET {a}fast; GET {a}durable"), "$-1; 12");
     assert_eq!(fast.call("SESSION WAIT 0; SESSION WAIT 0"), "-ROLLBACK worldline=2; :1");
 }
+
+#[test]
+#[should_panic(expected = "open bug D54:")]
+fn a_retry_of_a_read_of_committed_data_is_answered_though_versions_outlast_the_timeout() {
+    let mut cluster = Cluster::up("--shards 1");
+    Raw::on(&cluster, 0, Durable).call("SET cold 1");
+    cluster.stop();
+    cluster.start(
+        "--checkpoint-ms 3600000 --min-checkpoint-ms 3600000 --max-loss-ms 3600000 \
+         --op-timeout-ms 500",
+    );
+    let mut fast = Raw::on(&cluster, 0, Fast);
+    eventually("commits to stop", || fast.call("SET hot 1; SESSION WAIT 300") == "+OK; :0");
+    let token = fast.call("SESSION NEW");
+    for _ in 0..2 {
+        let reply = fast.call(&format!("SESSION RETRY {token} GET cold"));
+        if reply.ends_with(" 1]") {
+            return;
+        }
+        assert_starts(reply, "-INDOUBT");
+    }
+    panic!("open bug D54: every retry of the read is left in doubt");
+}

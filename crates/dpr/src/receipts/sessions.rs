@@ -31,6 +31,10 @@ pub(super) struct Receipt {
     pub stamp: Stamp,
     version: Version,
     is_pinned: bool,
+    /// The version in which a repeat pinned it, if one did. It is not logged, since whatever is
+    /// loaded from a log is committed.
+    #[serde(skip)]
+    pinned_in: Version,
     replies: Replies,
     /// Whether it is among the open version's `unlogged`, which has saved it as it was before.
     #[serde(skip)]
@@ -128,10 +132,14 @@ impl Sessions {
         if !receipt.is_pinned {
             reached("receipts: a repeat pins one");
             self.changes.save(id, receipt.clone());
-            receipt.is_pinned = true;
+            (receipt.is_pinned, receipt.pinned_in) = (true, open);
             self.changes.note(id, receipt);
         }
-        let version = if claim.attempt == Attempt::Retry { open } else { receipt.version };
+        // Not the open version: if each commit outlasts a timeout, no retry would ever be answered.
+        let version = match claim.attempt {
+            Attempt::Retry => receipt.version.max(receipt.pinned_in),
+            Attempt::First | Attempt::Again => receipt.version,
+        };
         Some(Verdict::Repeat { version, replies: receipt.replies.get()? })
     }
 
@@ -142,6 +150,7 @@ impl Sessions {
             stamp: claim.stamp,
             version: open,
             is_pinned: claim.attempt != Attempt::First,
+            pinned_in: Version::default(),
             replies: Replies::new(replies),
             is_dirty: false,
         };

@@ -1,0 +1,16 @@
+# D53. `RETRY` of a committed write never ended if a version outlasted the timeout
+
+**Found by** a tester of the operator's tools, on real processes. 253b789 does the same.
+
+**How it showed.** With `checkpoint_ms` and `min_checkpoint_ms` at 4000, and no fault, every `RETRY` of a committed write got `INDOUBT`. Its session was stuck. That breaks P20 and P24.
+
+**Cause.** A retry is answered once its receipt's pin is committed. But every retry waited for the open version, even if an earlier one had made the pin. So each started the wait again, and each timed out.
+
+**Fix.** A receipt remembers the version that pinned it, and a retry waits for that. The version is not logged, since whatever a shard loads is committed. No format changes.
+Refusing such settings was not chosen. It would stop configs that start today, and slow disks can make commits as long.
+
+**Test.** `a_later_retry_waits_for_no_newer_version_than_the_pins` in `crates/dpr/tests/rules.rs`, which failed before the fix.
+
+**Cost.** A token's receipt takes 8 bytes more in memory.
+
+**What is left.** A retry that has no receipt still waits for the open version: [D54](bug-D54-retry-of-a-read.md).
