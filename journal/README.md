@@ -385,3 +385,5 @@ out of service, and E breaks another promise. Those that are still open are also
 | E55 | [Deadlines and longer names took a worker far past its memory limit](bug-E55-deadlines-and-names-pass-the-limit.md) |
 | E56 | [Changing the peer secret while the coordinator moved ended every token](bug-E56-new-secret-and-a-moved-coordinator.md) |
 | E57 | [Changing the peer secret as a coordinator's machine comes back empty ends every token](bug-E57-new-secret-and-an-empty-machine.md) |
+| E58 | [On a full disk, one expired key failed the reads that were pipelined with it](bug-E58-deferred-command-fails-its-neighbours.md) |
+| E59 | [On a full disk, a read that meets an expired key is refused](bug-E59-expired-key-on-a-full-disk.md) |

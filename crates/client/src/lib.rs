@@ -58,7 +58,7 @@ pub use tidemark_store::reply::{Item as ReplyItem, Reader as ReplyReader};
 pub use tidemark_wire::net::{Security, TlsFiles};
 
 pub use crate::core::{
-    Answer, Call, Completion, Core, Failure, Lent, Lineage, Mode, Replies, Returned,
+    Answer, Call, Completion, Core, Failure, Lent, Lineage, Mode, OnDeferral, Replies, Returned,
 };
 pub use api::{
     Arg, Args, Client, Config, End, Error, ErrorKind, FromReply, Operation, Pending, Place,

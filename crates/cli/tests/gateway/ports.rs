@@ -1,8 +1,10 @@
 //! The contract's "Ports for stock clients", on real processes.
 
+use std::time::{Duration, Instant};
+
 use tidemark_server::gateway::Port::{Durable, Fast};
 
-use crate::common::{Cluster, Signal, eventually, signal};
+use crate::common::{Cluster, Signal, SmallDisk, eventually, open_bug, signal};
 use crate::raw::{Raw, assert_starts};
 use crate::{NO_RECOVERY, TWO_NODES};
 
@@ -125,4 +127,59 @@ fn a_retry_of_a_read_of_committed_data_is_answered_though_versions_outlast_the_t
         assert_starts(reply, "-INDOUBT");
     }
     panic!("open bug D54: every retry of the read is left in doubt");
+}
+
+/// One shard that serves only reads, with `gold`, `name`, and a `lock` that is past its deadline.
+fn on_a_full_disk(test: impl FnOnce(&Cluster)) {
+    let mut cluster = Cluster::stopped();
+    let Some(disk) = SmallDisk::mount(cluster.dir()) else { return };
+    let life = Duration::from_secs(3);
+    eventually("a crash before the key is deleted", || {
+        cluster.start("--shards 1 --workers 1 --lease-ms 5000");
+        let began = Instant::now();
+        let commands = format!("MSET gold 5 name x; SET lock 1 EX {}", life.as_secs());
+        let written = Raw::on(&cluster, 0, Durable).call(&commands);
+        cluster.crash();
+        written == "+OK; +OK" && began.elapsed() < life
+    });
+    disk.fill();
+    std::thread::sleep(life);
+    cluster.start("--lease-ms 5000 --op-timeout-ms 12000");
+    let problems = || cluster.status().0["problems"].to_string();
+    eventually("the disk to be full", || problems().contains("serving only reads"));
+    test(&cluster);
+    cluster.crash();
+}
+
+#[test]
+fn on_a_full_disk_a_command_that_must_wait_fails_no_read_that_is_pipelined_with_it() {
+    on_a_full_disk(|cluster| {
+        let cases = [(Fast, "GET lock"), (Durable, "GET lock"), (Fast, "SET gold 6")];
+        let connections = cases.map(|(port, stuck)| {
+            let mut raw = Raw::on(cluster, 0, port);
+            // If each waited even for its grace, these would take minutes.
+            raw.send(&vec![format!("GET gold; {stuck}; GET name"); 300].join(";"));
+            raw
+        });
+        let began = Instant::now();
+        for mut raw in connections {
+            for _ in 0..300 {
+                assert_eq!(raw.read(), "5");
+                assert_starts(raw.read(), "-TRYAGAIN");
+                assert_eq!(raw.read(), "x");
+                assert!(began.elapsed() < Duration::from_secs(120), "they wait one after another");
+            }
+        }
+    });
+}
+
+#[test]
+fn on_a_full_disk_keys_are_listed_though_one_has_expired() {
+    open_bug("E59", || {
+        on_a_full_disk(|cluster| {
+            let reply = Raw::on(cluster, 0, Fast).call("KEYS [gl]*");
+            assert!(!reply.starts_with("-TRYAGAIN"), "open bug E59: {reply}");
+            assert_eq!(reply, "[gold]");
+        });
+    });
 }

@@ -422,7 +422,7 @@ impl Session {
                 Error::InDoubt
             }
             Failure::OutOfMemory => Error::OutOfMemory,
-            Failure::NotRun => Error::Unavailable,
+            Failure::NotRun | Failure::Deferred => Error::Unavailable,
             Failure::Stale | Failure::TooLong(_) | Failure::Invalid(_) => {
                 Error::Invalid(failure.to_string())
             }

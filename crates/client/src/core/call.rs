@@ -54,6 +54,18 @@ pub enum Mode {
     Retry { stamp: Stamp },
 }
 
+/// What becomes of a request that its shard has *deferred*: the shard serves others, but cannot run
+/// this one yet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OnDeferral {
+    /// It is offered again until its deadline.
+    Wait,
+    /// The same, but it then fails with [`Failure::Deferred`] in place of [`Failure::NotRun`].
+    WaitAndTell,
+    /// It fails with [`Failure::Deferred`] at once.
+    Fail,
+}
+
 #[derive(Debug)]
 pub struct Completion<T> {
     pub session: Session,
@@ -88,6 +100,9 @@ pub enum Failure {
     /// The deadline passed. The request never ran and never will, or the wait was not over.
     #[error("the cluster could not serve it in time; it did not run")]
     NotRun,
+    /// Only if its [`OnDeferral`] asks for this. It never ran and never will.
+    #[error("the shard could not take it yet; it did not run")]
+    Deferred,
     /// The deadline passed or the shard cannot tell, and the request may have run or may yet. A token
     /// session can go on by way of [`Mode::Retry`]. A native one must not be used again.
     #[error("the cluster did not answer in time; it may or may not have run")]

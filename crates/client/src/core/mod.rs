@@ -32,7 +32,7 @@ use tidemark_wire::{
     Release, ReplyLimit, RestoreId, Token, View,
 };
 
-pub use call::{Answer, Call, Completion, Failure, Lent, Mode, Replies, Returned};
+pub use call::{Answer, Call, Completion, Failure, Lent, Mode, OnDeferral, Replies, Returned};
 use lane::{Lane, Route};
 use lists::{Chains, Groups};
 use meter::Meter;
@@ -277,7 +277,21 @@ impl<T> Core<T> {
         limit: ReplyLimit,
         tag: T,
     ) {
-        self.start(now, session.into(), call, limit, None, tag);
+        self.start(now, session.into(), call, (limit, OnDeferral::Wait), None, tag);
+    }
+
+    /// The same, for commands that could also be sent apart, in case the shard defers only some.
+    #[inline]
+    pub fn submit_batch(
+        &mut self,
+        now: Now,
+        session: Session,
+        call: Call<'_>,
+        limit: ReplyLimit,
+        on_deferral: OnDeferral,
+        tag: T,
+    ) {
+        self.start(now, session.into(), call, (limit, on_deferral), None, tag);
     }
 
     /// Sends a request again, with a new limit and deadline.
@@ -293,7 +307,14 @@ impl<T> Core<T> {
     ) {
         let Returned { shard, ref commands, operations, mode, unanswered_in, seen, .. } = *request;
         let call = Call { shard, commands, operations, mode, deadline };
-        self.start(now, Lent { session, seen }, call, limit, unanswered_in, tag);
+        self.start(
+            now,
+            Lent { session, seen },
+            call,
+            (limit, OnDeferral::Wait),
+            unanswered_in,
+            tag,
+        );
     }
 
     #[inline]
@@ -302,7 +323,7 @@ impl<T> Core<T> {
         now: Now,
         lent: Lent,
         call: Call<'_>,
-        reply_limit: ReplyLimit,
+        (reply_limit, on_deferral): (ReplyLimit, OnDeferral),
         unanswered_in: Option<WorldLine>,
         tag: T,
     ) {
@@ -330,6 +351,7 @@ impl<T> Core<T> {
             is_timed,
             waits_since: None,
             was_deferred: false,
+            on_deferral,
             reply_limit,
             stamp,
             made_in,

@@ -13,7 +13,7 @@ use tidemark_dpr::{
 use tidemark_wire::{Link, Message, Outcome, Reply, ReplyLimit, Request, TokenClaim};
 
 use super::table::{Goal, Held, Key, Kind, Pending, Place, Run, Ticket, Until};
-use super::{Answer, Core, Failure, Mode, Replies, Returned};
+use super::{Answer, Core, Failure, Mode, OnDeferral, Replies, Returned};
 
 /// A refused request is not sent again this close to its deadline. It is known not to have run, and
 /// one more attempt, still in flight at the deadline, would only put it in doubt.
@@ -265,11 +265,15 @@ impl<T> Core<T> {
     #[cold]
     fn defer(&mut self, now: Time, shard: ShardId, key: Key) {
         let run = self.table[key].run();
-        run.was_deferred = true;
-        run.waits_since.get_or_insert(self.subscription.cut_bits(shard));
-        let queue = Until::Turn(shard, run.reply_limit);
-        self.park(key, queue);
-        self.turn_at.get_or_insert(now + TURN_EVERY);
+        if run.on_deferral == OnDeferral::Fail && !run.is_doubtful() {
+            self.complete(key, Err(Failure::Deferred));
+        } else {
+            run.was_deferred = true;
+            run.waits_since.get_or_insert(self.subscription.cut_bits(shard));
+            let queue = Until::Turn(shard, run.reply_limit);
+            self.park(key, queue);
+            self.turn_at.get_or_insert(now + TURN_EVERY);
+        }
         self.lanes[shard.index()].served();
         self.pump(now, shard);
     }
@@ -418,6 +422,9 @@ impl<T> Core<T> {
         let failure = match (&pending.goal, &self.subscription.view) {
             (Goal::Run(run), _) if run.is_doubtful() || matches!(place, Place::InFlight(..)) => {
                 Failure::InDoubt
+            }
+            (Goal::Run(run), _) if run.was_deferred && run.on_deferral != OnDeferral::Wait => {
+                Failure::Deferred
             }
             (Goal::Commit, Some(view)) if !pending.seen.is_some_and(|it| view.eras.lack(it)) => {
                 pending.session.catch_up(&view.frontier);

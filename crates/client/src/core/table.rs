@@ -9,7 +9,7 @@ use tidemark_dpr::cache::prefetch;
 use tidemark_dpr::{Edge, Session, ShardId, Stamp, Time, Version, WorldLine};
 use tidemark_wire::{Link, Point, ReplyLimit};
 
-use super::Failure;
+use super::{Failure, OnDeferral};
 
 /// A free entry keeps a command buffer of up to this size.
 const MAX_KEPT_COMMAND_BYTES: usize = 4096;
@@ -63,6 +63,7 @@ pub struct Run {
     pub is_timed: bool,
     /// Whether it has had to wait for [`Until::Turn`].
     pub was_deferred: bool,
+    pub on_deferral: OnDeferral,
     /// The low bits of its shard's cut when it first had to wait in its lane.
     pub waits_since: Option<u16>,
     pub reply_limit: ReplyLimit,

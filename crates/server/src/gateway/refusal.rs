@@ -151,7 +151,7 @@ impl Refusal {
             Failure::Expired => BadToken::Expired.into(),
             Failure::OtherHistory => BadToken::OtherHistory.into(),
             Failure::Stale => Refusal::Superseded,
-            Failure::NotRun => Refusal::NotRun,
+            Failure::NotRun | Failure::Deferred => Refusal::NotRun,
             Failure::TooLong(_) => Refusal::NoRoom,
             Failure::InDoubt => Refusal::InDoubt,
             Failure::OutOfMemory => Refusal::OutOfMemory,

@@ -2,13 +2,16 @@
 //!
 //! A lane is a list, linked through the queue, of the parts that wait to go to one shard. It sends
 //! them in *batches*, one at a time, since a worker may reorder requests or refuse some of them.
+//!
+//! A shard defers a whole batch for one part, as for a write or an expired key on a full disk. If
+//! that lasts until the timeout, each read that is due by then gets a *last try*, alone.
 
 use std::ops::Range;
 use std::time::Duration;
 
 use hashbrown::{HashMap, HashSet};
 use slab::Slab;
-use tidemark_client::{Answer, Call, Failure, Mode, Replies};
+use tidemark_client::{Answer, Call, Failure, Mode, OnDeferral, Replies};
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{Edge, Frontier, Session, SessionId, ShardId, Time, Version, WorldLine};
 use tidemark_store::reply::Reader;
@@ -78,6 +81,8 @@ struct Lane {
     /// Its shard has just answered, so nothing in it is due before this. Otherwise a pipeline that
     /// takes longer than the timeout would fail with no fault at all.
     grace_until: Time,
+    /// When a batch last failed because its shard had deferred it.
+    deferred_at: Time,
 }
 
 struct Batch {
@@ -153,8 +158,8 @@ impl Lanes {
         }
     }
 
-    pub fn grace_until(&self, shard: ShardId) -> Time {
-        self.lanes[&shard].grace_until
+    pub fn grace_until(&self, part: &Part) -> Time {
+        self.lanes[&part.shard].grace_for(part)
     }
 
     /// Gives up on the first part that waits in a lane.
@@ -193,7 +198,8 @@ impl Lanes {
             if id >= end {
                 return false;
             }
-            let earliest = bounds.earliest_due(id, lane.grace_until, turn.config.op_timeout);
+            let earliest =
+                bounds.earliest_due(id, lane.grace_for(queue.part(id)), turn.config.op_timeout);
             if turn.now.time < queue.part(id).due.max(earliest) {
                 break (id, earliest);
             }
@@ -213,7 +219,8 @@ impl Lanes {
         let leader = queue.part(first);
         // On the durable port a read is spared the wait for any write behind it.
         let is_read_only = self.is_durable && !leader.is_write;
-        let max_parts = if leader.travels_alone { 1 } else { self.max_parts };
+        let is_last_try = !leader.is_write && leader.due <= lane.deferred_at;
+        let max_parts = if leader.travels_alone || is_last_try { 1 } else { self.max_parts };
         let latest = leader.due.max(earliest) + turn.config.op_timeout / BATCH_SPREAD_DIVISOR;
         let (mut id, mut parts, mut has_write, mut reply_bytes) = (first, 0, false, 0);
         turn.scratch.clear();
@@ -258,7 +265,8 @@ impl Lanes {
         let operations = if self.is_durable { 0 } else { parts };
         let call =
             Call { shard, commands: turn.scratch, operations, mode, deadline: Some(deadline) };
-        turn.core.submit_within(turn.now, session, call, grant.limit, tag);
+        let on_deferral = if is_last_try { OnDeferral::Fail } else { OnDeferral::WaitAndTell };
+        turn.core.submit_batch(turn.now, session, call, grant.limit, on_deferral, tag);
         true
     }
 
@@ -266,12 +274,12 @@ impl Lanes {
     #[inline]
     pub fn complete(
         &mut self,
+        turn: &Turn,
         queue: &mut Queue,
         id: BatchId,
         worldline: WorldLine,
         result: Result<Answer, Failure>,
         front: Range<EntryId>,
-        grace_until: Time,
     ) {
         let batch = &mut self.batches[id.0 as usize];
         let lane = self.lanes.get_mut(&batch.shard).expect("a lane outlives its batch");
@@ -279,10 +287,15 @@ impl Lanes {
         self.ready.extend(lane.queued.map(|_| batch.shard));
         self.reply_bytes -= batch.reserved_bytes;
         self.reserved_bytes -= batch.reserved_bytes;
-        if let Ok(_) | Err(Failure::OutOfMemory | Failure::Invalid(_) | Failure::TooLong(_)) =
-            result
+        if let Ok(_)
+        | Err(
+            Failure::OutOfMemory | Failure::Invalid(_) | Failure::TooLong(_) | Failure::Deferred,
+        ) = result
         {
-            lane.grace_until = grace_until;
+            lane.grace_until = with_grace(Time(0), turn.now.time, turn.config.op_timeout);
+        }
+        if let Err(Failure::Deferred) = result {
+            lane.deferred_at = turn.now.time;
         }
         let Answer { at, replies } = match result {
             Ok(answer) => answer,
@@ -332,10 +345,11 @@ impl Lanes {
             }
             // One part's error must not stop the others.
             Failure::OutOfMemory | Failure::Invalid(_) if is_shared => part.requeue_alone(),
+            Failure::Deferred if is_shared && !part.is_write => part.requeue_alone(),
             Failure::InDoubt | Failure::Stale | Failure::Expired | Failure::OtherHistory => {
                 part.in_doubt()
             }
-            Failure::NotRun | Failure::OutOfMemory | Failure::Invalid(_) => {
+            Failure::NotRun | Failure::Deferred | Failure::OutOfMemory | Failure::Invalid(_) => {
                 State::Failed(Box::new(Refusal::of_token(failure.clone())))
             }
         });
@@ -464,6 +478,12 @@ fn widen(turn: &mut Turn, grant: &mut Grant, bytes: usize, held_bytes: usize) ->
 }
 
 impl Lane {
+    /// A write gets no last try. Each would wait out a grace of its own, or be left in doubt.
+    #[inline]
+    fn grace_for(&self, part: &Part) -> Time {
+        if part.is_write && part.due <= self.deferred_at { Time(0) } else { self.grace_until }
+    }
+
     #[inline]
     fn pop(&mut self, queue: &mut Queue) -> Option<EntryId> {
         let (first, last) = self.queued?;

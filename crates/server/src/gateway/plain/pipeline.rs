@@ -17,7 +17,6 @@ use super::split::{Join, Split};
 use super::wait::{Wait, Writes};
 use crate::gateway::buffer::Buffer;
 use crate::gateway::conversation::{Purpose, Turn};
-use crate::gateway::deadlines::with_grace;
 use crate::gateway::intake::Timeouts;
 use crate::gateway::limits::{Holdings, Room};
 use crate::gateway::refusal::Refusal;
@@ -155,8 +154,7 @@ impl Pipeline {
         result: Result<Answer, Failure>,
     ) {
         let front = self.front_parts();
-        let grace_until = with_grace(Time(0), turn.now.time, turn.config.op_timeout);
-        self.lanes.complete(&mut self.queue, id, worldline, result, front, grace_until);
+        self.lanes.complete(turn, &mut self.queue, id, worldline, result, front);
     }
 
     /// Has later waits cover a token's write, which ran at `edge` in `worldline`.
@@ -290,8 +288,7 @@ impl Pipeline {
             State::Failed(_) => true,
             State::Sent => false,
             State::Queued => {
-                let (grace_until, timeout) =
-                    (self.lanes.grace_until(shard), turn.config.op_timeout);
+                let (grace_until, timeout) = (self.lanes.grace_until(part), turn.config.op_timeout);
                 let due = due.max(self.bounds().earliest_due(id, grace_until, timeout));
                 if now < due {
                     self.alarm = Some(due);
