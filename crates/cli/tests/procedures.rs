@@ -179,6 +179,45 @@ fn a_drain_goes_on_when_its_command_is_interrupted_and_the_emptied_disk_suits_an
     assert_eq!((count(&fleet), fleet.status().worldline()), (2, 1));
 }
 
+/// One of two nodes has lost a shard's files, so it may not be the only witness when the other is drained.
+fn drain_beside_a_lost_shard(top: &str, drained: u16) {
+    let (fleet, kept) = (configured(&format!("{top}\ncopies = 1\nfounders = 2"), 2), 1 - drained);
+    let mut nodes = fleet.start(2);
+    count(&fleet);
+    let owners = fleet.wait_until_healthy().column("node");
+    let lost = owners.iter().position(|&node| node == u64::from(kept)).unwrap();
+    nodes[usize::from(kept)].stop();
+    fs::remove_dir_all(disk_of(&fleet, kept).join(format!("shard-{lost}"))).unwrap();
+    nodes[usize::from(kept)] = fleet.spawn(kept);
+    fleet.wait_for_problem("restore this disk");
+
+    let order = format!("drain {drained}");
+    let mut drain = Running::spawn(fleet.command(&order));
+    assert!(!drain.wait_for_exit().success(), "{}", drain.output());
+    wait_until_it_says(&drain, &format!("shard {lost} does not load"));
+
+    fleet.configure(&format!("{top}\ncopies = 1\nfounders = 2"), 3);
+    let _added = fleet.spawn(2);
+    eventually("the drain", || fleet.command(&order).output().unwrap().status.success());
+    if drained != 0 {
+        nodes[usize::from(drained)].stop();
+    }
+    let (mut client, sound) = (fleet.0.connect(), key_on((lost + 1) % SHARDS, SHARDS));
+    assert_eq!(client.call(&format!("INCR {sound}")), Ok(2));
+    client.commit();
+}
+
+#[test]
+fn a_drain_says_that_its_node_must_stay_while_the_only_other_has_a_shard_that_does_not_load() {
+    (0..2).for_each(|drained| drain_beside_a_lost_shard("", drained));
+}
+
+#[test]
+fn a_drain_frees_no_needed_witness_on_etcd_either() {
+    let Some(etcd) = Etcd::start() else { return };
+    drain_beside_a_lost_shard(&format!("etcd = {:?}", etcd.urls), 1);
+}
+
 #[test]
 fn a_coordinator_that_waits_for_witnesses_takes_an_empty_machine_for_one_that_is_gone() {
     let fleet = configured("", 3);

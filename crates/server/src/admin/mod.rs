@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use std::{io, thread};
 
 pub use report::{Report, runs};
-use tidemark_dpr::NodeId;
+use tidemark_dpr::{NodeId, ShardId};
 use tidemark_wire::net::{Hub, Security};
 use tidemark_wire::{
     ClusterStatus, Event, Frame, Frames, Links, Message, RestoreId, RestoreStep, ShardStatus, Trust,
@@ -39,6 +39,8 @@ pub enum AdminError {
          `tidemark status` names, and give it again"
     )]
     NotDurable(NodeId),
+    #[error("node {0} holds no shard, but must keep running: {1}. Then run this command again")]
+    StillNeeded(NodeId, String),
     #[error(transparent)]
     Io(#[from] io::Error),
 }
@@ -102,6 +104,9 @@ impl Admin {
             if left == 0 && !is_needed_as_witness(&status, node) {
                 return Ok(held.count());
             }
+            if let Some(cause) = why_no_only_witness(&status).filter(|_| left == 0) {
+                return Err(AdminError::StillNeeded(node, cause.to_owned()));
+            }
             thread::sleep(DRAIN_POLL);
             status = self.ask(&Message::GetStatus, DRAIN_PATIENCE)?;
             if !status.draining.contains(&node) {
@@ -159,7 +164,22 @@ pub(crate) fn still_a_witness(node: NodeId) -> String {
     )
 }
 
-/// Whether the machine with the store could commit nothing without `node`, though it holds no shard.
+const MAY_NOT_BE_THE_ONLY_WITNESS: &str = "may not be the only witness";
+
+/// What the status adds to that if only an operator can end the wait.
+pub(crate) fn no_only_witness(node: NodeId, shard: ShardId) -> String {
+    format!(
+        "node {node} {MAY_NOT_BE_THE_ONLY_WITNESS}, since shard {shard} does not load from its disk, \
+         which may be the wrong one. Restore that shard's files, or add another node"
+    )
+}
+
+fn why_no_only_witness(status: &ClusterStatus) -> Option<&str> {
+    let problems = status.shards.iter().flat_map(|shard| &shard.problem);
+    problems.flat_map(|it| it.split("; ")).find(|it| it.contains(MAY_NOT_BE_THE_ONLY_WITNESS))
+}
+
+/// Whether the cluster might commit nothing without `node`, though it holds no shard.
 pub fn is_needed_as_witness(status: &ClusterStatus, node: NodeId) -> bool {
     let words = still_a_witness(node);
     status.shards.iter().flat_map(|shard| &shard.problem).any(|problem| problem.contains(&words))

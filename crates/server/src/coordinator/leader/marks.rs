@@ -12,7 +12,7 @@ use tidemark_wire::{
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{Leader, Requests};
-use crate::admin::still_a_witness;
+use crate::admin::{no_only_witness, still_a_witness};
 use crate::coordinator::Swap;
 use crate::coordinator::alone::{Alone, is_drained};
 use crate::coordinator::witnesses::{MAX_WITNESSES, Marking, Nodes, Witnesses, in_turn};
@@ -396,13 +396,32 @@ impl Leader {
             .collect();
     }
 
-    /// Names the nodes that have been drained, and that the store's machine still needs as witnesses.
+    /// Names the nodes that have been drained, and are still witnesses. With one copy, the others may be
+    /// unable to commit without them, whatever the store is.
     pub(super) fn needed_witnesses(&self) -> Option<String> {
-        let own = self.config.store_node()?;
-        let is_kept = |&node: &NodeId| node != own && is_drained(&self.announced.layout, node);
+        let is_kept = |&node: &NodeId| {
+            self.view.settings.copies == 1 && is_drained(&self.announced.layout, node)
+        };
         let kept: Vec<_> =
             self.marks.stored.audience().filter(is_kept).map(still_a_witness).collect();
-        (!kept.is_empty()).then(|| kept.join("; "))
+        if kept.is_empty() {
+            return None;
+        }
+        let cause = self.last_node_in_doubt().map(|(node, shard)| no_only_witness(node, shard));
+        Some(kept.into_iter().chain(cause).collect::<Vec<_>>().join("; "))
+    }
+
+    /// The only node that is not drained, and a shard of its own that keeps its disk from being proven.
+    fn last_node_in_doubt(&self) -> Option<(NodeId, ShardId)> {
+        let layout = &self.announced.layout;
+        let mut left = layout.nodes.keys().copied().filter(|&node| !is_drained(layout, node));
+        let (Some(node), None) = (left.next(), left.next()) else { return None };
+        let is_unloadable = |shard: &ShardId| {
+            let stage = self.heard[shard.index()].state.as_ref().map(|state| &state.stage);
+            matches!(stage, Some(Stage::Unloadable(_)))
+        };
+        let shard = ShardId::all(layout.shards.len()).find(is_unloadable)?;
+        (!self.marks.witnesses.proven.contains(&node)).then_some((node, shard))
     }
 
     /// What an operator should know about the witnesses, and whether it holds everything else up.
