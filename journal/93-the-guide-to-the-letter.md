@@ -18,6 +18,7 @@ A name with no directory is in `crates/cli/tests`.
 | Replace a dead machine at its address | `machines.rs`, `deploy/test.sh` |
 | Replace one at a new address, with its coordinator | `procedures.rs`, new |
 | Upgrade | `old_formats.rs` |
+| Back out of an upgrade on etcd | `procedures.rs`, since [D52](bug-D52-backing-out-on-etcd.md) |
 | Move a node with its disk | `wrong_disks.rs` |
 | Move a node by copying its files | `procedures.rs`, new |
 | Copy a cluster | `wrong_disks.rs`; its tokens, and the rewind of a copy made file by file, are new |

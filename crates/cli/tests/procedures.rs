@@ -367,6 +367,45 @@ fn nothing_is_lost_while_a_majority_of_etcd_is_away() {
     assert_eq!((fleet.wait_until_healthy().worldline(), count(&fleet)), (1, 2));
 }
 
+/// One release stands in for both.
+#[test]
+fn an_upgrade_is_backed_out_on_etcd_by_putting_its_members_back_with_the_nodes() {
+    let Some(mut etcd) = Etcd::start() else { return };
+    let fleet = configured(&format!("etcd = {:?}", etcd.urls), 3);
+    let (data, store) = ((fleet.0.dir().to_owned(), "nodes"), (etcd.dir().to_owned(), "etcd"));
+    let take = |(dir, name): &(PathBuf, &str)| copy(dir, &fleet.0.scratch().join(name));
+    let put_back = |(dir, name): &(PathBuf, &str)| {
+        fs::remove_dir_all(dir).unwrap();
+        copy(&fleet.0.scratch().join(name), dir);
+    };
+    let count_and_stop = |etcd: &mut Etcd, expected| {
+        let mut nodes = fleet.start(3);
+        fleet.wait_until_healthy();
+        assert_eq!(count(&fleet), expected);
+        stop_all(&mut nodes);
+        etcd.stop_members();
+    };
+    count_and_stop(&mut etcd, 1);
+    [&data, &store].into_iter().for_each(take);
+    etcd.start_members();
+    count_and_stop(&mut etcd, 2);
+
+    // The nodes' directories are not enough.
+    put_back(&data);
+    etcd.start_members();
+    let mut nodes: Vec<_> = (0..3).map(|id| fleet.spawn(id)).collect();
+    fleet.wait_for_problem("restore this disk");
+    stop_all(&mut nodes);
+    etcd.stop_members();
+
+    [&data, &store].into_iter().for_each(put_back);
+    // The second round is the next upgrade.
+    for expected in [2, 3] {
+        etcd.start_members();
+        count_and_stop(&mut etcd, expected);
+    }
+}
+
 #[test]
 fn a_backup_restores_on_the_same_etcd_under_a_new_name() {
     let Some(etcd) = Etcd::start() else { return };

@@ -9,12 +9,13 @@ use tempfile::TempDir;
 use super::{Ports, eventually, skip, wait_for};
 
 pub struct Etcd {
+    commands: Vec<Command>,
     members: Vec<Child>,
     pub urls: Vec<String>,
     /// Where each member answers in the clear, whatever `urls` demand.
     plain: Vec<String>,
     _ports: Ports,
-    _dir: TempDir,
+    dir: TempDir,
 }
 
 impl Etcd {
@@ -49,13 +50,30 @@ impl Etcd {
                 .arg("--data-dir")
                 .arg(dir.path().join(i.to_string()))
                 .stderr(Stdio::null());
-            etcd.spawn().unwrap()
+            etcd
         };
-        let members = (0..3).map(member).collect();
+        let commands = (0..3).map(member).collect();
         let urls = if tls.is_some() { secure } else { plain.clone() };
-        let etcd = Etcd { members, urls, plain, _ports: ports, _dir: dir };
-        eventually("etcd", || (0..3).all(|member| etcd.is_leader(member).is_some()));
+        let mut etcd = Etcd { commands, members: Vec::new(), urls, plain, _ports: ports, dir };
+        etcd.start_members();
         Some(etcd)
+    }
+
+    pub fn start_members(&mut self) {
+        self.members = self.commands.iter_mut().map(|it| it.spawn().unwrap()).collect();
+        eventually("etcd", || (0..3).all(|member| self.is_leader(member).is_some()));
+    }
+
+    pub fn stop_members(&mut self) {
+        for mut member in self.members.drain(..) {
+            let _ = member.kill();
+            let _ = member.wait();
+        }
+    }
+
+    /// It holds every member's `--data-dir`.
+    pub fn dir(&self) -> &Path {
+        self.dir.path()
     }
 
     pub fn pid(&self, member: usize) -> u32 {
@@ -87,9 +105,6 @@ impl Etcd {
 
 impl Drop for Etcd {
     fn drop(&mut self) {
-        for member in &mut self.members {
-            let _ = member.kill();
-            let _ = member.wait();
-        }
+        self.stop_members();
     }
 }
