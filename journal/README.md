@@ -315,6 +315,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | D48 | [Dropped `resume` futures piled up in an outage](bug-D48-dropped-resumes-pile-up.md) |
 | D49 | [A30's refusal came back after the rewind that it asks for, if the abandoned upgrade had been rewound](bug-D49-rewind-after-a-rewound-upgrade.md) |
 | D50 | [On etcd, `drain` freed a node that was still a needed witness](bug-D50-drain-beside-a-lost-shard.md) |
+| D51 | [A second machine with an id in use was admitted if it gave the same address](bug-D51-second-machine-at-one-address.md) |
 | D52 | [On etcd, backing out of an upgrade as the guide said stranded the data](bug-D52-backing-out-on-etcd.md) |
 | D53 | [`RETRY` of a committed write never ended if a version outlasted the timeout](bug-D53-retry-outlasted-by-its-version.md) |
 | D54 | [`RETRY` of a read may never end if every version outlasts the timeout](bug-D54-retry-of-a-read.md) |

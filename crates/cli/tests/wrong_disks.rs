@@ -334,6 +334,18 @@ fn a_second_node_can_take_neither_the_disk_nor_the_id_of_one_that_runs() {
     assert_eq!(Status::wait_until_healthy(|| status_of_nodes(&cluster)).worldline(), 1);
 }
 
+/// It listens elsewhere, as another machine would with `listen = "0.0.0.0"`.
+#[test]
+fn a_second_node_cannot_take_the_id_of_one_that_runs_by_giving_the_same_address() {
+    let (cluster, _nodes) = separate_nodes();
+    let load = Load::start(&cluster.gateway(0), SHARDS);
+    let elsewhere = "listen = '127.0.0.99'\ndir = 'second'\ndata_dir = 'second/disk'";
+    let second = spawn_node(&cluster, "second", 1, elsewhere);
+    wait_until_it_says(&second, "of node 1 is already running, on another machine");
+    load.finish();
+    assert_eq!(Status::wait_until_healthy(|| status_of_nodes(&cluster)).worldline(), 1);
+}
+
 #[test]
 fn a_cloned_node_never_joins_but_the_node_itself_may_move() {
     let ((cluster, mut nodes), ports) = (separate_nodes(), Ports::reserve());

@@ -320,6 +320,9 @@ pub struct Join {
     pub member: Member,
     /// How many workers its node runs.
     pub node_workers: u16,
+    /// The same for every worker that one supervisor starts. It tells two machines with one id apart,
+    /// though both give the same address.
+    pub supervisor: Incarnation,
     /// Earlier processes that its supervisor saw exit, whose leases need not be waited out.
     pub dead: Vec<Incarnation>,
     /// Whether its node's disk held no shard when it started.

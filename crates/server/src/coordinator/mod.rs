@@ -43,7 +43,7 @@ use self::abdications::{Abdications, Cause};
 use self::colleagues::Colleagues;
 pub use self::fallback::FALL_BACK_AFTER;
 use self::fallback::Fallback;
-use self::leader::{Leader, SignsOfLife, nodes_heard};
+use self::leader::{Admission, Leader, SignsOfLife, nodes_heard};
 use self::log_checks::{LogChecks, Obstacle};
 pub use self::rewind::Rewind;
 pub use self::run::{CoordinatorError, CoordinatorOptions, run};
@@ -113,6 +113,8 @@ pub struct Coordinator {
     visitors: BTreeMap<Link, Option<Join>>,
     /// Those that the leader will admit once they have reported their records.
     questioned: BTreeSet<Link>,
+    /// Those that wait to see whether another run of their node is still going, and since when.
+    held_back: BTreeMap<Link, Time>,
     /// Those of them that relays carry.
     strands: Strands,
     signs: SignsOfLife,
@@ -145,6 +147,7 @@ impl Coordinator {
             links: Links::default(),
             visitors: BTreeMap::new(),
             questioned: BTreeSet::new(),
+            held_back: BTreeMap::new(),
             strands: Strands::default(),
             signs: SignsOfLife::new(),
             ask_to_stay_at: Time::default(),
@@ -371,9 +374,24 @@ impl Coordinator {
         let mut leader = Leader::new(self.config.clone(), record, witnesses, vigil, now);
         self.last_reports.values().for_each(|last| leader.handle_last_reports(now.time, last));
         leader.store_problem = self.fallback.problem();
+        // Of two machines with one id, the one on record must come first, so that the other is held back.
+        let visitors = self.visitors.iter();
+        let mut joins: Vec<_> =
+            visitors.filter_map(|(&link, it)| Some((link, it.clone()?))).collect();
+        let on_record = joins.iter().map(|(_, it)| it).filter(|it| leader.is_on_record(it));
+        let runs: BTreeSet<_> = on_record.map(|it| (it.worker.node, it.supervisor)).collect();
+        joins.sort_by_key(|(_, it)| !runs.contains(&(it.worker.node, it.supervisor)));
         self.role = Role::Leader(Box::new(leader));
-        for (link, join) in self.visitors.clone() {
-            join.into_iter().for_each(|join| self.welcome(now.time, link, join));
+        for (link, join) in joins {
+            self.welcome(now.time, link, join);
+        }
+    }
+
+    fn review_held_back(&mut self, now: Time) {
+        for link in self.held_back.keys().copied().collect::<Vec<_>>() {
+            if let Some(Some(join)) = self.visitors.get(&link) {
+                self.welcome(now, link, join.clone());
+            }
         }
     }
 
@@ -404,6 +422,7 @@ impl Coordinator {
             self.send_claim_notice(now.time);
         }
         self.review_abdication(now.time);
+        self.review_held_back(now.time);
         let request = match &mut self.role {
             _ if self.exit_at.is_some() => None,
             Role::Standby(standby) if may_ask => {
@@ -636,6 +655,7 @@ impl Coordinator {
                     standby.await_successor(now, &self.config);
                 }
             }
+            Role::Leader(_) if self.held_back.contains_key(&link) => {}
             Role::Leader(_) if self.questioned.contains(&link) => {
                 if matches!(verdict.answer, Answer::Report { .. } | Answer::Failed(_)) {
                     self.welcome(now, link, join.clone());
@@ -652,11 +672,15 @@ impl Coordinator {
 
     fn welcome(&mut self, now: Time, link: Link, join: Join) {
         let has_answered = self.questioned.remove(&link);
+        let asked_at = self.held_back.remove(&link).unwrap_or(now);
         let leader = match &mut self.role {
             Role::Leader(leader) => leader,
             Role::Standby(standby) => return standby.handle_join(join.worker.node, link),
         };
-        if let Some(reason) = leader.refusal(now, &join) {
+        let admission = leader.admission(now, &join, asked_at);
+        if admission == Admission::Hold {
+            self.held_back.insert(link, asked_at);
+        } else if let Admission::Refuse(reason) = admission {
             self.visitors.insert(link, None);
             self.links.send(link, &wrong_disk::answer(leader.cluster(), &join, reason));
         } else if leader.is_contested_by_mark(&join) {
@@ -703,6 +727,7 @@ impl Coordinator {
         self.role = Role::Standby(Box::new(Standby::new(now, led)));
         self.fallback.leave(now);
         self.questioned.clear();
+        self.held_back.clear();
         // Workers join again, and so start afresh with whoever leads next.
         for link in std::mem::take(&mut self.visitors).into_keys() {
             self.links.close(link);
@@ -711,6 +736,7 @@ impl Coordinator {
     }
 
     fn close(&mut self, link: Link) {
+        self.held_back.remove(&link);
         self.questioned.remove(&link);
         self.links.close(link);
         self.colleagues.remove_listener(link);

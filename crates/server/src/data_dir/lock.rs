@@ -11,10 +11,17 @@ use std::io;
 use std::os::fd::AsRawFd;
 
 use serde::{Deserialize, Serialize};
+use tidemark_dpr::Incarnation;
 
 /// Names one run of one node.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct LockId(i64);
+
+impl From<LockId> for Incarnation {
+    fn from(lock: LockId) -> Incarnation {
+        Incarnation(lock.0.unsigned_abs())
+    }
+}
 
 impl LockId {
     pub fn random() -> LockId {

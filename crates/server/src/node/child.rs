@@ -129,6 +129,7 @@ fn serve_shards(
     Ok(worker::run(WorkerOptions {
         worker,
         node_workers: machine.workers,
+        supervisor: machine.lock.into(),
         incarnation: orders.incarnation,
         dead: orders.dead,
         listen: machine.listen(orders.role),

@@ -38,7 +38,7 @@ pub struct Machine {
     pub data_dir: PathBuf,
     pub runs_coordinator: bool,
     /// Names this run of the node, whose workers share the lock on `data_dir`.
-    lock: LockId,
+    pub(super) lock: LockId,
     /// Whether `data_dir` is a copy of one that ran at another address. Known only to its own node.
     pub(super) is_copy: bool,
     /// Of `data_dir`. Likewise.

@@ -136,6 +136,8 @@ pub struct WorkerConfig {
     pub worker: WorkerId,
     pub member: Member,
     pub node_workers: u16,
+    /// Names this run of its node.
+    pub supervisor: Incarnation,
     /// Earlier processes that are known to have exited.
     pub dead: Vec<Incarnation>,
     pub coordinators: Vec<SocketAddr>,

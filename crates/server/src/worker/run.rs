@@ -27,6 +27,8 @@ use crate::watchdog::{Condition, WatchdogFeeder};
 pub struct WorkerOptions {
     pub worker: WorkerId,
     pub node_workers: u16,
+    /// Names this run of its node.
+    pub supervisor: Incarnation,
     pub incarnation: Incarnation,
     pub dead: Vec<Incarnation>,
     pub listen: SocketAddr,
@@ -74,6 +76,7 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
         worker,
         member,
         node_workers,
+        supervisor: options.supervisor,
         dead,
         coordinators,
         relays,

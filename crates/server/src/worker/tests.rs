@@ -62,6 +62,7 @@ impl Rig {
             worker: WorkerId { node: NodeId(0), index: 0 },
             member,
             node_workers: 1,
+            supervisor: Incarnation(0),
             dead: Vec::new(),
             coordinators: vec![address],
             relays: Vec::new(),

@@ -56,6 +56,8 @@ pub struct Machine {
     /// Until then, its workers are at their memory limit.
     pub memory_full_until: Time,
     pub wall_offset_ms: i64,
+    /// Each ends a run of its supervisor.
+    pub power_losses: u64,
     /// The workers that its supervisor has seen exit.
     pub dead: Vec<(WorkerId, Incarnation)>,
     /// Those that have been killed, and whose memory is still being freed.

@@ -141,6 +141,7 @@ impl World {
         }
         self.restarts.retain(|&(on, _), _| on != host);
         let machine = &mut self.env.machines[host];
+        machine.power_losses += 1;
         machine.dead.clear();
         machine.tails.clear();
         machine.disk.power_loss(self.env.dice.bits());

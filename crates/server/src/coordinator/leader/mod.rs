@@ -43,6 +43,7 @@ use tidemark_wire::{
     ShardState, Step, View, WorkerId,
 };
 
+pub(super) use self::admission::Admission;
 use self::crowd::{Allowance, Greetings, HealthAskers, LevelWatch, Stragglers};
 use self::delays::Delays;
 use self::demand::Demand;

@@ -112,6 +112,8 @@ struct Lease {
 
 pub(super) struct Roster {
     pub workers: BTreeMap<WorkerId, Presence>,
+    /// The supervisor that was last found running a node at the same time as another.
+    pub turned_away: BTreeMap<NodeId, Incarnation>,
     /// When each supervisor that replaces workers without loss was last heard, as of the last look.
     supervisors: BTreeMap<NodeId, Time>,
     /// `None` stands for processes that were taken off the record before their leases ran out.
@@ -145,6 +147,7 @@ impl Roster {
         let leases = members.chain(unknown).map(|holder| (holder, inherited)).collect();
         Roster {
             workers: BTreeMap::new(),
+            turned_away: BTreeMap::new(),
             supervisors: BTreeMap::new(),
             leases,
             lease,
@@ -163,7 +166,7 @@ impl Roster {
         self.workers.values().filter_map(|presence| presence.link)
     }
 
-    fn workers_of(&self, node: NodeId) -> impl Iterator<Item = &Presence> {
+    pub fn workers_of(&self, node: NodeId) -> impl Iterator<Item = &Presence> {
         let workers = WorkerId { node, index: 0 }..=WorkerId { node, index: u16::MAX };
         self.workers.range(workers).map(|(_, presence)| presence)
     }

@@ -9,7 +9,7 @@ use tidemark_wire::{
     ShardReport, ShardState, Stage, Strand, Strands, Term, Verdict, View, WorkerId,
 };
 
-use super::{Leader, Vigil};
+use super::{Admission, Leader, Vigil};
 use crate::coordinator::record::Record;
 use crate::coordinator::witnesses::{MAX_WITNESSES, Witnesses};
 use crate::coordinator::{Contents, CoordinatorConfig};
@@ -87,6 +87,7 @@ impl Rig {
                 worker,
                 member,
                 node_workers: 1,
+                supervisor: Incarnation(0),
                 dead: vec![],
                 is_blank: true,
                 disk: Default::default(),
@@ -530,6 +531,44 @@ fn a_node_takes_its_id_to_a_new_address_after_five_seconds_though_few_others_are
         rig.leader.refusal(rig.now.time, &moved).is_some()
     };
     assert_eq!([45, 10].map(&mut is_refused_after), [true, false]);
+}
+
+/// A cluster at work, and a join for its first worker from another supervisor at the same address.
+fn with_a_second_run() -> (Rig, Join) {
+    let mut rig = Rig::founded();
+    (0..20).for_each(|_| drop(rig.turn()));
+    let mut join = rig.leader.roster.workers[&rig.workers[0].1].join.clone().unwrap();
+    (join.member.incarnation, join.supervisor) = (Incarnation(1), Incarnation(1));
+    (rig, join)
+}
+
+#[test]
+fn a_second_machine_at_the_same_address_is_turned_away_while_the_first_is_heard() {
+    let (mut rig, second) = with_a_second_run();
+    let asked_at = rig.now.time;
+    for _ in 0..=10 {
+        assert_eq!(rig.leader.admission(rig.now.time, &second, asked_at), Admission::Hold);
+        rig.turn();
+    }
+    let (now, (link, worker)) = (rig.now.time, rig.workers[0]);
+    assert!(matches!(rig.leader.admission(now, &second, asked_at), Admission::Refuse(_)));
+
+    // The first machine restarts, and keeps the id.
+    rig.leader.handle_closed(link, worker);
+    let (restarted, later) =
+        (Join { supervisor: Incarnation(2), ..second.clone() }, now + 45 * TURN);
+    assert_eq!(rig.leader.admission(now, &restarted, now), Admission::Admit);
+    assert!(matches!(rig.leader.admission(later, &second, later), Admission::Refuse(_)));
+    assert_eq!(rig.leader.admission(later + 10 * TURN, &second, later), Admission::Admit);
+}
+
+#[test]
+fn a_node_that_has_lost_power_is_admitted_before_its_old_lease_ends_and_a_successor_at_once() {
+    let (mut rig, restarted) = with_a_second_run();
+    let (now, successor) = (rig.now.time, Join { supervisor: Incarnation(0), ..restarted.clone() });
+    assert_eq!(rig.leader.admission(now, &successor, now), Admission::Admit);
+    assert_eq!(rig.leader.admission(now + 4 * TURN, &restarted, now), Admission::Hold);
+    assert_eq!(rig.leader.admission(now + 5 * TURN, &restarted, now), Admission::Admit);
 }
 
 #[test]

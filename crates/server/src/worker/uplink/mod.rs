@@ -299,6 +299,7 @@ impl Worker {
             worker: self.config.worker,
             member: self.config.member,
             node_workers: self.config.node_workers,
+            supervisor: self.config.supervisor,
             dead: self.config.dead.clone(),
             is_blank: self.config.on_disk.is_empty() && !self.config.disk.is_stand_in,
             disk: self.config.disk.clone(),

@@ -14,6 +14,7 @@ fn new_worker() -> Worker {
         worker: WorkerId { node: NodeId(0), index: 0 },
         member: Member { address, incarnation: Incarnation(1) },
         node_workers: 1,
+        supervisor: Incarnation(0),
         dead: Vec::new(),
         coordinators: vec![address],
         relays: Vec::new(),

@@ -71,6 +71,7 @@ impl WorkerProcess {
             worker,
             member: Member { address, incarnation },
             node_workers: machine.workers,
+            supervisor: Incarnation(machine.power_losses),
             dead: dead.map(|&(_, incarnation)| incarnation).collect(),
             coordinators: env.coordinators_for(me.host),
             relays: env.relays_for(worker),
