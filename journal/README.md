@@ -169,6 +169,8 @@ out of service, and E breaks another promise. Those that are still open are also
 | A42 | [A directory that once stood in for its disk was served again](bug-A42-stand-in-is-served-again.md) |
 | A43 | [Another spelling of a directory missed its note, and founded an empty cluster](bug-A43-another-spelling-misses-the-note.md) |
 | A44 | [An old copy underneath a mount point was served if the shards lay beside `dir`](bug-A44-shards-beside-the-directory.md) |
+| A45 | [A42 remained if the disk was mounted while the node ran, or if there were two disks](bug-A45-late-mount-and-two-mounts.md) |
+| A46 | [One start through a link deleted the usual note](bug-A46-a-link-deletes-the-usual-note.md) |
 | B1 | [Two workers served one shard, and the durable port gave stale reads](bug-B1-two-owners.md) |
 | B2 | [A credit ran behind a debit that was refused for its neighbours' sake](bug-B2-credit-behind-a-refused-run.md) |
 | B3a | [A repeated `DO` ran twice if its first attempt was over 30 s late](bug-B3a-late-attempt-runs-twice.md) |

@@ -15,3 +15,5 @@ and `a_backup_believes_a_worker_that_is_behind_only_within_one_era` in `crates/s
 **Cost.** Just after a change of leader, a feed that moves to a worker which has not heard of that change moves on again, and the client logs a warning.
 
 **Not chosen.** Staying with such a worker, and ignoring it until it has reached the view's era. Steps, clocks and confirmations would each need a check.
+
+**An independent attempt.** A tester showed it on real processes with a gateway: acc411f confirmed a write that was lost in three runs of three, and this build in none. In 79 rounds of faults among the coordinators, every gateway served again within a second.

@@ -16,3 +16,5 @@ The node then waits, as it does for any old copy underneath.
 **Cost.** With two copies, a node that misses its disk a second time waits for the disk, or for an operator to empty the directory or delete the note. The note and the list each have one more line. Earlier ones are still read.
 
 **Not chosen.** Emptying such a stand-in would need no operator, but it may hold the last copy of something.
+
+**An independent attempt.** A tester found two more ways in, which are [A45](bug-A45-late-mount-and-two-mounts.md).

@@ -28,3 +28,5 @@ A sweep also counts as following a write for 3 s after a pipeline of 1 KiB or mo
 
 **What is left, by reading.** A lone `FLUSHALL` that outlasts its client's timeout is sent again, as with Redis. The gateway would have to fail every long one to prevent that.
 A thread that is short of memory reads only 64 KiB ahead, so it does not know how long a write beyond that has waited. A connection that names no library, or sends `SESSION BEGIN`, has no limit.
+
+**An independent attempt.** A tester ran 452 random pipelines with idle gaps and slow readers, which got no new error, and found [B46](bug-B46-short-first-piece.md).

@@ -13,3 +13,5 @@ C, C++ and C# acknowledge only a loss that their own session was told of, so the
 **Test.** `a_rollback_that_an_earlier_holder_was_told_of_is_not_denied_by_a_lagging_view` in `crates/client/tests/sessions.rs`. It failed before the fix. It also checks that naming a later world-line accepts nothing.
 
 **Cost.** Such a call takes a round trip to the leader, and waits in an outage. A repeat, or a loss that the session was told of, does not.
+
+**An independent attempt.** On real processes, acc411f denied the rollback in eight runs of nine, and this build in none of five.

@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **The other clients.** By reading, Rust and C++ write `-0`, and Python writes `-0.0`. The TypeScript client leaves numbers to ioredis, whose methods it copies, and JavaScript writes `0`. So it sends what ioredis sends to Redis.
+
+**An independent attempt.** By reading only. `INCRBY` refuses `-0`, so a negative zero that is passed where an integer belongs now gets an error.

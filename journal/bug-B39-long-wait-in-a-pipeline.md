@@ -12,3 +12,5 @@ A write that has waited behind a longer wait is refused.
 **Tests.** `a_wait_ends_in_time_if_its_pipeline_has_written` and the two after it in `crates/server/tests/gateway/silence.rs` failed before the fix. A fourth checks that a lone wait has no limit. On real processes the counter is now 1.
 
 **Cost.** When commits stall for over 4.5 s, such a wait fails even if its client would have waited longer. A new wait on the same connection still covers the writes.
+
+**An independent attempt.** A tester ran 452 random pipelines with idle gaps and slow readers, which got no new error, and found [B46](bug-B46-short-first-piece.md).

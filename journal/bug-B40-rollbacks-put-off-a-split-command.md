@@ -11,3 +11,5 @@
 **Test.** `a_series_of_rollbacks_does_not_put_off_a_command_for_several_shards_without_end` in `crates/server/tests/gateway/silence.rs` failed before the fix. It also tries `DEL`, `MGET`, `FLUSHALL` and `RANDOMKEY`.
 
 **Cost.** Such a command now fails by 3.75 s, as any other does, where it might have outlasted the rollbacks.
+
+**An independent attempt.** A tester could not reproduce it on real processes, and saw no difference between the builds.

@@ -11,3 +11,5 @@
 **Test.** `nor_do_the_confirmations_and_pauses_of_dropped_resumes` in `crates/client/src/api/driver.rs`. It failed before the fix.
 
 **Cost.** None beyond D9b's.
+
+**An independent attempt.** On real processes, 300,000 dropped resumes took 174 MiB in acc411f, and take 5 MiB now.

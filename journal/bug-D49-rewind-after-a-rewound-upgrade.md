@@ -13,3 +13,5 @@ With 253b789 as the earlier release, acc411f needed two rewinds in three runs of
 and `a_rewind_that_could_not_see_an_abandoned_upgrades_rewind_is_told_to_be_made_again` in `crates/server/src/coordinator/standby/tests.rs`. Both failed before the fix.
 
 **Cost.** A rewind reads a few more files.
+
+**An independent attempt.** In 24 random histories of upgrades, rewinds and back-outs on real processes, none needed a second rewind.

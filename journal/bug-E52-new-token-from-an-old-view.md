@@ -20,3 +20,5 @@ On real processes, with a TTL of 5 s, a gateway that had been cut off for 25 s g
 Each client asks for one more confirmation after a gap of over 5 s. No message or format has changed.
 
 **What is left.** By reading, a pause of under 5 s can hide that much of a view's age. A native client still hands a session over without waiting, as E50 says.
+
+**An independent attempt.** A tester checked 3,254 tokens under pauses and kills, and none was judged wrongly.

@@ -12,3 +12,5 @@ That covers `GETEX` too, and replaces the rule for long names.
 **Test.** `commands_that_are_allowed_at_the_limit_add_no_more_than_the_slack` in `crates/server/src/worker/tests/memory.rs`, which failed before the fix. It also requires that changes which add nothing still run.
 
 **Cost.** A full worker takes only about 40,000 new deadlines until some keys go. Redis takes any number. `DEL`, and a deadline that has passed, always work.
+
+**An independent attempt.** A tester compared 18,000 requests at the limit with a model, through six kills. Of those, 2,245 got `OOM`. No answer was wrong, and the memory stayed within the 2 MiB.

@@ -11,3 +11,5 @@
 **Test.** `tokens_outlive_a_new_peer_secret_in_the_stop_that_moves_the_coordinator` in `crates/cli/tests/procedures.rs`, which failed before the fix.
 
 **Cost.** A private file in `run/` on every node. Each already holds the peer secret.
+
+**An independent attempt.** A tester changed the secret and moved coordinators among 27 faults under load, and found nothing.

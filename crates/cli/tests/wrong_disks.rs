@@ -788,6 +788,50 @@ fn an_old_copy_underneath_a_mount_point_is_not_served_though_the_shards_are_besi
 }
 
 #[test]
+fn a_directory_that_stood_in_for_a_disk_is_not_served_once_that_disk_was_mounted_over_it() {
+    let fleet = Fleet(Cluster::stopped());
+    let Some(aside) = SmallDisk::mount(fleet.0.scratch().join("aside")) else { return };
+    let dir = fleet.0.scratch().join("own");
+    fleet.configure("", 3);
+    fleet.set(2, "dir = 'own'");
+    let disk = bind(&aside, &dir);
+    let mut running = fleet.start(3);
+    fleet.wait_until_healthy();
+    running[2].stop();
+    drop(disk);
+    running[2] = fleet.spawn(2);
+    running[2].wait_until_ready();
+    eventually("a label", || dir.join("node-2/label").exists());
+    let list = || fs::read(aside.0.join("run/node-2.points")).ok();
+    let (old_list, disk) = (list(), bind(&aside, &dir));
+    eventually("the node to note its disk", || list() != old_list);
+    running[2].stop();
+    drop(disk);
+    assert_waits(&fleet.spawn(2), "from the old copy underneath");
+}
+
+#[test]
+fn old_copies_underneath_two_mount_points_are_not_served() {
+    let fleet = Fleet(Cluster::stopped());
+    let Some(aside) = SmallDisk::mount(fleet.0.scratch().join("aside")) else { return };
+    fleet.configure("", 1);
+    fleet.set(0, "dir = 'own'\ndata_dir = 'shards'");
+    let run_once = || {
+        let mut running = fleet.start(1);
+        count_once(&fleet.0);
+        running[0].stop();
+    };
+    run_once();
+    let disks = ["own", "shards"].map(|name| {
+        copy(&fleet.0.scratch().join(name), &aside.0);
+        bind_dir(&aside.0.join(name), &fleet.0.scratch().join(name))
+    });
+    run_once();
+    drop(disks);
+    assert_waits(&fleet.spawn(0), "from the old copy underneath");
+}
+
+#[test]
 fn a_node_waits_for_its_disk_though_its_config_is_given_from_another_directory() {
     let fleet = Fleet(Cluster::stopped());
     let Some(aside) = SmallDisk::mount(fleet.0.scratch().join("aside")) else { return };
@@ -840,7 +884,16 @@ fn up_waits_for_its_disk_however_the_directory_is_spelled() {
         assert_waits(&spawn(dir), "is not mounted at");
     }
 
-    // One directory has one note, so an earlier spelling's does not hold up a move to the disk beneath.
+    // A link that is on the disk leads nowhere without it.
+    let disk = bind(&aside, &point);
+    std::os::unix::fs::symlink("data", point.join("current")).unwrap();
+    run_once("point/current");
+    drop(disk);
+    for dir in ["point/data", "point/current"] {
+        assert_waits(&spawn(dir), "is not mounted at");
+    }
+
+    // The notes of earlier spellings do not hold up a move to the disk beneath.
     let disk = bind(&aside, &point);
     run_once("link");
     drop(disk);

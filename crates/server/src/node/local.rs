@@ -53,14 +53,16 @@ pub struct UpOptions {
 /// Founds or recovers the cluster in `options.dir`, and runs it until SIGINT, SIGTERM or SIGHUP.
 pub fn up(options: &UpOptions) -> Result<(), NodeError> {
     let dir = &std::path::absolute(&options.dir).map_err(NodeError::file("use", &options.dir))?;
-    let note = MountNote::new(dir, PROCESS_LIST_NAME, None);
+    let note = MountNote::new(dir, dir, PROCESS_LIST_NAME, None);
     let shape = Description::of_shape(options.shards, options.copies);
     note.wait_for_disk(&shape, !dir.join(CONFIG_FILE).exists());
     // Bad flags should leave no directory behind, but only the lock makes the plan final.
     plan(options, remembered(dir)?)?;
     let list = ProcessList::claim(dir, PROCESS_LIST_NAME)?;
     let config = plan(options, remembered(dir)?)?;
+    let points = note.points();
     note.write(&Description::of(&config));
+    note.follow_mounts(Description::of(&config), points)?;
     let was_guarded = remembered(dir)?.is_some_and(|old| old.password_file.is_some());
     if was_guarded && config.password_file.is_none() {
         tracing::warn!("this cluster last ran with --password-file, and now asks for no password");

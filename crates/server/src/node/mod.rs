@@ -118,23 +118,23 @@ impl fmt::Display for Role {
 pub fn run(config_file: &Path, node: NodeId) -> Result<(), NodeError> {
     let (mut cluster, name) = (Cluster::load(config_file)?, format!("node-{node}"));
     let machine = cluster.machine(node)?;
-    let note = MountNote::new(&machine.dir, &name, Some(config_file));
+    let note = MountNote::new(&machine.dir, &machine.data_dir, &name, Some(config_file));
     let (description, is_blank) =
         (Description::of(&cluster.config), disks::is_blank(&machine.data_dir));
     // With two copies, a disk that has died must be refilled with no operator. And a node whose data
     // is on another disk has lost no more than a store.
     let must_wait = match is_blank {
         true => cluster.config.copies() == 1,
-        false => note.missing_disk(&description, is_blank).is_some_and(|disk| {
-            machine.data_dir.starts_with(&machine.dir) || disk.holds(&machine.data_dir)
-        }),
+        false => note.missing_disk(&description, is_blank).is_some_and(|disk| disk.lacks_shards),
     };
     if must_wait {
         note.wait_for_disk(&description, is_blank);
     }
+    let points = note.points();
     let missing_disk = note.missing_disk(&description, is_blank).filter(|_| is_blank);
     let list = ProcessList::claim(&machine.dir, &name)?;
     missing_disk.as_ref().map_or_else(|| note.write(&description), |disk| note.stand_in_for(disk));
+    note.follow_mounts(description, points)?;
     preflight(&mut cluster, &[node])?;
     let machine = cluster.machines.get_mut(&node).expect("it has been checked");
     machine.mount.is_stand_in |= missing_disk.is_some();

@@ -11,11 +11,12 @@
 //! a time when it stood in for the disk. So each start on the disk draws an id, which goes in the note
 //! and in the directory's own list of its mount points. Only a copy with that list may stand for it.
 
+use std::collections::BTreeSet;
 use std::fs::DirBuilder;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, symlink};
 use std::path::{Component, Path, PathBuf};
 use std::time::Duration;
-use std::{env, fs, thread};
+use std::{env, fs, io, thread};
 
 use rustix::process::geteuid;
 use xxhash_rust::xxh3::xxh3_64;
@@ -27,12 +28,17 @@ use crate::data_dir::Mount;
 const HEADING_END: &str = " is on the disks that are mounted at\n";
 const DESCRIPTION_START: &str = "\nIts cluster has\n";
 const START_ID_PREFIX: &str = "last start: ";
+const RESOLVED_PREFIX: &str = "its directory at: ";
+const DATA_POINT_PREFIX: &str = "its shards on the disk at: ";
 /// As many as Linux follows in one path.
 const MAX_LINKS: usize = 40;
 const MOUNT_POLL: Duration = Duration::from_millis(100);
+const LATE_MOUNT_POLL: Duration = Duration::from_millis(250);
 
 pub(super) struct MountNote {
     dir: PathBuf,
+    /// Where the shards are, which may be on another disk.
+    data_dir: PathBuf,
     name: String,
     file_name: String,
     config_file: Option<PathBuf>,
@@ -44,13 +50,8 @@ pub(super) struct MissingDisk {
     /// What to tell an operator.
     words: String,
     list: String,
-    point: PathBuf,
-}
-
-impl MissingDisk {
-    pub fn holds(&self, path: &Path) -> bool {
-        resolve(path).starts_with(&self.point)
-    }
+    /// The shards were on it too, or on another disk that is missing.
+    pub lacks_shards: bool,
 }
 
 /// What a note says.
@@ -62,6 +63,10 @@ struct Noted {
 }
 
 impl Noted {
+    fn path_after(&self, prefix: &str) -> Option<PathBuf> {
+        self.description.0.iter().find_map(|line| line.strip_prefix(prefix)).map(PathBuf::from)
+    }
+
     /// The list that the directory was given along with this note.
     fn list(&self) -> String {
         let start = self.description.0.iter().find(|line| line.starts_with(START_ID_PREFIX));
@@ -97,12 +102,19 @@ impl Description {
 
 impl MountNote {
     /// Of `dir`, as the supervisor called `name` uses it.
-    pub fn new(dir: &Path, name: &str, config_file: Option<&Path>) -> MountNote {
+    pub fn new(dir: &Path, data_dir: &Path, name: &str, config_file: Option<&Path>) -> MountNote {
         let file_name =
             format!("{name}-{:016x}.mount", xxh3_64(dir.as_os_str().as_encoded_bytes()));
         let config_file = config_file.and_then(|file| std::path::absolute(file).ok());
         let list = dir.join(format!("run/{name}.points"));
-        MountNote { dir: dir.into(), name: name.into(), file_name, config_file, list }
+        MountNote {
+            dir: dir.into(),
+            data_dir: data_dir.into(),
+            name: name.into(),
+            file_name,
+            config_file,
+            list,
+        }
     }
 
     /// Where the note may be written, best first.
@@ -125,28 +137,38 @@ impl MountNote {
         // A directory may be closed to listing, and still be searched.
         let paths = self.paths().into_iter().chain(listed.filter(is_named));
         let notes = paths.filter_map(|path| read(&path).map(|noted| (path, noted)));
-        notes.filter(|(_, noted)| resolve(&noted.dir) == dir).collect()
+        let is_own = |noted: &Noted| {
+            resolve(&noted.dir) == dir || noted.path_after(RESOLVED_PREFIX).as_ref() == Some(&dir)
+        };
+        notes.filter(|(_, noted)| is_own(noted)).collect()
     }
 
     /// A disk that held the directory, and is not mounted. `is_blank` is of what is there instead.
     pub fn missing_disk(&self, cluster: &Description, is_blank: bool) -> Option<MissingDisk> {
-        self.notes().into_iter().find_map(|(path, noted)| {
+        let notes = self.notes();
+        notes.iter().find_map(|(_, noted)| {
             let (list, Noted { points, description, .. }) = (noted.list(), noted);
             let is_listed = || fs::read_to_string(&self.list).is_ok_and(|it| it == list);
             if !is_blank && (description.0.is_empty() || is_listed()) {
                 return None;
             }
-            let counts = |point: &Path| point.is_dir() || cluster.fits(&description);
+            let counts = |point: &Path| point.is_dir() || cluster.fits(description);
             let point = points.iter().find(|point| is_unmounted(point) && counts(point))?;
+            let files: BTreeSet<_> =
+                notes.iter().map(|(path, _)| resolve(path).display().to_string()).collect();
             let words = format!(
                 "the disk that held {} is not mounted at {}; mount it. To do without that disk, and \
                  start {}, delete {}",
                 self.dir.display(),
                 point.display(),
                 if is_blank { "with an empty directory" } else { "from the old copy underneath" },
-                resolve(&path).display()
+                Vec::from_iter(files).join(" and ")
             );
-            Some(MissingDisk { words, list, point: point.clone() })
+            let data_point = noted.path_after(DATA_POINT_PREFIX).filter(|it| is_unmounted(it));
+            let data_dir = resolve(&self.data_dir);
+            let lacks_shards = self.data_dir.starts_with(&self.dir)
+                || data_point.iter().chain([point]).any(|point| data_dir.starts_with(point));
+            Some(MissingDisk { words, list, lacks_shards })
         })
     }
 
@@ -180,12 +202,16 @@ impl MountNote {
         // The root file system is always there.
         points.pop();
         let start = format!("{START_ID_PREFIX}{:016x}", rand::random::<u64>());
-        self.write_list((!points.is_empty()).then_some(&(lines(&points) + &start)));
-        let (dir, description) = (self.dir.display(), cluster.0.join("\n"));
-        let text = format!(
-            "{dir}{HEADING_END}{}{DESCRIPTION_START}{description}\n{start}\n",
-            lines(&points)
+        let body = format!(
+            "{HEADING_END}{}{DESCRIPTION_START}{}\n{RESOLVED_PREFIX}{}\n{DATA_POINT_PREFIX}{}\n{start}\n",
+            lines(&points),
+            cluster.0.join("\n"),
+            resolve(&self.dir).display(),
+            Mount::of(&self.data_dir).point.display(),
         );
+        self.update_other_spellings((!points.is_empty()).then_some(&body));
+        let dir = self.dir.display();
+        let text = format!("{dir}{body}");
         // Best is a place that outlasts all of those disks, and next one that outlasts the nearest.
         let save_beyond = |point: &PathBuf| {
             self.paths().into_iter().filter(|path| !Mount::of(path).point.starts_with(point)).find(
@@ -211,12 +237,49 @@ impl MountNote {
         let is_right =
             |path: &Path| saved.is_none() && read(path).is_some_and(|it| it.points == points);
         let is_saved = |path: &Path| saved.as_ref().is_some_and(|it| resolve(it) == resolve(path));
-        let all = self.paths().into_iter().chain(self.notes().into_iter().map(|(path, _)| path));
-        for stale in all.filter(|it| !is_saved(it) && !is_right(it)) {
+        for stale in self.paths().into_iter().filter(|it| !is_saved(it) && !is_right(it)) {
             let _ = fs::remove_file(stale);
         }
         saved.inspect(|note| self.link_to(note));
+        // Last, so that a crash cannot leave the disk in use with a note that an old copy matches.
+        self.write_list((!points.is_empty()).then_some(&(lines(&points) + &start)));
         remove_notes_of_deleted_dirs();
+    }
+
+    /// They are kept, since the next start may not be able to tell that it is of the same directory.
+    fn update_other_spellings(&self, body: Option<&String>) {
+        let own = self.paths().into_iter().filter(|path| !path.is_symlink());
+        let own: Vec<_> = own.map(|path| resolve(&path)).collect();
+        let notes = self.notes().into_iter().map(|(path, noted)| (resolve(&path), noted));
+        for (path, noted) in notes.filter(|(path, _)| !own.contains(path)) {
+            match body {
+                Some(body) => _ = save(&path, &format!("{}{body}", noted.dir.display()), 0o644),
+                None => _ = fs::remove_file(path),
+            }
+        }
+    }
+
+    /// Where the disks that now hold the directory and the shards are mounted.
+    pub fn points(&self) -> [PathBuf; 2] {
+        [&self.dir, &self.data_dir].map(|dir| Mount::of(dir).point)
+    }
+
+    /// Writes the note again whenever a disk is mounted over those `points`, since the node then
+    /// goes on with that disk, and what it covers grows old. A disk that hangs holds up only this.
+    pub fn follow_mounts(self, cluster: Description, mut points: [PathBuf; 2]) -> io::Result<()> {
+        let follow = move || {
+            loop {
+                thread::sleep(LATE_MOUNT_POLL);
+                let now = self.points();
+                let [dir, data] =
+                    [0, 1].map(|n| now[n] != points[n] && now[n].starts_with(&points[n]));
+                if dir || (data && self.missing_disk(&cluster, true).is_none()) {
+                    self.write(&cluster);
+                    points = now;
+                }
+            }
+        };
+        thread::Builder::new().name("mounts".into()).spawn(follow).map(drop)
     }
 
     /// Lets a start with a config in another directory find a note that lies beside this one.
