@@ -321,6 +321,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | D52 | [On etcd, backing out of an upgrade as the guide said stranded the data](bug-D52-backing-out-on-etcd.md) |
 | D53 | [`RETRY` of a committed write never ended if a version outlasted the timeout](bug-D53-retry-outlasted-by-its-version.md) |
 | D54 | [`RETRY` of a read may never end if every version outlasts the timeout](bug-D54-retry-of-a-read.md) |
+| D58 | [Two drained nodes of four stayed witnesses, and switching both off stopped the cluster](bug-D58-two-drained-witnesses.md) |
 | E1a | [With four nodes or more, a clean stop lost answered writes](bug-E1a-owners-miss-a-stop.md) |
 | E1b | [Keepers left while blocks were still coming](bug-E1b-keepers-leave-too-soon.md) |
 | E1c | [An empty new copy ended a shard's pause](bug-E1c-empty-copy-ends-a-pause.md) |

@@ -310,8 +310,12 @@ impl Leader {
         };
         let is_overdue = |node| marks.witnesses.is_overdue(now, node);
         // Two witnesses need each other, so a drained node that still runs is better than no third.
+        // One that is overdue is not counted, but is still asked.
         let needs_the_drained = self.view.settings.copies > 1
             && layout.nodes.values().filter(|it| !it.is_draining).count() < ENOUGH_WITNESSES;
+        let stopgaps =
+            if needs_the_drained { self.stopgap_witnesses(now, is_leaving) } else { Nodes::new() };
+        let is_stopgap = |node| stopgaps.contains(&node) || (needs_the_drained && is_overdue(node));
         // The store's machine may need a second witness while every other node that answers is draining.
         let can_stay = |node| {
             !is_draining(node)
@@ -323,7 +327,7 @@ impl Leader {
             if !layout.nodes.keys().any(|&node| node != own && can_stay(node)))
             && !planted("a draining node is never made a witness");
         let is_fit = |node: NodeId| {
-            let is_needed = (needs_the_drained && layout.nodes.contains_key(&node))
+            let is_needed = (is_stopgap(node) && layout.nodes.contains_key(&node))
                 || (needs_the_draining && !is_drained(layout, node));
             (is_needed || !is_draining(node)) && !is_leaving(node)
         };
@@ -370,6 +374,22 @@ impl Leader {
         if self.marks.needs_change() && !self.marks.is_holding() {
             self.write_within(now, Duration::ZERO);
         }
+    }
+
+    /// The draining nodes that bring the witnesses up to three. More would be a danger, since each has
+    /// been told that it can be switched off.
+    fn stopgap_witnesses(&self, now: Time, is_leaving: impl Fn(NodeId) -> bool) -> Nodes {
+        let Marks { stored, witnesses, candidates, .. } = &self.marks;
+        let nodes = &self.view.layout.nodes;
+        let is_usable = |&node: &NodeId| {
+            !is_leaving(node)
+                && !witnesses.is_overdue(now, node)
+                && (stored.witnesses.contains(&node) || !self.roster.links_to(node).is_empty())
+        };
+        let (mut draining, others): (Vec<_>, Vec<_>) =
+            nodes.keys().copied().filter(is_usable).partition(|node| nodes[node].is_draining);
+        draining.sort_by_key(|node| (!stored.witnesses.contains(node), !candidates.contains(node)));
+        draining.into_iter().take(ENOUGH_WITNESSES.saturating_sub(others.len())).collect()
     }
 
     /// A node's disk has proved to be its own once every shard that it owns has loaded from it.

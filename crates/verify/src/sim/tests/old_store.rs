@@ -775,6 +775,28 @@ fn three_nodes_of_which_one_is_drained_can_still_do_without_either_of_the_others
     }
 }
 
+#[test]
+fn two_drained_nodes_of_four_can_be_switched_off_together_and_any_one_node_alone() {
+    for (seed, lost) in (0..).zip([&[2, 3][..], &[1], &[2], &[3]]) {
+        let world = &mut with_a_shard_each(seed, 4, 2, 1);
+        for node in [3, 2].map(NodeId) {
+            world.env.draining = Some(node);
+            world.env.still_draining.push(node);
+            while status(world).shards.iter().any(|it| it.worker.node == node) {
+                play(world, 100);
+            }
+            play(world, 3000);
+        }
+        lost.iter().for_each(|&host| world.power_off(host));
+        let has_failed_over = does_within(world, 4000, "coordinator: fences a world-line");
+        let goes_on = if lost == [1] { has_failed_over } else { commits_on(world, 0) };
+        assert!(goes_on, "without nodes {lost:?}");
+        lost.iter().for_each(|&host| world.boot(host));
+        (world.env.draining, world.env.still_draining) = (None, Vec::new());
+        end(world);
+    }
+}
+
 /// A claim takes several syncs, and each coordinator that loses patience with it begins another.
 #[test]
 fn one_of_several_coordinators_comes_to_lead_though_every_sync_takes_seconds() {
