@@ -393,3 +393,4 @@ out of service, and E breaks another promise. Those that are still open are also
 | E57 | [Changing the peer secret as a coordinator's machine comes back empty ends every token](bug-E57-new-secret-and-an-empty-machine.md) |
 | E58 | [On a full disk, one expired key failed the reads that were pipelined with it](bug-E58-deferred-command-fails-its-neighbours.md) |
 | E59 | [On a full disk, a read that meets an expired key is refused](bug-E59-expired-key-on-a-full-disk.md) |
+| E60 | [A native client that has long been cut off hands over a token that is too old to write with](bug-E60-native-token-from-an-old-view.md) |

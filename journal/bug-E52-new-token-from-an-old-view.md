@@ -19,6 +19,6 @@ On real processes, with a TTL of 5 s, a gateway that had been cut off for 25 s g
 **Cost.** Once an outage has lasted for the margin, ten minutes by default, no gateway answers `NEW` or a token's `ACK`. A token's `ACK` also waits for an unconfirmed clock, as `NEW` has since [B23](bug-B23-new-leaders-clock-refuses-tokens.md).
 Each client asks for one more confirmation after a gap of over 5 s. No message or format has changed.
 
-**What is left.** By reading, a pause of under 5 s can hide that much of a view's age. A native client still hands a session over without waiting, as E50 says.
+**What is left.** By reading, a pause of under 5 s can hide that much of a view's age. A native client still hands a session over without waiting, which is the open bug [E60](bug-E60-native-token-from-an-old-view.md).
 
 **An independent attempt.** A tester checked 3,254 tokens under pauses and kills, and none was judged wrongly.

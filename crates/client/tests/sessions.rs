@@ -846,3 +846,28 @@ fn a_token_is_written_by_the_driver_with_most_progress_whatever_its_revision() {
     let token = tidemark_wire::Token::decode(text.as_bytes(), &key, Duration::MAX, now).unwrap();
     assert_eq!(token.basis.point.era, EraId(1));
 }
+
+#[test]
+#[should_panic(expected = "open bug E60:")]
+fn no_session_is_handed_over_with_a_stamp_that_is_older_than_any_receipt() {
+    let cluster = Cluster::start(&Security::default());
+    let view = {
+        let view = &mut cluster.worker.lock().unwrap().view;
+        view.settings.session_ttl = Duration::from_secs(1);
+        view.clone()
+    };
+    let client = Client::connect_to_workers(vec![cluster.address], Config::default());
+    let mut session = block_on(client).unwrap().session();
+    block_on(session.incr("n")).unwrap();
+    cluster.commit();
+    block_on(session.wait_committed()).unwrap();
+    cluster.worker.lock().unwrap().is_gone = true;
+    cluster.commit();
+    std::thread::sleep(view.settings.retention());
+
+    let Ok(text) = block_on(session.token()) else { return };
+    let now = tidemark_dpr::Now::default();
+    let token = tidemark_wire::Token::decode(text.as_bytes(), &view.token_key, Duration::MAX, now);
+    let current = cluster.worker.lock().unwrap().view.frontier.stamp();
+    assert_eq!(token.unwrap().stamp, current, "open bug E60: shards may refuse this stamp");
+}
