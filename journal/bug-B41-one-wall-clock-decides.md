@@ -11,8 +11,13 @@ In another run, both clocks of one node jumped two days ahead, so the leader rep
 **Cause.** A token of an earlier clock is expired only if both the gateway's wall clock and the latest among the workers' say so (`is_expired` in `crates/wire/src/token.rs`).
 A gateway that is behind thus has a veto. A machine that is ahead supplies both readings.
 
-**Why it is open.** No fix was run. Two were weighed by reading. To go by the latest wall clock alone, or by the leader's, would let one machine that is ahead end every token at every gateway.
-To go by the middle one of the nodes' wall clocks would mend both runs with three nodes or more. The leader would have to collect them all, and the cluster's time would have to be able to fall.
+**The attempt.** To go by the latest wall clock alone, or by the leader's, would let one machine that is ahead end every token. So each worker reported its wall clock in a new message, and such a token went by the nodes' middle one.
+If only two were heard and they disagreed on a token, its command waited.
+
+On real processes that mended both runs, and eight more with one of three clocks an hour wrong, the leader's included. It passed the two scenes that undid the first fix of [B30](bug-B30-jumped-clock-is-believed-after-restarts.md), and 1,000 seeds of the simulator in each mode.
+
+**Why it is open.** With it, two of the simulator's tests failed that pass without it: `shards_leave_a_node_that_no_other_can_call_with_no_rollback`, where a shard still lacked a copy after 10 s,
+and `a_slow_disk_with_no_node_to_spare_fills_neither_itself_nor_the_sound_ones`, where a disk held 2% too much. The new message may only have changed their schedules, but that was not shown, so the fix has not been kept yet.
 
 **Test.** `one_slow_wall_clock_does_not_keep_a_token_alive_after_a_stop` in `crates/wire/tests/encodings.rs` is expected to fail. It shows the first run.
 
