@@ -18,6 +18,7 @@ On real processes that mended both runs, and eight more with one of three clocks
 
 **Why it is open.** With it, two of the simulator's tests failed that pass without it: `shards_leave_a_node_that_no_other_can_call_with_no_rollback`, where a shard still lacked a copy after 10 s,
 and `a_slow_disk_with_no_node_to_spare_fills_neither_itself_nor_the_sound_ones`, where a disk held 2% too much. The new message may only have changed their schedules, but that was not shown, so the fix has not been kept yet.
+It is the commit e000844, which is in the history and not in the tree. Carrying the reading in an existing message is the next thing to try.
 
 **Test.** `one_slow_wall_clock_does_not_keep_a_token_alive_after_a_stop` in `crates/wire/tests/encodings.rs` is expected to fail. It shows the first run.
 
