@@ -14,7 +14,7 @@ use tidemark_log::{Ack, CopyStatus, Job};
 
 use crate::{
     Bundle, ClusterTime, Edition, Feed, Lost, LostCounts, Mark, Member, Outline, Phase, Placement,
-    Readings, RestoreId, Revision, Settings, Show, Term, Verdict, WorkerId,
+    Readings, RestoreId, Revision, Settings, Show, Term, Verdict, WallReading, WorkerId,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -177,7 +177,7 @@ pub enum Message {
     Leaderless(ClusterId, NodeId),
 
     /// The leader to a worker, and a worker to a client that it feeds. A worker whose clock outranks
-    /// the leader's, or whose wall clock is the latest, answers with its own.
+    /// the leader's answers with its own.
     Clock(ClusterTime),
 
     /// A client to the worker that feeds it: what it was answered in this world-line, and has lost.
@@ -203,6 +203,9 @@ pub enum Message {
 
     /// A worker that stops with no leader at work, to every coordinator.
     LastReports(LastReports),
+
+    /// A worker to the leader, whenever it has followed a `Clock`, or its wall clock has been set.
+    WallClock(WallReading),
 }
 
 impl Message {

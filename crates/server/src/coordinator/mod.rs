@@ -551,6 +551,11 @@ impl Coordinator {
                     leader.handle_clock(now, theirs, &mut self.links);
                 }
             }
+            (Message::WallClock(reading), Role::Leader(leader)) => {
+                if let Some(Some(join)) = self.visitors.get(&link) {
+                    leader.handle_wall_clock(now, join.worker.node, reading, &mut self.links);
+                }
+            }
             (Message::Verdict(verdict), _) => self.handle_verdict(now, link, verdict),
             (Message::LogChecked(check, outcome), _) => {
                 if let Some(Some(join)) = self.visitors.get(&link) {
@@ -577,7 +582,7 @@ impl Coordinator {
             }
             (Message::Survey(survey), _) => self.handle_survey(now, link, &survey),
             (Message::HearsMore(node), Role::Leader(leader)) => leader.handle_hears_more(now, node),
-            (Message::HearsMore(_), Role::Standby(_)) => {}
+            (Message::HearsMore(_) | Message::WallClock(_), Role::Standby(_)) => {}
             (Message::GetView, Role::Leader(leader)) => {
                 leader.handle_get_view(link, &mut self.links);
             }

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use tidemark_dpr::{Incarnation, NodeId, Now, Time, long_turn};
 use tidemark_wire::{
-    Beat, ClusterClock, ClusterTime, Feed, Link, Links, Message, Readings, Trust, View,
+    Beat, ClusterClock, ClusterTime, Feed, Link, Links, Message, Readings, Trust, View, WallReading,
 };
 
 /// A question that has waited this many beats is dropped. Its client has gone elsewhere by then.
@@ -24,6 +24,8 @@ pub(super) struct Subscribers {
     pub unreachable: BTreeSet<(NodeId, Incarnation)>,
     /// Each is told it after a whole view, and whenever the leader has told it.
     clock: Option<ClusterClock>,
+    /// What the leader has heard of this machine's wall clock since it last told the time.
+    reported_wall: Option<WallReading>,
     /// Those that have subscribed again, and so are told the time at the next grant.
     asking_time: BTreeSet<Link>,
     /// The clocks that it has followed before, newest first. A worker that was away may bring one back.
@@ -80,16 +82,30 @@ impl Subscribers {
         let own = self.clock.map(|clock| clock.read(now.time));
         let mut former = self.former_clocks.iter().map(|clock| clock.read(now.time));
         let objection = own.filter(|own| own.outranks(told) || own.contradicts(told));
-        objection.or_else(|| former.find(|it| it.contradicts(told))).or_else(|| {
+        let objection = objection.or_else(|| former.find(|it| it.contradicts(told)));
+        if objection.is_none() {
             if own.is_some_and(|own| own.began != told.began) {
                 self.former_clocks.retain(|clock| clock.read(now.time).began != told.began);
                 self.former_clocks.truncate(MAX_FORMER_CLOCKS - 1);
                 self.clock.into_iter().for_each(|clock| self.former_clocks.push_front(clock));
             }
-            let clock = *self.clock.insert(ClusterClock::follow(self.clock, told, now.time));
+            self.clock = Some(ClusterClock::follow(self.clock, told, now.time));
+            self.reported_wall = None;
             self.tell_time(now.time, self.links.keys().copied(), links);
-            clock.read(now.time).raised_to(now.wall)
-        })
+        }
+        objection
+    }
+
+    /// What to tell the leader, if it has just told the time or the wall clock has been set.
+    pub fn poll_wall_reading(&mut self, now: Now) -> Option<WallReading> {
+        let is_news =
+            |new: &WallReading| self.reported_wall.is_none_or(|old| !old.agrees_with(*new));
+        let reading = self.wall_reading(now).filter(is_news)?;
+        Some(*self.reported_wall.insert(reading))
+    }
+
+    fn wall_reading(&self, now: Now) -> Option<WallReading> {
+        self.clock.map(|clock| clock.read(now.time).compare(now.wall))
     }
 
     fn tell_time(&self, now: Time, to: impl IntoIterator<Item = Link>, links: &mut Links) {
@@ -146,9 +162,21 @@ mod tests {
     use std::time::Duration;
 
     use tidemark_dpr::{Session, SessionId, Stamp, WallTime};
-    use tidemark_wire::{Basis, Clocks, Token, TokenKey};
+    use tidemark_wire::{Basis, Clocks, Token, TokenKey, WallClocks};
 
     use super::*;
+
+    /// The leader's time, once each worker has told it of its wall clock.
+    fn with_walls(time: ClusterTime, workers: &[Subscribers], nows: &[Now]) -> ClusterTime {
+        let mut walls = WallClocks::default();
+        for (node, (worker, &now)) in (0..).zip(workers.iter().zip(nows)) {
+            worker
+                .wall_reading(now)
+                .into_iter()
+                .for_each(|it| walls.note(Time(0), NodeId(node), it));
+        }
+        walls.correct(time, || false).unwrap_or(time)
+    }
 
     #[test]
     fn a_leader_whose_clock_has_stood_still_is_told_the_time() {
@@ -160,6 +188,20 @@ mod tests {
             answer.map(|own| own.elapsed_ms / 1000)
         });
         assert_eq!(answers, [None, None, Some(3599)]);
+    }
+
+    #[test]
+    fn the_leader_hears_at_once_of_a_wall_clock_that_is_put_right() {
+        let (mut subscribers, mut links) = (Subscribers::default(), Links::default());
+        let told = ClusterClock::start(Now::default()).read(Time(0));
+        for _ in 0..2 {
+            subscribers.set_clock(Now::default(), told, &mut links);
+            let is_reported = [9000, 9000, 50, 0].map(|ms| {
+                let now = Now { wall: WallTime(ms), ..Now::default() };
+                subscribers.poll_wall_reading(now).is_some()
+            });
+            assert_eq!(is_reported, [true, false, true, false]);
+        }
     }
 
     #[test]
@@ -196,6 +238,8 @@ mod tests {
                         leader = ClusterClock::showing(time, nows[0].time);
                     }
                 }
+                let time = with_walls(leader.read(nows[0].time), workers, &nows[1..]);
+                leader = ClusterClock::showing(time, nows[0].time);
                 answers
             };
             let mut nows = [start; 3];
@@ -232,6 +276,7 @@ mod tests {
                         let answer = worker.set_clock(now, *leader, &mut links);
                         *leader = answer.and_then(|it| leader.corrected_by(it)).unwrap_or(*leader);
                     }
+                    *leader = with_walls(*leader, workers, nows);
                 }
                 let mut all = workers.iter_mut().zip(nows);
                 assert!(all.all(|(it, &now)| it.set_clock(now, *leader, &mut links).is_none()));

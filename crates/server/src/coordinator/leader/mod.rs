@@ -40,7 +40,7 @@ use tidemark_dpr::{
 };
 use tidemark_wire::{
     Change, ClusterClock, Edition, Feed, Link, Links, Message, Phase, Readings, Revision,
-    ShardState, Step, View, WorkerId,
+    ShardState, Step, View, WallClocks, WorkerId,
 };
 
 pub(super) use self::admission::Admission;
@@ -146,6 +146,8 @@ pub(super) struct Leader {
     demand: Demand,
     since: Time,
     clock: ClusterClock,
+    wall_clocks: WallClocks,
+    has_granted: bool,
     tell_time_at: Time,
     /// The links on which the time is to go with the next grant, so that it costs no packet.
     untold_time: BTreeSet<Link>,
@@ -236,6 +238,8 @@ impl Leader {
             demand: Demand::default(),
             since: now,
             clock,
+            wall_clocks: WallClocks::default(),
+            has_granted: false,
             untold_time: BTreeSet::new(),
             tell_time_at: now + ClusterClock::TELL_EVERY,
             retention: Retention::new(watched, now),
@@ -526,6 +530,10 @@ impl Leader {
             return;
         }
         reached("coordinator: grants a lease");
+        self.has_granted = true;
+        if self.clock.read(now).spread_ms.is_none() {
+            self.review_wall_clocks(now, links);
+        }
         // A leader's cost is in packets, so grants wait a moment for a change, but never for a disk.
         let may_wait = self.marks.is_holding() && requests.iter().all(|it| !it.beat.is_urgent);
         let by = now + self.gathering_time();

@@ -5,10 +5,10 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tidemark_dpr::probe::planted;
-use tidemark_dpr::{Incarnation, Time, Version};
+use tidemark_dpr::{Incarnation, NodeId, Time, Version};
 use tidemark_wire::{
     Beat, ClusterClock, ClusterTime, Detour, Join, Link, Links, Message, Pulse, Revision,
-    ShardReport, ShardState, WorkerId,
+    ShardReport, ShardState, WallReading, WorkerId,
 };
 
 use super::rollback::Failure;
@@ -53,12 +53,37 @@ impl Leader {
     }
 
     /// A worker has kept the clock running since an earlier leader, or while this one was suspended.
-    /// Or it has a later wall clock.
     pub fn handle_clock(&mut self, now: Time, theirs: ClusterTime, links: &mut Links) {
         if let Some(time) = self.clock.read(now).corrected_by(theirs) {
-            self.clock = ClusterClock::showing(time, now);
-            links.broadcast(self.roster.links(), &Message::Clock(time));
+            self.set_clock(now, time, links);
         }
+    }
+
+    pub fn handle_wall_clock(
+        &mut self,
+        now: Time,
+        node: NodeId,
+        reading: WallReading,
+        links: &mut Links,
+    ) {
+        self.wall_clocks.note(now, node, reading);
+        self.review_wall_clocks(now, links);
+    }
+
+    /// Until its first grant, the witnesses that this leader needs may not have joined yet.
+    pub(super) fn review_wall_clocks(&mut self, now: Time, links: &mut Links) {
+        let is_alone = || {
+            let joined = self.roster.workers.iter().filter(|(_, it)| it.link.is_some());
+            self.has_granted && joined.map(|(id, _)| id.node).collect::<BTreeSet<_>>().len() == 1
+        };
+        if let Some(time) = self.wall_clocks.correct(self.clock.read(now), is_alone) {
+            self.set_clock(now, time, links);
+        }
+    }
+
+    fn set_clock(&mut self, now: Time, time: ClusterTime, links: &mut Links) {
+        self.clock = ClusterClock::showing(time, now);
+        links.broadcast(self.roster.links(), &Message::Clock(time));
     }
 
     /// A worker behind a relay waits for the review, when one copy does for all who have asked.

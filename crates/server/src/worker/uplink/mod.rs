@@ -350,11 +350,15 @@ impl Worker {
             Message::Outline(outline) => self.handle_outline(now.time, link, outline),
             Message::Feed(Feed::Step(_)) if !uplink.is_in_step => {}
             Message::Feed(feed) => self.handle_feed(now.time, feed),
-            Message::Grant(beat) => self.handle_grant(now.time, beat),
+            Message::Grant(beat) => {
+                self.handle_grant(now.time, beat);
+                self.report_wall_clock(now, link);
+            }
             Message::Clock(told) => {
                 if let Some(own) = self.subscribers.set_clock(now, told, &mut self.links) {
                     self.links.send(link, &Message::Clock(own));
                 }
+                self.report_wall_clock(now, link);
             }
             Message::MayDelete(allowed) => self.handle_may_delete(allowed),
             Message::ReleaseShards(shards) => self.pause_for_release(&shards),
@@ -421,6 +425,12 @@ impl Worker {
             }
         }
         self.subscribers.relay(now, feed, &mut self.links);
+    }
+
+    fn report_wall_clock(&mut self, now: Now, leader: Link) {
+        if let Some(reading) = self.subscribers.poll_wall_reading(now) {
+            self.links.send(leader, &Message::WallClock(reading));
+        }
     }
 
     fn handle_grant(&mut self, now: Time, beat: Beat) {

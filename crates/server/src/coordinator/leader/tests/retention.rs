@@ -109,6 +109,25 @@ fn a_worker_is_told_the_time_with_its_next_grant_if_either_clock_may_have_jumped
     assert_eq!(told, [false, true, false, true]);
 }
 
+#[test]
+fn a_leader_goes_by_the_middle_wall_clock_and_hears_the_nodes_anew_for_a_new_clock() {
+    let mut rig = Rig::leading_workers(config(), Record::found(&config()), 1);
+    let now = rig.now.time;
+    let hear = |rig: &mut Rig, node, ahead_ms| {
+        let time = rig.leader.clock.read(now);
+        let wall = WallTime(time.began.0 + time.elapsed_ms + ahead_ms);
+        rig.leader.handle_wall_clock(now, NodeId(node), time.compare(wall), &mut rig.links);
+        let time = rig.leader.clock.read(now);
+        time.spread_ms.map(|spread_ms| (time.ahead_ms, spread_ms))
+    };
+    let heard = [(1, 90_000), (2, 7000), (3, 7000)].map(|(node, ms)| hear(&mut rig, node, ms));
+    assert_eq!(heard, [None, Some((90_000, 83_000)), Some((7000, 0))]);
+
+    let own = rig.leader.clock.read(now);
+    rig.leader.handle_clock(now, ClusterTime { elapsed_ms: 3_600_000, ..own }, &mut rig.links);
+    assert_eq!([1, 2].map(|node| hear(&mut rig, node, 0)), [None, Some((0, 0))]);
+}
+
 /// No other worker has a copy of the clock, as when they have all restarted.
 #[test]
 #[should_panic(expected = "open bug B30:")]
