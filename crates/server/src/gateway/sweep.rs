@@ -26,6 +26,8 @@ pub struct Sweep {
     shards: usize,
     /// For all of its visits together.
     due: Time,
+    /// How many operations the session had issued before the first visit.
+    issued_before: u64,
 }
 
 enum Goal {
@@ -62,7 +64,7 @@ impl Sweep {
             }
             _ => return Err(Refusal::other("this command is only for native clients")),
         };
-        Ok(Sweep { goal, command, first, visited: 0, shards, due: turn.deadline })
+        Ok(Sweep { goal, command, first, visited: 0, shards, due: turn.deadline, issued_before: 0 })
     }
 
     pub fn held_bytes(&self) -> usize {
@@ -129,8 +131,9 @@ impl Sweep {
 
 impl Conversation {
     pub fn start_sweep(&mut self, turn: &mut Turn, args: &[&[u8]]) -> Result<Step, Refusal> {
-        let sweep = Box::new(Sweep::plan(turn, args)?);
+        let mut sweep = Box::new(Sweep::plan(turn, args)?);
         let session = self.take_session();
+        sweep.issued_before = session.issued();
         self.visit(turn, session, sweep);
         Ok(Step::Taken)
     }
@@ -149,10 +152,11 @@ impl Conversation {
             }
             Ok(Ok(Some(whole))) => Ok(whole),
             Ok(Err(Malformed)) => Err(Failure::InDoubt),
-            // `TRYAGAIN` would say that nothing was done.
-            Ok(Ok(None)) | Err(Failure::NotRun) if is_flush && sweep.visited > 0 => {
-                Err(Failure::InDoubt)
+            Err(Failure::Lost(rollback)) if rollback.kept <= sweep.issued_before => {
+                Err(Failure::Lost(rollback))
             }
+            // Any other error would say that nothing was done.
+            Ok(Ok(None)) | Err(_) if is_flush && sweep.visited > 0 => Err(Failure::InDoubt),
             Ok(Ok(None)) => Err(Failure::NotRun),
             Err(failure) => Err(failure),
         };
@@ -186,7 +190,8 @@ mod tests {
     fn a_cursor_is_exact_as_a_double() {
         for shards in [1, 32, 33, 128, 1000, 16_384] {
             let (goal, command, first) = (Goal::Scan, Vec::new(), shards - 1);
-            let sweep = Sweep { goal, command, first, visited: 0, shards, due: Time(0) };
+            let sweep =
+                Sweep { goal, command, first, visited: 0, shards, due: Time(0), issued_before: 0 };
             assert!(sweep.next_cursor((1 << 39) - 1).unwrap() < 1 << 53, "{shards} shards");
         }
     }

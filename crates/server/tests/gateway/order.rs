@@ -159,6 +159,25 @@ fn a_flush_that_stops_half_way_is_never_said_not_to_have_run() {
 }
 
 #[test]
+fn a_flush_gets_rollback_only_if_no_shard_stays_emptied() {
+    for (is_first_kept, code) in [(true, "-INDOUBT"), (false, "-ROLLBACK")] {
+        let mut rig = Rig::with_shards(3);
+        let id = rig.connect();
+        rig.say(id, "FLUSHALL");
+        rig.serve();
+        if is_first_kept {
+            rig.commit();
+        }
+        rig.serve();
+        rig.roll_back();
+        rig.publish();
+        assert_starts(rig.hear(id), code);
+        let kept = u8::from(is_first_kept);
+        assert_starts(rig.say(id, "GET {a}"), &format!("-ROLLBACK worldline=2 kept={kept} "));
+    }
+}
+
+#[test]
 fn a_run_that_is_too_much_work_together_is_sent_again_one_by_one() {
     let mut rig = Rig::new();
     let id = rig.connect();

@@ -45,6 +45,14 @@ impl Rig {
         rig
     }
 
+    pub fn with_shards(shards: usize) -> Rig {
+        let mut rig = Rig::without_view(None);
+        rig.view.layout.shards = vec![rig.view.layout.shards[0].clone(); shards];
+        (rig.view.settings.shards, rig.view.frontier.cut) = (shards, Frontier::new(shards).cut);
+        rig.publish();
+        rig
+    }
+
     pub fn without_view(password: Option<&str>) -> Rig {
         let (op_timeout, password) =
             (Duration::from_millis(OP_TIMEOUT_MS), password.map(str::to_owned));
@@ -215,7 +223,7 @@ impl Rig {
     /// Commits all that has run. The gateway does not hear of it yet.
     pub fn commit(&mut self) {
         let open = self.view.frontier.cut.highest().next();
-        self.view.frontier.cut = std::iter::repeat_n(open, SHARDS).collect();
+        self.view.frontier.cut = std::iter::repeat_n(open, self.view.settings.shards).collect();
     }
 
     /// Loses all that is not committed. The gateway does not hear of it yet.
