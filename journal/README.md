@@ -321,6 +321,9 @@ out of service, and E breaks another promise. Those that are still open are also
 | D52 | [On etcd, backing out of an upgrade as the guide said stranded the data](bug-D52-backing-out-on-etcd.md) |
 | D53 | [`RETRY` of a committed write never ended if a version outlasted the timeout](bug-D53-retry-outlasted-by-its-version.md) |
 | D54 | [`RETRY` of a read may never end if every version outlasts the timeout](bug-D54-retry-of-a-read.md) |
+| D55 | [A short command that logged much overran a nearly full disk](bug-D55-short-command-logs-much.md) |
+| D56 | [`LTRIM` logged all that it kept, even on a full disk](bug-D56-trim-logs-what-it-keeps.md) |
+| D57 | [The padding of `SETRANGE` was not counted against the disk](bug-D57-padding-takes-no-room.md) |
 | D58 | [Two drained nodes of four stayed witnesses, and switching both off stopped the cluster](bug-D58-two-drained-witnesses.md) |
 | E1a | [With four nodes or more, a clean stop lost answered writes](bug-E1a-owners-miss-a-stop.md) |
 | E1b | [Keepers left while blocks were still coming](bug-E1b-keepers-leave-too-soon.md) |
@@ -394,3 +397,4 @@ out of service, and E breaks another promise. Those that are still open are also
 | E58 | [On a full disk, one expired key failed the reads that were pipelined with it](bug-E58-deferred-command-fails-its-neighbours.md) |
 | E59 | [On a full disk, a read that meets an expired key is refused](bug-E59-expired-key-on-a-full-disk.md) |
 | E60 | [A native client that has long been cut off hands over a token that is too old to write with](bug-E60-native-token-from-an-old-view.md) |
+| E61 | [A `FLUSHALL` that got `ROLLBACK` had emptied some shards](bug-E61-flush-told-rollback.md) |

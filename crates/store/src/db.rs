@@ -13,7 +13,7 @@ use crate::data::{
 use crate::dice::Dice;
 use crate::effect::Effect;
 use crate::keyspace::{Keyspace, Located};
-use crate::limits::{Execution, Limits, Refusal, cost};
+use crate::limits::{Execution, Limits, MAX_WORK, Refusal, cost};
 
 /// The limits are looked at after this much work, which also takes about as many bytes at most.
 const REVIEW_EVERY: usize = if cfg!(test) { 500 } else { 64 << 10 };
@@ -70,7 +70,8 @@ impl<'s> Db<'s> {
     #[inline]
     pub fn finish(self, written_bytes: usize) -> Execution {
         let reply_bytes = written_bytes + self.omitted_bytes;
-        Execution { work: self.work.get(), reply_bytes, refusal: self.refusal.get() }
+        let (work, padded_bytes) = (self.work.get(), self.padded_bytes);
+        Execution { work, reply_bytes, padded_bytes, refusal: self.refusal.get() }
     }
 
     #[inline]
@@ -105,6 +106,16 @@ impl<'s> Db<'s> {
     pub fn expect_work(&self, work: usize) -> Result<(), Refusal> {
         let is_too_much = self.work.get().saturating_add(work) > self.limits.work;
         if is_too_much { Err(self.refuse(Refusal::Work)) } else { Ok(()) }
+    }
+
+    /// Whether to remove so many elements one by one, and not log `kept_bytes` to [rebuild](Self::rebuild)
+    /// their list. That is more work, so it is only for disks that are short of room.
+    pub fn must_spare_log(&self, removed: usize, kept_bytes: impl FnOnce() -> usize) -> bool {
+        /// An opcode and an index.
+        const REMOVAL_BYTES: usize = 4;
+        let logged = self.changes.redo_len() - self.redo_start;
+        let room = self.limits.log_bytes.saturating_sub(logged);
+        removed * cost::WRITE < MAX_WORK && kept_bytes() > room.max(removed * REMOVAL_BYTES)
     }
 
     /// Fails if the data may not grow by this much.

@@ -82,11 +82,18 @@ pub struct Limits {
     /// Commands that only change or remove data may pass it.
     pub memory_bytes: usize,
     pub reply_bytes: usize,
+    /// About how much the disks have room for. It refuses nothing, but a command that has a choice
+    /// logs less than this.
+    pub log_bytes: usize,
 }
 
 impl Limits {
-    pub const NONE: Limits =
-        Limits { work: usize::MAX, memory_bytes: usize::MAX, reply_bytes: usize::MAX };
+    pub const NONE: Limits = Limits {
+        work: usize::MAX,
+        memory_bytes: usize::MAX,
+        reply_bytes: usize::MAX,
+        log_bytes: usize::MAX,
+    };
 }
 
 /// Which limit a request would have passed. Displayed as the error that a client gets.
@@ -115,6 +122,8 @@ pub struct Execution {
     pub work: usize,
     /// The length of its replies. If it was refused, about the least that they would have had.
     pub reply_bytes: usize,
+    /// The zeros that it padded strings with. The redo leaves them out, and a snapshot does not.
+    pub padded_bytes: usize,
     /// If there is one, the request has left no trace in the data, the changes or the reply.
     pub refusal: Option<Refusal>,
 }
@@ -124,6 +133,8 @@ pub struct Execution {
 pub struct Trial {
     pub reply_bytes: usize,
     pub freed_bytes: usize,
+    /// What it has added to the redo, and its [padding](Execution::padded_bytes).
+    pub written_bytes: usize,
     /// Whether it has changed more than deadlines.
     pub has_changed_data: bool,
 }

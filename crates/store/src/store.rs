@@ -111,11 +111,13 @@ impl Store {
         accepts: impl FnOnce(Trial) -> bool,
     ) -> Execution {
         let (savepoint, start, bytes) = (changes.savepoint(), reply.len(), self.memory_bytes());
+        let redo_start = changes.redo_len();
         let mut execution = self.execute_within(commands, now, changes, reply, limits);
         if execution.refusal.is_none()
             && !accepts(Trial {
                 reply_bytes: reply.len() - start,
                 freed_bytes: bytes.saturating_sub(self.memory_bytes()),
+                written_bytes: changes.redo_len() - redo_start + execution.padded_bytes,
                 has_changed_data: changes.has_changed_data(&savepoint),
             })
         {

@@ -67,6 +67,10 @@ pub(super) struct Budget {
     pub shard_share_bytes: Option<usize>,
     /// While it is throttled, whether overdue writes have any of their own allowance left.
     pub has_overdue_room: bool,
+    /// What requests have written beyond their own size, since the disks were last looked at.
+    pub excess_bytes: u64,
+    /// Whether a removal has found its disks' reserve nearly spent since then.
+    pub is_pressed_for_disk: bool,
 }
 
 impl Budget {
@@ -188,6 +192,7 @@ impl Budget {
             memory_bytes: self.free_bytes.map_or(usize::MAX, ceiling),
             // A reply is paid for only once it is written.
             reply_bytes: if may_be_long { MAX_REPLY_BYTES } else { SHORT_WORK },
+            ..Limits::NONE
         }
     }
 

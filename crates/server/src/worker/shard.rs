@@ -10,12 +10,13 @@ use tidemark_dpr::{
 };
 use tidemark_log::{CopyState, Footprint, RunningHash, Writer};
 use tidemark_store::command::Keys;
-use tidemark_store::{Changes, Execution, Refusal, Reply, Store, Undo};
+use tidemark_store::{Changes, Execution, Refusal, Reply, Store, Trial, Undo};
 use tidemark_wire::{Outcome, Request, Revision, ShardState, Stage, TokenClaim};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::adoption::Adoption;
 use super::budget::{Budget, MAX_REPLY_BYTES};
+use super::copies::Allowance;
 use super::disk::Recovered;
 use super::effort::Effort;
 use super::import::{Import, Piece};
@@ -97,6 +98,10 @@ pub(super) struct Shard {
     pub is_writable: bool,
     /// How much more it takes of requests that may add data, until its disks are next looked at.
     pub room_bytes: u64,
+    /// The same for what requests write beyond their own size, once its disks have been looked at.
+    pub allowance: Option<Allowance>,
+    /// The zeros that strings have been padded with, and that no snapshot has written out yet.
+    pub padded_bytes: u64,
     /// Since when its disks have had only their reserve left.
     pub full_since: Option<Time>,
     /// Since when its log has been due for compaction.
@@ -157,6 +162,8 @@ impl Shard {
             versions,
             is_writable: true,
             room_bytes: u64::MAX,
+            allowance: None,
+            padded_bytes: 0,
             full_since: None,
             due_since: None,
             scrub_turn: 0.0,
@@ -322,6 +329,11 @@ impl Shard {
         self.writer.tip().offset.saturating_sub(self.reported.0.offset)
     }
 
+    /// What it has logged that its disks may not have taken yet.
+    pub fn unwritten_bytes(&self) -> u64 {
+        self.unpersisted_bytes() + self.changes.redo_len() as u64
+    }
+
     #[inline]
     pub fn uncommitted_bytes(&self) -> usize {
         self.versions.sealed_bytes() + self.unsealed_bytes()
@@ -427,15 +439,39 @@ impl Shard {
             let mut limits = budget.limits(is_final, || self.store.memory_bytes());
             let room_bytes = request.reply_limit.bytes();
             limits.reply_bytes = limits.reply_bytes.min(room_bytes);
-            let (store, changes) = (&mut self.store, &mut self.changes);
-            let Execution { work, reply_bytes, refusal } = match cost {
-                None => store.execute_within(run.commands(), now.wall, changes, out, limits),
-                Some(cost) => {
-                    let accepts = |write| budget.allows_receipt(cost, Some(write));
-                    store.execute_if(run.commands(), now.wall, changes, out, limits, accepts)
-                }
+            let spent = budget.excess_bytes;
+            let allowance = self.allowance.filter(|it| run.is_write && it.is_tight(spent));
+            let (redo_start, mut lacks_disk) = (self.changes.redo_len(), false);
+            let charged_bytes = Allowance::charged_bytes(run.may_grow, request.commands.len());
+            let excess = |written, reply| Allowance::excess_bytes(written, reply, charged_bytes);
+            let execution = if cost.is_none() && allowance.is_none() {
+                self.store.execute_within(run.commands(), now.wall, &mut self.changes, out, limits)
+            } else {
+                allowance.inspect(|it| limits.log_bytes = it.sure_bytes(spent) as usize);
+                let memory_bytes = self.memory_bytes();
+                let mut is_removal = false;
+                let accepts = |trial: Trial| {
+                    is_removal = !run.may_grow && trial.freed_bytes > 0;
+                    let most = allowance.map(|it| it.most_bytes(run.may_grow, trial, memory_bytes));
+                    let excess = excess(trial.written_bytes, trial.reply_bytes);
+
+                    lacks_disk = most.is_some_and(|most| excess > most.saturating_sub(spent));
+                    !lacks_disk && cost.is_none_or(|cost| budget.allows_receipt(cost, Some(trial)))
+                };
+                let (store, changes) = (&mut self.store, &mut self.changes);
+                let execution =
+                    store.execute_if(run.commands(), now.wall, changes, out, limits, accepts);
+                budget.is_pressed_for_disk |=
+                    is_removal && allowance.is_some_and(|it| it.is_nearly_spent());
+                execution
             };
+            let Execution { work, reply_bytes, padded_bytes, refusal } = execution;
             budget.spend(work);
+            if refusal.is_none() && run.is_write {
+                let written_bytes = self.changes.redo_len() - redo_start + padded_bytes;
+                budget.excess_bytes += excess(written_bytes, reply_bytes);
+                self.padded_bytes += padded_bytes as u64;
+            }
             // What a transaction had written is not counted once it has failed.
             let reply_bytes = reply_bytes.max(limits.reply_bytes + 1);
             match refusal {
@@ -443,6 +479,12 @@ impl Shard {
                     (self.overdue_work, self.overdue_until) = (self.overdue_work + work, open);
                 }
                 None => {}
+                Some(_) if lacks_disk && cannot_record => return Outcome::Deferred,
+                // One at a time they may fit, and a deletion need not wait for its neighbour.
+                Some(_) if lacks_disk && run.count > 1 && request.token.is_none() => {
+                    return self.refuse_run(now.time, claim, RunRefusal::TooLarge, out);
+                }
+                Some(_) if lacks_disk => return self.not_run(now.time, claim, Outcome::Deferred),
                 Some(Refusal::Work | Refusal::Reply) if cannot_record && !is_final => {
                     return Outcome::Deferred;
                 }

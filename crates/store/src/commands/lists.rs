@@ -217,8 +217,12 @@ fn ltrim(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     let Some(list) = db.list(key)? else { return Ok(out.ok()) };
     let (all, kept) = (list.span(), span(list, start, stop));
     let removed = list.len() - len_of(list, &kept);
-    if kept.is_empty() || is_mostly_removed(removed, list.len()) {
+    let is_rebuilt = kept.is_empty() || is_mostly_removed(removed, list.len());
+    if is_rebuilt {
         db.expect_work((list.len() - removed) * cost::WRITE)?;
+    }
+    let kept_bytes = || list.range(kept.clone()).map(|(_, element)| element.len()).sum();
+    if is_rebuilt && !db.must_spare_log(removed, kept_bytes) {
         let elements = copies(db, list.range(kept))?;
         db.rebuild(
             key,

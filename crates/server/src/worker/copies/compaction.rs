@@ -65,6 +65,8 @@ struct Snapshot {
     receipts: Option<ReceiptsCursor>,
     chunk: Vec<u8>,
     hash: RunningHash,
+    /// The padding that it writes out to every copy.
+    padded_bytes: u64,
     /// Set once all has been read: the version that was open then.
     read_in: Option<Version>,
     pace: Pace,
@@ -172,6 +174,7 @@ impl Worker {
             receipts: None,
             chunk: Vec::new(),
             hash: RunningHash::default(),
+            padded_bytes: if is_refill { 0 } else { shard.padded_bytes },
             read_in: None,
             pace: Pace { bytes_per_s, share, stepped_at: now, step_at, logged },
         });
@@ -261,6 +264,7 @@ impl Worker {
                         || planted("end a snapshot before its writes") =>
                 {
                     shard.writer.end_snapshot(now);
+                    shard.padded_bytes -= snapshot.padded_bytes;
                     (self.tend_at, self.chores_at) = (now, now);
                     return;
                 }
@@ -295,7 +299,9 @@ fn is_in_the_way(shard: &Shard, snapshot_bytes: u64, space: &Space, shards: usiz
     nodes_of(shard).filter(|&node| space.is_short(node)).any(|node| {
         let (files, live) = files_and_live_bytes(shard);
         let mut least_gain = live * SHORT_GAIN;
-        if space.is_at_reserve(node) {
+        if space.is_pressed {
+            least_gain = 0.0;
+        } else if space.is_at_reserve(node) {
             // What deletions log in all the shards must not use the reserve up.
             least_gain = least_gain.min(space.largest_bytes as f64 / (8 * shards) as f64);
         }

@@ -3,6 +3,11 @@
 //! A log is cut only by a snapshot, and a snapshot needs room. So each disk keeps a *reserve* for a
 //! snapshot of its largest shard, and for the filing of its spools. Near it, compaction starts early. At it, writes that
 //! may add data wait. Deletions go on, and the snapshot that follows gives their space back.
+//!
+//! A request is let in by its own size. But a short one may write far more, as `COPY` and `RENAME`
+//! do. That *excess* is known only once it has run, so it is then held to an [`Allowance`], and undone
+//! if it does not fit. One that adds no data may borrow from the reserve, so long as a snapshot of its
+//! shard still fits afterwards, since that snapshot pays the loan back.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -10,6 +15,7 @@ use std::time::Duration;
 use smallvec::SmallVec;
 use tidemark_dpr::{NodeId, Time};
 use tidemark_log::room_for;
+use tidemark_store::{MAX_WORK, Trial};
 
 use crate::worker::Worker;
 use crate::worker::shard::Shard;
@@ -28,6 +34,87 @@ const KEEP_ROOM_FOR: Duration = Duration::from_secs(3);
 /// only an upper bound, and nothing else would ever free the disk.
 const TRY_AFTER: Duration = Duration::from_secs(1);
 const TRY_EVERY: Duration = Duration::from_secs(4);
+/// A request may write twice its own size, and this much more, with no excess.
+const NO_EXCESS_BYTES: u64 = 256;
+/// But one that adds no data was not charged its own size, so only this much of that counts.
+const UNCHARGED_REQUEST_BYTES: usize = 2 << 10;
+/// Where no snapshot fits, a large removal must free this many times its excess.
+const LEAST_RELIEF: u64 = 4;
+
+/// How much excess a shard's disks have room for, as of the last look at them.
+#[derive(Clone, Copy)]
+pub(in crate::worker) struct Allowance {
+    /// For requests that may add data.
+    growth_bytes: u64,
+    /// All that could be written without stopping deletions.
+    usable_bytes: u64,
+    /// Bounds on the size of this shard's next snapshot, and of any that is under way.
+    snapshot_bytes: u64,
+    pending_bytes: u64,
+    /// What the filing of spools may need.
+    spooled_bytes: u64,
+    /// How many workers may be writing to the same disk. Each takes only its share.
+    writers: u64,
+    /// Whether no snapshot of the shard fits.
+    is_stuck: bool,
+    /// Whether no snapshot is under way, and the disks have taken nearly all that was logged.
+    is_settled: bool,
+}
+
+impl Allowance {
+    /// This worker's share of what is left beside a snapshot of this size.
+    fn loan_bytes(&self, snapshot_bytes: u64) -> u64 {
+        self.usable_bytes
+            .saturating_sub(snapshot_bytes.max(self.pending_bytes).max(self.spooled_bytes))
+            / self.writers
+    }
+
+    /// Whether more removals could soon leave no room for a snapshot of the shard.
+    pub fn is_nearly_spent(&self) -> bool {
+        self.growth_bytes == 0 && self.usable_bytes < self.snapshot_bytes + self.snapshot_bytes / 8
+    }
+
+    /// Whether a request could pass it. Each byte that is written is a unit of work.
+    #[inline]
+    pub fn is_tight(&self, spent_bytes: u64) -> bool {
+        self.sure_bytes(spent_bytes) < MAX_WORK as u64
+    }
+
+    /// The excess that any request may have, once this worker's have had `spent_bytes`.
+    #[inline]
+    pub fn sure_bytes(&self, spent_bytes: u64) -> u64 {
+        self.growth_bytes.saturating_sub(spent_bytes)
+    }
+
+    /// How much of a request's own size it may log with no excess.
+    pub fn charged_bytes(may_grow: bool, request_bytes: usize) -> usize {
+        if may_grow { request_bytes } else { request_bytes.min(UNCHARGED_REQUEST_BYTES) }
+    }
+
+    /// A write's reply is logged too, in its receipt. A short one is mostly replaced before the seal.
+    pub fn excess_bytes(written_bytes: usize, reply_bytes: usize, request_bytes: usize) -> u64 {
+        let receipt_bytes = Some(reply_bytes as u64).filter(|&bytes| bytes > SMALL_REQUEST_BYTES);
+        let bytes = written_bytes as u64 + receipt_bytes.unwrap_or(0);
+        bytes.saturating_sub(2 * request_bytes as u64 + NO_EXCESS_BYTES)
+    }
+
+    /// The most excess for a request that came to `trial`, on a shard that took `memory_bytes`.
+    pub fn most_bytes(&self, may_grow: bool, trial: Trial, memory_bytes: usize) -> u64 {
+        if may_grow {
+            return self.growth_bytes;
+        }
+        // Memory overstates a snapshot, but the members that it has logged as removed are gone from that.
+        let removed_bytes = trial.written_bytes.min(trial.freed_bytes) as u64;
+        let left_bytes = self.snapshot_bytes.saturating_sub(removed_bytes);
+        let loan_bytes = self.loan_bytes(left_bytes.min((memory_bytes - trial.freed_bytes) as u64));
+        // With no snapshot under way, only a smaller shard makes room. So removals go on, if they log
+        // little, or far less than they free where no snapshot fits anyway.
+        let freed_bytes = if self.is_settled { trial.freed_bytes as u64 } else { 0 };
+        let large_bytes = if self.is_stuck { freed_bytes / LEAST_RELIEF } else { 0 };
+        let relief_bytes = freed_bytes.min(SMALL_REQUEST_BYTES).max(large_bytes);
+        self.growth_bytes.max(loan_bytes).max(relief_bytes.min(self.loan_bytes(0) / 2))
+    }
+}
 
 #[derive(Default)]
 pub(in crate::worker) struct Space {
@@ -36,7 +123,13 @@ pub(in crate::worker) struct Space {
     /// What is on its way to the disks, and what a snapshot is about to give back.
     coming_bytes: u64,
     going_bytes: u64,
+    /// What the logs have yet to write, which a snapshot must leave room for.
+    unwritten_bytes: u64,
+    /// The size of the largest snapshot that is under way.
+    pending_bytes: u64,
     pub largest_bytes: u64,
+    /// Whether removals have nearly spent the reserve, so that any gain is worth a snapshot.
+    pub is_pressed: bool,
     total_bytes: u64,
     /// The most that a disk's spools may hold. It is written a second time before they are deleted.
     spooled_bytes: u64,
@@ -62,8 +155,12 @@ impl Space {
 
     /// How much more a node's disk may be given before its reserve is touched.
     fn headroom_bytes(&self, node: NodeId) -> u64 {
-        let free = self.free_bytes(node).saturating_add(self.going_bytes);
-        free.saturating_sub(self.coming_bytes + self.reserve_bytes())
+        self.expected_bytes(node).saturating_sub(self.reserve_bytes())
+    }
+
+    /// What will be free once all that is under way has ended.
+    fn expected_bytes(&self, node: NodeId) -> u64 {
+        self.free_bytes(node).saturating_add(self.going_bytes).saturating_sub(self.coming_bytes)
     }
 
     /// Whether compaction should start early, so that writes need not wait for it.
@@ -80,7 +177,7 @@ impl Space {
     }
 
     pub fn has_room_for(&self, snapshot_bytes: u64, node: NodeId) -> bool {
-        self.free_bytes(node) >= room_for(snapshot_bytes)
+        self.free_bytes(node) >= room_for(snapshot_bytes) + self.unwritten_bytes
     }
 
     /// The size for which a disk must have room, for a snapshot of the shard to begin there.
@@ -96,16 +193,37 @@ impl Space {
         }
     }
 
-    /// How much a shard may be sent in requests that add data, if `needed` copies must take it.
-    fn room_bytes(&self, shard: &Shard, needed: usize) -> u64 {
+    /// The node whose disk limits a shard's writes, if `needed` copies must take them.
+    fn limiting_node(&self, shard: &Shard, needed: usize) -> Option<NodeId> {
         // A copy that is down or being filled persists nothing, however much room it has.
         let holds = |node: &NodeId| shard.writer.holds(*node, shard.writer.committed());
         let are_too_few = nodes_of(shard).filter(holds).count() < needed;
         let counted = nodes_of(shard).filter(|node| are_too_few || holds(node));
-        let mut headrooms: SmallVec<[u64; 4]> =
-            counted.map(|node| self.headroom_bytes(node)).collect();
-        headrooms.sort_unstable();
-        match headrooms.iter().rev().nth(needed - 1) {
+        let mut nodes: SmallVec<[NodeId; 4]> = counted.collect();
+        nodes.sort_unstable_by_key(|&node| self.free_bytes(node));
+        nodes.into_iter().rev().nth(needed - 1)
+    }
+
+    fn allowance(&self, shard: &Shard, node: NodeId, writers: u64) -> Allowance {
+        let snapshot_bytes = snapshot_bytes(shard);
+        Allowance {
+            growth_bytes: match self.headroom_bytes(node) {
+                0 => 0,
+                bytes => (bytes / writers.max(2)).max(SMALL_REQUEST_BYTES),
+            },
+            usable_bytes: self.expected_bytes(node).saturating_sub(MIN_RESERVE_BYTES),
+            snapshot_bytes,
+            pending_bytes: self.pending_bytes,
+            spooled_bytes: self.spooled_bytes,
+            writers,
+            is_settled: self.pending_bytes == 0 && self.unwritten_bytes < SMALL_REQUEST_BYTES / 4,
+            is_stuck: self.free_bytes(node) < MIN_RESERVE_BYTES + snapshot_bytes,
+        }
+    }
+
+    /// How much a shard may be sent in requests that add data.
+    fn room_bytes(&self, node: Option<NodeId>) -> u64 {
+        match node.map(|node| self.headroom_bytes(node)) {
             Some(0) => 0,
             // A new value takes room in the log, and as much again in the reserve.
             Some(bytes) if self.largest_bytes > SMALL_SHARD_BYTES => {
@@ -122,8 +240,12 @@ pub(super) fn nodes_of(shard: &Shard) -> impl Iterator<Item = NodeId> + Clone {
 
 /// About the most that a snapshot of the shard would take.
 fn snapshot_bytes(shard: &Shard) -> u64 {
+    (file_bytes(shard) + shard.padded_bytes).min(shard.memory_bytes() as u64)
+}
+
+fn file_bytes(shard: &Shard) -> u64 {
     let footprint = shard.writer.footprint();
-    (footprint.snapshot_bytes + footprint.log_bytes).min(shard.memory_bytes() as u64)
+    footprint.snapshot_bytes + footprint.log_bytes
 }
 
 impl Worker {
@@ -147,17 +269,27 @@ impl Worker {
             space.largest_bytes = space.largest_bytes.max(bytes);
             space.total_bytes += bytes;
             space.coming_bytes += writers * shard.uncommitted_bytes() as u64;
+            space.unwritten_bytes += shard.unwritten_bytes();
             if let Some((written, replaced)) = shard.writer.pending_snapshot_bytes() {
+                space.pending_bytes = space.pending_bytes.max(bytes);
                 space.going_bytes += written;
                 // If the data has grown, the snapshot takes more than it frees.
                 space.coming_bytes += bytes.saturating_sub(replaced);
+            } else {
+                // Padding takes its room only with the next snapshot.
+                space.coming_bytes += writers * bytes.saturating_sub(file_bytes(shard));
             }
         }
         let copies = (self.shards.iter().count() * view.settings.full_copies()) as u64;
         let spools_bytes = u64::from(self.config.node_workers) * spool.allowance_bytes(copies);
         space.spooled_bytes = spools_bytes.min(writers * held_bytes);
+        let writers = writers.min(view.settings.shards as u64).max(1);
+        self.budget.excess_bytes = 0;
+        space.is_pressed = std::mem::take(&mut self.budget.is_pressed_for_disk);
         for shard in self.shards.iter_mut() {
-            shard.room_bytes = space.room_bytes(shard, view.settings.copies);
+            let node = space.limiting_node(shard, view.settings.copies);
+            shard.room_bytes = space.room_bytes(node);
+            shard.allowance = node.map(|node| space.allowance(shard, node, writers));
             shard.full_since = (shard.room_bytes == 0).then(|| shard.full_since.unwrap_or(now));
             if now >= space.measure_at && nodes_of(shard).any(|node| space.is_short(node)) {
                 shard.writer.measure_room();

@@ -16,6 +16,8 @@ struct Bench {
     disks: Vec<ShardDisk>,
     now: Now,
     serial: u64,
+    /// How often a command is sent before it is given up.
+    tries: usize,
 }
 
 impl Bench {
@@ -36,7 +38,7 @@ impl Bench {
 
         let disk = MemDisk::new();
         let disks = ShardId::all(shards).map(|shard| ShardDisk::new(disk.shard(shard))).collect();
-        let mut bench = Bench { rig, disk, disks, now: Now::default(), serial: 0 };
+        let mut bench = Bench { rig, disk, disks, now: Now::default(), serial: 0, tries: 400 };
         (0..3).for_each(|_| bench.step());
         bench.rig.view.layout.shards.iter_mut().for_each(|it| it.phase = Phase::Serving);
         bench.step();
@@ -85,11 +87,13 @@ impl Bench {
         let is_here =
             |tag: &String| shard_of(slot_of(tag.as_bytes()), self.disks.len()).index() == shard;
         let tag = (0..).map(|number| format!("{{{number}}}")).find(is_here).unwrap();
-        let key = [tag.as_bytes(), words[1]].concat();
-        encode_command(&mut commands, &[&[words[0], &key], &words[2..]].concat());
+        let keys = if matches!(words[0], b"copy" | b"rename") { 1..3 } else { 1..2 };
+        let mut words: Vec<_> = words.iter().map(|word| word.to_vec()).collect();
+        words[keys].iter_mut().for_each(|key| *key = [tag.as_bytes(), key].concat());
+        encode_command(&mut commands, &words.iter().map(Vec::as_slice).collect::<Vec<_>>());
         let (shard, serial) = (ShardId(shard as u16), self.serial);
         Request { shard, serial, token: None, commands: &commands, ..template }.encode(&mut bytes);
-        (0..400).any(|_| {
+        (0..self.tries).any(|_| {
             let replies = self.rig.turn(self.now.time, std::slice::from_ref(&bytes));
             let has_run = matches!(replies[0].0, Outcome::Ran(_));
             if !has_run {
@@ -191,6 +195,127 @@ fn a_disk_that_the_data_has_filled_takes_deletions_and_then_writes_again() {
         bench.wait(1);
         assert!(bench.is_all_committed());
     }
+}
+
+/// Four shards on a disk of 24 MiB, each with a list or a sorted set `k`. They grow by 256 elements
+/// a round, until a write is refused or the rounds are over.
+fn with_large_values(command: &str, rounds: usize) -> Bench {
+    let mut bench = Bench::new(4, Tuning::default());
+    bench.disk.set_capacity(Some(24 * MIB));
+    let is_taken = |&turn: &usize| {
+        let mut words = vec![command.to_string(), "k".to_string()];
+        for number in 256 * turn..256 * (turn + 1) {
+            words.extend((command == "zadd").then(|| number.to_string()));
+            words.push(format!("{number:0>250}"));
+        }
+        bench.step();
+        bench.run(turn % 4, &words.iter().map(String::as_bytes).collect::<Vec<_>>())
+    };
+    (0..4 * rounds).take_while(is_taken).count();
+    bench.wait(1);
+    bench
+}
+
+impl Bench {
+    /// Sends a command to each shard, with no pause after one that runs. Says how many did.
+    fn run_on_each(&mut self, line: &str) -> usize {
+        let words: Vec<_> = line.split(' ').map(str::as_bytes).collect();
+        let shards = self.disks.len();
+        let has_run = |&shard: &usize| {
+            self.rig.stamp = self.rig.view.frontier.stamp();
+            self.run(shard, &words)
+        };
+        (0..shards).filter(has_run).count()
+    }
+
+    fn assert_takes_writes(&mut self, after: &str) {
+        self.wait(2);
+        assert!(self.is_all_committed(), "the disk did not take what {after} logged");
+        assert_eq!(self.run_on_each("set new 1"), self.disks.len(), "after {after}");
+    }
+}
+
+#[test]
+fn a_short_command_that_logs_much_waits_for_room_and_leaves_some_for_deletions() {
+    for (line, rounds) in [("rename k old", 999), ("copy k old", 50), ("rpop k 12000", 999)] {
+        let mut bench = with_large_values("rpush", rounds);
+        let tries = std::mem::replace(&mut bench.tries, 5);
+        bench.run_on_each(line);
+        bench.tries = tries;
+        bench.wait(2);
+        assert!(bench.is_all_committed(), "the disk did not take what {line} logged");
+        assert_eq!(bench.run_on_each("del k") + bench.run_on_each("del old"), 8, "{line}");
+        bench.assert_takes_writes(line);
+    }
+}
+
+#[test]
+fn a_short_command_that_logs_much_runs_where_there_is_room() {
+    let mut bench = with_large_values("rpush", 20);
+    for line in ["copy k old", "rename old older", "setrange padded 500000 x"] {
+        assert_eq!(bench.run_on_each(line), 4, "{line}");
+        bench.assert_takes_writes(line);
+    }
+}
+
+#[test]
+fn trimming_every_shard_of_a_full_disk_lets_writes_resume() {
+    for (command, line) in [
+        ("rpush", "ltrim k -5000 -1"),
+        ("zadd", "zremrangebyrank k 0 -5000"),
+        ("zadd", "zremrangebyrank k 0 8000"),
+    ] {
+        let mut bench = with_large_values(command, 999);
+        assert_eq!(bench.run_on_each(line), 4, "{line}");
+        bench.assert_takes_writes(line);
+    }
+}
+
+#[test]
+fn a_list_can_be_trimmed_on_a_disk_that_has_no_room_for_what_it_keeps() {
+    let mut bench = with_large_values("rpush", 64);
+    bench.disk.set_capacity(Some(bench.disk.bytes_used() + 3 * MIB));
+    assert!(bench.run(0, &[b"lpop", b"k"]));
+    bench.wait(1);
+    assert_eq!(bench.run_on_each("ltrim k -4000 -1"), 4);
+    bench.assert_takes_writes("ltrim");
+}
+
+#[test]
+fn members_can_be_popped_on_a_disk_that_has_no_room_for_a_snapshot() {
+    let mut bench = with_large_values("zadd", 64);
+    bench.disk.set_capacity(Some(bench.disk.bytes_used() + 4 * MIB));
+    for _ in 0..3 {
+        assert_eq!(bench.run_on_each("zpopmin k 100"), 4);
+        bench.wait(1);
+    }
+}
+
+#[test]
+fn a_stream_of_removals_that_name_their_members_does_not_outrun_compaction() {
+    let mut bench = with_large_values("zadd", 999);
+    for turn in 0..4 * 32 {
+        let mut words = vec!["zrem".to_string(), "k".to_string()];
+        words.extend((256 * turn..256 * (turn + 1)).map(|number| format!("{number:0>250}")));
+        bench.rig.stamp = bench.rig.view.frontier.stamp();
+        assert!(bench.run(turn % 4, &words.iter().map(String::as_bytes).collect::<Vec<_>>()));
+    }
+    bench.assert_takes_writes("zrem");
+}
+
+#[test]
+fn padding_counts_against_the_disk_before_a_snapshot_writes_it_out() {
+    let mut bench = Bench::new(1, Tuning::default());
+    bench.disk.set_capacity(Some(24 * MIB));
+    assert!(bench.set(0, 0, 10));
+    let is_taken = |key: &usize| {
+        bench.step();
+        bench.run(0, &[b"setrange", key.to_string().as_bytes(), b"1000000", b"x"])
+    };
+    let keys = (0..40).take_while(is_taken).count();
+    assert!((6..12).contains(&keys), "{keys} MB, which must fit twice");
+    (0..keys / 2).for_each(|key| assert!(bench.run(0, &[b"del", key.to_string().as_bytes()])));
+    bench.assert_takes_writes("setrange");
 }
 
 /// Small keys take much more memory than their snapshot does.
