@@ -26,7 +26,7 @@ Both fail without the allowance. `a_stream_of_removals_that_name_their_members_d
 A native client's request of several commands gets "too much for one request" instead. Each write pays a few subtractions, which were not measured.
 
 **What failed.** The next snapshot was first bounded by the shard's memory alone. That overstates it by almost half for a sorted set, and refused the removal of half of one, which did fit.
-And at first every removal needed a loan. On real processes, a disk that the data had filled then refused `SPOP` and `ZPOPMIN` of 100 KB, which had worked before.
+And at first every removal needed a loan. On real processes, a disk that the data had filled then refused `SPOP` and `ZPOPMIN` of 100 KB, though a snapshot fitted.
 
 **What it does not cover.** A worker knows the free space as of its last look, and knows nothing of another worker's snapshot but the room that it has taken so far.
-Requests with no excess, such as a short `SREM`, are still not held back.
+Requests with no excess, such as a short `SREM`, are still not held back. A stream of removals can still stall: see [D59](bug-D59-stream-of-removals-stalls.md).

@@ -304,6 +304,17 @@ fn a_stream_of_removals_that_name_their_members_does_not_outrun_compaction() {
 }
 
 #[test]
+#[should_panic(expected = "open bug D59:")]
+fn popping_most_members_frees_a_disk_on_which_a_snapshot_just_fails_to_fit() {
+    let mut bench = with_large_values("zadd", 64);
+    bench.disk.set_capacity(Some(bench.disk.bytes_used() + 5 * MIB));
+    bench.tries = 100;
+    let rounds = (0..120).take_while(|_| bench.run_on_each("zpopmin k 100") == 4).count();
+    assert_eq!(bench.run_on_each("del none"), 4, "keys can still be deleted");
+    assert!(rounds == 120, "open bug D59: pops were refused after {rounds} rounds");
+}
+
+#[test]
 fn padding_counts_against_the_disk_before_a_snapshot_writes_it_out() {
     let mut bench = Bench::new(1, Tuning::default());
     bench.disk.set_capacity(Some(24 * MIB));

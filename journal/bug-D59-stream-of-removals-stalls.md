@@ -1,0 +1,18 @@
+# D59. Removing members from every shard of an outgrown disk stalls, until keys are deleted
+
+**Open.**
+
+**Found by** the author of the fix for [D55](bug-D55-short-command-logs-much.md), on real processes, with a tester's script.
+
+**How it shows.** Four sets filled a disk of 64 MiB. `SREM` then took 100 KB at a time from each. After about a third of the data, it got `TRYAGAIN`, and so did every write that adds data. `SPOP` and `ZPOPMIN` did the same.
+`FLUSHALL` worked, and writes then resumed. On acc411f all three filled the disk to its last megabyte, so that `FLUSHALL` was refused too, and the two pops caused a rollback.
+
+**Cause.** Such a removal logs about as much as it takes out of the next snapshot. Once no snapshot fits, removals from several shards only widen the gap.
+Why no snapshot ends while one still seems to fit is not known. The disk had about 2 MiB less than its reserve when it was first called full, and spooled blocks are written twice.
+
+**What was tried.** Refusing every removal that leaves no room for a snapshot refused them from the start. Making every shard due at 64 KB of gain, which is kept, did not end the stall.
+Nor did taking what removals had logged off the bound on the snapshot, and holding removals back while one fitted. That was taken out again.
+
+**Test.** `popping_most_members_frees_a_disk_on_which_a_snapshot_just_fails_to_fit` in `crates/server/src/worker/tests/logs.rs` is expected to fail. It starts where no snapshot fits.
+
+**What to do.** Delete whole keys, or give the disk more room.
