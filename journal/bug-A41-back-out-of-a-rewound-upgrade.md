@@ -14,5 +14,4 @@ Now each is refused, and has the earlier release's data after the rewind that th
 
 **Cost.** None. The entry and its format are the same.
 
-**Where the times still decide.** If it is the earlier release's own store that is rewound, the mark is still dropped. That release's later changes are then what the operator gives up, and disks that the rewind cannot read may show them.
-So only their times tell them from changes that were made after another back-out, as in [A27](bug-A27-abandoned-rewind-and-a-wrong-clock.md). The same goes for a rewind that acc411f made.
+**What it left.** If it was the earlier release's own store that was rewound, the mark was still dropped. That is [A47](bug-A47-back-out-of-an-upgrade-that-began-with-a-rewind.md).

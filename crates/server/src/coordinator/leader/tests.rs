@@ -16,6 +16,7 @@ use crate::coordinator::{Contents, CoordinatorConfig};
 
 mod reach;
 mod retention;
+mod rewinds;
 
 const WORKERS: u16 = 1000;
 const SHARDS: usize = 8192;

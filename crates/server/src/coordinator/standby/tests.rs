@@ -283,3 +283,54 @@ fn an_upgrade_that_was_rewound_with_a_fast_clock_replaces_nothing_that_came_afte
     assert!(!is_refused(earlier(5, 10), None));
     assert!(!is_refused(Contents::default(), Some(earlier(5, 10))));
 }
+
+/// The earlier release's own store at change 5 and time 10, which was rewound at time 16 and then claimed.
+pub(in crate::coordinator) fn upgraded_by_a_rewind() -> Contents {
+    gone_on(&config(), rewound(of_earlier_release(&config(), 5, 10), 16), 20)
+}
+
+/// Whether that record is kept from replacing a lost store, if a disk has the earlier release's change.
+pub(in crate::coordinator) fn is_refused_by_disk(record: Contents, count: u64, at: u64) -> bool {
+    let bare = of_earlier_release(&config(), count, at);
+    refusal_beside(record, Contents::default(), Some(bare)).is_some()
+}
+
+fn is_refused_by_store(record: Contents, count: u64, at: u64) -> bool {
+    let refusal = refusal_beside(record, of_earlier_release(&config(), count, at), None);
+    refusal.is_some_and(|it| it.contains("run `tidemark rewind` on the store"))
+}
+
+#[test]
+fn an_upgrade_that_began_with_a_rewind_replaces_nothing_that_came_after_it_with_a_slow_clock() {
+    assert!(is_refused_by_store(upgraded_by_a_rewind(), 6, 1));
+    assert!(is_refused_by_disk(upgraded_by_a_rewind(), 6, 1));
+    assert!(!is_refused_by_store(upgraded_by_a_rewind(), 5, 10));
+    assert!(!is_refused_by_disk(upgraded_by_a_rewind(), 5, 10));
+}
+
+/// The same, if acc411f made the rewind.
+fn upgraded_by_a_rewind_that_kept_no_mark() -> Contents {
+    let mut store = upgraded_by_a_rewind();
+    store.entries.remove("upgraded-at");
+    store
+}
+
+#[test]
+fn a_rewind_that_kept_no_mark_of_the_upgrade_replaces_no_store_of_the_earlier_release() {
+    assert!(is_refused_by_store(upgraded_by_a_rewind_that_kept_no_mark(), 6, 1));
+    assert!(!is_refused_by_disk(upgraded_by_a_rewind_that_kept_no_mark(), 5, 10));
+}
+
+#[test]
+#[should_panic(expected = "open bug A48:")]
+fn an_earlier_release_that_went_on_from_an_older_copy_with_a_slow_clock_is_not_replaced() {
+    let store = of_earlier_release(&config(), 4, 1);
+    assert!(is_refused_beside_upgrade(store, None), "open bug A48: its store is written over");
+}
+
+#[test]
+#[should_panic(expected = "open bug A48:")]
+fn a_rewind_that_kept_no_mark_of_the_upgrade_does_not_replace_a_lost_store_that_came_after_it() {
+    let is_refused = is_refused_by_disk(upgraded_by_a_rewind_that_kept_no_mark(), 6, 1);
+    assert!(is_refused, "open bug A48: the abandoned record is written to the store");
+}
