@@ -103,6 +103,11 @@ impl<T> Reactor<T> {
         self.clock.now()
     }
 
+    /// The same, but sure to show a step of the wall clock.
+    pub fn now_afresh(&self) -> Now {
+        self.clock.now_afresh()
+    }
+
     /// Writes what has been submitted, without waiting for the next turn.
     pub fn flush(&mut self) {
         if let Some(line) = &mut self.line {

@@ -93,6 +93,16 @@ impl ClusterClock {
     pub const TELL_EVERY: Duration = Duration::from_secs(10);
     /// A message may have waited for long, so it sets a copy back by no more than this.
     const MAX_STEP_BACK_MS: u64 = 10;
+    /// After a shorter stop, the leader would see no gap in a worker's beats.
+    const MAX_UNSEEN_STOP_MS: u64 = 400;
+
+    /// Whether a copy may have stood still between two readings, as it does while its virtual machine
+    /// is suspended. A wall clock that is set forward looks the same, so only another copy can tell.
+    #[inline]
+    pub fn may_have_stood_still(before: Now, now: Now) -> bool {
+        let monotonic_ms = now.time.0.saturating_sub(before.time.0) / 1_000_000;
+        now.wall.0.saturating_sub(before.wall.0) > monotonic_ms + Self::MAX_UNSEEN_STOP_MS
+    }
 
     pub fn start(now: Now) -> ClusterClock {
         ClusterClock::showing(ClusterTime { began: now.wall, elapsed_ms: 0, ahead_ms: 0 }, now.time)

@@ -278,7 +278,7 @@ impl Driver {
     /// For what needs only the view.
     pub fn with_core<R>(&self, work: impl FnOnce(&mut Core<Tag>, Now) -> R) -> R {
         let reactor = &mut lock(&self.io).reactor;
-        let now = reactor.now();
+        let now = reactor.now_afresh();
         work(reactor.core(), now)
     }
 

@@ -161,7 +161,7 @@ impl Client {
                     let key = &core.view().expect("a driver that is in use has one").token_key;
                     (Token::decode(token.as_bytes(), key, Duration::MAX, core.clocks(now)), false)
                 }
-                read => (read, true),
+                read => (read, !core.may_be_behind(now)),
             }
         });
         let mut session = self.session();
@@ -185,7 +185,7 @@ fn read_token<T>(
     if !view.eras.include(token.basis.point) {
         return Err(BadToken::OtherHistory);
     }
-    if let Some((shard, number)) = token.receipt {
+    if let Some((shard, number)) = token.receipt.filter(|_| !core.may_be_behind(now)) {
         let (worldline, session) = (token.session.worldline(), token.session.id());
         core.release(Release { worldline, shard, session, number });
     }

@@ -228,13 +228,16 @@ impl Session {
                 .await?;
             let (read, is_sure) = self.pool.driver(asker.driver).with_core(|core, now| {
                 let held = resumed_at.elapsed();
-                (
-                    read_token(core, now, token, held),
-                    core.has_surely_expired(now, token.as_bytes(), held),
-                )
+                let read = read_token(core, now, token, held);
+                let is_sure = match read {
+                    Ok(_) => !core.may_be_behind(now),
+                    Err(BadToken::Expired) => core.has_surely_expired(now, token.as_bytes(), held),
+                    Err(_) => true,
+                };
+                (read, is_sure)
             });
-            // A clock that has jumped is about to be set back or replaced.
-            if is_sure || !matches!(read, Err(BadToken::Expired)) {
+            // A clock that has jumped or stood still is about to be put right or replaced.
+            if is_sure {
                 break read;
             }
             let pause = time_left().map_or(JUDGE_AGAIN_AFTER, |left| left.min(JUDGE_AGAIN_AFTER));

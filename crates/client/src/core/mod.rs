@@ -209,6 +209,13 @@ impl<T> Core<T> {
         })
     }
 
+    /// Whether its copy of the cluster's clock may have stood still. While it may, a token that seems
+    /// to be good may have expired, and a new one may be dated too early.
+    #[inline]
+    pub fn may_be_behind(&self, now: Now) -> bool {
+        self.subscription.may_be_behind(now)
+    }
+
     /// Whether a token that is made now would live for the session TTL. The clock may be a new
     /// leader's own, which is about to be given up. Or the view may be so old that shards will soon
     /// refuse its stamp.
@@ -448,6 +455,7 @@ impl<T> Core<T> {
     }
 
     pub fn tick(&mut self, now: Now) {
+        self.subscription.watch_clock(now, &mut self.links);
         let now = now.time;
         self.latest = now;
         // Lanes move only once all that is overdue has gone, so none of that is sent.

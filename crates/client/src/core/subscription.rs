@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use tidemark_dpr::{ClusterId, Incarnation, ShardId, Stamp, Time, Version, WorldLine};
+use tidemark_dpr::{ClusterId, Incarnation, Now, ShardId, Stamp, Time, Version, WorldLine};
 use tidemark_wire::{
     ClusterClock, ClusterTime, Eras, Feed, Link, Links, Message, Point, TokenKey, View,
 };
@@ -19,6 +19,10 @@ use super::silences::{MAX_SILENCE, Silences};
 const MAX_PATIENCE: u32 = 3;
 /// After a longer gap, a confirmation that was not asked for may have waited through a pause.
 const MAX_CONFIRMATION_GAP: Duration = Duration::from_secs(5);
+/// How many confirmations in a row put right a clock that has stood still. The worker's may have too.
+/// The leader tells it the time after the first, may replace the clock by the second, and has heard
+/// of the wall clocks by the third.
+const WAKING_ROUNDS: u8 = 3;
 
 /// What a feed item changed, beyond the cut.
 #[derive(Clone, Copy, Default)]
@@ -91,6 +95,9 @@ pub struct Subscription {
     clock_lead: Option<Lead>,
     /// Between confirmations, since it has had a clock.
     silences: Silences,
+    watched_at: Option<Now>,
+    /// The clock may have stood still. The confirmation that is awaited, and how many are left with it.
+    waking: Option<(u64, u8)>,
     /// If it has one, it takes no view of any other.
     pub lineage: Option<Lineage>,
     pub seeds: Vec<SocketAddr>,
@@ -225,6 +232,11 @@ impl Subscription {
         let is_new = number > self.confirmed;
         self.confirmed = self.confirmed.max(number);
         self.note_current(now, links);
+        if let Some((_, left)) = self.waking.take_if(|(number, _)| *number <= self.confirmed)
+            && left > 1
+        {
+            self.waking = Some((self.ask(links), left - 1));
+        }
         if self.clock.is_some() {
             if self.silences.is_silent(now) {
                 self.send(&Message::Subscribe, links);
@@ -243,6 +255,26 @@ impl Subscription {
         } else if self.recheck.is_none() {
             self.recheck = Some((self.ask(links), now));
         }
+    }
+
+    /// Asks for the time if the machine may have been suspended since the last call.
+    pub fn watch_clock(&mut self, now: Now, links: &mut Links) {
+        if self.may_have_just_woken(now) {
+            self.send(&Message::Subscribe, links);
+            self.waking = Some((self.ask(links), WAKING_ROUNDS));
+        }
+        self.watched_at = Some(now);
+    }
+
+    #[inline]
+    fn may_have_just_woken(&self, now: Now) -> bool {
+        self.clock.is_some()
+            && self.watched_at.is_some_and(|at| ClusterClock::may_have_stood_still(at, now))
+    }
+
+    #[inline]
+    pub fn may_be_behind(&self, now: Now) -> bool {
+        self.waking.is_some() || self.may_have_just_woken(now)
     }
 
     pub fn may_make_token(&self, now: Time) -> bool {

@@ -148,7 +148,7 @@ impl Driver {
             let Some(key) = self.to_read.pop_front() else { break };
             self.read(key);
         }
-        let now = self.reactor.now();
+        let now = self.reactor.now_afresh();
         let has_work = senders > 0 || self.reactor.core().has_completions();
         if has_work {
             self.tempo.note_crowd(now.time, senders + self.reactor.core().awaiting_replies());

@@ -229,8 +229,8 @@ impl Conversation {
     }
 
     /// Turns a token from another history into a refusal. This view may only lack the newest era,
-    /// so it is confirmed first, and so is the clock by which a token has expired. Returns whether that
-    /// is still under way.
+    /// so it is confirmed first, and so is a clock that may have jumped or stood still. Returns whether
+    /// that is still under way.
     #[inline]
     fn awaits_history(
         &mut self,
@@ -239,9 +239,14 @@ impl Conversation {
         token: &mut Result<Token, Refusal>,
         too_late: Refusal,
     ) -> bool {
-        if matches!(token, Err(Refusal::BadToken(BadToken::Expired)))
-            && !turn.core.has_surely_expired(turn.now, text, Duration::ZERO)
-        {
+        let is_age_in_doubt = match token {
+            Ok(_) => turn.core.may_be_behind(turn.now),
+            Err(Refusal::BadToken(BadToken::Expired)) => {
+                !turn.core.has_surely_expired(turn.now, text, Duration::ZERO)
+            }
+            Err(_) => false,
+        };
+        if is_age_in_doubt {
             *token = Err(too_late);
             return !turn.is_overdue;
         }
@@ -455,7 +460,7 @@ fn decode(turn: &Turn, text: &[u8]) -> Result<Token, Refusal> {
 /// `NEW` and `ACK` give a token without asking a shard, so they wait until it would be a sound one.
 fn unfit_to_make_token(turn: &Turn) -> Option<Result<Step, Refusal>> {
     let outcome = || if turn.is_overdue { Err(Refusal::CannotKnow) } else { Ok(Step::NeedsView) };
-    (!turn.core.may_make_token(turn.now.time)).then(outcome)
+    (!turn.core.may_make_token(turn.now.time) || turn.core.may_be_behind(turn.now)).then(outcome)
 }
 
 /// Catching up first keeps the token short, and carries what this gateway knows to the next.

@@ -301,6 +301,12 @@ impl Rig {
     /// Only the gateway's wall clock moves.
     pub fn step_wall_days(&mut self, days: i64) {
         self.now.wall.0 = self.now.wall.0.saturating_add_signed(days * 86_400_000);
+        self.settle();
+    }
+
+    /// The gateway's machine is suspended, and has had no turn since.
+    pub fn suspend_ms(&mut self, ms: u64) {
+        self.now.wall.0 += ms;
     }
 
     pub fn pass_ms(&mut self, ms: u64) {

@@ -300,6 +300,8 @@ fn no_token_is_dated_by_a_clock_that_a_new_leader_may_yet_give_up() {
     rig.pass_ms(5);
     let token = rig.hear(id).split(' ').nth(1).unwrap().to_owned();
     rig.step_wall_days(2);
+    // The step may have been a suspension.
+    (0..3).for_each(|_| rig.confirm());
     assert_eq!(rig.say(id, &format!("SESSION WAIT 0 {token}")), ":0");
 }
 
@@ -431,6 +433,47 @@ fn a_worker_that_is_a_little_behind_and_out_of_touch_sets_no_gateway_back() {
     }
     let id = rig.connect();
     assert_ne!(rig.say(id, &format!("SESSION WAIT 0 {}", token_of(0))), ":0");
+}
+
+/// Its worker was suspended too, and is told the time only after its first grant.
+#[test]
+fn a_gateway_that_wakes_from_a_suspension_runs_no_expired_token_and_dates_none_too_early() {
+    let mut rig = Rig::new();
+    rig.set_session_ttl(Duration::from_secs(3));
+    rig.confirm_time(0);
+    let [expired, live, new] = [(); 3].map(|()| rig.connect());
+    rig.suspend_ms(4000);
+    rig.send(expired, &format!("SESSION DO {} INCR {{a}}", token_of(0)));
+    assert_eq!(rig.requests().len(), 0, "it ran an expired token");
+    assert_eq!(rig.say(live, &format!("SESSION WAIT 0 {}", token_of(3900))), "");
+    assert_eq!(rig.say(new, "SESSION NEW"), "");
+    assert!(rig.has_asked_time);
+    for elapsed_ms in [0, 4000, 4000] {
+        rig.confirm_time(elapsed_ms);
+        rig.pass_ms(5);
+    }
+    assert_eq!([expired, live].map(|id| rig.hear_codes(id)), ["-BADTOKEN", ":0"]);
+    let token = rig.hear(new).split(' ').nth(1).unwrap().to_owned();
+    assert_eq!(rig.say(new, &format!("SESSION WAIT 0 {token}")), ":0");
+    assert_eq!(rig.requests().len(), 0);
+}
+
+#[test]
+fn a_step_of_the_wall_clock_costs_a_live_token_three_confirmations_at_most() {
+    for (days, expected) in [(2, ["", "", "", ":0"]), (-2, [":0", "", "", ""])] {
+        let mut rig = Rig::new();
+        rig.confirm_time(0);
+        let id = rig.connect();
+        rig.step_wall_days(days);
+        rig.send(id, &format!("SESSION WAIT 0 {}", token_of(0)));
+        let heard = [(); 4].map(|()| {
+            let heard = rig.hear(id);
+            rig.confirm();
+            rig.pass_ms(5);
+            heard
+        });
+        assert_eq!(heard, expected);
+    }
 }
 
 /// Shards may have dropped receipts with that view's stamp, and then refuse the token's first write.
