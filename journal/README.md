@@ -234,6 +234,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | B45 | [redis.asyncio sends a pipeline again that is too long to read ahead](bug-B45-pipeline-too-long-to-read-ahead.md) |
 | B46 | [B39 remained if a pipeline's first piece was short](bug-B46-short-first-piece.md) |
 | B47 | [A gateway that woke from a suspension ran an expired token](bug-B47-woken-gateway-runs-an-expired-token.md) |
+| B48 | [A cluster that is suspended as a whole does not count that time against tokens](bug-B48-whole-cluster-is-suspended.md) |
 | C1 | [With TLS on, one stranger stops the cluster](bug-C1-empty-tls-records.md) |
 | C2 | [A stranger on a dead worker's port becomes an operator](bug-C2-relayed-handshake.md) |
 | C3 | [With only the password, a client acts as a gateway](bug-C3-client-poses-as-a-gateway.md) |

@@ -458,6 +458,20 @@ fn a_gateway_that_wakes_from_a_suspension_runs_no_expired_token_and_dates_none_t
     assert_eq!(rig.requests().len(), 0);
 }
 
+/// The leader's copy has stood still too, so it confirms the old time.
+#[test]
+#[should_panic(expected = "open bug B48:")]
+fn a_token_expires_while_the_whole_cluster_is_suspended() {
+    let mut rig = Rig::new();
+    rig.set_session_ttl(Duration::from_secs(5));
+    rig.confirm_time(0);
+    let id = rig.connect();
+    rig.suspend_ms(8000);
+    rig.send(id, &format!("SESSION DO {} INCR {{a}}", token_of(0)));
+    stay_in_touch(&mut rig, 0..2000);
+    assert!(rig.requests().is_empty(), "open bug B48: an expired token runs");
+}
+
 #[test]
 fn a_step_of_the_wall_clock_costs_a_live_token_three_confirmations_at_most() {
     for (days, expected) in [(2, ["", "", "", ":0"]), (-2, [":0", "", "", ""])] {
