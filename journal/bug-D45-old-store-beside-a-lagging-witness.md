@@ -41,3 +41,6 @@ The other two siblings have no test of their own. Rule 3 is not in the witnesses
 - With two nodes, the second witness gets each change and each claim one sync later. A commit waits for that too while the first node may not accept alone.
 - If the second node is lost just as the first node's witness is passed over, nothing is served until it is back. That was already so a moment later, once the first had been dropped.
 - An optional entry in the witnesses' records. The protocol is the same.
+
+**An independent attempt.** A tester of the second part made 53 rounds with a hung witness, and found nothing. Those rounds may not have hit the short window that it closes.
+The tester judged the tests that changed to be as strict as before, or stricter.

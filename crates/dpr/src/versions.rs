@@ -149,11 +149,6 @@ impl<U> Versions<U> {
         self.opened_at = now;
     }
 
-    /// Each sealed version that is not committed, oldest first, and where the log ends with it.
-    pub fn uncommitted(&self) -> impl Iterator<Item = (Version, Position)> {
-        self.sealed.iter().map(|sealed| (sealed.version, sealed.checkpoint.position))
-    }
-
     /// The undo of each sealed version that is not committed, newest first.
     pub fn undos(&mut self) -> impl Iterator<Item = (Version, &mut U)> {
         self.sealed.iter_mut().rev().map(|sealed| (sealed.version, &mut sealed.checkpoint.undo))

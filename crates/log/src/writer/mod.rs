@@ -195,11 +195,6 @@ impl Writer {
         self.tail.committed()
     }
 
-    /// The block that follows `position`. Every one that is not committed is at hand.
-    pub fn block_after(&self, position: Position) -> Option<&[u8]> {
-        self.tail.after(position).map(|block| &block.payload.bytes[..])
-    }
-
     /// Whether enough copies can each recover exactly `position`.
     ///
     /// A refilled copy holds nothing before its snapshot's end, so this may be true of a position

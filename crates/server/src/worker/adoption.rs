@@ -7,15 +7,14 @@
 use std::time::Duration;
 
 use tidemark_dpr::probe::{planted, reached};
-use tidemark_dpr::{NodeId, Now, Time};
+use tidemark_dpr::{NodeId, Time};
 use tidemark_log::{CopyState, CopyStatus};
-use tidemark_wire::{Phase, Stage, View};
+use tidemark_wire::{Phase, Stage};
 
+use super::Worker;
 use super::ownership::place;
 use super::shard::Shard;
-use super::tail::file::{self, Origin};
-use super::tail::{Inheritance, Tail};
-use super::{Exit, Worker};
+use super::tail::Inheritance;
 
 /// How long copies may neither make progress nor take a block. Every commit waits meanwhile.
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -54,12 +53,13 @@ impl Worker {
     /// Once this process is admitted, takes on the tenures in its tail that have not ended.
     pub(super) fn adopt(&mut self, now: Time) {
         let is_admitted = self.admitted_view().is_some();
-        let Some(view) = self.view.as_ref().filter(|_| is_admitted) else { return };
-        let in_memory = self.tail.as_mut().and_then(Tail::take_inheritance);
-        let Some(Inheritance { origin, shards, .. }) = self.saved_tail.take().or(in_memory) else {
+        let Some((tail, view)) = self.tail.as_mut().zip(self.view.as_ref()).filter(|_| is_admitted)
+        else {
             return;
         };
-        let Origin { cluster, worldline, .. } = origin;
+        let Some(Inheritance { cluster, worldline, shards }) = tail.take_inheritance() else {
+            return;
+        };
         for mut shard in shards.into_iter().filter(|_| cluster == view.cluster) {
             let (placement, cut) =
                 (&view.layout.shards[shard.id.index()], view.frontier.cut[shard.id]);
@@ -81,50 +81,12 @@ impl Worker {
         self.uplink.send_states_soon();
     }
 
-    /// Until it is not, a [`TailFile`](super::TailFile) that it was started with must be kept.
-    pub fn is_adopting(&self) -> bool {
+    pub(super) fn is_adopting(&self) -> bool {
         self.is_yet_to_adopt() || self.shards.iter().any(|shard| shard.adoption.is_some())
     }
 
     /// Whether shards may be in service in this worker's name that it has yet to take on.
     pub(super) fn is_yet_to_adopt(&self) -> bool {
-        self.inheritance().is_some()
-    }
-
-    pub(super) fn inheritance(&self) -> Option<&Inheritance> {
-        self.saved_tail.as_ref().or_else(|| self.tail.as_ref()?.inheritance())
-    }
-
-    /// Offers to adopt what is in its [`TailFile`](super::TailFile), unless a later process has left
-    /// shards in memory. Call it before any event, and after [`with_tail`](Self::with_tail).
-    #[must_use]
-    pub fn with_saved_tail(mut self, bytes: &[u8], now: Now) -> Worker {
-        if self.inheritance().is_none() {
-            self.saved_tail = file::decode(bytes, self.generation, now.time);
-            self.generation = self.saved_tail.as_ref().map_or(self.generation, |it| it.generation);
-        }
-        self
-    }
-
-    /// For its first view, and before it has answered that. Returns whether it has taken back its offer.
-    pub(super) fn drop_foreign_tail(&mut self, view: &View) -> bool {
-        self.saved_tail.take_if(|it| !it.origin.leads_to(view)).is_some()
-    }
-
-    /// What to write to its [`TailFile`](super::TailFile) as it exits, if it has stopped with shards
-    /// still in service. A file that it has yet to adopt stays as it is.
-    pub fn tail_to_save(&mut self, now: Now) -> Option<Vec<u8>> {
-        let has_given_up = self.exit == Some(Exit::Stopped) && self.is_needed();
-        if !has_given_up || self.saved_tail.is_some() || planted("save no tail at a stop") {
-            return None;
-        }
-        if let Some(Inheritance { origin, shards, .. }) = self.inheritance() {
-            return Some(file::encode(*origin, self.generation, shards.iter()));
-        }
-        let origin = Origin::of(self.view.as_ref()?);
-        self.shards.iter().next()?;
-        reached("tail: is saved at a stop");
-        self.shards.iter_mut().for_each(|shard| shard.seal(now.time));
-        Some(file::encode(origin, self.generation, self.shards.iter()))
+        self.tail.as_ref().is_some_and(|tail| tail.has_inheritance())
     }
 }

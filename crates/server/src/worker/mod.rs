@@ -58,8 +58,8 @@ use self::rehearsals::Rehearsals;
 pub use self::run::{WorkerError, WorkerOptions, run};
 use self::shard::{Shard, Shards};
 use self::subscribers::Subscribers;
-use self::tail::{Inheritance, Tail};
-pub use self::tail::{SharedMemory, TailFile, TailMemory};
+use self::tail::Tail;
+pub use self::tail::{SharedMemory, TailMemory};
 use self::taps::Backups;
 use self::uplink::Uplink;
 pub use self::uplink::{BeingFreed, Lifeline};
@@ -190,10 +190,6 @@ pub struct Worker {
     log_checks: Vec<(Link, LogCheck)>,
     shards: Shards,
     tail: Option<Tail>,
-    /// What an earlier process left on disk as it stopped, until this one is admitted.
-    saved_tail: Option<Inheritance>,
-    /// How many processes may have had the shards that it adopts.
-    generation: u32,
     loads: Loads,
     /// What its disk threads have read for loads and to open copies.
     bytes_read: u64,
@@ -246,8 +242,6 @@ impl Worker {
             log_checks: Vec::new(),
             shards: Shards::default(),
             tail: None,
-            saved_tail: None,
-            generation: 0,
             loads: Loads::default(),
             bytes_read: 0,
             disk_progress: (0, None),
@@ -283,8 +277,7 @@ impl Worker {
     /// Keeps a tail in `memory`, and offers to adopt the one that is there. Call it before any event.
     #[must_use]
     pub fn with_tail(self, memory: Box<dyn TailMemory>, now: Now) -> Worker {
-        let tail = Tail::open(memory, now.time);
-        Worker { generation: tail.generation(), tail: Some(tail), ..self }
+        Worker { tail: Some(Tail::open(memory, now.time)), ..self }
     }
 
     /// Everything leaves by [`links`](Self::links) or [`poll_disk`](Self::poll_disk), and both do
@@ -412,6 +405,11 @@ impl Worker {
     pub fn exit(&self) -> Option<Exit> {
         let is_safe = |exit: &Exit| *exit == Exit::Stopped || self.only_in_memory().is_none();
         self.exit.clone().filter(is_safe)
+    }
+
+    /// Whether it has stopped because its patience ran out, and not because nothing needed it.
+    pub fn has_given_up(&self) -> bool {
+        self.exit == Some(Exit::Stopped) && self.is_needed()
     }
 
     fn review_stop(&mut self, now: Now) {

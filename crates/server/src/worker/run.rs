@@ -17,7 +17,7 @@ use tidemark_wire::{Link, Member, Trust, Verdict, WorkerId};
 use super::disk::DiskThreads;
 use super::log_checks::LogChecker;
 use super::{
-    Disks, Exit, Lifeline, MarkFile, Question, SharedMemory, TailFile, Tuning, Worker, WorkerConfig,
+    Disks, Exit, Lifeline, MarkFile, Question, SharedMemory, Tuning, Worker, WorkerConfig,
 };
 use crate::cores::{Seating, Slice};
 use crate::data_dir::{DataDir, DataDirError};
@@ -68,7 +68,6 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
     let (mut disk, on_disk) = dir.survey()?;
     let marks = MarkFile::new(volume.clone(), worker.index, options.incarnation);
     disk.bare_marks = marks.bare();
-    let tail_file = TailFile::new(volume.clone(), worker.index);
     Lifeline::new(worker, &coordinators, &relays, options.lease)
         .spawn(options.source_ip, &options.security)?;
     let member = Member { address: options.advertise, incarnation: options.incarnation };
@@ -106,13 +105,6 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
         ),
         None => {}
     }
-    let saved = tail_file.read().unwrap_or_else(|error| {
-        tracing::warn!("cannot read what this worker may have saved as it last stopped: {error}");
-        Vec::new()
-    });
-    let (mut has_tail_file, mut remover) = (!saved.is_empty(), None);
-    worker = worker.with_saved_tail(&saved, clock.now());
-    drop(saved);
     let (dustbin, garbage) = channel::<Box<dyn Send>>();
     thread::Builder::new().name("free".to_owned()).spawn(|| garbage.into_iter().for_each(drop))?;
     let (mut events, mut pace) = (Vec::new(), Pace::default());
@@ -146,22 +138,16 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
             thread.send(question).expect("the witness's threads live as long as the process");
         }
         log_checker.turn(&mut worker)?;
-        if has_tail_file && !worker.is_adopting() {
-            let (file, thread) =
-                (tail_file.clone(), thread::Builder::new().name("tail".to_owned()));
-            // One that cannot be removed does no harm.
-            (has_tail_file, remover) = (false, Some(thread.spawn(move || _ = file.remove())?));
-        }
         match worker.exit() {
             None => {}
             Some(Exit::Refused(reason)) => return Err(WorkerError::Refused(reason)),
             Some(Exit::Stopped) => {
                 trunks.send(worker.links());
                 hub.flush(worker.links());
-                if let Some(bytes) = worker.tail_to_save(now) {
-                    remover.map(thread::JoinHandle::join);
-                    let feed = || watchdog.tick(clock.now().time, || condition(&worker));
-                    save_tail(&tail_file, &bytes, feed);
+                if worker.has_given_up() {
+                    tracing::warn!(
+                        "stopping while nothing commits, so what was answered may be rolled back"
+                    );
                 }
                 // The process is about to end, which frees gigabytes faster than we could.
                 std::mem::forget(worker);
@@ -184,19 +170,6 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
         trunks.send(worker.links());
         hub.flush(worker.links());
         events.clear();
-    }
-}
-
-fn save_tail(file: &TailFile, bytes: &[u8], note_progress: impl FnMut()) {
-    match file.write(bytes, note_progress) {
-        Ok(()) => tracing::warn!(
-            "stopping while nothing commits. What was answered is saved, to be committed at the \
-             next start"
-        ),
-        Err(error) => tracing::error!(
-            "stopping while nothing commits, and what was answered cannot be saved, so it may be \
-             rolled back: {error}"
-        ),
     }
 }
 

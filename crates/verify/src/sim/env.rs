@@ -66,6 +66,8 @@ pub struct Machine {
     pub tails: BTreeMap<u16, TailBytes>,
     /// The next worker to start here is killed after so many steps.
     pub next_worker_steps: Option<u64>,
+    /// A worker here has exited because its patience ran out, while something still needed it.
+    pub has_worker_given_up: bool,
 }
 
 /// How long a store that takes no writes keeps the caller of one waiting.

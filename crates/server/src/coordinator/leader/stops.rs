@@ -14,8 +14,8 @@
 //! So a cluster that has stopped has no shard in service, and its next start needs no new world-line.
 //! The rules look only at how things stand, so a new leader carries on where the last one left off.
 //!
-//! While nothing can commit, as when the store is down, a stopping worker gives up waiting. It saves its
-//! tail for its next start, and leaves its last reports with the coordinators in case one leads sooner.
+//! While nothing can commit, as when the store is down, a stopping worker gives up waiting. It leaves its
+//! last reports with the coordinators, in case one of them comes to lead.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -24,7 +24,7 @@ use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{NodeId, ShardId, Time, Version};
 use tidemark_log::{CopyState, CopyStatus};
 use tidemark_wire::{
-    Change, LastReports, Links, Message, Phase, Placement, ShardState, Stage, WorkerId,
+    Change, LastReports, Links, Message, Phase, Placement, ShardState, Stage, View, WorkerId,
 };
 
 use super::Leader;
@@ -41,23 +41,13 @@ fn is_in_service(placement: &Placement) -> bool {
 }
 
 impl Leader {
-    /// A copy of a record would use the same versions again, with no rollback, if no shard was in service
-    /// but those whose owners had saved their tails. So the swap that ends that state also begins an era,
-    /// and has it last, so that it has no progress.
+    /// A copy of a record with no shard in service would use the same versions again, with no rollback.
+    /// So the swap that ends that state also begins an era, and has it last, so that it has no progress.
     pub(super) fn begin_era_of_service(&mut self, now: Time) -> Option<Change> {
-        let was_in_service = |shard: ShardId| {
-            let before = &self.announced.layout.shards[shard.index()];
-            is_in_service(before) && before.tenure == self.placement(shard).tenure
-        };
-        let would_roll_back = |shard| {
-            self.stays(now, self.view.layout.owner(shard)) && self.is_with_first_owner(shard)
-        };
-        if self.in_service().any(|shard| was_in_service(shard) && would_roll_back(shard))
-            || self.in_service().all(was_in_service)
-        {
+        let serves = |view: &View| view.layout.shards.iter().any(is_in_service);
+        if serves(&self.announced) || !serves(&self.view) {
             return None;
         }
-        reached("coordinator: begins an era of service");
         let end = self.view.point();
         let change = Change::Era(end, self.config.era_after(end.era, now));
         self.view.apply(&change);
@@ -119,26 +109,15 @@ impl Leader {
         }
     }
 
-    /// Whether shards are in service, and no process that served one has joined. If this record is a
+    /// Whether shards are in service, and no process on record for one has joined. If this record is a
     /// copy, the rollback must come before any other shard uses its next versions again.
     pub(super) fn may_be_a_copy(&self) -> bool {
         reached("coordinator: looks through every shard for a recorded owner");
-        let mut shards = self.in_service().peekable();
-        shards.peek().is_some()
-            && !shards.any(|shard| self.is_with_first_owner(shard))
-            && !planted("serve before a copy's rollback")
-    }
-
-    /// Whether the process that began this shard's tenure has joined. One that adopts it shows nothing
-    /// about the record, since a saved tail is copied along with its disk.
-    fn is_with_first_owner(&self, shard: ShardId) -> bool {
         let layout = &self.view.layout;
-        let Some(owner) = self.roster.admitted(layout, layout.owner(shard)) else { return false };
-        let is_first = match &self.heard[shard.index()].state {
-            Some(state) => matches!(state.stage, Stage::Loaded | Stage::Serving),
-            None => owner.has_answered && owner.join.as_ref().is_some_and(|it| it.tails.is_empty()),
-        };
-        is_first || planted("take an adopter for a first owner")
+        let mut owners = self.in_service().map(|shard| layout.owner(shard)).peekable();
+        owners.peek().is_some()
+            && owners.all(|owner| self.roster.admitted(layout, owner).is_none())
+            && !planted("serve before a copy's rollback")
     }
 
     pub fn handle_last_reports(&mut self, now: Time, LastReports { detour, ends }: &LastReports) {

@@ -10,9 +10,7 @@
 //!
 //! [`records`] are kept in a [`queue`], in the [`memory`] that the supervisor holds. One shard that
 //! cannot commit keeps everything after its records in the queue, so the queue is then compacted.
-//! A worker that is stopped while nothing can commit leaves its tail in a [`file`] instead.
 
-pub(super) mod file;
 mod memory;
 mod queue;
 mod records;
@@ -22,11 +20,9 @@ use std::ops::Range;
 use std::time::Duration;
 
 use tidemark_dpr::probe::{planted, reached};
-use tidemark_dpr::{ClusterId, Position, ShardId, Tenure, Time, Version};
+use tidemark_dpr::{ClusterId, Position, ShardId, Tenure, Time, Version, WorldLine};
 use tidemark_wire::View;
 
-use self::file::Origin;
-pub use self::file::TailFile;
 pub use self::memory::{SharedMemory, TailMemory};
 use self::queue::{Full, Queue};
 use self::records::Manifest;
@@ -41,34 +37,9 @@ const TRIM_EVERY: Duration = Duration::from_secs(1);
 
 /// What the last process left, until this one is admitted in its place.
 pub(super) struct Inheritance {
-    pub origin: Origin,
-    /// How many processes have had these shards before this one.
-    pub generation: u32,
+    pub cluster: ClusterId,
+    pub worldline: WorldLine,
     pub shards: Vec<Shard>,
-}
-
-impl Inheritance {
-    fn new(
-        manifest: &Manifest,
-        saved: Vec<Vec<SavedVersion>>,
-        part_for: impl Fn(&[SavedVersion]) -> ShardTail,
-        now: Time,
-    ) -> Inheritance {
-        let &Manifest { cluster, worldline, cluster_shards, copies, generation, .. } = manifest;
-        let generation = generation + 1;
-        let adopt = |(&base, versions): (&Base, Vec<SavedVersion>)| {
-            let part = part_for(&versions);
-            Shard::adopt(base, versions, part, (cluster_shards, copies), generation, now)
-        };
-        let shards = manifest.shards.iter().zip(saved).filter_map(adopt).collect();
-        let origin = Origin { cluster, worldline, cluster_shards, copies, point: None };
-        Inheritance { origin, generation, shards }
-    }
-
-    /// The tenures that this process could carry on, if it were admitted.
-    pub fn offers(&self) -> impl Iterator<Item = (ClusterId, ShardId, Tenure)> {
-        self.shards.iter().map(|shard| (self.origin.cluster, shard.id, shard.tenure))
-    }
 }
 
 pub(super) struct Tail {
@@ -137,24 +108,28 @@ impl Tail {
         let mut tail =
             Tail { queue, generation: 0, inheritance: None, buffer, compacted, trim_at: now };
         let Some((manifest, saved)) = records::read(&found) else { return tail };
+        let Manifest { cluster, worldline, cluster_shards, copies, generation, .. } = manifest;
+        tail.generation = generation + 1;
         let start = tail.queue.published().start;
-        let part_for = |versions: &[SavedVersion]| {
+        let adopt = |(&base, versions): (&Base, Vec<SavedVersion>)| {
             let newest = versions.last().map(|last| last.version);
             let pin = newest.filter(|_| !planted("pass no tail on")).map(|it| (it, start));
-            ShardTail { pins: pin.into_iter().collect(), ..ShardTail::default() }
+            let part = ShardTail { pins: pin.into_iter().collect(), ..ShardTail::default() };
+            Shard::adopt(base, versions, part, (cluster_shards, copies), tail.generation, now)
         };
-        let inheritance = Inheritance::new(&manifest, saved, part_for, now);
-        (tail.generation, tail.inheritance) = (inheritance.generation, Some(inheritance));
+        let shards = manifest.shards.iter().zip(saved).filter_map(adopt).collect();
+        tail.inheritance = Some(Inheritance { cluster, worldline, shards });
         tail
     }
 
-    pub fn generation(&self) -> u32 {
-        self.generation
+    /// The tenures that this process could carry on, if it were admitted.
+    pub fn offers(&self) -> Vec<(ClusterId, ShardId, Tenure)> {
+        let inherited = self.inheritance.iter();
+        inherited.flat_map(|it| it.shards.iter().map(|s| (it.cluster, s.id, s.tenure))).collect()
     }
 
-    /// Unless it has no shards.
-    pub fn inheritance(&self) -> Option<&Inheritance> {
-        self.inheritance.as_ref().filter(|it| !it.shards.is_empty())
+    pub fn has_inheritance(&self) -> bool {
+        self.inheritance.as_ref().is_some_and(|it| !it.shards.is_empty())
     }
 
     pub fn take_inheritance(&mut self) -> Option<Inheritance> {

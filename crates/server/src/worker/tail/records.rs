@@ -7,8 +7,8 @@
 //! ```
 //!
 //! A block starts with its version's effects, so each of those is written here once. Only the last
-//! manifest counts, and only the versions above what it says is committed. Another release may read
-//! these bytes only from a [file](super::file), which names their format.
+//! manifest counts, and only the versions above what it says is committed. No other release ever
+//! reads these bytes, since a supervisor starts only its own binary.
 
 use std::collections::BTreeMap;
 

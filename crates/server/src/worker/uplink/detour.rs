@@ -16,6 +16,8 @@ use tidemark_wire::{Detour, LastReports, Message, ShardReport};
 
 use crate::worker::Worker;
 
+/// No leader is at work if none has renewed the lease for this long. A lease may outlast a whole stop.
+const LAST_REPORTS_WITHIN: Duration = Duration::from_secs(2);
 /// A little longer than a leader takes to answer, which grows with what it has to gather.
 const PATIENCE: Duration = Duration::from_millis(40);
 const PATIENCE_PER_WORKER: Duration = Duration::from_micros(80);
@@ -74,8 +76,12 @@ impl Worker {
 
     /// With these, whoever leads next can commit what this worker ran before it has been started again.
     pub(in crate::worker) fn send_last_reports(&mut self, now: Time) {
-        let is_wanted = !self.uplink.has_lease(now) && !planted("leave no last reports");
-        let Some(view) = self.admitted_view().filter(|_| is_wanted) else { return };
+        let Some(view) = self.admitted_view() else { return };
+        let excess = view.settings.lease.saturating_sub(LAST_REPORTS_WITHIN);
+        let excess = if planted("wait out a long lease") { Duration::ZERO } else { excess };
+        if self.uplink.has_lease(now + excess) || planted("leave no last reports") {
+            return;
+        }
         let (worldline, highest) = (view.frontier.worldline, self.highest);
         let (mut reports, mut ends) = (Vec::new(), Vec::new());
         for shard in self.shards.iter_mut() {

@@ -305,7 +305,7 @@ impl Worker {
             disk: self.config.disk.clone(),
             seen: self.view.as_ref().map(|view| (view.cluster, view.revision)),
             mark: self.config.mark,
-            tails: self.inheritance().into_iter().flat_map(|it| it.offers()).collect(),
+            tails: self.tail.iter().flat_map(|tail| tail.offers()).collect(),
         };
         self.links.send(link, &Message::Join(join));
     }
@@ -390,13 +390,6 @@ impl Worker {
             self.exit = Some(Exit::Refused("the coordinator is another cluster's".to_owned()));
             self.uplink.leader = None;
             return;
-        }
-        if let (Feed::Whole(first), None) = (&feed, &self.view)
-            && self.drop_foreign_tail(first)
-        {
-            // Its joins have offered that tail, but none counts until it has sent a pulse.
-            let links: Vec<_> = self.uplink.routes.iter().filter_map(|it| it.link).collect();
-            return links.into_iter().for_each(|link| self.close(now, link));
         }
         let was_admitted = self.admitted_view().is_some();
         self.follow(now, &feed);

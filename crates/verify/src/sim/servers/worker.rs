@@ -8,7 +8,7 @@ use tidemark_dpr::{Incarnation, ShardId, Time};
 use tidemark_log::Volume;
 use tidemark_server::node::OnCrash;
 use tidemark_server::worker::{
-    Disks, Errand, Exit, Finished, Lifeline, MarkFile, Question, TailFile, Worker, WorkerConfig,
+    Disks, Errand, Exit, Finished, Lifeline, MarkFile, Question, Worker, WorkerConfig,
 };
 use tidemark_wire::{Link, Member, Verdict, WorkerId};
 
@@ -41,8 +41,6 @@ pub struct WorkerProcess {
     /// The steps that long reads and writes have taken.
     progress: u64,
     marks: MarkFile,
-    tail_file: TailFile,
-    has_tail_file: bool,
     /// Each with the time of its next step.
     threads: Vec<(Time, DiskThread)>,
 }
@@ -84,11 +82,7 @@ impl WorkerProcess {
         };
         env.may_outrun.insert(config.worker, may_outrun(&config.tuning, env.shape.max_disk_us));
         env.network.listen(address, me.pid);
-        let tail_file = TailFile::new(Arc::new(machine.disk.clone()), worker.index);
-        let saved = tail_file.read().unwrap_or_default();
         let mut process = WorkerProcess {
-            tail_file,
-            has_tail_file: !saved.is_empty(),
             lifeline: Lifeline::new(
                 worker,
                 &config.coordinators,
@@ -115,7 +109,6 @@ impl WorkerProcess {
             let memory = Box::new(MappedTail(bytes.clone(), process.countdown.clone()));
             process.worker = process.worker.with_tail(memory, env.clock(me));
         }
-        process.worker = process.worker.with_saved_tail(&saved, env.clock(me));
         if let Some(steps) = env.machines[me.host].next_worker_steps.take() {
             process.kill_after_steps(env, steps);
         }
@@ -249,18 +242,11 @@ impl Program for WorkerProcess {
         self.worker.tick(now);
         self.feed_disks(env, me);
         while self.worker.take_garbage().is_some() {}
-        if self.has_tail_file && !self.worker.is_adopting() {
-            self.has_tail_file = self.tail_file.remove().is_err();
-        }
         match self.worker.exit() {
             None => drop(self.send(env, me)),
             Some(Exit::Refused(reason)) => panic!("a worker was refused: {reason}"),
             Some(Exit::Stopped) => {
-                let is_stalled = env.now < env.machines[me.host].disk_stalled_until;
-                let bytes = self.worker.tail_to_save(now).filter(|_| !is_stalled);
-                if let Some(bytes) = bytes.filter(|_| !self.countdown.is_over()) {
-                    _ = self.tail_file.write(&bytes, || {});
-                }
+                env.machines[me.host].has_worker_given_up |= self.worker.has_given_up();
             }
         }
         let disks = self.threads.iter().map(|&(due, _)| due);

@@ -201,7 +201,10 @@ fn rollbacks_while_freeing_and(
         meanwhile(world, done);
         play(world, 100);
     }
-    end(world)
+    let rollbacks = end(world);
+    // Its last reports might spare the rollback.
+    assert!(!world.env.machines.iter().any(|it| it.has_worker_given_up), "seed {seed}");
+    rollbacks
 }
 
 #[test]
@@ -243,6 +246,7 @@ fn workers_that_are_stopped_stay_for_a_dead_one_that_is_being_freed() {
         world.env.machines[1].being_freed.lock().unwrap().clear();
         play(world, 3000);
         assert!(world.processes().all(|it| !pids.contains(&it.me.pid)), "they stay too long");
+        assert!(!world.env.machines.iter().any(|it| it.has_worker_given_up), "seed {seed}");
         assert_eq!(end(world), 0, "seed {seed}");
     }
 }

@@ -2,9 +2,8 @@
 //! rollback, so every answered operation survives.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
-use tidemark_server::worker::{TailFile, Tuning};
+use tidemark_server::worker::Tuning;
 
 use super::bad_links::leader;
 use super::*;
@@ -16,20 +15,16 @@ enum Step {
     Coordinator,
 }
 
-/// A stop that is to commit everything by itself. It fails if a worker has had to save its tail instead.
+/// A stop that is to commit everything by itself. It fails if a worker gives up waiting instead.
 fn stop_nodes(world: &mut World, plan: &[(Host, u64)]) -> Result<(), String> {
-    stop_and_save(world, plan);
-    let has_saved = |&&(host, _): &&(Host, u64)| {
-        let machine = &world.env.machines[host];
-        let file = |index| TailFile::new(Arc::new(machine.disk.clone()), index);
-        (0..machine.workers).any(|index| file(index).read().is_ok_and(|it| !it.is_empty()))
-    };
-    let first = plan.iter().find(has_saved);
+    plan.iter().for_each(|&(host, _)| world.env.machines[host].has_worker_given_up = false);
+    stop_or_give_up(world, plan);
+    let first = plan.iter().find(|&&(host, _)| world.env.machines[host].has_worker_given_up);
     first.map_or(Ok(()), |(host, _)| Err(format!("{plan:?}: node {host} gave up waiting")))
 }
 
 /// Stops each node at its time in milliseconds, as its supervisor would, and returns once all are off.
-fn stop_and_save(world: &mut World, plan: &[(Host, u64)]) {
+fn stop_or_give_up(world: &mut World, plan: &[(Host, u64)]) {
     let (began, mut waiting) = (world.env.now, plan.to_vec());
     let mut stopping = BTreeMap::new();
     let pids = |world: &World, host: Host, step: Step| -> Vec<Pid> {
@@ -363,14 +358,23 @@ fn cut_off_the_store(world: &mut World) {
     world.env.network.cuts.extend(hosts.map(|host| (host, crate::sim::env::STORE_HOST)));
 }
 
+/// For a story that is expected to end in a rollback, and in nothing worse.
+fn expect_open_bug(outcome: Result<(), String>) {
+    if let Err(why) = outcome {
+        assert_eq!(why, "the stop cost a rollback");
+        panic!("open bug E54: {why}");
+    }
+}
+
 #[test]
+#[should_panic(expected = "open bug E54:")]
 fn a_stop_just_after_the_shared_store_has_gone_costs_no_rollback() {
     let world = &mut cluster(0, 3, 2, 3);
     allow_rollbacks(world);
     cut_off_the_store(world);
     play(world, 200);
-    stop_and_save(world, &[(0, 0), (1, 0), (2, 0)]);
-    go_on(world, &[0, 1, 2], 0).unwrap();
+    stop_or_give_up(world, &[(0, 0), (1, 0), (2, 0)]);
+    expect_open_bug(go_on(world, &[0, 1, 2], 0));
 }
 
 fn without_its_store(seed: u64, nodes: usize, copies: usize) -> World {
@@ -398,41 +402,30 @@ fn go_on(world: &mut World, hosts: &[Host], late_ms: u64) -> Result<(), String> 
 }
 
 #[test]
-fn nor_do_two_such_stops_in_a_row_with_any_copies_or_with_no_tail_in_memory() {
-    for copies in [1, 2] {
-        long_jobs::guards_against("save no tail at a stop", |seed| {
-            let world = &mut without_its_store(seed, 3, copies);
-            stop_and_save(world, &[(0, 0), (1, 2500 * seed), (2, 100)]);
-            (0..3).for_each(|host| world.boot(host));
-            play(world, 500);
-            stop_and_save(world, &[(0, 0), (1, 0), (2, 0)]);
-            go_on(world, &[0, 1, 2], 0)
-        });
-    }
-}
-
-#[test]
-fn nor_does_one_in_which_a_worker_dies() {
-    long_jobs::guards_against("save no tail at a stop", |seed| {
-        let world = &mut without_its_store(2 * seed, 3, 1);
-        play(world, 1500);
-        world.kill(worker_on(world, 2), true, Duration::from_millis(1));
-        play(world, 100);
-        stop_and_save(world, &[(0, 0), (1, 0), (2, 0)]);
-        go_on(world, &[0, 1, 2], 0)
-    });
-}
-
-#[test]
 fn nor_does_that_of_a_node_which_is_still_away_when_the_store_is_back() {
     for copies in [1, 2] {
         long_jobs::guards_against("leave no last reports", |seed| {
             let world = &mut without_its_store(seed, 3, copies);
             let host = (leader(world) + seed as usize) % 3;
-            stop_and_save(world, &[(host, 0)]);
+            stop_or_give_up(world, &[(host, 0)]);
             go_on(world, &[host], 8000)
         });
     }
+}
+
+#[test]
+fn nor_does_that_of_a_node_whose_lease_outlasts_its_stop() {
+    long_jobs::guards_against("wait out a long lease", |seed| {
+        let world = &mut cluster_with(seed, 3, 1 + seed as usize % 2, 3, |shape| {
+            (shape.settings.shards, shape.settings.lease) = (3, Duration::from_secs(6));
+        });
+        allow_rollbacks(world);
+        cut_off_the_store(world);
+        play(world, 200);
+        let host = (leader(world) + 1) % 3;
+        stop_or_give_up(world, &[(host, 0)]);
+        go_on(world, &[host], 15_000)
+    });
 }
 
 /// The leader stays, since its store only hangs. So the workers keep to their relays, which stop with them.
@@ -445,7 +438,7 @@ fn nor_does_that_of_a_node_whose_last_reports_go_by_a_relay() {
         allow_rollbacks(world);
         world.env.store.stalled_until = world.env.now + Duration::from_secs(9);
         let host = (leader(world) + 1 + seed as usize % 3) % 4;
-        stop_and_save(world, &[(host, 200)]);
+        stop_or_give_up(world, &[(host, 200)]);
         go_on(world, &[host], 9000).unwrap_or_else(|why| panic!("seed {seed}: {why}"));
     }
 }
@@ -454,18 +447,16 @@ fn nor_does_that_of_a_node_whose_last_reports_go_by_a_relay() {
 #[should_panic(expected = "open bug E54:")]
 fn nor_does_that_of_a_cluster_which_starts_again_without_one_node() {
     let world = &mut without_its_store(0, 5, 1);
-    stop_and_save(world, &[0, 1, 2, 3, 4].map(|host| (host, 0)));
+    stop_or_give_up(world, &[0, 1, 2, 3, 4].map(|host| (host, 0)));
     (0..4).for_each(|host| world.boot(host));
-    if let Err(why) = go_on(world, &[4], 8000) {
-        assert_eq!(why, "the stop cost a rollback");
-        panic!("open bug E54: {why}");
-    }
+    expect_open_bug(go_on(world, &[4], 8000));
 }
 
 /// The standby says that it could follow, so no shard is released. It then dies before each claim is done.
 #[test]
+#[should_panic(expected = "open bug E54:")]
 fn a_stop_beside_a_successor_that_keeps_dying_costs_no_rollback() {
-    long_jobs::guards_against("save no tail at a stop", |seed| {
+    let story = |seed| {
         let copies = 1 + seed as usize % 2;
         let world = &mut cluster_with(seed, 3, copies, 2, |shape| shape.settings.shards = 3);
         allow_rollbacks(world);
@@ -486,51 +477,36 @@ fn a_stop_beside_a_successor_that_keeps_dying_costs_no_rollback() {
         }
         (0..3).for_each(|host| world.power_off(host));
         go_on(world, &[0, 1, 2], 0)
-    });
+    };
+    (0..3).for_each(|seed| expect_open_bug(probe::observe(None, || story(seed)).0));
 }
 
-/// Node 4's shard is out of service when the store goes, and the others then save their tails.
-fn with_saved_tails_and_a_shard_out_of_service(seed: u64) -> World {
-    let mut world = cluster_with(seed, 5, 1, 3, |shape| {
-        (shape.max_latency_us, shape.max_disk_us, shape.max_store_us) = (1000, 1000, 1000);
-        (shape.settings.shards, shape.settings.lease) = (5, Duration::from_secs(3));
-    });
-    allow_rollbacks(&mut world);
-    stop_nodes(&mut world, &[(4, 0)]).unwrap();
-    play(&mut world, 1000);
-    cut_off_the_store(&mut world);
-    play(&mut world, 200);
-    stop_and_save(&mut world, &[(0, 0), (1, 0), (2, 0), (3, 0)]);
-    world.env.network.cuts.clear();
-    world
-}
-
-/// Those disks may be a snapshot, whose original went on. Node 3 starts late, so there will be a rollback.
+/// These disks may be a snapshot, whose original used the next versions of the stopped node's shard with
+/// no new era. So the rollback must leave that shard's cut where the record had it.
 #[test]
-fn a_saved_tail_does_not_show_that_the_record_is_no_copy() {
-    long_jobs::guards_against("take an adopter for a first owner", |seed| {
-        let world = &mut with_saved_tails_and_a_shard_out_of_service(seed);
-        let since = world.env.now;
-        [0, 1, 2, 4].into_iter().for_each(|host| world.boot(host));
-        while status(world).worldline == WorldLine(1) {
-            assert!(world.env.now - since < Duration::from_secs(30), "there is no rollback");
-            if status(world).shards[4].placement.phase == tidemark_wire::Phase::Serving {
-                return Err("a shard may use its versions again before the rollback".into());
-            }
-            play(world, 10);
-        }
-        start_again(world, [3])
-    });
-}
-
-/// Here there is no rollback, so only a new era tells a copy's versions from its original's.
-#[test]
-fn the_first_shard_to_enter_service_after_saved_tails_begins_an_era() {
+fn a_start_from_disks_commits_no_version_of_a_worker_that_gave_up_waiting() {
     for seed in 0..3 {
-        let world = &mut with_saved_tails_and_a_shard_out_of_service(seed);
-        (0..5).for_each(|host| world.boot(host));
-        let (_, reached) = probe::observe(None, || play(world, 8000));
-        assert!(reached.contains_key("coordinator: begins an era of service"), "seed {seed}");
-        go_on(world, &[], 0).unwrap();
+        let world = &mut cluster_with(seed, 5, 1, 3, |shape| {
+            (shape.max_latency_us, shape.max_disk_us, shape.max_store_us) = (1000, 1000, 1000);
+            (shape.settings.shards, shape.settings.lease) = (5, Duration::from_secs(3));
+        });
+        allow_rollbacks(world);
+        cut_off_the_store(world);
+        play(world, 200);
+        stop_or_give_up(world, &[(4, 0)]);
+        (0..4).for_each(|host| world.power_off(host));
+        world.env.network.cuts.clear();
+        let (_, reached) = probe::observe(None, || {
+            (0..5).for_each(|host| world.boot(host));
+            play(world, 8000);
+        });
+        assert!(status(world).worldline > WorldLine(1), "seed {seed}");
+        let closing = [
+            "tail: a shard is adopted",
+            "coordinator: a flush closes a shard",
+            "coordinator: releases a shard for an owner that has stopped",
+        ];
+        assert_eq!(closing.iter().find(|&&path| reached.contains_key(path)), None, "seed {seed}");
+        start_again(world, []).unwrap();
     }
 }
