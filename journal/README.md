@@ -235,6 +235,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | B46 | [B39 remained if a pipeline's first piece was short](bug-B46-short-first-piece.md) |
 | B47 | [A gateway that woke from a suspension ran an expired token](bug-B47-woken-gateway-runs-an-expired-token.md) |
 | B48 | [A cluster that is suspended as a whole does not count that time against tokens](bug-B48-whole-cluster-is-suspended.md) |
+| B49 | [Libraries that were only slowed took the room that stalled connections need](bug-B49-slowed-libraries-take-the-room.md) |
 | C1 | [With TLS on, one stranger stops the cluster](bug-C1-empty-tls-records.md) |
 | C2 | [A stranger on a dead worker's port becomes an operator](bug-C2-relayed-handshake.md) |
 | C3 | [With only the password, a client acts as a gateway](bug-C3-client-poses-as-a-gateway.md) |
@@ -330,6 +331,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | D57 | [The padding of `SETRANGE` was not counted against the disk](bug-D57-padding-takes-no-room.md) |
 | D58 | [Two drained nodes of four stayed witnesses, and switching both off stopped the cluster](bug-D58-two-drained-witnesses.md) |
 | D59 | [Removing members from every shard of an outgrown disk stalls, until keys are deleted](bug-D59-stream-of-removals-stalls.md) |
+| D60 | [A stall shorter than the timeout failed the rest of a long pipeline](bug-D60-short-stall-fails-a-long-pipeline.md) |
 | E1a | [With four nodes or more, a clean stop lost answered writes](bug-E1a-owners-miss-a-stop.md) |
 | E1b | [Keepers left while blocks were still coming](bug-E1b-keepers-leave-too-soon.md) |
 | E1c | [An empty new copy ended a shard's pause](bug-E1c-empty-copy-ends-a-pause.md) |

@@ -15,5 +15,6 @@ The tester's script then ran each command once, in two runs of 300,000 commands 
 
 **Cost.** A library that writes faster than its commands run now has up to 64 MiB of them held in the gateway, within the thread's old bound. A command's time runs from when it is read.
 So one that is held there for the whole timeout has only a quarter of it left for a fault.
+Both costs proved to be bugs, [B49](bug-B49-slowed-libraries-take-the-room.md) and [D60](bug-D60-short-stall-fails-a-long-pipeline.md), and their fixes replace them.
 
 **What is left.** A pipeline that does not fit is the open bug [B45](bug-B45-pipeline-too-long-to-read-ahead.md).

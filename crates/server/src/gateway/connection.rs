@@ -13,7 +13,7 @@ use super::buffer::Buffer;
 use super::conversation::{Conversation, Purpose, Step, Turn};
 use super::data::Run;
 use super::deadlines::{Deadlines, with_grace};
-use super::intake::{Hindrance, Intake, Shed, ShedCommands};
+use super::intake::{Hindrance, Intake, Shed, ShedCommands, USUAL_READ_AHEAD_BYTES};
 use super::limits::{Holdings, LARGE_INPUT_BYTES, ROOM_POLL, Room};
 use super::port::Port;
 use super::resp::{Limits, Parser, ProtocolError};
@@ -235,6 +235,10 @@ impl Connection {
                 self.conversation.restart_unsent_run(turn);
             }
         }
+        // If the next command is overdue, its client may have given up on those behind it too.
+        if self.intake.reads_early() && self.deadlines.next().is_some_and(|due| due > now) {
+            self.deadlines.restart_past(USUAL_READ_AHEAD_BYTES);
+        }
         self.deadlines.note(self.input.bytes().len(), now, turn.config.op_timeout);
     }
 
@@ -245,9 +249,9 @@ impl Connection {
         if turn.lacks_room {
             self.parked_until = Some(turn.now.time + ROOM_POLL);
         }
-        if self.input.bytes().is_empty() {
+        if self.input.bytes().is_empty() || self.conversation.is_over {
             self.intake.restart(self.conversation.is_idle());
-        } else if !self.has_always_been_stranger() && !self.conversation.is_over {
+        } else if !self.has_always_been_stranger() {
             self.review_intake(turn);
         }
         self.cork(turn.now.time);
@@ -521,7 +525,8 @@ impl Connection {
     pub fn holdings(&self) -> Holdings {
         let input = self.input.bytes().len() + self.parser.held_bytes();
         let (running, replies) = (self.deadlines.held_bytes(), self.shed.held_bytes());
-        Holdings { input, running, replies } + self.conversation.holdings()
+        let early_input = if self.intake.reads_early() { input } else { 0 };
+        Holdings { input, early_input, running, replies } + self.conversation.holdings()
     }
 
     /// For how long replies have been unsent, while the client has neither read nor written.

@@ -142,7 +142,7 @@ impl Pending {
             Pending::Errand(errand) => (errand.held_bytes(), 0),
             Pending::Inquiry(_) | Pending::Commit => (0, 0),
         };
-        Holdings { input: 0, running, replies }
+        Holdings { running, replies, ..Holdings::default() }
     }
 }
 
@@ -543,6 +543,7 @@ impl Conversation {
     #[inline]
     pub fn holdings(&self) -> Holdings {
         let own = Holdings {
+            early_input: 0,
             input: self.transaction_bytes(),
             running: self.outbox.table_bytes(),
             replies: self.output.bytes().len() + self.withheld.held_bytes(),

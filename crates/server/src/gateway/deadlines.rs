@@ -67,6 +67,16 @@ impl Deadlines {
         self.notes.shrink_to(KEPT_NOTES);
     }
 
+    /// The same for all but the first `bytes` of the input.
+    pub fn restart_past(&mut self, bytes: usize) {
+        let end = self.taken + bytes as u64;
+        let last = self.notes.partition_point(|&(noted, _)| noted < end);
+        self.notes.truncate(last + 1);
+        if let Some((noted, _)) = self.notes.get_mut(last) {
+            *noted = end;
+        }
+    }
+
     #[inline]
     pub fn held_bytes(&self) -> usize {
         self.notes.capacity() * size_of::<(u64, Time)>()

@@ -4,7 +4,8 @@
 //! client writes a whole pipeline before it reads any reply, and sends it all again if a write times
 //! out. So a connection whose commands have stalled goes on reading, while there is room. Some
 //! libraries have one timeout for the whole write, so one that has been slowed for a second is read
-//! ahead too, however well its commands advance.
+//! ahead too, however well its commands advance. That input is read *early*. It has a room of its own,
+//! and its time does not run until it would have been read anyway.
 //!
 //! When that room is full too, and the stall is one that may last, its oldest unstarted commands are
 //! *shed* to make room for more. Only their kinds are kept, and each is refused when its turn comes.
@@ -24,7 +25,7 @@ use super::port::Port;
 use super::refusal::{Halt, Refusal};
 use super::resp::ProtocolError;
 
-const USUAL_READ_AHEAD_BYTES: usize = 64 << 10;
+pub const USUAL_READ_AHEAD_BYTES: usize = 64 << 10;
 const MAX_READ_AHEAD_BYTES: usize = 64 << 20;
 /// Reading stops at this many runs of shed commands, or a client that only writes would add to them
 /// without end. They then take 16 MiB.
@@ -33,7 +34,7 @@ const MAX_SHED_RUNS: usize = 3 << 20;
 /// again only once a good part of its socket's buffer is free, so a trickle is no better than a stop.
 const PROGRESS_BYTES: usize = 512 << 10;
 const STALL: Duration = Duration::from_secs(1);
-/// How often a connection that is not being read looks at why.
+/// How often a connection that is not being read, or is read early, looks at why.
 const REVIEW_EVERY: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
@@ -43,6 +44,8 @@ pub struct Intake {
     /// When commands last made progress, and how much of them has started since.
     progress: Option<(Time, usize)>,
     has_stalled: bool,
+    /// Its client has been slowed for so long that it may give up the write.
+    may_give_up: bool,
     reads_far_ahead: bool,
     /// Set while commands are shed: how much input is kept.
     kept_bytes: Option<usize>,
@@ -71,6 +74,11 @@ impl Intake {
     }
 
     #[inline]
+    pub fn reads_early(&self) -> bool {
+        self.may_give_up && !self.has_stalled
+    }
+
+    #[inline]
     pub fn note_started(&mut self, bytes: usize) {
         if let Some((_, started)) = &mut self.progress {
             *started += bytes;
@@ -95,9 +103,10 @@ impl Intake {
         self.progress.take_if(|(_, started)| *started >= PROGRESS_BYTES);
         let is_slow = now >= self.progress.get_or_insert((now, 0)).0 + STALL;
         self.slowed_at = self.slowed_at.or((unread >= USUAL_READ_AHEAD_BYTES).then_some(now));
-        let may_give_up = why.may_resend && self.slowed_at.is_some_and(|at| now >= at + STALL);
-        self.has_stalled |= is_slow || why.is_backlogged || may_give_up;
-        self.reads_far_ahead = self.has_stalled && turn.holdings.admits_read_ahead();
+        self.may_give_up |= why.may_resend && self.slowed_at.is_some_and(|at| now >= at + STALL);
+        self.has_stalled |= is_slow || why.is_backlogged;
+        self.reads_far_ahead = (self.has_stalled && turn.holdings.admits_read_ahead())
+            || (self.reads_early() && turn.holdings.admits_early_input());
 
         let kept_bytes = self.kept_bytes.take();
         let is_full = !self.wants_more(unread);
@@ -108,7 +117,8 @@ impl Intake {
             self.kept_bytes = kept_bytes;
         }
         let next = self.review_at.filter(|&at| at > now).unwrap_or(now + REVIEW_EVERY);
-        self.review_at = (!self.wants_more(unread)).then_some(next);
+        // The time of early input starts with a stall, so that must be seen even if all has been read.
+        self.review_at = (!self.wants_more(unread) || self.reads_early()).then_some(next);
         self.kept_bytes.filter(|_| is_full)
     }
 

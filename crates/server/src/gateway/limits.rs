@@ -30,6 +30,8 @@ pub const ROOM_POLL: Duration = Duration::from_millis(5);
 
 /// Past this much input, the connection that has most has it refused. Past half, none reads far ahead.
 const MAX_INPUT_BYTES: usize = 256 << 20;
+/// The most that a thread reads early, for connections that are slowed but have not stalled.
+const MAX_EARLY_INPUT_BYTES: usize = 64 << 20;
 /// Past this much of running commands, large ones wait.
 const MAX_RUNNING_BYTES: usize = 192 << 20;
 /// Nothing is reserved past this much of replies. It is twice the longest.
@@ -49,6 +51,8 @@ const MAX_FREE_REPLY_BYTES: usize = 64 << 10;
 pub struct Holdings {
     /// With the commands since `MULTI`.
     pub input: usize,
+    /// The part of `input` that was read early, though its commands advance (`intake`).
+    pub early_input: usize,
     pub running: usize,
     /// Those that are unsent, those that wait for earlier ones, and those that have room reserved.
     pub replies: usize,
@@ -56,8 +60,12 @@ pub struct Holdings {
 
 impl Holdings {
     /// What every connection may hold uncounted. The number of connections bounds the sum of these.
-    pub const ALLOWANCE: Holdings =
-        Holdings { input: LARGE_INPUT_BYTES, running: 80 << 10, replies: 16 << 10 };
+    pub const ALLOWANCE: Holdings = Holdings {
+        input: LARGE_INPUT_BYTES,
+        early_input: LARGE_INPUT_BYTES,
+        running: 80 << 10,
+        replies: 16 << 10,
+    };
 
     #[inline]
     pub fn room(&self) -> Room {
@@ -70,9 +78,15 @@ impl Holdings {
         }
     }
 
+    /// What was read early takes none of the room that stalled connections need.
     #[inline]
     pub fn admits_read_ahead(&self) -> bool {
-        self.input < MAX_INPUT_BYTES / 2
+        self.input < MAX_INPUT_BYTES / 2 + self.early_input
+    }
+
+    #[inline]
+    pub fn admits_early_input(&self) -> bool {
+        self.input < MAX_INPUT_BYTES / 2 && self.early_input < MAX_EARLY_INPUT_BYTES
     }
 
     #[inline]
@@ -99,6 +113,7 @@ impl Add for Holdings {
     fn add(self, other: Holdings) -> Holdings {
         Holdings {
             input: self.input + other.input,
+            early_input: self.early_input + other.early_input,
             running: self.running + other.running,
             replies: self.replies + other.replies,
         }
@@ -113,6 +128,7 @@ impl Sub for Holdings {
     fn sub(self, other: Holdings) -> Holdings {
         Holdings {
             input: self.input.saturating_sub(other.input),
+            early_input: self.early_input.saturating_sub(other.early_input),
             running: self.running.saturating_sub(other.running),
             replies: self.replies.saturating_sub(other.replies),
         }

@@ -300,3 +300,69 @@ fn a_library_can_soon_write_a_pipeline_that_is_too_long_to_read_ahead() {
     let written_ms = write_to_a_slow_cluster(Port::Session, 6000, 1, 20);
     assert!(written_ms < WRITE_TIMEOUT_MS, "open bug B45: the write took {written_ms} ms");
 }
+
+/// Writes up to `sets` commands of 16 kB while they are read, and returns how many that was.
+fn write_ahead(rig: &mut Rig, id: ConnectionId, sets: usize) -> usize {
+    let (set, mut written) = (encode(&["SET", "{a}", &"x".repeat(16_000)]), 0);
+    while written < sets && rig.gateway.wants_input(id) {
+        rig.gateway.handle_input(id, &set);
+        rig.settle();
+        written += 1;
+    }
+    written
+}
+
+fn connect_library(rig: &mut Rig) -> ConnectionId {
+    let id = rig.connect_to(Port::Session);
+    rig.say(id, "CLIENT SETINFO LIB-NAME redis-py");
+    id
+}
+
+/// Runs and commits the requests that the worker holds, and lets 20 ms pass.
+fn step(rig: &mut Rig) {
+    (0..rig.requests().len()).for_each(|_| rig.serve());
+    rig.commit();
+    rig.publish();
+    rig.pass_ms(20);
+}
+
+#[test]
+fn libraries_that_are_only_slowed_take_no_room_from_one_whose_replies_are_unread() {
+    let mut rig = Rig::new();
+    let loaders = [(); 3].map(|_| connect_library(&mut rig));
+    for _ in 0..75 {
+        for id in loaders {
+            write_ahead(&mut rig, id, usize::MAX);
+            rig.read(id);
+        }
+        step(&mut rig);
+    }
+    let id = rig.connect_to(Port::Fast);
+    let echo = encode(&["ECHO", &"x".repeat(60_000)]);
+    for written in 0..1000 {
+        assert!(rig.gateway.wants_input(id), "only {written} commands were read");
+        rig.gateway.handle_input(id, &echo);
+        rig.settle();
+    }
+}
+
+#[test]
+fn a_stall_shorter_than_the_timeout_fails_nothing_that_was_read_early() {
+    const SETS: usize = 3000;
+    let mut rig = Rig::new();
+    let id = connect_library(&mut rig);
+    let (mut unwritten, mut heard) = (SETS, Vec::new());
+    for steps in 0.. {
+        unwritten -= write_ahead(&mut rig, id, unwritten);
+        if steps == 250 {
+            assert!(unwritten == 0 && heard.len() < SETS / 2, "the stall must come in the middle");
+            (0..20).for_each(|_| rig.pass_ms(100));
+        }
+        step(&mut rig);
+        heard.extend(rig.read(id));
+        if heard.len() == SETS {
+            break;
+        }
+    }
+    assert_eq!(count(&heard, ":1"), SETS);
+}

@@ -101,7 +101,7 @@ impl Pipeline {
     #[inline]
     pub fn holdings(&self) -> Holdings {
         let running = self.queue.held_bytes() + self.lanes.table_bytes() + self.writes.held_bytes();
-        Holdings { input: 0, running, replies: self.lanes.reply_bytes() }
+        Holdings { running, replies: self.lanes.reply_bytes(), ..Holdings::default() }
     }
 
     #[inline]
