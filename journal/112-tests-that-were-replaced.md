@@ -82,6 +82,16 @@ Someone who wrote none of these changes read each beside what stood at 70b7443.
 
 About 3% of CI's seeds have new stories with that fault, and so no longer run their former ones.
 
+## Tests that the fix for B43 changed
+
+Each required `TRYAGAIN` or `HALTED` for a write in a library's first pipeline, which was [B43](bug-B43-repeated-write-told-not-run.md). Each now has a read answered first, and requires the same errors. Someone who did not write the change read them.
+
+| Test | Verdict |
+| --- | --- |
+| `a_long_wait_at_the_front_is_answered…` | As strict |
+| `a_command_in_flight_at_a_rollback_is_not_told…` | As strict |
+| `a_long_cluster_wide_command_is_answered_but_no_write…` | **A case was lost:** that no such write is sent in a first pipeline. The reader found it as strict once that is back. `a_long_cluster_wide_command_is_answered_in_a_first_pipeline…` now has its four cases, with `INDOUBT` |
+
 ## A story that passed by luck
 
 `a_disk_that_stays_full_or_frozen…` requires `healthy` 20 s after its fault. After the fixes of E34 and A31 had shifted its timing, seed 7 failed that, with a sound copy that had fallen behind.

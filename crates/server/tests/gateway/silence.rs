@@ -206,6 +206,31 @@ fn a_long_cluster_wide_command_is_answered_but_no_write_behind_it_runs() {
 }
 
 #[test]
+fn a_long_cluster_wide_command_is_answered_in_a_first_pipeline_and_no_write_behind_it_runs() {
+    for (behind, codes) in [
+        ("INCR {a}; INCR {b}", ":2 -INDOUBT -INDOUBT"),
+        ("MULTI; INCR {a}; EXEC", ":2 +OK +QUEUED -INDOUBT"),
+        ("FLUSHALL", ":2 -INDOUBT"),
+        ("GET {a}; GET {a}; INCR {a}", ":2 :1 :1 -INDOUBT"),
+    ] {
+        let mut rig = Rig::new();
+        let id = connect_library(&mut rig, Port::Session);
+        rig.send(id, &format!("DBSIZE; {behind}"));
+        for now_ms in (STEP_MS..=5000).step_by(STEP_MS as usize) {
+            rig.pass_ms(STEP_MS);
+            sweep_slowly(&mut rig, now_ms);
+        }
+        while let Some(request) = rig.requests().first() {
+            assert_eq!(request, &["get"], "{behind}");
+            serve_and_commit(&mut rig);
+        }
+        assert_eq!(rig.hear_codes(id), codes);
+        rig.send(id, "SESSION RESET; INCR {a}");
+        assert_eq!(rig.requests(), [["incr"]]);
+    }
+}
+
+#[test]
 fn a_long_cluster_wide_command_that_is_sent_alone_has_no_limit() {
     let large = format!("SET {{a}} {}", "x".repeat(2000));
     for (before, pause_ms) in [("INCR {a}", 0), (&*large, OP_TIMEOUT_MS + STEP_MS)] {
