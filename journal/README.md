@@ -236,6 +236,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | B47 | [A gateway that woke from a suspension ran an expired token](bug-B47-woken-gateway-runs-an-expired-token.md) |
 | B48 | [A cluster that is suspended as a whole does not count that time against tokens](bug-B48-whole-cluster-is-suspended.md) |
 | B49 | [Libraries that were only slowed took the room that stalled connections need](bug-B49-slowed-libraries-take-the-room.md) |
+| B50 | [B43 remained if a repeat's first piece was short](bug-B50-repeat-with-a-short-first-piece.md) |
 | C1 | [With TLS on, one stranger stops the cluster](bug-C1-empty-tls-records.md) |
 | C2 | [A stranger on a dead worker's port becomes an operator](bug-C2-relayed-handshake.md) |
 | C3 | [With only the password, a client acts as a gateway](bug-C3-client-poses-as-a-gateway.md) |
@@ -405,3 +406,4 @@ out of service, and E breaks another promise. Those that are still open are also
 | E59 | [On a full disk, a read that meets an expired key is refused](bug-E59-expired-key-on-a-full-disk.md) |
 | E60 | [A native client that has long been cut off hands over a token that is too old to write with](bug-E60-native-token-from-an-old-view.md) |
 | E61 | [A `FLUSHALL` that got `ROLLBACK` had emptied some shards](bug-E61-flush-told-rollback.md) |
+| E62 | [A halted library whose writes were all long never heard `HALTED`](bug-E62-long-writes-never-hear-halted.md) |

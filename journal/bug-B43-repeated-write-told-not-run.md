@@ -12,7 +12,7 @@ Each write in flight got `TRYAGAIN`, and was in the committed data. That happene
 That covers transactions, split and cluster-wide writes, a gateway with no view, and writes that are shed or refused for lateness. Later commands keep their exact errors. So do connections that name no library, or send `SESSION BEGIN`.
 
 The first pipeline has ended when more comes after all was answered, if the last piece was under 1 KiB or the connection has been idle for the timeout.
-On the fast and durable ports it also lasts at least a second, since ioredis repeats each command in a write of its own.
+[B50](bug-B50-repeat-with-a-short-first-piece.md) and [E62](bug-E62-long-writes-never-hear-halted.md) have since changed both conditions. On the fast and durable ports it also lasts at least a second, since ioredis repeats each command in a write of its own.
 
 **Tests.** Those in `crates/server/tests/gateway/repeat.rs`. Three were seen to fail before the fix, and another checks that exact errors stay.
 Three older tests required `TRYAGAIN` or `HALTED` for a write in a library's first pipeline. They now have a read answered first, and require the same errors.

@@ -23,7 +23,7 @@ impl Halt {
     pub fn after(refusal: &Refusal, ports: Ports) -> Halt {
         let first_error = match refusal {
             Refusal::NotRun | Refusal::NoRoom | Refusal::TooLate => "TRYAGAIN",
-            Refusal::InDoubt | Refusal::MayHaveRun => "INDOUBT",
+            Refusal::InDoubt | Refusal::MayHaveRun | Refusal::HaltedButMayHaveRun => "INDOUBT",
             Refusal::OutOfMemory => "OOM",
             _ => "ERR",
         };
@@ -89,6 +89,11 @@ pub enum Refusal {
          on a connection that broke"
     )]
     MayHaveRun,
+    #[error(
+        "INDOUBT this attempt was refused because the session is halted, but your client may have \
+         sent the write before; send SESSION RESET on this same connection, or reconnect"
+    )]
+    HaltedButMayHaveRun,
     #[error("OOM command not allowed when used memory > 'maxmemory'.")]
     OutOfMemory,
     #[error("BADTOKEN {0}")]
@@ -136,12 +141,14 @@ impl Refusal {
     /// Withdraws the claim that a fault kept a command from running, if an earlier attempt may have.
     /// `OOM` stays, since the first write of every connection would otherwise never get it (B44).
     pub fn doubted_if(self, may_have_run: bool) -> Refusal {
-        let is_fault = match &self {
-            Refusal::NotRun | Refusal::NoRoom | Refusal::TooLate => true,
-            Refusal::Halted(halt) => matches!(halt.first_error, "TRYAGAIN" | "INDOUBT"),
-            _ => false,
-        };
-        if is_fault && may_have_run { Refusal::MayHaveRun } else { self }
+        match self {
+            _ if !may_have_run => self,
+            Refusal::NotRun | Refusal::NoRoom | Refusal::TooLate => Refusal::MayHaveRun,
+            Refusal::Halted(Halt { first_error: "TRYAGAIN" | "INDOUBT", .. }) => {
+                Refusal::HaltedButMayHaveRun
+            }
+            _ => self,
+        }
     }
 
     /// For `SESSION DO`.

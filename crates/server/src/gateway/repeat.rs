@@ -7,8 +7,8 @@
 //! Nothing marks where a pipeline ends, and its start may be answered before the rest has come. It is
 //! taken to have ended when more comes after all was answered, and either of these holds:
 //!
-//! - What came last was too short to be a piece of a longer write.
-//! - The connection has been idle for the timeout.
+//! - What came last and what comes now are both too short to be pieces of a longer write.
+//! - The client has sent nothing for the timeout, though all that it sent had been taken.
 
 use std::time::Duration;
 
@@ -29,7 +29,8 @@ pub struct FirstPipeline {
     has_ended: bool,
     /// When the first data command was started or refused.
     began_at: Option<Time>,
-    last_turn_at: Time,
+    /// The last turn that began with commands waiting, so that more may have been on their way.
+    last_input_at: Time,
     /// How much has come since all was last answered.
     piece_bytes: usize,
     /// The same for the piece before, from when a new one begins until its first turn.
@@ -47,17 +48,20 @@ impl FirstPipeline {
 
     /// It ends only while nothing is unanswered, so a command is judged the same whenever it fails.
     #[inline]
-    pub fn begin_turn(&mut self, turn: &Turn, port: Port) {
-        let Some((bytes, began_at)) = self.answered_bytes.take().zip(self.began_at) else { return };
+    pub fn begin_turn(&mut self, turn: &Turn, port: Port, has_input: bool) {
         let now = turn.now.time;
-        let was_last = bytes < MIN_PIECE_BYTES || now >= self.last_turn_at + turn.config.op_timeout;
+        let has_rested = now >= self.last_input_at + turn.config.op_timeout;
+        if has_input {
+            self.last_input_at = now;
+        }
+        let Some((bytes, began_at)) = self.answered_bytes.take().zip(self.began_at) else { return };
+        let was_last = bytes.max(self.piece_bytes) < MIN_PIECE_BYTES || has_rested;
         self.has_ended |=
             was_last && (port == Port::Session || now >= began_at + MIN_PLAIN_DURATION);
     }
 
     #[inline]
     pub fn end_turn(&mut self, turn: &Turn, has_sent_data: bool) {
-        self.last_turn_at = turn.now.time;
         self.began_at = self.began_at.or(has_sent_data.then_some(turn.now.time));
     }
 }

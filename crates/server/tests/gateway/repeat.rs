@@ -149,3 +149,38 @@ fn a_repeated_write_that_ran_does_not_get_oom() {
     rig.respond(Outcome::OutOfMemory, &Reply::Nil);
     assert_ne!(rig.hear_codes(replacement), "-OOM", "open bug B44: the write is committed");
 }
+
+#[test]
+fn a_repeat_may_go_on_with_a_long_piece_after_a_short_one_is_answered() {
+    for port in Port::ALL {
+        let mut rig = Rig::new();
+        let id = connect(&mut rig, port);
+        answer(&mut rig, id, "INCR {a}");
+        rig.pass_ms(1000);
+        let long = format!("SET {{b}} {}", "x".repeat(2000));
+        assert_eq!(in_outage(&mut rig, id, &long), "-INDOUBT", "{port:?}");
+    }
+}
+
+#[test]
+fn a_library_whose_writes_are_all_long_hears_that_a_timeout_has_halted_it() {
+    let (mut rig, long) = (Rig::new(), format!("SET {{a}} {}", "x".repeat(2000)));
+    let id = connect(&mut rig, Port::Session);
+    rig.stop_serving();
+    rig.send(id, &long);
+    (0..31).for_each(|_| rig.pass_ms(OP_TIMEOUT_MS / 30));
+    assert_eq!(rig.hear_codes(id), "-INDOUBT");
+    assert_eq!(rig.say_codes(id, &long), "-HALTED");
+}
+
+#[test]
+fn a_write_that_is_in_doubt_behind_a_halt_is_told_how_to_end_the_halt() {
+    let mut rig = Rig::new();
+    let id = connect(&mut rig, Port::Session);
+    rig.stop_serving();
+    rig.send(id, "INCR {a}; INCR {b}");
+    rig.pass_ms(OP_TIMEOUT_MS + 1);
+    let heard = String::from_utf8_lossy(rig.gateway.unsent(id));
+    let last = heard.lines().nth(1).expect("both are answered");
+    assert!(last.starts_with("-INDOUBT") && last.contains("send SESSION RESET"), "{last}");
+}
