@@ -173,6 +173,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | A46 | [One start through a link deleted the usual note](bug-A46-a-link-deletes-the-usual-note.md) |
 | A47 | [A41 remained if the earlier release's own store had been rewound, and its clock was later slow](bug-A47-back-out-of-an-upgrade-that-began-with-a-rewind.md) |
 | A48 | [Two back-outs are still known only by their times](bug-A48-back-out-to-an-older-copy-and-a-slow-clock.md) |
+| A49 | [A disk that was mounted only for a while was noted for good](bug-A49-brief-mount-is-noted-for-good.md) |
 | B1 | [Two workers served one shard, and the durable port gave stale reads](bug-B1-two-owners.md) |
 | B2 | [A credit ran behind a debit that was refused for its neighbours' sake](bug-B2-credit-behind-a-refused-run.md) |
 | B3a | [A repeated `DO` ran twice if its first attempt was over 30 s late](bug-B3a-late-attempt-runs-twice.md) |

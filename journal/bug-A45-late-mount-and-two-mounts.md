@@ -11,3 +11,5 @@
 **Tests.** `a_directory_that_stood_in_for_a_disk_is_not_served_once_that_disk_was_mounted_over_it` and `old_copies_underneath_two_mount_points_are_not_served`, in `crates/cli/tests/wrong_disks.rs`. Both failed before the fix, and need root.
 
 **Cost.** The supervisor looks at its two directories four times a second.
+
+**An independent attempt.** A tester ran 54 sequences of starts with two mounts, and none lost a write unseen. It found [A49](bug-A49-brief-mount-is-noted-for-good.md).

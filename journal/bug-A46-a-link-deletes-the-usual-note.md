@@ -11,3 +11,5 @@
 **Test.** `up_waits_for_its_disk_however_the_directory_is_spelled` in `crates/cli/tests/wrong_disks.rs` has a link on the disk too. That part failed before the fix.
 
 **Cost.** A directory has a note for each way in which it has been spelled.
+
+**An independent attempt.** In 22 starts under mixed spellings, each waited for the disk.

@@ -18,3 +18,5 @@ If the store were lost too, what had been confirmed on the old disk would be sil
 Both failed before the fix. They also add a node, and require the drain to finish.
 
 **Cost.** A cluster with one copy and a lost shard cannot shrink to that shard's node alone.
+
+**An independent attempt.** In about 55 drains, switching off only the nodes that were called free never stopped the commits.

@@ -11,3 +11,5 @@
 **Test.** `two_drained_nodes_of_four_can_be_switched_off_together_and_any_one_node_alone` in `sim/tests/old_store.rs`, which failed before the fix.
 
 **Cost.** None was measured. While one of the two other nodes is away, both drained nodes are witnesses again, and losing both at once then stops commits.
+
+**An independent attempt.** In about 55 drains, switching off only the nodes that were called free never stopped the commits. One more cost showed: if nodes 3 and 2 of four are drained and all are stopped, a start of 0, 1 and 3 waits for node 2, which is the third witness.

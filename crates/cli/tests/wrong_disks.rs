@@ -811,6 +811,25 @@ fn a_directory_that_stood_in_for_a_disk_is_not_served_once_that_disk_was_mounted
 }
 
 #[test]
+fn a_disk_that_was_mounted_over_a_running_node_only_for_a_while_is_not_waited_for() {
+    let fleet = Fleet(Cluster::stopped());
+    let Some(aside) = SmallDisk::mount(fleet.0.scratch().join("aside")) else { return };
+    fleet.configure("", 1);
+    let mut running = fleet.start(1);
+    count_once(&fleet.0);
+    let list = fleet.0.dir().join("run/node-0.points");
+    fs::write(&list, "old").unwrap();
+    fs::create_dir(aside.0.join("run")).unwrap();
+    let disk = bind(&aside, &fleet.0.dir());
+    eventually("the node to note the disk", || list.exists());
+    drop(disk);
+    eventually("the node to forget the disk", || !fs::read(&list).is_ok_and(|it| it == b"old"));
+    running[0].stop();
+    let _running = fleet.start(1);
+    assert_eq!(fleet.0.connect().counters(SHARDS), [1; SHARDS]);
+}
+
+#[test]
 fn old_copies_underneath_two_mount_points_are_not_served() {
     let fleet = Fleet(Cluster::stopped());
     let Some(aside) = SmallDisk::mount(fleet.0.scratch().join("aside")) else { return };

@@ -62,7 +62,7 @@ pub fn up(options: &UpOptions) -> Result<(), NodeError> {
     let config = plan(options, remembered(dir)?)?;
     let points = note.points();
     note.write(&Description::of(&config));
-    note.follow_mounts(Description::of(&config), points)?;
+    note.follow_mounts(Description::of(&config), points, false)?;
     let was_guarded = remembered(dir)?.is_some_and(|old| old.password_file.is_some());
     if was_guarded && config.password_file.is_none() {
         tracing::warn!("this cluster last ran with --password-file, and now asks for no password");

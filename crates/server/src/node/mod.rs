@@ -134,7 +134,7 @@ pub fn run(config_file: &Path, node: NodeId) -> Result<(), NodeError> {
     let missing_disk = note.missing_disk(&description, is_blank).filter(|_| is_blank);
     let list = ProcessList::claim(&machine.dir, &name)?;
     missing_disk.as_ref().map_or_else(|| note.write(&description), |disk| note.stand_in_for(disk));
-    note.follow_mounts(description, points)?;
+    note.follow_mounts(description, points, missing_disk.is_some())?;
     preflight(&mut cluster, &[node])?;
     let machine = cluster.machines.get_mut(&node).expect("it has been checked");
     machine.mount.is_stand_in |= missing_disk.is_some();

@@ -266,14 +266,24 @@ impl MountNote {
 
     /// Writes the note again whenever a disk is mounted over those `points`, since the node then
     /// goes on with that disk, and what it covers grows old. A disk that hangs holds up only this.
-    pub fn follow_mounts(self, cluster: Description, mut points: [PathBuf; 2]) -> io::Result<()> {
+    ///
+    /// If that disk goes again, the node is back where it began. That is noted too, unless the
+    /// directory there only stands in for the disk.
+    pub fn follow_mounts(
+        self,
+        cluster: Description,
+        mut points: [PathBuf; 2],
+        is_stand_in: bool,
+    ) -> io::Result<()> {
+        let home = (!is_stand_in).then(|| points.clone());
         let follow = move || {
             loop {
                 thread::sleep(LATE_MOUNT_POLL);
                 let now = self.points();
                 let [dir, data] =
                     [0, 1].map(|n| now[n] != points[n] && now[n].starts_with(&points[n]));
-                if dir || (data && self.missing_disk(&cluster, true).is_none()) {
+                let is_back = now != points && home.as_ref() == Some(&now);
+                if dir || is_back || (data && self.missing_disk(&cluster, true).is_none()) {
                     self.write(&cluster);
                     points = now;
                 }
