@@ -334,6 +334,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | D58 | [Two drained nodes of four stayed witnesses, and switching both off stopped the cluster](bug-D58-two-drained-witnesses.md) |
 | D59 | [Removing members from every shard of an outgrown disk stalls, until keys are deleted](bug-D59-stream-of-removals-stalls.md) |
 | D60 | [A stall shorter than the timeout failed the rest of a long pipeline](bug-D60-short-stall-fails-a-long-pipeline.md) |
+| D61 | [E58's fix made a pipeline of writes and large reads crawl on a full disk](bug-D61-held-back-writes-each-wait.md) |
 | E1a | [With four nodes or more, a clean stop lost answered writes](bug-E1a-owners-miss-a-stop.md) |
 | E1b | [Keepers left while blocks were still coming](bug-E1b-keepers-leave-too-soon.md) |
 | E1c | [An empty new copy ended a shard's pause](bug-E1c-empty-copy-ends-a-pause.md) |

@@ -13,4 +13,10 @@ Refusing such settings was not chosen. It would stop configs that start today, a
 
 **Cost.** A token's receipt takes 8 bytes more in memory.
 
+**The attack.** A tester of the fix retried 15,271 writes through 96 faults, and saw no violation.
+The tester also asked about a dead worker's tail, whose pins have lost their version and may not be committed. By reading, no retry can meet such a pin.
+An adopter only turns the tail into blocks. It has no receipts, runs no request, and is not kept as data for the next tenure (`worker/adoption.rs`).
+Receipts are read back only by a load (`worker/disk/recovered.rs`), which stops at the committed position, and uses no snapshot that ends later. So a pin that is loaded is committed.
+A shard that stays in memory, through a rollback or for a new tenure, undoes its uncommitted pins and keeps the version of the rest.
+
 **What is left.** A retry that has no receipt still waits for the open version: [D54](bug-D54-retry-of-a-read.md).

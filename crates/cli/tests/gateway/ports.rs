@@ -129,15 +129,18 @@ fn a_retry_of_a_read_of_committed_data_is_answered_though_versions_outlast_the_t
     panic!("open bug D54: every retry of the read is left in doubt");
 }
 
-/// One shard that serves only reads, with `gold`, `name`, and a `lock` that is past its deadline.
-fn on_a_full_disk(test: impl FnOnce(&Cluster)) {
+const BIG_BYTES: usize = 100_000;
+
+/// Shards that serve only reads, with `gold`, `name`, `big`, and a `lock` that is past its deadline.
+fn on_a_full_disk(shards: u16, test: impl FnOnce(&Cluster)) {
     let mut cluster = Cluster::stopped();
     let Some(disk) = SmallDisk::mount(cluster.dir()) else { return };
     let life = Duration::from_secs(3);
     eventually("a crash before the key is deleted", || {
-        cluster.start("--shards 1 --workers 1 --lease-ms 5000");
+        cluster.start(&format!("--shards {shards} --workers 1 --lease-ms 5000"));
         let began = Instant::now();
-        let commands = format!("MSET gold 5 name x; SET lock 1 EX {}", life.as_secs());
+        let big = "b".repeat(BIG_BYTES);
+        let commands = format!("MSET gold 5 name x big {big}; SET lock 1 EX {}", life.as_secs());
         let written = Raw::on(&cluster, 0, Durable).call(&commands);
         cluster.crash();
         written == "+OK; +OK" && began.elapsed() < life
@@ -153,7 +156,7 @@ fn on_a_full_disk(test: impl FnOnce(&Cluster)) {
 
 #[test]
 fn on_a_full_disk_a_command_that_must_wait_fails_no_read_that_is_pipelined_with_it() {
-    on_a_full_disk(|cluster| {
+    on_a_full_disk(1, |cluster| {
         let cases = [(Fast, "GET lock"), (Durable, "GET lock"), (Fast, "SET gold 6")];
         let connections = cases.map(|(port, stuck)| {
             let mut raw = Raw::on(cluster, 0, port);
@@ -174,9 +177,30 @@ fn on_a_full_disk_a_command_that_must_wait_fails_no_read_that_is_pipelined_with_
 }
 
 #[test]
+fn on_a_full_disk_writes_that_are_held_back_behind_large_replies_do_not_each_wait() {
+    // A lane is held back only behind another.
+    on_a_full_disk(2, |cluster| {
+        let connections = [Durable, Fast].map(|port| {
+            let mut raw = Raw::on(cluster, 0, port);
+            // If each few waited for a timeout of their own, these would take many minutes.
+            raw.send(&Vec::from_iter((0..200).map(|n| format!("INCR c{n}; GET big"))).join(";"));
+            raw
+        });
+        let began = Instant::now();
+        for mut raw in connections {
+            for _ in 0..200 {
+                assert_starts(raw.read(), "-TRYAGAIN");
+                assert_eq!(raw.read().len(), BIG_BYTES);
+                assert!(began.elapsed() < Duration::from_secs(70), "they wait one after another");
+            }
+        }
+    });
+}
+
+#[test]
 fn on_a_full_disk_keys_are_listed_though_one_has_expired() {
     open_bug("E59", || {
-        on_a_full_disk(|cluster| {
+        on_a_full_disk(1, |cluster| {
             let reply = Raw::on(cluster, 0, Fast).call("KEYS [gl]*");
             assert!(!reply.starts_with("-TRYAGAIN"), "open bug E59: {reply}");
             assert_eq!(reply, "[gold]");

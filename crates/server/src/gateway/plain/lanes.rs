@@ -61,7 +61,7 @@ pub struct Extension {
 impl Bounds {
     /// The part is not due before this.
     #[inline]
-    pub fn earliest_due(self, id: EntryId, grace_until: Time, op_timeout: Duration) -> Time {
+    fn earliest_due(self, id: EntryId, grace_until: Time, op_timeout: Duration) -> Time {
         let Extension { earliest_due, front_due } = self.extension;
         if id >= self.front_end {
             return earliest_due.max(grace_until);
@@ -158,8 +158,15 @@ impl Lanes {
         }
     }
 
-    pub fn grace_until(&self, part: &Part) -> Time {
-        self.lanes[&part.shard].grace_for(part)
+    /// A part that waits in its lane is not due before this.
+    pub fn earliest_due(
+        &self,
+        id: EntryId,
+        part: &Part,
+        bounds: Bounds,
+        timeout: Duration,
+    ) -> Time {
+        self.lanes[&part.shard].earliest_due(id, part, bounds, timeout)
     }
 
     /// Gives up on the first part that waits in a lane.
@@ -198,8 +205,7 @@ impl Lanes {
             if id >= end {
                 return false;
             }
-            let earliest =
-                bounds.earliest_due(id, lane.grace_for(queue.part(id)), turn.config.op_timeout);
+            let earliest = lane.earliest_due(id, queue.part(id), bounds, turn.config.op_timeout);
             if turn.now.time < queue.part(id).due.max(earliest) {
                 break (id, earliest);
             }
@@ -235,7 +241,8 @@ impl Lanes {
                 let bytes = turn.scratch.len() + queue.bytes_of(next).len();
                 let next = queue.part(next);
                 let fits = parts < max_parts && bytes <= MAX_BATCH_BYTES && next.due <= latest;
-                let belongs = fits && !next.travels_alone && !(is_read_only && next.is_write);
+                let stays_out = (is_read_only && next.is_write) || lane.rules_out(next);
+                let belongs = fits && !next.travels_alone && !stays_out;
                 let needed_bytes = reply_bytes + size_of_reply(next);
                 belongs
                     && (needed_bytes <= grant.limit.bytes()
@@ -478,10 +485,20 @@ fn widen(turn: &mut Turn, grant: &mut Grant, bytes: usize, held_bytes: usize) ->
 }
 
 impl Lane {
-    /// A write gets no last try. Each would wait out a grace of its own, or be left in doubt.
+    /// A write gets no last try, even if it was held back. Each would wait out a grace or a timeout
+    /// of its own, or be left in doubt.
     #[inline]
-    fn grace_for(&self, part: &Part) -> Time {
-        if part.is_write && part.due <= self.deferred_at { Time(0) } else { self.grace_until }
+    fn rules_out(&self, part: &Part) -> bool {
+        part.is_write && part.due <= self.deferred_at
+    }
+
+    #[inline]
+    fn earliest_due(&self, id: EntryId, part: &Part, bounds: Bounds, timeout: Duration) -> Time {
+        if self.rules_out(part) {
+            Time(0)
+        } else {
+            bounds.earliest_due(id, self.grace_until, timeout)
+        }
     }
 
     #[inline]

@@ -288,8 +288,9 @@ impl Pipeline {
             State::Failed(_) => true,
             State::Sent => false,
             State::Queued => {
-                let (grace_until, timeout) = (self.lanes.grace_until(part), turn.config.op_timeout);
-                let due = due.max(self.bounds().earliest_due(id, grace_until, timeout));
+                let (bounds, timeout) = (self.bounds(), turn.config.op_timeout);
+                let due =
+                    due.max(self.lanes.earliest_due(id, self.queue.part(id), bounds, timeout));
                 if now < due {
                     self.alarm = Some(due);
                     return false;
