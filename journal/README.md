@@ -335,6 +335,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | D59 | [Removing members from every shard of an outgrown disk stalls, until keys are deleted](bug-D59-stream-of-removals-stalls.md) |
 | D60 | [A stall shorter than the timeout failed the rest of a long pipeline](bug-D60-short-stall-fails-a-long-pipeline.md) |
 | D61 | [E58's fix made a pipeline of writes and large reads crawl on a full disk](bug-D61-held-back-writes-each-wait.md) |
+| D62 | [Joins that dead runs had left behind got a restarted node turned away](bug-D62-dead-runs-turn-a-node-away.md) |
 | E1a | [With four nodes or more, a clean stop lost answered writes](bug-E1a-owners-miss-a-stop.md) |
 | E1b | [Keepers left while blocks were still coming](bug-E1b-keepers-leave-too-soon.md) |
 | E1c | [An empty new copy ended a shard's pause](bug-E1c-empty-copy-ends-a-pause.md) |

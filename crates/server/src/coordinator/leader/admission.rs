@@ -60,7 +60,8 @@ impl Leader {
         // it does not take the id whenever the first pauses or restarts.
         let is_second = match is_known {
             true => self.roster.unheard_for(now, worker) < self.replace_after(),
-            false => heard > asked_at + lease,
+            // A join alone shows nothing, since a run that lost power may have left it on an open link.
+            false => self.roster.workers[&worker].has_answered && heard > asked_at + lease,
         };
         if is_second {
             self.roster.turned_away.insert(node, join.supervisor);

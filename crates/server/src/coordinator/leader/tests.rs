@@ -564,6 +564,16 @@ fn a_second_machine_at_the_same_address_is_turned_away_while_the_first_is_heard(
 }
 
 #[test]
+fn a_join_that_a_dead_run_left_behind_does_not_turn_a_restarted_node_away() {
+    let (mut rig, restarted) = with_a_second_run();
+    let (asked_at, link) = (rig.now.time, rig.workers[0].0);
+    let now = asked_at + 11 * TURN;
+    rig.leader.roster.join(now, link, Join { supervisor: Incarnation(2), ..restarted.clone() });
+    assert_eq!(rig.leader.admission(now, &restarted, asked_at), Admission::Hold);
+    assert_eq!(rig.leader.admission(now + 5 * TURN, &restarted, asked_at), Admission::Admit);
+}
+
+#[test]
 fn a_node_that_has_lost_power_is_admitted_before_its_old_lease_ends_and_a_successor_at_once() {
     let (mut rig, restarted) = with_a_second_run();
     let (now, successor) = (rig.now.time, Join { supervisor: Incarnation(0), ..restarted.clone() });
