@@ -171,7 +171,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | A44 | [An old copy underneath a mount point was served if the shards lay beside `dir`](bug-A44-shards-beside-the-directory.md) |
 | A45 | [A42 remained if the disk was mounted while the node ran, or if there were two disks](bug-A45-late-mount-and-two-mounts.md) |
 | A46 | [One start through a link deleted the usual note](bug-A46-a-link-deletes-the-usual-note.md) |
-| A47 | [A41 remained if the earlier release's own store had been rewound, and its clock was later slow](bug-A47-back-out-of-an-upgrade-that-began-with-a-rewind.md) |
+| A47 | [A41 remains if the earlier release's own store had been rewound, and its clock was later slow](bug-A47-back-out-of-an-upgrade-that-began-with-a-rewind.md) |
 | A48 | [Two back-outs are still known only by their times](bug-A48-back-out-to-an-older-copy-and-a-slow-clock.md) |
 | A49 | [A disk that was mounted only for a while was noted for good](bug-A49-brief-mount-is-noted-for-good.md) |
 | B1 | [Two workers served one shard, and the durable port gave stale reads](bug-B1-two-owners.md) |

@@ -1,4 +1,6 @@
-# A47. A41 remained if the earlier release's own store had been rewound, and its clock was later slow
+# A47. A41 remains if the earlier release's own store had been rewound, and its clock was later slow
+
+**Open, after a fix that was undone.**
 
 **Found by** a tester of the fixes for [A41](bug-A41-back-out-of-a-rewound-upgrade.md) and [D49](bug-D49-rewind-after-a-rewound-upgrade.md), in 4 of 24 random histories on real processes.
 
@@ -7,20 +9,12 @@ The next upgrade wrote the abandoned record over that release's store, and the s
 
 **Cause.** Such a rewind dropped `upgraded-at`, because the disks may show later changes of the earlier release that the operator has just given up. So only the times told those from changes made after a back-out.
 
-**Fix.** Every rewind keeps `upgraded-at`, so a later change is known by its count. The leader of a rewound record notes the highest such mark on the disks that it admits (`GivenUpMarks`, in `coordinator/rewind.rs`).
-A disk's mark up to that one was given up, and is no sign of a back-out. A store gets no such excuse. If acc411f made the rewind, there is no mark to compare with, so the record replaces no store of the earlier release.
-The refusal is A30's, and now says whether the store or which nodes' disks show the later change.
+**What was built.** In f5405a9 every rewind kept `upgraded-at`, so a later change was known by its count. The leader of a rewound record noted the highest such mark on the disks that it admitted, and took any up to that one as given up.
+That mended the four cases, and the tester's 24 histories.
 
-**Tests.** `an_upgrade_that_began_with_a_rewind_replaces_nothing_that_came_after_it_with_a_slow_clock` and `a_rewind_that_kept_no_mark_of_the_upgrade_replaces_no_store_of_the_earlier_release` in `crates/server/src/coordinator/standby/tests.rs`. Both failed before the fix.
-`the_marks_that_a_rewind_gave_up_are_not_taken_for_a_back_out_once_their_disk_has_joined` in `crates/server/src/coordinator/leader/tests/rewinds.rs` guards against a false refusal.
+**Why it was undone.** A second tester found that it refused a sound cluster, with right clocks and no back-out. A node had been away during the rewind, and came back with a higher mark while etcd was down or old.
+Nothing was served, and the remedies in the error lost confirmed writes in five runs of five. That is worse than this bug, which needs a partial back-out and a wrong clock.
 
-On real processes those four cases are now refused. The two with a store had every write after one rewind, and so did two more in which acc411f had made the first rewind. The tester's 24 histories all pass.
-In four controls with one to five nodes, an old store was rewound without the other nodes' disks, and was then lost twice. It was written again each time.
+**What is left to try.** The record could name the nodes that have joined since the rewind, and disregard the earlier marks of any other. Or see the last idea in [A48](bug-A48-back-out-to-an-older-copy-and-a-slow-clock.md).
 
-**Cost.** An optional entry in the store, `given-up-to`. By reading, three cases that were only old are now refused:
-
-- A store with changes of the earlier release that a rewind gave up is put back. It is enough to delete it.
-- Any store of the earlier release is put back after a rewind by acc411f. The same will do.
-- The store is lost or old, and a node that has been away since the rewind comes back with a higher mark than any other had. The error names that node. Its remedy is to empty that disk, which costs the node's shards if there is one copy.
-
-**What it leaves.** [A48](bug-A48-back-out-to-an-older-copy-and-a-slow-clock.md).
+**Tests.** `an_upgrade_that_began_with_a_rewind_replaces_nothing_that_came_after_it_with_a_slow_clock` and `a_rewind_that_kept_no_mark_of_the_upgrade_replaces_no_store_of_the_earlier_release`, in `crates/server/src/coordinator/standby/tests.rs`, are expected to fail.

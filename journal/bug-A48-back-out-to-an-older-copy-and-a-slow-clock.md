@@ -1,10 +1,10 @@
 # A48. Two back-outs are still known only by their times
 
-**Open.** It is what the fix of [A47](bug-A47-back-out-of-an-upgrade-that-began-with-a-rewind.md) left. [A30](bug-A30-upgrade-after-a-back-out.md) had noted the first case as a cost.
+**Open.** The author of the attempt at [A47](bug-A47-back-out-of-an-upgrade-that-began-with-a-rewind.md) found it, and that attempt did not cover it. [A30](bug-A30-upgrade-after-a-back-out.md) had noted the first case as a cost.
 
 **How it shows.** An upgrade is backed out, but a witness keeps its `record.*` files. The earlier release runs with a clock that shows a time before the upgrade. The next upgrade is not refused, and uses the abandoned record, in two cases:
 
-- The earlier release went on from an older copy, and its count of changes is still below the one at which it was upgraded. If its store is lost too, that count is the highest that a rewind gave up.
+- The earlier release went on from an older copy, and its count of changes is still below the one at which it was upgraded.
 - acc411f rewound the abandoned upgrade, and the earlier release's store is lost too.
 
 Each was run once on real processes with one node, and the shards then did not load. Where logs of the abandoned history are left, that history would be served, as in [A41](bug-A41-back-out-of-a-rewound-upgrade.md).

@@ -50,10 +50,8 @@ const REWOUND: &str = "rewound";
 const GIVEN_UP: &str = "given-up";
 /// Only a store that was last claimed with a single witness has this.
 const ALONE_SINCE: &str = "alone-since";
-/// Only a store that was upgraded from before there were terms has this. acc411f's rewind dropped it.
+/// Only a store that was upgraded from before there were terms has this, and not if it was rewound first.
 const UPGRADED_AT: &str = "upgraded-at";
-/// Only such a store has this, and only if a rewind gave up changes from before there were terms.
-const GIVEN_UP_TO: &str = "given-up-to";
 /// Only a leader that keeps a recovery cut writes this.
 const WATCHED: &str = "watched";
 /// Only one that has heard of lost operations writes this.
@@ -125,8 +123,6 @@ pub(super) struct Record {
     pub dated_era: Option<(EraId, WallTime)>,
     /// The last change that a release from before there were terms made to it. A rewind gives it its own time.
     pub upgraded_at: Option<Mark>,
-    /// The highest of that release's later changes that a rewind is [known](super::rewind::GivenUpMarks) to have given up.
-    pub given_up_to: Option<Mark>,
     pub watched: Watched,
     pub lost: LostOperations,
 }
@@ -219,7 +215,6 @@ impl Record {
             alone_since: None,
             dated_era: None,
             upgraded_at: None,
-            given_up_to: None,
             watched: Watched::default(),
             lost: LostOperations::default(),
         }
@@ -309,7 +304,6 @@ impl Record {
             alone_since,
             dated_era: read(contents, DATED_ERA).ok(),
             upgraded_at,
-            given_up_to: read(contents, GIVEN_UP_TO).ok(),
             watched,
             lost,
         })
@@ -334,13 +328,6 @@ impl Record {
     pub fn was_upgraded_before(&self, change: &Mark) -> bool {
         let last = self.upgraded_at.unwrap_or(self.marking.mark);
         change.refutes(&last) || (change.cluster == last.cluster && change.at > last.at)
-    }
-
-    /// Whether that mark on a disk is from before a rewind, which gave its change up.
-    pub fn has_given_up(&self, change: &Mark) -> bool {
-        self.given_up_to.zip(self.upgraded_at).is_some_and(|(highest, last)| {
-            change.age_order() <= highest.age_order() && change.at <= last.at
-        })
     }
 
     /// Gives the view its key for tokens, and seals that under the present peer secret. If no secret
@@ -487,10 +474,6 @@ pub(super) fn contents_of(Kept { entries, revision, .. }: &Kept) -> Contents {
 
 pub(super) fn write_watched(swap: &mut Swap, watched: Watched) {
     swap.puts.push(entry(WATCHED, &watched));
-}
-
-pub(super) fn write_given_up_to(swap: &mut Swap, mark: Mark) {
-    swap.puts.push(entry(GIVEN_UP_TO, &mark));
 }
 
 pub(super) fn write_lost(swap: &mut Swap, lost: &LostOperations) {

@@ -94,37 +94,6 @@ impl GivenUp {
     }
 }
 
-/// How far a release from before there were terms had gone in a history that a rewind gave up.
-///
-/// Its marks stay on the disks, where they look like those that it makes after an upgrade has been
-/// backed out. So the leader notes the highest on any disk that it admits.
-pub(super) struct GivenUpMarks {
-    /// That release's last change that was kept, if there has been a rewind.
-    kept: Option<Mark>,
-    highest: Option<Mark>,
-    is_unsaved: bool,
-}
-
-impl GivenUpMarks {
-    pub fn of(record: &Record) -> GivenUpMarks {
-        let kept = record.rewound.and(record.upgraded_at);
-        GivenUpMarks { kept, highest: record.given_up_to, is_unsaved: false }
-    }
-
-    pub fn note(&mut self, bare: &[Mark]) {
-        for mark in bare.iter().filter(|it| self.kept.is_some_and(|kept| it.refutes(&kept))) {
-            if self.highest.is_none_or(|it| mark.age_order() > it.age_order()) {
-                (self.highest, self.is_unsaved) = (Some(*mark), true);
-            }
-        }
-    }
-
-    /// The highest, once each time that it has risen.
-    pub fn poll_save(&mut self) -> Option<Mark> {
-        self.highest.filter(|_| std::mem::take(&mut self.is_unsaved))
-    }
-}
-
 pub struct Rewind {
     found: Contents,
     record: Record,
@@ -195,8 +164,10 @@ impl Rewind {
         let mark = Mark { count, id, at: now, ..mark };
         let at = now.max(known_at);
         (record.rewound, record.given_up) = (Some(Rewound(Mark { at, ..mark })), None);
-        // The upgrade may yet be backed out, even if this rewind is its first step.
-        record.upgraded_at = record.upgraded_at.map(|it| Mark { at: at.max(it.at), ..it });
+        // The upgrade may yet be backed out. But if this store is the earlier release's own, that
+        // release's later changes are just what is being given up.
+        let is_upgraded = record.marking.term != Term::default();
+        record.upgraded_at = record.upgraded_at.filter(|_| is_upgraded).map(|it| Mark { at, ..it });
         // The operator has vouched for the store, so a witness that has lost its record is no obstacle.
         let (term, former, unmarked) =
             (Term { number: count, id }, Nodes::new(), witnesses.clone());

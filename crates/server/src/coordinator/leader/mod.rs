@@ -59,7 +59,7 @@ pub(super) use self::roster::{SignsOfLife, Vigil, nodes_heard};
 use self::survey::Surveys;
 use super::lost::LostOperations;
 use super::record::{self, Lineage, Record};
-use super::rewind::{GivenUp, GivenUpMarks, Rewound};
+use super::rewind::{GivenUp, Rewound};
 use super::witnesses::{Marking, Witnesses};
 use super::{CoordinatorConfig, Swap};
 
@@ -157,7 +157,6 @@ pub(super) struct Leader {
     lineage: Lineage,
     rewound: Option<Rewound>,
     given_up: Option<GivenUp>,
-    given_up_marks: GivenUpMarks,
     alone_since: Option<Edition>,
     next: Batch,
     writing: Option<(Revision, Batch)>,
@@ -196,7 +195,6 @@ impl Leader {
         vigil: Vigil,
         now: Now,
     ) -> Leader {
-        let given_up_marks = GivenUpMarks::of(&record);
         let Record {
             view,
             positions,
@@ -220,7 +218,6 @@ impl Leader {
             lineage,
             rewound,
             given_up,
-            given_up_marks,
             alone_since,
             roster: Roster::new(&view, vigil, now),
             ailments: Ailments::default(),
@@ -587,9 +584,6 @@ impl Leader {
         if self.is_lost_due(now) {
             (self.lost.is_unsaved, self.save_lost_at) = (false, now + SAVE_LOST_EVERY);
             record::write_lost(swap, &self.lost);
-        }
-        if let Some(mark) = self.given_up_marks.poll_save() {
-            record::write_given_up_to(swap, mark);
         }
     }
 

@@ -43,7 +43,6 @@ impl Leader {
         join: Join,
         links: &mut Links,
     ) -> Option<Link> {
-        self.given_up_marks.note(&join.disk.bare_marks);
         links.send(link, &Message::Lead(self.term));
         links.send(link, &Message::Clock(self.clock.read(now)));
         links.share(link, self.greetings.outline(&self.announced));

@@ -16,7 +16,6 @@ use crate::coordinator::{Contents, CoordinatorConfig};
 
 mod reach;
 mod retention;
-mod rewinds;
 
 const WORKERS: u16 = 1000;
 const SHARDS: usize = 8192;

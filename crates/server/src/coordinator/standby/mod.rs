@@ -736,27 +736,19 @@ impl Standby {
     /// An earlier release leaves the witnesses' records alone. So those of an upgrade that was backed out
     /// outrank all that it has committed since.
     fn check_upgrade(&self, found: Option<&Record>, newer: &Record) -> Result<(), String> {
-        // After a rewind that dropped `upgraded_at`, nothing shows that such a store is only old.
-        let is_undated = newer.rewound.is_some() && newer.upgraded_at.is_none();
-        let is_store_later = found.is_some_and(|found| {
-            found.upgraded_at.is_some_and(|it| newer.was_upgraded_before(&it))
-                || (is_undated && found.marking.term == Term::default())
-        });
-        let is_later = |it: &Mark| newer.was_upgraded_before(it) && !newer.has_given_up(it);
-        let later = self.evidence.bare.iter().filter(|(_, marks)| marks.iter().any(is_later));
-        let disks = later.map(|(node, _)| format!("node {node}'s disk"));
-        let store = is_store_later.then(|| "the store".to_owned());
-        let signs: Vec<_> = store.into_iter().chain(disks).collect();
-        if signs.is_empty() {
+        let stored = found.and_then(|it| it.upgraded_at);
+        if !stored
+            .iter()
+            .chain(self.evidence.bare.values().flatten())
+            .any(|it| newer.was_upgraded_before(it))
+        {
             return Ok(());
         }
-        Err(format!(
-            "a witness has the record of an upgrade that was backed out, and the earlier release has \
-             run since, to judge by {}. To keep all that the earlier release committed, stop every \
-             node, and run `tidemark rewind` on the store that it last used. To keep the witness's \
-             history, delete the store and empty every disk that the earlier release has used since",
-            signs.join(" and ")
-        ))
+        Err("a witness has the record of an upgrade that was backed out, and the earlier release has \
+             run since. To keep all that the earlier release committed, stop every node, and run \
+             `tidemark rewind` on the store that it last used. To keep the witness's history, delete \
+             the store and empty every disk that the earlier release has used since"
+            .to_owned())
     }
 
     /// A witness's `newer` record takes the place of the one `found` only if it is of the same history,
