@@ -18,3 +18,19 @@ Three fixes were undone, since they caused worse bugs: the refusal of long write
 
 **What follows.** Most of the lost data needed a start from a snapshot of every disk, or an upgrade that was backed out. The testers of fixes kept finding more, so the newest fixes deserve the least trust.
 Each bug's entry says who found it, and what was run against its fix.
+
+## A second set of testers
+
+Four more took acc411f: every promise, the core, the clients, and the operator's tools. Their 5,000 random faults again lost no commit, and again every find came from reading. A new tester then attacked each group of fixes.
+
+| Part | Bugs |
+| --- | --- |
+| The operator's tools | A42, A43, A44, D51, D52, D53, E56 |
+| The gateway and clients | B42, B43 |
+| The core | D50, D58 |
+| Every promise | D55, E55, E58 |
+| Holes that a fix had left, or older bugs beside it | A45, A47, B46, B47, B50 |
+| Bugs that a fix had caused | A46, A49, B49, D60, D61, D63 to D66, E62. The simulator found D62 |
+
+Three more fixes were undone: the bound on eras, which refused live tokens; the tails that were saved at a stop for E54, with which a snapshot misled a token; and the fix for A47, whose refusals had remedies that lost data.
+About one fix in three caused a bug of its own, and the fixes' own tests caught none of those.
