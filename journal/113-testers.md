@@ -21,7 +21,7 @@ Each bug's entry says who found it, and what was run against its fix.
 
 ## A second set of testers
 
-Four more took acc411f: every promise, the core, the clients, and the operator's tools. Their 5,000 random faults again lost no commit, and again every find came from reading. A new tester then attacked each group of fixes.
+Four more took acc411f: every promise, the core, the clients, and the operator's tools. In over 4,000 random faults they again saw no lost commit. A new tester then attacked each group of fixes.
 
 | Part | Bugs |
 | --- | --- |
