@@ -12,3 +12,5 @@ It still rebuilds if that logs less, or if the removal would be too much work.
 **Test.** `a_list_can_be_trimmed_on_a_disk_that_has_no_room_for_what_it_keeps` in `crates/server/src/worker/tests/logs.rs`. It fails with D55's fix alone.
 
 **Cost.** On a short disk such a trim takes time for each element that it removes, so a transaction of several may be too much work. No format changes.
+
+**An independent attempt to break it.** On a short disk, 80 rounds of `LTRIM` were checked against a model, with 22 rollbacks and 17 kills. There was no mismatch. The tester also found [D65](bug-D65-long-trim-is-too-much-work.md).

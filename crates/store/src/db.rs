@@ -109,13 +109,27 @@ impl<'s> Db<'s> {
     }
 
     /// Whether to remove so many elements one by one, and not log `kept_bytes` to [rebuild](Self::rebuild)
-    /// their list. That is more work, so it is only for disks that are short of room.
-    pub fn must_spare_log(&self, removed: usize, kept_bytes: impl FnOnce() -> usize) -> bool {
+    /// their list. That is more work, so it is only for disks that are short of room, and only if a
+    /// request may do that much.
+    pub fn must_spare_log(
+        &self,
+        key: Key,
+        removed: usize,
+        kept_bytes: impl FnOnce() -> usize,
+        removed_bytes: impl FnOnce() -> usize,
+    ) -> bool {
         /// An opcode and an index.
         const REMOVAL_BYTES: usize = 4;
         let logged = self.changes.redo_len() - self.redo_start;
         let room = self.limits.log_bytes.saturating_sub(logged);
-        removed * cost::WRITE < MAX_WORK && kept_bytes() > room.max(removed * REMOVAL_BYTES)
+        // The redo and the undo each name the key once, and the undo takes a copy of each element.
+        let name_bytes = key.name.len();
+        let work = self.work.get()
+            + 3 * name_bytes
+            + removed * (cost::WRITE + cost::reading(2 * name_bytes));
+        work < MAX_WORK
+            && kept_bytes() > room.max(removed * REMOVAL_BYTES)
+            && work + removed_bytes() < MAX_WORK
     }
 
     /// Fails if the data may not grow by this much.

@@ -221,8 +221,10 @@ fn ltrim(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     if is_rebuilt {
         db.expect_work((list.len() - removed) * cost::WRITE)?;
     }
-    let kept_bytes = || list.range(kept.clone()).map(|(_, element)| element.len()).sum();
-    if is_rebuilt && !db.must_spare_log(removed, kept_bytes) {
+    let bytes_in = |span| list.range(span).map(|(_, element)| element.len()).sum::<usize>();
+    let kept_bytes = || bytes_in(kept.clone());
+    let removed_bytes = || bytes_in(all.start..kept.start) + bytes_in(kept.end..all.end);
+    if is_rebuilt && !db.must_spare_log(key, removed, kept_bytes, removed_bytes) {
         let elements = copies(db, list.range(kept))?;
         db.rebuild(
             key,

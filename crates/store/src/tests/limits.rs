@@ -54,6 +54,18 @@ fn a_walk_pays_for_each_element_and_for_the_bytes_that_it_reads() {
 }
 
 #[test]
+fn a_trim_spares_the_log_only_if_it_can_pay_for_that() {
+    // A removal pays for the name of the key, and for the element.
+    for (key, element) in [("k".repeat(200_000), "e".into()), ("k".into(), "e".repeat(100_000))] {
+        let mut shard = Shard::new(0);
+        shard.say(&format!("rpush {key}{}", format!(" {element}").repeat(3100)));
+        shard.say(&format!("rpush {key} {}", "e".repeat(20_000)));
+        let trim = words(&format!("ltrim {key} -1 -1"));
+        assert_eq!(refusal(&mut shard, &trim, Limits { log_bytes: 0, ..WORKER }), None);
+    }
+}
+
+#[test]
 fn removing_all_or_most_of_anything_is_little_work() {
     let limits = Limits { work: 20_000, ..Limits::NONE };
     for (line, check, left) in [
