@@ -336,6 +336,10 @@ out of service, and E breaks another promise. Those that are still open are also
 | D60 | [A stall shorter than the timeout failed the rest of a long pipeline](bug-D60-short-stall-fails-a-long-pipeline.md) |
 | D61 | [E58's fix made a pipeline of writes and large reads crawl on a full disk](bug-D61-held-back-writes-each-wait.md) |
 | D62 | [Joins that dead runs had left behind got a restarted node turned away](bug-D62-dead-runs-turn-a-node-away.md) |
+| D63 | [One `SETRANGE` on an empty disk stopped a worker's writes](bug-D63-padding-counted-for-every-worker.md) |
+| D64 | [A full disk refused a `DEL` of a few hundred keys](bug-D64-full-disk-refuses-long-del.md) |
+| D65 | [A long `LTRIM` on a healthy disk was too much work](bug-D65-long-trim-is-too-much-work.md) |
+| D66 | [One command could use only its worker's share of a disk](bug-D66-one-command-gets-only-a-share.md) |
 | E1a | [With four nodes or more, a clean stop lost answered writes](bug-E1a-owners-miss-a-stop.md) |
 | E1b | [Keepers left while blocks were still coming](bug-E1b-keepers-leave-too-soon.md) |
 | E1c | [An empty new copy ended a shard's pause](bug-E1c-empty-copy-ends-a-pause.md) |

@@ -30,3 +30,5 @@ And at first every removal needed a loan. On real processes, a disk that the dat
 
 **What it does not cover.** A worker knows the free space as of its last look, and knows nothing of another worker's snapshot but the room that it has taken so far.
 Requests with no excess, such as a short `SREM`, are still not held back. A stream of removals can still stall: see [D59](bug-D59-stream-of-removals-stalls.md).
+
+**An independent attempt to break it** found [D64](bug-D64-full-disk-refuses-long-del.md) and [D66](bug-D66-one-command-gets-only-a-share.md), whose fixes widen the rules above.

@@ -11,3 +11,5 @@
 **Test.** `padding_counts_against_the_disk_before_a_snapshot_writes_it_out` in `crates/server/src/worker/tests/logs.rs`. It fails if the shard does not keep the count.
 
 **Cost.** Padding that the disk could not hold gets `TRYAGAIN`. The count is only in memory, so a shard that is loaded again does not know of the padding in its log until its next snapshot.
+
+**An independent attempt to break it** found [D63](bug-D63-padding-counted-for-every-worker.md).

@@ -9,6 +9,8 @@
 **Fix.** Once a flush has visited a shard, any failure is `INDOUBT`, except a rollback that kept none of its visits. The session is halted, and its next command gets the `ROLLBACK`.
 `DEL` and `MSET` are not affected: on the session port their keys must share a slot.
 
-**Test.** `a_flush_gets_rollback_only_if_no_shard_stays_emptied` in `crates/server/tests/gateway/order.rs`. It fails without the fix. It was not tried on real processes.
+**Test.** `a_flush_gets_rollback_only_if_no_shard_stays_emptied` in `crates/server/tests/gateway/order.rs`. It fails without the fix.
 
 **Cost.** After such a flush the session needs `SESSION RESET`, where `SESSION ACK` was enough.
+
+**An independent attempt to break it.** In 50 runs of `FLUSHALL` on real processes with a worker killed, `ROLLBACK` never left a shard emptied. But those runs may not have reached the new branch.

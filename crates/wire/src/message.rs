@@ -203,6 +203,10 @@ pub enum Message {
 
     /// A worker that stops with no leader at work, to every coordinator.
     LastReports(LastReports),
+
+    /// The leader to a worker, each second while it matters: the other workers that write to one of
+    /// its disks could log this much at once, if each copied its largest shard there.
+    OthersMayLog(u64),
 }
 
 impl Message {

@@ -109,7 +109,7 @@ impl StandIn {
                 self.highest = self.highest.max(*version);
                 self.said_highest = self.said_highest.max(*version);
             }
-            Message::Noted | Message::Clock(_) | Message::Survey(_) => {}
+            Message::Noted | Message::Clock(_) | Message::Survey(_) | Message::OthersMayLog(_) => {}
             Message::Grant(beat) => {
                 let last = self.lease_until.replace(beat.sent + LEASE);
                 self.lapses += u64::from(last.is_some_and(|until| until < now));

@@ -442,7 +442,7 @@ impl Shard {
             let spent = budget.excess_bytes;
             let allowance = self.allowance.filter(|it| run.is_write && it.is_tight(spent));
             let (redo_start, mut lacks_disk) = (self.changes.redo_len(), false);
-            let charged_bytes = Allowance::charged_bytes(run.may_grow, request.commands.len());
+            let charged_bytes = Allowance::charged_bytes(run, request.commands.len());
             let excess = |written, reply| Allowance::excess_bytes(written, reply, charged_bytes);
             let execution = if cost.is_none() && allowance.is_none() {
                 self.store.execute_within(run.commands(), now.wall, &mut self.changes, out, limits)
@@ -452,9 +452,9 @@ impl Shard {
                 let mut is_removal = false;
                 let accepts = |trial: Trial| {
                     is_removal = !run.may_grow && trial.freed_bytes > 0;
-                    let most = allowance.map(|it| it.most_bytes(run.may_grow, trial, memory_bytes));
                     let excess = excess(trial.written_bytes, trial.reply_bytes);
-
+                    let most = (allowance.filter(|it| !it.fits_alone(excess, spent)))
+                        .map(|it| it.most_bytes(run.may_grow, trial, memory_bytes));
                     lacks_disk = most.is_some_and(|most| excess > most.saturating_sub(spent));
                     !lacks_disk && cost.is_none_or(|cost| budget.allows_receipt(cost, Some(trial)))
                 };

@@ -518,6 +518,27 @@ fn only_the_workers_that_share_a_disk_with_a_larger_shard_are_told_to_keep_room_
 }
 
 #[test]
+fn a_worker_is_told_what_only_the_others_could_log_to_its_disks() {
+    let mut rig = Rig::founded();
+    let (shard, memory_bytes, disk_bytes) = (ShardId(0), 1 << 30, 1 << 31);
+    rig.leader.heard[0].state =
+        Some(ShardState { shard, memory_bytes, disk_bytes, ..ShardState::default() });
+    let signs = rig.workers.iter().map(|&(_, worker)| (worker, rig.now.time)).collect();
+    rig.leader.tick(rig.now, &signs, &mut rig.links);
+    let sent = rig.sent();
+    let is_told = |link| {
+        messages(&sent[link]).any(|it| matches!(it, Message::OthersMayLog(n) if n == 1 << 30))
+    };
+    let told = rig.workers.iter().filter(|(link, _)| is_told(link)).map(|(_, it)| it.node);
+
+    let [large, others @ ..] = &rig.leader.view.layout.shards[..] else { unreachable!() };
+    let beside =
+        others.iter().filter(|it| it.copies.iter().any(|node| large.copies.contains(node)));
+    let owners = beside.map(|it| it.owner).filter(|&owner| owner != large.owner);
+    assert_eq!(told.collect::<BTreeSet<_>>(), owners.collect());
+}
+
+#[test]
 fn a_node_takes_its_id_to_a_new_address_after_five_seconds_though_few_others_are_heard() {
     let mut rig = Rig::founded();
     (0..20).for_each(|_| drop(rig.turn()));

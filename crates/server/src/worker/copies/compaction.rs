@@ -306,8 +306,10 @@ fn is_in_the_way(shard: &Shard, snapshot_bytes: u64, space: &Space, shards: usiz
             least_gain = least_gain.min(space.largest_bytes as f64 / (8 * shards) as f64);
         }
         let has_changed = shard.writer.footprint().log_bytes > 0;
+        // Padding counts as the log that it stands for.
+        let gain = files - live + shard.padded_bytes as f64;
         space.has_room_for(snapshot_bytes, node)
-            && ((has_changed && files - live > least_gain.max(MIN_GAIN_BYTES))
+            && ((has_changed && gain > least_gain.max(MIN_GAIN_BYTES))
                 || shard.writer.has_missed_snapshot(node))
     })
 }

@@ -18,6 +18,7 @@ use tidemark_log::room_for;
 use tidemark_store::{MAX_WORK, Trial};
 
 use crate::worker::Worker;
+use crate::worker::requests::Run;
 use crate::worker::shard::Shard;
 
 /// Keeps the reserve above the megabyte at which a disk takes no writes at all.
@@ -46,6 +47,9 @@ const LEAST_RELIEF: u64 = 4;
 pub(in crate::worker) struct Allowance {
     /// For requests that may add data.
     growth_bytes: u64,
+    /// For one request, if it is about the only one of this worker's: half of what would be left if
+    /// every other worker copied its largest shard at the same moment.
+    lone_bytes: u64,
     /// All that could be written without stopping deletions.
     usable_bytes: u64,
     /// Bounds on the size of this shard's next snapshot, and of any that is under way.
@@ -87,8 +91,18 @@ impl Allowance {
     }
 
     /// How much of a request's own size it may log with no excess.
-    pub fn charged_bytes(may_grow: bool, request_bytes: usize) -> usize {
-        if may_grow { request_bytes } else { request_bytes.min(UNCHARGED_REQUEST_BYTES) }
+    #[inline]
+    pub fn charged_bytes(run: &Run, request_bytes: usize) -> usize {
+        if run.may_grow || request_bytes <= UNCHARGED_REQUEST_BYTES {
+            return request_bytes;
+        }
+        // Deleting keys is the way out of a full disk, and short requests would log the same names.
+        let deletion_bytes: usize = (run.commands())
+            .flat_map(|command| std::iter::once(command).chain(command.nested()))
+            .filter(|command| matches!(command.spec().name, "del" | "unlink"))
+            .map(|command| command.as_bytes().len())
+            .sum();
+        request_bytes.min(UNCHARGED_REQUEST_BYTES + deletion_bytes)
     }
 
     /// A write's reply is logged too, in its receipt. A short one is mostly replaced before the seal.
@@ -96,6 +110,11 @@ impl Allowance {
         let receipt_bytes = Some(reply_bytes as u64).filter(|&bytes| bytes > SMALL_REQUEST_BYTES);
         let bytes = written_bytes as u64 + receipt_bytes.unwrap_or(0);
         bytes.saturating_sub(2 * request_bytes as u64 + NO_EXCESS_BYTES)
+    }
+
+    /// Whether a request may have this excess, though it be more than its worker's share.
+    pub fn fits_alone(&self, excess_bytes: u64, spent_bytes: u64) -> bool {
+        spent_bytes < SMALL_REQUEST_BYTES && spent_bytes + excess_bytes <= self.lone_bytes
     }
 
     /// The most excess for a request that came to `trial`, on a shard that took `memory_bytes`.
@@ -123,6 +142,9 @@ pub(in crate::worker) struct Space {
     /// What is on its way to the disks, and what a snapshot is about to give back.
     coming_bytes: u64,
     going_bytes: u64,
+    /// The padding that the disk's other writers are taken to have. It only hastens compaction, which
+    /// lets each see the room that the others' takes.
+    unseen_bytes: u64,
     /// What the logs have yet to write, which a snapshot must leave room for.
     unwritten_bytes: u64,
     /// The size of the largest snapshot that is under way.
@@ -135,6 +157,8 @@ pub(in crate::worker) struct Space {
     spooled_bytes: u64,
     /// The size of a larger shard that shares a disk with these, and until when to believe it.
     neighbour: (u64, Time),
+    /// What the other workers could log at once to a disk of these, and until when to believe it.
+    others: (u64, Time),
     measure_at: Time,
     try_at: Time,
 }
@@ -142,6 +166,10 @@ pub(in crate::worker) struct Space {
 impl Space {
     pub fn keep_room_for(&mut self, snapshot_bytes: u64, now: Time) {
         self.neighbour = (snapshot_bytes, now + KEEP_ROOM_FOR);
+    }
+
+    pub fn expect_from_others(&mut self, bytes: u64, now: Time) {
+        self.others = (bytes, now + KEEP_ROOM_FOR);
     }
 
     fn free_bytes(&self, node: NodeId) -> u64 {
@@ -165,7 +193,7 @@ impl Space {
 
     /// Whether compaction should start early, so that writes need not wait for it.
     pub fn is_short(&self, node: NodeId) -> bool {
-        self.headroom_bytes(node) < self.reserve_bytes() + self.total_bytes / 4
+        self.headroom_bytes(node) < self.reserve_bytes() + self.total_bytes / 4 + self.unseen_bytes
     }
 
     pub fn is_at_reserve(&self, node: NodeId) -> bool {
@@ -211,6 +239,7 @@ impl Space {
                 0 => 0,
                 bytes => (bytes / writers.max(2)).max(SMALL_REQUEST_BYTES),
             },
+            lone_bytes: self.headroom_bytes(node).saturating_sub(self.others.0) / 2,
             usable_bytes: self.expected_bytes(node).saturating_sub(MIN_RESERVE_BYTES),
             snapshot_bytes,
             pending_bytes: self.pending_bytes,
@@ -252,9 +281,10 @@ impl Worker {
     pub(in crate::worker) fn review_space(&mut self, now: Time) {
         let Some(view) = &self.view else { return };
         let space = &mut self.space;
-        let Space { neighbour, measure_at, try_at, .. } = *space;
+        let Space { neighbour, others, measure_at, try_at, .. } = *space;
+        let others = if now < others.1 { others } else { Default::default() };
         let largest_bytes = if now < neighbour.1 { neighbour.0 } else { 0 };
-        *space = Space { neighbour, measure_at, try_at, largest_bytes, ..Space::default() };
+        *space = Space { neighbour, others, measure_at, try_at, largest_bytes, ..Space::default() };
         // Each of those that write to a disk is taken to have as much on its way as this one.
         let writers = u64::from(self.config.node_workers) * view.settings.full_copies() as u64;
         let (spool, mut held_bytes) = (self.config.tuning.spool, 0);
@@ -277,7 +307,9 @@ impl Worker {
                 space.coming_bytes += bytes.saturating_sub(replaced);
             } else {
                 // Padding takes its room only with the next snapshot.
-                space.coming_bytes += writers * bytes.saturating_sub(file_bytes(shard));
+                let padded_bytes = bytes.saturating_sub(file_bytes(shard));
+                space.coming_bytes += padded_bytes;
+                space.unseen_bytes += writers.saturating_sub(1) * padded_bytes;
             }
         }
         let copies = (self.shards.iter().count() * view.settings.full_copies()) as u64;

@@ -87,7 +87,11 @@ impl Bench {
         let is_here =
             |tag: &String| shard_of(slot_of(tag.as_bytes()), self.disks.len()).index() == shard;
         let tag = (0..).map(|number| format!("{{{number}}}")).find(is_here).unwrap();
-        let keys = if matches!(words[0], b"copy" | b"rename") { 1..3 } else { 1..2 };
+        let keys = match words[0] {
+            b"copy" | b"rename" => 1..3,
+            b"del" | b"unlink" => 1..words.len(),
+            _ => 1..2,
+        };
         let mut words: Vec<_> = words.iter().map(|word| word.to_vec()).collect();
         words[keys].iter_mut().for_each(|key| *key = [tag.as_bytes(), key].concat());
         encode_command(&mut commands, &words.iter().map(Vec::as_slice).collect::<Vec<_>>());
@@ -327,6 +331,67 @@ fn padding_counts_against_the_disk_before_a_snapshot_writes_it_out() {
     assert!((6..12).contains(&keys), "{keys} MB, which must fit twice");
     (0..keys / 2).for_each(|key| assert!(bench.run(0, &[b"del", key.to_string().as_bytes()])));
     bench.assert_takes_writes("setrange");
+}
+
+/// One of sixteen workers that write to a disk of `mib`. The others are idle.
+fn one_of_sixteen(mib: u64) -> Bench {
+    let mut bench = Bench::new(16, Tuning::default());
+    bench.rig.worker.config.node_workers = 16;
+    bench.disk.set_capacity(Some(mib * MIB));
+    assert!(bench.set(0, 0, 30 * KIB));
+    bench.wait(1);
+    bench
+}
+
+#[test]
+fn padding_is_counted_once_however_many_workers_share_the_disk() {
+    let mut bench = one_of_sixteen(128);
+    for key in 0..16 {
+        bench.rig.stamp = bench.rig.view.frontier.stamp();
+        let name = format!("padded{key}");
+        assert!(bench.run(0, &[b"setrange", name.as_bytes(), b"1000000", b"x"]), "{name}");
+        bench.wait(1);
+    }
+    bench.assert_takes_writes("setrange");
+    assert!(bench.file_bytes(0) > 8 * MIB, "the other workers cannot see the room that it takes");
+}
+
+#[test]
+fn one_command_may_log_more_than_its_workers_share_of_the_disk() {
+    let mut bench = one_of_sixteen(128);
+    for _ in 0..100 {
+        assert!(bench.run(0, &[b"rpush", b"k", &[0; 100 * KIB]]));
+        bench.step();
+    }
+    for _ in 0..200 {
+        bench.tell(bench.rig.coordinator, Message::OthersMayLog(150 * MIB));
+        bench.step();
+    }
+    assert!(!bench.run(0, &[b"rename", b"k", b"old"]), "the others may be doing the same");
+    for words in [[&b"rename"[..], b"k", b"old"], [b"copy", b"old", b"k"]] {
+        bench.wait(2);
+        bench.rig.stamp = bench.rig.view.frontier.stamp();
+        assert!(bench.run(0, &words));
+    }
+    bench.assert_takes_writes("copy");
+}
+
+#[test]
+fn a_disk_with_no_room_to_lend_takes_a_deletion_of_many_keys() {
+    for command in ["del", "unlink"] {
+        let mut bench = Bench::new(1, Tuning::default());
+        let names: Vec<_> = (0..4000).map(|key| format!("session:{key:032}")).collect();
+        names.iter().for_each(|name| assert!(bench.run(0, &[b"set", name.as_bytes(), &[0; KIB]])));
+        bench.wait(1);
+        bench.disk.set_capacity(Some(bench.disk.bytes_used() + 3 * MIB / 2));
+        for batch in names.chunks(500) {
+            bench.wait(1);
+            let names = batch.iter().map(String::as_bytes);
+            let words: Vec<_> = [command.as_bytes()].into_iter().chain(names).collect();
+            assert!(bench.run(0, &words), "{command}");
+        }
+        bench.assert_takes_writes(command);
+    }
 }
 
 /// Small keys take much more memory than their snapshot does.

@@ -361,6 +361,7 @@ impl Worker {
             Message::Preload(shard, committed) => self.handle_preload(now.time, shard, committed),
             Message::MayExit => self.may_exit = self.stop_at.is_some(),
             Message::KeepRoomFor(bytes) => self.space.keep_room_for(bytes, now.time),
+            Message::OthersMayLog(bytes) => self.space.expect_from_others(bytes, now.time),
             Message::Noted => uplink.unanswered_since = None,
             Message::Highest(..) if planted("ignore the highest version") => {}
             Message::Highest(of, version) if Some(of) == worldline => {
