@@ -9,7 +9,8 @@ use tidemark_store::{Changes, Command, Limits, Reply, SnapshotCursor, Store};
 
 /// Past this a run only tests the allocator.
 const MAX_BYTES: usize = 1 << 20;
-const ROOMY: Limits = Limits { work: 10_000_000, memory_bytes: MAX_BYTES, reply_bytes: MAX_BYTES };
+const ROOMY: Limits =
+    Limits { work: 10_000_000, memory_bytes: MAX_BYTES, reply_bytes: MAX_BYTES, ..Limits::NONE };
 
 fuzz_target!(|input: &[u8]| {
     let (mut store, mut replayed, mut undos) = (Store::new(1), Store::new(2), Vec::new());
@@ -20,7 +21,8 @@ fuzz_target!(|input: &[u8]| {
         let (before, mut changes, mut reply) = (store.digest(), Changes::default(), Vec::new());
         // The fuzzer varies the limits by way of the input's length.
         let memory_bytes = store.memory_bytes() + input.len() % 7 * 10_000;
-        let tight = Limits { work: input.len() * 97 % 5000, memory_bytes, reply_bytes: 64 };
+        let tight =
+            Limits { work: input.len() * 97 % 5000, memory_bytes, reply_bytes: 64, ..ROOMY };
         for limits in [tight, Limits { work: 200_000, ..tight }, ROOMY] {
             let execution = store.execute_within([command], now, &mut changes, &mut reply, limits);
             if execution.refusal.is_none() {
