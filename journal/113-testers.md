@@ -30,7 +30,7 @@ Four more took acc411f: every promise, the core, the clients, and the operator's
 | The core | D50, D58 |
 | Every promise | D55, E55, E58 |
 | Holes that a fix had left, or older bugs beside it | A45, A47, B46, B47, B50 |
-| Bugs that a fix had caused | A46, A49, B49, D60, D61, D63 to D66, E62. The simulator found D62 |
+| Bugs that a fix had caused | A46, A49, A50, B49, D60, D61, D63 to D67, E62. The simulator found D62 |
 
 Three more fixes were undone: the bound on eras, which refused live tokens; the tails that were saved at a stop for E54, with which a snapshot misled a token; and the fix for A47, whose refusals had remedies that lost data.
 About one fix in three caused a bug of its own, and the fixes' own tests caught none of those.

@@ -174,6 +174,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | A47 | [A41 remains if the earlier release's own store had been rewound, and its clock was later slow](bug-A47-back-out-of-an-upgrade-that-began-with-a-rewind.md) |
 | A48 | [Two back-outs are still known only by their times](bug-A48-back-out-to-an-older-copy-and-a-slow-clock.md) |
 | A49 | [A disk that was mounted only for a while was noted for good](bug-A49-brief-mount-is-noted-for-good.md) |
+| A50 | [A disk that had gone was forgotten before its data was back underneath](bug-A50-disk-is-forgotten-too-soon.md) |
 | B1 | [Two workers served one shard, and the durable port gave stale reads](bug-B1-two-owners.md) |
 | B2 | [A credit ran behind a debit that was refused for its neighbours' sake](bug-B2-credit-behind-a-refused-run.md) |
 | B3a | [A repeated `DO` ran twice if its first attempt was over 30 s late](bug-B3a-late-attempt-runs-twice.md) |
@@ -340,6 +341,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | D64 | [A full disk refused a `DEL` of a few hundred keys](bug-D64-full-disk-refuses-long-del.md) |
 | D65 | [A long `LTRIM` on a healthy disk was too much work](bug-D65-long-trim-is-too-much-work.md) |
 | D66 | [One command could use only its worker's share of a disk](bug-D66-one-command-gets-only-a-share.md) |
+| D67 | [A stopped worker's last reports could keep its successor out for ever](bug-D67-last-reports-keep-a-successor-out.md) |
 | E1a | [With four nodes or more, a clean stop lost answered writes](bug-E1a-owners-miss-a-stop.md) |
 | E1b | [Keepers left while blocks were still coming](bug-E1b-keepers-leave-too-soon.md) |
 | E1c | [An empty new copy ended a shard's pause](bug-E1c-empty-copy-ends-a-pause.md) |

@@ -10,4 +10,4 @@
 
 **Test.** `a_disk_that_was_mounted_over_a_running_node_only_for_a_while_is_not_waited_for` in `crates/cli/tests/wrong_disks.rs`. It failed before the fix, and needs root.
 
-**Cost.** None. No tester has attacked this fix.
+**Cost.** It caused [A50](bug-A50-disk-is-forgotten-too-soon.md), which a tester found.

@@ -29,3 +29,5 @@ A gateway's turn reads the clocks three times where it read them once, which was
 - A suspension of under 0.4 s is not noticed, nor one that the wall clock does not show yet. The copy is then behind until it is next told the time.
 - A gateway that first hears the time from a worker that has just woken is behind for as long as that worker is.
 - A native client hands a session over without waiting, as in [E60](bug-E60-native-token-from-an-old-view.md). In the moment after it wakes, that token is dated too early.
+
+**An independent attempt.** In 101 steps of clocks and suspensions, with kills, none of 12,483 writes with tokens got a wrong answer. That tester also found the changed test as strict as before.

@@ -12,7 +12,7 @@ A sibling was suspected from reading, and then shown. A stopping leader hands ov
 ## What is fixed
 
 A stopping worker whose lease has ended, or has not been renewed for 2 s, sends its last reports to every coordinator, each second. One that comes to lead commits them, and releases the shards itself (`leader/stops.rs`).
-So one node may be stopped while etcd is down. Coordinators keep those reports only in memory, so a snapshot of the disks has none.
+So one node may be stopped while etcd is down, if one of the others then leads. Coordinators keep those reports only in memory, so a snapshot of the disks has none.
 
 With three nodes under load on the fast port, acc411f lost 2,740 answered writes that way with one copy, and 405 with two.
 Now none was lost in four runs, with leases of 3, 6 and 10 s, one copy or two, and the node back before etcd or after it.
@@ -54,11 +54,12 @@ The same tester found two more things, and both are fixed.
 - The last reports waited for the lease to end, and a lease of 6 s or more outlasted the stop. There was a rollback in four runs of four.
 - Two stories in `dying_workers.rs` passed even when the leader, or a standby, did not keep workers for one that was being freed. Both now fail with the first of those faults, and one with the second.
 
-The tester judged the tests that the fix had changed to be as strict as before, or stricter. The undoing and these two changes have had no independent attempt.
+The tester judged the tests that the fix had changed to be as strict as before, or stricter. A second tester ran 183 rounds of stops and returns on the result, and found [D67](bug-D67-last-reports-keep-a-successor-out.md).
 
 ## What is left
 
 If every coordinator is stopped too, or dies, nobody knows what the workers had run, and the next start rolls back.
+The same happens if the stopped node's own coordinator wins the lead when it returns, since the standbys do not pass the reports on. That tester saw it in four runs of nine.
 With two copies, stopping workers could stay until a coordinator [does without etcd](bug-D33-old-member-breaks-etcd.md), which takes 10 s or more. That has not been built.
 
 These tests in `sim/tests/stops.rs` are expected to fail:

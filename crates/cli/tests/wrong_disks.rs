@@ -822,8 +822,10 @@ fn a_disk_that_was_mounted_over_a_running_node_only_for_a_while_is_not_waited_fo
     fs::create_dir(aside.0.join("run")).unwrap();
     let disk = bind(&aside, &fleet.0.dir());
     eventually("the node to note the disk", || list.exists());
+    let start = std::time::Instant::now();
     drop(disk);
     eventually("the node to forget the disk", || !fs::read(&list).is_ok_and(|it| it == b"old"));
+    assert!(start.elapsed().as_secs() >= 5, "its files may not have been written again yet");
     running[0].stop();
     let _running = fleet.start(1);
     assert_eq!(fleet.0.connect().counters(SHARDS), [1; SHARDS]);

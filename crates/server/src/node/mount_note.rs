@@ -33,6 +33,8 @@ const DATA_POINT_PREFIX: &str = "its shards on the disk at: ";
 /// As many as Linux follows in one path.
 const MAX_LINKS: usize = 40;
 const MOUNT_POLL: Duration = Duration::from_millis(100);
+/// Five seconds, and longer if the machine is too busy to run them.
+const POLLS_TO_FORGET: u64 = 20;
 const LATE_MOUNT_POLL: Duration = Duration::from_millis(250);
 
 pub(super) struct MountNote {
@@ -157,10 +159,11 @@ impl MountNote {
             let files: BTreeSet<_> =
                 notes.iter().map(|(path, _)| resolve(path).display().to_string()).collect();
             let words = format!(
-                "the disk that held {} is not mounted at {}; mount it. To do without that disk, and \
+                "the disk that held {} is not mounted at {}; mount it{}. To do without that disk, and \
                  start {}, delete {}",
                 self.dir.display(),
                 point.display(),
+                if is_blank { "" } else { ", unless the files underneath are newer" },
                 if is_blank { "with an empty directory" } else { "from the old copy underneath" },
                 Vec::from_iter(files).join(" and ")
             );
@@ -267,8 +270,8 @@ impl MountNote {
     /// Writes the note again whenever a disk is mounted over those `points`, since the node then
     /// goes on with that disk, and what it covers grows old. A disk that hangs holds up only this.
     ///
-    /// If that disk goes again, the node is back where it began. That is noted too, unless the
-    /// directory there only stands in for the disk.
+    /// If that disk goes again, the node is back where it began. That is noted once it has had
+    /// time to write its files there again, unless the directory only stands in for the disk.
     pub fn follow_mounts(
         self,
         cluster: Description,
@@ -276,13 +279,15 @@ impl MountNote {
         is_stand_in: bool,
     ) -> io::Result<()> {
         let home = (!is_stand_in).then(|| points.clone());
+        let mut polls_at_home = 0_u64;
         let follow = move || {
             loop {
                 thread::sleep(LATE_MOUNT_POLL);
                 let now = self.points();
                 let [dir, data] =
                     [0, 1].map(|n| now[n] != points[n] && now[n].starts_with(&points[n]));
-                let is_back = now != points && home.as_ref() == Some(&now);
+                polls_at_home = if home.as_ref() == Some(&now) { polls_at_home + 1 } else { 0 };
+                let is_back = now != points && polls_at_home > POLLS_TO_FORGET;
                 if dir || is_back || (data && self.missing_disk(&cluster, true).is_none()) {
                     self.write(&cluster);
                     points = now;

@@ -119,6 +119,8 @@ struct Heard {
     /// If the owner has stopped with all its versions persisted: its tenure, the world-line, and the
     /// last version that holds an operation.
     end: Option<(Tenure, WorldLine, Version)>,
+    /// Since when that owner's successor has been kept out, because the end is not committed.
+    end_awaited_since: Option<Time>,
 }
 
 pub(super) struct Leader {

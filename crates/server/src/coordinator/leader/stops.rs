@@ -40,6 +40,9 @@ fn is_in_service(placement: &Placement) -> bool {
     !matches!(placement.phase, Phase::Loading(_))
 }
 
+/// How long a stopped worker's successor waits for its last versions to commit.
+const SUCCESSOR_WAIT: Duration = Duration::from_secs(5);
+
 impl Leader {
     /// A copy of a record with no shard in service would use the same versions again, with no rollback.
     /// So the swap that ends that state also begins an era, and has it last, so that it has no progress.
@@ -133,7 +136,8 @@ impl Leader {
             if self.view.layout.shards.get(shard.index()).is_some_and(is_current)
                 && self.finder.persisted(shard) >= last
             {
-                self.heard[shard.index()].end = Some((tenure, worldline, last));
+                let heard = &mut self.heard[shard.index()];
+                (heard.end, heard.end_awaited_since) = (Some((tenure, worldline, last)), None);
             }
         }
     }
@@ -152,11 +156,24 @@ impl Leader {
             if self.failure.is_none() && self.announced.frontier.cut[shard] >= last {
                 reached("coordinator: releases a shard for an owner that has stopped");
                 self.assign(now, shard, self.placement(shard).owner);
+            } else if self.has_kept_successor_out(now, shard) {
+                self.heard[shard.index()].end = None;
             } else {
                 self.finder.close(shard, Version(self.highest.0 - 1));
                 self.unsearched_since.get_or_insert(now);
             }
         }
+    }
+
+    /// The last version may depend on one that needs the successor's disk, and the successor takes no
+    /// blocks until the shard has been released. Only a rollback ends that.
+    fn has_kept_successor_out(&mut self, now: Time, shard: ShardId) -> bool {
+        let presence = self.roster.workers.get(&self.view.layout.owner(shard));
+        let is_waiting =
+            presence.and_then(|it| it.join.as_ref()).is_some_and(|it| !self.is_on_record(it));
+        is_waiting
+            && now - *self.heard[shard.index()].end_awaited_since.get_or_insert(now)
+                > SUCCESSOR_WAIT
     }
 
     /// Whether a shard that is loaded could commit with only the processes that stay.

@@ -584,6 +584,27 @@ fn a_second_machine_at_the_same_address_is_turned_away_while_the_first_is_heard(
 }
 
 #[test]
+fn a_stopped_owners_last_version_that_cannot_commit_does_not_keep_its_successor_out_for_ever() {
+    let (mut rig, successor) = with_a_second_run();
+    let is_its = |shard: &ShardId| rig.leader.view.layout.owner(*shard) == successor.worker;
+    let shards: Vec<_> = ShardId::all(SHARDS).filter(is_its).collect();
+    let (shard, worldline) = (shards[0], rig.leader.view.frontier.worldline);
+    for shard in shards {
+        let tenure = rig.leader.placement(shard).tenure;
+        rig.leader.view.layout.shards[shard.index()].phase = Phase::Serving;
+        rig.leader.heard[shard.index()].end = Some((tenure, worldline, Version(1000)));
+    }
+    let start = rig.now.time;
+    let is_kept_after = |leader: &mut Leader, seconds| {
+        leader.finish_for_stopped_owners(start + Duration::from_secs(seconds));
+        leader.last_version(shard).is_some()
+    };
+    assert_eq!([0, 10].map(|it| is_kept_after(&mut rig.leader, it)), [true; 2]);
+    rig.leader.roster.join(start, rig.workers[0].0, successor);
+    assert_eq!([10, 14, 16].map(|it| is_kept_after(&mut rig.leader, it)), [true, true, false]);
+}
+
+#[test]
 fn a_join_that_a_dead_run_left_behind_does_not_turn_a_restarted_node_away() {
     let (mut rig, restarted) = with_a_second_run();
     let (asked_at, link) = (rig.now.time, rig.workers[0].0);
