@@ -103,9 +103,9 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 103 | [What a token's command costs, and a seal that had grown with it](103-what-a-token-costs.md) |
 | 104 | [Dividing 32 cores among workers, gateway and generator](104-dividing-the-cores.md) |
 | 105 | [Pipelines on the fast and durable ports](105-pipelines-on-the-plain-ports.md) |
-| 108 | [The outside check, for the promises added since](108-the-outside-check-again.md) |
 | 106 | [A fair queue at a full shard](106-a-fair-queue-at-a-full-shard.md) |
 | 107 | [Commit on demand](107-commit-on-demand.md) |
+| 108 | [The outside check, for the promises added since](108-the-outside-check-again.md) |
 | 109 | [Work that is set aside](109-work-that-is-set-aside.md) |
 | 110 | [What became of the suspicions](110-suspicions.md) |
 | 111 | [Making CI dependable](111-making-ci-dependable.md) |

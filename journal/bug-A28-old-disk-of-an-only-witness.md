@@ -79,7 +79,7 @@ With two nodes, machine 0 confirms writes alone while node 1 is down, drained, o
 Take node 1 down, and a snapshot of the whole of machine 0. In one past, machine 0 loses power at that instant. In the other it confirms a write, and is then put back to the snapshot.
 Every byte on both machines is the same. P20 says that the first must recover with no operator, and P55 that the second must not serve. So both can hold only if machine 0 confirms nothing alone.
 
-That is a fix, and it is the first attempt above. Neither the brief nor the list of promises asks that one of two nodes commit alone. The design of 253b789 does say so, and D3's script relies on it.
+That is a fix, and it is the first attempt above. Neither the requirements nor the list of promises asks that one of two nodes commit alone. The design of 253b789 does say so, and D3's script relies on it.
 To take it, make `Alone::of` give `Never` for one other node.
 
 A larger cluster is open to the same while at most one other node is not drained, or if the whole machine goes back to a time when it was the only witness, under an earlier release or before the cluster grew. It then serves until a node joins that has a later record.
