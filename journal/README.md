@@ -416,3 +416,4 @@ out of service, and E breaks another promise. Those that are still open are also
 | E60 | [A native client that has long been cut off hands over a token that is too old to write with](bug-E60-native-token-from-an-old-view.md) |
 | E61 | [A `FLUSHALL` that got `ROLLBACK` had emptied some shards](bug-E61-flush-told-rollback.md) |
 | E62 | [A halted library whose writes were all long never heard `HALTED`](bug-E62-long-writes-never-hear-halted.md) |
+| E63 | [A wait for commit overran its timeout at a paused gateway](bug-E63-wait-overruns-at-a-paused-gateway.md) |

@@ -262,6 +262,37 @@ class Python(unittest.TestCase):
         resumed = client.resume(session.token)
         self.assertEqual((resumed.issued, resumed.committed), (1, 1))
 
+    def test_a_wait_keeps_its_timeout_while_the_gateways_are_paused(self):
+        client = self.connect(socket_timeout=60)
+        session = client.session()
+        session.incr("waited")
+
+        def deferred(timeout_s):
+            call = session.defer().wait_committed(timeout_s)
+            client.run([call])
+            return call.result()
+
+        with paused(*(self.cluster.pid("gateway", node) for node in range(2))):
+            # The first has a connection, and the others must make one.
+            for wait in (session.wait_committed, session.wait_committed, deferred):
+                began = time.monotonic()
+                self.assertFalse(wait(0.1))
+                self.assertLess(time.monotonic() - began, 30)
+        self.assertTrue(session.wait_committed())
+        self.assertEqual(session.incr("waited"), 2)
+
+    def test_so_does_an_asyncio_wait(self):
+        async def play():
+            async with tidemark.asyncio.Client(*self.cluster.urls, socket_timeout=None) as client:
+                session = await client.session()
+                await session.incr("awaited")
+                with paused(*(self.cluster.pid("gateway", node) for node in range(2))):
+                    self.assertFalse(await asyncio.wait_for(session.wait_committed(0.1), 30))
+                self.assertTrue(await session.wait_committed())
+                self.assertEqual(await session.incr("awaited"), 2)
+
+        asyncio.run(play())
+
     def test_decoding_leaves_as_bytes_what_is_not_text(self):
         session = self.connect(decode_responses=True).session()
         session.execute("RPUSH", "bag", b"\xff", "épée")

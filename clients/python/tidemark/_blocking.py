@@ -85,7 +85,7 @@ class Client:
     def _perform(self, step: Request | float) -> Any:
         if not isinstance(step, Request):
             return time.sleep(step) if step else None
-        return self._exchange(step.gateway, [step.packed])[0]
+        return self._exchange(step.gateway, [step.packed], step.timeout_s)[0]
 
     def _perform_all(self, steps: dict["Call", Request | float]) -> dict["Call", Any]:
         results: dict[Call, Any] = dict.fromkeys(steps)
@@ -93,17 +93,24 @@ class Client:
         for gateway in range(self._gateways.count):
             due = {c: it.packed for c, it in requests.items() if it.gateway == gateway}
             if due:
-                results.update(zip(due, self._exchange(gateway, list(due.values()))))
+                timeout_s = max(requests[call].timeout_s for call in due)
+                results.update(zip(due, self._exchange(gateway, list(due.values()), timeout_s)))
         self._perform(max((it for it in steps.values() if not isinstance(it, Request)), default=0))
         return results
 
-    def _exchange(self, gateway: int, requests: list[bytes]) -> list[Any]:
+    def _exchange(self, gateway: int, requests: list[bytes], timeout_s: float) -> list[Any]:
         """Sends each request once, on one connection, and returns what came of each."""
         idle = self._idle.setdefault((os.getpid(), gateway), [])
         results: list[Any] = []
         sent, connection = 0, None
+        shorter = self._gateways.shorter_timeouts(gateway, timeout_s)
         try:
-            connection = self._take(idle, gateway)
+            connection = self._take(idle)
+            # One that is made with shorter timeouts is of no use to other calls.
+            is_kept = connection is not None or not shorter
+            if connection is None:
+                connection = self._gateways.new_connection(gateway, **shorter)
+                connection.connect()
             while sent < len(requests):
                 burst = bytearray(requests[sent])
                 sent += 1
@@ -112,6 +119,8 @@ class Client:
                     sent += 1
                 connection.send_packed_command([burst])
                 while len(results) < sent:
+                    if shorter and not connection.can_read(timeout_s):
+                        raise redis.TimeoutError(f"no reply within {timeout_s} s")
                     try:
                         results.append(connection.read_response(disable_decoding=True))
                     except redis.ResponseError as error:
@@ -121,17 +130,18 @@ class Client:
                 connection.disconnect()
             results += [failure(NoAnswer, error)] * (sent - len(results))
             return results + [failure(NotSent, error)] * (len(requests) - sent)
-        idle.append(connection)
+        if is_kept:
+            idle.append(connection)
+        else:
+            connection.disconnect()
         return results
 
-    def _take(self, idle: list[redis.Connection], gateway: int) -> redis.Connection:
+    def _take(self, idle: list[redis.Connection]) -> redis.Connection | None:
         while True:
             try:
                 connection = idle.pop()
             except IndexError:
-                connection = self._gateways.new_connection(gateway)
-                connection.connect()
-                return connection
+                return None
             # One that the gateway has closed would put a command in doubt for nothing.
             try:
                 if not connection.can_read():

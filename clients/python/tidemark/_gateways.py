@@ -2,6 +2,7 @@
 
 import email.parser  # noqa: F401
 import encodings.idna  # noqa: F401
+import math
 from typing import Any, NamedTuple
 
 from redis import ConnectionPool, Redis, exceptions
@@ -34,6 +35,8 @@ class Request(NamedTuple):
     packed: bytes
     # A connection's replies come in order, so these are kept apart from the quick ones.
     may_wait: bool
+    # How long its caller can bear a silence, if that may be less than the connection's own timeout.
+    timeout_s: float = math.inf
 
 
 class NotSent(Exception):
@@ -85,6 +88,14 @@ class Gateways:
         plain = {"retry": None, "retry_on_timeout": False, "retry_on_error": []}
         options = {**pool.connection_kwargs, **plain, "health_check_interval": 0, **overrides}
         return pool.connection_class(**options)
+
+    def shorter_timeouts(self, gateway: int, timeout_s: float) -> dict[str, float]:
+        """The overrides that make a connection give up in that time, if it would not anyway."""
+        given = self._pools[gateway].connection_kwargs
+        if timeout_s >= (given["socket_timeout"] or math.inf):
+            return {}
+        connect_s = min(timeout_s, given.get("socket_connect_timeout") or math.inf)
+        return {"socket_timeout": timeout_s, "socket_connect_timeout": connect_s}
 
     def pack(self, *args: Any) -> bytes:
         parts = [b"*%d\r\n" % len(args)]

@@ -5,6 +5,7 @@ awaits a future, so cancelling it can neither leave half a request nor shift the
 """
 
 import asyncio
+import math
 from collections import deque
 from typing import Any
 
@@ -102,6 +103,12 @@ class Pipeline:
             self.fail(error)
 
 
+def _give_up(result: asyncio.Future[Any]) -> None:
+    """The request keeps its place on the connection, which drops its reply."""
+    if not result.done():
+        result.set_result(NoAnswer("no reply in time"))
+
+
 class Pipelines:
     """The connections of one event loop in one process."""
 
@@ -116,7 +123,11 @@ class Pipelines:
         if best is None or (best.waited_s() > STALLED_AFTER_S and len(group) < MAX_CONNECTIONS):
             best = Pipeline(self._gateways, request.gateway)
             group.append(best)
-        return best.send(request.packed)
+        result = best.send(request.packed)
+        if request.timeout_s < math.inf:
+            timer = result.get_loop().call_later(request.timeout_s, _give_up, result)
+            result.add_done_callback(lambda _: timer.cancel())
+        return result
 
     async def close(self) -> None:
         pipelines = [pipeline for group in self._groups.values() for pipeline in group]

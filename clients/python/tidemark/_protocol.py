@@ -5,6 +5,7 @@ the result. A signal's handler or a cancellation may abandon it anywhere, so all
 in one immutable `Progress`, which only ever changes by a single assignment.
 """
 
+import math
 import os
 import re
 import time
@@ -51,6 +52,8 @@ TRIM_EVERY_S, TRIM_BYTES = 0.25, 64 << 10
 RENEW_AFTER_S = 20.0
 # A long wait is made of short ones, so that a dead gateway is noticed.
 WAIT_SLICE_S = 1.0
+# A gateway may take a second past a wait's time to confirm its figure. After this, it is given up.
+WAIT_GRACE_S = 1.5
 FIRST_PAUSE_S, LONGEST_PAUSE_S = 0.01, 0.5
 
 ONE_AT_A_TIME = "a session runs one call at a time"
@@ -221,8 +224,9 @@ class SessionState:
         while self.progress.committed < self.progress.issued:
             left_s = max(0.0, deadline - time.monotonic())
             wait = ("WAIT", round(1000 * min(left_s, WAIT_SLICE_S)), self.progress.token)
+            patience_s = min(left_s, self._patience_s)
             try:
-                self._learn((yield from self._ask(*wait, patience_s=min(left_s, self._patience_s))))
+                self._learn((yield from self._ask(*wait, patience_s=patience_s, deadline=deadline)))
             except UnavailableError:
                 if self._gateways.is_closed:
                     raise
@@ -272,14 +276,18 @@ class SessionState:
         self.progress = self.progress._replace(issued=fields[b"issued"])
         self._learn(fields[b"committed"])
 
-    def _ask(self, *args: Any, patience_s: float | None = None) -> Steps[Any]:
-        """Sends something that is safe to repeat until a gateway answers."""
+    def _ask(
+        self, *args: Any, patience_s: float | None = None, deadline: float = math.inf
+    ) -> Steps[Any]:
+        """Sends something that is safe to repeat until a gateway answers. Patience only limits when
+        an attempt may start. A wait's `deadline` also ends the one that is under way."""
         packed, result, wrong_passwords = self._gateways.pack("SESSION", *args), None, 0
         patience_s = self._patience_s if patience_s is None else patience_s
         refusals = Refusals(self._gateways.count)
         for pause_s, gateway in self._attempts(patience_s, refusals):
             yield pause_s
-            result = yield Request(gateway, packed, may_wait=args[0] != "NEW")
+            timeout_s = max(0.0, deadline - time.monotonic()) + WAIT_GRACE_S
+            result = yield Request(gateway, packed, may_wait=args[0] != "NEW", timeout_s=timeout_s)
             if not isinstance(result, Exception):
                 return result
             if _code(result) == "BADTOKEN":

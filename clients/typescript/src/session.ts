@@ -30,6 +30,10 @@ const TRIM_BYTES = 64 << 10;
 const RENEW_AFTER_MS = 20_000;
 /** A long wait is made of short ones, so that a dead gateway is noticed. */
 const WAIT_SLICE_MS = 1000;
+/** A gateway may take a second past a wait's time to confirm its figure. Then it is given up. */
+const WAIT_GRACE_MS = 1500;
+/** A timer that is set for longer fires at once. */
+const MAX_TIMER_MS = 2 ** 31 - 1;
 const FIRST_PAUSE_MS = 10;
 const LONGEST_PAUSE_MS = 500;
 /** A gateway's limits on one request. */
@@ -164,7 +168,7 @@ export class Session {
         const leftMs = Math.max(0, Math.ceil(deadline - performance.now()));
         const wait = ["WAIT", Math.min(leftMs, WAIT_SLICE_MS), this.#token];
         try {
-          this.#learn(Number(await this.#ask(wait, Math.min(leftMs, this.patienceMs))));
+          this.#learn(Number(await this.#ask(wait, Math.min(leftMs, this.patienceMs), deadline)));
         } catch (error) {
           if (!(error instanceof UnavailableError) || this.gateways.isClosed) throw error;
           await sleep(FIRST_PAUSE_MS);
@@ -302,12 +306,16 @@ export class Session {
     this.#learn(field("committed"));
   }
 
-  /** Sends something that is safe to repeat until a gateway answers. */
-  async #ask(args: Argument[], patienceMs = this.patienceMs): Promise<unknown> {
+  /**
+   * Sends something that is safe to repeat until a gateway answers. Patience only limits when an
+   * attempt may start. A wait's `deadline` also ends the one that is under way.
+   */
+  async #ask(args: Argument[], patienceMs = this.patienceMs, deadline = Infinity): Promise<unknown> {
     let [cause, wrongPasswords] = [undefined as Error | undefined, 0];
     const refusals = new Refusals(this.gateways.count);
     for await (const gateway of this.#attempts(patienceMs, refusals)) {
-      const result = await this.gateways.send(gateway, args, args[0] !== "NEW");
+      const timeoutMs = Math.max(0, deadline - performance.now()) + WAIT_GRACE_MS;
+      const result = await within(timeoutMs, this.gateways.send(gateway, args, args[0] !== "NEW"));
       if (result.kind === "reply") return result.reply;
       if (result.code === "BADTOKEN") refusals.byGateway.set(gateway, result);
       else if (!mayDoBetter(result)) throw this.#translate(result);
@@ -401,6 +409,16 @@ export class Session {
     this.#learn(kept);
     return this.#rollback(worldline);
   }
+}
+
+/** Gives up on a request after that long. It keeps its place on the connection. */
+function within(timeoutMs: number, sent: Promise<Result>): Promise<Result> {
+  if (!(timeoutMs <= MAX_TIMER_MS)) return sent;
+  return new Promise((settle, reject) => {
+    const giveUp = () => settle({ kind: "no answer", error: new Error("no reply in time") });
+    const timer = setTimeout(giveUp, timeoutMs);
+    sent.then(settle, reject).finally(() => clearTimeout(timer));
+  });
 }
 
 /** Whether another gateway, or a later attempt, may be answered. */

@@ -70,3 +70,15 @@ test("a token that has been idle for long is renewed, but not once a command is 
   assert.equal(await session.execute("INCR", "n"), 1);
   assert.deepEqual(sent, ["NEW", "ACK 1 first", "DO renewed INCR", "RETRY renewed INCR"]);
 });
+
+test("a wait keeps its timeout though its gateway never answers", { timeout: 30_000 }, async () => {
+  const send = (_gateway: number, [verb]: unknown[]) => {
+    const reply = verb === "NEW" ? "first" : [Buffer.from("next"), 1];
+    return new Promise((answer) => verb === "WAIT" || answer({ kind: "reply", reply }));
+  };
+  const gateways = { preferred: 0, count: 1, send, passOver: () => 0 };
+  const session = await Session.open(gateways as unknown as Gateways, 30_000);
+  await session.execute("INCR", "n");
+  assert.equal(await session.waitCommitted(100), false);
+  assert.equal(await session.execute("GET", "n"), 1);
+});
