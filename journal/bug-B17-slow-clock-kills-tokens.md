@@ -12,6 +12,7 @@ accepts no expired one. The ages of replies still go by the wall clock, as in B7
 The clock ends when the leader and every worker have stopped at once. Only wall clocks can say how long that lasted, and that time must count. A token from before is then expired if
 both its gateways' wall clocks and the latest among the workers', then and now, say so. So it is still refused early if every machine was far behind before the stop, which looks exactly like a long stop. So it is if
 its gateway was far behind, and a machine is far ahead after the stop, which takes two wrong clocks.
+[B41](bug-B41-one-wall-clock-decides.md) has since replaced that rule.
 A token of an earlier release goes by the gateways' wall clocks until it is next used.
 
 **Tests.** `a_token_lives_for_its_ttl_whatever_the_gateways_clocks_say` in `crates/wire/tests/encodings.rs`, and `crates/cli/tests/clocks.rs`, where the leader's machine runs under libfaketime.

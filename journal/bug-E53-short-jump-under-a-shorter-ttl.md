@@ -34,6 +34,6 @@ On real processes, 80 fresh tokens and an expired one were tried over the 40 s a
 Each silence costs a client two small messages. No format has changed, and an older worker ignores the question.
 
 **What is left.** Two other runs each refused the one token that was made at the moment of the jump, and none of the 79 after it. In one, a whole machine jumped 4.5 s under a TTL of 4 s, and the leader believed it, as [B30](bug-B30-jumped-clock-is-believed-after-restarts.md) says.
-In the other, a machine's wall clock jumped 25 s along with its monotonic one. The clock was replaced, and wall clocks then judged that token, which is [B41](bug-B41-one-wall-clock-decides.md).
+In the other, a machine's wall clock jumped 25 s along with its monotonic one. The clock was replaced, and wall clocks then judged that token, which was [B41](bug-B41-one-wall-clock-decides.md).
 
 **An independent attempt.** A tester checked 3,254 tokens under pauses and kills, and none was judged wrongly.

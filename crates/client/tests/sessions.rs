@@ -761,7 +761,8 @@ fn a_token_is_not_called_expired_by_a_clock_that_has_just_jumped() {
     let client = block_on(client).unwrap();
     cluster.worker.lock().unwrap().unannounced_era = Some(EraId(1));
     let tell_time = |began, elapsed_ms| {
-        let time = ClusterTime { began: WallTime(began), elapsed_ms, ahead_ms: 0 };
+        let time =
+            ClusterTime { began: WallTime(began), elapsed_ms, ahead_ms: 0, spread_ms: Some(0) };
         cluster.worker.lock().unwrap().time = Some(time);
         // The client has heard it by the time that it hears of a later commit.
         let mut session = client.session();
@@ -769,9 +770,9 @@ fn a_token_is_not_called_expired_by_a_clock_that_has_just_jumped() {
         cluster.commit();
         block_on(session.wait_committed()).unwrap();
     };
-    tell_time(1, 0);
+    tell_time(2 * 86_400_000, 0);
     let token = block_on(client.session().token()).unwrap();
-    tell_time(1, 86_400_000);
+    tell_time(2 * 86_400_000, 86_400_000);
     let (mut session, brief) = (client.resume_at_once(&token).unwrap(), Duration::from_millis(200));
     assert_eq!(block_on(session.within(brief).wait_committed()), Err(Error::Unavailable));
     let asked = cluster.worker.lock().unwrap().asked;

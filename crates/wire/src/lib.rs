@@ -18,7 +18,7 @@ pub mod trunk;
 mod view;
 
 pub use bundle::{Bundle, Strand, Strands};
-pub use clock::{Clocks, ClusterClock, ClusterTime};
+pub use clock::{Clocks, ClusterClock, ClusterTime, WallClocks, WallReading};
 pub use eras::{EraId, Eras, Point};
 pub use frame::{
     Frame, FrameError, Frames, MAX_FRAME_BYTES, MAX_REQUEST_BYTES, Outcome, Reply, ReplyLimit,

@@ -14,7 +14,7 @@ use tidemark_log::{Ack, CopyStatus, Job};
 
 use crate::{
     Bundle, ClusterTime, Edition, Feed, Lost, LostCounts, Mark, Member, Outline, Phase, Placement,
-    Readings, RestoreId, Revision, Settings, Show, Term, Verdict, WorkerId,
+    Readings, RestoreId, Revision, Settings, Show, Term, Verdict, WallReading, WorkerId,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -177,7 +177,7 @@ pub enum Message {
     Leaderless(ClusterId, NodeId),
 
     /// The leader to a worker, and a worker to a client that it feeds. A worker whose clock outranks
-    /// the leader's, or whose wall clock is the latest, answers with its own.
+    /// the leader's answers with its own.
     Clock(ClusterTime),
 
     /// A client to the worker that feeds it: what it was answered in this world-line, and has lost.
@@ -403,6 +403,8 @@ pub struct Pulse {
     pub unreachable: Vec<(NodeId, Incarnation)>,
     /// Its link is slow, but that may be a relay's fault, and it has others left to try.
     pub is_rerouting: bool,
+    /// Sent with `beat`.
+    pub wall: Option<WallReading>,
 }
 
 /// The part of a [`Pulse`] that commits wait for. It may come late, twice or out of order.

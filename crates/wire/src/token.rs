@@ -147,6 +147,16 @@ struct Head {
 /// Operations from here on, shard, version's step up, and the age of its reply at `made`.
 type Span = (u64, ShardId, u64, u64);
 
+/// The cluster's time in a token: `began`, `elapsed_ms`, and `ahead_ms` in two's complement.
+type Date = (WallTime, u64, u64);
+
+/// Which to go by, while the nodes' wall clocks leave a token's age in doubt.
+#[derive(Clone, Copy, PartialEq)]
+enum Age {
+    Least,
+    Most,
+}
+
 impl Token {
     /// Writes out `session` as of `now`.
     pub fn encode(
@@ -183,7 +193,9 @@ impl Token {
                 let span: Span = (issued - first, shard, step, age.as_millis() as u64);
                 length += put(&span, &mut bytes[length..]);
             }
-            length += put(&(stamp.max(basis.stamp), basis.point, cluster), &mut bytes[length..]);
+            let time = cluster.map(|it| it.guessing(made.0));
+            let date: Option<Date> = time.map(|it| (it.began, it.elapsed_ms, it.ahead_ms as u64));
+            length += put(&(stamp.max(basis.stamp), basis.point, date), &mut bytes[length..]);
             let mac = key.mac(&bytes[..length]);
             bytes[length..][..MAC_BYTES].copy_from_slice(&mac);
             let signed = &bytes[..length + MAC_BYTES];
@@ -193,12 +205,29 @@ impl Token {
         })
     }
 
+    /// A token that only may have expired is an error too.
     #[inline]
     pub fn decode(
         text: &[u8],
         key: &TokenKey,
         ttl: Duration,
         now: impl Into<Clocks>,
+    ) -> Result<Token, BadToken> {
+        Token::verify(text, key, ttl, now.into(), Age::Most)
+    }
+
+    /// Whether it has expired, whichever of the wall clocks that count is right.
+    pub fn has_expired(text: &[u8], key: &TokenKey, ttl: Duration, now: Clocks) -> bool {
+        Token::verify(text, key, ttl, now, Age::Least) == Err(BadToken::Expired)
+    }
+
+    #[inline]
+    fn verify(
+        text: &[u8],
+        key: &TokenKey,
+        ttl: Duration,
+        now: Clocks,
+        age: Age,
     ) -> Result<Token, BadToken> {
         with_buffer(BASE64.estimated_decoded_length(text.len()), |bytes| {
             let bytes = BASE64.decode(text, bytes.as_out()).map_err(|_| BadToken::Invalid)?;
@@ -207,13 +236,13 @@ impl Token {
             if u128::from_le_bytes(*mac) != u128::from_le_bytes(key.mac(body)) {
                 return Err(BadToken::Invalid);
             }
-            Token::read(body, ttl, now.into())
+            Token::read(body, ttl, now, age)
         })
     }
 
     /// Native clients sign tokens too, so a good MAC does not show that the numbers are honest.
     #[inline]
-    fn read(mut body: &[u8], ttl: Duration, clocks: Clocks) -> Result<Token, BadToken> {
+    fn read(mut body: &[u8], ttl: Duration, clocks: Clocks, age: Age) -> Result<Token, BadToken> {
         let now = clocks.own;
         let head: Head = take(&mut body).ok_or(BadToken::Invalid)?;
         let wall = near(head.made.0, now.wall).max(now.wall);
@@ -235,8 +264,8 @@ impl Token {
             _ => None,
         };
         let is_possible = missing == 0 && head.issued < u64::MAX / 2;
-        let (stamp, point, made) = end.filter(|_| is_possible).ok_or(BadToken::Invalid)?;
-        if is_expired(made, clocks.cluster, idle, ttl) {
+        let (stamp, point, date) = end.filter(|_| is_possible).ok_or(BadToken::Invalid)?;
+        if idle_ms(head.made, date, clocks, age).map_or(idle, Duration::from_millis) > ttl {
             return Err(BadToken::Expired);
         }
         let basis = Basis { point, stamp, clock_offset_ms: wall.0.wrapping_sub(monotonic_ms(now)) };
@@ -244,26 +273,35 @@ impl Token {
     }
 }
 
-/// The cluster's clock decides, if the one that dated the token still runs. If the whole cluster has
-/// stopped since, only wall clocks can say for how long. The token is then good if either the
-/// gateways' or the cluster's latest say so, since a late expiry runs nothing twice and an early one ends a session.
+/// The cluster's clock decides, if the one that dated the token still runs. If not, only wall clocks
+/// can say how long has passed, and the nodes' middle one does. `made` is by its writer's own.
+/// A token from before the cluster had a clock has no other date. `None` if the reader has none either.
 #[inline]
-fn is_expired(
-    made: Option<ClusterTime>,
-    now: Option<ClusterTime>,
-    idle_by_wall: Duration,
-    ttl: Duration,
-) -> bool {
-    let is_over = |ms| Duration::from_millis(ms) > ttl;
-    match made.zip(now) {
-        Some((made, now)) if made.began == now.began => {
-            is_over(now.elapsed_ms.saturating_sub(made.elapsed_ms))
+fn idle_ms(made: WallTime, date: Option<Date>, clocks: Clocks, age: Age) -> Option<u64> {
+    match (date, clocks.cluster) {
+        (None, None) => return None,
+        (Some((began, elapsed_ms, _)), Some(now)) if now.began == began => {
+            return Some(now.elapsed_ms.saturating_sub(elapsed_ms));
         }
-        Some((made, now)) => {
-            idle_by_wall > ttl && now.wall_ms().checked_sub(made.wall_ms()).is_none_or(is_over)
-        }
-        None => idle_by_wall > ttl,
+        _ => {}
     }
+    let (began, elapsed_ms, ahead_ms) = date.unwrap_or((made, 0, 0));
+    let Some((now, spread_ms)) = clocks.cluster.and_then(|now| Some((now, now.spread_ms?))) else {
+        return Some(if age == Age::Most { u64::MAX } else { 0 });
+    };
+    // A process's own wall clock is more exact, if the nodes bear it out.
+    let refine = |ms: u64, own: WallTime| {
+        if ms.abs_diff(own.0) < ClusterTime::WALL_TOLERANCE_MS { own.0 } else { ms }
+    };
+    let then = ClusterTime { began, elapsed_ms, ahead_ms: ahead_ms as i64, spread_ms: None };
+    let [later, earlier] =
+        [0, spread_ms].map(|ms| refine(now.wall_ms().saturating_sub(ms), clocks.own.wall));
+    let is_before = |a: u64, b: u64| a.saturating_add(ClusterTime::MAX_GAP_MS) < b;
+    // A date in the future came from a clock that was ahead, so the writer's is all that is left.
+    let then = if is_before(later, then.wall_ms()) { made.0 } else { refine(then.wall_ms(), made) };
+    // A clock by which the token has not been made yet is the wrong one of the two.
+    let now = if age == Age::Most || is_before(earlier, then) { later } else { earlier };
+    Some(now.saturating_sub(then))
 }
 
 /// Lends a buffer of at least `length` bytes, from the stack if it is short.
@@ -343,7 +381,7 @@ mod tests {
                 span,
                 Stamp(1),
                 Point::default(),
-                None::<ClusterTime>,
+                None::<Date>,
             ))
             .unwrap();
             decode(&body, KEY.mac(&body))
@@ -383,7 +421,7 @@ mod tests {
         let head = Head { worldline, made, receipt, ..head(FORMAT, most, usize::MAX) };
         let (span, bytes): (Span, _) = ((most, shard, most, most), &mut [0; 256]);
         let point = Point { progress: most, ..Point::default() };
-        let time = Some(ClusterTime { began: made, elapsed_ms: most, ahead_ms: most });
+        let time: Option<Date> = Some((made, most, most));
         assert_eq!(put(&(head, Stamp(most), point, time), bytes) + MAC_BYTES, MAX_OTHER_BYTES);
         assert_eq!(put(&span, bytes), MAX_SPAN_BYTES);
     }

@@ -7,13 +7,13 @@ use proptest::option;
 use proptest::prelude::*;
 use proptest::sample::{Index, select};
 use tidemark_dpr::{
-    Attempt, ClientId, ClusterId, Edge, Now, Session, SessionId, ShardId, Stamp, Time, Version,
-    WallTime, WorldLine,
+    Attempt, ClientId, ClusterId, Edge, NodeId, Now, Session, SessionId, ShardId, Stamp, Time,
+    Version, WallTime, WorldLine,
 };
 use tidemark_wire::{
-    BadToken, Basis, Change, Clocks, ClusterTime, EraId, Feed, Frame, FrameError, Frames, Message,
-    Outcome, Point, Release, Reply, ReplyLimit, Request, Revision, Step, Token, TokenClaim,
-    TokenKey, whole_frames,
+    BadToken, Basis, Change, Clocks, ClusterClock, ClusterTime, EraId, Feed, Frame, FrameError,
+    Frames, Message, Outcome, Point, Release, Reply, ReplyLimit, Request, Revision, Step, Token,
+    TokenClaim, TokenKey, WallClocks, whole_frames,
 };
 
 const KEY: TokenKey = TokenKey([7; 32]);
@@ -225,7 +225,12 @@ fn clocks(began: Duration, after: Duration, error: i64) -> Clocks {
     let wall = |after: Duration| NOW.wall.0 + after.as_millis() as u64;
     let own = wall(after).saturating_add_signed(error * TTL.as_millis() as i64);
     let elapsed_ms = (after - began).as_millis() as u64;
-    let cluster = Some(ClusterTime { began: WallTime(wall(began)), elapsed_ms, ahead_ms: 0 });
+    let cluster = Some(ClusterTime {
+        began: WallTime(wall(began)),
+        elapsed_ms,
+        ahead_ms: 0,
+        spread_ms: Some(0),
+    });
     Clocks { own: Now { time: NOW.time + after, wall: WallTime(own) }, cluster }
 }
 
@@ -256,8 +261,93 @@ fn the_time_for_which_the_whole_cluster_was_stopped_ages_a_token() {
 }
 
 #[test]
-#[should_panic(expected = "open bug B41:")]
 fn one_slow_wall_clock_does_not_keep_a_token_alive_after_a_stop() {
     let (made, stop) = (clocks(Duration::ZERO, Duration::ZERO, 0), TTL * 2);
-    assert!(!is_good(made, clocks(stop, stop, -2)), "open bug B41: an expired token is taken");
+    assert!(!is_good(made, clocks(stop, stop, -2)), "an expired token is taken");
+}
+
+#[test]
+fn one_fast_wall_clock_does_not_end_a_token_after_a_stop() {
+    let (made, stop) = (clocks(Duration::ZERO, Duration::ZERO, -2), TTL / 2);
+    assert!(is_good(made, clocks(stop, stop, 2)));
+}
+
+/// The clocks of node `gateway` once a leader on node 0 has started a clock and heard every node.
+/// Each node's wall clock is ahead by its number of TTLs.
+fn started(after: Duration, errors: &[i64], gateway: usize) -> Clocks {
+    let nows: Vec<_> = errors.iter().map(|&error| clocks(after, after, error).own).collect();
+    let (time, mut walls) =
+        (ClusterClock::start(nows[0]).read(nows[0].time), WallClocks::default());
+    (0..)
+        .zip(&nows)
+        .for_each(|(node, now)| walls.note(now.time, NodeId(node), time.compare(now.wall)));
+    Clocks {
+        own: nows[gateway],
+        cluster: walls.correct(nows[0].time, time, || false).or(Some(time)),
+    }
+}
+
+/// Whether it is served, and whether it is refused. If neither, it waits.
+fn verdict(made: Clocks, used: Clocks) -> (bool, bool) {
+    let text =
+        Token::encode(&Session::new(SessionId(1)), None, STAMP, Basis::default(), &KEY, made);
+    (is_good(made, used), Token::has_expired(text.as_bytes(), &KEY, TTL, used))
+}
+
+#[test]
+fn one_wrong_wall_clock_of_three_decides_nothing_before_a_stop_or_after_it() {
+    let mut cases = vec![([0; 3], 0)];
+    for (node, error, gateway) in (0..18).map(|n| (n % 3, [-3, 3][n / 3 % 2], n / 6)) {
+        cases.push((std::array::from_fn(|it| if it == node { error } else { 0 }), gateway));
+    }
+    for (before, maker) in &cases {
+        for (after, user) in &cases {
+            let made = started(Duration::ZERO, before, *maker);
+            let verdicts = [TTL, TTL + Duration::from_millis(1)]
+                .map(|stop| verdict(made, started(stop, after, *user)));
+            assert_eq!(verdicts, [(true, false), (false, true)], "{before:?} {after:?}");
+        }
+    }
+}
+
+#[test]
+fn a_token_waits_while_too_few_wall_clocks_are_heard_to_judge_it() {
+    let made = started(Duration::ZERO, &[0; 3], 0);
+    let (served, refused, waits) = ((true, false), (false, true), (false, false));
+    for (errors, expected) in [
+        (&[0][..], [waits, waits]),
+        (&[0, 0], [served, refused]),
+        (&[0, 3], [waits, refused]),
+        (&[0, -2], [served, waits]),
+        // This one is before the token was made.
+        (&[0, -3], [served, refused]),
+    ] {
+        for gateway in 0..errors.len() {
+            let stops = [TTL / 2, TTL * 5 / 2];
+            let verdicts = stops.map(|stop| verdict(made, started(stop, errors, gateway)));
+            assert_eq!(verdicts, expected, "{errors:?}");
+        }
+    }
+}
+
+/// The token is written just then, for a command that was under way.
+#[test]
+fn a_new_leader_whose_wall_clock_is_behind_dates_no_token_before_it_has_heard_the_nodes() {
+    let (right, slow) = (started(Duration::ZERO, &[0; 3], 0), started(Duration::ZERO, &[-3], 0));
+    let (now, told) = (right.own.time, slow.cluster.unwrap());
+    let copy = right.cluster.map(|time| ClusterClock::showing(time, now));
+    for (own, copy) in [(right.own, None), (slow.own, copy)] {
+        let made = Clocks { own, cluster: Some(ClusterClock::follow(copy, told, now).read(now)) };
+        let outcomes = [TTL, TTL * 2].map(|idle| is_good(made, clocks(Duration::ZERO, idle, 0)));
+        assert_eq!(outcomes, [true, false]);
+    }
+}
+
+#[test]
+fn a_token_from_before_the_cluster_had_a_clock_goes_by_the_middle_wall_clock_too() {
+    for error in [-3, 0, 3] {
+        let verdicts =
+            [TTL / 2, TTL * 2].map(|it| verdict(NOW.into(), started(it, &[error, 0, 0], 0)));
+        assert_eq!(verdicts, [(true, false), (false, true)], "{error}");
+    }
 }

@@ -28,8 +28,8 @@ use siphasher::sip128::SipHasher24;
 use tidemark_dpr::cache::prefetch_bytes;
 use tidemark_dpr::{ClientId, Now, Session, SessionId, ShardId, Stamp, Time, WorldLine};
 use tidemark_wire::{
-    BadToken, Clocks, Event, Frame, Frames, Link, Links, MAX_REQUEST_BYTES, Message, Point,
-    Release, ReplyLimit, RestoreId, Token, View,
+    Clocks, Event, Frame, Frames, Link, Links, MAX_REQUEST_BYTES, Message, Point, Release,
+    ReplyLimit, RestoreId, Token, View,
 };
 
 pub use call::{Answer, Call, Completion, Failure, Lent, Mode, OnDeferral, Replies, Returned};
@@ -200,12 +200,12 @@ impl<T> Core<T> {
         Clocks { own: now, cluster: self.subscription.clock.map(|clock| clock.read(now.time)) }
     }
 
-    /// Unless it has, a token that seems to have expired may be good, since the clock may have jumped.
-    /// It has not been idle for the time that a session has `held` it.
+    /// Unless it has, a token that seems to have expired may be good, since the clock may have jumped,
+    /// or wall clocks may disagree. It has not been idle for the time that a session has `held` it.
     pub fn has_surely_expired(&self, now: Now, token: &[u8], held: Duration) -> bool {
         self.view().zip(self.subscription.clock_error(now.time)).is_some_and(|(view, error)| {
             let ttl = view.settings.session_ttl.saturating_add(held + error);
-            Token::decode(token, &view.token_key, ttl, self.clocks(now)) == Err(BadToken::Expired)
+            Token::has_expired(token, &view.token_key, ttl, self.clocks(now))
         })
     }
 

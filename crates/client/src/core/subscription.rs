@@ -279,7 +279,7 @@ impl Subscription {
 
     pub fn may_make_token(&self, now: Time) -> bool {
         let Some(view) = &self.view else { return false };
-        (self.is_clock_confirmed || self.clock.is_none())
+        self.clock.is_none_or(|it| self.is_clock_confirmed && it.read(now).spread_ms.is_some())
             && self.current_at.is_none_or(|at| now <= at + view.settings.retention_margin())
     }
 

@@ -191,7 +191,7 @@ fn a_worker_of_an_earlier_era_neither_confirms_the_view_nor_sets_the_clock() {
     let number = confirm(&mut script, Session::new(SessionId(1)));
     script.pass_silently(400);
     script.feed_whole();
-    let time = ClusterTime { began: WallTime(1), elapsed_ms: 0, ahead_ms: 0 };
+    let time = ClusterTime { began: WallTime(1), elapsed_ms: 0, ahead_ms: 0, spread_ms: Some(0) };
     script.tell_feed(&Message::Clock(time));
     script.tell_feed(&Message::Confirmed(number));
     assert_eq!(script.core.clocks(script.now).cluster, None);

@@ -337,7 +337,7 @@ impl Worker {
         }
         self.compact(now.time);
         if now.time >= self.tend_at {
-            self.tend(now.time);
+            self.tend(now);
         }
     }
 
@@ -599,7 +599,7 @@ impl Worker {
     }
 
     /// Seals what is due, sends log blocks to their copies, and reports what they have persisted.
-    fn tend(&mut self, now: Time) {
+    fn tend(&mut self, Now { time: now, wall }: Now) {
         let is_due = |shard: &Shard| {
             // A shard that is being wound up has nothing to wait for.
             let is_working = self.is_open_for_work() && shard.is_serving() && !shard.is_paused;
@@ -619,7 +619,7 @@ impl Worker {
         }
         self.send_jobs(now);
         self.update_stages(now);
-        self.send_pulse(now);
+        self.send_pulse(Now { time: now, wall });
         self.send_detour(now);
         self.drain_taps(now);
     }

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use tidemark_dpr::{Incarnation, NodeId, Now, Time, long_turn};
 use tidemark_wire::{
-    Beat, ClusterClock, ClusterTime, Feed, Link, Links, Message, Readings, Trust, View,
+    Beat, ClusterClock, ClusterTime, Feed, Link, Links, Message, Readings, Trust, View, WallReading,
 };
 
 /// A question that has waited this many beats is dropped. Its client has gone elsewhere by then.
@@ -79,17 +79,30 @@ impl Subscribers {
     ) -> Option<ClusterTime> {
         let own = self.clock.map(|clock| clock.read(now.time));
         let mut former = self.former_clocks.iter().map(|clock| clock.read(now.time));
-        let objection = own.filter(|own| own.outranks(told) || own.contradicts(told));
-        objection.or_else(|| former.find(|it| it.contradicts(told))).or_else(|| {
+        let objection =
+            own.filter(|own| (own.outranks(told) && !own.yields_to(told)) || own.contradicts(told));
+        let objection = objection.or_else(|| former.find(|it| it.contradicts(told)));
+        if objection.is_none() {
             if own.is_some_and(|own| own.began != told.began) {
                 self.former_clocks.retain(|clock| clock.read(now.time).began != told.began);
                 self.former_clocks.truncate(MAX_FORMER_CLOCKS - 1);
                 self.clock.into_iter().for_each(|clock| self.former_clocks.push_front(clock));
             }
-            let clock = *self.clock.insert(ClusterClock::follow(self.clock, told, now.time));
+            self.clock = Some(ClusterClock::follow(self.clock, told, now.time));
             self.tell_time(now.time, self.links.keys().copied(), links);
-            clock.read(now.time).raised_to(now.wall)
-        })
+        } else if let Some(own) = own.filter(|own| own.began == told.began)
+            && told.spread_ms.is_some()
+            && own.with_walls_of(told) != own
+        {
+            // The message may only have been late, and tokens may be waiting for this part of it.
+            self.clock = Some(ClusterClock::showing(own.with_walls_of(told), now.time));
+            self.tell_time(now.time, self.links.keys().copied(), links);
+        }
+        objection
+    }
+
+    pub fn wall_reading(&self, now: Now) -> Option<WallReading> {
+        self.clock.map(|clock| clock.read(now.time).compare(now.wall))
     }
 
     fn tell_time(&self, now: Time, to: impl IntoIterator<Item = Link>, links: &mut Links) {
@@ -146,9 +159,21 @@ mod tests {
     use std::time::Duration;
 
     use tidemark_dpr::{Session, SessionId, Stamp, WallTime};
-    use tidemark_wire::{Basis, Clocks, Token, TokenKey};
+    use tidemark_wire::{Basis, Clocks, Token, TokenKey, WallClocks};
 
     use super::*;
+
+    /// The leader's time, once each worker has told it of its wall clock.
+    fn with_walls(time: ClusterTime, workers: &[Subscribers], nows: &[Now]) -> ClusterTime {
+        let mut walls = WallClocks::default();
+        for (node, (worker, &now)) in (0..).zip(workers.iter().zip(nows)) {
+            worker
+                .wall_reading(now)
+                .into_iter()
+                .for_each(|it| walls.note(Time(0), NodeId(node), it));
+        }
+        walls.correct(Time(0), time, || false).unwrap_or(time)
+    }
 
     #[test]
     fn a_leader_whose_clock_has_stood_still_is_told_the_time() {
@@ -160,6 +185,26 @@ mod tests {
             answer.map(|own| own.elapsed_ms / 1000)
         });
         assert_eq!(answers, [None, None, Some(3599)]);
+    }
+
+    #[test]
+    fn a_time_that_comes_late_still_tells_of_the_wall_clocks() {
+        let (mut subscribers, mut links) = (Subscribers::default(), Links::default());
+        let told = ClusterClock::start(Now::default()).read(Time(0));
+        subscribers.set_clock(Now::default(), told, &mut links);
+        let late = Now { time: Time(0) + Duration::from_millis(300), ..Now::default() };
+        subscribers.set_clock(late, ClusterTime { spread_ms: Some(0), ..told }, &mut links);
+        let own = subscribers.clock.unwrap().read(late.time);
+        assert_eq!((own.elapsed_ms, own.spread_ms), (300, Some(0)));
+    }
+
+    #[test]
+    fn a_clock_that_a_deposed_leader_has_only_just_started_is_given_up() {
+        let (mut subscribers, mut links) = (Subscribers::default(), Links::default());
+        let told = ClusterClock::start(Now::default()).read(Time(0));
+        let rivals = ClusterTime { began: WallTime(1), elapsed_ms: 1, ..told };
+        subscribers.set_clock(Now::default(), rivals, &mut links);
+        assert_eq!(subscribers.set_clock(Now::default(), told, &mut links), None);
     }
 
     #[test]
@@ -196,6 +241,8 @@ mod tests {
                         leader = ClusterClock::showing(time, nows[0].time);
                     }
                 }
+                let time = with_walls(leader.read(nows[0].time), workers, &nows[1..]);
+                leader = ClusterClock::showing(time, nows[0].time);
                 answers
             };
             let mut nows = [start; 3];
@@ -232,6 +279,7 @@ mod tests {
                         let answer = worker.set_clock(now, *leader, &mut links);
                         *leader = answer.and_then(|it| leader.corrected_by(it)).unwrap_or(*leader);
                     }
+                    *leader = with_walls(*leader, workers, nows);
                 }
                 let mut all = workers.iter_mut().zip(nows);
                 assert!(all.all(|(it, &now)| it.set_clock(now, *leader, &mut links).is_none()));

@@ -271,7 +271,12 @@ impl Rig {
         const DAY_MS: u64 = 86_400_000;
         let began = WallTime(self.now.wall.0.saturating_add_signed(began_days * DAY_MS as i64));
         let elapsed_ms = elapsed_days * DAY_MS;
-        self.tell(&Message::Clock(ClusterTime { began, elapsed_ms, ahead_ms: 0 }));
+        self.tell(&Message::Clock(ClusterTime {
+            began,
+            elapsed_ms,
+            ahead_ms: 0,
+            spread_ms: Some(0),
+        }));
     }
 
     /// The worker confirms this reading of a clock that began with the rig.
@@ -284,7 +289,12 @@ impl Rig {
     /// The same with no confirmation.
     pub fn tell_elapsed(&mut self, elapsed_ms: u64) {
         let began = WallTime(1_800_000_000_000);
-        self.tell(&Message::Clock(ClusterTime { began, elapsed_ms, ahead_ms: 0 }));
+        self.tell(&Message::Clock(ClusterTime {
+            began,
+            elapsed_ms,
+            ahead_ms: 0,
+            spread_ms: Some(0),
+        }));
     }
 
     pub fn set_session_ttl(&mut self, ttl: Duration) {

@@ -32,7 +32,7 @@ use crate::Trust;
 
 const MAGIC: [u8; 8] = *b"TIDEMARK";
 /// Raised by any change that an older process would misread.
-const PROTOCOL_VERSION: u16 = 8;
+const PROTOCOL_VERSION: u16 = 9;
 const PROOF_BYTES: usize = blake3::OUT_LEN;
 const ADMITTED: u8 = 1;
 const MISDIRECTED: u8 = 2;

@@ -40,7 +40,7 @@ use tidemark_dpr::{
 };
 use tidemark_wire::{
     Change, ClusterClock, Edition, Feed, Link, Links, Message, Phase, Readings, Revision,
-    ShardState, Step, View, WorkerId,
+    ShardState, Step, View, WallClocks, WorkerId,
 };
 
 pub(super) use self::admission::Admission;
@@ -148,6 +148,9 @@ pub(super) struct Leader {
     demand: Demand,
     since: Time,
     clock: ClusterClock,
+    wall_clocks: WallClocks,
+    /// The review after which they were last looked at.
+    wall_clocks_reviewed_at: Time,
     tell_time_at: Time,
     /// The links on which the time is to go with the next grant, so that it costs no packet.
     untold_time: BTreeSet<Link>,
@@ -238,6 +241,8 @@ impl Leader {
             demand: Demand::default(),
             since: now,
             clock,
+            wall_clocks: WallClocks::default(),
+            wall_clocks_reviewed_at: now,
             untold_time: BTreeSet::new(),
             tell_time_at: now + ClusterClock::TELL_EVERY,
             retention: Retention::new(watched, now),
@@ -538,7 +543,8 @@ impl Leader {
     }
 
     fn send_grants(&mut self, now: Time, links: &mut Links) {
-        let requests = self.grants.take().into_iter().flat_map(|(_, requests)| requests);
+        let Some((_, requests)) = self.grants.take() else { return };
+        self.review_wall_clocks(now);
         for LeaseRequest { link, holder, beat, arrived } in requests {
             self.roster.grant(holder, arrived, self.announced.frontier.worldline);
             links.send(link, &Message::Grant(beat));

@@ -12,6 +12,7 @@ use tidemark_wire::{
 };
 
 use super::rollback::Failure;
+use super::roster::Presence;
 use super::{BEAT_PATIENCE, Leader};
 
 /// A swap or a round that has taken this long may hold up grants for long enough to worry workers.
@@ -53,11 +54,33 @@ impl Leader {
     }
 
     /// A worker has kept the clock running since an earlier leader, or while this one was suspended.
-    /// Or it has a later wall clock.
     pub fn handle_clock(&mut self, now: Time, theirs: ClusterTime, links: &mut Links) {
         if let Some(time) = self.clock.read(now).corrected_by(theirs) {
             self.clock = ClusterClock::showing(time, now);
             links.broadcast(self.roster.links(), &Message::Clock(time));
+        }
+    }
+
+    /// Done only as leases are granted. Before that, the witnesses may not have joined yet, and one
+    /// node would seem to be alone.
+    pub(super) fn review_wall_clocks(&mut self, now: Time) {
+        let time = self.clock.read(now);
+        let is_awaited = time.spread_ms.is_none();
+        let last = std::mem::replace(&mut self.wall_clocks_reviewed_at, self.reviewed_at);
+        if last == self.reviewed_at && !is_awaited {
+            return;
+        }
+        let is_alone = || {
+            // Tokens do not wait for a node that has joined and fallen silent.
+            let counts = |it: &Presence| {
+                it.link.is_some() && (!is_awaited || now - it.heard < self.view.settings.lease)
+            };
+            let joined = self.roster.workers.iter().filter(|(_, it)| counts(it));
+            joined.map(|(id, _)| id.node).collect::<BTreeSet<_>>().len() == 1
+        };
+        if let Some(time) = self.wall_clocks.correct(now, time, is_alone) {
+            self.clock = ClusterClock::showing(time, now);
+            self.untold_time = self.roster.links().collect();
         }
     }
 
@@ -125,6 +148,13 @@ impl Leader {
             self.review_soon();
         }
         self.roster.note_worldline(member.incarnation, pulse.worldline);
+        match pulse.wall {
+            Some(wall) if wall.is_of(self.clock.read(now)) => {
+                self.wall_clocks.note(now, worker.node, wall);
+            }
+            Some(_) => _ = self.untold_time.insert(link),
+            None => {}
+        }
         if self.view.layout.member(worker) != Some(member) {
             return pulse.beat.into_iter().for_each(|_| links.send(link, &Message::Noted));
         }

@@ -76,7 +76,7 @@ impl Rig {
 
     /// Commits what the worker has sealed.
     fn commit(&mut self) {
-        self.worker.tend(Time(0));
+        self.worker.tend(tidemark_dpr::Now::default());
         for shard in ShardId::all(self.view.settings.shards) {
             self.view.frontier.cut[shard] = Version(self.worker.highest.0 - 1);
         }

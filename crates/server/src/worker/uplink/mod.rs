@@ -442,7 +442,7 @@ impl Worker {
     }
 
     /// Tells the leader whatever is new or due, in one message.
-    pub(super) fn send_pulse(&mut self, now: Time) {
+    pub(super) fn send_pulse(&mut self, Now { time: now, wall }: Now) {
         let Some(leader) = self.uplink.leader.filter(|_| self.uplink.is_in_step) else { return };
         // The leader may have admitted this process already, and would take its word for the tail.
         let is_all_reported = self.collect_reports(now)
@@ -472,6 +472,8 @@ impl Worker {
             is_rerouting: uplink.lag.is_rerouting(view.settings.lease),
             ..Pulse::default()
         };
+        pulse.wall =
+            pulse.beat.and_then(|_| self.subscribers.wall_reading(Now { time: now, wall }));
         if pulse.beat.is_some() && uplink.lag.wants_echoes() {
             self.links.send(leader, &Message::Echo(now));
         }

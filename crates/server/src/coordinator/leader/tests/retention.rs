@@ -109,6 +109,52 @@ fn a_worker_is_told_the_time_with_its_next_grant_if_either_clock_may_have_jumped
     assert_eq!(told, [false, true, false, true]);
 }
 
+/// A worker says that its wall clock is this far ahead, and a lease is granted a moment later.
+/// Returns how far ahead the leader then takes the middle one to be, and its doubt of that.
+fn hear_wall(rig: &mut Rig, node: usize, ahead_ms: u64) -> Option<(i64, u64)> {
+    let ((link, worker), now) = (rig.workers[node], rig.now.time);
+    let time = rig.leader.clock.read(now);
+    let wall = Some(time.compare(WallTime(time.began.0 + time.elapsed_ms + ahead_ms)));
+    rig.leader.handle_pulse(now, link, worker, Pulse { wall, ..Pulse::default() }, &mut rig.links);
+    rig.now.time = now + TURN;
+    rig.leader.reviewed_at = rig.now.time;
+    rig.leader.review_wall_clocks(rig.now.time);
+    let time = rig.leader.clock.read(rig.now.time);
+    time.spread_ms.map(|spread_ms| (time.ahead_ms, spread_ms))
+}
+
+#[test]
+fn a_leader_goes_by_the_middle_wall_clock_and_hears_the_nodes_anew_for_a_new_clock() {
+    let mut rig = Rig::leading_workers(config(), Record::found(&config()), 3);
+    let heard = [(0, 90_000), (1, 7000), (2, 7000)].map(|(it, ms)| hear_wall(&mut rig, it, ms));
+    assert_eq!(heard, [None, Some((90_000, 83_000)), Some((7000, 0))]);
+
+    let (now, own) = (rig.now.time, rig.leader.clock.read(rig.now.time));
+    rig.leader.handle_clock(now, ClusterTime { elapsed_ms: 3_600_000, ..own }, &mut rig.links);
+    assert_eq!([0, 1].map(|node| hear_wall(&mut rig, node, 0)), [None, Some((0, 0))]);
+}
+
+#[test]
+fn a_leader_waits_only_a_lease_for_the_wall_clock_of_a_node_that_has_fallen_silent() {
+    let mut rig = Rig::leading_workers(config(), Record::found(&config()), 2);
+    assert_eq!(hear_wall(&mut rig, 0, 0), None);
+    rig.now.time = rig.now.time + config().settings.lease;
+    assert_eq!(hear_wall(&mut rig, 0, 0), Some((0, 0)));
+}
+
+#[test]
+fn a_new_leader_keeps_what_an_old_clock_knows_of_wall_clocks_unless_its_own_disagrees() {
+    let kept = [0, 60_000].map(|ahead_ms: i64| {
+        let mut rig = Rig::leading_workers(config(), Record::found(&config()), 1);
+        rig.leader.clock = ClusterClock::start(Now { wall: WallTime(9000), ..rig.now });
+        let old =
+            ClusterTime { began: WallTime(0), elapsed_ms: 9000, ahead_ms, spread_ms: Some(0) };
+        rig.leader.handle_clock(rig.now.time, old, &mut rig.links);
+        rig.leader.clock.read(rig.now.time).spread_ms
+    });
+    assert_eq!(kept, [Some(0), None]);
+}
+
 /// No other worker has a copy of the clock, as when they have all restarted.
 #[test]
 #[should_panic(expected = "open bug B30:")]
