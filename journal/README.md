@@ -417,3 +417,5 @@ out of service, and E breaks another promise. Those that are still open are also
 | E61 | [A `FLUSHALL` that got `ROLLBACK` had emptied some shards](bug-E61-flush-told-rollback.md) |
 | E62 | [A halted library whose writes were all long never heard `HALTED`](bug-E62-long-writes-never-hear-halted.md) |
 | E63 | [A wait for commit overran its timeout at a paused gateway](bug-E63-wait-overruns-at-a-paused-gateway.md) |
+| E65 | [A story of the simulator can draw limits with which no copy keeps up](bug-E65-story-draws-limits-that-no-copy-can-meet.md) |
+| E66 | [A story of the simulator holds a disk to a fixed size while its data grows](bug-E66-story-bounds-a-disk-whose-data-grows.md) |

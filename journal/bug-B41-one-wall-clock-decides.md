@@ -20,7 +20,7 @@ A gateway that was behind thus had a veto. A machine that was ahead supplied bot
 
 No wall clock causes a replacement, or ages a token of the running clock. That is what undid the first fix of [B30](bug-B30-jumped-clock-is-believed-after-restarts.md).
 
-**What failed.** The first fix, e000844, sent the reading in a message of its own, and two of the simulator's stories failed with it. Both also fail without any fix, on other seeds.
+**What failed.** The first fix, e000844, sent the reading in a message of its own, and two of the simulator's stories failed with it. Both also fail without any fix, on other seeds, through faults of their own: [E65](bug-E65-story-draws-limits-that-no-copy-can-meet.md) and [E66](bug-E66-story-bounds-a-disk-whose-data-grows.md).
 By reading, that fix could also have kept commands waiting with sound clocks: after any change of leader, behind a node that joined and then froze, and at a worker that got the time over 0.2 s late or kept a deposed leader's clock. Each now has a test.
 
 **Tests.** `one_slow_wall_clock_does_not_keep_a_token_alive_after_a_stop` in `crates/wire/tests/encodings.rs` failed before the fix. The tests after it try a fast clock, every choice of one wrong clock of three before and after a stop, and too few clocks.
