@@ -166,11 +166,15 @@ impl Leader {
     }
 
     /// The last version may depend on one that needs the successor's disk, and the successor takes no
-    /// blocks until the shard has been released. Only a rollback ends that.
+    /// blocks until the shard has been released. Only a rollback ends that. If the node has come back
+    /// with another number of workers, all of them wait for the shard.
     fn has_kept_successor_out(&mut self, now: Time, shard: ShardId) -> bool {
-        let presence = self.roster.workers.get(&self.view.layout.owner(shard));
-        let is_waiting =
-            presence.and_then(|it| it.join.as_ref()).is_some_and(|it| !self.is_on_record(it));
+        let owner = self.view.layout.owner(shard);
+        let size = self.view.layout.nodes.get(&owner.node).map_or(0, |node| node.workers.len());
+        let successor = self.roster.workers.get(&owner).and_then(|it| it.join.as_ref());
+        let is_waiting = successor.is_some_and(|it| !self.is_on_record(it))
+            || (self.unadmitted())
+                .any(|it| it.worker.node == owner.node && usize::from(it.node_workers) != size);
         is_waiting
             && now - *self.heard[shard.index()].end_awaited_since.get_or_insert(now)
                 > SUCCESSOR_WAIT

@@ -605,6 +605,26 @@ fn a_stopped_owners_last_version_that_cannot_commit_does_not_keep_its_successor_
 }
 
 #[test]
+fn nor_does_it_keep_out_another_worker_of_a_node_that_comes_back_with_a_new_size() {
+    let (mut rig, mut other) = with_a_second_run();
+    let is_its = |shard: &ShardId| rig.leader.view.layout.owner(*shard) == other.worker;
+    let shard = ShardId::all(SHARDS).find(is_its).unwrap();
+    let (tenure, worldline) =
+        (rig.leader.placement(shard).tenure, rig.leader.view.frontier.worldline);
+    rig.leader.view.layout.shards[shard.index()].phase = Phase::Serving;
+    rig.leader.heard[shard.index()].end = Some((tenure, worldline, Version(1000)));
+    (other.worker.index, other.node_workers) = (other.node_workers, other.node_workers + 1);
+    let start = rig.now.time;
+    rig.leader.roster.join(start, rig.workers[0].0, other.clone());
+    rig.leader.roster.workers.get_mut(&other.worker).unwrap().has_answered = true;
+    let is_kept = [0, 4, 6].map(|seconds| {
+        rig.leader.finish_for_stopped_owners(start + Duration::from_secs(seconds));
+        rig.leader.last_version(shard).is_some()
+    });
+    assert_eq!(is_kept, [true, true, false]);
+}
+
+#[test]
 fn a_join_that_a_dead_run_left_behind_does_not_turn_a_restarted_node_away() {
     let (mut rig, restarted) = with_a_second_run();
     let (asked_at, link) = (rig.now.time, rig.workers[0].0);
