@@ -239,6 +239,8 @@ out of service, and E breaks another promise. Those that are still open are also
 | B48 | [A cluster that is suspended as a whole does not count that time against tokens](bug-B48-whole-cluster-is-suspended.md) |
 | B49 | [Libraries that were only slowed took the room that stalled connections need](bug-B49-slowed-libraries-take-the-room.md) |
 | B50 | [B43 remained if a repeat's first piece was short](bug-B50-repeat-with-a-short-first-piece.md) |
+| B52 | [go-redis ran a pipeline's writes three times while another shard was down](bug-B52-go-redis-repeats-after-tryagain.md) |
+| B53 | [go-redis was told that a write had not run, after repeating it on a pooled connection](bug-B53-go-redis-repeats-on-a-pooled-connection.md) |
 | C1 | [With TLS on, one stranger stops the cluster](bug-C1-empty-tls-records.md) |
 | C2 | [A stranger on a dead worker's port becomes an operator](bug-C2-relayed-handshake.md) |
 | C3 | [With only the password, a client acts as a gateway](bug-C3-client-poses-as-a-gateway.md) |
@@ -342,6 +344,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | D65 | [A long `LTRIM` on a healthy disk was too much work](bug-D65-long-trim-is-too-much-work.md) |
 | D66 | [One command could use only its worker's share of a disk](bug-D66-one-command-gets-only-a-share.md) |
 | D67 | [A stopped worker's last reports could keep its successor out for ever](bug-D67-last-reports-keep-a-successor-out.md) |
+| D69 | [D67 remained if the stopped nodes came back with another number of workers](bug-D69-last-reports-keep-a-resized-node-out.md) |
 | E1a | [With four nodes or more, a clean stop lost answered writes](bug-E1a-owners-miss-a-stop.md) |
 | E1b | [Keepers left while blocks were still coming](bug-E1b-keepers-leave-too-soon.md) |
 | E1c | [An empty new copy ended a shard's pause](bug-E1c-empty-copy-ends-a-pause.md) |
@@ -419,3 +422,4 @@ out of service, and E breaks another promise. Those that are still open are also
 | E63 | [A wait for commit overran its timeout at a paused gateway](bug-E63-wait-overruns-at-a-paused-gateway.md) |
 | E65 | [A story of the simulator can draw limits with which no copy keeps up](bug-E65-story-draws-limits-that-no-copy-can-meet.md) |
 | E66 | [A story of the simulator holds a disk to a fixed size while its data grows](bug-E66-story-bounds-a-disk-whose-data-grows.md) |
+| E67 | [After a library's lone `EXEC`, its writes were never told how to end the halt](bug-E67-writes-behind-a-lone-exec.md) |

@@ -160,6 +160,8 @@ pub struct Conversation {
     pub withheld: Withheld,
     pub silence: Silence,
     pub first_pipeline: FirstPipeline,
+    /// That library repeats commands in two ways that the others do not.
+    pub is_go_redis: bool,
     /// What is unanswered. One or the other is empty.
     pub outbox: Outbox,
     pub plain: Pipeline,
@@ -213,6 +215,7 @@ impl Conversation {
             withheld: Withheld::default(),
             silence: Silence::default(),
             first_pipeline: FirstPipeline::default(),
+            is_go_redis: false,
             outbox: Outbox::default(),
             plain: Pipeline::new(port == Port::Durable),
             resumed: None,
@@ -469,6 +472,7 @@ impl Conversation {
     pub fn reply(&mut self) -> Writer<'_> {
         let is_first = self.is_first() && self.plain.is_empty() && self.withheld.is_empty();
         Writer::new(if is_first { self.output.tail() } else { &mut self.draft }, self.protocol)
+            .for_go_redis(self.is_go_redis)
     }
 
     /// Puts the current command's reply in line, if it could not be sent at once.
@@ -493,6 +497,7 @@ impl Conversation {
     pub fn answer_plain(&mut self, turn: &mut Turn) -> bool {
         let last_moment = self.last_moment(turn, true);
         self.plain.may_be_repeat = self.may_be_repeat();
+        self.plain.is_for_go_redis = self.is_go_redis;
         self.plain.answer(turn, &mut self.output, last_moment).unwrap_or_else(|error| {
             self.break_off(error);
             false

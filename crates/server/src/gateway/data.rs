@@ -183,7 +183,7 @@ impl Conversation {
         }
         if let Some(refusal) = self.refusal_if_halted(turn) {
             let is_repeat = matches!(refusal, Refusal::Halted(halt) if halt.is_repeat);
-            let refusal = if is_repeat && may_write { Refusal::InDoubt } else { refusal };
+            let refusal = refusal.doubted_if(is_repeat && may_write);
             return Some(Err(self.of_attempt(refusal, may_write)));
         }
         let outcome = turn.hold(may_write, Refusal::NotRun)?;

@@ -202,7 +202,8 @@ impl Conversation {
                      user=default resp={resp}\n"
                 ))
             }
-            (b"SETINFO", [_, _]) => {
+            (b"SETINFO", [_, value]) => {
+                self.is_go_redis |= value.starts_with(b"go-redis");
                 self.note_library();
                 self.reply().ok();
                 return Ok(());

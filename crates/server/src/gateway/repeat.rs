@@ -68,9 +68,10 @@ impl FirstPipeline {
 
 impl Conversation {
     /// Whether the commands that are unanswered may also have been sent on a connection that broke.
+    /// go-redis repeats them on any connection of its pool, however long that has been in use.
     #[inline]
     pub fn may_be_repeat(&self) -> bool {
-        self.may_resend() && !self.first_pipeline.has_ended
+        self.may_resend() && (!self.first_pipeline.has_ended || self.is_go_redis)
     }
 
     /// What a data command without a token is told, if this attempt at it was refused.

@@ -184,3 +184,45 @@ fn a_write_that_is_in_doubt_behind_a_halt_is_told_how_to_end_the_halt() {
     let last = heard.lines().nth(1).expect("both are answered");
     assert!(last.starts_with("-INDOUBT") && last.contains("send SESSION RESET"), "{last}");
 }
+
+fn connect_go_redis(rig: &mut Rig, port: Port) -> ConnectionId {
+    let id = rig.connect_to(port);
+    rig.say(id, "CLIENT SETINFO LIB-NAME go-redis(,go1.24)");
+    rig.say(id, "CLIENT SETINFO LIB-VER 9.22.0");
+    id
+}
+
+#[test]
+fn go_redis_gets_no_error_that_makes_it_send_a_whole_pipeline_again() {
+    for port in Port::ALL {
+        let mut rig = Rig::new();
+        let id = connect_go_redis(&mut rig, port);
+        assert_eq!(in_outage(&mut rig, id, "GET {a}"), "-TRYAGAIN:", "{port:?}");
+
+        let mut rig = Rig::without_view(None);
+        let id = connect_go_redis(&mut rig, port);
+        rig.send(id, "GET {a}");
+        rig.pass_ms(OP_TIMEOUT_MS);
+        assert_eq!(rig.hear_codes(id), "-TRYAGAIN:", "{port:?}, with no view");
+    }
+}
+
+#[test]
+fn any_write_of_go_redis_may_be_a_repeat() {
+    for port in Port::ALL {
+        let mut rig = Rig::new();
+        let id = connect_go_redis(&mut rig, port);
+        answer(&mut rig, id, "INCR {a}");
+        rig.pass_ms(OP_TIMEOUT_MS);
+        assert_eq!(in_outage(&mut rig, id, "INCR {a}; INCR {b}"), "-INDOUBT -INDOUBT", "{port:?}");
+    }
+}
+
+#[test]
+fn a_write_behind_a_lone_exec_is_told_how_to_end_the_halt() {
+    let mut rig = Rig::new();
+    let id = connect(&mut rig, Port::Session);
+    rig.say(id, "EXEC");
+    let error = rig.say(id, "INCR {a}");
+    assert!(error.starts_with("-INDOUBT ") && error.contains("SESSION RESET"), "{error}");
+}

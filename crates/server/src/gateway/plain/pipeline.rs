@@ -31,6 +31,7 @@ pub struct Pipeline {
     pub timeouts: Timeouts,
     /// Its writes may also have been sent on a connection that broke.
     pub may_be_repeat: bool,
+    pub is_for_go_redis: bool,
     /// The queue holds a cluster-wide command, which nothing may join.
     is_exclusive: bool,
     /// The parts before this one are known to be fit to answer.
@@ -57,6 +58,7 @@ impl Pipeline {
             writes: Writes::default(),
             timeouts: Timeouts::default(),
             may_be_repeat: false,
+            is_for_go_redis: false,
             is_exclusive: false,
             settled_until: 0,
             watched: None,
@@ -247,7 +249,7 @@ impl Pipeline {
         match &mut entry.kind {
             Kind::Answered => output.extend_from_slice(self.queue.bytes_of(front)),
             Kind::Wait(wait) => {
-                let mut reply = Writer::new(output, protocol);
+                let mut reply = Writer::new(output, protocol).for_go_redis(self.is_for_go_redis);
                 if let Err((edge, until)) = wait.answer(turn, &mut self.writes, &mut reply) {
                     if turn.now.time < last_moment {
                         self.watch(turn, edge, until.min(last_moment));
@@ -258,7 +260,7 @@ impl Pipeline {
             }
             Kind::Part(_) | Kind::Join(_) => {}
         }
-        let mut reply = Writer::new(output, protocol);
+        let mut reply = Writer::new(output, protocol).for_go_redis(self.is_for_go_redis);
         match self.queue.pop().kind {
             Kind::Answered | Kind::Wait(_) => {}
             Kind::Part(part) => self.answer_part(turn, part, &mut reply)?,

@@ -19,12 +19,20 @@ pub enum Protocol {
 pub struct Writer<'a> {
     out: &'a mut Vec<u8>,
     protocol: Protocol,
+    is_for_go_redis: bool,
 }
 
 impl<'a> Writer<'a> {
     #[inline]
     pub fn new(out: &'a mut Vec<u8>, protocol: Protocol) -> Self {
-        Writer { out, protocol }
+        Writer { out, protocol, is_for_go_redis: false }
+    }
+
+    /// If a pipeline's first reply begins with `TRYAGAIN` and a space, go-redis sends all of it again,
+    /// though the rest may have run. So it is given a colon after that code.
+    #[inline]
+    pub fn for_go_redis(self, is_for_go_redis: bool) -> Self {
+        Writer { is_for_go_redis, ..self }
     }
 
     /// Renders the next value of a shard's encoded replies.
@@ -76,7 +84,11 @@ impl<'a> Writer<'a> {
     /// `error` begins with its code, such as `ERR`.
     #[cold]
     pub fn error(&mut self, error: impl Display) -> &mut Self {
-        self.line(b'-', error.to_string().as_bytes())
+        let mut error = error.to_string();
+        if self.is_for_go_redis && error.starts_with("TRYAGAIN ") {
+            error.insert("TRYAGAIN".len(), ':');
+        }
+        self.line(b'-', error.as_bytes())
     }
 
     pub fn int(&mut self, n: impl itoa::Integer) -> &mut Self {
