@@ -143,6 +143,9 @@ pub enum Answer {
     Report {
         held: Option<Edition>,
         record: Option<Box<Kept>>,
+        /// The highest mark from before there were terms that has come to its disk since its newest
+        /// record. If it has no record, any such mark counts.
+        later_bare: Option<Mark>,
     },
     Promised,
     /// It has synced the record with this count.
@@ -161,7 +164,9 @@ impl Verdict {
     ) -> Verdict {
         let answer = match ask {
             Ask::Confirm => Answer::Confirmed,
-            Ask::Report { known } => Answer::Report { held: *known, record: None },
+            Ask::Report { known } => {
+                Answer::Report { held: *known, record: None, later_bare: None }
+            }
             Ask::Promise => Answer::Promised,
             Ask::Accept { mark, .. } => Answer::Accepted(mark.count),
         };

@@ -108,6 +108,10 @@ impl Claim {
             );
         }
         reached("coordinator: claims the store");
+        if record.marking.term == Term::default() {
+            // A release from before there were terms gave its witnesses no record.
+            record.marking.unmarked = record.marking.audience().collect();
+        }
         record.marking.term = self.witnesses.term();
         record.view.revision = Revision(record.view.revision.0 + 1);
         source.call(StoreRequest::Swap(record.replace(source)));

@@ -6,6 +6,7 @@
 //! Timing here is only a courtesy. Of two coordinators that both think it is their turn, one loses at
 //! the witnesses or at the swap.
 
+mod back_out;
 mod claim;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,6 +18,7 @@ use tidemark_wire::{
     Answer, Edition, Join, Kept, Link, Links, Mark, Revision, Term, Verdict, View,
 };
 
+use self::back_out::{BackOut, REMEDIES};
 use self::claim::{Claim, Draft};
 use super::alone::may_have_gone_on;
 use super::leader::Vigil;
@@ -185,6 +187,8 @@ pub(super) struct Standby {
     unrewound: BTreeSet<NodeId>,
     /// A node whose record lacks the draft's last rewind, and has itself been changed since.
     outliver: Option<NodeId>,
+    /// From the reports since the store last moved.
+    back_out: BackOut,
     /// Witnesses' marks, which become evidence when the store is next asked.
     reported: BTreeMap<NodeId, Edition>,
     evidence: Evidence,
@@ -219,6 +223,7 @@ impl Standby {
             doubted: None,
             unrewound: BTreeSet::new(),
             outliver: None,
+            back_out: BackOut::default(),
             reported: BTreeMap::new(),
             evidence: Evidence::default(),
             excuse,
@@ -351,13 +356,13 @@ impl Standby {
         let (is_founding, own) = (draft.is_some_and(Draft::is_founding), draft.map(Draft::edition));
         claim.witnesses.handle_verdict(now, (node, link), &verdict);
         self.rivals.promised = self.rivals.promised.max(verdict.promised);
-        let Answer::Report { held, record } = verdict.answer else { return };
-        let mut is_news = false;
+        let mut is_news = self.back_out.note(node, &verdict);
+        let Answer::Report { held, record, .. } = verdict.answer else { return };
         if let Some(held) = held {
             self.rivals.settled = self.rivals.settled.max(held.term);
             self.reported.insert(node, held);
             let is_bare = held.term == Term::default();
-            is_news = is_founding || (is_bare && own.is_some_and(|own| held.refutes(&own)));
+            is_news |= is_founding || (is_bare && own.is_some_and(|own| held.refutes(&own)));
         }
         if let Some(record) = record {
             let (edition, cluster) = (record.edition, record.edition.mark.cluster);
@@ -567,7 +572,9 @@ impl Standby {
 
     /// Returns when the store first showed this revision.
     fn note_revision(&mut self, now: Time, revision: Revision) -> Time {
-        self.has_seen_leader |= self.shown.take_if(|(shown, _)| *shown != revision).is_some();
+        if self.shown.take_if(|(shown, _)| *shown != revision).is_some() {
+            (self.has_seen_leader, self.back_out) = (true, BackOut::default());
+        }
         self.shown.get_or_insert((revision, now)).1
     }
 
@@ -608,6 +615,13 @@ impl Standby {
         }
     }
 
+    fn explain_search(&mut self, now: Time, excuse: String) {
+        if self.excuse != excuse && now - self.began > PATIENCE {
+            tracing::warn!("{excuse}");
+            self.excuse = excuse;
+        }
+    }
+
     /// An error is a reason never to lead.
     fn consider(
         &mut self,
@@ -641,6 +655,10 @@ impl Standby {
                 let record = decode(&source)?;
                 found.iter().try_for_each(|found| check_rewinds(found, &record))?;
                 self.check_upgrade(found.as_ref(), &record)?;
+                if let Some(excuse) = self.back_out.objection(&record) {
+                    self.explain_search(now, excuse);
+                    return Ok(Plan::Search);
+                }
                 if let Some(found) = &found
                     && !self.may_replace(now, config, found, &record)?
                 {
@@ -744,11 +762,10 @@ impl Standby {
         {
             return Ok(());
         }
-        Err("a witness has the record of an upgrade that was backed out, and the earlier release has \
-             run since. To keep all that the earlier release committed, stop every node, and run \
-             `tidemark rewind` on the store that it last used. To keep the witness's history, delete \
-             the store and empty every disk that the earlier release has used since"
-            .to_owned())
+        Err(format!(
+            "a witness has the record of an upgrade that was backed out, and the earlier release has \
+             run since. {REMEDIES}"
+        ))
     }
 
     /// A witness's `newer` record takes the place of the one `found` only if it is of the same history,
@@ -824,10 +841,7 @@ impl Standby {
                  it, {remedy}",
                 used(node)
             );
-            if self.excuse != excuse && now - self.began > PATIENCE {
-                tracing::warn!("{excuse}");
-                self.excuse = excuse;
-            }
+            self.explain_search(now, excuse);
             return Ok(Plan::Search);
         }
         // The joins that a standby keeps may be from before the cluster was founded.

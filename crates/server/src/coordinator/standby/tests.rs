@@ -119,7 +119,7 @@ fn report_of(theirs: Contents) -> Verdict {
         run: Run { incarnation: Incarnation(1), losses: 0 },
         is_suspect: true,
         promised: edition.term,
-        answer: Answer::Report { held: Some(edition), record },
+        answer: Answer::Report { held: Some(edition), record, later_bare: None },
     }
 }
 
@@ -289,26 +289,6 @@ fn upgraded_by_a_rewind() -> Contents {
     gone_on(&config(), rewound(of_earlier_release(&config(), 5, 10), 16), 20)
 }
 
-/// Whether that record is kept from replacing a lost store, if a disk has the earlier release's change.
-fn is_refused_by_disk(record: Contents, count: u64, at: u64) -> bool {
-    let bare = of_earlier_release(&config(), count, at);
-    refusal_beside(record, Contents::default(), Some(bare)).is_some()
-}
-
-fn is_refused_by_store(record: Contents, count: u64, at: u64) -> bool {
-    let refusal = refusal_beside(record, of_earlier_release(&config(), count, at), None);
-    refusal.is_some_and(|it| it.contains("run `tidemark rewind` on the store"))
-}
-
-#[test]
-#[should_panic(expected = "open bug A47:")]
-fn an_upgrade_that_began_with_a_rewind_replaces_nothing_that_came_after_it_with_a_slow_clock() {
-    assert!(!is_refused_by_store(upgraded_by_a_rewind(), 5, 10));
-    assert!(!is_refused_by_disk(upgraded_by_a_rewind(), 5, 10));
-    assert!(is_refused_by_store(upgraded_by_a_rewind(), 6, 1), "open bug A47: by the store");
-    assert!(is_refused_by_disk(upgraded_by_a_rewind(), 6, 1), "open bug A47: by a disk");
-}
-
 /// The same, if acc411f made the rewind.
 fn upgraded_by_a_rewind_that_kept_no_mark() -> Contents {
     let mut store = upgraded_by_a_rewind();
@@ -316,24 +296,153 @@ fn upgraded_by_a_rewind_that_kept_no_mark() -> Contents {
     store
 }
 
-#[test]
-#[should_panic(expected = "open bug A47:")]
-fn a_rewind_that_kept_no_mark_of_the_upgrade_replaces_no_store_of_the_earlier_release() {
-    assert!(!is_refused_by_disk(upgraded_by_a_rewind_that_kept_no_mark(), 5, 10));
-    let is_refused = is_refused_by_store(upgraded_by_a_rewind_that_kept_no_mark(), 6, 1);
-    assert!(is_refused, "open bug A47: its store is written over");
+/// What a witness reports. The numbers are the count and the time of a mark of the earlier release.
+#[derive(Clone, Copy)]
+enum Disk {
+    /// It has the record, and no such mark has come since.
+    Upgraded,
+    /// It has the record, and this mark came after it.
+    Marked(u64, u64),
+    /// It has this mark, and no trace of the upgrade.
+    Bare(u64, u64),
+    /// The same, and the record does not say that it has ever had one.
+    Away(u64, u64),
+    /// It has this mark and no record, but has promised the record's term.
+    Promised(u64, u64),
+    Silent,
+}
+use Disk::*;
+
+/// Whether `record` is kept from replacing `store`, after its witnesses have made each round of reports.
+fn is_held_back(mut record: Contents, mut store: Contents, rounds: &[&[Disk]]) -> bool {
+    let mut decoded = Record::decode(&record).unwrap();
+    decoded.marking.witnesses = (0..rounds[0].len() as u16).map(NodeId).collect();
+    let is_away = |node: &NodeId| matches!(rounds[0][usize::from(node.0)], Away(..));
+    decoded.marking.unmarked = decoded.marking.audience().filter(is_away).collect();
+    record.call(StoreRequest::Swap(decoded.replace(&record)));
+    let (config, mut time) = (config(), Time::default());
+    let mut standby = Standby::new(time, Some(decoded.view.cluster));
+    let mut read = |standby: &mut Standby| {
+        time = time + PATIENCE;
+        let reply = store.call(standby.poll_store(time, &config, [].into_iter()).unwrap());
+        let now = Now { time, ..Now::default() };
+        standby.handle_store(now, &config, Setbacks::default(), reply).unwrap();
+    };
+    read(&mut standby);
+    let bare = |count, at| Record::decode(&of_earlier_release(&config, count, at)).unwrap().marking;
+    for disks in rounds {
+        for (node, &disk) in (0..).map(NodeId).zip(*disks) {
+            let mut verdict = report_of(record.clone());
+            let Answer::Report { held, record, later_bare } = &mut verdict.answer else { panic!() };
+            match disk {
+                Upgraded => {}
+                Marked(count, at) => *later_bare = Some(bare(count, at).mark),
+                Bare(count, at) | Away(count, at) | Promised(count, at) => {
+                    let edition = bare(count, at).edition();
+                    (*held, *record, *later_bare) = (Some(edition), None, Some(edition.mark));
+                }
+                Silent => continue,
+            }
+            if let Bare(..) | Away(..) = disk {
+                verdict.promised = Term::default();
+            }
+            let join = Join { worker: WorkerId { node, index: 0 }, ..blank_join() };
+            let link = Links::default().accept();
+            standby.handle_verdict(Time::default(), &config, (&join, link), verdict);
+        }
+        read(&mut standby);
+    }
+    match standby.claim.as_ref().unwrap().draft.as_ref() {
+        Some(draft) => assert!(draft.source == record),
+        None => assert!(standby.excuse().contains("backed out"), "{}", standby.excuse()),
+    }
+    standby.claim.unwrap().draft.is_none()
+}
+
+/// The earlier release has gone on to that change at time 1. Its store is then kept, or lost.
+#[track_caller]
+fn assert_replaces_nothing(record: Contents, count: u64) {
+    let (marked, bare, away) = (Marked(count, 1), Bare(count, 1), Away(count, 1));
+    let cases: [&[Disk]; 6] = [
+        &[marked],
+        &[marked, marked, Upgraded],
+        &[away, away, Upgraded],
+        &[away, marked, Upgraded, Upgraded, Silent],
+        &[bare, bare, Upgraded, Upgraded, Upgraded],
+        &[marked, marked, Upgraded, Upgraded, Upgraded],
+    ];
+    for (case, disks) in cases.into_iter().enumerate() {
+        for store in [of_earlier_release(&config(), count, 1), Contents::default()] {
+            assert!(is_held_back(record.clone(), store, &[disks]), "case {case}");
+        }
+    }
+}
+
+fn plain_upgrade() -> Contents {
+    gone_on(&config(), of_earlier_release(&config(), 5, 10), 15)
 }
 
 #[test]
-#[should_panic(expected = "open bug A48:")]
+fn an_upgrade_that_began_with_a_rewind_replaces_nothing_that_came_after_it_with_a_slow_clock() {
+    assert_replaces_nothing(upgraded_by_a_rewind(), 6);
+}
+
+#[test]
+fn a_rewind_that_kept_no_mark_of_the_upgrade_replaces_nothing_that_came_after_it() {
+    assert_replaces_nothing(upgraded_by_a_rewind_that_kept_no_mark(), 6);
+}
+
+#[test]
 fn an_earlier_release_that_went_on_from_an_older_copy_with_a_slow_clock_is_not_replaced() {
-    let store = of_earlier_release(&config(), 4, 1);
-    assert!(is_refused_beside_upgrade(store, None), "open bug A48: its store is written over");
+    assert_replaces_nothing(plain_upgrade(), 4);
+}
+
+#[test]
+fn an_old_disk_or_a_node_that_missed_the_upgrade_is_not_taken_for_a_back_out() {
+    for (record, count) in [(plain_upgrade(), 4), (upgraded_by_a_rewind(), 6)] {
+        let (marked, away, promised) = (Marked(count, 1), Away(count, 1), Promised(count, 1));
+        let cases: [&[Disk]; 6] = [
+            &[Upgraded],
+            &[marked, Upgraded],
+            &[marked, Upgraded, Silent],
+            &[Bare(count, 1), Upgraded, Upgraded, Silent, Silent],
+            &[away, marked, Upgraded, Upgraded, Upgraded],
+            &[Upgraded, promised, promised],
+        ];
+        for (case, disks) in cases.into_iter().enumerate() {
+            for store in [of_earlier_release(&config(), count, 1), Contents::default()] {
+                assert!(!is_held_back(record.clone(), store, &[disks]), "case {case}");
+            }
+        }
+    }
+    // The saved files have been put back, but the earlier release has changed nothing.
+    assert!(!is_held_back(plain_upgrade(), Contents::default(), &[&[Marked(5, 10); 3]]));
+}
+
+#[test]
+fn reports_from_before_another_coordinators_claim_hold_its_record_back_only_until_the_next() {
+    let (stale, lost) = ([Upgraded, Bare(6, 1), Bare(6, 1)], Contents::default());
+    assert!(is_held_back(upgraded_by_a_rewind(), lost.clone(), &[&stale]));
+    assert!(!is_held_back(upgraded_by_a_rewind(), lost, &[&stale, &[Upgraded; 3]]));
+}
+
+#[test]
+fn the_claim_that_upgrades_a_store_takes_no_witness_to_have_had_a_record() {
+    let mut store = of_earlier_release(&config(), 5, 10);
+    let mut record = Record::decode(&store).unwrap();
+    record.marking.unmarked.clear();
+    store.call(StoreRequest::Swap(record.replace(&store)));
+    let mut claim = Claim::new(Time::default(), store.clone(), 1);
+    claim.witnesses = Witnesses::new(Term { number: 1, id: 1 }, 1);
+    claim.draft = Some(Draft { record, source: store.clone(), beside_store: None });
+    store.call(StoreRequest::Swap(claim.seal()));
+    assert_eq!(Record::decode(&store).unwrap().marking.unmarked, [NodeId(0)].into());
 }
 
 #[test]
 #[should_panic(expected = "open bug A48:")]
-fn a_rewind_that_kept_no_mark_of_the_upgrade_does_not_replace_a_lost_store_that_came_after_it() {
-    let is_refused = is_refused_by_disk(upgraded_by_a_rewind_that_kept_no_mark(), 6, 1);
-    assert!(is_refused, "open bug A48: the abandoned record is written to the store");
+fn an_earlier_release_that_ran_on_only_one_of_the_upgrades_witnesses_is_not_replaced() {
+    let store = of_earlier_release(&config(), 4, 1);
+    let disks = [Bare(4, 1), Upgraded, Upgraded];
+    assert!(is_held_back(plain_upgrade(), store, &[&disks]), "open bug A48: it is written over");
 }

@@ -15,7 +15,7 @@ use tidemark_dpr::{ClusterId, Incarnation};
 use tidemark_log::Volume;
 use tidemark_wire::{Answer, Edition, Kept, Link, Mark, Run, Term, Verdict};
 
-use super::records::{self, Records};
+use super::records::{Found, Records};
 use super::slots::{Slot, Slots};
 use super::{Job, Question};
 
@@ -53,13 +53,13 @@ impl MarkFile {
     /// The newest edition that the node has any trace of.
     pub fn newest(&self) -> Option<Edition> {
         let noted = Slots::read(&*self.volume).ok()?.of_node().accepted;
-        noted.or_else(|| Some(records::newest(&*self.volume).ok()?.0?.edition))
+        noted.or_else(|| Some(Found::read(&*self.volume).ok()?.newest?.edition))
     }
 
     /// The marks of the newest note and of the newest record. An earlier release writes only notes,
     /// so the record may be further on, in a history that was backed out.
     pub fn traces(&self) -> Vec<Mark> {
-        let recorded = records::newest(&*self.volume).ok().and_then(|(it, _)| Some(it?.edition));
+        let recorded = Found::read(&*self.volume).ok().and_then(|it| Some(it.newest?.edition));
         self.newest().into_iter().chain(recorded).map(|edition| edition.mark).collect()
     }
 
@@ -102,23 +102,27 @@ impl MarkFile {
         Ok(slots)
     }
 
-    /// What the node has promised and accepted, and the newest record that it can give.
-    fn survey(&self, slots: &Slots) -> io::Result<(Slot, Option<Kept>)> {
-        let (noted, (record, are_intact)) = (slots.of_node(), records::newest(&*self.volume)?);
-        let found = record.as_ref().map(|it| it.edition);
+    /// What the node has promised and accepted, and the records that it can give.
+    fn survey(&self, slots: &Slots) -> io::Result<(Slot, Found)> {
+        let (noted, records) = (slots.of_node(), Found::read(&*self.volume)?);
+        let found = records.newest.as_ref().map(|it| it.edition);
         let promised = found.map(|it| it.term).unwrap_or_default();
         // Without the note, nothing shows that a damaged file did not hold a newer one.
-        let accepted = found.filter(|_| noted.accepted.is_some() || are_intact);
-        Ok((noted.join(Slot { promised, accepted }), record))
+        let accepted = found.filter(|_| noted.accepted.is_some() || records.are_intact);
+        Ok((noted.join(Slot { promised, accepted }), records))
     }
 
     fn report(&self, slots: &Slots, known: Option<Edition>) -> io::Result<(Term, Answer)> {
-        let (Slot { promised, accepted }, record) = self.survey(slots)?;
+        let (Slot { promised, accepted }, records) = self.survey(slots)?;
         let is_wanted = |it: &Kept| {
             known.is_none_or(|known| it.edition.term != known.term || it.edition.refutes(&known))
         };
-        let record = record.filter(is_wanted);
-        Ok((promised, Answer::Report { held: accepted, record: record.map(Box::new) }))
+        // If the files have lost a term's records, they have lost what followed those too.
+        let term = records.newest.as_ref().map(|it| it.edition.term).unwrap_or_default();
+        let is_known = accepted.is_none_or(|it| it.term == term);
+        let later_bare = records.later_bare(slots).filter(|_| is_known);
+        let record = records.newest.filter(is_wanted).map(Box::new);
+        Ok((promised, Answer::Report { held: accepted, record, later_bare }))
     }
 
     fn promise(&self, slots: &Slots, term: Term) -> io::Result<(Term, Answer)> {
@@ -129,7 +133,7 @@ impl MarkFile {
         // What is put back from memory is no worse than an old disk, which a suspect may have.
         let mut records = self.records.lock().expect("no thread panics while it holds this");
         if let Some(last) = records.last.clone().filter(|_| written.accepted.is_none()) {
-            records.keep(&*self.volume, last)?;
+            records.keep(&*self.volume, last, slots)?;
         }
         let node = self.survey(slots)?.0.join(lost);
         let slot = Slot { promised: node.promised.max(term), ..node };
@@ -155,7 +159,7 @@ impl MarkFile {
         let newer = records.last.clone().filter(|last| last.edition.refutes(&edition));
         let record = newer.unwrap_or(record);
         let slot = Slot { promised: edition.term, accepted: Some(record.edition) };
-        records.keep(&*self.volume, record)?;
+        records.keep(&*self.volume, record, slots)?;
         if slot != written {
             let must_sync = is_suspect || written.promised != slot.promised;
             slots.write(&*self.volume, self.index, slot, must_sync)?;

@@ -148,6 +148,12 @@ fn encode(value: &impl Serialize) -> Vec<u8> {
 
 /// A value, if it is followed by its checksum.
 fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+    split(bytes).map(|(value, _)| value)
+}
+
+/// The same, and what comes after that.
+fn split<T: DeserializeOwned>(bytes: &[u8]) -> Option<(T, &[u8])> {
     let (value, rest) = postcard::take_from_bytes(bytes).ok()?;
-    rest.starts_with(&xxh3_64(&bytes[..bytes.len() - rest.len()]).to_le_bytes()).then_some(value)
+    let checksum = xxh3_64(&bytes[..bytes.len() - rest.len()]).to_le_bytes();
+    Some((value, rest.strip_prefix(&checksum)?))
 }

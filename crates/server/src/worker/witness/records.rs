@@ -2,27 +2,61 @@
 //!
 //! It writes the two in turn, so that a torn write leaves the record before. Each is overwritten in
 //! place, from the first sector that differs. It is made with room to grow, for when the disk is full.
+//!
+//! After the record come the ids of the marks that a release from before there were terms had left on
+//! the disk by then. That release leaves these files alone, so any other mark of its own came later.
 
 use std::io::{self, ErrorKind};
 
 use tidemark_log::{SECTOR_BYTES, Volume};
-use tidemark_wire::Kept;
+use tidemark_wire::{Kept, Mark, Term};
 
-use super::slots::read_file;
-use super::{decode, encode};
+use super::slots::{BareIds, Slots, read_file};
+use super::{decode, encode, split};
 
 pub(crate) const RECORD_PREFIX: &str = "record.";
 
-/// The newest record in any of a node's files, and whether they are all intact.
-pub(super) fn newest(volume: &dyn Volume) -> io::Result<(Option<Kept>, bool)> {
-    let (mut newest, mut are_intact) = (None::<Kept>, true);
-    for (name, _) in volume.dir("").list()?.into_iter().filter(|it| it.0.starts_with(RECORD_PREFIX))
-    {
-        let record = read_file(volume, &name)?.and_then(|bytes| decode::<Kept>(&bytes));
-        are_intact &= record.is_some();
-        newest = newest.into_iter().chain(record).max_by_key(|it| it.edition.age_order());
+/// One reading of all of a node's files.
+pub(super) struct Found {
+    pub newest: Option<Kept>,
+    pub are_intact: bool,
+    /// What follows the newest record. Nothing does if acc411f or 539d363 wrote it.
+    bare_ids: Option<BareIds>,
+    /// The worker and the term of each intact file.
+    writers: Vec<(u16, Term)>,
+}
+
+impl Found {
+    pub fn read(volume: &dyn Volume) -> io::Result<Found> {
+        let mut found =
+            Found { newest: None, are_intact: true, bare_ids: None, writers: Vec::new() };
+        for (name, _) in volume.dir("").list()? {
+            let Some(suffix) = name.strip_prefix(RECORD_PREFIX) else { continue };
+            let bytes = read_file(volume, &name)?.unwrap_or_default();
+            let Some((record, rest)) = split::<Kept>(&bytes) else {
+                found.are_intact = false;
+                continue;
+            };
+            let (edition, worker) = (record.edition, suffix.split('.').next().map(str::parse));
+            found.writers.extend(worker.and_then(Result::ok).map(|it| (it, edition.term)));
+            if found.newest.as_ref().is_none_or(|it| edition.age_order() >= it.edition.age_order())
+            {
+                (found.newest, found.bare_ids) = (Some(record), decode(rest));
+            }
+        }
+        Ok(found)
     }
-    Ok((newest, are_intact))
+
+    /// The highest mark from before there were terms that has come since the newest record.
+    pub fn later_bare(&self, slots: &Slots) -> Option<Mark> {
+        let highest = slots.bare_besides(self.bare_ids.as_ref().unwrap_or(&BareIds::new()));
+        let (Some(newest), None) = (&self.newest, &self.bare_ids) else { return highest };
+        // With no ids to go by, it shows only if a promise has gone, since one precedes every record.
+        let has_lost_promise = |&(worker, term): &(u16, Term)| {
+            term == newest.edition.term && slots.of_worker(worker).promised == Term::default()
+        };
+        highest.filter(|_| self.writers.iter().any(has_lost_promise))
+    }
 }
 
 /// One worker's two files.
@@ -44,8 +78,8 @@ impl Records {
     }
 
     /// Returns once `record` is durable. If it is already, this only reads it back.
-    pub fn keep(&mut self, volume: &dyn Volume, record: Kept) -> io::Result<()> {
-        let bytes = encode(&record);
+    pub fn keep(&mut self, volume: &dyn Volume, record: Kept, slots: &Slots) -> io::Result<()> {
+        let bytes = [encode(&record), encode(&slots.bare_ids())].concat();
         if self.last.is_none() {
             self.take_over(volume, &bytes)?;
         } else if self.last.as_ref().is_some_and(|last| last.edition == record.edition) {

@@ -5,7 +5,7 @@
 //! and so goes on working on a full disk. One with a bad sector counts as lost, and the next file takes
 //! its place for good. It is not deleted, since that could undo what another worker has just written.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
 
 use serde::{Deserialize, Serialize};
@@ -23,6 +23,8 @@ const SLOT_BYTES: usize = 128;
 /// A worker's two slots are half a sector apart.
 const WORKERS_PER_SECTOR: usize = SECTOR_BYTES / 2 / SLOT_BYTES;
 
+pub(super) type BareIds = BTreeSet<u64>;
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Slot {
     pub promised: Term,
@@ -33,6 +35,12 @@ impl Slot {
     /// Before there were terms, a slot held only a mark.
     fn of_mark(mark: Mark) -> Slot {
         Slot { accepted: Some(Edition { term: Term::default(), mark }), ..Slot::default() }
+    }
+
+    /// Its mark, if a release from before there were terms wrote it. This one only writes over those.
+    fn bare(&self) -> Option<Mark> {
+        let mark = self.accepted?.mark;
+        (*self == Slot::of_mark(mark) && mark.count > 0).then_some(mark)
     }
 
     fn age_order(&self) -> impl Ord + use<> {
@@ -82,6 +90,17 @@ impl Slots {
         let bare = editions.filter(|it| it.term == Term::default()).map(|it| it.mark);
         let highest = bare.clone().max_by_key(Mark::age_order);
         highest.into_iter().chain(bare.max_by_key(|it| it.at)).collect()
+    }
+
+    /// The ids of the marks that a release from before there were terms wrote.
+    pub fn bare_ids(&self) -> BareIds {
+        self.intact.values().filter_map(Slot::bare).map(|mark| mark.id).collect()
+    }
+
+    /// The highest of those marks that is not among the `known` ones.
+    pub fn bare_besides(&self, known: &BareIds) -> Option<Mark> {
+        let bare = self.intact.values().filter_map(Slot::bare);
+        bare.filter(|mark| !known.contains(&mark.id)).max_by_key(Mark::age_order)
     }
 
     pub fn of_worker(&self, index: u16) -> Slot {

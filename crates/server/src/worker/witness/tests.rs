@@ -50,7 +50,7 @@ impl Witness {
     /// The editions that it says it has accepted, and that it can give.
     fn report(&self) -> [Option<Edition>; 2] {
         let answer = self.ask(Term::default(), Job::Report { known: None }).answer;
-        let Answer::Report { held, record: given } = answer else { panic!("{answer:?}") };
+        let Answer::Report { held, record: given, .. } = answer else { panic!("{answer:?}") };
         assert!(given.as_ref().is_none_or(|it| **it == record(it.edition)));
         [held, given.map(|it| it.edition)]
     }
@@ -210,4 +210,58 @@ fn an_earlier_releases_mark_is_not_hidden_by_an_older_one_from_a_fast_clock() {
     disk.overwrite(FILE, 0, &encode(&early)).unwrap();
     disk.overwrite(FILE, 128, &encode(&later)).unwrap();
     assert_eq!(Witness::start(disk, 2).0.bare(), [later, early]);
+}
+
+/// Writes a mark as a release from before there were terms does, in the slot at that offset.
+fn write_bare(disk: &MemDisk, offset: usize, count: u64) -> Mark {
+    let mark = Mark { id: count, ..edition(0, count).mark };
+    let mut slot = encode(&mark);
+    slot.resize(128, 0);
+    disk.overwrite(FILE, offset, &slot).unwrap();
+    mark
+}
+
+fn later_bare(disk: &MemDisk) -> Option<Mark> {
+    let answer = Witness::start(disk, 3).ask(Term::default(), Job::Report { known: None }).answer;
+    let Answer::Report { later_bare, .. } = answer else { panic!("{answer:?}") };
+    later_bare
+}
+
+#[test]
+fn an_earlier_releases_mark_that_came_after_the_record_is_known_whatever_its_count_and_time() {
+    let disk = &MemDisk::new();
+    let before = write_bare(disk, 128, 9);
+    assert_eq!(later_bare(disk), Some(before));
+    Witness::start(disk, 0).accept(edition(1, 9));
+    assert_eq!(later_bare(disk), None);
+    let after = write_bare(disk, 256, 4);
+    assert_eq!(later_bare(disk), Some(after));
+    // A disk that was only old is like any other once it has accepted a record again.
+    Witness::start(disk, 5).accept(edition(2, 9));
+    assert_eq!(later_bare(disk), None);
+}
+
+#[test]
+fn beside_a_record_with_no_ids_a_mark_is_known_to_be_later_if_a_promise_has_gone() {
+    let disk = &MemDisk::new();
+    write_bare(disk, 128, 9);
+    Witness::start(disk, 0).accept(edition(2, 9));
+    // Worker 1 has a record from an upgrade that was backed out before this one.
+    for (name, term) in [("record.0.0", 2), ("record.0.1", 2), ("record.1.0", 1)] {
+        let bytes = [encode(&record(edition(term, 9))), vec![0; 64]].concat();
+        disk.overwrite(name, 0, &bytes).unwrap();
+    }
+    assert_eq!(later_bare(disk), None);
+    write_bare(disk, 0, 10);
+    let after = write_bare(disk, tidemark_log::SECTOR_BYTES / 2, 11);
+    assert_eq!(later_bare(disk), Some(after));
+}
+
+#[test]
+fn the_loss_of_the_records_does_not_make_an_earlier_releases_mark_seem_later() {
+    let disk = &MemDisk::new();
+    write_bare(disk, 128, 9);
+    Witness::start(disk, 0).accept(edition(1, 9));
+    ["record.0.0", "record.0.1"].iter().for_each(|it| disk.overwrite(it, 21, &[0x5a]).unwrap());
+    assert_eq!(later_bare(disk), None);
 }
