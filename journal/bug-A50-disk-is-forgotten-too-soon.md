@@ -10,4 +10,4 @@
 
 **Test.** A49's test also requires those 5 s, and failed before the fix. In three runs of the tester's case, the node waited for the disk.
 
-**Cost.** After a stop within those 5 s, an operator must choose between the two directories. The fix rests on a time, and not on the files having been written, so a disk underneath that stalls for that long was not shown to be safe. No tester has attacked it.
+**Cost.** After a stop within those 5 s, an operator must choose between the two directories. The fix rested on a time alone, which left [A51](bug-A51-disk-underneath-stalls.md).

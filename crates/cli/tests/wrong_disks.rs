@@ -832,6 +832,33 @@ fn a_disk_that_was_mounted_over_a_running_node_only_for_a_while_is_not_waited_fo
 }
 
 #[test]
+fn a_disk_that_has_gone_is_not_forgotten_while_the_one_underneath_takes_no_writes() {
+    let fleet = Fleet(Cluster::stopped());
+    let Some(aside) = SmallDisk::mount(fleet.0.scratch().join("aside")) else { return };
+    let underneath = SmallDisk::mount(fleet.0.scratch().join("under")).unwrap();
+    fleet.configure("", 1);
+    fleet.set(0, "dir = 'under/own'");
+    let _running = fleet.start(1);
+    let dir = underneath.0.join("own");
+    let is_noted = || {
+        let files = fs::read_dir(fleet.0.scratch()).unwrap().map(|it| it.unwrap().path());
+        let mut notes = files.filter(|it| it.extension().is_some_and(|it| it == "mount"));
+        let points = format!("mounted at\n{}\n", dir.display());
+        notes.any(|it| fs::read_to_string(it).is_ok_and(|text| text.contains(&points)))
+    };
+    let disk = bind(&aside, &dir);
+    eventually("the node to note the disk", is_noted);
+    fleet.wait_until_healthy();
+    count_once(&fleet.0);
+    underneath.fill();
+    drop(disk);
+    std::thread::sleep(std::time::Duration::from_secs(8));
+    assert!(is_noted(), "only that disk has the last writes");
+    underneath.empty();
+    eventually("the node to forget the disk", || !is_noted());
+}
+
+#[test]
 fn old_copies_underneath_two_mount_points_are_not_served() {
     let fleet = Fleet(Cluster::stopped());
     let Some(aside) = SmallDisk::mount(fleet.0.scratch().join("aside")) else { return };

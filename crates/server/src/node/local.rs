@@ -19,7 +19,7 @@ use tidemark_wire::even_share;
 
 use super::config::{DEFAULT_SHARDS, require};
 use super::{Cluster, Config, Knobs, NodeConfig, NodeError, ProcessList, Scribe, TlsPaths};
-use super::{Description, MountNote, Process, State, preflight, supervisor};
+use super::{Description, MountNote, Process, State, health_check, preflight, supervisor};
 use crate::coordinator::embedded::EmbeddedStore;
 use crate::worker::RECORD_PREFIX;
 
@@ -62,7 +62,6 @@ pub fn up(options: &UpOptions) -> Result<(), NodeError> {
     let config = plan(options, remembered(dir)?)?;
     let points = note.points();
     note.write(&Description::of(&config));
-    note.follow_mounts(Description::of(&config), points, false)?;
     let was_guarded = remembered(dir)?.is_some_and(|old| old.password_file.is_some());
     if was_guarded && config.password_file.is_none() {
         tracing::warn!("this cluster last ran with --password-file, and now asks for no password");
@@ -89,6 +88,7 @@ pub fn up(options: &UpOptions) -> Result<(), NodeError> {
     let mut anchored = config.clone();
     anchored.anchor_at(dir);
     let mut cluster = local(Cluster::new(anchored)?);
+    note.follow_mounts(Description::of(&config), points, false, health_check(&cluster, nodes[0]))?;
     preflight(&mut cluster, &nodes)?;
 
     let text = toml::to_string(&config).map_err(io::Error::other)?;

@@ -38,6 +38,7 @@ use tidemark_wire::net::Tls;
 
 use self::mount_note::{Description, MountNote};
 use self::scribe::Scribe;
+use crate::admin::Admin;
 use crate::coordinator::etcd::EtcdError;
 use crate::data_dir::DataDirError;
 
@@ -134,11 +135,16 @@ pub fn run(config_file: &Path, node: NodeId) -> Result<(), NodeError> {
     let missing_disk = note.missing_disk(&description, is_blank).filter(|_| is_blank);
     let list = ProcessList::claim(&machine.dir, &name)?;
     missing_disk.as_ref().map_or_else(|| note.write(&description), |disk| note.stand_in_for(disk));
-    note.follow_mounts(description, points, missing_disk.is_some())?;
+    note.follow_mounts(description, points, missing_disk.is_some(), health_check(&cluster, node))?;
     preflight(&mut cluster, &[node])?;
     let machine = cluster.machines.get_mut(&node).expect("it has been checked");
     machine.mount.is_stand_in |= missing_disk.is_some();
     supervisor::supervise(cluster, &[node], list, Scribe::to_stderr())
+}
+
+fn health_check(cluster: &Cluster, node: NodeId) -> impl Fn() -> bool + use<> {
+    let admin = Admin::new(cluster);
+    move || admin.health(node).is_ok_and(|status| status.healthy)
 }
 
 /// Finds what would stop a process from starting, while there is still one place to say it.

@@ -270,13 +270,15 @@ impl MountNote {
     /// Writes the note again whenever a disk is mounted over those `points`, since the node then
     /// goes on with that disk, and what it covers grows old. A disk that hangs holds up only this.
     ///
-    /// If that disk goes again, the node is back where it began. That is noted once it has had
-    /// time to write its files there again, unless the directory only stands in for the disk.
+    /// If that disk goes again, the node is back where it began. That is noted once it has written
+    /// its files there again, unless the directory only stands in for the disk. The cluster's health
+    /// shows that they are written, but only after the workers have had time to find them out of date.
     pub fn follow_mounts(
         self,
         cluster: Description,
         mut points: [PathBuf; 2],
         is_stand_in: bool,
+        is_healthy: impl Fn() -> bool + Send + 'static,
     ) -> io::Result<()> {
         let home = (!is_stand_in).then(|| points.clone());
         let mut polls_at_home = 0_u64;
@@ -287,7 +289,7 @@ impl MountNote {
                 let [dir, data] =
                     [0, 1].map(|n| now[n] != points[n] && now[n].starts_with(&points[n]));
                 polls_at_home = if home.as_ref() == Some(&now) { polls_at_home + 1 } else { 0 };
-                let is_back = now != points && polls_at_home > POLLS_TO_FORGET;
+                let is_back = now != points && polls_at_home > POLLS_TO_FORGET && is_healthy();
                 if dir || is_back || (data && self.missing_disk(&cluster, true).is_none()) {
                     self.write(&cluster);
                     points = now;
