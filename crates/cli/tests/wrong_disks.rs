@@ -767,6 +767,97 @@ fn a_directory_that_stood_in_for_a_disk_is_not_served_once_that_disk_has_been_ba
     assert_waits(&fleet.spawn(2), "from the old copy underneath");
 }
 
+/// Three nodes that each have a disk, of which the second runs the coordinator.
+fn on_three_disks(fleet: &Fleet, aside: &SmallDisk) -> Vec<Option<SmallDisk>> {
+    fleet.configure("", 3);
+    fleet.set(0, "coordinator = false");
+    fleet.set(1, "coordinator = true");
+    (0..3).for_each(|id| fleet.set(id, &format!("dir = 'own-{id}'")));
+    (0..3).map(|id| Some(mount_own(fleet, aside, id))).collect()
+}
+
+fn mount_own(fleet: &Fleet, aside: &SmallDisk, id: u16) -> SmallDisk {
+    let name = format!("own-{id}");
+    fs::create_dir_all(aside.0.join(&name)).unwrap();
+    bind_dir(&aside.0.join(&name), &fleet.0.scratch().join(name))
+}
+
+/// Starts a node whose disk is not mounted, and gives its supervisor time to see that it takes part.
+fn stand_in(fleet: &Fleet, id: u16) -> Running {
+    let mut node = fleet.spawn(id);
+    node.wait_until_ready();
+    let dir = fleet.0.scratch().join(format!("own-{id}/node-{id}"));
+    eventually("a record", || dir.join("record.0.0").exists());
+    fleet.wait_until_healthy();
+    let start = std::time::Instant::now();
+    eventually("a tag", || dir.join("stand-in").exists() || start.elapsed().as_secs() > 10);
+    node
+}
+
+#[test]
+fn disks_that_come_back_together_do_not_hide_what_their_stand_ins_committed() {
+    let fleet = Fleet(Cluster::stopped());
+    let Some(aside) = SmallDisk::mount(fleet.0.scratch().join("aside")) else { return };
+    let mut disks = on_three_disks(&fleet, &aside);
+    let mut running = fleet.start(3);
+    for id in 0..3 {
+        fleet.wait_until_healthy();
+        running[usize::from(id)].stop();
+        disks[usize::from(id)] = None;
+        running[usize::from(id)] = stand_in(&fleet, id);
+    }
+    count_once(&fleet.0);
+    running.iter_mut().for_each(Running::stop);
+
+    disks = (0..3).map(|id| Some(mount_own(&fleet, &aside, id))).collect();
+    running = (0..3).map(|id| fleet.spawn(id)).collect();
+    eventually("the coordinator to wait", || {
+        let status = fleet.status();
+        assert!(!status.is_healthy(), "the old disks are served");
+        status.0["problems"].to_string().contains("has lost its record")
+    });
+    running.iter().for_each(|node| wait_until_it_says(node, "unmount the disks again"));
+
+    // The remedy that the warning gives.
+    running.iter_mut().for_each(Running::stop);
+    disks.clear();
+    let files = fs::read_dir(fleet.0.scratch()).unwrap().map(|it| it.unwrap().path());
+    let notes = files.filter(|it| it.extension().is_some_and(|it| it == "mount"));
+    notes.for_each(|note| fs::remove_file(note).unwrap());
+    running = fleet.start(3);
+    for id in 0..3 {
+        fleet.wait_until_healthy();
+        running[usize::from(id)].stop();
+        disks.push(Some(mount_own(&fleet, &aside, id)));
+        running[usize::from(id)] = fleet.spawn(id);
+        running[usize::from(id)].wait_until_ready();
+    }
+    fleet.wait_until_healthy();
+    assert_eq!(fleet.0.connect().counters(SHARDS), [1; SHARDS]);
+    running.iter_mut().for_each(Running::stop);
+}
+
+#[test]
+fn a_new_disk_that_replaces_a_stand_in_keeps_its_record() {
+    let fleet = Fleet(Cluster::stopped());
+    let Some(aside) = SmallDisk::mount(fleet.0.scratch().join("aside")) else { return };
+    let mut disks = on_three_disks(&fleet, &aside);
+    let mut running = fleet.start(3);
+    fleet.wait_until_healthy();
+    running[2].stop();
+    disks[2] = None;
+    stand_in(&fleet, 2).stop();
+    fs::remove_dir_all(aside.0.join("own-2")).unwrap();
+    disks[2] = Some(mount_own(&fleet, &aside, 2));
+    for _ in 0..2 {
+        running[2] = fleet.spawn(2);
+        running[2].wait_until_ready();
+        fleet.wait_until_healthy();
+        running[2].stop();
+        assert!(!running[2].output().contains("starts with no record"));
+    }
+}
+
 #[test]
 fn an_old_copy_underneath_a_mount_point_is_not_served_though_the_shards_are_beside_the_directory() {
     let fleet = Fleet(Cluster::stopped());

@@ -117,6 +117,11 @@ impl Root {
     }
 }
 
+/// The cluster that a directory's label names. This takes no lock.
+pub(crate) fn labelled_cluster(dir: &Path) -> Option<ClusterId> {
+    Label::read(dir).map(|label| label.cluster)
+}
+
 fn path_of(dir: &File) -> PathBuf {
     format!("/proc/self/fd/{}", dir.as_raw_fd()).into()
 }

@@ -17,6 +17,7 @@ mod mount_note;
 mod processes;
 mod scribe;
 mod sealing_keys;
+mod stand_in;
 mod supervisor;
 
 use std::net::SocketAddr;
@@ -135,8 +136,9 @@ pub fn run(config_file: &Path, node: NodeId) -> Result<(), NodeError> {
     let missing_disk = note.missing_disk(&description, is_blank).filter(|_| is_blank);
     let list = ProcessList::claim(&machine.dir, &name)?;
     missing_disk.as_ref().map_or_else(|| note.write(&description), |disk| note.stand_in_for(disk));
-    note.follow_mounts(description, points, missing_disk.is_some(), health_check(&cluster, node))?;
     preflight(&mut cluster, &[node])?;
+    note.stand_in().check_disk(&cluster.data_dir(node))?;
+    note.follow_mounts(description, points, missing_disk.as_ref(), health_check(&cluster, node))?;
     let machine = cluster.machines.get_mut(&node).expect("it has been checked");
     machine.mount.is_stand_in |= missing_disk.is_some();
     supervisor::supervise(cluster, &[node], list, Scribe::to_stderr())

@@ -23,6 +23,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::config::Config;
 use super::local::save;
+use super::stand_in::StandIn;
 use crate::data_dir::Mount;
 
 const HEADING_END: &str = " is on the disks that are mounted at\n";
@@ -124,6 +125,10 @@ impl MountNote {
         let elsewhere = note_dirs().map(|dir| dir.join(&self.file_name));
         let beside_config = self.config_file.iter().map(|it| it.with_file_name(&self.file_name));
         beside_config.chain(elsewhere).collect()
+    }
+
+    pub fn stand_in(&self) -> StandIn {
+        StandIn::new(&self.data_dir, self.paths().into_iter())
     }
 
     /// The directory's notes, however it or the config was spelled when they were written.
@@ -277,10 +282,11 @@ impl MountNote {
         self,
         cluster: Description,
         mut points: [PathBuf; 2],
-        is_stand_in: bool,
+        missing_disk: Option<&MissingDisk>,
         is_healthy: impl Fn() -> bool + Send + 'static,
     ) -> io::Result<()> {
-        let home = (!is_stand_in).then(|| points.clone());
+        let home = missing_disk.is_none().then(|| points.clone());
+        let mut untagged = missing_disk.map(|disk| disk.list.clone());
         let mut polls_at_home = 0_u64;
         let follow = move || {
             loop {
@@ -292,8 +298,12 @@ impl MountNote {
                 let is_back = now != points && polls_at_home > POLLS_TO_FORGET && is_healthy();
                 if dir || is_back || (data && self.missing_disk(&cluster, true).is_none()) {
                     self.write(&cluster);
-                    points = now;
+                    (points, untagged) = (now, None);
+                    if let Err(error) = self.stand_in().note_late_mount() {
+                        tracing::warn!("{error}");
+                    }
                 }
+                untagged.take_if(|list| self.stand_in().tag(list));
             }
         };
         thread::Builder::new().name("mounts".into()).spawn(follow).map(drop)

@@ -63,8 +63,8 @@ pub use self::tail::{SharedMemory, TailMemory};
 use self::taps::Backups;
 use self::uplink::Uplink;
 pub use self::uplink::{BeingFreed, Lifeline};
-pub(crate) use self::witness::RECORD_PREFIX;
 use self::witness::Shows;
+pub(crate) use self::witness::{MARKS_PREFIX, RECORD_PREFIX};
 pub use self::witness::{MarkFile, Question};
 use crate::cores::Backlog;
 

@@ -23,6 +23,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 pub use self::answers::MarkFile;
 pub(crate) use self::records::RECORD_PREFIX;
+pub(crate) use self::slots::FILE as MARKS_PREFIX;
 use super::Worker;
 
 /// A [`Show`] that is ready for [`MarkFile::answer`].

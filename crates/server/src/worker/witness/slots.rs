@@ -14,7 +14,7 @@ use tidemark_wire::{Edition, Mark, Term};
 
 use super::{decode, encode};
 
-pub(super) const FILE: &str = "marks";
+pub(crate) const FILE: &str = "marks";
 /// A disk on which this many files in a row cannot be read is given up on.
 const MAX_FILES: usize = 64;
 /// Before there were marks, a node noted only the highest committed version, in this file.
