@@ -658,7 +658,11 @@ fn nobody_waits_for_a_directory_that_was_only_bound_onto_itself_or_for_a_volume_
 /// Node 0, with no state directory. Its directory in `/var/tmp` is the scratch directory's `var-tmp`.
 /// The script may mount more, since this is all in a namespace of its own.
 fn spawn_homeless(fleet: &Fleet, script: &str) -> Running {
-    let (inner, mut command) = (fleet.command("node --id 0"), Command::new("unshare"));
+    spawn_homeless_node(fleet, 0, script)
+}
+
+fn spawn_homeless_node(fleet: &Fleet, id: u16, script: &str) -> Running {
+    let (inner, mut command) = (fleet.command(&format!("node --id {id}")), Command::new("unshare"));
     let script =
         format!(r#"mkdir -p var-tmp "$0" && mount --bind var-tmp "$0" && {script} && exec "$@""#);
     command.args(["--mount", "sh", "-c", &script, "/var/tmp/tidemark-0"]);
@@ -792,6 +796,31 @@ fn stand_in(fleet: &Fleet, id: u16) -> Running {
     let start = std::time::Instant::now();
     eventually("a tag", || dir.join("stand-in").exists() || start.elapsed().as_secs() > 10);
     node
+}
+
+#[test]
+fn a_directory_that_stood_in_for_a_disk_is_not_served_though_the_note_could_not_be_written_again() {
+    let fleet = Fleet(Cluster::stopped());
+    let Some(aside) = SmallDisk::mount(fleet.0.scratch().join("aside")) else { return };
+    let mut disks = on_three_disks(&fleet, &aside);
+    let mut running = fleet.start(3);
+    fleet.wait_until_healthy();
+    running[2].stop();
+    disks[2] = None;
+    stand_in(&fleet, 2).stop();
+
+    // As on a full disk, files can be deleted and none can be made.
+    disks[2] = Some(mount_own(&fleet, &aside, 2));
+    let files = fs::read_dir(fleet.0.scratch()).unwrap().map(|it| it.unwrap().path());
+    let notes: Vec<_> = files.filter(|it| it.extension().is_some_and(|it| it == "mount")).collect();
+    notes.iter().for_each(|note| fs::create_dir(note.with_extension("new")).unwrap());
+    let script = r#"mount -o remount,bind,ro "$0""#;
+    let mut node = spawn_homeless_node(&fleet, 2, script);
+    node.wait_until_ready();
+    fleet.wait_until_healthy();
+    node.stop();
+    disks[2] = None;
+    assert_waits(&spawn_homeless_node(&fleet, 2, script), "from the old copy underneath");
 }
 
 #[test]

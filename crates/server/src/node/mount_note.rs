@@ -18,7 +18,7 @@ use std::path::{Component, Path, PathBuf};
 use std::time::Duration;
 use std::{env, fs, io, thread};
 
-use rustix::process::geteuid;
+use rustix::process::{Signal, geteuid, getpid, kill_process};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::config::Config;
@@ -155,7 +155,10 @@ impl MountNote {
         let notes = self.notes();
         notes.iter().find_map(|(_, noted)| {
             let (list, Noted { points, description, .. }) = (noted.list(), noted);
-            let is_listed = || fs::read_to_string(&self.list).is_ok_and(|it| it == list);
+            let is_listed = || {
+                fs::read_to_string(&self.list).is_ok_and(|it| it == list)
+                    && !self.stand_in().is_retired(&list)
+            };
             if !is_blank && (description.0.is_empty() || is_listed()) {
                 return None;
             }
@@ -300,7 +303,8 @@ impl MountNote {
                     self.write(&cluster);
                     (points, untagged) = (now, None);
                     if let Err(error) = self.stand_in().note_late_mount() {
-                        tracing::warn!("{error}");
+                        tracing::error!("stopping, or an old directory might be served: {error}");
+                        let _ = kill_process(getpid(), Signal::TERM);
                     }
                 }
                 untagged.take_if(|list| self.stand_in().tag(list));

@@ -6,6 +6,8 @@
 //!
 //! Once the stand-in has a record, it gets a *tag*, and a copy of the tag is kept where mount notes
 //! are. A directory that lacks the tag, while there is a copy, has replaced the stand-in.
+//!
+//! The copy is then deleted, which puts the stand-in out of use even if the disk with the notes is full.
 
 use std::fs::{self, File};
 use std::io;
@@ -43,6 +45,12 @@ impl StandIn {
         // The copies come first, since a crash in between then costs only this witness's record.
         let copies = self.copies.iter().filter(|copy| save(copy, &tag, 0o644).is_ok()).count();
         save(&self.data_dir.join(TAG_FILE), &tag, 0o644).is_ok() && copies > 0
+    }
+
+    /// Whether the directory has stood in since the start that `list` names, and has been replaced.
+    pub fn is_retired(&self, list: &str) -> bool {
+        let own = fs::read_to_string(self.data_dir.join(TAG_FILE));
+        own.is_ok_and(|own| own.starts_with(list) && !self.read_copies().any(|copy| copy == own))
     }
 
     /// Makes a disk that has replaced the stand-in give up its record. No worker may be running.
