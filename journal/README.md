@@ -423,6 +423,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | E61 | [A `FLUSHALL` that got `ROLLBACK` had emptied some shards](bug-E61-flush-told-rollback.md) |
 | E62 | [A halted library whose writes were all long never heard `HALTED`](bug-E62-long-writes-never-hear-halted.md) |
 | E63 | [A wait for commit overran its timeout at a paused gateway](bug-E63-wait-overruns-at-a-paused-gateway.md) |
+| E64 | [The guide could not replace the only coordinator's machine at a new address](bug-E64-only-coordinator-at-a-new-address.md) |
 | E65 | [A story of the simulator can draw limits with which no copy keeps up](bug-E65-story-draws-limits-that-no-copy-can-meet.md) |
 | E66 | [A story of the simulator holds a disk to a fixed size while its data grows](bug-E66-story-bounds-a-disk-whose-data-grows.md) |
 | E67 | [After a library's lone `EXEC`, its writes were never told how to end the halt](bug-E67-writes-behind-a-lone-exec.md) |

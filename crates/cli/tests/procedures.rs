@@ -130,6 +130,26 @@ fn a_dead_machine_that_ran_a_coordinator_is_replaced_at_a_new_address() {
 }
 
 #[test]
+fn the_dead_machine_of_the_only_coordinator_is_replaced_at_a_new_address() {
+    let fleet = configured("", 3);
+    fleet.set(0, "dir = 'first'");
+    let mut nodes = fleet.start(3);
+    count(&fleet);
+    fleet.wait_until_healthy();
+    crash(&mut nodes[0]);
+
+    fleet.edit("'first'", "'second'");
+    fleet.edit("127.0.0.10", "127.0.0.20");
+    stop_all(&mut nodes[1..]);
+    nodes = fleet.start(3);
+    wait_until_it_says(&nodes[0], "writing it again");
+    fleet.wait_until_healthy();
+    let mut client = Client::connect(&format!("127.0.0.20:{}", fleet.0.ports.first));
+    assert_eq!(client.count(SHARDS), [2; SHARDS]);
+    client.commit();
+}
+
+#[test]
 fn a_node_whose_files_were_copied_to_a_new_address_joins_once_its_label_is_deleted() {
     let fleet = configured("", 2);
     let mut nodes = fleet.start(2);
