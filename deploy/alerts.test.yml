@@ -39,3 +39,17 @@ tests:
           - exp_labels: {severity: page}
             exp_annotations:
               summary: "Shards out of service: 1. `tidemark status` says why."
+
+  - name: a cluster that serves and stays unhealthy is noticed, across a change of leader
+    interval: 15s
+    input_series:
+      - {series: 'tidemark_healthy{instance="a"}', values: 1x4 0x15 stale}
+      - {series: 'tidemark_healthy{instance="b"}', values: _x21 0x40}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: TidemarkUnhealthy}
+      - eval_time: 12m
+        alertname: TidemarkUnhealthy
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations:
+              summary: The cluster has not been healthy for ten minutes. `tidemark status` says why.

@@ -45,6 +45,14 @@ groups:
         annotations:
           summary: "Shards with too few copies: {{ $value }}."
 
+      - alert: TidemarkUnhealthy
+        # Some problems show nowhere else, such as a leader that is doing without etcd.
+        expr: max(tidemark_healthy) == 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: The cluster has not been healthy for ten minutes. `tidemark status` says why.
+
       - alert: TidemarkCopyLagging
         expr: max by (copy) (tidemark_copy_lag_bytes) > 16 * 1024 * 1024
         for: 5m
