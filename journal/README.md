@@ -347,6 +347,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | D65 | [A long `LTRIM` on a healthy disk was too much work](bug-D65-long-trim-is-too-much-work.md) |
 | D66 | [One command could use only its worker's share of a disk](bug-D66-one-command-gets-only-a-share.md) |
 | D67 | [A stopped worker's last reports could keep its successor out for ever](bug-D67-last-reports-keep-a-successor-out.md) |
+| D68 | [A second machine took a node's id by reaching a new leader first](bug-D68-second-machine-and-a-new-leader.md) |
 | D69 | [D67 remained if the stopped nodes came back with another number of workers](bug-D69-last-reports-keep-a-resized-node-out.md) |
 | E1a | [With four nodes or more, a clean stop lost answered writes](bug-E1a-owners-miss-a-stop.md) |
 | E1b | [Keepers left while blocks were still coming](bug-E1b-keepers-leave-too-soon.md) |

@@ -22,6 +22,6 @@ Two tests in `leader/tests.rs` give the bounds. In the simulator each loss of po
 **Cost.** `Join` has a new field, within protocol 8. A node whose old links were not closed, as after a loss of power, waits until half a lease after its last word. Its old lease lasts longer than that.
 A replacement that is started while the old machine still runs waits for five seconds after that has stopped.
 
-**What is left.** A leader knows only what it has heard. If the first machine is away for five seconds, or the second reaches a new leader before it, the second gets the id. The first is then the one that is told `is already running`.
+**What is left.** A leader knows only what it has heard. If the first machine is away for five seconds, or the second reaches a new leader before it, the second gets the id. The first is then the one that is told `is already running`. The case of a new leader is [D68](bug-D68-second-machine-and-a-new-leader.md).
 
 **An independent attempt.** A tester ran 38 faults under load, with a second machine or with relays. No data was lost, and a node that had only restarted was never refused. Twice the second machine took the id, since the first restarted within seconds of the coordinator, and the first then stayed refused.

@@ -354,6 +354,8 @@ pub struct DiskOrigin {
     pub unlabelled: Vec<ShardId>,
     /// The marks that a release from before there were terms left on it, even beside a record.
     pub bare_marks: Vec<Mark>,
+    /// The last process to join with it was told that another machine has its node's id.
+    pub was_turned_away: bool,
 }
 
 /// A request for a lease, which the grant repeats. The lease runs from `sent`.

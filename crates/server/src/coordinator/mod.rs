@@ -43,6 +43,7 @@ use self::abdications::{Abdications, Cause};
 use self::colleagues::Colleagues;
 pub use self::fallback::FALL_BACK_AFTER;
 use self::fallback::Fallback;
+pub(crate) use self::leader::ALREADY_RUNNING;
 use self::leader::{Admission, Leader, SignsOfLife, nodes_heard};
 use self::log_checks::{LogChecks, Obstacle};
 pub use self::rewind::Rewind;

@@ -219,6 +219,7 @@ impl Shared {
             is_stand_in: self.mount.is_stand_in,
             unlabelled,
             bare_marks: Vec::new(),
+            was_turned_away: false,
         };
         Ok(Some(Root { dir, state, origin }))
     }

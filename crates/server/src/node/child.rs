@@ -44,6 +44,7 @@ pub(super) struct Orders {
     pub role: Role,
     pub incarnation: Incarnation,
     pub dead: Vec<Incarnation>,
+    pub was_turned_away: bool,
 }
 
 pub(super) fn spawn(
@@ -80,6 +81,7 @@ pub fn spawn_coordinator(cluster: &Cluster) -> io::Result<Child> {
         role: Role::Coordinator,
         incarnation: Incarnation(rand::random()),
         dead: Vec::new(),
+        was_turned_away: false,
     };
     spawn(cluster, &orders, None, Stdio::null(), Stdio::inherit())
 }
@@ -132,6 +134,7 @@ fn serve_shards(
         supervisor: machine.lock.into(),
         incarnation: orders.incarnation,
         dead: orders.dead,
+        was_turned_away: orders.was_turned_away,
         listen: machine.listen(orders.role),
         advertise: machine.address(orders.role),
         source_ip: machine.source_ip(),

@@ -30,6 +30,7 @@ use super::{
     Cluster, NodeError, OnCrash, Process, ProcessList, Role, Scribe, State, announce, child,
     monitor,
 };
+use crate::coordinator::ALREADY_RUNNING;
 use crate::relay;
 use crate::watchdog::{Watchdog, is_held_after_its_end};
 use crate::worker::{BeingFreed, Lifeline, SharedMemory};
@@ -368,12 +369,14 @@ impl Post {
 
     fn start(&mut self, cluster: &Cluster, scribe: &Scribe) {
         self.process.incarnation = Incarnation(rand::random());
+        let last_exit = self.process.last_exit.as_deref().unwrap_or_default();
         let orders = child::Orders {
             supervisor: std::process::id(),
             node: self.node,
             role: self.process.role,
             incarnation: self.process.incarnation,
             dead: self.dead.iter().copied().collect(),
+            was_turned_away: last_exit.contains(ALREADY_RUNNING),
         };
         let is_worker = matches!(orders.role, Role::Worker(_));
         if is_worker

@@ -31,6 +31,8 @@ pub struct WorkerOptions {
     pub supervisor: Incarnation,
     pub incarnation: Incarnation,
     pub dead: Vec<Incarnation>,
+    /// Whether its predecessor was told that another machine has its node's id.
+    pub was_turned_away: bool,
     pub listen: SocketAddr,
     pub advertise: SocketAddr,
     pub source_ip: Option<IpAddr>,
@@ -68,6 +70,7 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
     let (mut disk, on_disk) = dir.survey()?;
     let marks = MarkFile::new(volume.clone(), worker.index, options.incarnation);
     disk.bare_marks = marks.bare();
+    disk.was_turned_away = options.was_turned_away;
     Lifeline::new(worker, &coordinators, &relays, options.lease)
         .spawn(options.source_ip, &options.security)?;
     let member = Member { address: options.advertise, incarnation: options.incarnation };

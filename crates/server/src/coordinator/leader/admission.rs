@@ -17,6 +17,8 @@ use crate::coordinator::wrong_disk;
 
 /// How long a node must have been silent before one at another address may take its id.
 const REPLACE_AFTER: Duration = Duration::from_secs(5);
+/// A supervisor knows by these words that another machine has its node's id.
+pub(crate) const ALREADY_RUNNING: &str = "is already running";
 
 /// What to do with a process that has asked to join.
 #[derive(Debug, PartialEq, Eq)]
@@ -34,12 +36,21 @@ impl Leader {
         match self.refusal(now, join) {
             Some(reason) => Admission::Refuse(reason),
             None if self.is_on_record(join) => Admission::Admit,
+            None if self.is_too_early(now, join) => Admission::Hold,
             None => self.admission_beside_another_run(now, join, asked_at),
         }
     }
 
     pub fn is_on_record(&self, join: &Join) -> bool {
         self.view.layout.member(join.worker) == Some(join.member)
+    }
+
+    /// A new leader does not know which machines the last one turned away, so they say it themselves.
+    /// Such a one waits until the leader has listened for the other for as long as usual.
+    fn is_too_early(&self, now: Time, join: &Join) -> bool {
+        join.disk.was_turned_away
+            && self.roster.unheard_for(now, join.worker) < self.replace_after()
+            && self.roster.workers_of(join.worker.node).all(|it| it.join.is_none())
     }
 
     fn admission_beside_another_run(
@@ -104,7 +115,7 @@ impl Leader {
 
 fn already_running(worker: WorkerId, place: &str) -> String {
     format!(
-        "{worker} is already running, {place}. Give this node an id of its own, or stop that one, and \
+        "{worker} {ALREADY_RUNNING}, {place}. Give this node an id of its own, or stop that one, and \
          this one will replace it after {REPLACE_AFTER:?}"
     )
 }

@@ -43,6 +43,7 @@ use tidemark_wire::{
     ShardState, Step, View, WallClocks, WorkerId,
 };
 
+pub(crate) use self::admission::ALREADY_RUNNING;
 pub(super) use self::admission::Admission;
 use self::crowd::{Allowance, Greetings, HealthAskers, LevelWatch, Stragglers};
 use self::delays::Delays;

@@ -584,6 +584,19 @@ fn a_second_machine_at_the_same_address_is_turned_away_while_the_first_is_heard(
 }
 
 #[test]
+fn a_machine_that_was_turned_away_does_not_take_the_id_by_reaching_a_new_leader_first() {
+    let mut rig = Rig::leading_workers(Rig::config(), Record::found(&Rig::config()), WORKERS - 1);
+    let (now, worker) = (rig.now.time, WorkerId { node: NodeId(WORKERS - 1), index: 0 });
+    let other = rig.leader.roster.workers[&rig.workers[0].1].join.clone().unwrap();
+    let first = Join { worker, ..other };
+    let mut second = Join { supervisor: Incarnation(1), ..first.clone() };
+    second.disk.was_turned_away = true;
+    assert_eq!(rig.leader.admission(now + 45 * TURN, &second, now), Admission::Hold);
+    assert_eq!(rig.leader.admission(now + 55 * TURN, &second, now), Admission::Admit);
+    assert_eq!(rig.leader.admission(now, &first, now), Admission::Admit);
+}
+
+#[test]
 fn a_stopped_owners_last_version_that_cannot_commit_does_not_keep_its_successor_out_for_ever() {
     let (mut rig, successor) = with_a_second_run();
     let is_its = |shard: &ShardId| rig.leader.view.layout.owner(*shard) == successor.worker;
