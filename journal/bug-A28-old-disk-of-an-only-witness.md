@@ -57,7 +57,7 @@ The contract had gained an exception for this, which is gone.
 
 ## What failed
 
-**The first attempt** let the store's machine accept nothing alone unless every other node was draining. It stopped the loss. But the script `receipts_never_expire_while_shard_0_is_out` of [D3](bug-D3d-no-expiry-while-shard-0-is-out.md)
+**The first attempt** let the store's machine accept nothing alone unless every other node was draining. It stopped the loss. But a tester's script for [D3](bug-D3d-no-expiry-while-shard-0-is-out.md), which is not in this repository,
 needs one of two nodes to commit alone, and so does the story of a tail that no disk takes. Two other stories broke too, and a cluster that already had an only witness still lost writes.
 
 **The second attempt** (df7e04a) let that machine go on alone beside one other node, but first synced each such change to a file outside its directory. No claim took a record older than that file.
