@@ -209,13 +209,17 @@ impl Connection {
     #[inline]
     fn resume_silence(&mut self, turn: &Turn) {
         let had_replies = self.has_read_backlog || !self.conversation.output.bytes().is_empty();
-        self.conversation.silence.resume(turn, had_replies);
+        self.conversation.silence.resume(turn, had_replies && !self.conversation.is_go_redis);
     }
 
     #[inline]
     fn pause_silence(&mut self, turn: &Turn) {
         let (has_replies, is_owed) = (!self.conversation.output.bytes().is_empty(), self.is_owed());
-        self.conversation.silence.pause(turn, has_replies, is_owed);
+        self.conversation.silence.pause(
+            turn,
+            has_replies && !self.conversation.is_go_redis,
+            is_owed,
+        );
     }
 
     #[inline]

@@ -160,7 +160,7 @@ pub struct Conversation {
     pub withheld: Withheld,
     pub silence: Silence,
     pub first_pipeline: FirstPipeline,
-    /// That library repeats commands in two ways that the others do not.
+    /// That library repeats commands in ways that the others do not.
     pub is_go_redis: bool,
     /// What is unanswered. One or the other is empty.
     pub outbox: Outbox,

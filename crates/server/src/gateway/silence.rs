@@ -9,6 +9,8 @@
 //! - Until then it may take as long as it needs. If it takes longer, the writes that waited behind it
 //!   are refused.
 //!
+//! go-redis has one timeout for all of a pipeline's replies. So for it, only the last ends the silence.
+//!
 //! Nothing marks where a pipeline ends. It is taken to have ended when all that came is answered,
 //! unless so much came, or so much comes next, that those may be two pieces of one.
 
@@ -92,7 +94,7 @@ impl Conversation {
     /// When a library must have heard something, if it is not to send its pipeline again.
     #[inline]
     pub fn silence_limit(&self, turn: &Turn) -> Time {
-        let is_silent = self.output.bytes().is_empty();
+        let is_silent = self.output.bytes().is_empty() || self.is_go_redis;
         (if is_silent { self.silence.since } else { turn.now.time }) + max_silence(turn)
     }
 

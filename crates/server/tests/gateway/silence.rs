@@ -469,3 +469,31 @@ fn the_time_that_a_library_takes_to_write_or_to_read_is_no_silence() {
         assert_eq!(heard[2..], [":2", ":1"], "{port:?}");
     }
 }
+
+#[test]
+fn go_redis_has_every_reply_to_a_pipeline_of_writes_within_its_one_timeout() {
+    for (library, is_cut_short) in [("go-redis(,go1.24)", true), ("stock", false)] {
+        let mut rig = Rig::new();
+        let id = rig.connect();
+        rig.say(id, &format!("CLIENT SETINFO LIB-NAME {library}"));
+        // The second pipeline has all of its time too.
+        for commands in [30, 200] {
+            rig.send(id, &vec!["INCR {a}; INCR {b}"; commands / 2].join("; "));
+            let (mut heard, mut now_ms) = (Vec::new(), 0);
+            while heard.len() < commands {
+                rig.pass_ms(STEP_MS);
+                now_ms += STEP_MS;
+                if !rig.requests().is_empty() {
+                    rig.serve();
+                }
+                rig.commit();
+                rig.publish();
+                heard.extend(rig.read(id));
+            }
+            let results = heard.iter().take_while(|it| *it == ":1").count();
+            assert!(heard[results..].iter().all(|it| it == "-INDOUBT"), "{heard:?}");
+            assert_eq!(results < commands, is_cut_short && commands == 200, "{library}");
+            assert!(!is_cut_short || now_ms <= MAX_SILENCE_MS + 2 * STEP_MS, "{now_ms} ms");
+        }
+    }
+}
