@@ -242,6 +242,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | B48 | [A cluster that is suspended as a whole does not count that time against tokens](bug-B48-whole-cluster-is-suspended.md) |
 | B49 | [Libraries that were only slowed took the room that stalled connections need](bug-B49-slowed-libraries-take-the-room.md) |
 | B50 | [B43 remained if a repeat's first piece was short](bug-B50-repeat-with-a-short-first-piece.md) |
+| B51 | [A repeat that pauses between two short writes is told that it did not run](bug-B51-repeat-with-a-pause.md) |
 | B52 | [go-redis ran a pipeline's writes three times while another shard was down](bug-B52-go-redis-repeats-after-tryagain.md) |
 | B53 | [go-redis was told that a write had not run, after repeating it on a pooled connection](bug-B53-go-redis-repeats-on-a-pooled-connection.md) |
 | B54 | [With no fault, go-redis ran a long pipeline up to four times](bug-B54-go-redis-repeats-a-long-pipeline.md) |

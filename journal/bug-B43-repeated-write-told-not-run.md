@@ -23,5 +23,7 @@ On the session port, a read that travels with such a write shares its `INDOUBT`.
 
 **What was not chosen.** Doubting every write of a library would take `TRYAGAIN` and `HALTED` from all stock clients. Changing only an error's words would leave its code false.
 
-**What is left.** `OOM` is the open bug [B44](bug-B44-repeated-write-gets-oom.md). By reading, two kinds of repeat look like new work, and can still get `TRYAGAIN`.
-One is sent on a pooled connection that has already been used. The other comes from a client that stops between two short writes of its repeat, until the first is answered. On the fast and durable ports that must also take a second.
+**What is left.** `OOM` is the open bug [B44](bug-B44-repeated-write-gets-oom.md). A repeat that pauses between two short writes, until the first is answered, looks like new work. That is [B51](bug-B51-repeat-with-a-pause.md).
+
+So would a repeat on a pooled connection that has already been used. go-redis sends those, which is [B53](bug-B53-go-redis-repeats-on-a-pooled-connection.md). By their source, the three clients that we test send none. Blocking and asyncio redis-py keep the connection's object for the whole call, and open a new socket for it before they try again.
+ioredis has one connection, and repeats on its replacement before it sends any new command. node-redis repeats nothing. An application that retries by itself has seen the first error, and knows that the write is in doubt.

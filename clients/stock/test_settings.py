@@ -29,6 +29,7 @@ class DefaultSettings(unittest.TestCase):
         calls = {library: connect(self, library, cluster.port) for library in LIBRARIES}
         for library, call in calls.items():
             call(f"INCRBY {library}:{{b}} 100", f"INCRBY {library}:{{a}} 0")
+        time.sleep(1)  # Until then a connection's writes may be repeats, and do not get HALTED.
         cluster.pause(cluster.pid("worker", 1))
 
         def trade(library):

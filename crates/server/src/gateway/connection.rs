@@ -226,7 +226,8 @@ impl Connection {
     fn begin_turn(&mut self, turn: &Turn) {
         self.resume_silence(turn);
         let has_input = !self.input.bytes().is_empty() || !self.shed.is_empty();
-        self.conversation.first_pipeline.begin_turn(turn, self.conversation.port, has_input);
+        let is_halted = self.conversation.halt.is_some();
+        self.conversation.first_pipeline.begin_turn(turn, is_halted, has_input);
         let (now, has_sent_all) = (turn.now.time, self.unsent().is_empty());
         (self.backlog_bytes, self.parked_until) = (turn.room.backlog_bytes, None);
         self.quiet_since = self.quiet_since.filter(|_| !has_sent_all).or(Some(now));

@@ -15,14 +15,13 @@ use std::time::Duration;
 use tidemark_dpr::Time;
 
 use super::conversation::{Conversation, Turn};
-use super::port::Port;
 use super::refusal::Refusal;
 use super::silence::MIN_PIECE_BYTES;
 
-/// Some libraries repeat each command in a write of its own. A plain command can be answered between
-/// two of those, so on its ports the first pipeline lasts at least this long. A session's reply waits
-/// for a commit, and by then the next write has come.
-const MIN_PLAIN_DURATION: Duration = Duration::from_secs(1);
+/// Some libraries repeat each command in a write of its own. A command can be answered between two
+/// of those, even after a commit if a packet is lost. So the first pipeline lasts at least this long,
+/// unless its session is halted, which its client must soon be told.
+const MIN_DURATION: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct FirstPipeline {
@@ -48,7 +47,7 @@ impl FirstPipeline {
 
     /// It ends only while nothing is unanswered, so a command is judged the same whenever it fails.
     #[inline]
-    pub fn begin_turn(&mut self, turn: &Turn, port: Port, has_input: bool) {
+    pub fn begin_turn(&mut self, turn: &Turn, is_halted: bool, has_input: bool) {
         let now = turn.now.time;
         let has_rested = now >= self.last_input_at + turn.config.op_timeout;
         if has_input {
@@ -56,8 +55,7 @@ impl FirstPipeline {
         }
         let Some((bytes, began_at)) = self.answered_bytes.take().zip(self.began_at) else { return };
         let was_last = bytes.max(self.piece_bytes) < MIN_PIECE_BYTES || has_rested;
-        self.has_ended |=
-            was_last && (port == Port::Session || now >= began_at + MIN_PLAIN_DURATION);
+        self.has_ended |= was_last && (is_halted || now >= began_at + MIN_DURATION);
     }
 
     #[inline]

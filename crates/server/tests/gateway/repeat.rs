@@ -226,3 +226,26 @@ fn a_write_behind_a_lone_exec_is_told_how_to_end_the_halt() {
     let error = rig.say(id, "INCR {a}");
     assert!(error.starts_with("-INDOUBT ") && error.contains("SESSION RESET"), "{error}");
 }
+
+/// What a write is told in an outage, if it comes that long after a short one was answered.
+fn after_a_pause(port: Port, pause_ms: u64) -> String {
+    let mut rig = Rig::new();
+    let id = connect(&mut rig, port);
+    answer(&mut rig, id, "INCR {a}");
+    rig.pass_ms(pause_ms);
+    in_outage(&mut rig, id, "INCR {b}")
+}
+
+#[test]
+fn a_repeat_may_go_on_once_a_lost_packet_has_been_sent_again() {
+    for port in Port::ALL {
+        assert_eq!(after_a_pause(port, 700), "-INDOUBT", "{port:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "open bug B51:")]
+fn a_repeat_may_go_on_after_a_long_pause() {
+    let code = after_a_pause(Port::Session, 1500);
+    assert_eq!(code, "-INDOUBT", "open bug B51: the write may have run on another connection");
+}
