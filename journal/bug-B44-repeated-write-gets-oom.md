@@ -1,14 +1,24 @@
 # B44. A write that a library repeats unseen can get `OOM`, though it has run
 
-**Open.** The tester who found [B43](bug-B43-repeated-write-told-not-run.md) found it by reading. It was shown in the gateway's test rig.
+**Open.** The tester who found [B43](bug-B43-repeated-write-told-not-run.md) found it by reading. It was shown in the gateway's test rig, and later with default redis-py on real processes.
 
 **How it shows.** A write runs, and its connection breaks before the reply. The library sends it again, and the worker is by then at its memory limit. The write gets `OOM`, which means "not executed".
 On the session port, the writes behind it get `HALTED`, and may have run too. Redis also gives such a repeat `OOM`.
 
-**Why B43's fix leaves it.** A repeat has the same bytes as the first write of a new connection, and may come to another gateway. So both must get the same answer.
-P45 requires `OOM` for the new write, and P38 forbids an `INDOUBT` before the timeout. P28 forbids `OOM` for the repeat. No answer keeps all three.
+**Why no fix keeps the promises.** Take two histories. In both, a client's write runs, the gateway sends its reply, the worker fills, and the client closes that connection. It then opens another, and sends the same bytes.
+In the first history it had given up before it read the reply, and this is a repeat. In the second it had read the reply, and this is a new write. No node sees any difference, whatever it remembers, so both get the same answer.
 
-`INDOUBT` for both was considered, and not built. A client that connects for each request, or reconnects after a halt, would then never learn that memory is full, and its library's own exception for that would never be raised.
+| Answer | What it breaks |
+| --- | --- |
+| `OOM` | P28 in the first history, since the write has run |
+| `INDOUBT`, or a closed connection | P45 and P38 in the second. With no fault, a full worker must say `OOM` |
+| The first attempt's reply | In the second, a write is confirmed that never ran |
+| Running it | P45, since clients that connect for each write could pass the memory limit without bound |
+
+**What was tried.** `INDOUBT` for every `OOM` in a library's first pipeline was built, and run with default redis-py on the durable port. The repeat then got `INDOUBT`.
+But so did all of ten new clients that each sent one new write to the full worker, with no fault, and none raised `OutOfMemoryError`.
+On the session port, a client that went on writing never heard `OOM` at all, so `test_a_refused_credit_does_not_make_its_debit_run_again` in `clients/stock` failed.
+That harms plain use at every full worker, while the bug needs a connection to break just as the worker fills. It was not kept.
 
 **What to do.** Use tokens, or [turn retries off](../clients/stock/README.md).
 
