@@ -38,6 +38,7 @@ mod repeat;
 pub mod resp;
 mod session;
 mod silence;
+mod spill;
 mod sweep;
 mod tempo;
 mod withheld;
