@@ -13,7 +13,7 @@ That mended the four cases, and the tester's 24 histories.
 **Why it was undone.** A second tester found that it refused a sound cluster, with right clocks and no back-out. A node had been away during the rewind, and came back with a higher mark while etcd was down or old.
 Nothing was served, and the remedies in the error lost confirmed writes in five runs of five. That is worse than this bug, which needs a partial back-out and a wrong clock.
 
-**Fix.** The disks now show a back-out, with no clock and no count. After each record, in the same file, a witness writes the ids of the earlier release's marks that are on its disk (`worker/witness/records.rs`).
+**Fix.** The disks now show a back-out, with no clock and no count. After each record, in the same file, a witness writes the ids of the earlier release's marks that were on its disk at its last promise (`worker/witness/records.rs`).
 This release never adds such a mark, so any other came later. A record of acc411f or 539d363 has no ids. There a mark is known to be later if a worker's promise has gone from beside its record.
 A witness's report gives that mark, or any such mark if it has no record. One disk proves nothing, since it may be old, or its node may have missed the upgrade.
 So a witness's record does not replace the store in either of two cases (`coordinator/standby/back_out.rs`):
@@ -25,11 +25,15 @@ The coordinator then waits and says why. It does not exit, since a report may be
 
 **Tests.** `an_upgrade_that_began_with_a_rewind_replaces_nothing_that_came_after_it_with_a_slow_clock` and `a_rewind_that_kept_no_mark_of_the_upgrade_replaces_nothing_that_came_after_it`, in `crates/server/src/coordinator/standby/tests.rs`. Both fail without the rule.
 They replace three tests that were expected to fail, which gave the coordinator only a store or a join. Those cannot tell a back-out from an old store or from the node that undid the first fix, so the new ones give it the witnesses' reports too.
-`an_old_disk_or_a_node_that_missed_the_upgrade_is_not_taken_for_a_back_out` guards the other side. The last three in `crates/server/src/worker/witness/tests.rs` cover the disk.
+`an_old_disk_or_a_node_that_missed_the_upgrade_is_not_taken_for_a_back_out` guards the other side. The last four in `crates/server/src/worker/witness/tests.rs` cover the disk.
 
 **What was run,** on real processes with 253b789 an hour slow. 539d363 used the abandoned record in eight of nine back-outs of this kind and of [A48](bug-A48-back-out-to-an-older-copy-and-a-slow-clock.md)'s.
 The fix used it in none of sixteen, with one node and three, with etcd, and with the store kept or lost. Each had every write after one rewind, and again after its store was lost.
 None of twenty sound clusters was held back. They had one old disk and an old or lost store, or were killed during the upgrade, five of them with three of nine nodes away. Nor was any of eleven of the second tester's cases.
+
+**A fault in this fix.** At first the ids were read again for each record. A mark that had been written over with no sync was then left out, and came back after a power cut.
+`outside/run.py upgrades` found that: a sound cluster of five was held back after a power cut and the loss of its store. A promise syncs the file, so the ids are now read there.
+The test is `a_mark_that_a_power_cut_brings_back_does_not_seem_later`.
 
 **Cost.** A report has a new field, within protocol 9. A record's file has nine more bytes, and up to ten for each such mark. Earlier releases ignore them.
 If two witnesses' disks go back to before the upgrade, and the store is old or lost too, the cluster now waits until one of them is put right or emptied.

@@ -132,8 +132,9 @@ impl MarkFile {
         }
         // What is put back from memory is no worse than an old disk, which a suspect may have.
         let mut records = self.records.lock().expect("no thread panics while it holds this");
+        records.bare_ids = slots.bare_ids();
         if let Some(last) = records.last.clone().filter(|_| written.accepted.is_none()) {
-            records.keep(&*self.volume, last, slots)?;
+            records.keep(&*self.volume, last)?;
         }
         let node = self.survey(slots)?.0.join(lost);
         let slot = Slot { promised: node.promised.max(term), ..node };
@@ -159,7 +160,7 @@ impl MarkFile {
         let newer = records.last.clone().filter(|last| last.edition.refutes(&edition));
         let record = newer.unwrap_or(record);
         let slot = Slot { promised: edition.term, accepted: Some(record.edition) };
-        records.keep(&*self.volume, record, slots)?;
+        records.keep(&*self.volume, record)?;
         if slot != written {
             let must_sync = is_suspect || written.promised != slot.promised;
             slots.write(&*self.volume, self.index, slot, must_sync)?;

@@ -69,17 +69,20 @@ pub(super) struct Records {
     next: usize,
     /// What this process last synced.
     pub last: Option<Kept>,
+    /// As its last promise found them. A later reading could lack one that a power cut brings back,
+    /// but a promise syncs the file.
+    pub bare_ids: BareIds,
 }
 
 impl Records {
     pub fn new(worker_index: u16) -> Records {
         let names = [0, 1].map(|turn| format!("{RECORD_PREFIX}{worker_index}.{turn}"));
-        Records { names, is_synced: [false; 2], next: 0, last: None }
+        Records { names, is_synced: [false; 2], next: 0, last: None, bare_ids: BareIds::new() }
     }
 
     /// Returns once `record` is durable. If it is already, this only reads it back.
-    pub fn keep(&mut self, volume: &dyn Volume, record: Kept, slots: &Slots) -> io::Result<()> {
-        let bytes = [encode(&record), encode(&slots.bare_ids())].concat();
+    pub fn keep(&mut self, volume: &dyn Volume, record: Kept) -> io::Result<()> {
+        let bytes = [encode(&record), encode(&self.bare_ids)].concat();
         if self.last.is_none() {
             self.take_over(volume, &bytes)?;
         } else if self.last.as_ref().is_some_and(|last| last.edition == record.edition) {

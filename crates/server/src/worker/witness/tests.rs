@@ -265,3 +265,17 @@ fn the_loss_of_the_records_does_not_make_an_earlier_releases_mark_seem_later() {
     ["record.0.0", "record.0.1"].iter().for_each(|it| disk.overwrite(it, 21, &[0x5a]).unwrap());
     assert_eq!(later_bare(disk), None);
 }
+
+#[test]
+fn a_mark_that_a_power_cut_brings_back_does_not_seem_later() {
+    let disk = &MemDisk::new();
+    write_bare(disk, 128, 8);
+    Witness::start(disk, 0).accept(edition(1, 9));
+    // This worker's promise already notes the record, so its other slot is written with no sync.
+    let late = Witness::start(disk, 1);
+    late.accept(edition(1, 9));
+    let synced = disk.read_file(FILE).unwrap();
+    (10..13).for_each(|count| late.accept(edition(1, count)));
+    disk.overwrite(FILE, 0, &synced).unwrap();
+    assert_eq!(later_bare(disk), None);
+}
