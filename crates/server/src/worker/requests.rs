@@ -140,6 +140,7 @@ impl Worker {
             }
         }
         self.execute(now, &mut batch);
+        self.review_lease(now);
     }
 
     fn weigh(&mut self, now: Time) {
@@ -352,7 +353,7 @@ impl Worker {
         }
         let may_answer = self.is_open_for_work()
             && self.budget.allows_any()
-            && self.uplink.has_lease(now.time)
+            && self.uplink.has_lease(now)
             && (self.large_replies.is_empty() || !self.is_glutted(*link));
         let view = self.view.as_ref().expect("a shard is loaded only under a view");
         let (tuning, out) = (&self.config.tuning, self.links.out(*link));

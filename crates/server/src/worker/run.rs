@@ -168,7 +168,7 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
         };
         hub.poll(worker.links(), timeout, &mut events)?;
         trunks.receive(worker.links(), &mut events);
-        worker.handle_events(clock.now(), &events);
+        worker.handle_events(clock.now_afresh(), &events);
         // Replies leave before any checkpoint or snapshot step is made.
         trunks.send(worker.links());
         hub.flush(worker.links());

@@ -15,6 +15,7 @@ use tidemark_wire::{
 use super::*;
 
 mod attempts;
+mod leases;
 mod logs;
 mod long_turns;
 mod memory;

@@ -33,7 +33,7 @@ impl Clock {
         Now { time: Time(time_ns), wall: WallTime(wall_ns / 1_000_000) }
     }
 
-    /// For judging a token. A wall clock that has moved is the only sign of a suspension.
+    /// For judging a token or a lease. A wall clock that has moved is the only sign of a suspension.
     pub fn now_afresh(&self) -> Now {
         self.refresh(os::since_boot_ns());
         self.now()

@@ -79,7 +79,7 @@ impl Worker {
         let Some(view) = self.admitted_view() else { return };
         let excess = view.settings.lease.saturating_sub(LAST_REPORTS_WITHIN);
         let excess = if planted("wait out a long lease") { Duration::ZERO } else { excess };
-        if self.uplink.has_lease(now + excess) || planted("leave no last reports") {
+        if now + excess < self.uplink.lease.until || planted("leave no last reports") {
             return;
         }
         let (worldline, highest) = (view.frontier.worldline, self.highest);

@@ -7,6 +7,7 @@
 mod demand;
 mod detour;
 mod lag;
+mod lease;
 mod lifeline;
 mod route;
 #[cfg(test)]
@@ -22,6 +23,7 @@ use tidemark_wire::{Beat, Feed, Join, Link, Message, Outline, Pulse, Revision, S
 use self::demand::{Demand, Load};
 use self::detour::Detoured;
 use self::lag::Lag;
+use self::lease::Lease;
 pub use self::lifeline::{BeingFreed, Lifeline};
 use self::route::{Route, Way};
 use super::backlog::Backlog;
@@ -56,7 +58,7 @@ pub(super) struct Uplink {
     leader: Option<Link>,
     /// Whether the leader's whole view has come. Nothing is said to it before.
     is_in_step: bool,
-    lease_until: Time,
+    lease: Lease,
     /// When a coordinator first said that this worker is of another cluster, and in what words.
     called_foreign: Option<(Time, String)>,
     lag: Lag,
@@ -105,8 +107,8 @@ impl Uplink {
     }
 
     #[inline]
-    pub fn has_lease(&self, now: Time) -> bool {
-        now < self.lease_until || planted("answer without a lease")
+    pub fn has_lease(&self, now: Now) -> bool {
+        self.lease.holds(now) || planted("answer without a lease")
     }
 
     #[inline]
@@ -166,13 +168,14 @@ impl Uplink {
         self.highest_by.is_some_and(|by| now >= by)
     }
 
-    fn poll_beat(&mut self, now: Time, lease: Duration, has_news: bool) -> Option<Beat> {
-        let is_urgent = self.is_beat_wanted;
+    fn poll_beat(&mut self, clocks: Now, lease: Duration, has_news: bool) -> Option<Beat> {
+        let (now, is_urgent) = (clocks.time, self.is_beat_wanted);
         let early = if has_news { lease / EARLY_BEAT_SHARE_OF_LEASE } else { Duration::ZERO };
         if now + early < self.beat_at && (!is_urgent || self.is_urgent_beat_out) {
             return None;
         }
         let beat = Beat { number: self.next_beat, sent: now, is_urgent };
+        self.lease.note_beat(clocks, beat.number, lease);
         self.next_beat += 1;
         self.unanswered_since.get_or_insert(now);
         self.beat_at = now + lease / BEATS_PER_LEASE;
@@ -417,9 +420,19 @@ impl Worker {
         self.subscribers.relay(now, feed, &mut self.links);
     }
 
+    /// Sends a beat at once if the wall clock has ended the lease, so that a step costs a round trip.
+    #[inline]
+    pub(super) fn review_lease(&mut self, now: Now) {
+        let (Some(view), uplink) = (&self.view, &mut self.uplink) else { return };
+        if uplink.lease.needs_a_beat(now, view.settings.lease) {
+            reached("worker: its wall clock ends its lease");
+            (uplink.is_beat_wanted, uplink.beat_at, self.tend_at) = (true, now.time, now.time);
+        }
+    }
+
     fn handle_grant(&mut self, now: Time, beat: Beat) {
         let (Some(view), uplink) = (&self.view, &mut self.uplink) else { return };
-        uplink.lease_until = uplink.lease_until.max(beat.sent + view.settings.lease);
+        uplink.lease.handle_grant(beat, view.settings.lease);
         uplink.unanswered_since = None;
         uplink.lag.handle_grant(now - beat.sent, view.settings.lease);
         uplink.is_urgent_beat_out &= beat.number + 1 < uplink.next_beat;
@@ -462,7 +475,7 @@ impl Worker {
         let mut pulse = Pulse {
             worldline: view.frontier.worldline,
             revision: view.revision,
-            beat: uplink.poll_beat(now, view.settings.lease, has_news),
+            beat: uplink.poll_beat(Now { time: now, wall }, view.settings.lease, has_news),
             highest: self.highest,
             is_flushed,
             is_stopping,

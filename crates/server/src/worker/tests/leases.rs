@@ -1,0 +1,86 @@
+//! A lease of one second, on a machine whose two clocks move apart.
+
+use tidemark_dpr::WallTime;
+
+use super::*;
+
+const HOUR_MS: u64 = 3_600_000;
+
+fn at(monotonic_ms: u64, wall_ms: u64) -> Now {
+    Now { time: Time(0) + Duration::from_millis(monotonic_ms), wall: WallTime(wall_ms) }
+}
+
+fn serving() -> Rig {
+    let mut rig = Rig::serving(usize::MAX);
+    rig.has_token = false;
+    rig
+}
+
+fn answers(rig: &mut Rig, now: Now) -> bool {
+    let request = rig.request(rig.worker.requests() + 1, "get coins");
+    rig.worker.handle_event(now, Event::Received(rig.visitor, request.into()));
+    let heard = rig.heard();
+    let Some(Ok(Frame::Reply(reply))) = Frames(&heard).next() else { panic!("no reply") };
+    matches!(reply.outcome, Outcome::Ran(_))
+}
+
+fn next_beat(rig: &mut Rig, now: Now) -> Option<Beat> {
+    rig.worker.links().out(rig.coordinator).clear();
+    rig.worker.tick(now);
+    Frames(rig.worker.links().out(rig.coordinator)).find_map(|frame| match frame {
+        Ok(Frame::Message(message)) => match *message {
+            Message::Pulse(pulse) => pulse.beat,
+            _ => None,
+        },
+        _ => None,
+    })
+}
+
+fn grant(rig: &mut Rig, now: Now, beat: Beat) {
+    rig.worker.handle_coordinator(now, rig.coordinator, Message::Grant(beat));
+}
+
+fn renew(rig: &mut Rig, now: Now) {
+    let beat = next_beat(rig, now).expect("a beat is due");
+    grant(rig, now, beat);
+}
+
+#[test]
+fn a_lease_ends_while_its_machine_is_suspended() {
+    let mut rig = serving();
+    renew(&mut rig, at(200, 200));
+    assert!(answers(&mut rig, at(201, 1199)));
+    assert!(!answers(&mut rig, at(202, 1201)));
+}
+
+#[test]
+fn a_grant_that_waited_through_a_suspension_gives_no_lease() {
+    let mut rig = serving();
+    let before = next_beat(&mut rig, at(200, 200)).unwrap();
+    next_beat(&mut rig, at(400, 4400)).unwrap();
+    grant(&mut rig, at(400, 4400), before);
+    assert!(!answers(&mut rig, at(400, 4400)));
+}
+
+#[test]
+fn a_wall_clock_that_is_set_forward_costs_one_round_trip() {
+    let mut rig = serving();
+    renew(&mut rig, at(200, 200));
+    assert!(!answers(&mut rig, at(201, HOUR_MS)));
+    let beat = next_beat(&mut rig, at(201, HOUR_MS)).expect("it asks at once");
+    assert!(beat.is_urgent);
+    assert!(!answers(&mut rig, at(202, HOUR_MS + 1)));
+    assert_eq!(next_beat(&mut rig, at(202, HOUR_MS + 1)), None, "one is enough");
+    grant(&mut rig, at(203, HOUR_MS + 2), beat);
+    assert!(answers(&mut rig, at(1200, HOUR_MS + 999)));
+}
+
+#[test]
+fn a_wall_clock_that_is_set_back_costs_nothing_and_hides_no_later_suspension() {
+    let mut rig = serving();
+    renew(&mut rig, at(200, HOUR_MS));
+    assert!(answers(&mut rig, at(201, 0)));
+    renew(&mut rig, at(400, 199));
+    assert!(!answers(&mut rig, at(401, 4000)));
+    assert!(!answers(&mut rig, at(1400, 0)), "nor does it make a lease longer");
+}
