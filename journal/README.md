@@ -431,3 +431,4 @@ out of service, and E breaks another promise. Those that are still open are also
 | E65 | [A story of the simulator can draw limits with which no copy keeps up](bug-E65-story-draws-limits-that-no-copy-can-meet.md) |
 | E66 | [A story of the simulator holds a disk to a fixed size while its data grows](bug-E66-story-bounds-a-disk-whose-data-grows.md) |
 | E67 | [After a library's lone `EXEC`, its writes were never told how to end the halt](bug-E67-writes-behind-a-lone-exec.md) |
+| E68 | [A session on a suspended machine can lose more than a second's span](bug-E68-suspended-session-is-not-held-back.md) |

@@ -227,6 +227,18 @@ fn a_session_is_held_back_at_nine_tenths_of_the_loss_bound_and_blocks_no_other()
     assert_eq!(script.sent().len(), 1023);
 }
 
+/// The monotonic clock stands still meanwhile, and the session's first operation stays uncommitted.
+#[test]
+#[should_panic(expected = "open bug E68:")]
+fn a_session_that_ages_while_its_machine_is_suspended_is_held_back_too() {
+    let mut script = Script::new();
+    let session = script.session_after(&[(0, 3)]);
+    script.now.wall.0 += 3000;
+    script.pass(1);
+    script.submit(session, 1);
+    assert!(script.sent().is_empty(), "open bug E68: a loss could span three seconds");
+}
+
 #[test]
 fn a_session_that_ages_while_its_shard_is_busy_is_held_back_too() {
     let mut script = Script::new();
