@@ -34,8 +34,10 @@ With sound clocks, clusters of one, two, three and five nodes were upgraded from
 
 **Cost.** A request for a lease is about 9 bytes longer, and the time has one more field, in protocol 9. No message is added. Tokens keep their format, and are about 12 characters longer if the clock's first leader was ahead of the others.
 
-If only two nodes are heard and their wall clocks disagree, a token of an earlier clock can get `TRYAGAIN` or `INDOUBT` at both, until the clock is put right or a third node is heard. Before, the gateway with the right clock served it.
+If only two nodes are heard and their wall clocks disagree, a token of an earlier clock can get `TRYAGAIN` or `INDOUBT` at both, until the clock is put right or a third node is heard. Before, the gateway with the right clock served it, and in some cases both did.
 Nothing can tell a short stop and a fast clock from a long stop and a slow one.
 
-**Limits.** A node that serves alone is believed. So are most of the nodes, if they are wrong together. A token that is made while just two disagree is dated by the later one, and so can expire late after the next stop.
+**Limits.** A node that serves alone is believed, now by native clients too, whose own clocks used to overrule it. So are most of the nodes, if they are wrong together. A token that is made while just two disagree is dated by the later one, and so can expire late after the next stop.
 So can one that is made in the moment before the leader has heard the nodes, if a clock is ahead. A token of 253b789 is misjudged if the clock of the gateway that made it was wrong.
+
+**An independent attempt.** A tester ran about 67,000 token commands through 122 faults with sound clocks, and 35 faults with one clock an hour behind. None was misjudged. The tester found [B56](bug-B56-right-clock-of-two-is-dropped.md), and judged the changed tests as strict as before.

@@ -299,8 +299,10 @@ fn idle_ms(made: WallTime, date: Option<Date>, clocks: Clocks, age: Age) -> Opti
     let is_before = |a: u64, b: u64| a.saturating_add(ClusterTime::MAX_GAP_MS) < b;
     // A date in the future came from a clock that was ahead, so the writer's is all that is left.
     let then = if is_before(later, then.wall_ms()) { made.0 } else { refine(then.wall_ms(), made) };
-    // A clock by which the token has not been made yet is the wrong one of the two.
-    let now = if age == Age::Most || is_before(earlier, then) { later } else { earlier };
+    // A clock by which the token has not been made yet is the wrong one of the two. That must hold
+    // by its writer's clock too, since the date may have come from the one that is ahead.
+    let is_wrong = is_before(earlier, then.min(made.0));
+    let now = if age == Age::Most || is_wrong { later } else { earlier };
     Some(now.saturating_sub(then))
 }
 

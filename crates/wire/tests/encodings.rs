@@ -332,6 +332,14 @@ fn a_token_waits_while_too_few_wall_clocks_are_heard_to_judge_it() {
 
 /// The token is written just then, for a command that was under way.
 #[test]
+fn a_wall_clock_that_dated_a_token_too_late_does_not_end_it_by_going_further_ahead() {
+    let made = started(Duration::ZERO, &[0, 1], 0);
+    for gateway in 0..2 {
+        assert_eq!(verdict(made, started(TTL / 2, &[0, 3], gateway)), (false, false));
+    }
+}
+
+#[test]
 fn a_new_leader_whose_wall_clock_is_behind_dates_no_token_before_it_has_heard_the_nodes() {
     let (right, slow) = (started(Duration::ZERO, &[0; 3], 0), started(Duration::ZERO, &[-3], 0));
     let (now, told) = (right.own.time, slow.cluster.unwrap());
