@@ -18,6 +18,8 @@ use tidemark_dpr::{LARGE_REPLIES_BYTES, SlotCost, Time, long_turn};
 use tidemark_store::{Limits, MAX_WORK, Trial};
 use tidemark_wire::MAX_FRAME_BYTES;
 
+use super::copies::Removals;
+
 /// A request that takes more work than this is long. A unit of work is about a nanosecond.
 const SHORT_WORK: usize = 200_000;
 /// No long request starts in a turn that has spent this much on them.
@@ -71,6 +73,7 @@ pub(super) struct Budget {
     pub excess_bytes: u64,
     /// Whether a removal has found its disks' reserve nearly spent since then.
     pub is_pressed_for_disk: bool,
+    pub removals: Removals,
 }
 
 impl Budget {

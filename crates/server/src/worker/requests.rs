@@ -365,7 +365,10 @@ impl Worker {
         let mut refusal = Outcome::Busy;
         let shard = self.shards.get_mut(request.shard).and_then(|shard| {
             let is_open = is_welcome && shard.is_serving() && !shard.is_paused;
-            if is_open && !shard.can_log(run, request.commands.len()) {
+            let (bytes, removals) = (request.commands.len(), &mut self.budget.removals);
+            if is_open
+                && !(shard.can_log(run, bytes) && removals.admits(shard, run, bytes, now.time))
+            {
                 // `Busy` would make the client hold back its reads and deletions too.
                 refusal = Outcome::Deferred;
                 return None;
@@ -472,9 +475,14 @@ impl Worker {
                 return true;
             }
             shard.import.take_if(|_| view.restore.is_none());
-            if shard.may_log() && shard.has_room(now.time, view.settings.max_loss, max_bytes) {
-                let bytes = shard.unsealed_bytes();
+            if shard.may_log()
+                && shard.has_room(now.time, view.settings.max_loss, max_bytes)
+                && self.budget.removals.admits_expiry(shard, now)
+            {
+                let (bytes, unwritten_bytes) = (shard.unsealed_bytes(), shard.unwritten_bytes());
                 let is_unfinished = shard.expire(now, sweep, EXPIRY_STEP);
+                let logged_bytes = shard.unwritten_bytes() - unwritten_bytes;
+                self.budget.removals.note_expiry(shard, logged_bytes, now.time);
                 steps += usize::from(is_unfinished || shard.unsealed_bytes() > bytes);
                 has_more |= is_unfinished;
             }

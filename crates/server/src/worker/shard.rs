@@ -331,7 +331,8 @@ impl Shard {
 
     /// What it has logged that its disks may not have taken yet.
     pub fn unwritten_bytes(&self) -> u64 {
-        self.unpersisted_bytes() + self.changes.redo_len() as u64
+        let uncommitted_bytes = self.writer.tip().offset - self.writer.committed().offset;
+        self.unpersisted_bytes().min(uncommitted_bytes) + self.changes.redo_len() as u64
     }
 
     #[inline]
@@ -470,6 +471,7 @@ impl Shard {
             if refusal.is_none() && run.is_write {
                 let written_bytes = self.changes.redo_len() - redo_start + padded_bytes;
                 budget.excess_bytes += excess(written_bytes, reply_bytes);
+                budget.removals.logged_bytes += if run.may_grow { 0 } else { written_bytes as u64 };
                 self.padded_bytes += padded_bytes as u64;
             }
             // What a transaction had written is not counted once it has failed.

@@ -39,6 +39,9 @@ const WORK_OFF_S: f64 = 0.25;
 const SHORT_GAIN: f64 = 0.25;
 /// However short it is, no snapshot is taken to free less than this.
 const MIN_GAIN_BYTES: f64 = 64e3;
+/// Unless removals are throttled. Many small shards could not all log that much, so this share will do.
+const THROTTLED_GAIN: f64 = 1.0 / 64.0;
+const MIN_THROTTLED_GAIN_BYTES: f64 = 4e3;
 /// The pace while a disk is short of space.
 const SHORT_BYTES_PER_S: u64 = 64 << 20;
 /// The pace while a copy is missing, or writes wait for space.
@@ -305,12 +308,15 @@ fn is_in_the_way(shard: &Shard, snapshot_bytes: u64, space: &Space, shards: usiz
             // What deletions log in all the shards must not use the reserve up.
             least_gain = least_gain.min(space.largest_bytes as f64 / (8 * shards) as f64);
         }
+        least_gain = least_gain.max(MIN_GAIN_BYTES);
+        if space.is_throttling {
+            least_gain = least_gain.min((live * THROTTLED_GAIN).max(MIN_THROTTLED_GAIN_BYTES));
+        }
         let has_changed = shard.writer.footprint().log_bytes > 0;
         // Padding counts as the log that it stands for.
         let gain = files - live + shard.padded_bytes as f64;
         space.has_room_for(snapshot_bytes, node)
-            && ((has_changed && gain > least_gain.max(MIN_GAIN_BYTES))
-                || shard.writer.has_missed_snapshot(node))
+            && ((has_changed && gain > least_gain) || shard.writer.has_missed_snapshot(node))
     })
 }
 

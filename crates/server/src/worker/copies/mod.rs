@@ -19,7 +19,7 @@ use tidemark_wire::{Deletions, Link, Member, Message, Revision, WorkerId};
 pub(super) use self::compaction::Compactor;
 use self::discarding::Inventory;
 pub(super) use self::scrubbing::Scrubber;
-pub(super) use self::space::{Allowance, Space};
+pub(super) use self::space::{Allowance, Removals, Space};
 use super::Worker;
 use super::disk::{DiskTask, Work};
 

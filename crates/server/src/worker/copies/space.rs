@@ -8,12 +8,16 @@
 //! do. That *excess* is known only once it has run, so it is then held to an [`Allowance`], and undone
 //! if it does not fit. One that adds no data may borrow from the reserve, so long as a snapshot of its
 //! shard still fits afterwards, since that snapshot pays the loan back.
+//!
+//! Removals and expiry log in every shard at once, but snapshots give room back one shard at a time.
+//! So they go at full speed only while they leave room for a snapshot. Past that they are *throttled*,
+//! and never stopped, since only a smaller shard may make a snapshot fit.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use smallvec::SmallVec;
-use tidemark_dpr::{NodeId, Time};
+use tidemark_dpr::{NodeId, Now, Time};
 use tidemark_log::room_for;
 use tidemark_store::{MAX_WORK, Trial};
 
@@ -41,6 +45,17 @@ const NO_EXCESS_BYTES: u64 = 256;
 const UNCHARGED_REQUEST_BYTES: usize = 2 << 10;
 /// Where no snapshot fits, a large removal must free this many times its excess.
 const LEAST_RELIEF: u64 = 4;
+/// Throttled removals may log this much to a disk each second.
+const THROTTLED_BYTES_PER_S: u64 = 256 << 10;
+/// Or this fraction of its room, while no snapshot is under way.
+const THROTTLED_DIVISOR: u64 = 32;
+/// Or this fraction of the room that is kept for spools, which seldom hold all that they may.
+const SPOOLS_DIVISOR: u64 = 3;
+/// They may save up this long for a burst, and none makes the next wait longer.
+const THROTTLE_WINDOW: Duration = Duration::from_millis(500);
+/// This much of a disk is kept for `FLUSHALL`, and for a few short removals.
+const LAST_ROOM_BYTES: u64 = 5 << 18;
+const LAST_ROOM_PAUSE: Duration = Duration::from_millis(100);
 
 /// How much excess a shard's disks have room for, as of the last look at them.
 #[derive(Clone, Copy)]
@@ -63,6 +78,75 @@ pub(in crate::worker) struct Allowance {
     is_stuck: bool,
     /// Whether no snapshot is under way, and the disks have taken nearly all that was logged.
     is_settled: bool,
+    /// What this worker's removals may log before they are throttled.
+    removal_bytes: u64,
+    throttled_bytes_per_s: u64,
+    /// What is free beside the disk's last room.
+    spare_bytes: u64,
+}
+
+/// What a worker's removals have logged. Any write that adds no data counts as one, and so does expiry.
+#[derive(Default)]
+pub(in crate::worker) struct Removals {
+    /// Since the disks were last looked at.
+    pub logged_bytes: u64,
+    /// Until when compaction is to take it that they are throttled.
+    throttled_until: Time,
+    /// When the throttle takes the next.
+    next_at: Time,
+}
+
+impl Removals {
+    #[inline]
+    pub fn admits(&mut self, shard: &Shard, run: &Run, request_bytes: usize, now: Time) -> bool {
+        let is_removal = run.is_write && !run.may_grow && !run.is_import;
+        let Some(allowance) = self.throttle(shard, request_bytes).filter(|_| is_removal) else {
+            return true;
+        };
+        let mut commands = run.commands().flat_map(|it| std::iter::once(it).chain(it.nested()));
+        if commands.any(|command| matches!(command.spec().name, "flushall" | "flushdb")) {
+            return true;
+        }
+        self.throttled_until = now + THROTTLE_WINDOW;
+        let may_fit = request_bytes <= UNCHARGED_REQUEST_BYTES
+            || request_bytes as u64 <= allowance.spare_bytes;
+        let is_admitted = may_fit && self.next_at <= now;
+        if is_admitted {
+            self.delay_next(allowance, request_bytes as u64, now);
+        }
+        is_admitted
+    }
+
+    /// Expiry can wait, so it leaves half of a burst to the clients, and all of the last room.
+    pub fn admits_expiry(&mut self, shard: &Shard, now: Now) -> bool {
+        let Some(allowance) = self.throttle(shard, 0) else { return true };
+        if shard.store.next_expiry().is_some_and(|at| at <= now.wall) {
+            self.throttled_until = now.time + THROTTLE_WINDOW;
+        }
+        allowance.spare_bytes > 0 && self.next_at + THROTTLE_WINDOW / 2 <= now.time
+    }
+
+    pub fn note_expiry(&mut self, shard: &Shard, logged_bytes: u64, now: Time) {
+        if let Some(allowance) = self.throttle(shard, 0).filter(|_| logged_bytes > 0) {
+            self.delay_next(allowance, logged_bytes, now);
+        }
+        self.logged_bytes += logged_bytes;
+    }
+
+    /// The shard's allowance, if removals have used it up, or would with `bytes` more.
+    #[inline]
+    fn throttle(&self, shard: &Shard, bytes: usize) -> Option<Allowance> {
+        shard.allowance.filter(|it| self.logged_bytes + bytes as u64 >= it.removal_bytes)
+    }
+
+    fn delay_next(&mut self, allowance: Allowance, bytes: u64, now: Time) {
+        let delay = match allowance.spare_bytes {
+            0 => LAST_ROOM_PAUSE,
+            _ => Duration::from_secs(bytes).div_f64(allowance.throttled_bytes_per_s as f64),
+        };
+        let earliest = Time(now.0.saturating_sub(THROTTLE_WINDOW.as_nanos() as u64));
+        self.next_at = (self.next_at.max(earliest) + delay).min(now + THROTTLE_WINDOW);
+    }
 }
 
 impl Allowance {
@@ -152,6 +236,8 @@ pub(in crate::worker) struct Space {
     pub largest_bytes: u64,
     /// Whether removals have nearly spent the reserve, so that any gain is worth a snapshot.
     pub is_pressed: bool,
+    /// Whether removals wait for snapshots to give room back.
+    pub is_throttling: bool,
     total_bytes: u64,
     /// The most that a disk's spools may hold. It is written a second time before they are deleted.
     spooled_bytes: u64,
@@ -234,7 +320,21 @@ impl Space {
 
     fn allowance(&self, shard: &Shard, node: NodeId, writers: u64) -> Allowance {
         let snapshot_bytes = snapshot_bytes(shard);
+        // Not `coming_bytes`, which counts what has been removed as long as that can be undone.
+        let left_bytes = self.free_bytes(node).saturating_sub(writers * self.unwritten_bytes);
+        let kept_bytes = self.reserve_bytes() - self.largest_bytes / 4;
+        let idle_bytes = if self.pending_bytes == 0 { left_bytes } else { 0 };
+        let spools_bytes = left_bytes.saturating_sub(kept_bytes - self.spooled_bytes);
+        let bytes_per_s = THROTTLED_BYTES_PER_S
+            .max(idle_bytes / THROTTLED_DIVISOR)
+            .max(spools_bytes / SPOOLS_DIVISOR);
         Allowance {
+            removal_bytes: left_bytes.saturating_add(self.going_bytes).saturating_sub(kept_bytes)
+                / writers,
+            throttled_bytes_per_s: bytes_per_s.div_ceil(writers),
+            spare_bytes: self
+                .free_bytes(node)
+                .saturating_sub(LAST_ROOM_BYTES + self.unwritten_bytes),
             growth_bytes: match self.headroom_bytes(node) {
                 0 => 0,
                 bytes => (bytes / writers.max(2)).max(SMALL_REQUEST_BYTES),
@@ -318,6 +418,8 @@ impl Worker {
         let writers = writers.min(view.settings.shards as u64).max(1);
         self.budget.excess_bytes = 0;
         space.is_pressed = std::mem::take(&mut self.budget.is_pressed_for_disk);
+        self.budget.removals.logged_bytes = 0;
+        space.is_throttling = now < self.budget.removals.throttled_until;
         for shard in self.shards.iter_mut() {
             let node = space.limiting_node(shard, view.settings.copies);
             shard.room_bytes = space.room_bytes(node);

@@ -88,6 +88,7 @@ impl Bench {
             |tag: &String| shard_of(slot_of(tag.as_bytes()), self.disks.len()).index() == shard;
         let tag = (0..).map(|number| format!("{{{number}}}")).find(is_here).unwrap();
         let keys = match words[0] {
+            b"flushall" => 1..1,
             b"copy" | b"rename" => 1..3,
             b"del" | b"unlink" => 1..words.len(),
             _ => 1..2,
@@ -392,6 +393,66 @@ fn a_disk_with_no_room_to_lend_takes_a_deletion_of_many_keys() {
         }
         bench.assert_takes_writes(command);
     }
+}
+
+/// Fills a disk of 16 MiB with keys whose names are most of their size. Returns each shard's names.
+fn with_long_names(options: &[&[u8]]) -> (Bench, Vec<String>) {
+    let mut bench = Bench::new(32, Tuning::default());
+    bench.disk.set_capacity(Some(16 * MIB));
+    let is_taken = |name: &String| {
+        bench.step();
+        bench.rig.stamp = bench.rig.view.frontier.stamp();
+        (0..32).all(|shard| bench.run(shard, &[&[b"set", name.as_bytes(), b"1"], options].concat()))
+    };
+    let names = (0..).map(|key| format!("{key:0>1000}")).take_while(is_taken).collect();
+    bench.wait(1);
+    (bench, names)
+}
+
+impl Bench {
+    fn has_room_to_flush(&self) -> bool {
+        self.disk.bytes_used() <= 15 * MIB && self.rig.worker.shards.iter().all(|it| it.is_writable)
+    }
+}
+
+#[test]
+fn keys_that_expire_together_do_not_outrun_compaction() {
+    let (mut bench, _) = with_long_names(&[b"pxat", b"1000"]);
+    bench.now.wall.0 = 2000;
+    for _ in 0..2000 {
+        bench.step();
+        assert!(bench.has_room_to_flush(), "{} bytes are used", bench.disk.bytes_used());
+    }
+    assert!(bench.rig.worker.shards.iter().all(|shard| shard.store.is_empty()));
+    bench.assert_takes_writes("expiry");
+}
+
+#[test]
+fn a_stream_of_deletions_does_not_outrun_compaction() {
+    let (mut bench, names) = with_long_names(&[]);
+    for batch in names.chunks(20) {
+        assert_eq!(bench.run_on_each(&format!("del {}", batch.join(" "))), 32);
+        bench.step();
+        assert!(bench.has_room_to_flush(), "{} bytes are used", bench.disk.bytes_used());
+    }
+    bench.assert_takes_writes("del");
+}
+
+#[test]
+fn deletions_leave_room_for_a_flush_where_no_snapshot_fits() {
+    let mut bench = Bench::new(1, Tuning::default());
+    let names: Vec<_> = (0..8000).map(|key| format!("{key:0>1000}")).collect();
+    names.iter().for_each(|name| assert!(bench.run(0, &[b"set", name.as_bytes(), b"1"])));
+    bench.wait(3);
+    bench.disk.set_capacity(Some(bench.disk.bytes_used() + 2 * MIB));
+    assert!(bench.run(0, &[b"del", b"none"]));
+    bench.wait(1);
+    let is_taken = |batch: &&[String]| bench.run_on_each(&format!("del {}", batch.join(" "))) == 1;
+    assert!(names.chunks(50).take(60).take_while(is_taken).count() > 10);
+    bench.wait(1);
+    assert_eq!(bench.run_on_each(&format!("del {}", names[7999])), 1, "a short one still runs");
+    assert!(bench.run(0, &[b"flushall"]));
+    bench.assert_takes_writes("flushall");
 }
 
 /// Small keys take much more memory than their snapshot does.
