@@ -135,6 +135,8 @@ pub struct Trial {
     pub freed_bytes: usize,
     /// What it has added to the redo, and its [padding](Execution::padded_bytes).
     pub written_bytes: usize,
+    /// That padding alone.
+    pub padded_bytes: usize,
     /// Whether it has changed more than deadlines.
     pub has_changed_data: bool,
 }

@@ -118,6 +118,7 @@ impl Store {
                 reply_bytes: reply.len() - start,
                 freed_bytes: bytes.saturating_sub(self.memory_bytes()),
                 written_bytes: changes.redo_len() - redo_start + execution.padded_bytes,
+                padded_bytes: execution.padded_bytes,
                 has_changed_data: changes.has_changed_data(&savepoint),
             })
         {

@@ -454,7 +454,7 @@ impl Shard {
                 let accepts = |trial: Trial| {
                     is_removal = !run.may_grow && trial.freed_bytes > 0;
                     let excess = excess(trial.written_bytes, trial.reply_bytes);
-                    let most = (allowance.filter(|it| !it.fits_alone(excess, spent)))
+                    let most = (allowance.filter(|it| !it.fits_alone(excess, trial, spent)))
                         .map(|it| it.most_bytes(run.may_grow, trial, memory_bytes));
                     lacks_disk = most.is_some_and(|most| excess > most.saturating_sub(spent));
                     !lacks_disk && cost.is_none_or(|cost| budget.allows_receipt(cost, Some(trial)))

@@ -197,8 +197,12 @@ impl Allowance {
     }
 
     /// Whether a request may have this excess, though it be more than its worker's share.
-    pub fn fits_alone(&self, excess_bytes: u64, spent_bytes: u64) -> bool {
-        spent_bytes < SMALL_REQUEST_BYTES && spent_bytes + excess_bytes <= self.lone_bytes
+    /// The others keep room only for a copy of its shard. Padding is not logged, so it may be more.
+    pub fn fits_alone(&self, excess_bytes: u64, trial: Trial, spent_bytes: u64) -> bool {
+        let copy_bytes = self.snapshot_bytes + self.snapshot_bytes / 4 + SMALL_REQUEST_BYTES;
+        spent_bytes < SMALL_REQUEST_BYTES
+            && spent_bytes + excess_bytes <= self.lone_bytes
+            && excess_bytes <= copy_bytes + trial.padded_bytes as u64
     }
 
     /// The most excess for a request that came to `trial`, on a shard that took `memory_bytes`.

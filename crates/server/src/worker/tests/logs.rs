@@ -378,6 +378,20 @@ fn one_command_may_log_more_than_its_workers_share_of_the_disk() {
 }
 
 #[test]
+fn one_request_may_pass_its_workers_share_only_by_the_size_of_its_shard() {
+    let mut bench = one_of_sixteen(128);
+    assert!(bench.run(0, &[b"set", b"k", &[0; 2048 * KIB]]));
+    bench.wait(2);
+    let tag = (0..).find(|tag: &u32| shard_of(slot_of(tag.to_string().as_bytes()), 16) == SHARD);
+    let copies = (0..8).map(|n| format!("copy {{{0}}}k {{{0}}}{n}", tag.unwrap()));
+    (bench.rig.stamp, bench.rig.session) = (bench.rig.view.frontier.stamp(), SessionId(8));
+    let request = bench.rig.request(1, &copies.collect::<Vec<_>>().join(";"));
+    let outcome = bench.rig.turn(bench.now.time, &[request])[0].0;
+    assert_eq!(outcome, Outcome::Deferred, "sixteen of these would overrun the disk");
+    assert!(bench.run(0, &[b"setrange", b"padded", b"20000000", b"x"]), "padding is not logged");
+}
+
+#[test]
 fn a_disk_with_no_room_to_lend_takes_a_deletion_of_many_keys() {
     for command in ["del", "unlink"] {
         let mut bench = Bench::new(1, Tuning::default());
