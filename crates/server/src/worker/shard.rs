@@ -445,7 +445,22 @@ impl Shard {
             let (redo_start, mut lacks_disk) = (self.changes.redo_len(), false);
             let charged_bytes = Allowance::charged_bytes(run, request.commands.len());
             let excess = |written, reply| Allowance::excess_bytes(written, reply, charged_bytes);
-            let execution = if cost.is_none() && allowance.is_none() {
+            let read_limit =
+                budget.removals.limit_on_reads(self, now.wall).filter(|_| !run.is_write);
+            let execution = if let Some(limit) = read_limit {
+                let accepts = |trial: Trial| {
+                    lacks_disk = !budget.removals.admits_read(limit, trial.written_bytes, now.time);
+                    !lacks_disk
+                };
+                self.store.execute_if(
+                    run.commands(),
+                    now.wall,
+                    &mut self.changes,
+                    out,
+                    limits,
+                    accepts,
+                )
+            } else if cost.is_none() && allowance.is_none() {
                 self.store.execute_within(run.commands(), now.wall, &mut self.changes, out, limits)
             } else {
                 allowance.inspect(|it| limits.log_bytes = it.sure_bytes(spent) as usize);
@@ -471,8 +486,10 @@ impl Shard {
             if refusal.is_none() && run.is_write {
                 let written_bytes = self.changes.redo_len() - redo_start + padded_bytes;
                 budget.excess_bytes += excess(written_bytes, reply_bytes);
-                budget.removals.logged_bytes += if run.may_grow { 0 } else { written_bytes as u64 };
                 self.padded_bytes += padded_bytes as u64;
+            }
+            if refusal.is_none() && !run.may_grow {
+                budget.removals.logged_bytes += (self.changes.redo_len() - redo_start) as u64;
             }
             // What a transaction had written is not counted once it has failed.
             let reply_bytes = reply_bytes.max(limits.reply_bytes + 1);
@@ -481,7 +498,9 @@ impl Shard {
                     (self.overdue_work, self.overdue_until) = (self.overdue_work + work, open);
                 }
                 None => {}
-                Some(_) if lacks_disk && cannot_record => return Outcome::Deferred,
+                Some(_) if lacks_disk && (cannot_record || !run.is_write) => {
+                    return Outcome::Deferred;
+                }
                 // One at a time they may fit, and a deletion need not wait for its neighbour.
                 Some(_) if lacks_disk && run.count > 1 && request.token.is_none() => {
                     return self.refuse_run(now.time, claim, RunRefusal::TooLarge, out);

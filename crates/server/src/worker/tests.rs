@@ -167,8 +167,11 @@ impl Rig {
 
     /// Sends these frames in one turn at `now`. Returns each outcome and body, in order of number.
     fn turn(&mut self, now: Time, frames: &[Vec<u8>]) -> Vec<(Outcome, Vec<u8>)> {
-        let event = Event::Received(self.visitor, frames.concat().into());
-        self.worker.handle_event(Now { time: now, ..Now::default() }, event);
+        self.turn_at(Now { time: now, ..Now::default() }, frames)
+    }
+
+    fn turn_at(&mut self, now: Now, frames: &[Vec<u8>]) -> Vec<(Outcome, Vec<u8>)> {
+        self.worker.handle_event(now, Event::Received(self.visitor, frames.concat().into()));
         let (heard, mut replies) = (self.heard(), BTreeMap::new());
         for frame in Frames(&heard) {
             let Ok(Frame::Reply(reply)) = frame else { panic!("no reply") };

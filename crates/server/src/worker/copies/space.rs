@@ -17,7 +17,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use smallvec::SmallVec;
-use tidemark_dpr::{NodeId, Now, Time};
+use tidemark_dpr::{NodeId, Now, Time, WallTime};
 use tidemark_log::room_for;
 use tidemark_store::{MAX_WORK, Trial};
 
@@ -107,12 +107,30 @@ impl Removals {
         if commands.any(|command| matches!(command.spec().name, "flushall" | "flushdb")) {
             return true;
         }
+        self.pass(allowance, request_bytes, now)
+    }
+
+    /// The shard's allowance, if a read could pass it by deleting the expired keys that it meets.
+    #[inline]
+    pub fn limit_on_reads(&self, shard: &Shard, now: WallTime) -> Option<Allowance> {
+        let allowance = self.throttle(shard, shard.allowance?.snapshot_bytes as usize)?;
+        let is_any_due = shard.store.next_expiry().is_some_and(|at| at <= now);
+        (is_any_due && shard.is_writable).then_some(allowance)
+    }
+
+    /// Whether a read may keep the deletions that it has made.
+    pub fn admits_read(&mut self, allowance: Allowance, logged_bytes: usize, now: Time) -> bool {
+        logged_bytes == 0
+            || self.logged_bytes + (logged_bytes as u64) < allowance.removal_bytes
+            || self.pass(allowance, logged_bytes, now)
+    }
+
+    fn pass(&mut self, allowance: Allowance, bytes: usize, now: Time) -> bool {
         self.throttled_until = now + THROTTLE_WINDOW;
-        let may_fit = request_bytes <= UNCHARGED_REQUEST_BYTES
-            || request_bytes as u64 <= allowance.spare_bytes;
+        let may_fit = bytes <= UNCHARGED_REQUEST_BYTES || bytes as u64 <= allowance.spare_bytes;
         let is_admitted = may_fit && self.next_at <= now;
         if is_admitted {
-            self.delay_next(allowance, request_bytes as u64, now);
+            self.delay_next(allowance, bytes as u64, now);
         }
         is_admitted
     }

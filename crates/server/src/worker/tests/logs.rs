@@ -88,7 +88,7 @@ impl Bench {
             |tag: &String| shard_of(slot_of(tag.as_bytes()), self.disks.len()).index() == shard;
         let tag = (0..).map(|number| format!("{{{number}}}")).find(is_here).unwrap();
         let keys = match words[0] {
-            b"flushall" => 1..1,
+            b"flushall" | b"keys" => 1..1,
             b"copy" | b"rename" => 1..3,
             b"del" | b"unlink" => 1..words.len(),
             _ => 1..2,
@@ -99,7 +99,7 @@ impl Bench {
         let (shard, serial) = (ShardId(shard as u16), self.serial);
         Request { shard, serial, token: None, commands: &commands, ..template }.encode(&mut bytes);
         (0..self.tries).any(|_| {
-            let replies = self.rig.turn(self.now.time, std::slice::from_ref(&bytes));
+            let replies = self.rig.turn_at(self.now, std::slice::from_ref(&bytes));
             let has_run = matches!(replies[0].0, Outcome::Ran(_));
             if !has_run {
                 self.step();
@@ -439,6 +439,20 @@ fn keys_that_expire_together_do_not_outrun_compaction() {
     }
     assert!(bench.rig.worker.shards.iter().all(|shard| shard.store.is_empty()));
     bench.assert_takes_writes("expiry");
+}
+
+#[test]
+fn reads_that_meet_expired_keys_do_not_outrun_compaction() {
+    let (mut bench, _) = with_long_names(&[b"pxat", b"1000"]);
+    bench.now.wall.0 = 2000;
+    for shard in 0..32 {
+        assert!(bench.run(shard, &[b"keys", b"*"]));
+    }
+    for _ in 0..200 {
+        bench.step();
+        assert!(bench.has_room_to_flush(), "{} bytes are used", bench.disk.bytes_used());
+    }
+    bench.assert_takes_writes("keys");
 }
 
 #[test]
