@@ -392,6 +392,19 @@ fn one_request_may_pass_its_workers_share_only_by_the_size_of_its_shard() {
 }
 
 #[test]
+#[should_panic(expected = "open bug D73:")]
+fn an_idle_worker_does_not_give_out_room_that_the_others_have_just_taken() {
+    let mut bench = one_of_sixteen(128);
+    assert!(bench.run(0, &[b"set", b"k", &[0; 2048 * KIB]]));
+    bench.wait(2);
+    bench.disk.set_capacity(Some(bench.disk.bytes_used() + 2 * MIB));
+    bench.rig.stamp = bench.rig.view.frontier.stamp();
+    bench.run(0, &[b"copy", b"k", b"old"]);
+    bench.wait(2);
+    assert!(bench.is_all_committed(), "open bug D73: the disk did not take what COPY logged");
+}
+
+#[test]
 fn a_disk_with_no_room_to_lend_takes_a_deletion_of_many_keys() {
     for command in ["del", "unlink"] {
         let mut bench = Bench::new(1, Tuning::default());
