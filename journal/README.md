@@ -352,6 +352,10 @@ out of service, and E breaks another promise. Those that are still open are also
 | D67 | [A stopped worker's last reports could keep its successor out for ever](bug-D67-last-reports-keep-a-successor-out.md) |
 | D68 | [A second machine took a node's id by reaching a new leader first](bug-D68-second-machine-and-a-new-leader.md) |
 | D69 | [D67 remained if the stopped nodes came back with another number of workers](bug-D69-last-reports-keep-a-resized-node-out.md) |
+| D70 | [Keys that expired together filled a small disk](bug-D70-expiry-fills-the-disk.md) |
+| D71 | [A stream of `DEL`s filled an outgrown disk, and then nothing could be deleted](bug-D71-deletions-fill-the-disk.md) |
+| D72 | [A transaction of `COPY`s on each worker overran a healthy disk](bug-D72-transaction-of-copies-overruns-the-disk.md) |
+| D73 | [Large writes to several idle workers at once can overrun their disk](bug-D73-idle-workers-give-out-the-same-room.md) |
 | E1a | [With four nodes or more, a clean stop lost answered writes](bug-E1a-owners-miss-a-stop.md) |
 | E1b | [Keepers left while blocks were still coming](bug-E1b-keepers-leave-too-soon.md) |
 | E1c | [An empty new copy ended a shard's pause](bug-E1c-empty-copy-ends-a-pause.md) |

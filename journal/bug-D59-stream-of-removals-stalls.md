@@ -12,6 +12,7 @@ Why no snapshot ends while one still seems to fit is not known. The disk had abo
 
 **What was tried.** Refusing every removal that leaves no room for a snapshot refused them from the start. Making every shard due at 64 KB of gain, which is kept, did not end the stall.
 Nor did taking what removals had logged off the bound on the snapshot, and holding removals back while one fitted. That was taken out again.
+The test also still fails with the throttle of [D70](bug-D70-expiry-fills-the-disk.md).
 
 **Test.** `popping_most_members_frees_a_disk_on_which_a_snapshot_just_fails_to_fit` in `crates/server/src/worker/tests/logs.rs` is expected to fail. It starts where no snapshot fits.
 
