@@ -502,11 +502,6 @@ impl Connection {
     }
 
     #[inline]
-    pub fn may_give_up_writing(&self) -> bool {
-        self.intake.may_give_up()
-    }
-
-    #[inline]
     pub fn is_finished(&self) -> bool {
         let conversation = &self.conversation;
         let requests = || conversation.requests() + self.abandoned_requests.unwrap_or(0);

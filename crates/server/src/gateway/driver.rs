@@ -18,15 +18,12 @@ use tidemark_client::Reactor;
 use tidemark_dpr::{Now, Time};
 use tidemark_wire::net::{Hub, Stream, Tls};
 
-use super::spill::{Next, Spill, Spills};
 use super::tempo::Tempo;
 use super::{ConnectionId, Gateway, Port, Tag};
 use crate::cores::Pinning;
 
 /// The most that is read from one client in one turn.
-pub const READ_BYTES: usize = 32 << 10;
-/// A client that spills is read this many times in a turn, since its write must end soon.
-const SPILL_READS_PER_TURN: usize = 32;
+const READ_BYTES: usize = 32 << 10;
 /// A client that has sent this much in TLS records, and no password, is cut off.
 const MAX_STRANGER_RECORD_BYTES: usize = 128 << 10;
 /// Closing a socket with unread input resets it, and a reset can destroy the last reply. So a
@@ -53,8 +50,6 @@ struct Client {
     is_queued: bool,
     /// Set once the gateway has finished with it.
     linger_until: Option<Time>,
-    /// What has been read, and is not yet wanted. It comes before all that is in the socket.
-    spill: Option<Spill>,
 }
 
 pub struct Driver {
@@ -70,9 +65,6 @@ pub struct Driver {
     /// Clients with input that there is room for, each at most once.
     to_read: VecDeque<usize>,
     lingering: VecDeque<(Time, usize)>,
-    spills: Arc<Spills>,
-    /// The clients that have a spill.
-    spilling: Vec<usize>,
     admitted: u64,
     /// The keys and numbers of the latest clients that were asked for a password, oldest first.
     challenged: VecDeque<(usize, u64)>,
@@ -84,7 +76,7 @@ pub struct Driver {
 
 impl Driver {
     pub fn new(
-        mut reactor: Reactor<Tag>,
+        reactor: Reactor<Tag>,
         gateway: Gateway,
         arrivals: mpsc::Receiver<Arrival>,
         count: Arc<AtomicUsize>,
@@ -92,8 +84,7 @@ impl Driver {
         max_strangers: usize,
         (tempo, pinning): (Tempo, Option<Pinning>),
     ) -> Driver {
-        let (clients, to_read, lingering, spilling, challenged) = Default::default();
-        let spills = Spills::new(reactor.hub().waker());
+        let (clients, to_read, lingering, challenged) = Default::default();
         let buffer = vec![0; READ_BYTES].into();
         Driver {
             reactor,
@@ -105,8 +96,6 @@ impl Driver {
             clients,
             to_read,
             lingering,
-            spills,
-            spilling,
             admitted: 0,
             challenged,
             max_strangers,
@@ -197,7 +186,6 @@ impl Driver {
                 self.queue_read(key);
             }
         }
-        (0..self.spilling.len()).for_each(|index| self.queue_read(self.spilling[index]));
     }
 
     /// Takes so few in one turn that each is read before it could be shed as a stranger, and that
@@ -233,7 +221,6 @@ impl Driver {
             is_broken: false,
             is_queued: false,
             linger_until: None,
-            spill: None,
         });
         let now = self.reactor.now();
         self.gateway.handle_accept(now, self.reactor.core(), ConnectionId(key), peer, port);
@@ -260,18 +247,10 @@ impl Driver {
 
     #[inline]
     fn wants_read(&self, key: usize) -> bool {
-        let (client, id) = (&self.clients[key], ConnectionId(key));
-        if let Some(spill) = &client.spill {
-            return (client.is_readable && spill.has_room())
-                || (self.gateway.wants_input(id) && spill.is_ready());
-        }
-        let may_spill = || self.gateway.may_give_up_writing(id) && self.spills.admits_another();
-        client.is_readable && !client.has_ended && (self.wants_input(key) || may_spill())
-    }
-
-    #[inline]
-    fn wants_input(&self, key: usize) -> bool {
-        self.clients[key].linger_until.is_some() || self.gateway.wants_input(ConnectionId(key))
+        let client = &self.clients[key];
+        let is_wanted =
+            || client.linger_until.is_some() || self.gateway.wants_input(ConnectionId(key));
+        client.is_readable && !client.has_ended && is_wanted()
     }
 
     #[inline]
@@ -285,9 +264,6 @@ impl Driver {
         self.clients[key].is_queued = false;
         if !self.wants_read(key) {
             return;
-        }
-        if self.clients[key].spill.is_some() || !self.wants_input(key) {
-            return self.read_through_spill(key);
         }
         let (client, id) = (&mut self.clients[key], ConnectionId(key));
         let is_lingering = client.linger_until.is_some();
@@ -319,43 +295,6 @@ impl Driver {
         self.queue_read(key);
     }
 
-    #[cold]
-    fn read_through_spill(&mut self, key: usize) {
-        let (client, id) = (&mut self.clients[key], ConnectionId(key));
-        let spill = client.spill.get_or_insert_with(|| {
-            self.spilling.push(key);
-            Spill::new(&self.spills)
-        });
-        for _ in 0..SPILL_READS_PER_TURN {
-            if !(client.is_readable && spill.has_room()) {
-                break;
-            }
-            match client.stream.read(&mut self.buffer) {
-                Err(error) if error.kind() == WouldBlock => {
-                    client.is_readable = client.stream.was_cut_short();
-                }
-                Err(_) => return self.fail(key),
-                Ok(0) => spill.is_complete = true,
-                Ok(count) => spill.push(&self.buffer[..count]),
-            }
-        }
-        if self.gateway.wants_input(id) {
-            match spill.pop() {
-                Next::Piece(piece) => self.gateway.handle_input(id, &piece),
-                Next::Later => {}
-                Next::Empty => self.drop_spill(key),
-                Next::Lost => self.fail(key),
-            }
-        }
-        self.queue_read(key);
-    }
-
-    fn drop_spill(&mut self, key: usize) {
-        if self.clients[key].spill.take().is_some() {
-            self.spilling.retain(|&other| other != key);
-        }
-    }
-
     /// Writes what the client is owed, and then reads more or lets it go.
     fn attend(&mut self, key: usize, now: Now) {
         let id = ConnectionId(key);
@@ -369,8 +308,6 @@ impl Driver {
         let is_owed_records = || client.stream.has_unsent() && !self.gateway.is_abandoned(id);
         if self.gateway.is_finished(id) && !is_owed_records() {
             self.gateway.remove(id);
-            self.drop_spill(key);
-            let client = &mut self.clients[key];
             if client.has_ended || client.stream.socket().shutdown(Shutdown::Write).is_err() {
                 return self.close(key);
             }
@@ -403,7 +340,6 @@ impl Driver {
     }
 
     fn fail(&mut self, key: usize) {
-        self.drop_spill(key);
         let client = &mut self.clients[key];
         (client.is_broken, client.has_ended) = (true, true);
         self.gateway.handle_reset(ConnectionId(key));
@@ -495,36 +431,6 @@ mod tests {
 
     fn turn(driver: &mut Driver) {
         driver.reactor.hub().waker().wake().and_then(|()| driver.turn()).unwrap();
-    }
-
-    #[test]
-    fn a_library_can_write_more_than_fits_in_memory_and_all_of_it_runs_in_order() {
-        const COMMANDS: usize = 2500;
-        let (mut driver, mut callers) = behind(1);
-        // With so long a timeout nothing is shed, and only the file can take the rest.
-        let (op_timeout, ports) = (Duration::from_secs(3600), Ports::above(1));
-        driver.gateway =
-            Gateway::new(GatewayConfig { op_timeout, password: None, ports, first_client_id: 1 });
-        let mut caller = callers.remove(0);
-        let bulk = |number| format!("$60000\r\n{number:060000}\r\n");
-        let client = std::thread::spawn(move || {
-            caller.set_write_timeout(Some(Duration::from_secs(60))).unwrap();
-            caller.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
-            caller.write_all(b"CLIENT SETINFO LIB-NAME redis-py\r\n").unwrap();
-            for number in 0..COMMANDS {
-                let echo = format!("*2\r\n$4\r\nECHO\r\n{}", bulk(number));
-                caller.write_all(echo.as_bytes()).expect("the gateway stopped reading");
-            }
-            caller.shutdown(Shutdown::Write).unwrap();
-            let mut replies = String::new();
-            caller.read_to_string(&mut replies).unwrap();
-            let echoes: String = (0..COMMANDS).map(bulk).collect();
-            assert!(replies.strip_prefix("+OK\r\n") == Some(&echoes), "the replies differ");
-        });
-        while !client.is_finished() {
-            turn(&mut driver);
-        }
-        client.join().unwrap();
     }
 
     /// Sends `commands` again and again, and says whether the caller was answered every time.

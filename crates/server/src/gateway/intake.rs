@@ -79,11 +79,6 @@ impl Intake {
     }
 
     #[inline]
-    pub fn may_give_up(&self) -> bool {
-        self.may_give_up
-    }
-
-    #[inline]
     pub fn note_started(&mut self, bytes: usize) {
         if let Some((_, started)) = &mut self.progress {
             *started += bytes;

@@ -188,12 +188,6 @@ impl Gateway {
         self.connection(id).wants_input()
     }
 
-    /// Whether its client may send all again, unless its socket is read even when no input is wanted.
-    #[inline]
-    pub fn may_give_up_writing(&self, id: ConnectionId) -> bool {
-        self.connection(id).may_give_up_writing()
-    }
-
     /// Whether it has nothing more to run or to send, so that it should be closed and removed.
     #[inline]
     pub fn is_finished(&self, id: ConnectionId) -> bool {

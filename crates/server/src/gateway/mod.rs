@@ -38,7 +38,6 @@ mod repeat;
 pub mod resp;
 mod session;
 mod silence;
-mod spill;
 mod sweep;
 mod tempo;
 mod withheld;

@@ -294,7 +294,6 @@ fn a_library_can_soon_write_a_long_pipeline_that_runs_slowly_but_never_stalls() 
     }
 }
 
-/// The rig has no file to spill to, like a gateway whose files are full.
 #[test]
 #[should_panic(expected = "open bug B45:")]
 fn a_library_can_soon_write_a_pipeline_that_is_too_long_to_read_ahead() {
