@@ -111,9 +111,11 @@ impl Conversation {
     }
 
     /// Whether a library may have given up on a command that was `due` then, and sent it again on
-    /// another connection.
+    /// another connection. go-redis gives up on a whole pipeline, however late a command of it was read.
     #[inline]
     pub fn may_be_given_up(&self, due: Time) -> bool {
-        self.may_resend() && self.silence.too_long_until.is_some_and(|until| due <= until)
+        let Silence { since, too_long_until, .. } = self.silence;
+        let covers = |until| due <= until || (self.is_go_redis && since < until);
+        self.may_resend() && too_long_until.is_some_and(covers)
     }
 }

@@ -497,3 +497,32 @@ fn go_redis_has_every_reply_to_a_pipeline_of_writes_within_its_one_timeout() {
         }
     }
 }
+
+#[test]
+fn no_write_of_go_redis_starts_on_a_plain_port_once_its_pipeline_has_taken_too_long() {
+    for port in [Port::Fast, Port::Durable] {
+        let mut rig = Rig::new();
+        let id = rig.connect_to(port);
+        rig.say(id, "CLIENT SETINFO LIB-NAME go-redis(,go1.24)");
+        rig.send(id, "INCR {a}");
+        // Something is always unanswered, and no command has waited for long.
+        for now_ms in (0..MAX_SILENCE_MS + 1000).step_by(500) {
+            rig.pass_ms(500);
+            rig.send(id, if now_ms % 1000 == 0 { "INCR {b}" } else { "INCR {a}" });
+            if !rig.requests().is_empty() {
+                rig.serve();
+            }
+            rig.commit();
+            rig.publish();
+            let heard = rig.read(id);
+            assert!(now_ms >= MAX_SILENCE_MS - 500 || heard == [":1"], "{port:?}: {heard:?}");
+            if now_ms == MAX_SILENCE_MS {
+                assert_eq!(heard, [":1", "-INDOUBT"], "{port:?}");
+                break;
+            }
+        }
+        rig.pass_ms(STEP_MS);
+        rig.send(id, "INCR {a}");
+        assert_eq!(rig.requests().len(), 1, "{port:?}: the next pipeline is refused too");
+    }
+}
