@@ -37,4 +37,7 @@ The test is `a_mark_that_a_power_cut_brings_back_does_not_seem_later`.
 
 **Cost.** A report has a new field, within protocol 9. A record's file has nine more bytes, and up to ten for each such mark. Earlier releases ignore them.
 If two witnesses' disks go back to before the upgrade, and the store is old or lost too, the cluster now waits until one of them is put right or emptied.
-By reading, it also waits if acc411f or 539d363 made the upgrade with two witnesses away, was killed before it had replaced them, and then lost its store. Starting without those two mends that.
+It also waits if acc411f or 539d363 made the upgrade with witnesses away, and was killed within about a second, as [A56](bug-A56-advice-after-a-false-refusal.md) describes.
+
+**An independent attempt.** A tester ran 58 sound upgrades and 14 power cuts with no wrong value, and 18 partial back-outs of which none served the abandoned record. Sixteen more upgrades stalled without this refusal, mostly from set-ups that cannot serve, and were not compared with 539d363.
+The tester found A56, and judged the tests that were replaced to be as strict as before.

@@ -354,7 +354,13 @@ fn is_held_back(mut record: Contents, mut store: Contents, rounds: &[&[Disk]]) -
     }
     match standby.claim.as_ref().unwrap().draft.as_ref() {
         Some(draft) => assert!(draft.source == record),
-        None => assert!(standby.excuse().contains("backed out"), "{}", standby.excuse()),
+        None => {
+            let excuse = standby.excuse();
+            assert!(excuse.contains("backed out"), "{excuse}");
+            // The disks may mislead, so the remedy that loses nothing comes first.
+            let before_rewind = excuse.split("tidemark rewind").next().unwrap();
+            assert!(before_rewind.contains("If no upgrade was backed out"), "{excuse}");
+        }
     }
     standby.claim.unwrap().draft.is_none()
 }
