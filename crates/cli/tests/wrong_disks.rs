@@ -866,6 +866,98 @@ fn disks_that_come_back_together_do_not_hide_what_their_stand_ins_committed() {
     running.iter_mut().for_each(Running::stop);
 }
 
+/// Node 2 has stood in for its disk, which is still not mounted, and has been stopped.
+fn after_a_stand_in(fleet: &Fleet, aside: &SmallDisk) -> (Vec<Running>, Vec<Option<SmallDisk>>) {
+    let mut disks = on_three_disks(fleet, aside);
+    let mut running = fleet.start(3);
+    fleet.wait_until_healthy();
+    running[2].stop();
+    disks[2] = None;
+    stand_in(fleet, 2).stop();
+    (running, disks)
+}
+
+/// Returns what the node said.
+fn run_until_healthy(fleet: &Fleet, mut node: Running) -> String {
+    node.wait_until_ready();
+    fleet.wait_until_healthy();
+    node.stop();
+    node.output()
+}
+
+fn files_beside_config(fleet: &Fleet, extension: &str) -> Vec<PathBuf> {
+    let files = fs::read_dir(fleet.0.scratch()).unwrap().map(|it| it.unwrap().path());
+    files.filter(|it| it.extension().is_some_and(|it| it == extension)).collect()
+}
+
+#[test]
+fn a_disk_that_has_run_since_its_stand_in_keeps_its_record_though_a_copy_of_the_tag_is_left() {
+    let fleet = Fleet(Cluster::stopped());
+    let Some(aside) = SmallDisk::mount(fleet.0.scratch().join("aside")) else { return };
+    let (_running, mut disks) = after_a_stand_in(&fleet, &aside);
+    let copy = files_beside_config(&fleet, "stand-in").remove(0);
+    let tag = fs::read(&copy).unwrap();
+    disks[2] = Some(mount_own(&fleet, &aside, 2));
+    assert!(run_until_healthy(&fleet, fleet.spawn(2)).contains("starts with no record"));
+    // An earlier release leaves it, and so does a start with another state directory.
+    fs::write(&copy, tag).unwrap();
+    assert!(!run_until_healthy(&fleet, fleet.spawn(2)).contains("starts with no record"));
+    assert!(!copy.exists());
+}
+
+#[test]
+fn a_disk_on_which_253b789_has_run_since_its_stand_in_keeps_its_record() {
+    let fleet = Fleet(Cluster::stopped());
+    let Some(aside) = SmallDisk::mount(fleet.0.scratch().join("aside")) else { return };
+    let (_running, mut disks) = after_a_stand_in(&fleet, &aside);
+    disks[2] = Some(mount_own(&fleet, &aside, 2));
+    // That release writes its own marks, and knows nothing of the disk's list.
+    let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/253b789.tar.gz");
+    let marks = Command::new("tar")
+        .args(["-xzOf", archive, "--wildcards", "*/node-0/marks"])
+        .output()
+        .unwrap();
+    assert!(marks.status.success());
+    fs::write(fleet.0.scratch().join("own-2/node-2/marks"), marks.stdout).unwrap();
+    let mut node = fleet.spawn(2);
+    wait_until_it_says(&node, "gateway started");
+    node.stop();
+    assert!(!node.output().contains("starts with no record"));
+}
+
+#[test]
+fn a_stand_in_and_its_disk_are_known_however_the_config_is_reached() {
+    for is_disk_back in [false, true] {
+        let fleet = Fleet(Cluster::stopped());
+        let Some(aside) = SmallDisk::mount(fleet.0.scratch().join("aside")) else { return };
+        let (_running, mut disks) = after_a_stand_in(&fleet, &aside);
+        disks[2] = is_disk_back.then(|| mount_own(&fleet, &aside, 2));
+        let link = fleet.0.scratch().join("current");
+        std::os::unix::fs::symlink(".", &link).unwrap();
+        let mut command = tidemark(["node", "--id", "2", "--config"]);
+        command.arg(link.join("tidemark.toml"));
+        let node = Running::spawn(command);
+        eventually("it to start", || {
+            assert!(!node.output().contains("waiting, since"));
+            node.has_said_ready()
+        });
+        assert_eq!(run_until_healthy(&fleet, node).contains("starts with no record"), is_disk_back);
+    }
+}
+
+#[test]
+fn a_start_that_is_refused_does_not_make_an_outdated_disk_look_as_if_it_had_run() {
+    let fleet = Fleet(Cluster::stopped());
+    let Some(aside) = SmallDisk::mount(fleet.0.scratch().join("aside")) else { return };
+    let (_running, mut disks) = after_a_stand_in(&fleet, &aside);
+    disks[2] = Some(mount_own(&fleet, &aside, 2));
+    let taken =
+        wait_for("its port", || TcpListener::bind(("127.0.0.12", fleet.0.ports.first)).ok());
+    assert!(!fleet.spawn(2).wait_for_exit().success());
+    drop(taken);
+    assert!(run_until_healthy(&fleet, fleet.spawn(2)).contains("starts with no record"));
+}
+
 #[test]
 fn a_new_disk_that_replaces_a_stand_in_keeps_its_record() {
     let fleet = Fleet(Cluster::stopped());

@@ -135,9 +135,13 @@ pub fn run(config_file: &Path, node: NodeId) -> Result<(), NodeError> {
     let points = note.points();
     let missing_disk = note.missing_disk(&description, is_blank).filter(|_| is_blank);
     let list = ProcessList::claim(&machine.dir, &name)?;
-    missing_disk.as_ref().map_or_else(|| note.write(&description), |disk| note.stand_in_for(disk));
+    missing_disk.iter().for_each(|disk| note.stand_in_for(disk));
     preflight(&mut cluster, &[node])?;
-    note.stand_in().check_disk(&cluster.data_dir(node))?;
+    note.stand_in().check_disk(&cluster.data_dir(node), note.list_of_last_start().as_deref())?;
+    // Only now, since the new id makes the disk count as having run.
+    if missing_disk.is_none() {
+        note.write(&description);
+    }
     note.follow_mounts(description, points, missing_disk.as_ref(), health_check(&cluster, node))?;
     let machine = cluster.machines.get_mut(&node).expect("it has been checked");
     machine.mount.is_stand_in |= missing_disk.is_some();

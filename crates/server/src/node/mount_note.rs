@@ -23,7 +23,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::config::Config;
 use super::local::save;
-use super::stand_in::StandIn;
+use super::stand_in::{StandIn, TAG_FILE};
 use crate::data_dir::Mount;
 
 const HEADING_END: &str = " is on the disks that are mounted at\n";
@@ -128,21 +128,28 @@ impl MountNote {
     }
 
     pub fn stand_in(&self) -> StandIn {
-        StandIn::new(&self.data_dir, self.paths().into_iter())
+        StandIn::new(&self.dir, &self.data_dir, self.paths(), self.find_files(TAG_FILE))
+    }
+
+    /// The files that supervisors of this name, for any directory, keep where notes may be.
+    fn find_files(&self, extension: &'static str) -> impl Iterator<Item = PathBuf> {
+        let configs = self.config_file.iter().flat_map(|file| [file.clone(), resolve(file)]);
+        let places = configs.filter_map(|file| Some(file.parent()?.into())).chain(note_dirs());
+        let is_named = move |path: &PathBuf| {
+            let name = path
+                .file_name()
+                .and_then(|name| name.to_str()?.strip_suffix(extension)?.strip_suffix('.'));
+            name.and_then(|name| name.rsplit_once('-')).is_some_and(|(name, _)| name == self.name)
+        };
+        let listed = places.flat_map(fs::read_dir).flatten().flatten().map(|entry| entry.path());
+        listed.filter(is_named)
     }
 
     /// The directory's notes, however it or the config was spelled when they were written.
     fn notes(&self) -> Vec<(PathBuf, Noted)> {
-        let configs = self.config_file.iter().flat_map(|file| [file.clone(), resolve(file)]);
-        let places = configs.filter_map(|file| Some(file.parent()?.into())).chain(note_dirs());
-        let is_named = |path: &PathBuf| {
-            let name = path.file_name().and_then(|name| name.to_str()?.strip_suffix(".mount"));
-            name.and_then(|name| name.rsplit_once('-')).is_some_and(|(name, _)| name == self.name)
-        };
-        let listed = places.flat_map(fs::read_dir).flatten().flatten().map(|entry| entry.path());
         let dir = resolve(&self.dir);
         // A directory may be closed to listing, and still be searched.
-        let paths = self.paths().into_iter().chain(listed.filter(is_named));
+        let paths = self.paths().into_iter().chain(self.find_files("mount"));
         let notes = paths.filter_map(|path| read(&path).map(|noted| (path, noted)));
         let is_own = |noted: &Noted| {
             resolve(&noted.dir) == dir || noted.path_after(RESOLVED_PREFIX).as_ref() == Some(&dir)
@@ -205,13 +212,27 @@ impl MountNote {
         }
     }
 
-    /// Notes where the directory is now. It must exist.
-    pub fn write(&self, cluster: &Description) {
+    /// The directory's list, if it was written on the disks that are there now, with an id, and the
+    /// shards are on the same disk. Any other says nothing of when the shards were last used.
+    pub fn list_of_last_start(&self) -> Option<String> {
+        let ([dir, data], list) = (self.points(), fs::read_to_string(&self.list).ok()?);
+        let start = lines(&self.points_outwards()) + START_ID_PREFIX;
+        (dir == data && list.starts_with(&start)).then_some(list)
+    }
+
+    /// Where the directory's disk is mounted, then the disk that holds that point, and so on.
+    fn points_outwards(&self) -> Vec<PathBuf> {
         let outer = |point: &PathBuf| Some(Mount::of(point.parent()?).point);
         let mut points: Vec<_> =
             std::iter::successors(Some(Mount::of(&self.dir).point), outer).collect();
         // The root file system is always there.
         points.pop();
+        points
+    }
+
+    /// Notes where the directory is now. It must exist.
+    pub fn write(&self, cluster: &Description) {
+        let points = self.points_outwards();
         let start = format!("{START_ID_PREFIX}{:016x}", rand::random::<u64>());
         let body = format!(
             "{HEADING_END}{}{DESCRIPTION_START}{}\n{RESOLVED_PREFIX}{}\n{DATA_POINT_PREFIX}{}\n{start}\n",
@@ -328,7 +349,7 @@ fn lines(points: &[PathBuf]) -> String {
 }
 
 /// An absolute path with no link and no `..`. Unlike [`Path::canonicalize`], it need not exist.
-fn resolve(path: &Path) -> PathBuf {
+pub(super) fn resolve(path: &Path) -> PathBuf {
     fn walk(mut at: PathBuf, path: &Path, links_left: &mut usize) -> PathBuf {
         for part in path.components() {
             match part {

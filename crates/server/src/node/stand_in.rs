@@ -8,6 +8,10 @@
 //! are. A directory that lacks the tag, while there is a copy, has replaced the stand-in.
 //!
 //! The copy is then deleted, which puts the stand-in out of use even if the disk with the notes is full.
+//!
+//! A copy alone does not prove that the disk is old, since an earlier release leaves it behind, and so
+//! does a start that cannot find it. The tag names the disk's last start, and only a disk that has had
+//! no other gives up its record.
 
 use std::fs::{self, File};
 use std::io;
@@ -17,21 +21,36 @@ use tidemark_dpr::ClusterId;
 
 use super::NodeError;
 use super::local::{children, save};
+use super::mount_note::resolve;
 use crate::data_dir::{DataDir, labelled_cluster};
-use crate::worker::{MARKS_PREFIX, RECORD_PREFIX};
+use crate::worker::{MARKS_PREFIX, RECORD_PREFIX, has_later_bare_mark};
 
-const TAG_FILE: &str = "stand-in";
+pub(super) const TAG_FILE: &str = "stand-in";
+const DIR_PREFIX: &str = "for the directory: ";
 
 pub(super) struct StandIn {
+    dir: PathBuf,
     data_dir: PathBuf,
     /// Where copies of the tag may be.
     copies: Vec<PathBuf>,
 }
 
 impl StandIn {
-    pub fn new(data_dir: &Path, notes: impl Iterator<Item = PathBuf>) -> StandIn {
-        let copies = notes.map(|note| note.with_extension(TAG_FILE)).collect();
-        StandIn { data_dir: data_dir.into(), copies }
+    /// Copies go beside `notes`. Those among `found` count too if they name `dir`, however it is spelled.
+    pub fn new(
+        dir: &Path,
+        data_dir: &Path,
+        notes: Vec<PathBuf>,
+        found: impl Iterator<Item = PathBuf>,
+    ) -> StandIn {
+        let resolved = resolve(dir);
+        let is_own = |tag: String| {
+            let mut named = tag.lines().filter_map(|line| line.strip_prefix(DIR_PREFIX));
+            named.any(|named| resolve(Path::new(named)) == resolved)
+        };
+        let found = found.filter(|copy| fs::read_to_string(copy).is_ok_and(is_own));
+        let copies = notes.iter().map(|note| note.with_extension(TAG_FILE)).chain(found).collect();
+        StandIn { dir: dir.into(), data_dir: data_dir.into(), copies }
     }
 
     /// Tags the directory if it has a record, and says whether that is done. `list` names the disk's
@@ -41,8 +60,11 @@ impl StandIn {
         let Some(cluster) = labelled_cluster(&self.data_dir).filter(|_| has_record) else {
             return false;
         };
-        let tag = format!("{list}{}", tag_end(cluster));
-        // The copies come first, since a crash in between then costs only this witness's record.
+        // A link in the path may lead elsewhere, or be gone, once the disk is mounted.
+        let dirs =
+            [&self.dir, &resolve(&self.dir)].map(|it| format!("\n{DIR_PREFIX}{}", it.display()));
+        let tag = format!("{list}{}{}", dirs.concat(), tag_end(cluster));
+        // The copies come first, since a tag with none means that the directory has been replaced.
         let copies = self.copies.iter().filter(|copy| save(copy, &tag, 0o644).is_ok()).count();
         save(&self.data_dir.join(TAG_FILE), &tag, 0o644).is_ok() && copies > 0
     }
@@ -53,17 +75,28 @@ impl StandIn {
         own.is_ok_and(|own| own.starts_with(list) && !self.read_copies().any(|copy| copy == own))
     }
 
-    /// Makes a disk that has replaced the stand-in give up its record. No worker may be running.
-    pub fn check_disk(&self, disk: &DataDir) -> Result<(), NodeError> {
-        let Some(tag) = self.replaced_tag() else { return Ok(()) };
+    /// Makes a disk that has replaced the stand-in give up its record, if it has not run since then.
+    /// `list` is the disk's own, from its last start. No worker may be running.
+    pub fn check_disk(&self, disk: &DataDir, list: Option<&str>) -> Result<(), NodeError> {
+        let mut tags = self.replaced_tags();
+        if tags.is_empty() {
+            return Ok(());
+        }
         let root = disk.root()?;
         let Some((cluster, root)) = root.and_then(|root| Some((root.origin.cluster?, root))) else {
             // An empty disk is refilled, and its record must then outlast the next start.
             return self.remove_copies();
         };
         // Another cluster's disk is left as it is.
-        if !tag.ends_with(&tag_end(cluster)) {
+        tags.retain(|tag| tag.ends_with(&tag_end(cluster)));
+        if tags.is_empty() {
             return Ok(());
+        }
+        // 253b789 runs on a disk without changing its list, but it leaves marks of its own.
+        let is_unused = list.is_some_and(|list| tags.iter().any(|tag| tag.starts_with(list)))
+            && has_later_bare_mark(disk).is_ok_and(|has| !has);
+        if !is_unused {
+            return self.remove_copies();
         }
         tracing::warn!(
             "{} is out of date, since the directory underneath has stood in for its disk, so its \
@@ -77,15 +110,15 @@ impl StandIn {
 
     /// For a disk that was mounted over the running node, whose workers bring it up to date.
     pub fn note_late_mount(&self) -> Result<(), NodeError> {
-        self.replaced_tag().map_or(Ok(()), |_| self.remove_copies())
+        if self.replaced_tags().is_empty() { Ok(()) } else { self.remove_copies() }
     }
 
-    /// The tag of a stand-in that was last in use, unless that is the directory which is there now.
-    fn replaced_tag(&self) -> Option<String> {
+    /// The copies of tags, unless the directory which is there now is still the stand-in.
+    fn replaced_tags(&self) -> Vec<String> {
         let copies: Vec<_> = self.read_copies().collect();
         match fs::read_to_string(self.data_dir.join(TAG_FILE)) {
-            Ok(own) if copies.contains(&own) => None,
-            _ => copies.into_iter().next(),
+            Ok(own) if copies.contains(&own) => Vec::new(),
+            _ => copies,
         }
     }
 

@@ -64,7 +64,7 @@ use self::taps::Backups;
 use self::uplink::Uplink;
 pub use self::uplink::{BeingFreed, Lifeline};
 use self::witness::Shows;
-pub(crate) use self::witness::{MARKS_PREFIX, RECORD_PREFIX};
+pub(crate) use self::witness::{MARKS_PREFIX, RECORD_PREFIX, has_later_bare_mark};
 pub use self::witness::{MarkFile, Question};
 use crate::cores::Backlog;
 

@@ -22,7 +22,7 @@ use tidemark_wire::{Answer, Ask, Edition, Kept, Link, Message, Run, Show, Term, 
 use xxhash_rust::xxh3::xxh3_64;
 
 pub use self::answers::MarkFile;
-pub(crate) use self::records::RECORD_PREFIX;
+pub(crate) use self::records::{RECORD_PREFIX, has_later_bare_mark};
 pub(crate) use self::slots::FILE as MARKS_PREFIX;
 use super::Worker;
 
