@@ -17,7 +17,4 @@ That witness counts as an empty one, so one such disk is refilled as before, and
 
 **Not chosen.** The returning node could wait until the cluster serves without it. But after a blackout three nodes need all three, so even one such disk would need an operator.
 
-**What it does not cover.** These disks count as any old disk does, of which only one at a time is allowed for:
-
-- one whose stand-in was made by an earlier release, or stopped within a quarter of a second of joining, before it was tagged;
-- one that is mounted over a running node, until the node has written its files there again.
+**What it does not cover.** The fix as first made caused [A54](bug-A54-current-disk-loses-its-record.md), so a disk now gives up its record only on proof that it has not run since. Disks with no such proof are [A55](bug-A55-old-disks-with-no-proof.md), which is open.

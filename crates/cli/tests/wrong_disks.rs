@@ -959,6 +959,45 @@ fn a_start_that_is_refused_does_not_make_an_outdated_disk_look_as_if_it_had_run(
 }
 
 #[test]
+fn disks_that_come_back_together_do_not_hide_what_their_second_stand_ins_committed() {
+    open_bug("A55", || {
+        let fleet = Fleet(Cluster::stopped());
+        let Some(aside) = SmallDisk::mount(fleet.0.scratch().join("aside")) else { return };
+        let mut disks = on_three_disks(&fleet, &aside);
+        let mut running = fleet.start(3);
+        for id in 0..3 {
+            let at = usize::from(id);
+            fleet.wait_until_healthy();
+            running[at].stop();
+            disks[at] = None;
+            stand_in(&fleet, id).stop();
+            let disk = mount_own(&fleet, &aside, id);
+            run_until_healthy(&fleet, fleet.spawn(id));
+            drop(disk);
+            running[at] = fleet.spawn(id);
+            assert_waits(&running[at], "from the old copy underneath");
+            let is_own = |note: &PathBuf| note.to_string_lossy().contains(&format!("/node-{id}-"));
+            let notes = files_beside_config(&fleet, "mount").into_iter().filter(is_own);
+            notes.for_each(|note| fs::remove_file(note).unwrap());
+            running[at].wait_until_ready();
+        }
+        fleet.wait_until_healthy();
+        count_once(&fleet.0);
+        running.iter_mut().for_each(Running::stop);
+
+        let _disks: Vec<_> = (0..3).map(|id| mount_own(&fleet, &aside, id)).collect();
+        let _running: Vec<_> = (0..3).map(|id| fleet.spawn(id)).collect();
+        let is_served = wait_for("the coordinator to lead or to wait", || {
+            let status = fleet.status();
+            let waits = status.0["problems"].to_string().contains("has lost its record");
+            (waits || status.is_healthy()).then_some(!waits)
+        });
+        let is_right = !is_served || fleet.0.connect().counters(SHARDS) == [1; SHARDS];
+        assert!(is_right, "open bug A55: the old disks are served");
+    });
+}
+
+#[test]
 fn a_new_disk_that_replaces_a_stand_in_keeps_its_record() {
     let fleet = Fleet(Cluster::stopped());
     let Some(aside) = SmallDisk::mount(fleet.0.scratch().join("aside")) else { return };
