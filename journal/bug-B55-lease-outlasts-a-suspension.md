@@ -17,7 +17,8 @@ Under the recorded load, a minute of 25 suspensions and killed workers broke no 
 
 **Cost.** A wall clock that is set forward past the end of the lease holds that machine's requests for a round trip to the leader and the client's next attempt. One that is set back costs nothing.
 In 24 steps of 0.3 s to two days, both ways, the next read took about 3 ms after a forward step, and 11 ms at most. No command failed, and there was no rollback or failover.
-A wall clock that gained a whole lease during every round trip would keep its worker from answering.
+If no leader can grant just then, they wait until one can, which adds at most a lease to that outage.
+A wall clock that gains a whole lease during every round trip keeps its worker from answering, while `status` says healthy. That took a clock that ran 1,000 times too fast, and one at 300 times failed nothing.
 A worker's turn reads the clocks twice more, which was not measured. No message or format has changed.
 
 **Siblings,** by reading. A leader grants and answers only after a round of the witnesses, and never by a clock. If its clock stands still, it only waits longer for others' leases, as a standby does.
@@ -25,3 +26,6 @@ A client's view is confirmed by a grant for a beat that was sent after it asked.
 
 **What is left.** If the wall clock does not show the suspension when the worker wakes, the worker [cannot know of it](../docs/guarantees.md#limits-that-no-fix-can-remove).
 The same goes for a wall clock that was set back since the last granted beat, by about as much as the suspension lasts or more.
+
+**An independent attempt.** A tester saw no stale read in 40 suspensions, where 539d363 gave one in 11 of 13. About 2,000 steps of wall clocks caused no rollback.
+A stale read remained in three of six suspensions whose wall clock was set back as the machine woke, which is among [the limits](../docs/guarantees.md#limits-that-no-fix-can-remove).

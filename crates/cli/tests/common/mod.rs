@@ -119,8 +119,10 @@ pub fn signal(pid: u32, signal: Signal) {
 }
 
 /// A zombie does not count.
+/// Its first thread may be a zombie while the others still hold its files and locks.
 pub fn is_alive(pid: u32) -> bool {
     std::fs::read_to_string(format!("/proc/{pid}/stat")).is_ok_and(|stat| !stat.contains(") Z "))
+        || std::fs::read_dir(format!("/proc/{pid}/task")).is_ok_and(|threads| threads.count() > 1)
 }
 
 /// `first..first + Ports::COUNT` on every loopback address, shared with no other test in any

@@ -70,7 +70,8 @@ impl Bench {
         worker.links().out(*coordinator).clear();
         let (coordinator, feed) = (*coordinator, Feed::Whole(Box::new(view.clone())));
         self.tell(coordinator, Message::Feed(feed));
-        let beat = Beat { number: 0, sent: self.now.time, is_urgent: false };
+        // It answers every beat so far, as a lease that the wall clock has ended needs a new one.
+        let beat = Beat { number: u32::MAX.into(), sent: self.now.time, is_urgent: false };
         self.tell(coordinator, Message::Grant(beat));
     }
 
