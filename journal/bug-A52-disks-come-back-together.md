@@ -13,7 +13,7 @@ That witness counts as an empty one, so one such disk is refilled as before, and
 
 **Test.** `disks_that_come_back_together_do_not_hide_what_their_stand_ins_committed` in `crates/cli/tests/wrong_disks.rs`, which also follows the remedy. It failed before the fix, and needs root.
 
-**Cost.** If two of three disks come back while no coordinator leads, an operator must act, even if the third node has everything. Nothing shows that it does. Each stand-in leaves a small file in its `data_dir`, and others beside the notes.
+**Cost.** If two of three disks come back while no coordinator leads, an operator must act, even if the third node has everything. Nothing shows that it does. Snapshots of every disk, put back after two stand-ins, need `tidemark rewind`. Each stand-in leaves a small file in its `data_dir`, and others beside the notes.
 
 **Not chosen.** The returning node could wait until the cluster serves without it. But after a blackout three nodes need all three, so even one such disk would need an operator.
 

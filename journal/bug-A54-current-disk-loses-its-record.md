@@ -26,3 +26,5 @@ The new id is drawn only after this check, so a start that is refused does not d
 The tester's four scenes now pass, with back-outs to 253b789, acc411f and 539d363.
 
 **Cost.** An old disk with no such proof keeps its record, as it did before A52's fix.
+
+**An independent attempt.** A tester found that drawing the id late had caused [A57](bug-A57-refused-start-leaves-no-note.md).

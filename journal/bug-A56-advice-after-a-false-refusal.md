@@ -8,6 +8,7 @@ In 11 of 16 such runs this release waited, and said that an upgrade had been bac
 **Cause.** Those two builds did not note which witnesses had yet to get a record. So a node that missed the upgrade looks like one that had a record and was backed out.
 
 **Fix.** The message now begins with the remedy for a cluster that was never backed out: start without the nodes that missed the upgrade, or delete their `marks`. The tester kept every key that way in three runs of three.
+A second tester found that stopping only those nodes leaves the cluster waiting, since a coordinator remembers their reports until it restarts. So the message says to stop every node first.
 
 **Test.** The tests of A47 in `crates/server/src/coordinator/standby/tests.rs` now require that advice before any word of a rewind. They failed without it.
 

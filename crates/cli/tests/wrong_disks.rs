@@ -959,6 +959,27 @@ fn a_start_that_is_refused_does_not_make_an_outdated_disk_look_as_if_it_had_run(
 }
 
 #[test]
+fn a_disk_is_noted_though_the_first_start_on_it_is_refused() {
+    let fleet = Fleet(Cluster::stopped());
+    let Some(aside) = SmallDisk::mount(fleet.0.scratch().join("aside")) else { return };
+    let dir = fleet.0.dir();
+    count_and_stop(&fleet, 1);
+    copy(&dir.join("."), &aside.0);
+    fs::remove_dir_all(&dir).unwrap();
+    let disk = bind(&aside, &dir);
+    let taken =
+        wait_for("its port", || TcpListener::bind(("127.0.0.10", fleet.0.ports.first)).ok());
+    assert!(!fleet.spawn(0).wait_for_exit().success());
+    drop((taken, disk));
+
+    let mut node = fleet.spawn(0);
+    assert_waits(&node, "is not mounted at");
+    let _disk = bind(&aside, &dir);
+    node.wait_until_ready();
+    assert_eq!(fleet.0.connect().counters(SHARDS), [1; SHARDS]);
+}
+
+#[test]
 fn disks_that_come_back_together_do_not_hide_what_their_second_stand_ins_committed() {
     open_bug("A55", || {
         let fleet = Fleet(Cluster::stopped());

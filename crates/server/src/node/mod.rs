@@ -135,11 +135,17 @@ pub fn run(config_file: &Path, node: NodeId) -> Result<(), NodeError> {
     let points = note.points();
     let missing_disk = note.missing_disk(&description, is_blank).filter(|_| is_blank);
     let list = ProcessList::claim(&machine.dir, &name)?;
-    missing_disk.iter().for_each(|disk| note.stand_in_for(disk));
+    // A disk is noted even if this start is refused. But the note's new id makes it count as having
+    // run, so one that may be out of date is checked first.
+    let may_be_old = missing_disk.is_none() && note.stand_in().is_replaced();
+    match &missing_disk {
+        Some(disk) => note.stand_in_for(disk),
+        None if !may_be_old => note.write(&description),
+        None => {}
+    }
     preflight(&mut cluster, &[node])?;
     note.stand_in().check_disk(&cluster.data_dir(node), note.list_of_last_start().as_deref())?;
-    // Only now, since the new id makes the disk count as having run.
-    if missing_disk.is_none() {
+    if may_be_old {
         note.write(&description);
     }
     note.follow_mounts(description, points, missing_disk.as_ref(), health_check(&cluster, node))?;

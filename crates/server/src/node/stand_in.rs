@@ -75,6 +75,11 @@ impl StandIn {
         own.is_ok_and(|own| own.starts_with(list) && !self.read_copies().any(|copy| copy == own))
     }
 
+    /// Whether there has been a stand-in, and some other directory is now in its place.
+    pub fn is_replaced(&self) -> bool {
+        !self.replaced_tags().is_empty()
+    }
+
     /// Makes a disk that has replaced the stand-in give up its record, if it has not run since then.
     /// `list` is the disk's own, from its last start. No worker may be running.
     pub fn check_disk(&self, disk: &DataDir, list: Option<&str>) -> Result<(), NodeError> {
@@ -110,7 +115,7 @@ impl StandIn {
 
     /// For a disk that was mounted over the running node, whose workers bring it up to date.
     pub fn note_late_mount(&self) -> Result<(), NodeError> {
-        if self.replaced_tags().is_empty() { Ok(()) } else { self.remove_copies() }
+        if self.is_replaced() { self.remove_copies() } else { Ok(()) }
     }
 
     /// The copies of tags, unless the directory which is there now is still the stand-in.

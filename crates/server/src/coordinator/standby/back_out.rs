@@ -63,8 +63,8 @@ impl BackOut {
                 "a witness has the record of an upgrade that was backed out, and the earlier release \
                  has run since, to judge by the disks of nodes {nodes:?}. To be sure, start every \
                  node, each with its newest disk. If no upgrade was backed out, neither rewind nor \
-                 empty a disk: start without those of them that missed the upgrade, or stop those \
-                 and delete their `marks`. If one was, choose a history. {REMEDIES}"
+                 empty a disk: stop every node, and start again without those of them that missed \
+                 the upgrade, or with their `marks` deleted. If one was, choose a history. {REMEDIES}"
             )
         })
     }
