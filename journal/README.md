@@ -362,6 +362,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | D71 | [A stream of `DEL`s filled an outgrown disk, and then nothing could be deleted](bug-D71-deletions-fill-the-disk.md) |
 | D72 | [A transaction of `COPY`s on each worker overran a healthy disk](bug-D72-transaction-of-copies-overruns-the-disk.md) |
 | D73 | [Large writes to several idle workers at once can overrun their disk](bug-D73-idle-workers-give-out-the-same-room.md) |
+| D74 | [On a tight disk, a stream of removals kept expiry from running](bug-D74-removals-starve-expiry.md) |
 | E1a | [With four nodes or more, a clean stop lost answered writes](bug-E1a-owners-miss-a-stop.md) |
 | E1b | [Keepers left while blocks were still coming](bug-E1b-keepers-leave-too-soon.md) |
 | E1c | [An empty new copy ended a shard's pause](bug-E1c-empty-copy-ends-a-pause.md) |

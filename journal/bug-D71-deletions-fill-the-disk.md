@@ -16,3 +16,5 @@ Long `DEL`s can time out at first, and must be sent again. With names of 200 byt
 Pops and other writes that add no data wait in the same way, where the disk has no room beside a snapshot.
 
 **What it does not cover.** Short removals that go on for long enough can still use up the last room, if no snapshot fits. It does not cure [D59](bug-D59-stream-of-removals-stalls.md).
+
+**Review.** A tester attacked this fix. Its throttle had caused [D74](bug-D74-removals-starve-expiry.md), which is fixed. The tester found nothing else.

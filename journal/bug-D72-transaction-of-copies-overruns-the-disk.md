@@ -13,3 +13,5 @@
 **Cost.** A request that logs more than that, and more than its worker's share of the room, times out even if the other workers are idle, as it did before D66.
 
 **What is left.** The same commands as a plain pipeline: [D73](bug-D73-idle-workers-give-out-the-same-room.md).
+
+**Review.** A tester attacked this fix, and found nothing wrong with it.

@@ -53,6 +53,8 @@ const THROTTLED_DIVISOR: u64 = 32;
 const SPOOLS_DIVISOR: u64 = 3;
 /// They may save up this long for a burst, and none makes the next wait longer.
 const THROTTLE_WINDOW: Duration = Duration::from_millis(500);
+/// Expiry is sure of this fraction of the throttle.
+const EXPIRY_DIVISOR: u32 = 2;
 /// This much of a disk is kept for `FLUSHALL`, and for a few short removals.
 const LAST_ROOM_BYTES: u64 = 5 << 18;
 const LAST_ROOM_PAUSE: Duration = Duration::from_millis(100);
@@ -94,6 +96,8 @@ pub(in crate::worker) struct Removals {
     throttled_until: Time,
     /// When the throttle takes the next.
     next_at: Time,
+    /// Until when expiry has had its share of the throttle.
+    expiry_at: Time,
 }
 
 impl Removals {
@@ -135,18 +139,22 @@ impl Removals {
         is_admitted
     }
 
-    /// Expiry can wait, so it leaves half of a burst to the clients, and all of the last room.
+    /// Expiry may be all that shrinks a shard, so it has a share however busy the clients are.
+    /// Past that it leaves them half of a burst. It leaves them all of the last room.
     pub fn admits_expiry(&mut self, shard: &Shard, now: Now) -> bool {
         let Some(allowance) = self.throttle(shard, 0) else { return true };
         if shard.store.next_expiry().is_some_and(|at| at <= now.wall) {
             self.throttled_until = now.time + THROTTLE_WINDOW;
         }
-        allowance.spare_bytes > 0 && self.next_at + THROTTLE_WINDOW / 2 <= now.time
+        let is_unused = self.next_at + THROTTLE_WINDOW / 2 <= now.time;
+        allowance.spare_bytes > 0 && (is_unused || self.expiry_at <= now.time)
     }
 
     pub fn note_expiry(&mut self, shard: &Shard, logged_bytes: u64, now: Time) {
         if let Some(allowance) = self.throttle(shard, 0).filter(|_| logged_bytes > 0) {
             self.delay_next(allowance, logged_bytes, now);
+            let delay = allowance.delay_for(logged_bytes);
+            self.expiry_at = postponed(self.expiry_at, delay, EXPIRY_DIVISOR, now);
         }
         self.logged_bytes += logged_bytes;
     }
@@ -158,16 +166,25 @@ impl Removals {
     }
 
     fn delay_next(&mut self, allowance: Allowance, bytes: u64, now: Time) {
-        let delay = match allowance.spare_bytes {
-            0 => LAST_ROOM_PAUSE,
-            _ => Duration::from_secs(bytes).div_f64(allowance.throttled_bytes_per_s as f64),
-        };
-        let earliest = Time(now.0.saturating_sub(THROTTLE_WINDOW.as_nanos() as u64));
-        self.next_at = (self.next_at.max(earliest) + delay).min(now + THROTTLE_WINDOW);
+        self.next_at = postponed(self.next_at, allowance.delay_for(bytes), 1, now);
     }
 }
 
+/// When the turn after `turn` comes, for one who has the fraction `1 / divisor` of the throttle.
+fn postponed(turn: Time, delay: Duration, divisor: u32, now: Time) -> Time {
+    let earliest = Time(now.0.saturating_sub(THROTTLE_WINDOW.as_nanos() as u64));
+    (turn.max(earliest) + delay * divisor).min(now + THROTTLE_WINDOW * divisor)
+}
+
 impl Allowance {
+    /// How long the throttle takes over this much.
+    fn delay_for(&self, bytes: u64) -> Duration {
+        match self.spare_bytes {
+            0 => LAST_ROOM_PAUSE,
+            _ => Duration::from_secs(bytes).div_f64(self.throttled_bytes_per_s as f64),
+        }
+    }
+
     /// This worker's share of what is left beside a snapshot of this size.
     fn loan_bytes(&self, snapshot_bytes: u64) -> u64 {
         self.usable_bytes

@@ -456,6 +456,36 @@ fn keys_that_expire_together_do_not_outrun_compaction() {
 }
 
 #[test]
+fn expiry_and_a_stream_of_removals_share_the_throttle() {
+    let mut bench = Bench::new(1, Tuning::default());
+    for name in (0..8000).map(|key| format!("{key:0>40}")) {
+        assert!(bench.run(0, &[b"set", name.as_bytes(), &[0; KIB], b"pxat", b"1000"]));
+    }
+    let lasting = [b'k'; 1000];
+    assert!(bench.run(0, &[b"set", &lasting, b"1"]));
+    bench.wait(3);
+    // No snapshot fits until most of the keys have gone.
+    bench.disk.set_capacity(Some(bench.disk.bytes_used() + 3 * MIB));
+    bench.wait(2);
+    let keys = |bench: &Bench| bench.rig.worker.shards.get(SHARD).unwrap().store.len();
+    // This logs a name and frees nothing. It is sent as often as the throttle takes it.
+    let prolong = |bench: &mut Bench| {
+        bench.rig.stamp = bench.rig.view.frontier.stamp();
+        let deadline = (9000 + bench.serial).to_string();
+        bench.run(0, &[b"pexpireat", &lasting, deadline.as_bytes()])
+    };
+    (0..200).for_each(|_| assert!(prolong(&mut bench)));
+    bench.now.wall.0 = 2000;
+    let mut taken = 0;
+    while keys(&bench) > 2000 {
+        assert!(taken < 800 && prolong(&mut bench), "{} keys are left", keys(&bench));
+        taken += 1;
+    }
+    assert!(taken > 50, "the clients have a share too, but had only {taken} turns");
+    bench.assert_takes_writes("expiry");
+}
+
+#[test]
 fn reads_that_meet_expired_keys_do_not_outrun_compaction() {
     let (mut bench, _) = with_long_names(&[b"pxat", b"1000"]);
     bench.now.wall.0 = 2000;
