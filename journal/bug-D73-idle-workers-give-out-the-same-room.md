@@ -7,12 +7,24 @@
 **Cause.** The sizes of the files were traced in two runs. The first workers wrote their logs and began snapshots, which together took most of the disk within 0.3 s. The last workers then still logged 8 MiB each.
 A worker gives out room by its last word of the free space, which is old if it has been idle. And it knows nothing of what the others have yet to write.
 
-**What was tried.** With the fix for D72, the pipeline still caused a rollback in 4 runs of 4. These were argued, and not built.
+**What was tried.** With the fix for D72, the pipeline still caused a rollback in 4 runs of 4. Two changes were then built, and run on real processes.
+Each of eight workers had a connection of its own, which sent eight `COPY`s of 2 MiB, or 48 of 512 KiB. The connections began together, or 20 or 100 ms apart.
 
-| Option | Verdict |
-| --- | --- |
-| Defer a large write until the free space has been measured again | It delays large writes on every disk, and still misses the others' snapshots |
-| Have a disk's workers claim room from one account | It should work. With two copies the writers are on several machines, so it changes the protocol |
+| Option | Runs with a rollback | Verdict |
+| --- | --- | --- |
+| Neither | 9 of 16 | |
+| Defer a write that logs over 256 KiB more than its size, while the word of the free space is over 100 ms old | 7 of 16 | Taken out. A fresh word still misses what the others' snapshots have yet to write |
+| Halve each worker's share of the room | 0 of 16 | Kept. Sixteen more runs, with longer bursts, smaller values or a smaller disk, had no rollback either |
+| Both | 0 of 16 | No better than the second alone |
+| Have a disk's workers claim room from one account | Not built | It should work. With two copies the writers are on several machines, so it changes the protocol |
+
+**What was kept.** What a worker adds is logged, and then written again by a snapshot, and all the workers may take one at once. So a share is now the room divided by twice the number of writers.
+A lone writer's was that already. The change can only defer a request. `a_workers_share_of_the_disk_leaves_room_for_a_snapshot_of_what_it_adds` in `crates/server/src/worker/tests/logs.rs` fails without it.
+
+**Cost.** On a tight disk with several writers, fewer such commands run before the rest time out: about 28 of the 64, against about 42, of which some were rolled back.
+One request may still log about its shard's size, where [D66](bug-D66-one-command-gets-only-a-share.md) allows it. Otherwise it needs twice the room that it did. No format changes.
+
+**Why it is still open.** That makes a rollback rarer, and does not rule one out. In most of those runs the snapshots still took the disk to its last 2 MiB, and a worker still gives out room by an old word.
 
 **Test.** `an_idle_worker_does_not_give_out_room_that_the_others_have_just_taken` in `crates/server/src/worker/tests/logs.rs` is expected to fail.
 

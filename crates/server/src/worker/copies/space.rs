@@ -376,7 +376,8 @@ impl Space {
                 .saturating_sub(LAST_ROOM_BYTES + self.unwritten_bytes),
             growth_bytes: match self.headroom_bytes(node) {
                 0 => 0,
-                bytes => (bytes / writers.max(2)).max(SMALL_REQUEST_BYTES),
+                // What is added is logged, and then every writer may take a snapshot of it at once.
+                bytes => (bytes / (2 * writers)).max(SMALL_REQUEST_BYTES),
             },
             lone_bytes: self.headroom_bytes(node).saturating_sub(self.others.0) / 2,
             usable_bytes: self.expected_bytes(node).saturating_sub(MIN_RESERVE_BYTES),

@@ -393,6 +393,18 @@ fn one_request_may_pass_its_workers_share_only_by_the_size_of_its_shard() {
 }
 
 #[test]
+fn a_workers_share_of_the_disk_leaves_room_for_a_snapshot_of_what_it_adds() {
+    let mut bench = one_of_sixteen(128);
+    assert!(bench.run(0, &[b"set", b"k", &[0; 512 * KIB]]));
+    bench.wait(2);
+    (bench.rig.stamp, bench.tries) = (bench.rig.view.frontier.stamp(), 1);
+    let is_taken = |key: &u64| bench.run(0, &[b"copy", b"k", key.to_string().as_bytes()]);
+    let added_bytes = (0..).take_while(is_taken).count() as u64 * MIB / 2;
+    assert!(added_bytes >= 2 * MIB, "only {added_bytes} bytes were taken");
+    assert!(2 * 16 * added_bytes <= 128 * MIB, "sixteen times {added_bytes} do not fit twice");
+}
+
+#[test]
 #[should_panic(expected = "open bug D73:")]
 fn an_idle_worker_does_not_give_out_room_that_the_others_have_just_taken() {
     let mut bench = one_of_sixteen(128);
