@@ -26,6 +26,10 @@ One request may still log about its shard's size, where [D66](bug-D66-one-comman
 
 **Why it is still open.** That makes a rollback rarer, and does not rule one out. In most of those runs the snapshots still took the disk to its last 2 MiB, and a worker still gives out room by an old word.
 
+**Perhaps the same cause.** In 2 of 33 runs of [D74](bug-D74-removals-starve-expiry.md)'s case with two workers, expiry and a stream of `EXPIRE`s filled the disk, and there was a rollback.
+In the run that was watched, 4.5 MiB went within a second, and every shard then served only reads until the run ended 14 s later. Two snapshots at once would explain it, but the files were not traced, and no test shows it yet.
+Both were among 17 runs of a debug build with the halved share. A release build without it had none in 16. The share is nil either way once a disk is at its reserve. 539d363 filled the disk in its one run of that case.
+
 **Test.** `an_idle_worker_does_not_give_out_room_that_the_others_have_just_taken` in `crates/server/src/worker/tests/logs.rs` is expected to fail.
 
 **What to do.** Size the disk for the data that such a burst adds, as [the guide](../docs/operations.md#how-large-a-disk-must-be) says.

@@ -12,6 +12,8 @@ That script is not the tester's, which was lost. Under it 539d363 filled the dis
 
 **Test.** `expiry_and_a_stream_of_removals_share_the_throttle` in `crates/server/src/worker/tests/logs.rs`. Without the fix no key expires. It also requires that the clients have their turns.
 On real processes both cases then healed within 5 s of the deadline, in 6 runs of 6, with no error and no rollback.
+The case with two workers was then run 33 times more, on a machine that was heavily overloaded. It healed in 31. In the other two, expiry ran, but the disk filled and there was a rollback.
+See [D73](bug-D73-idle-workers-give-out-the-same-room.md).
 
 **Cost.** While keys are due on such a disk, the clients' removals have half of the throttle, and not all of it. No format changes.
 
