@@ -119,3 +119,8 @@ A later review compared `crates/verify/src/checker`, the simulator's players and
 | A token's write may get `INDOUBT` at once, if the token is older than a rollback or a dropped tombstone | [B3a](bug-B3a-late-attempt-runs-twice.md) and [B3b](bug-B3b-lost-write-runs-later.md). It replaces an exception by which a lost write could survive |
 | If a machine is lost for good, and `status` asks for an empty one in its place, the simulator supplies it and waits again | [A1](bug-A1-old-disk-votes.md). 253b789 went on with no operator there, and could lose commits by doing so |
 | `a_client_that_does_not_read_waits_and_loses_nothing` has a timeout of a minute, and lets the socket take 112 MiB | [B5c](bug-B5c-long-pipeline-deadlocks.md). After the timeout, such a client's oldest commands are refused |
+
+## A slow disk with no queue
+
+The outside check's `slow_disks_lose_nothing_with_two_copies` failed at 7c9aac5. Its slow disk is meant to be one queue that takes 12 MB a second, but it was a mutex, which the thread with a long write could take again at once.
+The other threads' writes then made no progress for seconds, which is a stalled disk and not a slow one. It now serves writes in the order in which they came, at the same rate. The rule's steps and limits are unchanged.

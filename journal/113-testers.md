@@ -34,3 +34,17 @@ Four more took acc411f: every promise, the core, the clients, and the operator's
 
 Three more fixes were undone: the bound on eras, which refused live tokens; the tails that were saved at a stop for E54, with which a snapshot misled a token; and the fix for A47, whose refusals had remedies that lost data.
 About one fix in three caused a bug of its own, and the fixes' own tests caught none of those.
+
+## A third set
+
+Three more took 539d363, and new testers again attacked the fixes. In 1,176 random faults they saw no lost commit.
+
+| Part | Bugs |
+| --- | --- |
+| The core, and every promise | B55, D69 |
+| The gateway and clients | B52, B53, B54 |
+| The operator's tools | D70 to D73 |
+| A reading of the documents | E67 |
+| Holes that a fix had left, or bugs that it had caused | A51 to A57, B56, B57 |
+
+One more fix was undone. The temporary file for B45's long pipelines had caused three bugs of its own.

@@ -26,14 +26,21 @@ SLOW_DISK = """
 #include <sys/sysmacros.h>
 #include <sys/uio.h>
 #include <unistd.h>
-static pthread_mutex_t queue = PTHREAD_MUTEX_INITIALIZER;
+static pthread_mutex_t lock = PTHREAD_MUTEX_INITIALIZER;
+static pthread_cond_t moved = PTHREAD_COND_INITIALIZER;
+static unsigned long next_ticket, serving;
 static ssize_t delayed(int file, ssize_t written) {
     struct stat about;
     if (written <= 0 || fstat(file, &about) || major(about.st_dev) != 7) return written;
     for (ssize_t left = written; left > 0; left -= 1 << 18) {
-        pthread_mutex_lock(&queue);
+        pthread_mutex_lock(&lock);
+        for (unsigned long ticket = next_ticket++; ticket != serving;) pthread_cond_wait(&moved, &lock);
+        pthread_mutex_unlock(&lock);
         usleep((left < 1 << 18 ? left : 1 << 18) / 12);
-        pthread_mutex_unlock(&queue);
+        pthread_mutex_lock(&lock);
+        serving++;
+        pthread_cond_broadcast(&moved);
+        pthread_mutex_unlock(&lock);
     }
     return written;
 }
