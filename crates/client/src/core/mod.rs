@@ -11,6 +11,7 @@
 
 mod call;
 mod lane;
+mod late_answers;
 mod lists;
 mod meter;
 mod peers;
@@ -34,6 +35,7 @@ use tidemark_wire::{
 
 pub use call::{Answer, Call, Completion, Failure, Lent, Mode, OnDeferral, Replies, Returned};
 use lane::{Lane, Route};
+use late_answers::LateAnswers;
 use lists::{Chains, Groups};
 use meter::Meter;
 use peers::Peers;
@@ -72,6 +74,7 @@ pub struct Core<T> {
     completions: VecDeque<(Key, Result<Answer, Failure>)>,
     /// `None` unless requests in doubt outlast their deadlines.
     overdue: Option<VecDeque<Key>>,
+    late_answers: LateAnswers,
     /// How old a session's oldest uncommitted reply may be when it sends again.
     max_exposure: Duration,
     latest: Time,
@@ -100,6 +103,7 @@ impl<T> Core<T> {
             deadlines: Groups::new(),
             completions: VecDeque::new(),
             overdue: None,
+            late_answers: LateAnswers::default(),
             max_exposure: Duration::ZERO,
             latest: Time(0),
             refusal: None,
@@ -602,6 +606,10 @@ impl<T> Core<T> {
     fn handle_news(&mut self, now: Time, news: News) {
         let view = self.subscription.view.as_ref().expect("news is of it");
         self.meter.follow(now, &view.frontier);
+        if news.has_worldline || news.has_era {
+            self.late_answers = LateAnswers::default();
+        }
+        self.late_answers.sweep(now, &view.frontier);
         if news.has_layout || news.has_worldline {
             self.reroute(now, news.has_worldline);
         }

@@ -93,9 +93,8 @@ impl<T> Core<T> {
         let pending = &mut self.table[key];
         let held = pending.run().held.take().expect("the caller checked");
         let at = held.at;
-        if frontier.cut_of(held.worldline).is_some_and(|cut| cut.covers(at.shard, at.version))
-            || planted("answer a retry before it commits")
-        {
+        if held.is_committed(frontier) || planted("answer a retry before it commits") {
+            self.late_answers.forget(pending.session.id());
             let operations = pending.run().operations.into();
             pending.session.record(at, operations, now);
             pending.session.catch_up(frontier);
@@ -419,6 +418,12 @@ impl<T> Core<T> {
             }
             Place::Nowhere => unreachable!("every entry is placed before control returns"),
         }
+        if self.takes_late_answer(key) {
+            reached("client: a retry gives the answer to an earlier one");
+            self.advance_held(now, key);
+            return shard;
+        }
+        let pending = &mut self.table[key];
         let failure = match (&pending.goal, &self.subscription.view) {
             (Goal::Run(run), _) if run.is_doubtful() || matches!(place, Place::InFlight(..)) => {
                 Failure::InDoubt
@@ -440,6 +445,16 @@ impl<T> Core<T> {
         }
         self.complete(key, Err(failure));
         shard
+    }
+
+    /// For an entry that has timed out. Whether it is a retry that now holds a committed answer.
+    fn takes_late_answer(&mut self, key: Key) -> bool {
+        let (Pending { session, goal, .. }, commands) = self.table.with_commands(key);
+        let (Goal::Run(run), Some(view)) = (goal, &self.subscription.view) else { return false };
+        run.held = run.held.take().and_then(|held| {
+            self.late_answers.exchange(session, (run.stamp, commands), held, &view.frontier)
+        });
+        run.held.is_some()
     }
 
     #[inline]

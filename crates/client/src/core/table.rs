@@ -6,7 +6,7 @@ use std::num::NonZeroU32;
 use std::ops::{Index, IndexMut};
 
 use tidemark_dpr::cache::prefetch;
-use tidemark_dpr::{Edge, Session, ShardId, Stamp, Time, Version, WorldLine};
+use tidemark_dpr::{Edge, Frontier, Session, ShardId, Stamp, Time, Version, WorldLine};
 use tidemark_wire::{Link, Point, ReplyLimit};
 
 use super::{Failure, OnDeferral};
@@ -104,6 +104,13 @@ pub struct Held {
     pub worldline: WorldLine,
     pub at: Edge,
     pub replies: super::Replies,
+}
+
+impl Held {
+    pub fn is_committed(&self, frontier: &Frontier) -> bool {
+        let Edge { shard, version } = self.at;
+        frontier.cut_of(self.worldline).is_some_and(|cut| cut.covers(shard, version))
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -1,7 +1,9 @@
 //! Requests that went unanswered.
 
-use tidemark_client::{Call, Failure, Mode};
-use tidemark_dpr::{Attempt, Incarnation, NodeId, Recovery, ShardId, Stamp, Version, WorldLine};
+use tidemark_client::{Call, Completion, Failure, Mode};
+use tidemark_dpr::{
+    Attempt, Edge, Incarnation, NodeId, Recovery, Session, ShardId, Stamp, Version, WorldLine,
+};
 use tidemark_wire::{Change, Outcome, Request};
 
 use crate::script::{Script, Sent, ran};
@@ -283,6 +285,69 @@ fn a_retry_is_judged_by_the_cut_that_ended_its_world_line() {
     script.feed_whole();
     assert_eq!(script.one_sent().request.worldline, WorldLine(2));
     script.assert_quiet();
+}
+
+/// Retries the session's next operation, which runs in `version`, and lets that time out.
+fn retry_in(
+    script: &mut Script,
+    session: &Session,
+    commands: &[u8],
+    version: u64,
+) -> Completion<u32> {
+    let (shard, deadline) = (ShardId(1), script.in_ms(50));
+    let call = Call { shard, commands, operations: 1, mode: RETRY, deadline };
+    script.core.submit(script.now, session.clone(), call, 0);
+    let sent = script.one_sent();
+    script.answer_with(sent, ran(version), &version.to_le_bytes());
+    script.pass(50);
+    script.done()
+}
+
+#[test]
+fn a_retry_that_times_out_gives_an_earlier_retrys_answer_once_that_is_committed() {
+    let mut script = Script::new();
+    let session = script.session_after(&[(0, 4)]);
+    assert_eq!(retry_in(&mut script, &session, b"get", 5).result, Err(Failure::InDoubt));
+    script.commit([4, 4, 4]);
+    assert_eq!(retry_in(&mut script, &session, b"get", 6).result, Err(Failure::InDoubt));
+    script.commit([5, 5, 5]);
+    let done = retry_in(&mut script, &session, b"get", 7);
+    assert_eq!(done.result.unwrap().replies[..], 5_u64.to_le_bytes());
+    assert_eq!((done.session.issued(), done.session.committed()), (2, 2));
+}
+
+#[test]
+fn a_retry_is_given_no_answer_to_another_operation() {
+    for (commands, later) in [(&b"other"[..], 0), (b"get", 1)] {
+        let mut script = Script::new();
+        let mut session = script.core.new_session();
+        retry_in(&mut script, &session, b"get", 5);
+        script.commit([5, 5, 5]);
+        session.record(Edge { shard: ShardId(1), version: Version(5) }, later, script.now.time);
+        assert_eq!(retry_in(&mut script, &session, commands, 6).result, Err(Failure::InDoubt));
+    }
+}
+
+#[test]
+fn a_retry_is_given_no_earlier_answer_that_was_rolled_back() {
+    let mut script = Script::new();
+    let session = script.core.new_session();
+    retry_in(&mut script, &session, b"get", 5);
+    script.roll_back([4, 4, 4]);
+    script.commit([5, 5, 5]);
+    assert_eq!(retry_in(&mut script, &session, b"get", 6).result, Err(Failure::InDoubt));
+}
+
+#[test]
+fn an_answer_that_no_retry_comes_back_for_is_dropped() {
+    let mut script = Script::new();
+    let session = script.core.new_session();
+    retry_in(&mut script, &session, b"get", 5);
+    for version in [5, 6] {
+        script.pass(60_000);
+        script.commit([version; 3]);
+    }
+    assert_eq!(retry_in(&mut script, &session, b"get", 7).result, Err(Failure::InDoubt));
 }
 
 #[test]
