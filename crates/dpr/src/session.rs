@@ -13,6 +13,11 @@ use crate::{Cut, Frontier, ShardId, Time, Version, WorldLine};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SessionId(#[serde(with = "postcard::fixint::le")] pub u128);
 
+impl SessionId {
+    /// For plain commands, which belong to no session, and are promised no bound on their loss.
+    pub const NONE: SessionId = SessionId(0);
+}
+
 /// Where an operation ran.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Edge {

@@ -314,6 +314,8 @@ impl Driver {
             *active_at = now.time;
             self.jobs_started.store(self.jobs_started() + inbox.jobs.len() as u64, Relaxed);
             reactor.use_couriers(uses_couriers);
+            // Only the wall clock shows that a session has aged through a suspension.
+            let now = reactor.now_afresh();
             *commands_running += inbox.start(reactor.core(), now);
         }
         if has_many_abandoned {

@@ -336,6 +336,7 @@ impl Session {
             if !core.lacks(basis.point) {
                 state.catch_up(&view.frontier);
             }
+            core.age_for_token(now, &mut state);
             Token::encode(
                 &state,
                 None,

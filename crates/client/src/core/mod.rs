@@ -19,6 +19,7 @@ mod probes;
 mod requests;
 mod silences;
 mod subscription;
+mod suspensions;
 mod table;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -42,6 +43,7 @@ use peers::Peers;
 use probes::Probes;
 pub use subscription::Lineage;
 use subscription::{News, Subscription};
+use suspensions::Suspensions;
 use table::{Goal, Key, Kind, Pending, Place, Run, Table, Until};
 
 /// Deadlines are rounded up to this, so that a stream of requests shares a few timers.
@@ -77,6 +79,7 @@ pub struct Core<T> {
     late_answers: LateAnswers,
     /// How old a session's oldest uncommitted reply may be when it sends again.
     max_exposure: Duration,
+    suspensions: Suspensions,
     latest: Time,
     refusal: Option<String>,
     meter: Meter,
@@ -105,6 +108,7 @@ impl<T> Core<T> {
             overdue: None,
             late_answers: LateAnswers::default(),
             max_exposure: Duration::ZERO,
+            suspensions: Suspensions::default(),
             latest: Time(0),
             refusal: None,
             meter: Meter::default(),
@@ -218,6 +222,15 @@ impl<T> Core<T> {
     #[inline]
     pub fn may_be_behind(&self, now: Now) -> bool {
         self.subscription.may_be_behind(now)
+    }
+
+    /// Makes a session's replies older by the time for which the machine may since have been
+    /// suspended. The next holder of its token would not know of that.
+    #[inline]
+    pub fn age_for_token(&self, now: Now, session: &mut Session) {
+        let mut suspensions = self.suspensions;
+        suspensions.watch(now, self.max_exposure);
+        suspensions.age(session, now.time);
     }
 
     /// Whether a token that is made now would live for the session TTL. The clock may be a new
@@ -338,6 +351,7 @@ impl<T> Core<T> {
         unanswered_in: Option<WorldLine>,
         tag: T,
     ) {
+        self.suspensions.watch(now, self.max_exposure);
         let Call { shard, commands, operations, mode, deadline } = call;
         if commands.len() > MAX_REQUEST_BYTES {
             let why = format!("ERR a request may take at most {MAX_REQUEST_BYTES} bytes");
@@ -460,6 +474,7 @@ impl<T> Core<T> {
 
     pub fn tick(&mut self, now: Now) {
         self.subscription.watch_clock(now, &mut self.links);
+        self.suspensions.watch(now, self.max_exposure);
         let now = now.time;
         self.latest = now;
         // Lanes move only once all that is overdue has gone, so none of that is sent.
@@ -499,6 +514,7 @@ impl<T> Core<T> {
     /// [`Event::Received`], for a driver that only lends the bytes.
     pub fn handle_received(&mut self, now: Now, link: Link, bytes: &[u8]) {
         self.latest = now.time;
+        self.suspensions.watch(now, self.max_exposure);
         let handled = if self.subscription.is_on(link) {
             self.handle_feed(now.time, bytes)
         } else {

@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{
-    Attempt, Edge, INLINE_REPLIES_BYTES, LARGE_REPLIES_BYTES, ShardId, Standing, Time, Version,
+    Attempt, Edge, INLINE_REPLIES_BYTES, LARGE_REPLIES_BYTES, SessionId, ShardId, Standing, Time,
+    Version,
 };
 use tidemark_wire::{Link, Message, Outcome, Reply, ReplyLimit, Request, TokenClaim};
 
@@ -67,7 +68,11 @@ impl<T> Core<T> {
         }
         // An attempt that may have run in this world-line has already taken the risk.
         let is_at_risk = run.unanswered_in == Some(session.worldline());
-        if !is_at_risk && !session.may_send(now, self.max_exposure) {
+        let max_age = match session.id() {
+            SessionId::NONE => self.max_exposure,
+            _ => self.suspensions.limit(now, self.max_exposure),
+        };
+        if !is_at_risk && !session.may_send(now, max_age) {
             reached("client: holds a session back");
             let (_, oldest, _) = session.spans(now).next().expect("something holds it back");
             return self.park(key, committed(oldest));

@@ -1,8 +1,10 @@
 //! Sending, slots, and being held back.
 
+use std::time::Duration;
+
 use tidemark_client::{Call, Failure, Mode};
 use tidemark_dpr::{
-    Attempt, ClusterId, Edge, Position, SessionId, ShardId, Stamp, Version, WorldLine,
+    Attempt, ClusterId, Edge, Position, Session, SessionId, ShardId, Stamp, Version, WorldLine,
 };
 use tidemark_wire::{Message, Outcome, Phase, Release, ReplyLimit, TokenClaim};
 
@@ -229,14 +231,60 @@ fn a_session_is_held_back_at_nine_tenths_of_the_loss_bound_and_blocks_no_other()
 
 /// The monotonic clock stands still meanwhile, and the session's first operation stays uncommitted.
 #[test]
-#[should_panic(expected = "open bug E68:")]
 fn a_session_that_ages_while_its_machine_is_suspended_is_held_back_too() {
     let mut script = Script::new();
     let session = script.session_after(&[(0, 3)]);
     script.now.wall.0 += 3000;
     script.pass(1);
     script.submit(session, 1);
-    assert!(script.sent().is_empty(), "open bug E68: a loss could span three seconds");
+    assert!(script.sent().is_empty(), "a loss could span three seconds");
+    script.commit([3, 0, 0]);
+    script.one_sent();
+}
+
+#[test]
+fn short_suspensions_add_up_and_count_for_no_more_than_they_lasted() {
+    let mut script = Script::new();
+    let session = script.session_after(&[(0, 3)]);
+    for _ in 0..2 {
+        script.now.wall.0 += 300;
+        script.pass(100);
+    }
+    script.pass(90);
+    script.submit(session.clone(), 1);
+    script.one_sent();
+    script.pass(10);
+    script.submit(session, 1);
+    script.assert_quiet();
+}
+
+#[test]
+fn a_step_of_the_wall_clock_holds_back_no_later_reply_and_no_plain_command() {
+    for step_ms in [86_400_000, -86_400_000] {
+        let mut script = Script::new();
+        let span = (1, Edge { shard: ShardId(0), version: Version(3) }, Duration::ZERO);
+        let plain = Session::restore(SessionId::NONE, WorldLine(1), 1, [span], script.now.time);
+        script.now.wall.0 = script.now.wall.0.saturating_add_signed(step_ms);
+        script.submit(plain, 1);
+        script.one_sent();
+        script.pass(1);
+        let session = script.session_after(&[(0, 3), (1, 3)]);
+        script.pass(899);
+        script.submit(session, 2);
+        script.one_sent();
+    }
+}
+
+#[test]
+fn a_token_counts_a_suspension_against_the_replies_from_before_it() {
+    let mut script = Script::new();
+    let mut session = script.session_after(&[(0, 3)]);
+    script.now.wall.0 += 3000;
+    script.pass(5);
+    session.record(Edge { shard: ShardId(1), version: Version(3) }, 1, script.now.time);
+    script.core.age_for_token(script.now, &mut session);
+    let ages = session.spans(script.now.time).map(|(.., age)| age.as_millis());
+    assert_eq!(Vec::from_iter(ages), [3005, 0]);
 }
 
 #[test]

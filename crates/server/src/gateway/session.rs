@@ -476,6 +476,7 @@ fn write_token(
     if !turn.core.lacks(basis.point) {
         session.catch_up(&view.frontier);
     }
+    turn.core.age_for_token(turn.now, session);
     let (stamp, key) = (turn.core.stamp(), &view.token_key);
     let clocks = turn.core.clocks(turn.now);
     Token::encode_for(session, receipt, stamp, basis, key, clocks, |text| _ = out.bulk(text));

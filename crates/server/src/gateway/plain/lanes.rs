@@ -513,5 +513,5 @@ impl Lane {
 #[inline]
 pub fn session_after(worldline: WorldLine, after: Option<Edge>, now: Time) -> Session {
     let span = after.map(|edge| (1, edge, Duration::ZERO));
-    Session::restore(SessionId(0), worldline, 1, span, now)
+    Session::restore(SessionId::NONE, worldline, 1, span, now)
 }
