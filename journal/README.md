@@ -342,7 +342,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | D51 | [A second machine with an id in use was admitted if it gave the same address](bug-D51-second-machine-at-one-address.md) |
 | D52 | [On etcd, backing out of an upgrade as the guide said stranded the data](bug-D52-backing-out-on-etcd.md) |
 | D53 | [`RETRY` of a committed write never ended if a version outlasted the timeout](bug-D53-retry-outlasted-by-its-version.md) |
-| D54 | [`RETRY` of a read may never end if every version outlasts the timeout](bug-D54-retry-of-a-read.md) |
+| D54 | [`RETRY` of a read never ended if every version outlasted the timeout](bug-D54-retry-of-a-read.md) |
 | D55 | [A short command that logged much overran a nearly full disk](bug-D55-short-command-logs-much.md) |
 | D56 | [`LTRIM` logged all that it kept, even on a full disk](bug-D56-trim-logs-what-it-keeps.md) |
 | D57 | [The padding of `SETRANGE` was not counted against the disk](bug-D57-padding-takes-no-room.md) |
@@ -442,4 +442,4 @@ out of service, and E breaks another promise. Those that are still open are also
 | E65 | [A story of the simulator can draw limits with which no copy keeps up](bug-E65-story-draws-limits-that-no-copy-can-meet.md) |
 | E66 | [A story of the simulator holds a disk to a fixed size while its data grows](bug-E66-story-bounds-a-disk-whose-data-grows.md) |
 | E67 | [After a library's lone `EXEC`, its writes were never told how to end the halt](bug-E67-writes-behind-a-lone-exec.md) |
-| E68 | [A session on a suspended machine can lose more than a second's span](bug-E68-suspended-session-is-not-held-back.md) |
+| E68 | [A session on a suspended machine could lose more than a second's span](bug-E68-suspended-session-is-not-held-back.md) |

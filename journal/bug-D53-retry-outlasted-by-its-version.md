@@ -19,4 +19,4 @@ An adopter only turns the tail into blocks. It has no receipts, runs no request,
 Receipts are read back only by a load (`worker/disk/recovered.rs`), which stops at the committed position, and uses no snapshot that ends later. So a pin that is loaded is committed.
 A shard that stays in memory, through a rollback or for a new tenure, undoes its uncommitted pins and keeps the version of the rest.
 
-**What is left.** A retry that has no receipt still waits for the open version: [D54](bug-D54-retry-of-a-read.md).
+**What it left.** A retry that had no receipt still waited for the open version: [D54](bug-D54-retry-of-a-read.md).

@@ -1,13 +1,18 @@
-# D54. `RETRY` of a read may never end if every version outlasts the timeout
+# D54. `RETRY` of a read never ended if every version outlasted the timeout
 
-**Open.** It is what the fix of [D53](bug-D53-retry-outlasted-by-its-version.md) left. It was found by reading, and the test below shows it on real processes.
+**Found by** reading, as what the fix of [D53](bug-D53-retry-outlasted-by-its-version.md) left, and then shown on real processes.
 
-**How it shows.** Versions last longer than `op_timeout_ms`, because `checkpoint_ms` is that high and waiting does not hasten them. A `RETRY` of a read then gets `INDOUBT` each time, though all that it reads is committed.
-That breaks P20. By reading, the same goes for a write that is refused for memory without a receipt. The defaults are 50 ms and 3 s.
+**How it showed.** With `checkpoint_ms` and `min_checkpoint_ms` at 4000, six retries of a read got `INDOUBT`, though a version was committed between each two. That breaks P20.
 
-**Cause.** A read leaves no receipt. Each retry runs it again in the open version, and is answered only once that is committed.
+**Cause.** A read leaves no receipt. Each retry ran it again in the open version, and was answered only once that was committed.
 
-**Why it is open.** No fix was built. A read could name the version that last changed its keys, as on the durable port. But a token's read takes a number in its session, and that number must depend on the session's earlier operations, which such a version does not.
-A receipt for a retried read would work, but it is a write, which a shard with a full disk cannot make.
+**Fix.** All those retries are one operation. So a gateway keeps the answer of a retry that times out, and a later retry that would time out gives it instead, if it has been committed (`crates/client/src/core/late_answers.rs`).
+The first would have said the same if it had waited for longer. The session, number, stamp, command and world-line must all match. In the case above, the second retry is now answered.
 
-**Test.** `a_retry_of_a_read_of_committed_data_is_answered_though_versions_outlast_the_timeout` in `crates/cli/tests/gateway/ports.rs` is expected to fail.
+Two other fixes were weighed by reading. To name the version that last changed the keys, as the durable port does, would not help with a key that every version changes. A receipt is a write, which a full disk cannot make.
+
+**Tests.** `a_retry_of_a_read_is_answered_though_versions_outlast_the_timeout` in `crates/cli/tests/gateway/ports.rs`, and `a_retry_that_times_out_gives_an_earlier_retrys_answer_once_that_is_committed` in `crates/client/tests/core/doubt.rs`. Both failed before the fix.
+The first replaces a test that wanted an answer while nothing was committed for an hour. A retry is answered only once committed, so that case still gets `INDOUBT`, as a write's does.
+
+**Cost.** A gateway thread keeps up to 4 MiB of such answers, and one answer more, each until one or two minutes after its commit. The later retry must end at the same thread within that time.
+No message or format has changed.

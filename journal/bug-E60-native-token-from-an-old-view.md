@@ -10,11 +10,15 @@ A gateway answered `SESSION INFO` for that token, but its first write got `BADTO
 **Cause.** `Session::token` stamps the token by the client's view, however old that is, and the shard finds that stamp below its horizon.
 By default the view's age and the token's idle time must add up to over a day and ten minutes.
 
-**Why it is open.** No fix was run. Three were weighed by reading.
+**Why it is open.** Three fixes were weighed by reading.
 
 - To wait for a newer view, as a gateway does, would break the C library's word that `tidemark_token` does not wait.
 - To refuse once the view is older than the margin would refuse in every outage of over ten minutes too, when the stamp is good. A game server that had to stop then could not hand on its sessions, and nobody would learn what became of their uncommitted writes. That is more common than this bug, and worse.
 - A gateway cannot give the token a newer stamp as it runs the write, since every attempt at one request must have the same one. A fix would need a step that only renews a token.
+
+The refusal was built in two forms, and run with the C library and a TTL of 5 s. Both also refused when the client was not cut off, and only the coordinator was stopped.
+With the margin as its limit, it refused after an outage of 12 s. With the receipts' whole life as its limit, it refused after one of 25 s, and still gave a token after a cut of 14 s. Neither was kept.
+That client lacked the peer secret, so these runs do not show which tokens a gateway would have run.
 
 **Test.** `no_session_is_handed_over_with_a_stamp_that_is_older_than_any_receipt` in `crates/client/tests/sessions.rs` is expected to fail.
 
